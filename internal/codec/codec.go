@@ -1,0 +1,164 @@
+// Package codec has the primitives of Puckett's binary formats. Writers append to a slice, and
+// Reader decodes without copying.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"unsafe"
+)
+
+// ErrMalformed reports input that is truncated, out of range or followed by extra bytes.
+var ErrMalformed = errors.New("malformed binary data")
+
+// AppendUint appends value as an unsigned varint.
+func AppendUint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
+
+// AppendInt appends value as a zigzag varint.
+func AppendInt(buffer []byte, value int64) []byte { return binary.AppendVarint(buffer, value) }
+
+// AppendFixed appends value as 8 little-endian bytes.
+func AppendFixed(buffer []byte, value uint64) []byte {
+	return binary.LittleEndian.AppendUint64(buffer, value)
+}
+
+// AppendCount appends a length or index.
+func AppendCount(buffer []byte, count int) []byte { return AppendUint(buffer, uint64(count)) }
+
+// AppendBytes appends data with a length prefix.
+func AppendBytes[T string | []byte](buffer []byte, data T) []byte {
+	return append(AppendCount(buffer, len(data)), data...)
+}
+
+// AppendFlags appends up to eight flags as one byte, the first in bit 0.
+func AppendFlags(buffer []byte, flags ...bool) []byte {
+	var bits byte
+	for index, flag := range flags {
+		if flag {
+			bits |= 1 << index
+		}
+	}
+	return append(buffer, bits)
+}
+
+// Reader decodes a buffer. After the first error every method returns a zero value, and Finish
+// reports the error. Strings and slices share the buffer, so it must not change while they are used.
+type Reader struct {
+	data      []byte
+	offset    int
+	hasFailed bool
+}
+
+// NewReader returns a Reader at the start of data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.offset, r.hasFailed = len(r.data), true }
+
+// HasMore reports whether unread bytes remain.
+func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
+
+// Finish returns ErrMalformed if a read failed or unread bytes remain.
+func (r *Reader) Finish() error {
+	if r.hasFailed || r.HasMore() {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// ReadUint8 reads one byte.
+func (r *Reader) ReadUint8() uint8 {
+	if !r.HasMore() {
+		r.Fail()
+		return 0
+	}
+	r.offset++
+	return r.data[r.offset-1]
+}
+
+// ReadFlags reads the byte that AppendFlags wrote.
+func (r *Reader) ReadFlags(flags ...*bool) {
+	bits := r.ReadUint8()
+	for index, flag := range flags {
+		*flag = bits&(1<<index) != 0
+	}
+}
+
+// ReadUint reads an unsigned varint.
+func (r *Reader) ReadUint() uint64 {
+	value, size := binary.Uvarint(r.data[r.offset:])
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.offset += size
+	return value
+}
+
+// ReadInt reads a zigzag varint.
+func (r *Reader) ReadInt() int64 {
+	value := r.ReadUint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// ReadFixed reads 8 little-endian bytes.
+func (r *Reader) ReadFixed() uint64 {
+	if len(r.data)-r.offset < 8 {
+		r.Fail()
+		return 0
+	}
+	r.offset += 8
+	return binary.LittleEndian.Uint64(r.data[r.offset-8:])
+}
+
+// ReadBounded reads an unsigned varint of at most limit.
+func (r *Reader) ReadBounded(limit int) int {
+	value := r.ReadUint()
+	if value > uint64(limit) {
+		r.Fail()
+		return 0
+	}
+	return int(value)
+}
+
+// ReadCount reads the length of a sequence whose elements take at least one byte each, so that
+// a malformed length cannot cause a large allocation.
+func (r *Reader) ReadCount() int { return r.ReadBounded(max(len(r.data)-r.offset-1, 0)) }
+
+// ReadBytes reads length-prefixed bytes.
+func (r *Reader) ReadBytes() []byte {
+	length := r.ReadCount()
+	if length > len(r.data)-r.offset {
+		r.Fail()
+		return nil
+	}
+	r.offset += length
+	return r.data[r.offset-length : r.offset : r.offset]
+}
+
+// ReadString reads a length-prefixed string.
+func (r *Reader) ReadString() string {
+	data := r.ReadBytes()
+	return unsafe.String(unsafe.SliceData(data), len(data))
+}
+
+// ReadRest reads all remaining bytes.
+func (r *Reader) ReadRest() []byte {
+	rest := r.data[r.offset:]
+	r.offset = len(r.data)
+	return rest
+}
+
+// AppendList appends the length of elements and then each element.
+func AppendList[T any](buffer []byte, elements []T, appendElement func([]byte, *T) []byte) []byte {
+	buffer = AppendCount(buffer, len(elements))
+	for index := range elements {
+		buffer = appendElement(buffer, &elements[index])
+	}
+	return buffer
+}
+
+// Resize returns a slice of length zeroed elements that reuses the capacity of elements.
+func Resize[T any](elements []T, length int) []T {
+	return append(elements[:0], make([]T, length)...)
+}

@@ -1,0 +1,154 @@
+package wire
+
+import (
+	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Code classifies a Response.
+type Code uint8
+
+// The codes. A request answered with any code but CodeOK and CodeUnknown had no effect.
+const (
+	// CodeOK carries the method's results.
+	CodeOK Code = iota
+	// CodeRefused sets Outcome.Refusal, and for a commit Outcome.AttemptCount. The caller reruns a
+	// read or Transact after RefusalConflict, retries with backoff after RefusalUnavailable, and
+	// reports the other reasons.
+	CodeRefused
+	// CodeUnknown means that the leader stepped down after it proposed a decision.
+	CodeUnknown
+	// CodeMismatch carries the Outcome that the ID recorded for other operations.
+	CodeMismatch
+	// CodeNotLeader sets Leader, which may be NoLeader, and Term.
+	CodeNotLeader
+	// CodeRedirect asks the caller to resend the commit to Shard with IsPinned.
+	CodeRedirect
+	// CodeInvalid sets Message.
+	CodeInvalid
+	// CodeDenied means that the connection's role is too low for the method.
+	CodeDenied
+)
+
+// FetchedRow is the result of a fetch for one key.
+type FetchedRow struct {
+	Row   kv.Row
+	Token ReadToken
+	// Heat is 0 for a key in optimistic mode. A transaction pins its commit to the shard of the
+	// fetched key with the highest nonzero value.
+	Heat uint64
+	// IsLocked is true if the caller now holds an advisory lock. A caller that neither commits nor
+	// validates on that shard sends MethodRelease.
+	IsLocked bool
+}
+
+// Response answers the Request with the same ID. Fetched and Bounds follow the order of Request.Keys.
+type Response struct {
+	Method Method
+	Code   Code
+	ID     uint64
+
+	Outcome    kv.Outcome
+	Timestamp  uint64
+	Fetched    []FetchedRow
+	Bounds     []kv.Bounds
+	Entries    []kv.Entry
+	StoredRows []StoredRow
+	HasMore    bool
+	// ResumeAfter is the StartAfter of the next page of a backup scan.
+	ResumeAfter string
+
+	Leader  int
+	Term    uint64
+	Shard   keyspace.ShardID
+	Message string
+}
+
+func (p *Response) hasOutcome() bool {
+	isOutcomeMethod := p.Method >= MethodGetOutcome && p.Method <= MethodResolve
+	return p.Code == CodeRefused || p.Code == CodeMismatch || p.Code == CodeOK && isOutcomeMethod
+}
+
+// Append appends the encoded response to buffer.
+func (p *Response) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, byte(KindResponse), byte(p.Method), byte(p.Code)), p.ID)
+	switch {
+	case p.hasOutcome():
+		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate)
+		return AppendOutcome(codec.AppendCount(buffer, p.Outcome.AttemptCount), &p.Outcome)
+	case p.Code != CodeOK || p.Method == MethodProbe:
+		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
+		return codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
+	case p.Method == MethodBounds:
+		return codec.AppendList(buffer, p.Bounds, appendBounds)
+	}
+	buffer = codec.AppendFlags(codec.AppendUint(buffer, p.Timestamp), p.HasMore)
+	buffer = codec.AppendList(buffer, p.Fetched, appendFetchedRow)
+	buffer = codec.AppendList(buffer, p.Entries, appendEntry)
+	buffer = codec.AppendList(buffer, p.StoredRows, appendStoredRow)
+	return codec.AppendBytes(buffer, p.ResumeAfter)
+}
+
+// Decode overwrites the response with payload, reusing the capacity of its slices.
+func (p *Response) Decode(payload []byte) error {
+	*p = Response{Fetched: p.Fetched[:0], Bounds: p.Bounds[:0], Entries: p.Entries[:0], StoredRows: p.StoredRows[:0]}
+	r := codec.NewReader(payload)
+	if Kind(r.ReadUint8()) != KindResponse {
+		r.Fail()
+	}
+	p.Method, p.Code, p.ID = Method(r.ReadUint8()), Code(r.ReadUint8()), r.ReadUint()
+	switch {
+	case p.hasOutcome():
+		p.Outcome.Refusal = kv.RefusalReason(r.ReadUint8())
+		r.ReadFlags(&p.Outcome.IsDuplicate)
+		p.Outcome.AttemptCount = int(r.ReadUint())
+		ReadOutcome(&r, &p.Outcome)
+	case p.Code != CodeOK || p.Method == MethodProbe:
+		p.Leader, p.Term = r.ReadBounded(keyspace.ReplicaCount)+NoLeader, r.ReadUint()
+		p.Shard, p.Message = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount-1)), r.ReadString()
+	case p.Method == MethodBounds:
+		p.Bounds = codec.Resize(p.Bounds, r.ReadBounded(kv.MaxOperationCount))
+		for index := range p.Bounds {
+			bounds := &p.Bounds[index]
+			r.ReadFlags(&bounds.MayBeCounter, &bounds.MayBeMissing)
+			bounds.Lowest, bounds.Highest, bounds.Timestamp = r.ReadInt(), r.ReadInt(), r.ReadUint()
+		}
+	default:
+		p.decodeRows(&r)
+	}
+	return r.Finish()
+}
+
+func (p *Response) decodeRows(r *codec.Reader) {
+	p.Timestamp = r.ReadUint()
+	r.ReadFlags(&p.HasMore)
+	p.Fetched = codec.Resize(p.Fetched, r.ReadBounded(kv.MaxOperationCount))
+	for index := range p.Fetched {
+		fetched := &p.Fetched[index]
+		ReadRow(r, &fetched.Row)
+		fetched.Token, fetched.Heat = ReadReadToken(r), r.ReadUint()
+		r.ReadFlags(&fetched.IsLocked)
+	}
+	p.Entries = codec.Resize(p.Entries, r.ReadBounded(kv.MaxScanRowCount))
+	for index := range p.Entries {
+		p.Entries[index].Key = r.ReadString()
+		ReadRow(r, &p.Entries[index].Row)
+	}
+	p.StoredRows = readStoredRows(r, p.StoredRows)
+	p.ResumeAfter = r.ReadString()
+}
+
+func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
+	buffer = codec.AppendFlags(buffer, bounds.MayBeCounter, bounds.MayBeMissing)
+	return codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, bounds.Lowest), bounds.Highest), bounds.Timestamp)
+}
+
+func appendFetchedRow(buffer []byte, fetched *FetchedRow) []byte {
+	buffer = AppendReadToken(AppendRow(buffer, &fetched.Row), fetched.Token)
+	return codec.AppendFlags(codec.AppendUint(buffer, fetched.Heat), fetched.IsLocked)
+}
+
+func appendEntry(buffer []byte, entry *kv.Entry) []byte {
+	return AppendRow(codec.AppendBytes(buffer, entry.Key), &entry.Row)
+}

@@ -1,0 +1,89 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"unicode/utf8"
+)
+
+// Size limits. A request past one of them fails with ErrInvalid and changes nothing.
+const (
+	MaxKeyBytes           = 1024
+	MaxTransactionIDBytes = 128
+	MaxValueBytes         = 256 << 10
+	// MaxOperationCount limits the operations of a transaction, and the keys of a read.
+	MaxOperationCount = 4096
+	// MaxTransactionBytes limits the sum of a transaction's key and value sizes.
+	MaxTransactionBytes = 2 << 20
+	// MaxReadBytes limits the values that one shard returns for one read.
+	MaxReadBytes = 4 << 20
+	// MaxScanRowCount limits the rows of one page of a scan.
+	MaxScanRowCount = 10000
+)
+
+// ErrInvalid is wrapped by every error that reports a malformed or oversized request.
+var ErrInvalid = errors.New("invalid request")
+
+func validateText(name, text string, maxBytes int) error {
+	switch {
+	case text == "":
+		return fmt.Errorf("%w: %s is empty", ErrInvalid, name)
+	case len(text) > maxBytes:
+		return fmt.Errorf("%w: %s has %d bytes, the limit is %d", ErrInvalid, name, len(text), maxBytes)
+	case !utf8.ValidString(text):
+		return fmt.Errorf("%w: %s %q is not valid UTF-8", ErrInvalid, name, text)
+	}
+	return nil
+}
+
+// ValidateKey checks the size and encoding of a key.
+func ValidateKey(key string) error { return validateText("key", key, MaxKeyBytes) }
+
+// ValidateTransactionID checks the size and encoding of a transaction ID.
+func ValidateTransactionID(transactionID string) error {
+	return validateText("transaction_id", transactionID, MaxTransactionIDBytes)
+}
+
+// ValidateKeys checks the keys of a read.
+func ValidateKeys(keys []string) error {
+	if len(keys) == 0 || len(keys) > MaxOperationCount {
+		return fmt.Errorf("%w: %d keys, expected 1 to %d", ErrInvalid, len(keys), MaxOperationCount)
+	}
+	for index, key := range keys {
+		if err := ValidateKey(key); err != nil {
+			return fmt.Errorf("keys[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// ValidateOperations checks each operation and the total size. An empty list is valid.
+func ValidateOperations(operations []Operation) error {
+	if len(operations) > MaxOperationCount {
+		return fmt.Errorf("%w: %d operations, the limit is %d", ErrInvalid, len(operations), MaxOperationCount)
+	}
+	byteCount := 0
+	for index := range operations {
+		operation := &operations[index]
+		if err := validateOperation(operation); err != nil {
+			return fmt.Errorf("operations[%d]: %w", index, err)
+		}
+		byteCount += len(operation.Key) + len(operation.Value)
+	}
+	if byteCount > MaxTransactionBytes {
+		return fmt.Errorf("%w: keys and values have %d bytes, the limit is %d", ErrInvalid, byteCount, MaxTransactionBytes)
+	}
+	return nil
+}
+
+func validateOperation(operation *Operation) error {
+	switch {
+	case operation.Kind < OperationPut || operation.Kind > OperationCheckVersion:
+		return fmt.Errorf("%w: operation kind is %v", ErrInvalid, operation.Kind)
+	case len(operation.Value) > MaxValueBytes:
+		return fmt.Errorf("%w: value has %d bytes, the limit is %d", ErrInvalid, len(operation.Value), MaxValueBytes)
+	case operation.Min > operation.Max:
+		return fmt.Errorf("%w: min %d is greater than max %d", ErrInvalid, operation.Min, operation.Max)
+	}
+	return ValidateKey(operation.Key)
+}

@@ -1,0 +1,84 @@
+// Package kv defines Puckett's data model: rows, operations, outcomes and their limits.
+package kv
+
+import "fmt"
+
+// OperationKind selects the effect of an Operation.
+type OperationKind uint8
+
+// The operation kinds. The numeric values are part of the stored format.
+const (
+	OperationPut OperationKind = iota + 1
+	OperationPutCounter
+	OperationAdd
+	OperationDelete
+	OperationCheckExists
+	OperationCheckAbsent
+	OperationCheckVersion
+)
+
+// String returns the name of the kind in the API.
+func (k OperationKind) String() string {
+	return getEnumName(uint8(k), "", "put", "put_counter", "add", "delete", "check_exists", "check_absent", "check_version")
+}
+
+// IsWrite reports whether an operation of this kind can change its row.
+func (k OperationKind) IsWrite() bool { return k <= OperationDelete }
+
+// Operation is one step of a transaction. Build it with Put, PutCounter, Add, AddOrCreate,
+// Delete, CheckExists, CheckAbsent or CheckVersion.
+type Operation struct {
+	Kind OperationKind
+	// Create makes an addition to an absent row start from a counter of 0 bounded by Min and Max.
+	Create bool
+	Key    string
+	Value  []byte
+	// Number is the value of a put_counter or the delta of an addition.
+	Number   int64
+	Min, Max int64
+	Version  Version
+}
+
+// Put stores value as a bytes row, replacing any existing row.
+func Put(key string, value []byte) Operation {
+	return Operation{Kind: OperationPut, Key: key, Value: value}
+}
+
+// PutCounter stores a counter, replacing any existing row. The transaction is rejected if value
+// is outside [minimum, maximum]. Pass math.MaxInt64 for a counter without an upper bound.
+func PutCounter(key string, value, minimum, maximum int64) Operation {
+	return Operation{Kind: OperationPutCounter, Key: key, Number: value, Min: minimum, Max: maximum}
+}
+
+// Add adds delta to an existing counter. The transaction is rejected if the row is not a counter
+// or the result is outside the counter's bounds.
+func Add(key string, delta int64) Operation {
+	return Operation{Kind: OperationAdd, Key: key, Number: delta}
+}
+
+// AddOrCreate is Add, except that an absent row counts as a counter of 0 in [minimum, maximum].
+func AddOrCreate(key string, delta, minimum, maximum int64) Operation {
+	return Operation{Kind: OperationAdd, Create: true, Key: key, Number: delta, Min: minimum, Max: maximum}
+}
+
+// Delete removes a row. Deleting an absent row succeeds.
+func Delete(key string) Operation { return Operation{Kind: OperationDelete, Key: key} }
+
+// CheckExists rejects the transaction if the row is absent.
+func CheckExists(key string) Operation { return Operation{Kind: OperationCheckExists, Key: key} }
+
+// CheckAbsent rejects the transaction if the row exists.
+func CheckAbsent(key string) Operation { return Operation{Kind: OperationCheckAbsent, Key: key} }
+
+// CheckVersion rejects the transaction unless the row exists at version. It fails after an
+// earlier write to the same key in the same transaction.
+func CheckVersion(key string, version Version) Operation {
+	return Operation{Kind: OperationCheckVersion, Key: key, Version: version}
+}
+
+func getEnumName(value uint8, names ...string) string {
+	if int(value) < len(names) && names[value] != "" {
+		return names[value]
+	}
+	return fmt.Sprintf("invalid(%d)", value)
+}

@@ -1,0 +1,101 @@
+package kv
+
+// Status is the answer to a transaction or to a query of its outcome.
+type Status uint8
+
+// The statuses. The numeric values are part of the stored format.
+const (
+	// StatusCommitted is final: the transaction is durable and visible to every later read.
+	StatusCommitted Status = iota + 1
+	// StatusRejected is final: a bound or check failed, and nothing was written.
+	StatusRejected
+	// StatusAborted is final: ResolveOutcome came first.
+	StatusAborted
+	// StatusRefused means that this request had no effect. Retry with the same ID.
+	StatusRefused
+	// StatusUnknown means that the request may or may not commit. Retry with the same ID, or resolve it.
+	StatusUnknown
+	// StatusNotFound is GetOutcome's non-final answer for an ID without a recorded outcome.
+	StatusNotFound
+	// StatusPending is GetOutcome's non-final answer for an ID with an undecided attempt.
+	StatusPending
+)
+
+// String returns the name of the status in the API.
+func (s Status) String() string {
+	return getEnumName(uint8(s), "", "committed", "rejected", "aborted", "refused", "unknown", "not_found", "pending")
+}
+
+// IsFinal reports whether the status is the ID's permanent outcome.
+func (s Status) IsFinal() bool { return s >= StatusCommitted && s <= StatusAborted }
+
+// FailureReason is the guard that rejected a transaction.
+type FailureReason uint8
+
+// The failure reasons. The numeric values are part of the stored format.
+const (
+	FailureNone FailureReason = iota
+	FailureBelowMinimum
+	FailureAboveMaximum
+	FailureRowAbsent
+	FailureRowExists
+	FailureVersionMismatch
+	FailureNotCounter
+)
+
+// String returns the name of the reason in the API.
+func (r FailureReason) String() string {
+	return getEnumName(uint8(r), "none", "below_minimum", "above_maximum", "row_absent", "row_exists", "version_mismatch", "not_counter")
+}
+
+// Failure names an operation whose guard failed. If several would fail, it names one of them.
+type Failure struct {
+	Reason         FailureReason
+	OperationIndex int
+	Key            string
+}
+
+// RefusalReason is the cause of StatusRefused.
+type RefusalReason uint8
+
+// The refusal reasons.
+const (
+	RefusalNone RefusalReason = iota
+	// RefusalConflict means that a value that the transaction read has changed.
+	RefusalConflict
+	// RefusalOverloaded means that a queue is full, or too long for the request's deadline.
+	RefusalOverloaded
+	// RefusalTimeout means that the deadline passed before the request could take effect.
+	RefusalTimeout
+	// RefusalUnavailable means that a shard stopped answering recently, as during an election.
+	RefusalUnavailable
+	// RefusalUnreachable means that a shard has not answered for longer than an election takes.
+	RefusalUnreachable
+	// RefusalInDoubt means that the request needs a row locked by a transaction whose
+	// coordinator is unreachable.
+	RefusalInDoubt
+)
+
+// String returns the name of the reason in the API.
+func (r RefusalReason) String() string {
+	return getEnumName(uint8(r), "none", "conflict", "overloaded", "timeout", "unavailable", "unreachable", "in_doubt")
+}
+
+// Outcome is the result of a transaction.
+type Outcome struct {
+	Status Status
+	// IsDuplicate is true if an earlier request with the same ID recorded the outcome.
+	IsDuplicate bool
+	// IsInteractive is true if the recorded request came from Transact.
+	IsInteractive bool
+	// Refusal is set for StatusRefused.
+	Refusal RefusalReason
+	// Timestamp is the position of a final outcome in the serial order.
+	Timestamp uint64
+	// RequestHash identifies the operations and reads that were committed or rejected.
+	RequestHash uint64
+	// Failure is set for StatusRejected.
+	Failure Failure
+	// AttemptCount is the number of executions for this call, including those inside the server.
+	AttemptCount int
+}

@@ -1,0 +1,53 @@
+package kv
+
+// RowKind is the type of a row's content.
+type RowKind uint8
+
+// The row kinds. The numeric values are part of the stored format.
+const (
+	RowAbsent RowKind = iota
+	RowBytes
+	RowCounter
+)
+
+// String returns the name of the kind in the API.
+func (k RowKind) String() string { return getEnumName(uint8(k), "absent", "bytes", "counter") }
+
+// Version identifies one state of an existing row. It is the same under every leader.
+type Version struct {
+	// Timestamp is the commit timestamp of the last put or create.
+	Timestamp uint64
+	// DeltaCount is the number of additions applied since then.
+	DeltaCount uint64
+}
+
+// Row is the content of one key. The zero value is an absent row.
+type Row struct {
+	Kind    RowKind
+	Value   []byte
+	Counter int64
+	// Min and Max are the inclusive bounds of Counter.
+	Min, Max int64
+	Version  Version
+}
+
+// Exists reports whether the row is present.
+func (r Row) Exists() bool { return r.Kind != RowAbsent }
+
+// Entry is a row with its key.
+type Entry struct {
+	Key string
+	Row Row
+}
+
+// Bounds is the range of a counter over all outcomes of its undecided transactions.
+type Bounds struct {
+	// MayBeCounter is true if the row is a counter in at least one outcome. Lowest and Highest
+	// cover those outcomes.
+	MayBeCounter bool
+	// MayBeMissing is true if the row is absent or a bytes row in at least one outcome.
+	MayBeMissing    bool
+	Lowest, Highest int64
+	// Timestamp is the position in the serial order at which the bounds held.
+	Timestamp uint64
+}
