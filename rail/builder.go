@@ -1,0 +1,128 @@
+package rail
+
+import (
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Builder builds keys and the operations of transactions in reused memory, for callers of the
+// asynchronous client API. Its results are valid until Reset. It does not validate its arguments;
+// Service does. The zero value is ready to use.
+type Builder struct {
+	buffer     []byte
+	operations []kv.Operation
+}
+
+// Reset invalidates every earlier result and reuses its memory.
+func (b *Builder) Reset() { b.buffer, b.operations = b.buffer[:0], b.operations[:0] }
+
+// adoptBytes replaces b.buffer with extended, and returns the bytes that were appended.
+func (b *Builder) adoptBytes(extended []byte) []byte {
+	appended := extended[len(b.buffer):len(extended):len(extended)]
+	b.buffer = extended
+	return appended
+}
+
+func (b *Builder) adoptString(extended []byte) string {
+	appended := b.adoptBytes(extended)
+	return unsafe.String(unsafe.SliceData(appended), len(appended))
+}
+
+// FormatStockKey is the function FormatStockKey without an allocation.
+func (b *Builder) FormatStockKey(train, row int) string {
+	return b.adoptString(appendStockKey(b.buffer, train, row))
+}
+
+// FormatWalletKey is the function FormatWalletKey without an allocation.
+func (b *Builder) FormatWalletKey(wallet int) string {
+	return b.adoptString(appendNumberedKey(b.buffer, WalletPrefix, wallet))
+}
+
+// FormatRouteKey is the function FormatRouteKey without an allocation.
+func (b *Builder) FormatRouteKey(route int) string {
+	return b.adoptString(appendNumberedKey(b.buffer, RoutePrefix, route))
+}
+
+func (b *Builder) formatTaggedKey(prefix, tag string) string {
+	return b.adoptString(appendTaggedKey(b.buffer, prefix, tag))
+}
+
+func (b *Builder) addOperations(operations ...kv.Operation) {
+	b.operations = append(b.operations, operations...)
+}
+
+// addLegs adds sign times each leg's SeatCount to its stock row.
+func (b *Builder) addLegs(legs []Leg, sign int64) {
+	for _, leg := range legs {
+		b.addOperations(kv.Add(leg.StockKey, sign*leg.SeatCount))
+	}
+}
+
+func (b *Builder) addRoute(order *Order, sign int64) {
+	if order.RouteKey != "" {
+		b.addOperations(kv.Add(order.RouteKey, sign*order.Legs[0].SeatCount))
+	}
+}
+
+// getOperations returns the operations from index start on.
+func (b *Builder) getOperations(start int) []kv.Operation {
+	return b.operations[start:len(b.operations):len(b.operations)]
+}
+
+// BuildPurchase decrements each leg's stock, debits the wallet, stores the order padded to
+// orderBytes, and adds to the route counter. The order needs no absence check, because
+// transactionID commits at most once.
+func (b *Builder) BuildPurchase(transactionID string, order *Order, orderBytes int) []kv.Operation {
+	start := len(b.operations)
+	b.addLegs(order.Legs, -1)
+	orderKey := b.formatTaggedKey(OrderPrefix, transactionID)
+	b.addOperations(kv.Add(order.WalletKey, -order.Amount), kv.Put(orderKey, b.adoptBytes(appendOrder(b.buffer, order, orderBytes))))
+	b.addRoute(order, 1)
+	return b.getOperations(start)
+}
+
+// BuildRefund cancels an order: it returns the seats, and the amount less refundedAmount, which
+// partial refunds have already returned. A second cancellation is rejected with kv.FailureRowExists.
+func (b *Builder) BuildRefund(orderID string, order *Order, refundedAmount int64) []kv.Operation {
+	start := len(b.operations)
+	cancellationKey := b.formatTaggedKey(CancellationPrefix, orderID)
+	b.addOperations(kv.CheckAbsent(cancellationKey), kv.Put(cancellationKey, nil))
+	b.BuildPartialRefund(orderID, order, order.Amount-refundedAmount)
+	b.addLegs(order.Legs, 1)
+	b.addRoute(order, -1)
+	return b.getOperations(start)
+}
+
+// BuildPartialRefund returns amount to the order's wallet. It is rejected with
+// kv.FailureAboveMaximum if the order's refunds would exceed its amount.
+func (b *Builder) BuildPartialRefund(orderID string, order *Order, amount int64) []kv.Operation {
+	start := len(b.operations)
+	b.addOperations(
+		kv.CheckExists(b.formatTaggedKey(OrderPrefix, orderID)),
+		kv.AddOrCreate(b.formatTaggedKey(RefundPrefix, orderID), amount, 0, order.Amount),
+		kv.Add(order.WalletKey, amount),
+	)
+	return b.getOperations(start)
+}
+
+// BuildTopUp credits an existing wallet.
+func (b *Builder) BuildTopUp(walletKey string, amount int64) []kv.Operation {
+	start := len(b.operations)
+	b.addOperations(kv.Add(walletKey, amount))
+	return b.getOperations(start)
+}
+
+// BuildTransfer moves amount between two existing wallets.
+func (b *Builder) BuildTransfer(sourceKey, destinationKey string, amount int64) []kv.Operation {
+	start := len(b.operations)
+	b.addOperations(kv.Add(sourceKey, -amount), kv.Add(destinationKey, amount))
+	return b.getOperations(start)
+}
+
+// BuildRestock adds seats to existing stock rows.
+func (b *Builder) BuildRestock(legs []Leg) []kv.Operation {
+	start := len(b.operations)
+	b.addLegs(legs, 1)
+	return b.getOperations(start)
+}

@@ -1,0 +1,60 @@
+// Package rail implements ticketing on top of package client: purchases, refunds, top-ups,
+// transfers, restocking and availability.
+//
+// Stock rows, wallets and route totals are counters. An order is an immutable bytes row on the
+// shard of its transaction ID. Two sums change only through TopUp and Restock:
+//
+//	money = wallet balances + order amounts - refund counters
+//	seats = stock rows + seats of the orders that have no cancellation row
+package rail
+
+import "strconv"
+
+// The key prefixes. Any text without whitespace may follow the first three, as in "w/alice".
+// They are short because every purchase logs and replicates its keys.
+const (
+	StockPrefix  = "s/"
+	WalletPrefix = "w/"
+	RoutePrefix  = "r/"
+	// OrderPrefix starts the key of an encoded Order.
+	OrderPrefix = "order/"
+	// RefundPrefix starts the key of the counter of cents refunded for an order.
+	RefundPrefix = "refund/"
+	// CancellationPrefix starts the key of the empty row that marks an order's seats as returned.
+	CancellationPrefix = "cancel/"
+)
+
+// FormatStockKey returns the key of a train's seat-inventory row.
+func FormatStockKey(train, row int) string { return string(appendStockKey(nil, train, row)) }
+
+// FormatWalletKey returns the key of a wallet's balance in cents.
+func FormatWalletKey(wallet int) string { return WalletPrefix + strconv.Itoa(wallet) }
+
+// FormatRouteKey returns the key of a route's count of sold seats.
+func FormatRouteKey(route int) string { return RoutePrefix + strconv.Itoa(route) }
+
+// FormatOrderKey returns the key of an order. The order's ID is the transaction ID of its purchase.
+func FormatOrderKey(orderID string) string { return string(appendTaggedKey(nil, OrderPrefix, orderID)) }
+
+// FormatRefundKey returns the key of an order's refund counter.
+func FormatRefundKey(orderID string) string {
+	return string(appendTaggedKey(nil, RefundPrefix, orderID))
+}
+
+// FormatCancellationKey returns the key of an order's cancellation row.
+func FormatCancellationKey(orderID string) string {
+	return string(appendTaggedKey(nil, CancellationPrefix, orderID))
+}
+
+func appendNumberedKey(buffer []byte, prefix string, number int) []byte {
+	return strconv.AppendInt(append(buffer, prefix...), int64(number), 10)
+}
+
+func appendStockKey(buffer []byte, train, row int) []byte {
+	return appendNumberedKey(appendNumberedKey(buffer, StockPrefix, train), "/", row)
+}
+
+func appendTaggedKey(buffer []byte, prefix, tag string) []byte {
+	buffer = append(append(buffer, prefix...), '{')
+	return append(append(buffer, tag...), '}')
+}

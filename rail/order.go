@@ -1,0 +1,132 @@
+package rail
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// MaxLegCount limits the legs of an order or a restock.
+const MaxLegCount = 1000
+
+// noRoute stands for an empty RouteKey in an encoded order.
+const noRoute = "-"
+
+// Leg is a number of seats in one stock row.
+type Leg struct {
+	StockKey  string
+	SeatCount int64
+}
+
+// Order is what a purchase buys and how it is paid.
+type Order struct {
+	WalletKey string
+	// Amount is the total price in cents.
+	Amount int64
+	// RouteKey names the counter that receives the first leg's SeatCount. It may be empty.
+	RouteKey string
+	Legs     []Leg
+}
+
+// Validate returns an error that wraps kv.ErrInvalid unless the order can be purchased.
+func (o *Order) Validate() error {
+	if o.Amount < 0 {
+		return fmt.Errorf("%w: amount is %d, expected 0 to %d", kv.ErrInvalid, o.Amount, int64(math.MaxInt64))
+	}
+	if o.RouteKey != "" {
+		if err := validateKey(o.RouteKey, RoutePrefix); err != nil {
+			return err
+		}
+	}
+	if err := validateKey(o.WalletKey, WalletPrefix); err != nil {
+		return err
+	}
+	return validateLegs(o.Legs)
+}
+
+func validateKey(key, prefix string) error {
+	if name, found := strings.CutPrefix(key, prefix); !found || name == "" || strings.ContainsFunc(name, unicode.IsSpace) {
+		return fmt.Errorf("%w: key is %q, expected %q followed by a name without whitespace", kv.ErrInvalid, key, prefix)
+	}
+	return nil
+}
+
+func validatePositive(name string, value int64) error {
+	if value <= 0 {
+		return fmt.Errorf("%w: %s is %d, expected at least 1", kv.ErrInvalid, name, value)
+	}
+	return nil
+}
+
+func validateLegs(legs []Leg) error {
+	if len(legs) == 0 || len(legs) > MaxLegCount {
+		return fmt.Errorf("%w: %d legs, expected 1 to %d", kv.ErrInvalid, len(legs), MaxLegCount)
+	}
+	stockKeys := make(map[string]bool, len(legs))
+	for index, leg := range legs {
+		if err := validateKey(leg.StockKey, StockPrefix); err != nil {
+			return fmt.Errorf("legs[%d]: %w", index, err)
+		}
+		if err := validatePositive("seat count", leg.SeatCount); err != nil {
+			return fmt.Errorf("legs[%d]: %w", index, err)
+		}
+		if stockKeys[leg.StockKey] {
+			return fmt.Errorf("legs[%d]: %w: stock key %q repeats an earlier leg", index, kv.ErrInvalid, leg.StockKey)
+		}
+		stockKeys[leg.StockKey] = true
+	}
+	return nil
+}
+
+// appendOrder appends "WALLET AMOUNT ROUTE STOCK SEATS [STOCK SEATS ...]", padded with spaces to
+// minimumBytes.
+func appendOrder(buffer []byte, order *Order, minimumBytes int) []byte {
+	end := len(buffer) + minimumBytes
+	buffer = appendKeyAndNumber(buffer, order.WalletKey, order.Amount)
+	buffer = append(buffer, ' ')
+	if order.RouteKey == "" {
+		buffer = append(buffer, noRoute...)
+	}
+	buffer = append(buffer, order.RouteKey...)
+	for _, leg := range order.Legs {
+		buffer = appendKeyAndNumber(append(buffer, ' '), leg.StockKey, leg.SeatCount)
+	}
+	const padding = "                                                                "
+	for len(buffer) < end {
+		buffer = append(buffer, padding[:min(len(padding), end-len(buffer))]...)
+	}
+	return buffer
+}
+
+func appendKeyAndNumber(buffer []byte, key string, number int64) []byte {
+	return strconv.AppendInt(append(append(buffer, key...), ' '), number, 10)
+}
+
+// ParseOrder decodes the value of an order row.
+func ParseOrder(value []byte) (Order, error) {
+	const headerFieldCount = 3
+	fields := strings.Fields(string(value))
+	if len(fields) <= headerFieldCount || len(fields)%2 == 0 {
+		return Order{}, fmt.Errorf("parse order: %d fields, expected WALLET AMOUNT ROUTE and pairs of STOCK SEATS", len(fields))
+	}
+	amount, err := strconv.ParseInt(fields[1], 10, 64)
+	if err != nil {
+		return Order{}, fmt.Errorf("parse order amount: %w", err)
+	}
+	order := Order{WalletKey: fields[0], Amount: amount}
+	if fields[2] != noRoute {
+		order.RouteKey = fields[2]
+	}
+	for index := headerFieldCount; index < len(fields); index += 2 {
+		seatCount, err := strconv.ParseInt(fields[index+1], 10, 64)
+		if err != nil {
+			return Order{}, fmt.Errorf("parse order seat count: %w", err)
+		}
+		order.Legs = append(order.Legs, Leg{StockKey: fields[index], SeatCount: seatCount})
+	}
+	return order, order.Validate()
+}
