@@ -1,19 +1,48 @@
 package storage
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// DefaultMemoryBytes is the default of Options.MemoryBytes.
-const DefaultMemoryBytes = 104 << 20
+// The default and the bounds of Options.MemoryBytes.
+const (
+	DefaultMemoryBytes = 100 << 20
+	MinMemoryBytes     = 256 << 10
+	MaxMemoryBytes     = 64 << 30
+)
+
+// maxBufferBytes bounds a write buffer, and with it the log that a restart applies again.
+const maxBufferBytes = 64 << 20
 
 // Options are the tunable settings of a DiskStore. The zero value selects the defaults.
 type Options struct {
 	// MemoryBytes is the total of the row cache, the write buffers, the key filter and the block
 	// cache. The default keeps about 900,000 counters resident.
 	MemoryBytes int `yaml:"memory_bytes"`
+}
+
+// memoryBudget divides Options.MemoryBytes.
+type memoryBudget struct {
+	// bufferBytes is the record capacity of each of the two write buffers. An index adds a quarter.
+	bufferBytes                              int
+	cacheBytes, filterBytes, blockCacheBytes int
+}
+
+func (o Options) getMemoryBudget() (memoryBudget, error) {
+	total := cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	if total < MinMemoryBytes || total > MaxMemoryBytes {
+		return memoryBudget{}, fmt.Errorf("storage memory is %d bytes, expected %d to %d", total, MinMemoryBytes, MaxMemoryBytes)
+	}
+	return memoryBudget{
+		bufferBytes:     min(total*16/100, maxBufferBytes),
+		cacheBytes:      total * 44 / 100,
+		filterBytes:     total * 12 / 100,
+		blockCacheBytes: total * 4 / 100,
+	}, nil
 }
 
 // Config describes a DiskStore.
@@ -32,9 +61,25 @@ type Config struct {
 	Wake func()
 	// OnFatal is called from any goroutine, possibly more than once, after an I/O error or on
 	// corruption. The error wraps ErrCorrupt, or the cause such as syscall.ENOSPC. It should end
-	// the process. If it returns or is nil, a failed read or install panics, and failed background
-	// work never completes.
+	// the process, and nil selects a panic. If it returns, a failed read or install panics, and
+	// failed background work never completes.
 	OnFatal func(err error)
+}
+
+func (c Config) applyDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Wake == nil {
+		c.Wake = func() {}
+	}
+	if c.OnFatal == nil {
+		c.OnFatal = func(err error) { panic(err) }
+	}
+	return c
 }
 
 // Statistics describes a DiskStore. Counts of events start at Open.

@@ -11,11 +11,15 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math"
+	"strings"
 )
 
 // KeyLimit is the exclusive upper bound of row keys. Client keys and outcome keys sort below it,
 // because the byte 0xff does not occur in UTF-8.
 const KeyLimit = "\xff\xff"
+
+const maxKeyBytes = math.MaxUint16
 
 var (
 	// ErrCorrupt is wrapped by every error that reports damaged or missing files.
@@ -112,8 +116,9 @@ type Digest struct {
 
 // checkKey panics if key is outside the range of row keys.
 func checkKey(key string) {
-	if key == "" || key >= KeyLimit {
-		panic(fmt.Sprintf("storage: key %q, expected a non-empty key below %q", key, KeyLimit))
+	if key == "" || len(key) > maxKeyBytes || strings.HasPrefix(key, KeyLimit) {
+		// The copy keeps key from escaping to the heap in every caller.
+		panic(fmt.Sprintf("storage: key %q, expected 1 to %d bytes below %q", strings.Clone(key), maxKeyBytes, KeyLimit))
 	}
 }
 

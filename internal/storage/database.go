@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Every checkpoint adds one sublevel to Pebble's level 0, and a compaction merges many of them at
+// once. More sublevels lower the write amplification and slow down reads from disk.
+const (
+	// Compaction starts at a random sublevel count in this range, so that the stores on one
+	// machine do not compact at the same time.
+	minCompactionSublevelCount = 6
+	maxCompactionSublevelCount = 10
+	// unpacedSublevelCount is the count from which compactions no longer pause.
+	unpacedSublevelCount = 20
+	// maxSublevelCount is the count at which checkpoints wait for compaction.
+	maxSublevelCount = 30
+)
+
+const (
+	pebbleFormat = pebble.FormatTableFormatV6
+	// memtableBytes is small because all writes are ingested.
+	memtableBytes   = 64 << 10
+	blockBytes      = 8 << 10
+	targetFileBytes = 32 << 20
+	baseLevelBytes  = 256 << 20
+)
+
+func (s *DiskStore) getDatabaseDirectory() string {
+	return s.config.FS.PathJoin(s.config.Directory, "tables")
+}
+
+func (s *DiskStore) getStagingDirectory() string {
+	return s.config.FS.PathJoin(s.config.Directory, "staging")
+}
+
+// openDatabase opens Pebble, reads the checkpoint and removes the tables that a crash left staged.
+func (s *DiskStore) openDatabase() error {
+	options := s.getDatabaseOptions()
+	database, err := pebble.Open(s.getDatabaseDirectory(), options)
+	if err != nil {
+		return err
+	}
+	s.database, s.tableOptions = database, options.MakeWriterOptions(0, database.TableFormat())
+	s.openedDatabase.Store(database)
+	iterator, err := database.NewIter(nil)
+	if err == nil {
+		s.checkpoint, err = readCheckpoint(iterator, s.config.Identity)
+		err = errors.Join(err, iterator.Close())
+	}
+	if err == nil {
+		err = errors.Join(s.config.FS.RemoveAll(s.getStagingDirectory()), s.config.FS.MkdirAll(s.getStagingDirectory(), 0o700))
+	}
+	if err != nil {
+		s.cancel()
+		return errors.Join(err, database.Close())
+	}
+	return nil
+}
+
+func (s *DiskStore) getDatabaseOptions() *pebble.Options {
+	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
+	options := &pebble.Options{
+		FS:                 pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, getUrgency: s.getCompactionUrgency}},
+		FormatMajorVersion: pebbleFormat,
+		DisableWAL:         true,
+		DisableTableStats:  true,
+		CacheSize:          int64(s.memory.blockCacheBytes),
+		MemTableSize:       memtableBytes,
+		// Pebble compares this threshold with twice the sublevel count.
+		L0CompactionThreshold: 2 * compactionSublevelCount,
+		L0StopWritesThreshold: 2 * maxSublevelCount,
+		LBaseMaxBytes:         baseLevelBytes,
+		FlushSplitBytes:       targetFileBytes,
+		Logger:                pebbleLogger{logger: s.config.Logger, onFatal: func(err error) { s.requireSuccess("update manifest", err) }},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if s.ctx.Err() == nil {
+					s.config.OnFatal(s.describeError("compact tables", err))
+				}
+			},
+			// The default ends the process. With a handler, the read returns the error instead.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	for level := range options.Levels {
+		options.TargetFileSizes[level] = targetFileBytes
+		options.Levels[level].BlockSize = blockBytes
+		options.Levels[level].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+	}
+	// A flushable ingestion is not durable without Pebble's own log.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.FileCacheShards = 1
+	// The default scheduler wakes an idle process ten times a second to notice a changed
+	// concurrency limit. The limit here is constant.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.EnsureDefaults()
+	return options
+}
+
+// getSublevelCount may be called on any goroutine, even by a compaction that starts during Open.
+func (s *DiskStore) getSublevelCount() int {
+	database := s.openedDatabase.Load()
+	if database == nil {
+		return 0
+	}
+	return int(database.Metrics().Levels[0].Sublevels)
+}
+
+func (s *DiskStore) getCompactionUrgency() int {
+	return (s.getSublevelCount() - maxCompactionSublevelCount) * 100 / (unpacedSublevelCount - maxCompactionSublevelCount)
+}
+
+// pebbleLogger implements pebble.Logger.
+type pebbleLogger struct {
+	logger *slog.Logger
+	// onFatal does not return.
+	onFatal func(err error)
+}
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf keeps the errors among arguments in the chain, so that the callback can detect ENOSPC.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	err := fmt.Errorf(format, arguments...)
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			err = errors.Join(err, cause)
+		}
+	}
+	l.onFatal(err)
+}

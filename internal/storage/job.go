@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// job is a background goroutine of a DiskStore.
+type job struct {
+	cancel       context.CancelFunc
+	done         chan struct{}
+	hasSucceeded atomic.Bool
+}
+
+// startJob runs work in the background. Its error is fatal unless the job was canceled.
+func (s *DiskStore) startJob(action string, work func(ctx context.Context) error) *job {
+	ctx, cancel := context.WithCancel(s.ctx)
+	started := &job{cancel: cancel, done: make(chan struct{})}
+	s.jobs.Go(func() {
+		defer close(started.done)
+		defer cancel()
+		switch err := work(ctx); {
+		case err == nil:
+			started.hasSucceeded.Store(true)
+			s.config.Wake()
+		case ctx.Err() == nil:
+			s.config.OnFatal(s.describeError(action, err))
+		}
+	})
+	return started
+}
+
+// stopJob cancels the job and waits for it to end.
+func (j *job) stopJob() {
+	j.cancel()
+	<-j.done
+}
+
+// requireSuccess returns only if err is nil. A failed read must never look like an absent row.
+func (s *DiskStore) requireSuccess(action string, err error) {
+	if err != nil {
+		err = s.describeError(action, err)
+		s.config.OnFatal(err)
+		panic(err)
+	}
+}
+
+// describeError names the store and the action, and adds ErrCorrupt if it applies.
+func (s *DiskStore) describeError(action string, err error) error {
+	if !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return fmt.Errorf("storage in %s: %s: %w", s.config.Directory, action, err)
+}

@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// pieceBytes is the unit of background work: about a millisecond of CPU time, and a write that
+	// a log sync can wait behind.
+	pieceBytes = 256 << 10
+	// maxWriteDelay is the pause after each piece of a table without backlog, for 2 MB/s.
+	maxWriteDelay = 125 * time.Millisecond
+	// readDelay is the pause after each piece of a background scan.
+	readDelay = time.Millisecond
+)
+
+// waitForDelay returns after delay, or earlier with the error of ctx.
+func waitForDelay(ctx context.Context, delay time.Duration) error {
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// readPacer makes a background scan yield to the event loop.
+type readPacer struct {
+	ctx       context.Context
+	byteCount int
+}
+
+// paceRow accounts for one row, and returns false once the scan is canceled.
+func (p *readPacer) paceRow(key string, value []byte) bool {
+	if p.byteCount += len(key) + len(value); p.byteCount < pieceBytes {
+		return true
+	}
+	p.byteCount = 0
+	return waitForDelay(p.ctx, readDelay) == nil
+}
+
+// writePacer spreads table writes over time, so that processes which share a disk and CPUs do not
+// delay each other's log syncs with bursts.
+type writePacer struct {
+	ctx context.Context
+	// getUrgency returns 0 for the longest pauses, up to 100 or more for none.
+	getUrgency func() int
+}
+
+func (p writePacer) wrapFile(file vfs.File) vfs.File {
+	return &pacedFile{File: file, pacer: p, piece: make([]byte, 0, pieceBytes)}
+}
+
+func (p writePacer) waitAfterPiece() error {
+	return waitForDelay(p.ctx, maxWriteDelay*time.Duration(100-max(p.getUrgency(), 0))/100)
+}
+
+// pacedFile writes in pieces. It starts the writeback of each piece and then pauses, so that the
+// final sync has little left to write. The last piece is written by Sync or SyncData.
+type pacedFile struct {
+	vfs.File
+	pacer        writePacer
+	piece        []byte
+	writtenBytes int64
+}
+
+func (f *pacedFile) Write(data []byte) (int, error) {
+	for remaining := data; len(remaining) > 0; {
+		length := min(len(remaining), pieceBytes-len(f.piece))
+		f.piece, remaining = append(f.piece, remaining[:length]...), remaining[length:]
+		if len(f.piece) == pieceBytes {
+			if err := f.writeFullPiece(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(data), nil
+}
+
+func (f *pacedFile) writeFullPiece() error {
+	if err := f.writePiece(); err != nil {
+		return err
+	}
+	if _, err := f.File.SyncTo(f.writtenBytes); err != nil {
+		return err
+	}
+	return f.pacer.waitAfterPiece()
+}
+
+func (f *pacedFile) writePiece() error {
+	length, err := f.File.Write(f.piece)
+	f.writtenBytes += int64(length)
+	f.piece = f.piece[:0]
+	return err
+}
+
+// SyncTo ignores Pebble's own writeback hints, which do not account for the unwritten piece.
+func (f *pacedFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+func (f *pacedFile) Sync() error {
+	if err := f.writePiece(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+func (f *pacedFile) SyncData() error { return f.Sync() }
+
+// compactionCategory is the write category of Pebble's compaction outputs.
+const compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+
+// pacedFS paces the output of compactions.
+type pacedFS struct {
+	vfs.FS
+	pacer writePacer
+}
+
+func (p pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := p.FS.Create(name, category)
+	if err != nil || category != compactionCategory {
+		return file, err
+	}
+	return p.pacer.wrapFile(file), nil
+}

@@ -1,0 +1,38 @@
+package storage
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// region is zeroed memory outside the Go heap. It does not count toward the heap size that paces
+// the garbage collector, and its pages become resident on first use.
+type region[T byte | uint64 | cacheBucket | filterBlock] struct {
+	elements []T
+	mapping  []byte
+}
+
+// allocateRegion maps elementCount elements. Like make, it panics if memory is exhausted.
+func allocateRegion[T byte | uint64 | cacheBucket | filterBlock](elementCount int) region[T] {
+	var element T
+	byteCount := elementCount * int(unsafe.Sizeof(element))
+	mapping, err := unix.Mmap(-1, 0, byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		panic(fmt.Sprintf("storage: map %d bytes: %v", byteCount, err))
+	}
+	adviseHugePages(mapping)
+	return region[T]{elements: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), elementCount), mapping: mapping}
+}
+
+// release unmaps the region. No slice of it may be used afterwards.
+func (r *region[T]) release() {
+	if err := unix.Munmap(r.mapping); err != nil {
+		panic(fmt.Sprintf("storage: unmap %d bytes: %v", len(r.mapping), err))
+	}
+	*r = region[T]{}
+}
+
+// scaleHash maps the high 32 bits of hash to an index below length.
+func scaleHash(hash uint64, length int) int { return int((hash >> 32) * uint64(length) >> 32) }

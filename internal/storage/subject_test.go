@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// testSubject is a Store with the controls that differ between its implementations.
+type testSubject interface {
+	getStore() Store
+	// completeCheckpoint returns once no checkpoint is in progress.
+	completeCheckpoint()
+	// crashStore replaces the store with the one that a restart after a power loss opens.
+	crashStore()
+}
+
+func forEachSubject(t *testing.T, test func(t *testing.T, newSubject func(*testing.T) testSubject)) {
+	t.Run("memory", func(t *testing.T) {
+		test(t, func(*testing.T) testSubject { return &memorySubject{NewMemoryStore(1000)} })
+	})
+	t.Run("disk", func(t *testing.T) {
+		test(t, func(t *testing.T) testSubject { return newDiskSubject(t) })
+	})
+}
+
+type memorySubject struct{ store *MemoryStore }
+
+func (s *memorySubject) getStore() Store     { return s.store }
+func (s *memorySubject) completeCheckpoint() { s.store.CompleteCheckpoint() }
+func (s *memorySubject) crashStore()         { s.store = s.store.CloneDurable() }
+
+// diskSubject has the least memory that a store accepts, so that most rows are on disk only.
+type diskSubject struct {
+	t     *testing.T
+	fs    *vfs.MemFS
+	store *DiskStore
+}
+
+func getTestConfig(fs vfs.FS) Config {
+	return Config{FS: fs, Directory: "node/store", Identity: "test 0.0", Options: Options{MemoryBytes: MinMemoryBytes}}
+}
+
+func newDiskSubject(t *testing.T) *diskSubject {
+	subject := &diskSubject{t: t, fs: vfs.NewCrashableMem()}
+	subject.store = openStore(t, getTestConfig(subject.fs))
+	t.Cleanup(func() { requireNoError(t, subject.store.Close()) })
+	return subject
+}
+
+func (s *diskSubject) getStore() Store { return s.store }
+
+func (s *diskSubject) completeCheckpoint() { waitForCheckpoint(s.t, s.store) }
+
+func (s *diskSubject) crashStore() {
+	s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{})
+	requireNoError(s.t, s.store.Close())
+	s.store = openStore(s.t, getTestConfig(s.fs))
+}
+
+func openStore(t testing.TB, config Config) *DiskStore {
+	t.Helper()
+	store, err := Open(config)
+	requireNoError(t, err)
+	return store
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t testing.TB, description string, isDone func() bool) {
+	t.Helper()
+	const timeout = time.Minute
+	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout of %v waiting for %s", timeout, description)
+		}
+	}
+}
+
+func waitForCheckpoint(t testing.TB, store *DiskStore) {
+	t.Helper()
+	waitUntil(t, "the checkpoint", func() bool {
+		store.Poll()
+		return !store.IsCheckpointing()
+	})
+}
+
+func waitForWarmup(t testing.TB, store *DiskStore) {
+	t.Helper()
+	waitUntil(t, "the warm-up", func() bool {
+		store.Poll()
+		return store.warmup == nil
+	})
+}
+
+func getTestKey(index int) string { return fmt.Sprintf("row/%06d", index) }
+
+func putRows(store Store, count int, value string) {
+	for index := range count {
+		store.Put(getTestKey(index), []byte(value))
+	}
+}
+
+func writeCheckpoint(subject testSubject, index uint64) Checkpoint {
+	checkpoint := Checkpoint{Index: index, Term: 1, Metadata: []byte("metadata")}
+	subject.getStore().BeginCheckpoint(checkpoint)
+	subject.completeCheckpoint()
+	return checkpoint
+}
+
+func computeDigest(store Store, appliedIndex uint64) Digest {
+	result := make(chan Digest, 1)
+	store.BeginDigest(appliedIndex, func(digest Digest) { result <- digest })
+	return <-result
+}
+
+// stageSnapshot copies reader to a staged snapshot of target, and closes it.
+func stageSnapshot(t testing.TB, reader SnapshotReader, target Store) SnapshotWriter {
+	defer reader.Close()
+	writer := target.StageSnapshot(reader.GetCheckpoint())
+	var chunk []byte
+	for isLast := false; !isLast; {
+		chunk, isLast = reader.AppendChunk(chunk[:0], 4<<10)
+		requireNoError(t, writer.WriteChunk(chunk, isLast))
+	}
+	waitUntil(t, "the staged snapshot", writer.IsStaged)
+	return writer
+}

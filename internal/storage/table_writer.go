@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxStagedTableBytes bounds the rows of one staged table, before compression.
+const maxStagedTableBytes = 64 << 20
+
+// tableWriter writes ascending rows to staged tables, which Pebble can ingest atomically.
+type tableWriter struct {
+	fs      vfs.FS
+	options sstable.WriterOptions
+	pacer   writePacer
+	// pathPrefix is unique among the writers of a store.
+	pathPrefix string
+	paths      []string
+	table      *sstable.Writer
+	tableBytes int
+}
+
+func (s *DiskStore) newTableWriter(pacer writePacer) *tableWriter {
+	return &tableWriter{
+		fs:         s.config.FS,
+		options:    s.tableOptions,
+		pacer:      pacer,
+		pathPrefix: s.config.FS.PathJoin(s.getStagingDirectory(), fmt.Sprint(s.tableWriterCount.Add(1))),
+	}
+}
+
+// writeRow adds a row or a tombstone.
+func (w *tableWriter) writeRow(key string, value []byte, isDeleted bool) error {
+	if w.table == nil || w.tableBytes >= maxStagedTableBytes {
+		if err := w.startTable(); err != nil {
+			return err
+		}
+	}
+	w.tableBytes += len(key) + len(value)
+	if isDeleted {
+		return w.table.Delete(viewBytes(key))
+	}
+	return w.table.Set(viewBytes(key), value)
+}
+
+func (w *tableWriter) startTable() error {
+	if err := w.closeTable(); err != nil {
+		return err
+	}
+	path := fmt.Sprintf("%s-%d.sst", w.pathPrefix, len(w.paths))
+	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.paths = append(w.paths, path)
+	w.table, w.tableBytes = sstable.NewWriter(objstorageprovider.NewFileWritable(w.pacer.wrapFile(file)), w.options), 0
+	return nil
+}
+
+// closeTable syncs and closes the open table, if there is one.
+func (w *tableWriter) closeTable() error {
+	if w.table == nil {
+		return nil
+	}
+	table := w.table
+	w.table = nil
+	return table.Close()
+}
+
+// finishTables adds the checkpoint record, which follows all rows, and syncs the last table.
+func (w *tableWriter) finishTables(checkpointRecord []byte) error {
+	if err := w.writeRow(checkpointKey, checkpointRecord, false); err != nil {
+		return err
+	}
+	return w.closeTable()
+}
+
+// discardTables removes the tables of a writer whose output is not ingested.
+func (w *tableWriter) discardTables() error {
+	// The error of an incomplete table repeats the one that made the caller discard it.
+	_ = w.closeTable()
+	var err error
+	for _, path := range w.paths {
+		err = errors.Join(err, w.fs.RemoveAll(path))
+	}
+	return err
+}

@@ -1,0 +1,179 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+)
+
+const (
+	// A record is a header (key length in 2 bytes, value length in 4), the key and the value.
+	recordHeaderBytes = 6
+	// These value lengths mark a deleted key, and a record that a later one replaced.
+	tombstoneLength  = math.MaxUint32
+	supersededLength = math.MaxUint32 - 1
+
+	// bufferBytesPerSlot sizes the index for rows that average 43 bytes or more.
+	bufferBytesPerSlot = 32
+	// bufferSlackBytes is address space for the log entry that takes a buffer past its bound.
+	bufferSlackBytes = 8 << 20
+	slotOffsetMask   = 1<<32 - 1
+)
+
+// recordArena is a sequence of records, each named by its offset.
+type recordArena []byte
+
+func (a recordArena) getKey(offset uint32) string {
+	start := offset + recordHeaderBytes
+	return viewString(a[start : start+uint32(binary.LittleEndian.Uint16(a[offset:]))])
+}
+
+func (a recordArena) getValueLength(offset uint32) uint32 {
+	return binary.LittleEndian.Uint32(a[offset+2:])
+}
+
+func (a recordArena) setValueLength(offset, length uint32) {
+	binary.LittleEndian.PutUint32(a[offset+2:], length)
+}
+
+// getValue returns the value of a record that is not superseded.
+func (a recordArena) getValue(offset uint32) (value []byte, isDeleted bool) {
+	length := a.getValueLength(offset)
+	if length == tombstoneLength {
+		return nil, true
+	}
+	start := offset + recordHeaderBytes + uint32(binary.LittleEndian.Uint16(a[offset:]))
+	return a[start : start+length : start+length], false
+}
+
+// writeBuffer holds the latest write to each key since a checkpoint began. It has a hash index
+// for lookups and sorted runs for ordered iteration.
+type writeBuffer struct {
+	records recordArena
+	// slots is a linear-probing table. A used slot has the high 32 bits of the key hash above the
+	// record offset plus 1.
+	slots    []uint64
+	keyCount int
+	order    sortedRuns
+
+	capacityBytes int
+	// records and slots start in these regions, and move to the Go heap if they outgrow them.
+	recordRegion region[byte]
+	slotRegion   region[uint64]
+}
+
+func newWriteBuffer(capacityBytes int) *writeBuffer {
+	buffer := &writeBuffer{
+		capacityBytes: capacityBytes,
+		recordRegion:  allocateRegion[byte](capacityBytes + bufferSlackBytes),
+		slotRegion:    allocateRegion[uint64](capacityBytes / bufferBytesPerSlot),
+	}
+	buffer.removeAllRecords()
+	return buffer
+}
+
+func (b *writeBuffer) release() {
+	b.recordRegion.release()
+	b.slotRegion.release()
+}
+
+func (b *writeBuffer) removeAllRecords() {
+	if b.keyCount > 0 {
+		clear(b.slotRegion.elements)
+	}
+	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements, 0
+	b.order.removeAllOffsets()
+}
+
+// getFillPercent returns how close the records or the index are to their bound. It may exceed 100.
+func (b *writeBuffer) getFillPercent() int {
+	keyCapacity := len(b.slotRegion.elements) * 3 / 4
+	return max(len(b.records)*100/b.capacityBytes, b.keyCount*100/keyCapacity)
+}
+
+func getSlotOffset(slot uint64) uint32 { return uint32(slot) - 1 }
+
+// findSlot returns the slot of key, or the empty slot where it belongs.
+func (b *writeBuffer) findSlot(hash uint64, key string) *uint64 {
+	for index := scaleHash(hash, len(b.slots)); ; index++ {
+		if index == len(b.slots) {
+			index = 0
+		}
+		slot := &b.slots[index]
+		if *slot == 0 || (*slot^hash)&^slotOffsetMask == 0 && b.records.getKey(getSlotOffset(*slot)) == key {
+			return slot
+		}
+	}
+}
+
+// findRecord returns the offset of the latest record of key.
+func (b *writeBuffer) findRecord(hash uint64, key string) (offset uint32, found bool) {
+	if b.keyCount == 0 {
+		return 0, false
+	}
+	slot := *b.findSlot(hash, key)
+	return getSlotOffset(slot), slot != 0
+}
+
+// putRecord records a write and returns the offset of its record. valueLength is len(value), or
+// tombstoneLength with a nil value.
+func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, valueLength uint32) uint32 {
+	if b.keyCount >= len(b.slots)*7/8 {
+		b.growIndex()
+	}
+	slot := b.findSlot(hash, key)
+	if *slot == 0 {
+		b.keyCount++
+	} else {
+		offset := getSlotOffset(*slot)
+		if previous, _ := b.records.getValue(offset); len(value) <= len(previous) {
+			copy(previous, value)
+			b.records.setValueLength(offset, valueLength)
+			return offset
+		}
+		b.records.setValueLength(offset, supersededLength)
+	}
+	offset := b.appendRecord(key, value, valueLength)
+	*slot = hash&^slotOffsetMask | uint64(offset+1)
+	return offset
+}
+
+func (b *writeBuffer) appendRecord(key string, value []byte, valueLength uint32) uint32 {
+	offset := len(b.records)
+	if uint64(offset)+uint64(recordHeaderBytes+len(key)+len(value)) >= supersededLength {
+		panic(fmt.Sprintf("storage: %d bytes written without a checkpoint, the bound is %d", offset, b.capacityBytes))
+	}
+	records := binary.LittleEndian.AppendUint16(b.records, uint16(len(key)))
+	records = binary.LittleEndian.AppendUint32(records, valueLength)
+	b.records = append(append(records, key...), value...)
+	b.order.addOffset(b.records, uint32(offset))
+	return uint32(offset)
+}
+
+func (b *writeBuffer) growIndex() {
+	previous := b.slots
+	b.slots = make([]uint64, 2*len(previous))
+	for _, slot := range previous {
+		if slot != 0 {
+			*b.findSlot(slot, b.records.getKey(getSlotOffset(slot))) = slot
+		}
+	}
+}
+
+// getSortedRecords returns a view that is valid until the next write. If no write follows, any
+// goroutine may read it.
+func (b *writeBuffer) getSortedRecords() sortedRecords {
+	return sortedRecords{records: b.records, offsets: b.order.getSortedOffsets(b.records)}
+}
+
+// sortedRecords is the content of a writeBuffer. Each runLength offsets are sorted by key.
+type sortedRecords struct {
+	records recordArena
+	offsets []uint32
+}
+
+// clone returns a copy that does not depend on the buffer.
+func (s sortedRecords) clone() sortedRecords {
+	return sortedRecords{records: slices.Clone(s.records), offsets: slices.Clone(s.offsets)}
+}
