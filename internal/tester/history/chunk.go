@@ -1,0 +1,117 @@
+package history
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/codec"
+)
+
+const (
+	offsetBits = 23
+	// A recorder's chunks grow from minChunkBytes to maxChunkBytes, so that a small history stays small.
+	minChunkBytes = 8 << 10
+	maxChunkBytes = 1 << offsetBits
+)
+
+// chunk is a sequence of length-prefixed records. Each starts at an offset below maxChunkBytes.
+type chunk struct {
+	generator   int
+	recordCount int
+	data        []byte
+}
+
+func (c *chunk) hasRoom(recordBytes int) bool {
+	return len(c.data)+binary.MaxVarintLen32+recordBytes <= min(cap(c.data), maxChunkBytes)
+}
+
+func (h *History) addChunk(previous *chunk, recordBytes int) *chunk {
+	capacity := minChunkBytes
+	if previous != nil {
+		capacity = min(4*cap(previous.data), maxChunkBytes)
+	}
+	added := &chunk{data: allocateChunk(max(capacity, binary.MaxVarintLen32+recordBytes))[:0]}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.chunks = append(h.chunks, added)
+	return added
+}
+
+func allocateChunk(byteCount int) []byte { return make([]byte, byteCount) }
+
+// Position locates a record in its History. It fits in 48 bits.
+type Position uint64
+
+// GetChunkCount returns the number of chunks, which can be visited concurrently.
+func (h *History) GetChunkCount() int { return len(h.chunks) }
+
+// GetRecordCount returns the number of records.
+func (h *History) GetRecordCount() int {
+	recordCount := 0
+	for _, c := range h.chunks {
+		recordCount += c.recordCount
+	}
+	return recordCount
+}
+
+// GetByteCount returns the size of the encoded records.
+func (h *History) GetByteCount() int {
+	byteCount := 0
+	for _, c := range h.chunks {
+		byteCount += len(c.data)
+	}
+	return byteCount
+}
+
+// VisitChunk decodes into record each record of a chunk that has one of kinds, and calls visit.
+func (h *History) VisitChunk(chunkIndex int, kinds KindSet, record *Record, visit func()) {
+	if err := h.decodeChunk(chunkIndex, kinds, record, visit); err != nil {
+		panic(fmt.Sprintf("visit history chunk: %v", err))
+	}
+}
+
+// ReadRecord overwrites record with the one at position.
+func (h *History) ReadRecord(position Position, record *Record) {
+	if _, err := h.decodeAt(position, AllKinds, record); err != nil {
+		panic(fmt.Sprintf("read history record: %v", err))
+	}
+}
+
+func (h *History) decodeChunk(chunkIndex int, kinds KindSet, record *Record, visit func()) error {
+	for offset := 0; offset < len(h.chunks[chunkIndex].data); {
+		if offset >= maxChunkBytes {
+			return fmt.Errorf("chunk %d: record offset %d, the limit is %d", chunkIndex, offset, maxChunkBytes)
+		}
+		byteCount, err := h.decodeAt(Position(chunkIndex<<offsetBits|offset), kinds, record)
+		if err != nil {
+			return err
+		}
+		if kinds.Contains(record.Kind) {
+			visit()
+		}
+		offset += byteCount
+	}
+	return nil
+}
+
+// decodeAt returns the stored size of the record at position. It sets record.Kind, and the other
+// fields if kinds contains that kind.
+func (h *History) decodeAt(position Position, kinds KindSet, record *Record) (byteCount int, err error) {
+	chunkIndex, offset := int(position>>offsetBits), int(position%maxChunkBytes)
+	source := h.chunks[chunkIndex]
+	data := source.data[offset:]
+	length, prefixBytes := binary.Uvarint(data)
+	if prefixBytes <= 0 || length == 0 || length > uint64(len(data)-prefixBytes) {
+		return 0, fmt.Errorf("chunk %d, offset %d: record length %d: %w", chunkIndex, offset, length, codec.ErrMalformed)
+	}
+	byteCount = prefixBytes + int(length)
+	record.Kind = Kind(data[prefixBytes])
+	if kinds != AllKinds && !kinds.Contains(record.Kind) {
+		return byteCount, nil
+	}
+	if err := record.decode(data[prefixBytes:byteCount]); err != nil {
+		return 0, fmt.Errorf("chunk %d, offset %d: %w", chunkIndex, offset, err)
+	}
+	record.Position, record.Generator = position, source.generator
+	return byteCount, nil
+}

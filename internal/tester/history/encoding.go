@@ -1,0 +1,248 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// MaxItemCount limits the keys of a read or scan, and the reads and the operations of a request.
+const MaxItemCount = 1<<15 - 1
+
+// createFlag is set in the kind byte of an addition that may create its counter.
+const createFlag = 0x80
+
+// resize returns length elements with unspecified contents, reusing those of elements.
+func resize[T any](elements []T, length int) []T {
+	if length <= cap(elements) {
+		return elements[:length]
+	}
+	return slices.Grow(elements[:cap(elements)], length-cap(elements))[:length]
+}
+
+func readItemCount(r *codec.Reader) int {
+	itemCount := r.ReadCount()
+	if itemCount > MaxItemCount {
+		r.Fail()
+		return 0
+	}
+	return itemCount
+}
+
+func (record *Record) decode(data []byte) error {
+	r := codec.NewReader(data)
+	record.Kind, record.Interval = Kind(r.ReadUint8()), Interval{}
+	record.Requests, record.Entries, record.Bounds = record.Requests[:0], record.Entries[:0], record.Bounds[:0]
+	if CallKinds.Contains(record.Kind) {
+		record.Invoked = time.Duration(r.ReadInt())
+		record.Completed = record.Invoked + time.Duration(r.ReadInt())
+	}
+	switch record.Kind {
+	case KindCommit, KindTransact:
+		record.readTransaction(&r)
+	case KindGetOutcome, KindResolveOutcome:
+		record.readAnswer(&r)
+	case KindRead:
+		record.Timestamp = r.ReadUint()
+		record.Entries = readEntries(&r, record.Entries, readItemCount(&r))
+	case KindBounds:
+		record.readBounds(&r)
+	case KindScan:
+		r.ReadFlags(&record.HasMore)
+		record.Prefix, record.StartAfter = r.ReadString(), r.ReadString()
+		record.Entries = readEntries(&r, record.Entries, readItemCount(&r))
+	case KindInitialRow, KindFinalRow:
+		record.Entries, record.Assets = readEntries(&r, record.Entries, 1), readAssets(&r)
+	case KindBackupRow:
+		record.Timestamp, record.Entries = r.ReadUint(), readEntries(&r, record.Entries, 1)
+	case KindBackupOutcome:
+		record.Timestamp = r.ReadUint()
+		record.readAnswer(&r)
+	default:
+		r.Fail()
+	}
+	return r.Finish()
+}
+
+func appendAnswer(buffer []byte, transactionID string, outcome *kv.Outcome, isMismatch bool) []byte {
+	buffer = append(codec.AppendBytes(buffer, transactionID), byte(outcome.Status))
+	if !outcome.Status.IsFinal() {
+		return append(buffer, byte(outcome.Refusal))
+	}
+	buffer = codec.AppendFlags(buffer, outcome.IsDuplicate, isMismatch)
+	buffer = codec.AppendFixed(codec.AppendUint(buffer, outcome.Timestamp), outcome.RequestHash)
+	if outcome.Status != kv.StatusRejected {
+		return buffer
+	}
+	buffer = codec.AppendInt(append(buffer, byte(outcome.Failure.Reason)), int64(outcome.Failure.OperationIndex))
+	return codec.AppendBytes(buffer, outcome.Failure.Key)
+}
+
+func (record *Record) readAnswer(r *codec.Reader) {
+	record.TransactionID, record.IsMismatch = r.ReadString(), false
+	outcome := &record.Outcome
+	*outcome = kv.Outcome{Status: kv.Status(r.ReadUint8())}
+	if !outcome.Status.IsFinal() {
+		outcome.Refusal = kv.RefusalReason(r.ReadUint8())
+		return
+	}
+	r.ReadFlags(&outcome.IsDuplicate, &record.IsMismatch)
+	outcome.Timestamp, outcome.RequestHash = r.ReadUint(), r.ReadFixed()
+	if outcome.Status == kv.StatusRejected {
+		outcome.Failure = kv.Failure{Reason: kv.FailureReason(r.ReadUint8()), OperationIndex: int(r.ReadInt()), Key: r.ReadString()}
+	}
+}
+
+// appendAttempt stores the hash relative to that of the answer, so that it usually takes one byte.
+func appendAttempt(buffer []byte, attempt *Attempt, answerHash uint64) []byte {
+	buffer = appendEntries(codec.AppendUint(buffer, attempt.Hash^answerHash), attempt.Reads)
+	buffer = codec.AppendCount(buffer, len(attempt.Operations))
+	for index := range attempt.Operations {
+		buffer = appendOperation(buffer, &attempt.Operations[index])
+	}
+	return buffer
+}
+
+func (record *Record) readTransaction(r *codec.Reader) {
+	record.readAnswer(r)
+	record.Assets = readAssets(r)
+	record.Requests = resize(record.Requests, r.ReadCount())
+	if record.Kind == KindCommit && len(record.Requests) != 1 {
+		r.Fail()
+	}
+	for index := range record.Requests {
+		request := &record.Requests[index]
+		request.Hash = r.ReadUint() ^ record.Outcome.RequestHash
+		request.Reads = readEntries(r, request.Reads, readItemCount(r))
+		request.Operations = resize(request.Operations, readItemCount(r))
+		for operationIndex := range request.Operations {
+			readOperation(r, &request.Operations[operationIndex])
+		}
+	}
+}
+
+func appendOperation(buffer []byte, operation *kv.Operation) []byte {
+	tag, create := byte(operation.Kind), operation.Kind == kv.OperationAdd && operation.Create
+	if create {
+		tag |= createFlag
+	}
+	buffer = codec.AppendBytes(append(buffer, tag), operation.Key)
+	switch {
+	case operation.Kind == kv.OperationPut:
+		return appendValue(buffer, operation.Value)
+	case operation.Kind == kv.OperationPutCounter || create:
+		return appendLimits(codec.AppendInt(buffer, operation.Number), operation.Min, operation.Max)
+	case operation.Kind == kv.OperationAdd:
+		return codec.AppendInt(buffer, operation.Number)
+	case operation.Kind == kv.OperationCheckVersion:
+		return appendVersion(buffer, operation.Version)
+	}
+	return buffer
+}
+
+func readOperation(r *codec.Reader, operation *Operation) {
+	tag := r.ReadUint8()
+	*operation = Operation{Kind: kv.OperationKind(tag &^ createFlag), Create: tag&createFlag != 0, Key: r.ReadString()}
+	switch {
+	case operation.Kind == kv.OperationPut:
+		operation.Value = readValue(r)
+	case operation.Kind == kv.OperationPutCounter || operation.Create:
+		operation.Number = r.ReadInt()
+		operation.Min, operation.Max = readLimits(r)
+	case operation.Kind == kv.OperationAdd:
+		operation.Number = r.ReadInt()
+	case operation.Kind == kv.OperationCheckVersion:
+		operation.Version = readVersion(r)
+	}
+}
+
+func appendEntries(buffer []byte, entries []kv.Entry) []byte {
+	buffer = codec.AppendCount(buffer, len(entries))
+	for index := range entries {
+		buffer = appendEntry(buffer, entries[index].Key, &entries[index].Row)
+	}
+	return buffer
+}
+
+func appendEntry(buffer []byte, key string, row *kv.Row) []byte {
+	buffer = append(codec.AppendBytes(buffer, key), byte(row.Kind))
+	switch row.Kind {
+	case kv.RowBytes:
+		return appendValue(appendVersion(buffer, row.Version), row.Value)
+	case kv.RowCounter:
+		return appendLimits(codec.AppendInt(appendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
+	default:
+		return buffer
+	}
+}
+
+func readEntries(r *codec.Reader, entries []Entry, entryCount int) []Entry {
+	entries = resize(entries, entryCount)
+	for index := range entries {
+		entries[index].Key = r.ReadString()
+		row := &entries[index].Row
+		*row = Row{Kind: kv.RowKind(r.ReadUint8())}
+		switch row.Kind {
+		case kv.RowBytes:
+			row.Version, row.Value = readVersion(r), readValue(r)
+		case kv.RowCounter:
+			row.Version, row.Counter = readVersion(r), r.ReadInt()
+			row.Min, row.Max = readLimits(r)
+		default:
+		}
+	}
+	return entries
+}
+
+func appendBounds(buffer []byte, key string, bounds *kv.Bounds) []byte {
+	buffer = codec.AppendFlags(codec.AppendBytes(buffer, key), bounds.MayBeCounter, bounds.MayBeMissing)
+	buffer = codec.AppendInt(codec.AppendInt(buffer, bounds.Lowest), bounds.Highest-bounds.Lowest)
+	return codec.AppendUint(buffer, bounds.Timestamp)
+}
+
+func (record *Record) readBounds(r *codec.Reader) {
+	r.ReadFlags(&record.IsIdle)
+	record.Bounds = resize(record.Bounds, readItemCount(r))
+	for index := range record.Bounds {
+		bounds := &record.Bounds[index]
+		bounds.Key = r.ReadString()
+		r.ReadFlags(&bounds.MayBeCounter, &bounds.MayBeMissing)
+		bounds.Lowest = r.ReadInt()
+		bounds.Highest, bounds.Timestamp = bounds.Lowest+r.ReadInt(), r.ReadUint()
+	}
+}
+
+func appendValue(buffer, content []byte) []byte {
+	value := digestValue(content)
+	return codec.AppendFixed(codec.AppendCount(buffer, value.Length), value.Digest)
+}
+
+func readValue(r *codec.Reader) Value {
+	return Value{Length: r.ReadBounded(math.MaxInt32), Digest: r.ReadFixed()}
+}
+
+// appendLimits stores maximum as its distance from MaxInt64, so that the default takes one byte.
+func appendLimits(buffer []byte, minimum, maximum int64) []byte {
+	return codec.AppendUint(codec.AppendInt(buffer, minimum), uint64(math.MaxInt64-maximum))
+}
+
+func readLimits(r *codec.Reader) (minimum, maximum int64) {
+	return r.ReadInt(), math.MaxInt64 - int64(r.ReadUint())
+}
+
+func appendVersion(buffer []byte, version kv.Version) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, version.Timestamp), version.DeltaCount)
+}
+
+func readVersion(r *codec.Reader) kv.Version {
+	return kv.Version{Timestamp: r.ReadUint(), DeltaCount: r.ReadUint()}
+}
+
+func appendAssets(buffer []byte, assets Assets) []byte {
+	return codec.AppendInt(codec.AppendInt(buffer, assets.Seats), assets.Money)
+}
+
+func readAssets(r *codec.Reader) Assets { return Assets{Seats: r.ReadInt(), Money: r.ReadInt()} }

@@ -1,0 +1,185 @@
+// Package history records what clients sent to the store and what they received.
+//
+// A History has small metadata (initial ranges, faults, audits, backups) and a list of chunks of
+// encoded records. Chunks contain no pointers, so the garbage collector does not scan them, and
+// recording does no I/O. Each goroutine records through its own Recorder.
+//
+// All times are durations since the start of the run, on one monotonic clock per History.
+package history
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Assets are the quantities that transactions move but do not create or destroy.
+type Assets struct {
+	Seats int64 `json:"seats"`
+	Money int64 `json:"money"`
+}
+
+// Add adds multiplier times other to the assets.
+func (a *Assets) Add(other Assets, multiplier int64) {
+	a.Seats += other.Seats * multiplier
+	a.Money += other.Money * multiplier
+}
+
+// Config describes a run.
+type Config struct {
+	// Name identifies the run in reports.
+	Name string
+	// OmitsMinTimestamp is true if clients do not send min_timestamp. Timestamps then need not follow
+	// real-time order, and the checker searches for a valid order, which only a small history allows.
+	OmitsMinTimestamp bool
+	// ListPrefix, if not empty, starts the keys of append-only lists: each write to one follows a
+	// read of it in the same Transact, and stores a value that the key never had before.
+	ListPrefix string
+	// GetAssets returns the assets that an existing row holds. It is called concurrently, for
+	// initial and final rows. If it is nil, conservation is not checked.
+	GetAssets func(key string, row kv.Row) Assets
+}
+
+// Fault is one injected fault.
+type Fault struct {
+	Kind string `json:"kind"`
+	// Target is the target as scheduled, and Nodes are the SHARD.REPLICA names that it selected.
+	Target string        `json:"target"`
+	Nodes  []string      `json:"nodes"`
+	Start  time.Duration `json:"start_ns"`
+	// End is the time at which the fault was undone.
+	End time.Duration `json:"end_ns"`
+	// Error says why a scheduled fault did not take effect. It makes the verdict inconclusive.
+	Error string `json:"error,omitempty"`
+}
+
+// Audit is the state of one replica once the cluster is healed and idle.
+type Audit struct {
+	Shard        int    `json:"shard"`
+	Replica      int    `json:"replica"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// Digest is a hash of all rows as of AppliedIndex.
+	Digest string `json:"digest"`
+	// LockCount counts locks, reservations and waiters.
+	LockCount     int `json:"lock_count"`
+	PreparedCount int `json:"prepared_count"`
+	DecisionCount int `json:"decision_count"`
+}
+
+// Backup is a completed backup. Its contents are recorded with RecordBackupRow and
+// RecordBackupOutcome.
+type Backup struct {
+	Timestamp uint64        `json:"timestamp"`
+	Invoked   time.Duration `json:"invoked_ns"`
+	// Generator is set by Merge.
+	Generator int `json:"generator"`
+}
+
+// Metadata is the part of a history that is not in chunks.
+type Metadata struct {
+	Name              string `json:"name"`
+	OmitsMinTimestamp bool   `json:"omits_min_timestamp"`
+	ListPrefix        string `json:"list_prefix"`
+	HasAssets         bool   `json:"has_assets"`
+	HasFinalState     bool   `json:"has_final_state"`
+	// GeneratorCount is the number of merged histories. Times compare only within one generator.
+	GeneratorCount int            `json:"generator_count"`
+	InitialRanges  []InitialRange `json:"initial_ranges"`
+	Faults         []Fault        `json:"faults"`
+	Audits         []Audit        `json:"audits"`
+	Backups        []Backup       `json:"backups"`
+}
+
+// History is the record of one run. NewRecorder and the Add and Mark methods are safe for concurrent
+// use. Everything else requires that recording has ended.
+type History struct {
+	Metadata Metadata
+
+	getAssets func(key string, row kv.Row) Assets
+	mutex     sync.Mutex
+	chunks    []*chunk
+}
+
+// New returns an empty history.
+func New(config Config) *History {
+	return &History{
+		Metadata: Metadata{
+			Name:              config.Name,
+			OmitsMinTimestamp: config.OmitsMinTimestamp,
+			ListPrefix:        config.ListPrefix,
+			HasAssets:         config.GetAssets != nil,
+			GeneratorCount:    1,
+		},
+		getAssets: config.GetAssets,
+	}
+}
+
+// AddFault records a fault that has ended or has failed.
+func (h *History) AddFault(fault Fault) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.Metadata.Faults = append(h.Metadata.Faults, fault)
+}
+
+// AddAudit records the idle state of one replica. Record all three replicas of each shard, after
+// waiting for their applied indexes to converge.
+func (h *History) AddAudit(audit Audit) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.Metadata.Audits = append(h.Metadata.Audits, audit)
+}
+
+// AddBackup records a completed backup of the whole cluster.
+func (h *History) AddBackup(backup Backup) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.Metadata.Backups = append(h.Metadata.Backups, backup)
+}
+
+// MarkFinalStateComplete declares that RecordFinalRow has been called for every row of the run.
+// Without it the verdict is at best inconclusive.
+func (h *History) MarkFinalStateComplete() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.Metadata.HasFinalState = true
+}
+
+// Merge combines the histories of several load generators that ran against one cluster. The result
+// shares their memory. The initial and final state must be in exactly one of them.
+func Merge(histories ...*History) *History {
+	merged := &History{}
+	for _, part := range histories {
+		for _, source := range part.chunks {
+			shifted := *source
+			shifted.generator += merged.Metadata.GeneratorCount
+			merged.chunks = append(merged.chunks, &shifted)
+		}
+		merged.Metadata.merge(&part.Metadata)
+	}
+	return merged
+}
+
+func (m *Metadata) merge(part *Metadata) {
+	if m.GeneratorCount == 0 {
+		m.Name, m.ListPrefix, m.HasAssets = part.Name, part.ListPrefix, part.HasAssets
+	}
+	m.OmitsMinTimestamp = m.OmitsMinTimestamp || part.OmitsMinTimestamp
+	m.HasFinalState = m.HasFinalState || part.HasFinalState
+	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)
+	m.Faults = slices.Concat(m.Faults, part.Faults)
+	m.Audits = slices.Concat(m.Audits, part.Audits)
+	for _, backup := range part.Backups {
+		backup.Generator += m.GeneratorCount
+		m.Backups = append(m.Backups, backup)
+	}
+	m.GeneratorCount += part.GeneratorCount
+}
+
+func (h *History) getRowAssets(key string, row kv.Row) Assets {
+	if h.getAssets == nil || !row.Exists() {
+		return Assets{}
+	}
+	return h.getAssets(key, row)
+}

@@ -1,0 +1,131 @@
+package history
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Kind is the type of a Record.
+type Kind uint8
+
+// The record kinds. The numeric values are part of the file format.
+const (
+	KindCommit Kind = iota + 1
+	KindTransact
+	KindGetOutcome
+	KindResolveOutcome
+	KindRead
+	KindBounds
+	KindScan
+	KindInitialRow
+	KindFinalRow
+	KindBackupRow
+	KindBackupOutcome
+)
+
+// KindSet has bit k set for each Kind k in it.
+type KindSet uint16
+
+// Sets of related kinds.
+const (
+	TransactionKinds KindSet = 1<<KindCommit | 1<<KindTransact
+	QueryKinds       KindSet = 1<<KindGetOutcome | 1<<KindResolveOutcome
+	// CallKinds are the client calls, which have an Interval.
+	CallKinds KindSet = TransactionKinds | QueryKinds | 1<<KindRead | 1<<KindBounds | 1<<KindScan
+	RowKinds  KindSet = 1<<KindInitialRow | 1<<KindFinalRow | 1<<KindBackupRow
+	AllKinds  KindSet = math.MaxUint16
+)
+
+// Contains reports whether kind is in the set.
+func (s KindSet) Contains(kind Kind) bool { return s&(1<<kind) != 0 }
+
+// MaxVerbatimBytes is the length up to which a Value holds the bytes themselves.
+const MaxVerbatimBytes = 8
+
+// Value stands for the content of a bytes row. The checker only compares values, so a history keeps
+// a 64-bit hash of a long one.
+type Value struct {
+	Length int `json:"length"`
+	// Digest is the content in little-endian order, or its hash if Length exceeds MaxVerbatimBytes.
+	Digest uint64 `json:"digest"`
+}
+
+func digestValue(content []byte) Value {
+	if len(content) > MaxVerbatimBytes {
+		return Value{Length: len(content), Digest: xxhash.Sum64(content)}
+	}
+	var padded [MaxVerbatimBytes]byte
+	copy(padded[:], content)
+	return Value{Length: len(content), Digest: binary.LittleEndian.Uint64(padded[:])}
+}
+
+// Row is a kv.Row in comparable form. The fields that its Kind does not use are zero.
+type Row struct {
+	Kind    kv.RowKind `json:"kind"`
+	Value   Value      `json:"value"`
+	Counter int64      `json:"counter"`
+	Min     int64      `json:"min"`
+	Max     int64      `json:"max"`
+	Version kv.Version `json:"-"`
+}
+
+// Entry is a Row with its key.
+type Entry struct {
+	Key string
+	Row Row
+}
+
+// Operation is a kv.Operation in comparable form. The fields that its Kind does not use are zero.
+type Operation struct {
+	Kind             kv.OperationKind
+	Create           bool
+	Key              string
+	Value            Value
+	Number, Min, Max int64
+	Version          kv.Version
+}
+
+// Request is the content of a Commit call, or of one Attempt.
+type Request struct {
+	Hash       uint64
+	Reads      []Entry
+	Operations []Operation
+}
+
+// KeyBounds is the answer of GetBounds for one key.
+type KeyBounds struct {
+	Key string
+	kv.Bounds
+}
+
+// Record is a decoded record. Only the fields of its Kind are set. Strings share the memory of the
+// History, and slices are reused by the next decoding into the same Record.
+type Record struct {
+	Kind      Kind
+	Position  Position
+	Generator int
+	Interval
+
+	// These belong to transactions, outcome queries and backup outcomes.
+	TransactionID string
+	Outcome       kv.Outcome
+	IsMismatch    bool
+	Requests      []Request
+
+	// Timestamp is that of a read or of a backup.
+	Timestamp uint64
+	// Entries are the rows of a read or scan, or the single initial, final or backup row.
+	Entries []Entry
+	// Assets are the inflow of a transaction, or what an initial or final row holds.
+	Assets Assets
+
+	Bounds []KeyBounds
+	IsIdle bool
+
+	Prefix, StartAfter string
+	HasMore            bool
+}

@@ -1,0 +1,190 @@
+package history
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Interval is the duration of one client call. A client that sends min_timestamp reads it after
+// taking Invoked, and raises it to the answer's timestamps before taking Completed.
+type Interval struct{ Invoked, Completed time.Duration }
+
+// Commit is one call of Commit, through all its retries.
+type Commit struct {
+	Interval
+	TransactionID string
+	Operations    []kv.Operation
+	// Outcome is the answer as received. Use StatusRefused for an error that had no effect, and
+	// StatusUnknown for any other error and for a call still running when the run ends.
+	Outcome kv.Outcome
+	// IsMismatch is true for the error that carries the Outcome recorded for other operations.
+	IsMismatch bool
+	// Inflow is what the transaction adds to the total assets if it commits.
+	Inflow Assets
+}
+
+// Attempt is one execution of a Transact function whose commit request was sent.
+type Attempt struct {
+	// Hash is the kv.Outcome.RequestHash of that request.
+	Hash uint64
+	// Reads are the rows fetched from the store. A zero Version is not checked.
+	Reads      []kv.Entry
+	Operations []kv.Operation
+}
+
+// Transact is one call of Transact. Outcome, IsMismatch and Inflow are as in Commit.
+type Transact struct {
+	Interval
+	TransactionID string
+	// Attempts may omit those that are known to have had no effect.
+	Attempts   []Attempt
+	Outcome    kv.Outcome
+	IsMismatch bool
+	Inflow     Assets
+}
+
+// OutcomeQuery is one call of GetOutcome or ResolveOutcome. Record failed calls too, with
+// StatusUnknown or StatusRefused: they measure the time to resolution.
+type OutcomeQuery struct {
+	Interval
+	TransactionID string
+	IsResolve     bool
+	Outcome       kv.Outcome
+}
+
+// Read is one answered call of Read. Rows follow the order of Keys.
+type Read struct {
+	Interval
+	Keys      []string
+	Rows      []kv.Row
+	Timestamp uint64
+}
+
+// BoundsRead is one answered call of GetBounds. Bounds follow the order of Keys.
+type BoundsRead struct {
+	Interval
+	Keys   []string
+	Bounds []kv.Bounds
+	// IsIdle is true if no transaction was undecided, so that the bounds must be exact.
+	IsIdle bool
+}
+
+// Scan is one answered page of a scan over all shards. It covers the keys with Prefix that are above
+// StartAfter and, if HasMore, not above its last entry. The checker compares every key of the run
+// with every page, so record the final state with RecordFinalRow instead.
+type Scan struct {
+	Interval
+	Prefix, StartAfter string
+	Entries            []kv.Entry
+	HasMore            bool
+}
+
+// Recorder appends records to a History. It is not safe for concurrent use. Its methods copy their
+// arguments, and allocate only when a chunk is full.
+type Recorder struct {
+	history     *History
+	current     *chunk
+	buffer      []byte
+	hashScratch []byte
+}
+
+// NewRecorder returns a recorder for one goroutine.
+func (h *History) NewRecorder() *Recorder { return &Recorder{history: h} }
+
+// RecordCommit records a call of Commit.
+func (r *Recorder) RecordCommit(call *Commit) {
+	attempt := Attempt{Hash: call.Outcome.RequestHash, Operations: call.Operations}
+	if !call.Outcome.Status.IsFinal() || call.IsMismatch {
+		attempt.Hash, r.hashScratch = wire.HashRequest(r.hashScratch, call.Operations, nil)
+	}
+	buffer := appendAnswer(r.beginCall(KindCommit, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
+	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), 1)
+	r.store(appendAttempt(buffer, &attempt, call.Outcome.RequestHash))
+}
+
+// RecordTransact records a call of Transact.
+func (r *Recorder) RecordTransact(call *Transact) {
+	buffer := appendAnswer(r.beginCall(KindTransact, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
+	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), len(call.Attempts))
+	for index := range call.Attempts {
+		buffer = appendAttempt(buffer, &call.Attempts[index], call.Outcome.RequestHash)
+	}
+	r.store(buffer)
+}
+
+// RecordOutcomeQuery records a call of GetOutcome or ResolveOutcome.
+func (r *Recorder) RecordOutcomeQuery(call *OutcomeQuery) {
+	kind := KindGetOutcome
+	if call.IsResolve {
+		kind = KindResolveOutcome
+	}
+	r.store(appendAnswer(r.beginCall(kind, call.Interval), call.TransactionID, &call.Outcome, false))
+}
+
+// RecordRead records a call of Read.
+func (r *Recorder) RecordRead(call *Read) {
+	buffer := codec.AppendUint(r.beginCall(KindRead, call.Interval), call.Timestamp)
+	buffer = codec.AppendCount(buffer, len(call.Keys))
+	for index, key := range call.Keys {
+		buffer = appendEntry(buffer, key, &call.Rows[index])
+	}
+	r.store(buffer)
+}
+
+// RecordBounds records a call of GetBounds.
+func (r *Recorder) RecordBounds(call *BoundsRead) {
+	buffer := codec.AppendFlags(r.beginCall(KindBounds, call.Interval), call.IsIdle)
+	buffer = codec.AppendCount(buffer, len(call.Keys))
+	for index, key := range call.Keys {
+		buffer = appendBounds(buffer, key, &call.Bounds[index])
+	}
+	r.store(buffer)
+}
+
+// RecordScan records one page of a scan.
+func (r *Recorder) RecordScan(call *Scan) {
+	buffer := codec.AppendFlags(r.beginCall(KindScan, call.Interval), call.HasMore)
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, call.Prefix), call.StartAfter)
+	r.store(appendEntries(buffer, call.Entries))
+}
+
+// RecordInitialRow records a row that exists before the run. It overrides an initial range. Its
+// version is taken to have an unknown timestamp and no deltas.
+func (r *Recorder) RecordInitialRow(key string, row kv.Row) {
+	row.Version = kv.Version{}
+	r.store(appendAssets(appendEntry(r.begin(KindInitialRow), key, &row), r.history.getRowAssets(key, row)))
+}
+
+// RecordFinalRow records a row that was read after every outcome was final.
+func (r *Recorder) RecordFinalRow(key string, row kv.Row) {
+	r.store(appendAssets(appendEntry(r.begin(KindFinalRow), key, &row), r.history.getRowAssets(key, row)))
+}
+
+// RecordBackupRow records a row of the backup at timestamp.
+func (r *Recorder) RecordBackupRow(timestamp uint64, key string, row kv.Row) {
+	r.store(appendEntry(codec.AppendUint(r.begin(KindBackupRow), timestamp), key, &row))
+}
+
+// RecordBackupOutcome records an outcome row of the backup at timestamp.
+func (r *Recorder) RecordBackupOutcome(timestamp uint64, transactionID string, outcome *kv.Outcome) {
+	r.store(appendAnswer(codec.AppendUint(r.begin(KindBackupOutcome), timestamp), transactionID, outcome, false))
+}
+
+func (r *Recorder) begin(kind Kind) []byte { return append(r.buffer[:0], byte(kind)) }
+
+func (r *Recorder) beginCall(kind Kind, interval Interval) []byte {
+	buffer := codec.AppendInt(r.begin(kind), int64(interval.Invoked))
+	return codec.AppendInt(buffer, int64(interval.Completed-interval.Invoked))
+}
+
+func (r *Recorder) store(record []byte) {
+	r.buffer = record
+	if r.current == nil || !r.current.hasRoom(len(record)) {
+		r.current = r.history.addChunk(r.current, len(record))
+	}
+	r.current.data = codec.AppendBytes(r.current.data, record)
+	r.current.recordCount++
+}

@@ -1,0 +1,122 @@
+// Package report presents the result of a run as JSON, as text and as a self-contained HTML page.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+)
+
+// Report is the result of one run. The runner sets the measurements, and SetCheckResult the rest.
+type Report struct {
+	Workload string `json:"workload"`
+	Seed     uint64 `json:"seed"`
+
+	Verdict             checker.Verdict          `json:"verdict"`
+	Violations          []checker.Violation      `json:"violations"`
+	InconclusiveReasons []string                 `json:"inconclusive_reasons"`
+	Properties          []checker.PropertyResult `json:"properties"`
+
+	NodeCount         int     `json:"node_count"`
+	RowCount          int64   `json:"row_count"`
+	LoadSeconds       float64 `json:"load_seconds"`
+	RunSeconds        float64 `json:"run_seconds"`
+	CheckSeconds      float64 `json:"check_seconds"`
+	CheckedOperations int64   `json:"checked_operations"`
+	CheckedRows       int64   `json:"checked_rows"`
+	// CPUSeconds and PeakMemoryBytes are sums over the nodes.
+	CPUSeconds          float64 `json:"cpu_seconds"`
+	PeakMemoryBytes     int64   `json:"peak_memory_bytes"`
+	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
+	// HotWriteFraction is the share of writes that hit the busiest 0.01% of the loaded keys.
+	HotWriteFraction float64 `json:"hot_write_fraction"`
+
+	FaultsInjected        int             `json:"faults_injected"`
+	Faults                []history.Fault `json:"faults"`
+	MaxResolveAfterHealMS float64         `json:"max_resolve_after_heal_ms"`
+	// MaxShardStallMS is the longest time that a shard with a connected majority had requests
+	// waiting and committed none.
+	MaxShardStallMS float64 `json:"max_shard_stall_ms"`
+
+	Streams map[string]*Stream `json:"streams"`
+}
+
+// Stream has the measurements of one request stream. Latency runs from a request's scheduled arrival
+// to its final answer. An answered read counts as committed.
+type Stream struct {
+	Offered            int64   `json:"offered"`
+	Committed          int64   `json:"committed"`
+	Rejected           int64   `json:"rejected"`
+	Refused            int64   `json:"refused"`
+	Unknown            int64   `json:"unknown"`
+	CommittedPerSecond float64 `json:"committed_per_second"`
+	P50MS              float64 `json:"p50_ms"`
+	P99MS              float64 `json:"p99_ms"`
+	P999MS             float64 `json:"p999_ms"`
+	MaxMS              float64 `json:"max_ms"`
+	MeanAttempts       float64 `json:"mean_attempts"`
+	MaxAttempts        int     `json:"max_attempts"`
+	MeanShards         float64 `json:"mean_shards"`
+	// A request is reachable if no fault cut its shards off, or left one without a majority.
+	ReachableOffered   int64    `json:"reachable_offered"`
+	ReachableCommitted int64    `json:"reachable_committed"`
+	ReachableP99MS     float64  `json:"reachable_p99_ms"`
+	Timeline           []Second `json:"timeline"`
+}
+
+// Second has the measurements of one stream in one second since the start of the run.
+type Second struct {
+	Second    int     `json:"second"`
+	Offered   int64   `json:"offered"`
+	Committed int64   `json:"committed"`
+	P99MS     float64 `json:"p99_ms"`
+}
+
+// ToMilliseconds converts duration to the unit of the fields that end in MS.
+func ToMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+
+// SetCheckResult fills in the verdict, the violations, the faults and the figures of the check.
+func (r *Report) SetCheckResult(recorded *history.History, result *checker.Result, checkDuration time.Duration) {
+	r.Verdict, r.Properties = result.Verdict, result.Properties
+	// The lists are empty, not null, in JSON.
+	r.Violations = append([]checker.Violation{}, result.Violations...)
+	r.InconclusiveReasons = append([]string{}, result.InconclusiveReasons...)
+	r.Faults = append([]history.Fault{}, recorded.Metadata.Faults...)
+	r.CheckSeconds, r.CheckedOperations, r.CheckedRows = checkDuration.Seconds(), result.OperationCount, result.FinalRowCount
+	r.MaxResolveAfterHealMS = ToMilliseconds(result.MaxResolveAfterHeal)
+	r.FaultsInjected = 0
+	for _, fault := range r.Faults {
+		if fault.Error == "" {
+			r.FaultsInjected++
+		}
+	}
+}
+
+// MarkInconclusive adds a reason against a pass that the history does not show. Call it after
+// SetCheckResult.
+func (r *Report) MarkInconclusive(reason string) {
+	r.InconclusiveReasons = append(r.InconclusiveReasons, reason)
+	if r.Verdict != checker.VerdictFail {
+		r.Verdict = checker.VerdictInconclusive
+	}
+}
+
+// SaveJSON writes the report to the file at path.
+func (r *Report) SaveJSON(path string) error {
+	encoded, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode report: %w", err)
+	}
+	return saveFile(path, append(encoded, '\n'))
+}
+
+func saveFile(path string, content []byte) error {
+	if err := os.WriteFile(path, content, 0o644); err != nil {
+		return fmt.Errorf("save report: %w", err)
+	}
+	return nil
+}
