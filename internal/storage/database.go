@@ -67,7 +67,7 @@ func (s *DiskStore) openDatabase() error {
 func (s *DiskStore) getDatabaseOptions() *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
 	options := &pebble.Options{
-		FS:                 pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, getUrgency: s.getCompactionUrgency}},
+		FS:                 &pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, getUrgency: s.getCompactionUrgency}},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,

@@ -119,7 +119,7 @@ type pacedFS struct {
 	pacer writePacer
 }
 
-func (p pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (p *pacedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := p.FS.Create(name, category)
 	if err != nil || category != compactionCategory {
 		return file, err
