@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"fmt"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// entryOverheadBytes is charged for each entry, so that byte limits also bound the entry count.
+const entryOverheadBytes = 128
+
+type entrySlot struct {
+	term uint64
+	// endOffset is the cumulative size of the entries up to and including this one.
+	endOffset int
+	// entry is nil once it is evicted from memory.
+	entry *raftpb.Entry
+}
+
+// entryLog indexes the entries of a Log, and keeps the recent ones in memory.
+// Invariant: baseIndex <= evictedIndex <= getLastIndex(), and evicted entries are synced.
+type entryLog struct {
+	file Log
+	// slots[0] stands for the entry at baseIndex, whose data is no longer available.
+	slots        []entrySlot
+	baseIndex    uint64
+	evictedIndex uint64
+}
+
+// recoverEntryLog returns the recovered entries if they include or directly follow checkpoint.
+// Otherwise the checkpoint supersedes them, and it returns an empty log.
+func recoverEntryLog(file Log, recovered *Recovered, checkpoint position) entryLog {
+	log := entryLog{file: file, baseIndex: checkpoint.index, slots: []entrySlot{{term: checkpoint.term}}}
+	if len(recovered.Entries) > 0 && recovered.FirstIndex != checkpoint.index+1 {
+		log.baseIndex, log.slots = recovered.FirstIndex, nil
+	}
+	offset := 0
+	for _, header := range recovered.Entries {
+		offset += header.Size + entryOverheadBytes
+		log.slots = append(log.slots, entrySlot{term: header.Term, endOffset: offset})
+	}
+	log.evictedIndex = log.getLastIndex()
+	if term, err := log.Term(checkpoint.index); err != nil || term != checkpoint.term {
+		log.reset(checkpoint)
+	}
+	return log
+}
+
+func (l *entryLog) getSlot(index uint64) *entrySlot { return &l.slots[index-l.baseIndex] }
+
+func (l *entryLog) getLastIndex() uint64 { return l.baseIndex + uint64(len(l.slots)) - 1 }
+
+func (l *entryLog) getPosition(index uint64) position {
+	return position{term: l.getSlot(index).term, index: index}
+}
+
+func (l *entryLog) getLastPosition() position { return l.getPosition(l.getLastIndex()) }
+
+// countBytesAfter returns the size of the entries above index.
+func (l *entryLog) countBytesAfter(index uint64) int {
+	last := l.getLastIndex()
+	return l.getSlot(last).endOffset - l.getSlot(min(max(index, l.baseIndex), last)).endOffset
+}
+
+// findIndexWithin returns the lowest index above which the entries take at most byteCount.
+func (l *entryLog) findIndexWithin(byteCount int) uint64 {
+	offset := l.slots[len(l.slots)-1].endOffset - byteCount
+	return l.baseIndex + uint64(sort.Search(len(l.slots), func(i int) bool { return l.slots[i].endOffset >= offset }))
+}
+
+// appendEntries replaces the entries from the index of entries[0].
+func (l *entryLog) appendEntries(entries []*raftpb.Entry) {
+	previousIndex := entries[0].GetIndex() - 1
+	keptCount := previousIndex - l.baseIndex + 1
+	clear(l.slots[keptCount:])
+	l.slots = l.slots[:keptCount]
+	l.evictedIndex = min(l.evictedIndex, previousIndex)
+	offset := l.getSlot(previousIndex).endOffset
+	for _, entry := range entries {
+		offset += len(entry.GetData()) + entryOverheadBytes
+		l.slots = append(l.slots, entrySlot{term: entry.GetTerm(), endOffset: offset, entry: entry})
+		l.file.Append(entry.GetIndex(), entry.GetTerm(), entry.GetData())
+	}
+}
+
+func (l *entryLog) reset(base position) {
+	l.slots, l.baseIndex, l.evictedIndex = []entrySlot{{term: base.term}}, base.index, base.index
+	l.file.Reset()
+}
+
+// evict releases the memory of the entries at and below index, which must be synced.
+func (l *entryLog) evict(index uint64) {
+	for l.evictedIndex < index {
+		l.evictedIndex++
+		l.getSlot(l.evictedIndex).entry = nil
+	}
+}
+
+// truncate discards the entries at and below index, which must be synced.
+func (l *entryLog) truncate(index uint64) {
+	if index <= l.baseIndex {
+		return
+	}
+	l.evict(index)
+	l.slots, l.baseIndex = l.slots[index-l.baseIndex:], index
+	// The entry at index stays in the file, because recovery needs its term.
+	l.file.Truncate(index - 1)
+}
+
+func (l *entryLog) getEntry(index uint64) *raftpb.Entry {
+	slot := l.getSlot(index)
+	if slot.entry != nil {
+		return slot.entry
+	}
+	return &raftpb.Entry{Term: new(slot.term), Index: new(index), Data: l.file.Read(index)}
+}
+
+// Entries implements raft.Storage.
+func (l *entryLog) Entries(first, end, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if first <= l.baseIndex {
+		return nil, raft.ErrCompacted
+	}
+	if end > l.getLastIndex()+1 {
+		panic(fmt.Sprintf("read entries: end %d is beyond the last index %d", end, l.getLastIndex()))
+	}
+	entries := []*raftpb.Entry{l.getEntry(first)}
+	startOffset := l.getSlot(first - 1).endOffset
+	for index := first + 1; index < end && uint64(l.getSlot(index).endOffset-startOffset) <= maxBytes; index++ {
+		entries = append(entries, l.getEntry(index))
+	}
+	return entries, nil
+}
+
+// Term implements raft.Storage.
+func (l *entryLog) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.baseIndex:
+		return 0, raft.ErrCompacted
+	case index > l.getLastIndex():
+		return 0, raft.ErrUnavailable
+	}
+	return l.getSlot(index).term, nil
+}
+
+// FirstIndex implements raft.Storage.
+func (l *entryLog) FirstIndex() (uint64, error) { return l.baseIndex + 1, nil }
+
+// LastIndex implements raft.Storage.
+func (l *entryLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
