@@ -1,0 +1,90 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The asynchronous methods never block, and call done exactly once. It runs on one of the client's
+// goroutines, or on the caller's if the call cannot start. It must return quickly, and may start
+// other asynchronous calls but no blocking ones.
+
+type (
+	// TransactCall holds the callbacks of TransactAsync: Run for each attempt, the optional Observe
+	// before each commit request, and Done.
+	TransactCall = session.TransactCall
+	// Attempt is one execution of TransactAsync. Call Fetch and Write as needed and then Finish, all
+	// from Run or from a callback of Fetch.
+	Attempt = session.Attempt
+	// AttemptRecord holds the Reads, Operations and RequestHash of one attempt.
+	AttemptRecord = session.AttemptRecord
+)
+
+// CommitAsync is Commit with a callback. It copies its arguments and does not allocate.
+func (c *Client) CommitAsync(options CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error)) {
+	err := cmp.Or(kv.ValidateTransactionID(transactionID), kv.ValidateOperations(operations))
+	if err == nil {
+		err = c.getTransactionLoop(transactionID).Commit(c.applyDefaults(options), transactionID, operations, done)
+	}
+	if err == nil {
+		return
+	}
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		done(session.NewRefusedOutcome(refused.Reason, options.WasUnknown), nil)
+	} else {
+		done(kv.Outcome{}, err)
+	}
+}
+
+// GetBoundsAsync is GetBounds with a callback. It copies keys and does not allocate. The bounds are
+// valid only during the callback.
+func (c *Client) GetBoundsAsync(options CallOptions, keys []string, done func([]kv.Bounds, error)) {
+	err := kv.ValidateKeys(keys)
+	if err == nil {
+		err = c.getKeyLoop(keys[0]).GetBounds(c.applyDefaults(options), keys, done)
+	}
+	if err != nil {
+		done(nil, err)
+	}
+}
+
+// ReadAsync is Read with a callback. It copies the slice keys, but not the memory of its strings.
+func (c *Client) ReadAsync(options CallOptions, keys []string, done func(ReadResult, error)) {
+	keys = slices.Clone(keys)
+	err := kv.ValidateKeys(keys)
+	if err == nil {
+		err = c.getKeyLoop(keys[0]).Post(func(s *session.Session) { s.Read(c.applyDefaults(options), keys, done) })
+	}
+	if err != nil {
+		done(ReadResult{}, err)
+	}
+}
+
+// GetOutcomeAsync is GetOutcome with a callback.
+func (c *Client) GetOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
+	c.postTransactionCall(transactionID, done, func(s *session.Session) { s.GetOutcome(c.applyDefaults(options), transactionID, done) })
+}
+
+// ResolveOutcomeAsync is ResolveOutcome with a callback.
+func (c *Client) ResolveOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
+	c.postTransactionCall(transactionID, done, func(s *session.Session) { s.ResolveOutcome(c.applyDefaults(options), transactionID, done) })
+}
+
+// TransactAsync is Transact with callbacks. It retains the keys and values given to each Attempt.
+func (c *Client) TransactAsync(options CallOptions, transactionID string, call TransactCall) {
+	c.postTransactionCall(transactionID, call.Done, func(s *session.Session) { s.Transact(c.applyDefaults(options), transactionID, call) })
+}
+
+func (c *Client) postTransactionCall(transactionID string, done func(kv.Outcome, error), start func(*session.Session)) {
+	err := kv.ValidateTransactionID(transactionID)
+	if err == nil {
+		err = c.getTransactionLoop(transactionID).Post(start)
+	}
+	if err != nil {
+		done(kv.Outcome{}, err)
+	}
+}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/driver"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+type (
+	// ReadResult holds the Rows of a Read in the order of its keys, its Timestamp and its AttemptCount.
+	ReadResult = session.ReadResult
+	// ScanRequest selects up to Limit rows (default 1,000) with Prefix and a key above StartAfter.
+	ScanRequest = session.ScanRequest
+	// ScanPage holds Entries in key order, and the NextStartAfter that continues the scan, which is
+	// empty on the last page.
+	ScanPage = session.ScanPage
+)
+
+// Commit applies operations atomically and in order, at most once for transactionID. A repeated
+// call returns the recorded outcome. If ctx is canceled, the status is kv.StatusUnknown.
+func (c *Client) Commit(ctx context.Context, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
+	return markCanceled(driver.Await(ctx, func(done func(kv.Outcome, error)) {
+		c.CommitAsync(c.getOptions(ctx), transactionID, operations, done)
+	}))
+}
+
+// markCanceled gives a write that its caller stopped waiting for the status kv.StatusUnknown.
+func markCanceled(outcome kv.Outcome, err error) (kv.Outcome, error) {
+	if errors.Is(err, context.Canceled) {
+		outcome.Status = kv.StatusUnknown
+	}
+	return outcome, err
+}
+
+// GetOutcome returns the recorded outcome of transactionID, or the non-final kv.StatusNotFound,
+// kv.StatusPending or kv.StatusRefused. It has no side effect.
+func (c *Client) GetOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
+	return driver.Await(ctx, func(done func(kv.Outcome, error)) { c.GetOutcomeAsync(c.getOptions(ctx), transactionID, done) })
+}
+
+// ResolveOutcome returns the final outcome of transactionID. An ID without one becomes
+// kv.StatusAborted and never commits. kv.StatusRefused and kv.StatusUnknown mean: call again.
+func (c *Client) ResolveOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
+	return markCanceled(driver.Await(ctx, func(done func(kv.Outcome, error)) {
+		c.ResolveOutcomeAsync(c.getOptions(ctx), transactionID, done)
+	}))
+}
+
+// Read returns a strictly serializable snapshot of keys.
+func (c *Client) Read(ctx context.Context, keys ...string) (ReadResult, error) {
+	return driver.Await(ctx, func(done func(ReadResult, error)) { c.ReadAsync(c.getOptions(ctx), keys, done) })
+}
+
+// GetBounds returns the lowest and highest possible value of each counter. It never waits for a lock.
+func (c *Client) GetBounds(ctx context.Context, keys ...string) ([]kv.Bounds, error) {
+	return driver.Await(ctx, func(done func([]kv.Bounds, error)) {
+		c.GetBoundsAsync(c.getOptions(ctx), keys, func(bounds []kv.Bounds, err error) { done(slices.Clone(bounds), err) })
+	})
+}
+
+// Scan returns one page of committed rows. A scan includes every commit acknowledged before it
+// began, but is not a snapshot. A prefix with a complete {tag} reads one shard, any other all shards.
+func (c *Client) Scan(ctx context.Context, request ScanRequest) (ScanPage, error) {
+	if err := request.Validate(); err != nil {
+		return ScanPage{}, err
+	}
+	return driver.Call(ctx, c.getKeyLoop(request.Prefix), func(s *session.Session, done func(ScanPage, error)) {
+		s.Scan(c.getOptions(ctx), request, done)
+	})
+}
+
+// ScanShard is Scan for the rows of one shard, below GetShardCount. It lets a bulk reader scan the
+// shards in parallel.
+func (c *Client) ScanShard(ctx context.Context, shard int, request ScanRequest) (ScanPage, error) {
+	if shard < 0 || shard >= c.GetShardCount() {
+		return ScanPage{}, fmt.Errorf("%w: shard is %d, expected 0 to %d", kv.ErrInvalid, shard, c.GetShardCount()-1)
+	}
+	if err := request.Validate(); err != nil {
+		return ScanPage{}, err
+	}
+	return driver.Call(ctx, c.pool.GetLoop(keyspace.ShardID(shard)), func(s *session.Session, done func(ScanPage, error)) {
+		s.ScanShard(c.getOptions(ctx), keyspace.ShardID(shard), request, done)
+	})
+}

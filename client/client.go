@@ -1,0 +1,113 @@
+// Package client is the Go SDK. A Client routes each request to its shard's leader, batches
+// concurrent requests, and retries through leader changes until the call's deadline.
+//
+// A write returns a kv.Outcome whose Status the caller must check: rejected, refused and unknown
+// are statuses, not errors. An error means that the call itself was wrong (kv.ErrInvalid, ErrDenied,
+// *MismatchError, ErrClosed) or canceled. A read that gets no answer returns a *RefusedError.
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/driver"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/session"
+)
+
+// DefaultTimeout limits a call that has no other timeout or deadline.
+const DefaultTimeout = session.DefaultTimeout
+
+var (
+	// ErrClosed reports a call that started after Close.
+	ErrClosed = driver.ErrClosed
+	// ErrDenied reports credentials that the cluster does not accept, or a token whose role is too low.
+	ErrDenied = session.ErrDenied
+)
+
+type (
+	// RefusedError reports that a read had no result, and has the kv.RefusalReason in Reason.
+	RefusedError = session.RefusedError
+	// MismatchError reports that a transaction ID was used with other operations, and has their
+	// recorded kv.Outcome in Outcome.
+	MismatchError = session.MismatchError
+	// CallOptions are the settings of one call. Timeout includes retries. MinTimestamp is a lower
+	// bound for the result's timestamp. WasUnknown marks the retry of a call that ended with
+	// kv.StatusUnknown, which then never ends with kv.StatusRefused.
+	CallOptions = session.Options
+)
+
+// Config configures a Client. The zero value selects the defaults.
+type Config struct {
+	// Token overrides PUCKETT_TOKEN and the token file in the cluster's credentials.
+	Token string
+	// Timeout limits calls that have neither a context deadline nor a CallOptions.Timeout. The
+	// default is DefaultTimeout.
+	Timeout time.Duration
+	// LoopCount is the number of goroutines that send requests and run callbacks. The default is 1.
+	LoopCount int
+	// MaxQueuedBytes limits the memory of unfinished requests. Further calls are refused with
+	// kv.RefusalOverloaded. The default is 192 MiB, about 550,000 purchases.
+	MaxQueuedBytes int
+}
+
+// Client is a connection to one cluster. It is safe for concurrent use; share one in a process.
+type Client struct {
+	pool           *driver.Pool
+	shardMap       keyspace.Map
+	defaultTimeout time.Duration
+	options        CallOptions
+}
+
+// Open returns a client for the cluster file at path, which may also be the file's directory. It
+// connects to each shard on first use.
+func Open(path string, config Config) (*Client, error) {
+	cluster, err := clusterfile.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := driver.Open(cluster, driver.Config{Token: config.Token, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes})
+	if err != nil {
+		return nil, err
+	}
+	return &Client{pool: pool, shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}, nil
+}
+
+// Close ends unfinished calls as refused or unknown, and closes the connections. A callback must
+// not call it.
+func (c *Client) Close() { c.pool.Close() }
+
+// GetShardCount returns the number of shards of the cluster.
+func (c *Client) GetShardCount() int { return c.shardMap.ShardCount }
+
+// WithOptions returns a view of the client whose blocking calls use options. It shares the
+// client's connections, and needs no Close of its own.
+func (c *Client) WithOptions(options CallOptions) *Client {
+	view := *c
+	view.options = options
+	return &view
+}
+
+// getOptions returns the options of a blocking call, which end no later than ctx.
+func (c *Client) getOptions(ctx context.Context) CallOptions {
+	options := c.options
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		if remaining := cmp.Or(time.Until(deadline), -1); options.Timeout == 0 || remaining < options.Timeout {
+			options.Timeout = remaining
+		}
+	}
+	return c.applyDefaults(options)
+}
+
+func (c *Client) applyDefaults(options CallOptions) CallOptions {
+	options.Timeout = cmp.Or(options.Timeout, c.defaultTimeout)
+	return options
+}
+
+func (c *Client) getKeyLoop(key string) *driver.Loop { return c.pool.GetLoop(c.shardMap.GetShard(key)) }
+
+func (c *Client) getTransactionLoop(transactionID string) *driver.Loop {
+	return c.pool.GetLoop(c.shardMap.GetTransactionShard(transactionID))
+}

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/driver"
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The methods in this file are the steps of Transact for a gateway that keeps no state between
+// them. An opaque token carries the transaction's priority and reads, and works through any client
+// of the cluster. An empty token starts a transaction. Each step returns the token for the next.
+// After a refusal, that token starts a new attempt with the same priority and no reads.
+
+// stepResult is the result of a step, with the token for the next.
+type stepResult[T any] struct {
+	value T
+	token []byte
+}
+
+func runStep[T any](ctx context.Context, c *Client, loop *driver.Loop, token []byte, step func(*session.Session, *session.ReadSet, func(T, error))) (T, []byte, error) {
+	reads, err := session.DecodeReadSet(slices.Clone(token), c.GetShardCount())
+	var result stepResult[T]
+	if err == nil {
+		result, err = driver.Call(ctx, loop, func(s *session.Session, done func(stepResult[T], error)) {
+			step(s, reads, func(value T, err error) { done(stepResult[T]{value, reads.Encode()}, err) })
+		})
+	}
+	return result.value, result.token, err
+}
+
+// Fetch reads keys in the transaction of token. The rows are provisional until CommitFetched or
+// Validate succeeds. After a *RefusedError, discard all rows of the attempt.
+func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows []kv.Row, nextToken []byte, err error) {
+	if err := kv.ValidateKeys(keys); err != nil {
+		return nil, nil, err
+	}
+	keys = slices.Clone(keys)
+	return runStep(ctx, c, c.getKeyLoop(keys[0]), token, func(s *session.Session, reads *session.ReadSet, done func([]kv.Row, error)) {
+		s.Fetch(c.getOptions(ctx), reads, keys, done)
+	})
+}
+
+// CommitFetched commits operations if everything that token has fetched is still current. If the
+// outcome is not final, fetch again with retryToken, and commit with the same transactionID. If ctx
+// is canceled, the caller must not modify operations afterwards.
+func (c *Client) CommitFetched(ctx context.Context, token []byte, transactionID string, operations ...kv.Operation) (outcome kv.Outcome, retryToken []byte, err error) {
+	if err := cmp.Or(kv.ValidateTransactionID(transactionID), kv.ValidateOperations(operations)); err != nil {
+		return kv.Outcome{}, nil, err
+	}
+	loop := c.getTransactionLoop(transactionID)
+	outcome, retryToken, err = runStep(ctx, c, loop, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
+		s.CommitReadSet(c.getOptions(ctx), reads, transactionID, operations, done)
+	})
+	outcome, err = markCanceled(outcome, err)
+	return outcome, retryToken, err
+}
+
+// Validate ends a transaction that decides not to commit, and releases its locks. With
+// kv.StatusNotFound the decision stands: the fetched rows were a consistent snapshot, and
+// transactionID has no outcome. A final status is the outcome of an earlier request with
+// transactionID. After any other status, fetch again with retryToken.
+func (c *Client) Validate(ctx context.Context, token []byte, transactionID string) (outcome kv.Outcome, retryToken []byte, err error) {
+	if err := kv.ValidateTransactionID(transactionID); err != nil {
+		return kv.Outcome{}, nil, err
+	}
+	loop := c.getTransactionLoop(transactionID)
+	return runStep(ctx, c, loop, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
+		s.ValidateReadSet(c.getOptions(ctx), reads, transactionID, done)
+	})
+}
+
+// Release abandons the transaction of token, so that waiters need not wait for its advisory locks
+// to expire. It does not wait for an answer.
+func (c *Client) Release(token []byte) error {
+	reads, err := session.DecodeReadSet(slices.Clone(token), c.GetShardCount())
+	if err != nil {
+		return err
+	}
+	return c.pool.GetLoop(0).Post(func(s *session.Session) { s.Release(reads) })
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/driver"
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Txn is one attempt of Transact. It is valid only during the call of the function, and is not
+// safe for concurrent use.
+type Txn struct {
+	ctx     context.Context
+	loop    *driver.Loop
+	attempt *session.Attempt
+	// operations have not been passed to attempt yet.
+	operations []kv.Operation
+}
+
+// transactEvent is either a new attempt or the result of the call.
+type transactEvent struct {
+	attempt *session.Attempt
+	outcome kv.Outcome
+	err     error
+}
+
+// Transact runs function and commits its writes if everything that it read is still current. After
+// a conflict it runs function again, so function must have no side effects, and must tolerate
+// inconsistent reads in an attempt that will not commit.
+//
+// If function returns an error, nothing is written. Transact returns that error, with
+// kv.StatusNotFound, once the reads behind it have validated. If transactionID already has an
+// outcome, Transact returns that instead, so a retry is safe even though it reads its own effects.
+func (c *Client) Transact(ctx context.Context, transactionID string, function func(*Txn) error) (kv.Outcome, error) {
+	events := make(chan transactEvent, 1)
+	c.TransactAsync(c.getOptions(ctx), transactionID, TransactCall{
+		Run:  func(attempt *Attempt) { events <- transactEvent{attempt: attempt} },
+		Done: func(outcome kv.Outcome, err error) { events <- transactEvent{outcome: outcome, err: err} },
+	})
+	for {
+		event, err := driver.Receive(ctx, events)
+		if err != nil {
+			return markCanceled(kv.Outcome{}, err)
+		}
+		if event.attempt == nil {
+			return event.outcome, event.err
+		}
+		txn := &Txn{ctx: ctx, loop: c.getTransactionLoop(transactionID), attempt: event.attempt}
+		if err := txn.finishAttempt(function(txn)); err != nil {
+			return kv.Outcome{Status: kv.StatusUnknown}, err
+		}
+	}
+}
+
+// finishAttempt ends the attempt, unless it returns an error. It abandons the attempt of a canceled
+// call, which must not commit.
+func (t *Txn) finishAttempt(functionErr error) error {
+	if driver.IsCanceled(t.ctx) {
+		// If the client is closed too, the advisory locks expire by themselves.
+		_ = t.loop.Post(func(*session.Session) { t.attempt.Abandon() })
+		return t.ctx.Err()
+	}
+	return t.loop.Post(func(*session.Session) {
+		t.attempt.Write(t.operations...)
+		t.attempt.Finish(functionErr)
+	})
+}
+
+// Get reads one key. See GetMany.
+func (t *Txn) Get(key string) (kv.Row, error) {
+	rows, err := t.GetMany(key)
+	if err != nil {
+		return kv.Row{}, err
+	}
+	return rows[0], nil
+}
+
+// GetMany reads keys in parallel, and returns their rows in the same order. The rows include the
+// transaction's earlier writes, and must not be modified. The function should return any error.
+func (t *Txn) GetMany(keys ...string) ([]kv.Row, error) {
+	keys, operations := slices.Clone(keys), t.operations
+	t.operations = nil
+	return driver.Call(t.ctx, t.loop, func(_ *session.Session, done func([]kv.Row, error)) {
+		t.attempt.Write(operations...)
+		t.attempt.Fetch(keys, done)
+	})
+}
+
+// Write appends operations, which apply in order at commit. It copies their values. A guard that
+// fails rejects the transaction.
+func (t *Txn) Write(operations ...kv.Operation) {
+	for _, operation := range operations {
+		operation.Value = slices.Clone(operation.Value)
+		t.operations = append(t.operations, operation)
+	}
+}
+
+// Put writes kv.Put.
+func (t *Txn) Put(key string, value []byte) { t.Write(kv.Put(key, value)) }
+
+// Add writes kv.Add.
+func (t *Txn) Add(key string, delta int64) { t.Write(kv.Add(key, delta)) }
+
+// Delete writes kv.Delete.
+func (t *Txn) Delete(key string) { t.Write(kv.Delete(key)) }

@@ -1,0 +1,163 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// RowsCallback receives one row for each requested key, in the same order.
+type RowsCallback func([]kv.Row, error)
+
+// fetchRound reads distinct keys from their shards in parallel.
+type fetchRound struct {
+	gather
+	reads   *ReadSet
+	groups  []keyGroup
+	fetched []wire.FetchedRow
+	done    func()
+}
+
+// Fetch reads keys for a read-write transaction and adds them to reads. The rows are provisional
+// until CommitReadSet or ValidateReadSet confirms them. After an error, reads holds no locks and
+// is ready for another attempt. The caller must not modify keys before done runs.
+func (s *Session) Fetch(options Options, reads *ReadSet, keys []string, done RowsCallback) {
+	s.fetchRows(s.newScope(options), reads, keys, wire.LockExclusive, done)
+}
+
+func (s *Session) fetchRows(scope scope, reads *ReadSet, keys []string, lock wire.LockPolicy, done RowsCallback) {
+	if reads.owner == (wire.Owner{}) {
+		reads.owner = s.newOwner()
+	}
+	distinctKeys, positions := deduplicateKeys(keys)
+	round := &fetchRound{reads: reads, fetched: make([]wire.FetchedRow, len(distinctKeys))}
+	round.groups = s.groupKeys(nil, len(distinctKeys), func(index int) string { return distinctKeys[index] })
+	round.remainingCount = len(round.groups)
+	round.done = func() {
+		if round.err == nil {
+			round.err = reads.addStamps(distinctKeys, round.fetched)
+		}
+		if round.err != nil {
+			s.Release(reads)
+			reads.restartAttempt()
+			done(nil, round.err)
+			return
+		}
+		rows := make([]kv.Row, len(keys))
+		for index, key := range keys {
+			rows[index] = round.fetched[positions[key]].Row
+		}
+		done(rows, nil)
+	}
+	d := dispatch{scope: scope, handler: round, isContinuation: len(reads.lockedShards) > 0}
+	request := wire.Request{Method: wire.MethodFetch, Owner: reads.owner, Lock: lock, AbortCount: reads.abortCount}
+	request.IsConfirmed = lock == wire.LockShared && len(round.groups) == 1
+	d.rerunsConflicts = !request.IsConfirmed
+	for part, group := range round.groups {
+		d.shard, d.part = group.shard, int32(part)
+		request.Keys = appendSelected(request.Keys[:0], distinctKeys, group.indexes)
+		s.startExchange(d, &request)
+	}
+}
+
+// deduplicateKeys returns the distinct keys in order, and the position of each among them.
+func deduplicateKeys(keys []string) (distinctKeys []string, positions map[string]int) {
+	distinctKeys, positions = make([]string, 0, len(keys)), make(map[string]int, len(keys))
+	for _, key := range keys {
+		if _, found := positions[key]; !found {
+			positions[key] = len(distinctKeys)
+			distinctKeys = append(distinctKeys, key)
+		}
+	}
+	return distinctKeys, positions
+}
+
+func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
+	group := f.groups[part]
+	if f.acceptResponse(response, len(response.Fetched), len(group.indexes)) {
+		f.reads.highestClock = max(f.reads.highestClock, response.Timestamp)
+		for position, index := range group.indexes {
+			f.fetched[index] = response.Fetched[position]
+			f.reads.addContention(group.shard, &f.fetched[index])
+		}
+	} else {
+		// A fetch that timed out may still be queued.
+		f.reads.addLockedShard(group.shard)
+	}
+	if f.remainingCount == 0 {
+		f.done()
+	}
+}
+
+func (r *ReadSet) addContention(shard keyspace.ShardID, fetched *wire.FetchedRow) {
+	if fetched.IsLocked {
+		r.addLockedShard(shard)
+	}
+	if fetched.Heat > r.heat {
+		r.hottestShard, r.heat = shard, fetched.Heat
+	}
+}
+
+// addStamps records the fetch of distinct keys. A key that has changed since an earlier fetch is a conflict.
+func (r *ReadSet) addStamps(keys []string, fetched []wire.FetchedRow) error {
+	earlierTokens := make(map[string]wire.ReadToken, len(r.stamps))
+	for _, stamp := range r.stamps {
+		earlierTokens[stamp.Key] = stamp.Token
+	}
+	for index, key := range keys {
+		if token, found := earlierTokens[key]; !found {
+			r.stamps = append(r.stamps, wire.ReadStamp{Key: key, Token: fetched[index].Token})
+		} else if token != fetched[index].Token {
+			return &RefusedError{Reason: kv.RefusalConflict}
+		}
+	}
+	if len(r.stamps) > kv.MaxOperationCount {
+		return fmt.Errorf("%w: transaction reads %d keys, the limit is %d", kv.ErrInvalid, len(r.stamps), kv.MaxOperationCount)
+	}
+	return nil
+}
+
+// Release gives up the advisory locks of reads. Delivery is not confirmed: the locks also expire.
+func (s *Session) Release(reads *ReadSet) {
+	for _, shard := range reads.lockedShards {
+		request := wire.Request{Method: wire.MethodRelease, Owner: reads.owner}
+		s.sendRequest(wire.GetNodeAddress(shard, s.routes[shard].leader), &request)
+	}
+	reads.lockedShards = nil
+}
+
+// validateStamps confirms at every shard that reads is current, and returns the timestamp at
+// which it is serialized. After an error, reads is ready for another attempt.
+func (s *Session) validateStamps(scope scope, reads *ReadSet, done func(timestamp uint64, err error)) {
+	stamps := reads.stamps
+	if len(stamps) == 0 {
+		done(0, nil)
+		return
+	}
+	timestamp := max(reads.highestClock, scope.minTimestamp) + 1
+	groups := s.groupKeys(nil, len(stamps), func(index int) string { return stamps[index].Key })
+	round := gather{remainingCount: len(groups)}
+	handler := handlerFunc(func(part int, response *wire.Response, _ bool) {
+		if round.acceptResponse(response, 0, 0) || response.Outcome.Refusal == kv.RefusalConflict {
+			reads.lockedShards = slices.DeleteFunc(reads.lockedShards, func(shard keyspace.ShardID) bool { return shard == groups[part].shard })
+		}
+		if round.remainingCount > 0 {
+			return
+		}
+		s.Release(reads)
+		if round.err != nil {
+			reads.restartAttempt()
+		}
+		done(timestamp, round.err)
+	})
+	d := dispatch{scope: scope, handler: handler, isContinuation: true, rerunsConflicts: true}
+	request := wire.Request{Method: wire.MethodValidate, Owner: reads.owner, MinTimestamp: timestamp}
+	for part, group := range groups {
+		d.shard, d.part = group.shard, int32(part)
+		request.Reads = appendSelected(request.Reads[:0], stamps, group.indexes)
+		s.startExchange(d, &request)
+	}
+}
