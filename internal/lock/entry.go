@@ -1,0 +1,117 @@
+package lock
+
+import (
+	"slices"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Mode is the strength of a lock. Shared is compatible with shared, and delta with delta.
+type Mode uint8
+
+// The lock modes. ModeNone reads a key without a lock.
+const (
+	ModeShared Mode = iota
+	ModeDelta
+	ModeExclusive
+	ModeNone
+)
+
+func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExclusive }
+
+// Entry is the leader's state of one key. It exists while a claim, an unapplied write or its heat
+// refers to it, and its row then overrides the store's.
+type Entry struct {
+	Key string
+	// WriteBatch is the last log batch that wrote the row, and DecisionBatch the last one that
+	// decided such a write. The table's user maintains both.
+	WriteBatch, DecisionBatch uint64
+
+	row      kv.Row
+	isLoaded bool
+	isHot    bool
+	heat     float32
+	// referenceCount counts claims, pins and nonzero heat.
+	referenceCount int32
+	inDoubtCount   int32
+	// lastWriterID is the request that last committed with a delta or exclusive lock.
+	lastWriterID uint64
+	// builderID and builderIndex locate this entry's claim in the request under construction.
+	builderID    uint64
+	builderIndex int
+
+	// holders has the prepared locks, all of one mode. Several exclusive holders form a hand-off
+	// chain: each has read the result of the one before it, and is decided after it.
+	holders []*claim
+	// pendingDecrease (<= 0) and pendingIncrease (>= 0) sum the delta holders, modulo 2^64. Adding
+	// either to the counter gives a value within its bounds.
+	pendingDecrease, pendingIncrease int64
+	advisoryHolders                  []*claim
+	// queue is nil while the entry has no waiter.
+	queue *waitQueue
+}
+
+// getHolderMode returns the mode of the prepared locks, or ModeNone.
+func (e *Entry) getHolderMode() Mode {
+	if len(e.holders) == 0 {
+		return ModeNone
+	}
+	return e.holders[0].mode
+}
+
+func (e *Entry) hasWriter() bool {
+	mode := e.getHolderMode()
+	return mode == ModeDelta || mode == ModeExclusive
+}
+
+func (e *Entry) getLastHolder() *claim { return e.holders[len(e.holders)-1] }
+
+func (e *Entry) addHolder(c *claim) {
+	if c.request.isAdvisory {
+		e.advisoryHolders = append(e.advisoryHolders, c)
+		return
+	}
+	c.holderIndex = int32(len(e.holders))
+	e.holders = append(e.holders, c)
+	e.reserveUnits(c, c.delta)
+}
+
+func (e *Entry) removeHolder(c *claim) {
+	switch {
+	case c.request.isAdvisory:
+		e.advisoryHolders = removeClaim(e.advisoryHolders, c)
+	case c.mode == ModeExclusive:
+		e.holders = removeClaim(e.holders, c)
+	default:
+		last := e.getLastHolder()
+		e.holders[c.holderIndex], last.holderIndex = last, c.holderIndex
+		e.holders = e.holders[:len(e.holders)-1]
+		e.reserveUnits(c, -c.delta)
+	}
+}
+
+// reserveUnits adds amount to the escrow sum of c's direction. A request that has failed a guard
+// never commits, so it reserves nothing.
+func (e *Entry) reserveUnits(c *claim, amount int64) {
+	switch {
+	case c.mode != ModeDelta || c.request.HasFailed():
+	case c.isDecrease:
+		e.pendingDecrease += amount
+	default:
+		e.pendingIncrease += amount
+	}
+}
+
+func removeClaim(claims []*claim, c *claim) []*claim {
+	index := slices.Index(claims, c)
+	return slices.Delete(claims, index, index+1)
+}
+
+// getProjectedRow returns the loaded row as it will be if the whole hand-off chain commits.
+func (e *Entry) getProjectedRow() kv.Row {
+	row := e.row
+	for _, holder := range e.holders {
+		holder.applySteps(&row, undecidedTimestamp)
+	}
+	return row
+}

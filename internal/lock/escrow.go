@@ -1,0 +1,90 @@
+package lock
+
+import "github.com/puckett-rail/puckett/kv"
+
+// evaluateEscrow runs a delta claim on the lowest and the highest outcome of the counter's
+// undecided deltas. It returns a failure only if both fail at the same step, and makes the claim
+// wait for units if they disagree: reserved units never cause a rejection.
+func (t *Table) evaluateEscrow(c *claim) kv.Failure {
+	entry := c.entry
+	worst, best := entry.row, entry.row
+	worst.Counter += entry.pendingIncrease
+	best.Counter += entry.pendingDecrease
+	if c.isDecrease {
+		worst, best = best, worst
+	}
+	failure := c.applySteps(&worst, undecidedTimestamp)
+	if failure.Reason == kv.FailureNone || failure == c.applySteps(&best, undecidedTimestamp) {
+		return failure
+	}
+	t.setNeedsUnits(c, true)
+	return kv.Failure{}
+}
+
+func (t *Table) setNeedsUnits(c *claim, needsUnits bool) {
+	if c.needsUnits == needsUnits {
+		return
+	}
+	c.needsUnits = needsUnits
+	if c.request.state != stateWaiting {
+		return
+	}
+	if needsUnits {
+		c.entry.queue.unitWaiterCount++
+	} else {
+		c.entry.queue.unitWaiterCount--
+	}
+}
+
+// isBehindUnitWaiter reports whether an older delta of the same direction waits for units.
+// Without this rule, wounded holders could take turns at the units that the older one needs.
+func (c *claim) isBehindUnitWaiter() bool {
+	queue := c.entry.queue
+	if c.mode != ModeDelta || queue == nil || queue.unitWaiterCount == 0 {
+		return false
+	}
+	for _, waiter := range queue.waiters[ModeDelta] {
+		if !waiter.request.isOlderThan(c.request) {
+			break
+		}
+		if waiter.needsUnits && waiter.isDecrease == c.isDecrease {
+			return true
+		}
+	}
+	return false
+}
+
+// GetBounds returns the range of key over all outcomes of its undecided writers. It does not set
+// the timestamp.
+func (t *Table) GetBounds(key string) kv.Bounds {
+	var bounds kv.Bounds
+	entry := t.entries[key]
+	if entry == nil {
+		includeRow(&bounds, t.loadRow(key))
+		return bounds
+	}
+	row := *t.GetRow(entry)
+	includeRow(&bounds, row)
+	bounds.Lowest += entry.pendingDecrease
+	bounds.Highest += entry.pendingIncrease
+	if entry.getHolderMode() == ModeExclusive {
+		for _, holder := range entry.holders {
+			if !holder.request.HasFailed() {
+				holder.applySteps(&row, undecidedTimestamp)
+				includeRow(&bounds, row)
+			}
+		}
+	}
+	return bounds
+}
+
+func includeRow(bounds *kv.Bounds, row kv.Row) {
+	switch {
+	case row.Kind != kv.RowCounter:
+		bounds.MayBeMissing = true
+	case bounds.MayBeCounter:
+		bounds.Lowest, bounds.Highest = min(bounds.Lowest, row.Counter), max(bounds.Highest, row.Counter)
+	default:
+		bounds.MayBeCounter, bounds.Lowest, bounds.Highest = true, row.Counter, row.Counter
+	}
+}

@@ -1,0 +1,141 @@
+package lock
+
+import "github.com/puckett-rail/puckett/kv"
+
+// evaluate decides whether r can hold all its locks now. It grants nothing.
+func (t *Table) evaluate(r *Request) Verdict {
+	r.Failure = kv.Failure{}
+	for index := range r.claims {
+		r.claims[index].isBlockedByOrder = false
+	}
+	// A recorded outcome takes precedence over every guard, so the outcome row is settled first.
+	if r.OutcomeKey != "" {
+		if outcome := &r.claims[0]; len(outcome.entry.holders) > 0 {
+			return outcome.waitForHolders()
+		} else if t.GetRow(outcome.entry).Exists() {
+			return Duplicate
+		}
+	}
+	if r.isInvalidated {
+		return Conflict
+	}
+	verdict := Granted
+	for index := range r.claims {
+		switch claimVerdict := t.evaluateClaim(&r.claims[index]); {
+		case claimVerdict == Failed && r.OutcomeKey != "":
+			return Granted
+		case claimVerdict >= Conflict:
+			return claimVerdict
+		default:
+			verdict = max(verdict, claimVerdict)
+		}
+	}
+	return verdict
+}
+
+func (t *Table) evaluateClaim(c *claim) Verdict {
+	if c.mode == ModeNone {
+		return Granted
+	}
+	entry := c.entry
+	if !t.isReadUsable(c) {
+		t.addHeat(entry, conflictHeat)
+		return Conflict
+	}
+	joinsChain := c.canJoinChain()
+	if joinsChain {
+		t.raiseMode(c)
+	}
+	t.setNeedsUnits(c, false)
+	if t.evaluateGuards(c, joinsChain) == Failed {
+		return Failed
+	}
+	if !joinsChain && len(entry.holders) > 0 && !entry.getHolderMode().isCompatible(c.mode) {
+		return c.waitForHolders()
+	}
+	if c.isBehindOthers() {
+		c.isBlockedByOrder = true
+		return Waiting
+	}
+	if c.needsUnits && int(entry.inDoubtCount) == len(entry.holders) {
+		return c.waitForHolders()
+	}
+	if c.needsUnits || c.isBehindUnitWaiter() {
+		return Waiting
+	}
+	return Granted
+}
+
+// evaluateGuards runs the claim's steps if their result is already certain. Otherwise the claim
+// conflicts with the holders, or needs units, and is evaluated again after they finish.
+func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
+	entry, r := c.entry, c.request
+	if c.firstStep == noStep {
+		return Granted
+	}
+	var failure kv.Failure
+	var row kv.Row
+	switch {
+	case c.isBlind():
+		failure = c.applySteps(&row, undecidedTimestamp)
+	case joinsChain:
+		t.GetRow(entry)
+		row = entry.getProjectedRow()
+		failure = c.applySteps(&row, undecidedTimestamp)
+	case c.mode == ModeDelta && entry.getHolderMode() != ModeExclusive && t.GetRow(entry).Kind == kv.RowCounter:
+		failure = t.evaluateEscrow(c)
+	case !entry.hasWriter():
+		row = *t.GetRow(entry)
+		failure = c.applySteps(&row, undecidedTimestamp)
+		if c.mode == ModeDelta && failure.Reason == kv.FailureNone {
+			// The addition creates the counter, which does not commute with other creations.
+			t.raiseMode(c)
+		}
+	}
+	if failure.Reason == kv.FailureNone {
+		return Granted
+	}
+	if !r.HasFailed() {
+		r.Failure = failure
+	}
+	if !r.HoldsOnFailure {
+		return Failed
+	}
+	if c.mode == ModeDelta {
+		// The guard must still fail at the decision, so later deltas may not pass.
+		t.raiseMode(c)
+	}
+	return Granted
+}
+
+// waitForHolders returns the verdict of a claim that needs the entry's holders to finish.
+func (c *claim) waitForHolders() Verdict {
+	if c.entry.inDoubtCount == 0 {
+		c.isBlockedByOrder = true
+		return Waiting
+	}
+	for _, holder := range c.entry.holders {
+		c.request.Refusal = max(c.request.Refusal, holder.request.doubt)
+	}
+	return InDoubt
+}
+
+// isBehindOthers reports whether an advisory holder or an older waiter goes before c. The owner
+// of an advisory lock has already had its turn in the queue.
+func (c *claim) isBehindOthers() bool {
+	for _, holder := range c.entry.advisoryHolders {
+		if holder.request.Owner != c.request.Owner && !holder.mode.isCompatible(c.mode) {
+			return true
+		}
+	}
+	return c.entry.queue != nil && !c.hasAdvisoryLock() && c.entry.queue.hasOlderConflict(c)
+}
+
+func (c *claim) hasAdvisoryLock() bool {
+	for _, holder := range c.entry.advisoryHolders {
+		if holder.request.Owner == c.request.Owner {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,204 @@
+package lock
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// WoundGrace is the time after which a waiter wounds younger prepared holders. It is short
+	// because a wound aborts only a transaction that is itself waiting.
+	WoundGrace = 2 * time.Millisecond
+	// revokeGrace is the time after which a waiter revokes younger advisory locks. It covers the
+	// round trip in which a client turns such a lock into a commit.
+	revokeGrace = 8 * time.Millisecond
+)
+
+// waitQueue holds the waiters of one entry.
+type waitQueue struct {
+	entry *Entry
+	// waiters has one list per mode, oldest first.
+	waiters [ModeNone][]*claim
+	// tableIndex is the position in Table.queues.
+	tableIndex      int
+	waiterCount     int
+	unitWaiterCount int
+	bypassCount     int
+	isChanged       bool
+}
+
+func (q *waitQueue) findWaiter(c *claim) int {
+	index, _ := slices.BinarySearchFunc(q.waiters[c.mode], c, func(a, b *claim) int { return compareAge(a.request, b.request) })
+	return index
+}
+
+func (q *waitQueue) insert(c *claim) {
+	q.waiters[c.mode] = slices.Insert(q.waiters[c.mode], q.findWaiter(c), c)
+	q.countWaiter(c, 1)
+}
+
+func (q *waitQueue) remove(c *claim) {
+	if index := q.findWaiter(c); index == 0 {
+		q.waiters[c.mode] = q.waiters[c.mode][1:]
+	} else {
+		q.waiters[c.mode] = slices.Delete(q.waiters[c.mode], index, index+1)
+	}
+	q.countWaiter(c, -1)
+}
+
+func (q *waitQueue) countWaiter(c *claim, change int) {
+	q.waiterCount += change
+	if c.needsUnits {
+		q.unitWaiterCount += change
+	}
+	if c.bypassesQueue {
+		q.bypassCount += change
+	}
+}
+
+func (q *waitQueue) hasOlderConflict(c *claim) bool {
+	for mode, waiters := range q.waiters {
+		if len(waiters) > 0 && !Mode(mode).isCompatible(c.mode) && waiters[0].request.isOlderThan(c.request) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Table) enqueue(r *Request) {
+	r.state = stateWaiting
+	t.waiterCount++
+	for index := range r.claims {
+		c := &r.claims[index]
+		if c.mode == ModeNone {
+			continue
+		}
+		if c.entry.queue == nil {
+			c.entry.queue = &waitQueue{entry: c.entry, tableIndex: len(t.queues)}
+			t.queues = append(t.queues, c.entry.queue)
+		}
+		c.bypassesQueue = c.hasAdvisoryLock()
+		c.entry.queue.insert(c)
+	}
+}
+
+func (t *Table) dequeue(r *Request) {
+	r.state = stateIdle
+	t.waiterCount--
+	for index := range r.claims {
+		c := &r.claims[index]
+		if c.mode == ModeNone {
+			continue
+		}
+		queue := c.entry.queue
+		queue.remove(c)
+		if queue.waiterCount == 0 {
+			last := t.queues[len(t.queues)-1]
+			t.queues[queue.tableIndex], last.tableIndex = last, queue.tableIndex
+			t.queues = t.queues[:len(t.queues)-1]
+			c.entry.queue = nil
+		}
+		t.markChanged(c.entry)
+	}
+}
+
+// raiseMode makes the claim exclusive.
+func (t *Table) raiseMode(c *claim) {
+	if c.request.state != stateWaiting {
+		c.mode = ModeExclusive
+		return
+	}
+	c.entry.queue.remove(c)
+	c.mode = ModeExclusive
+	c.entry.queue.insert(c)
+}
+
+func (t *Table) markChanged(entry *Entry) {
+	if queue := entry.queue; queue != nil && !queue.isChanged {
+		queue.isChanged = true
+		t.changedQueues = append(t.changedQueues, queue)
+	}
+}
+
+// Dispatch delivers the verdicts that earlier calls made possible. The table's user calls it after
+// each event, so that a released lock goes to the next waiter and never to a new arrival.
+func (t *Table) Dispatch() {
+	for {
+		t.dispatchSuccessors()
+		if len(t.changedQueues) == 0 {
+			return
+		}
+		queue := t.changedQueues[len(t.changedQueues)-1]
+		t.changedQueues = t.changedQueues[:len(t.changedQueues)-1]
+		queue.isChanged = false
+		for mode := range queue.waiters {
+			t.dispatchWaiters(queue, Mode(mode))
+		}
+	}
+}
+
+// dispatchWaiters evaluates the waiters of one mode, oldest first. A handler may remove any waiter,
+// which marks the queue as changed, so one that the index skips is reached in the next pass.
+func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode) {
+	for index := 0; index < len(queue.waiters[mode]); {
+		c := queue.waiters[mode][index]
+		r := c.request
+		verdict := t.evaluate(r)
+		if verdict == Waiting {
+			if c.mode == mode && c.isBlockedByOrder && queue.bypassCount == 0 {
+				return
+			}
+			if c.mode == mode {
+				index++
+			}
+			continue
+		}
+		t.dequeue(r)
+		if verdict == Granted {
+			t.grant(r)
+		}
+		r.Handler.HandleVerdict(verdict)
+		t.dispatchSuccessors()
+	}
+}
+
+// HasWaiters reports whether any request is queued, in which case WoundHolders is due every WoundGrace.
+func (t *Table) HasWaiters() bool { return t.waiterCount > 0 }
+
+// WoundHolders wounds the younger holders that block the oldest waiter of each mode and key.
+func (t *Table) WoundHolders(now time.Duration) {
+	t.scratch = t.scratch[:0]
+	for _, queue := range t.queues {
+		for _, waiters := range queue.waiters {
+			if len(waiters) == 0 {
+				continue
+			}
+			waitTime := now - waiters[0].request.waitingSince
+			if waitTime >= WoundGrace {
+				t.collectVictims(waiters[0], queue.entry.holders)
+			}
+			if waitTime >= revokeGrace {
+				t.collectVictims(waiters[0], queue.entry.advisoryHolders)
+			}
+		}
+	}
+	for _, victim := range t.scratch {
+		if victim.isInState(stateHolding) {
+			victim.request.Handler.HandleWound()
+		}
+	}
+}
+
+func (t *Table) collectVictims(waiter *claim, holders []*claim) {
+	if len(holders) == 0 || holders[0].mode.isCompatible(waiter.mode) && !waiter.needsUnits {
+		return
+	}
+	for _, holder := range holders {
+		r := holder.request
+		isOwnAdvisoryLock := r.isAdvisory && r.Owner == waiter.request.Owner
+		if !r.isWounded && !isOwnAdvisoryLock && waiter.request.isOlderThan(r) {
+			r.isWounded = true
+			t.scratch = append(t.scratch, r.getReference())
+		}
+	}
+}

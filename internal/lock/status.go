@@ -1,0 +1,95 @@
+package lock
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// KeyStatus describes one contended key.
+type KeyStatus struct {
+	Key string `json:"key"`
+	// Mode is "lock_queue" or "optimistic".
+	Mode         string  `json:"mode"`
+	Heat         float32 `json:"heat"`
+	QueueDepth   int     `json:"queue_depth"`
+	HolderCount  int     `json:"holder_count"`
+	InDoubtCount int     `json:"in_doubt_count"`
+}
+
+// Status summarizes a table.
+type Status struct {
+	// LockCount counts prepared and advisory locks, one per holder and key.
+	LockCount   int `json:"lock_count"`
+	WaiterCount int `json:"waiter_count"`
+	HotKeyCount int `json:"hot_key_count"`
+	// HotKeys lists the keys with the most heat, hottest first.
+	HotKeys []KeyStatus `json:"hot_keys"`
+}
+
+// GetWaiterCount returns the number of queued requests.
+func (t *Table) GetWaiterCount() int { return t.waiterCount }
+
+// GetStatus returns the table's counts and at most keyLimit keys.
+func (t *Table) GetStatus(keyLimit int) Status {
+	status := Status{WaiterCount: t.waiterCount}
+	for _, entry := range t.entries {
+		status.LockCount += len(entry.holders) + len(entry.advisoryHolders)
+		if entry.isHot {
+			status.HotKeyCount++
+		}
+	}
+	hottest := slices.SortedFunc(slices.Values(t.warmEntries), func(a, b *Entry) int {
+		return cmp.Or(cmp.Compare(b.heat, a.heat), cmp.Compare(len(b.holders), len(a.holders)), cmp.Compare(a.Key, b.Key))
+	})
+	for _, entry := range hottest[:min(keyLimit, len(hottest))] {
+		key := KeyStatus{
+			Key: strings.Clone(entry.Key), Mode: "optimistic", Heat: entry.heat,
+			HolderCount: len(entry.holders) + len(entry.advisoryHolders), InDoubtCount: int(entry.inDoubtCount),
+		}
+		if entry.isHot {
+			key.Mode = "lock_queue"
+		}
+		if entry.queue != nil {
+			key.QueueDepth = entry.queue.waiterCount
+		}
+		status.HotKeys = append(status.HotKeys, key)
+	}
+	return status
+}
+
+// CheckInvariants verifies lock compatibility and the escrow sums of every entry.
+func (t *Table) CheckInvariants() error {
+	for key, entry := range t.entries {
+		if err := entry.checkInvariants(); err != nil {
+			return fmt.Errorf("lock entry %q: %w", key, err)
+		}
+	}
+	return nil
+}
+
+func (e *Entry) checkInvariants() error {
+	expected := Entry{}
+	for index, holder := range e.holders {
+		if holder.mode != e.getHolderMode() {
+			return fmt.Errorf("holders have modes %d and %d", holder.mode, e.getHolderMode())
+		}
+		if holder.mode == ModeExclusive && index > 0 && !holder.request.AllowsHandoff {
+			return fmt.Errorf("%d exclusive holders outside a hand-off chain", len(e.holders))
+		}
+		expected.reserveUnits(holder, holder.delta)
+	}
+	if expected.pendingDecrease != e.pendingDecrease || expected.pendingIncrease != e.pendingIncrease {
+		return fmt.Errorf("escrow sums are %d and %d, expected %d and %d",
+			e.pendingDecrease, e.pendingIncrease, expected.pendingDecrease, expected.pendingIncrease)
+	}
+	lowest, highest := e.row.Counter+e.pendingDecrease, e.row.Counter+e.pendingIncrease
+	if e.getHolderMode() == ModeDelta && (lowest < e.row.Min || highest > e.row.Max || lowest > highest) {
+		return fmt.Errorf("escrow range [%d, %d] is outside the bounds [%d, %d]", lowest, highest, e.row.Min, e.row.Max)
+	}
+	if claimCount := len(e.holders) + len(e.advisoryHolders); int(e.referenceCount) < max(claimCount, 1) {
+		return fmt.Errorf("reference count is %d with %d holders", e.referenceCount, claimCount)
+	}
+	return nil
+}

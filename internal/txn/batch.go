@@ -1,0 +1,191 @@
+package txn
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/lock"
+	"github.com/puckett-rail/puckett/internal/pool"
+	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// sealBytes is the size at which the open batch is closed after the current transaction.
+	sealBytes = 1 << 20
+	// lazyFlushDelay is how long records that no client waits for stay in the open batch, so that
+	// they share a sync with the next request.
+	lazyFlushDelay = 20 * time.Millisecond
+	// estimatedRowOverheadBytes approximates a row record without its key and value.
+	estimatedRowOverheadBytes = 24
+)
+
+// batch is one log entry under construction or in flight, with everything that waits for it.
+type batch struct {
+	sequence uint64
+	records  []byte
+	// entries are the pinned lock entries that the batch writes, each once.
+	entries  []*lock.Entry
+	rowBytes int
+	// messages holds address and payload pairs, and pages the scans, that wait for the batch.
+	messages []byte
+	pages    []*pageRequest
+	// dueTime is when the batch must be proposed, or never while it is empty.
+	dueTime time.Duration
+	// data is the encoded entry, from sealing until TakeBatch.
+	data []byte
+}
+
+// batchLog is the leader's sequence of unapplied batches.
+type batchLog struct {
+	open *batch
+	// sealed is in order, and its first takenCount batches have been proposed.
+	sealed     []*batch
+	takenCount int
+	pool       pool.Pool[batch]
+}
+
+func (g *batchLog) openBatch(sequence uint64) {
+	b := g.pool.Get()
+	*b = batch{sequence: sequence, records: b.records[:0], entries: b.entries[:0], messages: b.messages[:0], dueTime: never}
+	g.open = b
+}
+
+func (g *batchLog) isDue(now time.Duration) bool {
+	return len(g.sealed) > g.takenCount || g.open.dueTime <= now
+}
+
+// isApplied reports whether the batch with this sequence number has been applied.
+func (g *batchLog) isApplied(sequence uint64) bool {
+	return sequence < g.open.sequence-uint64(len(g.sealed))
+}
+
+func (l *leader) scheduleBatch(delay time.Duration) {
+	l.log.open.dueTime = min(l.log.open.dueTime, l.now+delay)
+}
+
+func (l *leader) logRecord(kind recordKind, id attemptID, body []byte) {
+	l.log.open.records = appendRecord(l.log.open.records, kind, id, body)
+	l.scheduleBatch(lazyFlushDelay)
+}
+
+// logRow adds the entry's row to the open batch. All writes of a batch to one row become one record.
+func (l *leader) logRow(entry *lock.Entry) {
+	open := l.log.open
+	if entry.WriteBatch != open.sequence {
+		entry.WriteBatch = open.sequence
+		l.locks.Pin(entry)
+		open.entries = append(open.entries, entry)
+		open.rowBytes += len(entry.Key) + estimatedRowOverheadBytes
+	}
+	l.scheduleBatch(lazyFlushDelay)
+}
+
+// sendAfterBatch sends payload once the open batch is applied, and proposes that within delay.
+func (l *leader) sendAfterBatch(to wire.Address, payload []byte, delay time.Duration) {
+	open := l.log.open
+	open.messages = codec.AppendBytes(codec.AppendUint(open.messages, uint64(to)), payload)
+	l.scheduleBatch(delay)
+}
+
+// sealIfFull closes a large open batch. It is called only between transactions, because the rows
+// and records of one transaction must be in one entry.
+func (l *leader) sealIfFull() {
+	if open := l.log.open; len(open.records)+open.rowBytes >= sealBytes {
+		l.sealBatch()
+	}
+}
+
+func (l *leader) sealBatch() {
+	b := l.log.open
+	for _, entry := range b.entries {
+		row := l.locks.GetRow(entry)
+		if !row.Exists() {
+			b.records = codec.AppendBytes(append(b.records, byte(recordDeleteRow)), entry.Key)
+			continue
+		}
+		l.rowScratch = appendStoredValue(l.rowScratch[:0], entry.Key, row)
+		b.records = codec.AppendBytes(codec.AppendBytes(append(b.records, byte(recordPutRow)), entry.Key), l.rowScratch)
+	}
+	l.rowScratch = appendBatchHeader(l.rowScratch[:0], l.term, b.sequence, l.clock)
+	b.data = bytes.Join([][]byte{l.rowScratch, b.records}, nil)
+	l.log.sealed = append(l.log.sealed, b)
+	l.log.openBatch(b.sequence + 1)
+}
+
+func (l *leader) takeBatch() []byte {
+	if len(l.log.sealed) == l.log.takenCount {
+		l.sealBatch()
+	}
+	b := l.log.sealed[l.log.takenCount]
+	l.log.takenCount++
+	l.counters.Batches++
+	data := b.data
+	b.data = nil
+	return data
+}
+
+// finishBatch releases what waited for the oldest batch, which has just been applied.
+func (l *leader) finishBatch(term, sequence uint64) {
+	if term != l.term || l.log.takenCount == 0 || l.log.sealed[0].sequence != sequence {
+		panic(fmt.Sprintf("leader of term %d with %d proposed batches applied batch %d of term %d", l.term, l.log.takenCount, sequence, term))
+	}
+	b := l.log.sealed[0]
+	l.log.sealed = append(l.log.sealed[:0], l.log.sealed[1:]...)
+	l.log.takenCount--
+	b.visitMessages(l.sender.Send)
+	for _, entry := range b.entries {
+		l.locks.Unpin(entry)
+	}
+	for _, page := range b.pages {
+		l.answerPage(page)
+	}
+	if cap(b.records)+cap(b.messages) < sealBytes {
+		l.log.pool.Put(b)
+	}
+}
+
+func (b *batch) visitMessages(visit func(to wire.Address, payload []byte)) {
+	for r := codec.NewReader(b.messages); r.HasMore(); {
+		visit(wire.Address(r.ReadUint()), r.ReadBytes())
+	}
+}
+
+// In the lock table an outcome row is a bytes row whose value is the encoded outcome.
+func isOutcomeKey(key string) bool { return strings.HasPrefix(key, keyspace.OutcomePrefix) }
+
+func appendStoredValue(buffer []byte, key string, row *kv.Row) []byte {
+	if isOutcomeKey(key) {
+		return append(buffer, row.Value...)
+	}
+	return wire.AppendRow(buffer, row)
+}
+
+// decodeStoredValue returns a row that shares no memory with value.
+func decodeStoredValue(key string, value []byte) (kv.Row, error) {
+	if isOutcomeKey(key) {
+		_, err := wire.DecodeOutcome(value)
+		return kv.Row{Kind: kv.RowBytes, Value: bytes.Clone(value)}, err
+	}
+	row, err := wire.DecodeRow(value)
+	row.Value = bytes.Clone(row.Value)
+	return row, err
+}
+
+func mustDecodeStoredValue(key string, value []byte) kv.Row {
+	row, err := decodeStoredValue(key, value)
+	if err != nil {
+		panic(fmt.Sprintf("stored value %x of key %q: %v", value, key, err))
+	}
+	return row
+}
+
+// getOutcome decodes an outcome row, which was validated when it was loaded or written.
+func getOutcome(row *kv.Row) kv.Outcome {
+	outcome, _ := wire.DecodeOutcome(row.Value)
+	return outcome
+}

@@ -1,0 +1,207 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/lock"
+	"github.com/puckett-rail/puckett/internal/pool"
+	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// sweepInterval is the period of the timeout checks while any work is outstanding.
+	sweepInterval = 20 * time.Millisecond
+	// maxHintTimestamp caps min_timestamp, so that no client can make a clock overflow.
+	maxHintTimestamp = 1 << 62
+)
+
+// leader is the state of a serving leader. None of it survives the term.
+type leader struct {
+	*Engine
+	locks *lock.Table
+	log   batchLog
+	// clock is the shard's logical clock. Every batch records it.
+	clock uint64
+
+	admission    admissionQueue
+	lastSequence uint64
+	// transactions, by their current attempt, are the undecided transactions coordinated here.
+	transactions map[attemptID]*transaction
+	decisions    map[attemptID]*decision
+	// parts are the waiting and prepared attempts of other coordinators.
+	parts map[attemptID]*part
+
+	fetches      []*fetch
+	ownerFetches map[wire.Owner][]*fetch
+	waitingPages []*pageRequest
+	backup       *backup
+
+	nextSweep, nextWound time.Duration
+	// isProbing is true while some shard has not answered a probe.
+	isProbing bool
+
+	transactionPool pool.Pool[transaction]
+	decisionPool    pool.Pool[decision]
+	partPool        pool.Pool[part]
+	response        wire.Response
+	rowScratch      []byte
+}
+
+// newLeader restores the prepared locks and the unacknowledged decisions of earlier terms.
+func newLeader(e *Engine) *leader {
+	l := &leader{
+		Engine: e, clock: e.state.clock, transactions: map[attemptID]*transaction{}, decisions: map[attemptID]*decision{},
+		parts: map[attemptID]*part{}, ownerFetches: map[wire.Owner][]*fetch{},
+	}
+	l.locks = lock.NewTable(e.term, l.loadRow)
+	l.log.openBatch(1)
+	for index := range e.peers {
+		e.peers[index].isProbed = false
+	}
+	for _, id := range getSortedAttempts(e.state.prepares) {
+		l.restorePart(id, e.state.prepares[id])
+	}
+	for _, id := range getSortedAttempts(e.state.decisions) {
+		l.restoreDecision(id, e.state.decisions[id])
+	}
+	return l
+}
+
+func (l *leader) loadRow(key string) kv.Row {
+	value, found := l.rows.Get(key)
+	if !found {
+		return kv.Row{}
+	}
+	return mustDecodeStoredValue(key, value)
+}
+
+func (l *leader) advanceClock(timestamp uint64) { l.clock = max(l.clock, timestamp) }
+
+func (l *leader) takeTimestamp() uint64 {
+	l.clock++
+	return l.clock
+}
+
+func (l *leader) advance() time.Duration {
+	if l.now >= l.nextSweep {
+		l.nextSweep = l.now + sweepInterval
+		l.sweepTransactions()
+		l.sweepDecisions()
+		l.sweepParts()
+		l.sweepFetches()
+		l.sweepBackup()
+		l.sendProbes()
+	}
+	if l.locks.HasWaiters() && l.now >= l.nextWound {
+		l.nextWound = l.now + lock.WoundGrace
+		l.locks.WoundHolders(l.now)
+	}
+	l.locks.Dispatch()
+	l.locks.Cool(l.now)
+	l.advancePages()
+	l.admitTransactions()
+	return l.getNextDeadline()
+}
+
+func (l *leader) getNextDeadline() time.Duration {
+	next := never
+	switch {
+	case l.locks.HasWaiters():
+		next = min(l.nextWound, l.nextSweep)
+	case len(l.transactions)+len(l.decisions)+len(l.parts)+len(l.fetches)+len(l.admission.waiting) > 0 || l.isProbing:
+		next = l.nextSweep
+	case l.locks.HasHeat() || l.backup != nil:
+		next = l.now + lock.CoolingInterval
+	}
+	// A batch that is already due waits for the log, whose progress causes the next call.
+	if dueTime := l.log.open.dueTime; dueTime > l.now {
+		next = min(next, dueTime)
+	}
+	return next
+}
+
+// stepDown answers every waiting client. The engine already has the new term and leader.
+func (l *leader) stepDown() {
+	for _, t := range l.admission.waiting {
+		l.sendNotLeader(t.caller)
+	}
+	for _, id := range getSortedAttempts(l.transactions) {
+		l.transactions[id].abortParticipants(true)
+		l.sendNotLeader(l.transactions[id].caller)
+	}
+	for _, f := range l.fetches {
+		if f.locks.IsWaiting() {
+			l.sendNotLeader(f.caller)
+		}
+	}
+	pages := l.waitingPages
+	for _, b := range append(l.log.sealed, l.log.open) {
+		b.visitMessages(l.retractAnswer)
+		pages = append(pages, b.pages...)
+	}
+	for _, page := range pages {
+		l.sendNotLeader(page.caller)
+	}
+}
+
+// retractAnswer replaces an answer whose batch may or may not commit.
+func (l *leader) retractAnswer(to wire.Address, payload []byte) {
+	var response wire.Response
+	if response.Decode(payload) != nil {
+		return
+	}
+	c := caller{client: to, requestID: response.ID, method: response.Method}
+	if c.method == wire.MethodCommit || c.method == wire.MethodResolve {
+		l.sendResponse(c, &wire.Response{Code: wire.CodeUnknown, Leader: l.leaderReplica, Term: l.term})
+	} else {
+		l.sendNotLeader(c)
+	}
+}
+
+// commitLocally applies the writes of a holder on this shard, and releases it.
+func (l *leader) commitLocally(request *lock.Request, timestamp uint64, isOwnDecision bool) {
+	for index := range request.Steps {
+		l.log.open.rowBytes += len(request.Steps[index].Value)
+	}
+	l.locks.Commit(request, timestamp, func(write lock.Write, timestamp uint64) {
+		entry := write.GetEntry()
+		if l.backup != nil {
+			l.preserveRow(entry, &write, timestamp)
+		}
+		if isOwnDecision {
+			entry.DecisionBatch = l.log.open.sequence
+		}
+		l.logRow(entry)
+	})
+}
+
+// writeRow replaces a row outside a transaction's steps.
+func (l *leader) writeRow(entry *lock.Entry, row kv.Row, timestamp uint64) {
+	if l.backup != nil {
+		l.preserveRow(entry, nil, timestamp)
+	}
+	l.locks.SetRow(entry, row)
+	l.log.open.rowBytes += len(row.Value)
+	l.logRow(entry)
+}
+
+// finishHolder applies a decision to the locks that an attempt holds on this shard.
+func (l *leader) finishHolder(request *lock.Request, ruling *ruling, isOwnDecision bool) {
+	l.advanceClock(ruling.timestamp)
+	if request.OutcomeKey != "" {
+		l.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: ruling.outcome}, ruling.timestamp)
+	}
+	if ruling.isCommitted {
+		l.commitLocally(request, ruling.timestamp, isOwnDecision)
+	} else {
+		l.locks.Release(request)
+	}
+}
+
+func mustFinish(r *codec.Reader, recordName string, id attemptID) {
+	if err := r.Finish(); err != nil {
+		panic(recordName + " record of attempt " + id.String() + ": " + err.Error())
+	}
+}

@@ -1,0 +1,200 @@
+package txn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/lock"
+	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// maxPooledStepCount keeps the buffers of large transactions out of the pools.
+const maxPooledStepCount = 64
+
+// transaction is a commit or resolve request at its coordinator, until it is decided or refused.
+type transaction struct {
+	leader *leader
+	caller
+	owner                 wire.Owner
+	transactionID         string
+	operations            []kv.Operation
+	reads                 []wire.ReadStamp
+	isInteractive         bool
+	isPinned              bool
+	byteCount             int
+	arrivalTime, deadline time.Duration
+
+	// keyShards has the shard of each operation, and then of each read.
+	keyShards    []keyspace.ShardID
+	outcomeShard keyspace.ShardID
+	participants []participant
+	attemptCount int
+
+	attempt
+	locks lock.Request
+}
+
+// attempt is the state of a transaction's current execution.
+type attempt struct {
+	id attemptID
+	// hasSentPrepares is set once the coordinator's own locks are settled.
+	hasSentPrepares bool
+	isWounded       bool
+	// holdsOutcomeRow is true once the absent outcome row is locked, here or by a participant.
+	holdsOutcomeRow bool
+	// pendingVoteCount is the number of participants without a final vote.
+	pendingVoteCount int
+	prepareTime      time.Duration
+	// failure is the first failed guard, and failureTimestamp a moment at which it failed.
+	failure          kv.Failure
+	failureTimestamp uint64
+}
+
+type participantState uint8
+
+const (
+	participantIdle participantState = iota
+	participantAsked
+	participantBlocked
+	participantPrepared
+	// participantFinished has voted and holds nothing.
+	participantFinished
+)
+
+// participant is another shard that a transaction needs.
+type participant struct {
+	shard    keyspace.ShardID
+	state    participantState
+	sendTime time.Duration
+}
+
+func (p *participant) isPending() bool {
+	return p.state == participantAsked || p.state == participantBlocked
+}
+
+func (l *leader) newTransaction(c caller, request *wire.Request, byteCount int) *transaction {
+	t := l.transactionPool.Get()
+	t.leader, t.caller, t.owner, t.transactionID = l, c, request.Owner, request.TransactionID
+	t.isInteractive, t.isPinned, t.byteCount = request.IsInteractive, request.IsPinned, byteCount
+	t.arrivalTime, t.deadline, t.attemptCount = l.now, l.now+request.Timeout, 0
+	t.operations, t.reads = t.operations[:0], t.reads[:0]
+	if request.Method == wire.MethodCommit {
+		t.operations, t.reads = append(t.operations, request.Operations...), append(t.reads, request.Reads...)
+	}
+	return t
+}
+
+func (t *transaction) recycle() {
+	if cap(t.operations)+cap(t.reads) <= maxPooledStepCount {
+		t.leader.transactionPool.Put(t)
+	}
+}
+
+// findParticipants assigns every key to its shard.
+func (t *transaction) findParticipants() {
+	shards := t.leader.shards
+	t.keyShards, t.participants = t.keyShards[:0], t.participants[:0]
+	t.outcomeShard = shards.GetTransactionShard(t.transactionID)
+	t.addParticipant(t.outcomeShard)
+	for index := range t.operations {
+		t.keyShards = append(t.keyShards, shards.GetShard(t.operations[index].Key))
+	}
+	for index := range t.reads {
+		t.keyShards = append(t.keyShards, shards.GetShard(t.reads[index].Key))
+	}
+	for _, shard := range t.keyShards {
+		t.addParticipant(shard)
+	}
+}
+
+func (t *transaction) addParticipant(shard keyspace.ShardID) {
+	if shard != t.leader.shard && t.getParticipant(shard) == nil {
+		t.participants = append(t.participants, participant{shard: shard})
+	}
+}
+
+func (t *transaction) getParticipant(shard keyspace.ShardID) *participant {
+	for index := range t.participants {
+		if t.participants[index].shard == shard {
+			return &t.participants[index]
+		}
+	}
+	return nil
+}
+
+func (t *transaction) hasReads() bool { return len(t.reads) > 0 }
+
+func (t *transaction) hasReadsOn(shard keyspace.ShardID) bool {
+	return slices.Contains(t.keyShards[len(t.operations):], shard)
+}
+
+// buildLocks fills the lock request for the coordinator's own keys.
+func (t *transaction) buildLocks() {
+	l, locks := t.leader, &t.locks
+	locks.Reset()
+	locks.Handler, locks.Owner, locks.Tiebreak = t, t.owner, [2]uint64{t.id.origin, t.id.sequence}
+	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !l.config.Options.DisableEarlyHandoff
+	if t.outcomeShard == l.shard {
+		locks.OutcomeKey = keyspace.OutcomePrefix + t.transactionID
+	}
+	for index, shard := range t.keyShards {
+		switch {
+		case shard != l.shard:
+		case index < len(t.operations):
+			locks.Steps = append(locks.Steps, lock.Step{Operation: t.operations[index], Index: index})
+		default:
+			locks.Reads = append(locks.Reads, t.reads[index-len(t.operations)])
+		}
+	}
+	l.locks.Build(locks)
+}
+
+// The elements of a share.
+const (
+	shareStep = iota
+	shareRead
+	shareOutcomeRow
+)
+
+// appendShare appends what shard must lock: the owner, flags, and a list of elements that runs to
+// the end of the message. readShare decodes it.
+func (t *transaction) appendShare(buffer []byte, shard keyspace.ShardID) []byte {
+	buffer = codec.AppendFlags(wire.AppendOwner(buffer, t.owner), t.hasReads(), t.isPinned)
+	if shard == t.outcomeShard {
+		buffer = codec.AppendBytes(append(buffer, shareOutcomeRow), t.transactionID)
+	}
+	for index, keyShard := range t.keyShards {
+		switch {
+		case keyShard != shard:
+		case index < len(t.operations):
+			buffer = wire.AppendOperation(codec.AppendCount(append(buffer, shareStep), index), &t.operations[index])
+		default:
+			read := &t.reads[index-len(t.operations)]
+			buffer = wire.AppendReadToken(codec.AppendBytes(append(buffer, shareRead), read.Key), read.Token)
+		}
+	}
+	return buffer
+}
+
+// readShare fills a reset lock request from a share, whose memory it retains.
+func readShare(r *codec.Reader, locks *lock.Request) (isPinned bool) {
+	locks.Owner = wire.ReadOwner(r)
+	r.ReadFlags(&locks.HoldsOnFailure, &isPinned)
+	for r.HasMore() {
+		switch r.ReadUint8() {
+		case shareStep:
+			locks.Steps = append(locks.Steps, lock.Step{Index: r.ReadBounded(kv.MaxOperationCount)})
+			wire.ReadOperation(r, &locks.Steps[len(locks.Steps)-1].Operation)
+		case shareRead:
+			locks.Reads = append(locks.Reads, wire.ReadStamp{Key: r.ReadString(), Token: wire.ReadReadToken(r)})
+		case shareOutcomeRow:
+			locks.OutcomeKey = keyspace.OutcomePrefix + r.ReadString()
+		default:
+			r.Fail()
+		}
+	}
+	return isPinned
+}
