@@ -3,8 +3,11 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -45,7 +48,7 @@ func (s *DiskStore) openDatabase() error {
 	options := s.getDatabaseOptions()
 	database, err := pebble.Open(s.getDatabaseDirectory(), options)
 	if err != nil {
-		return err
+		return classifyOpenError(err)
 	}
 	s.database, s.tableOptions = database, options.MakeWriterOptions(0, database.TableFormat())
 	s.openedDatabase.Store(database)
@@ -62,6 +65,22 @@ func (s *DiskStore) openDatabase() error {
 		return errors.Join(err, database.Close())
 	}
 	return nil
+}
+
+// classifyOpenError marks the errors of pebble.Open that report damage. Pebble leaves many of them
+// unmarked, such as a table of the wrong size, so any error without another known cause counts.
+func classifyOpenError(err error) error {
+	var (
+		errno     syscall.Errno
+		pathError *fs.PathError
+	)
+	switch {
+	case errors.As(err, &errno), errors.As(err, &pathError), strings.Contains(err.Error(), "lock held"):
+		return err
+	case strings.Contains(err.Error(), "unknown format major version"):
+		return fmt.Errorf("%w: %w", ErrIncompatible, err)
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
 func (s *DiskStore) getDatabaseOptions() *pebble.Options {

@@ -103,6 +103,25 @@ func TestOpenRefusesAnotherIdentity(t *testing.T) {
 	}
 }
 
+func TestOpenDoesNotReportIntactFilesAsCorrupt(t *testing.T) {
+	t.Run("directory in use", func(t *testing.T) {
+		config := Config{Directory: t.TempDir()}
+		store := openStore(t, config)
+		if _, err := Open(config); err == nil || errors.Is(err, ErrCorrupt) {
+			t.Errorf("error is %v, expected one without ErrCorrupt", err)
+		}
+		requireNoError(t, store.Close())
+	})
+	t.Run("later table format", func(t *testing.T) {
+		fs := createStore(t, 1)
+		marker, err := fs.Create("node/store/tables/marker.format-version.000099.999", vfs.WriteCategoryUnspecified)
+		requireNoError(t, errors.Join(err, marker.Close()))
+		if _, err := Open(getTestConfig(fs)); !errors.Is(err, ErrIncompatible) || errors.Is(err, ErrCorrupt) {
+			t.Errorf("error is %v, expected only ErrIncompatible", err)
+		}
+	})
+}
+
 // TestCrashAtEveryFileOperation cuts the power before each write of two checkpoints and a snapshot.
 func TestCrashAtEveryFileOperation(t *testing.T) {
 	fs := vfs.NewCrashableMem()

@@ -27,11 +27,10 @@ type warmup struct {
 
 // beginWarmup requires that the cache and the filter are empty.
 func (s *DiskStore) beginWarmup() {
-	stored := s.openRowIterator("")
-	if s.isFilterComplete = !stored.First(); s.isFilterComplete {
-		s.requireSuccess("read first row", stored.Close())
+	if s.isFilterComplete = s.database.Metrics().Total().TablesCount == 0; s.isFilterComplete {
 		return
 	}
+	stored := s.openRowIterator("")
 	started := &warmup{pages: make(chan []byte, warmupQueueLength), filter: newKeyFilter(s.memory.filterBytes)}
 	started.job = s.startJob("load row cache", func(ctx context.Context) error {
 		return started.readRows(ctx, stored, s.memory.cacheBytes, s.config.Wake)
