@@ -50,3 +50,9 @@ require (
 	google.golang.org/protobuf v1.36.12 // indirect
 	pgregory.net/rapid v1.3.0 // indirect
 )
+
+tool (
+	connectrpc.com/connect/cmd/protoc-gen-connect-go
+	github.com/puckett-rail/puckett/cmd/puckett
+	google.golang.org/protobuf/cmd/protoc-gen-go
+)

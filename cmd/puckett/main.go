@@ -7,12 +7,16 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 )
+
+// cleanupGracePeriod is the time after the first signal during which further ones are ignored, so
+// that a repeated Ctrl-C does not interrupt the removal of processes and files.
+const cleanupGracePeriod = 10 * time.Second
 
 func main() {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	// The first signal starts an orderly shutdown. A second one ends the process at once.
-	context.AfterFunc(ctx, stopSignals)
+	context.AfterFunc(ctx, func() { time.AfterFunc(cleanupGracePeriod, stopSignals) })
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "puckett:", err)
 		os.Exit(1)

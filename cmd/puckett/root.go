@@ -22,7 +22,7 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	root.AddCommand(
-	// One line per command.
+		newClusterCommand(),
 	)
 	return root
 }

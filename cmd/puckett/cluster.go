@@ -1,0 +1,179 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Create, start, stop and inspect a cluster",
+		Args:  cobra.NoArgs,
+		// Without a function, cobra would accept a misspelled subcommand and exit with 0.
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newClusterInitCommand(),
+		newClusterUpCommand(),
+		newClusterDownCommand(),
+		newClusterRestartCommand(),
+		newClusterReplaceHostCommand(),
+	)
+	return command
+}
+
+// requireArguments checks that there is one argument for each word of the command's usage line.
+func requireArguments(command *cobra.Command, arguments []string) error {
+	if names := strings.Fields(command.Use)[1:]; len(arguments) != len(names) {
+		return fmt.Errorf("%d arguments, expected '%s %s'", len(arguments), command.CommandPath(), strings.Join(names, " "))
+	}
+	return nil
+}
+
+func newClusterInitCommand() *cobra.Command {
+	var layout clusterfile.Layout
+	command := &cobra.Command{
+		Use:   "init DIR",
+		Short: "Write DIR/cluster.yaml, credentials and empty data directories",
+		Args:  requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := cluster.Initialize(arguments[0], layout)
+			if err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			fmt.Fprintf(output, "Created cluster %v with %d shards (%d nodes) in %s\n", config.ClusterID, config.ShardCount, len(config.Nodes), config.Path)
+			if config.IsSecure() {
+				fmt.Fprintf(output, "Certificates and tokens: %s\n", config.CredentialsDirectory)
+			}
+			if len(layout.Hosts) > 1 {
+				fmt.Fprintf(output, "Copy %s to every host before the first start, and run on each:\n", arguments[0])
+			}
+			fmt.Fprintf(output, "  puckett cluster up %s\n", arguments[0])
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&layout.ShardCount, "shards", 4, "number of shards, each with three nodes")
+	flags.StringSliceVar(&layout.Hosts, "hosts", []string{clusterfile.DefaultHost}, "one host or a multiple of three; host i is in zone i mod 3")
+	flags.IntVar(&layout.BasePort, "base-port", clusterfile.DefaultBasePort, "first port on each host; a node uses two")
+	flags.BoolVar(&layout.ForceTLS, "tls", false, "use TLS and tokens even if all hosts are loopback")
+	flags.StringToStringVar(&layout.Tuning, "tune", nil, "tuning switch as name=value")
+	return command
+}
+
+// hostAction is the body of a command that works on the nodes of this machine.
+type hostAction func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error
+
+func newHostCommand(name, summary string, options *cluster.Options, action hostAction) *cobra.Command {
+	var host string
+	command := &cobra.Command{
+		Use:   name + " DIR",
+		Short: summary,
+		Args:  requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := clusterfile.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			nodes, err := cluster.SelectLocalNodes(config, host)
+			if err != nil {
+				return err
+			}
+			supervisor, err := cluster.NewSupervisor(config, *options)
+			if err != nil {
+				return err
+			}
+			return action(command, supervisor, nodes)
+		},
+	}
+	command.Flags().StringVar(&host, "host", "", "host in the cluster file (default: those with an address of this machine)")
+	return command
+}
+
+func addSupervisorFlags(command *cobra.Command, options *cluster.Options) {
+	options.IsDetached = true
+	command.Flags().BoolVar(&options.EnableFaultInjection, "enable-fault-injection", false, "let 'puckett run --cluster' inject faults; never use it in production")
+}
+
+func newClusterUpCommand() *cobra.Command {
+	var options cluster.Options
+	var timeout time.Duration
+	command := newHostCommand("up", "Start this host's nodes in the background, and wait until they serve", &options,
+		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			absentHosts, err := supervisor.Up(ctx, nodes)
+			if err != nil {
+				return err
+			}
+			config, output := supervisor.GetConfig(), command.OutOrStdout()
+			if len(absentHosts) > 0 {
+				fmt.Fprintf(output, "%d nodes are running, and will serve once these hosts are up: %s\n", len(nodes), strings.Join(absentHosts, ", "))
+			} else {
+				fmt.Fprintf(output, "%d nodes are serving.\n", len(nodes))
+			}
+			fmt.Fprintf(output, "API and dashboard: %s\n", config.GetURL(nodes[0]))
+			fmt.Fprintf(output, "For client commands: export %s=%s\n", clusterfile.PathVariable, config.Path)
+			return nil
+		})
+	addSupervisorFlags(command, &options)
+	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "longest wait for the nodes to serve")
+	return command
+}
+
+func newClusterDownCommand() *cobra.Command {
+	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{},
+		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+			stoppedCount, err := supervisor.Down(nodes)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", stoppedCount)
+			}
+			return err
+		})
+}
+
+func newClusterRestartCommand() *cobra.Command {
+	var options cluster.Options
+	var restartOptions cluster.RestartOptions
+	command := newHostCommand("restart", "Restart this host's nodes in batches, while every shard keeps serving", &options,
+		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+			restartOptions.OnProgress = func(restartedCount int) {
+				fmt.Fprintf(command.OutOrStdout(), "Restarted %d of %d nodes.\n", restartedCount, len(nodes))
+			}
+			return supervisor.RestartRolling(command.Context(), nodes, restartOptions)
+		})
+	addSupervisorFlags(command, &options)
+	command.Flags().IntVar(&restartOptions.BatchSize, "batch-size", 8, "nodes that are down at once, all of one zone")
+	command.Flags().DurationVar(&restartOptions.Timeout, "timeout", 2*time.Minute, "longest wait for the replicas of one batch")
+	return command
+}
+
+func newClusterReplaceHostCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "replace-host DIR OLD_HOST NEW_HOST",
+		Short: "Move the nodes of a dead host to an empty machine at a new address",
+		Args:  requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			directory, oldHost, newHost := arguments[0], arguments[1], arguments[2]
+			config, err := clusterfile.Load(directory)
+			if err != nil {
+				return err
+			}
+			if _, err := cluster.ReplaceHost(config, oldHost, newHost); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s in %s.\n", oldHost, newHost, config.Path)
+			return nil
+		},
+	}
+}

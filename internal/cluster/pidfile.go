@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+var errAlreadyRunning = errors.New("the node is already running")
+
+// lockPIDFile opens, locks and empties a PID file. The lock lasts until the returned file and all
+// inherited copies of it are closed.
+func lockPIDFile(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open PID file: %w", err)
+	}
+	isLocked, err := tryLock(file, syscall.LOCK_EX)
+	if err == nil && !isLocked {
+		err = errAlreadyRunning
+	}
+	if err == nil {
+		err = file.Truncate(0)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func tryLock(file *os.File, mode int) (isLocked bool, err error) {
+	err = syscall.Flock(int(file.Fd()), mode|syscall.LOCK_NB)
+	if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
+		return false, fmt.Errorf("lock %s: %w", file.Name(), err)
+	}
+	return err == nil, nil
+}
+
+// readLivePID returns the PID in a locked PID file, or 0 if its process has ended.
+func readLivePID(path string) (int, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, fmt.Errorf("open PID file: %w", err)
+	}
+	defer file.Close()
+	if isLocked, err := tryLock(file, syscall.LOCK_SH); err != nil {
+		return 0, err
+	} else if isLocked {
+		// Closing is not sufficient: a child that is forked meanwhile shares the lock until it calls exec.
+		return 0, syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
+	}
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return 0, fmt.Errorf("read PID file: %w", err)
+	}
+	pid, err := strconv.Atoi(strings.TrimSpace(string(content)))
+	if err != nil || pid <= 1 {
+		return 0, fmt.Errorf("%s is locked and contains %q, expected a PID; another command may be starting the node", path, content)
+	}
+	return pid, nil
+}
+
+// signalLiveProcess sends signal to the process of a locked PID file, if there is one.
+func signalLiveProcess(path string, signal syscall.Signal) error {
+	pid, err := readLivePID(path)
+	if pid == 0 {
+		return err
+	}
+	process, err := os.FindProcess(pid)
+	if err != nil {
+		return fmt.Errorf("find process %d: %w", pid, err)
+	}
+	defer process.Release()
+	// On Linux, process is a pidfd. If the file is still locked now, it refers to the node.
+	if confirmedPID, err := readLivePID(path); confirmedPID != pid {
+		return err
+	}
+	if err := process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return fmt.Errorf("send signal %d to process %d: %w", signal, pid, err)
+	}
+	return nil
+}

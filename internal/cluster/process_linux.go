@@ -1,0 +1,34 @@
+package cluster
+
+import (
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// newProcessAttributes takes a node out of the terminal's process group, so that Ctrl-C reaches
+// only the supervisor. The kernel kills an attached node when the supervisor dies.
+func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
+	if isDetached {
+		return &syscall.SysProcAttr{Setsid: true}
+	}
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// readProcessUsage returns zero for a process that has just ended.
+func readProcessUsage(pid int) Usage {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}
+	}
+	var usage Usage
+	if stat, err := process.Stat(); err == nil {
+		usage.CPUTime = time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	if pages, err := process.Statm(); err == nil {
+		usage.MemoryBytes = (pages.Resident - pages.Shared) * uint64(os.Getpagesize())
+	}
+	return usage
+}

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package cluster
+
+import "syscall"
+
+// newProcessAttributes takes a node out of the terminal's process group, so that Ctrl-C reaches
+// only the supervisor.
+func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setsid: isDetached, Setpgid: !isDetached}
+}
+
+func readProcessUsage(int) Usage { return Usage{} }
