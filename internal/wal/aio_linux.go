@@ -1,0 +1,101 @@
+package wal
+
+import (
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+)
+
+// From linux/aio_abi.h.
+const (
+	aioCommandWrite = 1
+	aioFlagEventFD  = 1
+)
+
+// aioControlBlock is struct iocb on a little-endian machine.
+type aioControlBlock struct {
+	data           uint64
+	key, rwFlags   uint32
+	command        uint16
+	priority       int16
+	descriptor     uint32
+	buffer, length uint64
+	offset         int64
+	_              uint64
+	flags, eventFD uint32
+}
+
+// aioEvent is struct io_event.
+type aioEvent struct {
+	data, object      uint64
+	result, secondary int64
+}
+
+// aioContext is a Linux AIO context for one write. Its calls are raw system calls, which do not
+// wake the Go runtime's monitor thread.
+type aioContext struct {
+	id      uintptr
+	eventFD int
+	block   aioControlBlock
+	blocks  [1]*aioControlBlock
+}
+
+// openAIO returns nil if the kernel has no context to give, or watch refuses the eventfd.
+func openAIO(watch func(descriptor int) error) *aioContext {
+	if cpu.IsBigEndian {
+		return nil
+	}
+	eventFD, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		return nil
+	}
+	c := &aioContext{eventFD: eventFD}
+	c.blocks[0] = &c.block
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&c.id)), 0); errno != 0 || watch(eventFD) != nil {
+		c.close()
+		return nil
+	}
+	return c
+}
+
+// submit starts a write that is durable when it completes. data must stay referenced until then.
+func (c *aioContext) submit(descriptor uintptr, data []byte, offset int64) (isStarted bool) {
+	c.block = aioControlBlock{
+		rwFlags:    unix.RWF_DSYNC,
+		command:    aioCommandWrite,
+		descriptor: uint32(descriptor),
+		buffer:     uint64(uintptr(unsafe.Pointer(&data[0]))),
+		length:     uint64(len(data)),
+		offset:     offset,
+		flags:      aioFlagEventFD,
+		eventFD:    uint32(c.eventFD),
+	}
+	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blocks)))
+	return errno == 0
+}
+
+// reap returns the result of a completed write: a byte count or a negative error number.
+func (c *aioContext) reap() (result int64, isDone bool) {
+	var event aioEvent
+	var timeout unix.Timespec
+	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS,
+		c.id, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timeout)), 0)
+	return event.result, errno == 0 && count == 1
+}
+
+// close waits for the write in flight. Releasing these resources cannot lose data, so it ignores errors.
+func (c *aioContext) close() {
+	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, c.id, 0, 0)
+	_ = unix.Close(c.eventFD)
+}
+
+// enableDirectIO makes file bypass the page cache, if its file system supports that.
+func enableDirectIO(file vfs.File) (isEnabled bool) {
+	if file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}

@@ -1,0 +1,126 @@
+package wal
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Open recovers the log in config.Directory. All that it recovers is durable when it returns.
+func Open(config Config) (*Log, error) {
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	segments := &segmentSet{
+		fs:           config.FS,
+		directory:    config.Directory,
+		segmentBytes: int64(cmp.Or(config.Options.SegmentBytes, defaultSegmentBytes)),
+		taskResults:  make(chan *segment, 1),
+		closed:       make(chan struct{}),
+	}
+	log := &Log{segments: segments, reader: frameReader{fs: config.FS}}
+	if err := errors.Join(log.load(config.Identity), log.reader.close()); err != nil {
+		return nil, fmt.Errorf("open log %s: %w", config.Directory, errors.Join(err, segments.close()))
+	}
+	log.startFrame(log.syncedFrame + 1)
+	log.writer = newWriter(config)
+	return log, nil
+}
+
+func (l *Log) load(identity string) error {
+	if err := l.segments.openFiles(); err != nil {
+		return err
+	}
+	header, err := readHeaderFile(l.segments.fs, l.segments.directory)
+	switch {
+	case errors.Is(err, os.ErrNotExist) && len(l.segments.spare) > 0:
+		return fmt.Errorf("%w: it has %d segments and no header file", ErrCorrupt, len(l.segments.spare))
+	case errors.Is(err, os.ErrNotExist):
+		header, err = createHeaderFile(l.segments.fs, l.segments.directory, identity)
+	case err == nil && header.identity != identity:
+		return fmt.Errorf("%w: it belongs to %s, expected %s", ErrIncompatible, header.identity, identity)
+	}
+	if err != nil {
+		return err
+	}
+	l.logID, l.reader.logID = header.logID, header.logID
+	if err := l.recoverFrames(); err != nil {
+		return err
+	}
+	return l.segments.activate()
+}
+
+func readHeaderFile(fs vfs.FS, directory string) (logHeader, error) {
+	file, err := fs.Open(fs.PathJoin(directory, headerFileName))
+	if err != nil {
+		return logHeader{}, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, blockSize))
+	if err = errors.Join(err, file.Close()); err != nil {
+		return logHeader{}, err
+	}
+	return decodeLogHeader(data)
+}
+
+// createHeaderFile writes the header atomically, and makes it and its directory durable.
+func createHeaderFile(fs vfs.FS, directory, identity string) (logHeader, error) {
+	var logID [8]byte
+	_, _ = rand.Read(logID[:]) // Documented never to fail.
+	header := logHeader{logID: binary.LittleEndian.Uint64(logID[:]), identity: identity}
+	path := fs.PathJoin(directory, headerFileName)
+	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return logHeader{}, err
+	}
+	_, err = file.Write(header.encode())
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return logHeader{}, err
+	}
+	if err := fs.Rename(path+".new", path); err != nil {
+		return logHeader{}, err
+	}
+	return header, errors.Join(syncDirectory(fs, directory), syncDirectory(fs, fs.PathDir(directory)))
+}
+
+// openFiles opens all segment files as spare segments.
+func (s *segmentSet) openFiles() error {
+	if err := s.fs.MkdirAll(s.directory, 0o700); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var fileID int
+		if _, err := fmt.Sscanf(name, segmentNameFormat, &fileID); err != nil {
+			continue
+		}
+		opened, err := openSegment(s.fs, s.fs.PathJoin(s.directory, name))
+		if err != nil {
+			return err
+		}
+		s.spare, s.nextFileID = append(s.spare, opened), max(s.nextFileID, fileID)
+	}
+	return nil
+}
+
+// activate ensures that there is a current segment. It syncs that segment and the directory, because
+// the previous process may have been killed between a write or a file creation and its sync.
+func (s *segmentSet) activate() error {
+	if len(s.live) == 0 {
+		first, err := openSegment(s.fs, s.takeNextPath())
+		if err != nil {
+			return err
+		}
+		first.startAt(1)
+		s.live = append(s.live, first)
+	}
+	return errors.Join(s.live[len(s.live)-1].file.Sync(), syncDirectory(s.fs, s.directory))
+}

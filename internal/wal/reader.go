@@ -1,0 +1,75 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// frameReader reads segments through the page cache, for its read-ahead. It keeps the last file
+// open and the last frame decoded, because entries are read in order.
+type frameReader struct {
+	fs    vfs.FS
+	logID uint64
+
+	path   string
+	file   vfs.File
+	buffer []byte
+	cached frame
+}
+
+// readRange returns up to size bytes of a file. They are valid until the next call.
+func (r *frameReader) readRange(path string, offset, size int64) ([]byte, error) {
+	if path != r.path {
+		if err := r.closeFile(); err != nil {
+			return nil, err
+		}
+		file, err := r.fs.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		r.path, r.file = path, file
+	}
+	r.cached, r.buffer = frame{}, slices.Grow(r.buffer[:0], int(size))[:size]
+	length, err := r.file.ReadAt(r.buffer, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", size, offset, path, err)
+	}
+	return r.buffer[:length], nil
+}
+
+// readEntries returns the encoded entries of a synced frame. They are valid until the next call.
+func (r *frameReader) readEntries(segment *segment, frameNumber uint64) ([]byte, error) {
+	if r.cached.number == frameNumber {
+		return r.cached.entries, nil
+	}
+	boundaries := segment.boundaries[frameNumber-segment.firstFrame:]
+	data, err := r.readRange(segment.path, boundaries[0], boundaries[1]-boundaries[0])
+	if err != nil {
+		return nil, err
+	}
+	decoded, isValid := decodeFrame(data, r.logID)
+	if !isValid || decoded.number != frameNumber {
+		return nil, fmt.Errorf("%w: frame %d at offset %d of %s is damaged", ErrCorrupt, frameNumber, boundaries[0], segment.path)
+	}
+	r.cached = decoded
+	return decoded.entries, nil
+}
+
+func (r *frameReader) closeFile() error {
+	file := r.file
+	r.path, r.file = "", nil
+	if file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// close releases the file and the buffer. The reader remains usable.
+func (r *frameReader) close() error {
+	r.cached, r.buffer = frame{}, nil
+	return r.closeFile()
+}

@@ -1,0 +1,211 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentNameFormat   = "%08d.log"
+	defaultSegmentBytes = 8 << 20
+	// The first segment has 1/segmentGrowthRange of the full size, and each new one doubles the
+	// total. A node that writes little therefore prepares little.
+	segmentGrowthRange = 8
+	// maxSpareCount bounds the disk space kept for reuse. It covers one checkpoint interval under
+	// full load, after which that many segments become free at once.
+	maxSpareCount = 16
+	// A new segment is written in chunks with pauses, so that it delays the syncs of others little.
+	fillChunkBytes = 256 << 10
+	fillPause      = 8 * time.Millisecond
+)
+
+// segment is one file. Its name has no meaning: the numbers of its frames give its order, so that
+// recycling needs no rename.
+type segment struct {
+	path     string
+	file     vfs.File
+	isDirect bool
+	// size is the length of the written part of the file.
+	size int64
+	// boundaries[i] is the offset of frame firstFrame+i. The last one is the offset of the next frame.
+	firstFrame uint64
+	boundaries []int64
+}
+
+func openSegment(fs vfs.FS, path string) (*segment, error) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &segment{path: path, file: file, isDirect: enableDirectIO(file), size: info.Size()}, nil
+}
+
+func (s *segment) startAt(firstFrame uint64) {
+	s.firstFrame, s.boundaries = firstFrame, append(s.boundaries[:0], 0)
+}
+
+func (s *segment) getEndOffset() int64 { return s.boundaries[len(s.boundaries)-1] }
+
+// segmentSet assigns frames to segments. A background task, of which at most one runs, creates and
+// removes files.
+type segmentSet struct {
+	fs           vfs.FS
+	directory    string
+	segmentBytes int64
+	nextFileID   int
+
+	// live is in frame order and never empty. spare has the segments with no live frame.
+	live, spare []*segment
+
+	isTaskRunning bool
+	taskResults   chan *segment
+	closed        chan struct{}
+}
+
+// allocate returns the write of the next frame. If the frame does not fit and no spare segment is
+// ready, the write extends the current file, which is slower but needs no waiting.
+func (s *segmentSet) allocate(frameNumber uint64, data []byte) writeRequest {
+	s.collectTask()
+	current, size := s.live[len(s.live)-1], int64(len(data))
+	if current.getEndOffset()+size > current.size && current.getEndOffset() > 0 && len(s.spare) > 0 {
+		current, s.spare = s.spare[0], s.spare[1:]
+		current.startAt(frameNumber)
+		s.live = append(s.live, current)
+	}
+	offset := current.getEndOffset()
+	request := writeRequest{segment: current, data: data, offset: offset, isExtending: offset+size > current.size}
+	current.boundaries = append(current.boundaries, offset+size)
+	current.size = max(current.size, offset+size)
+	if !s.isTaskRunning {
+		s.startTask(current)
+	}
+	return request
+}
+
+// release recycles the segments before firstLive. The frame that recorded firstLive must be durable.
+func (s *segmentSet) release(firstLive uint64) {
+	for len(s.live) > 1 && s.live[1].firstFrame <= firstLive {
+		s.spare, s.live = append(s.spare, s.live[0]), s.live[1:]
+	}
+}
+
+// findSegment returns the segment of a live frame.
+func (s *segmentSet) findSegment(frameNumber uint64) *segment {
+	return s.live[sort.Search(len(s.live), func(i int) bool { return s.live[i].firstFrame > frameNumber })-1]
+}
+
+func (s *segmentSet) getUsage() (segmentCount int, diskBytes int64) {
+	for _, segment := range slices.Concat(s.live, s.spare) {
+		segmentCount, diskBytes = segmentCount+1, diskBytes+segment.size
+	}
+	return segmentCount, diskBytes
+}
+
+// startTask prepares a spare segment once current is half used, or removes a useless one. A failed
+// task is harmless: the log extends its current file, and reports the errors of those writes.
+func (s *segmentSet) startTask(current *segment) {
+	minimumBytes := s.segmentBytes / segmentGrowthRange
+	switch {
+	case len(s.spare) == 0 && current.getEndOffset() >= current.size/2:
+		_, diskBytes := s.getUsage()
+		path, size := s.takeNextPath(), int64(alignUp(int(min(max(diskBytes, minimumBytes), s.segmentBytes))))
+		s.runTask(func() *segment { return s.prepareSegment(path, size) })
+	case len(s.spare) > maxSpareCount || len(s.spare) > 0 && s.spare[0].size < minimumBytes:
+		useless := s.spare[0]
+		s.spare = s.spare[1:]
+		s.runTask(func() *segment { s.removeSegment(useless); return nil })
+	}
+}
+
+func (s *segmentSet) runTask(task func() *segment) {
+	s.isTaskRunning = true
+	go func() { s.taskResults <- task() }()
+}
+
+func (s *segmentSet) collectTask() {
+	if len(s.taskResults) > 0 {
+		s.waitForTask()
+	}
+}
+
+func (s *segmentSet) waitForTask() {
+	if prepared := <-s.taskResults; prepared != nil {
+		s.spare = append(s.spare, prepared)
+	}
+	s.isTaskRunning = false
+}
+
+func (s *segmentSet) takeNextPath() string {
+	s.nextFileID++
+	return s.fs.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, s.nextFileID))
+}
+
+// prepareSegment returns a new durable file of size zero bytes, or nil if it fails.
+func (s *segmentSet) prepareSegment(path string, size int64) *segment {
+	prepared, err := openSegment(s.fs, path)
+	if err != nil {
+		return nil
+	}
+	if s.fillSegment(prepared, size) != nil || prepared.file.Sync() != nil || syncDirectory(s.fs, s.directory) != nil {
+		s.removeSegment(prepared)
+		return nil
+	}
+	return prepared
+}
+
+var errClosed = errors.New("log is closed")
+
+func (s *segmentSet) fillSegment(prepared *segment, size int64) error {
+	chunk := allocateAligned(fillChunkBytes)[:fillChunkBytes]
+	for {
+		length, err := prepared.file.WriteAt(chunk[:min(fillChunkBytes, size-prepared.size)], prepared.size)
+		prepared.size += int64(length)
+		if err != nil || prepared.size >= size {
+			return err
+		}
+		select {
+		case <-s.closed:
+			return errClosed
+		case <-time.After(fillPause):
+		}
+	}
+}
+
+// removeSegment ignores errors: a file that remains is a spare segment after the next Open.
+func (s *segmentSet) removeSegment(useless *segment) {
+	_ = useless.file.Close()
+	_ = s.fs.Remove(useless.path)
+}
+
+func (s *segmentSet) close() error {
+	close(s.closed)
+	if s.isTaskRunning {
+		s.waitForTask()
+	}
+	return closeSegments(slices.Concat(s.live, s.spare))
+}
+
+func closeSegments(segments []*segment) error {
+	var err error
+	for _, segment := range segments {
+		err = errors.Join(err, segment.file.Close())
+	}
+	return err
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
