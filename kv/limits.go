@@ -82,6 +82,8 @@ func validateOperation(operation *Operation) error {
 		return fmt.Errorf("%w: operation kind is %v", ErrInvalid, operation.Kind)
 	case len(operation.Value) > MaxValueBytes:
 		return fmt.Errorf("%w: value has %d bytes, the limit is %d", ErrInvalid, len(operation.Value), MaxValueBytes)
+	case operation.Version.Timestamp == UndecidedTimestamp:
+		return fmt.Errorf("%w: version timestamp %d is reserved", ErrInvalid, operation.Version.Timestamp)
 	case operation.Min > operation.Max:
 		return fmt.Errorf("%w: min %d is greater than max %d", ErrInvalid, operation.Min, operation.Max)
 	}

@@ -70,8 +70,8 @@ func CheckExists(key string) Operation { return Operation{Kind: OperationCheckEx
 // CheckAbsent rejects the transaction if the row exists.
 func CheckAbsent(key string) Operation { return Operation{Kind: OperationCheckAbsent, Key: key} }
 
-// CheckVersion rejects the transaction unless the row exists at version. It fails after an
-// earlier write to the same key in the same transaction.
+// CheckVersion rejects the transaction unless the row exists at version. It sees the earlier
+// operations of its transaction, so it fails after a put to the same key.
 func CheckVersion(key string, version Version) Operation {
 	return Operation{Kind: OperationCheckVersion, Key: key, Version: version}
 }

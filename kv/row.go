@@ -1,5 +1,10 @@
 package kv
 
+import "math"
+
+// UndecidedTimestamp is the version timestamp of a write that has not committed. No stored row has it.
+const UndecidedTimestamp = math.MaxUint64
+
 // RowKind is the type of a row's content.
 type RowKind uint8
 

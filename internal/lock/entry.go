@@ -111,7 +111,7 @@ func removeClaim(claims []*claim, c *claim) []*claim {
 func (e *Entry) getProjectedRow() kv.Row {
 	row := e.row
 	for _, holder := range e.holders {
-		holder.applySteps(&row, undecidedTimestamp)
+		holder.applySteps(&row, kv.UndecidedTimestamp)
 	}
 	return row
 }

@@ -13,8 +13,8 @@ func (t *Table) evaluateEscrow(c *claim) kv.Failure {
 	if c.isDecrease {
 		worst, best = best, worst
 	}
-	failure := c.applySteps(&worst, undecidedTimestamp)
-	if failure.Reason == kv.FailureNone || failure == c.applySteps(&best, undecidedTimestamp) {
+	failure := c.applySteps(&worst, kv.UndecidedTimestamp)
+	if failure.Reason == kv.FailureNone || failure == c.applySteps(&best, kv.UndecidedTimestamp) {
 		return failure
 	}
 	t.setNeedsUnits(c, true)
@@ -70,7 +70,7 @@ func (t *Table) GetBounds(key string) kv.Bounds {
 	if entry.getHolderMode() == ModeExclusive {
 		for _, holder := range entry.holders {
 			if !holder.request.HasFailed() {
-				holder.applySteps(&row, undecidedTimestamp)
+				holder.applySteps(&row, kv.UndecidedTimestamp)
 				includeRow(&bounds, row)
 			}
 		}

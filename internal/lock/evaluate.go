@@ -77,16 +77,16 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 	var row kv.Row
 	switch {
 	case c.isBlind():
-		failure = c.applySteps(&row, undecidedTimestamp)
+		failure = c.applySteps(&row, kv.UndecidedTimestamp)
 	case joinsChain:
 		t.GetRow(entry)
 		row = entry.getProjectedRow()
-		failure = c.applySteps(&row, undecidedTimestamp)
+		failure = c.applySteps(&row, kv.UndecidedTimestamp)
 	case c.mode == ModeDelta && entry.getHolderMode() != ModeExclusive && t.GetRow(entry).Kind == kv.RowCounter:
 		failure = t.evaluateEscrow(c)
 	case !entry.hasWriter():
 		row = *t.GetRow(entry)
-		failure = c.applySteps(&row, undecidedTimestamp)
+		failure = c.applySteps(&row, kv.UndecidedTimestamp)
 		if c.mode == ModeDelta && failure.Reason == kv.FailureNone {
 			// The addition creates the counter, which does not commute with other creations.
 			t.raiseMode(c)

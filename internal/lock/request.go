@@ -2,15 +2,11 @@ package lock
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
-
-// undecidedTimestamp is the version of a write that is only being evaluated. No clock reaches it.
-const undecidedTimestamp = math.MaxUint64
 
 // Verdict is the result of evaluating a request.
 type Verdict uint8

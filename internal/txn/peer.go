@@ -34,17 +34,10 @@ type peer struct {
 	replyTime time.Duration
 	// lossTime is the last moment at which messages sent to the shard may have been lost.
 	lossTime time.Duration
-	pongTime time.Duration
 
 	isProbed                 bool
 	probeStart, nextPingTime time.Duration
 }
-
-// AppendPing appends a message that any replica of another shard answers. See GetLastPong.
-func AppendPing(buffer []byte) []byte { return append(buffer, byte(kindPing)) }
-
-// GetLastPong returns when a replica of shard last answered a ping, or 0.
-func (e *Engine) GetLastPong(shard keyspace.ShardID) time.Duration { return e.peers[shard].pongTime }
 
 // GetUnreachableShards returns the shards whose leader has stopped answering this leader.
 func (e *Engine) GetUnreachableShards(now time.Duration) []keyspace.ShardID {
@@ -109,7 +102,6 @@ func (e *Engine) handlePong(from wire.Address, r *codec.Reader) {
 		return
 	}
 	p := &e.peers[from.GetShard()]
-	p.pongTime = e.now
 	if leaderReplica != wire.NoLeader {
 		e.noteLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
 	}
@@ -142,7 +134,7 @@ func (l *leader) sendProbes() {
 		if p.getRefusal(l.now) == kv.RefusalUnreachable {
 			p.nextPingTime = l.now + slowProbeInterval
 		}
-		ping := AppendPing(l.scratch[:0])
+		ping := append(l.scratch[:0], byte(kindPing))
 		for replica := range keyspace.ReplicaCount {
 			// The first ping goes to the leader alone, which is usually only busy.
 			if to := wire.GetNodeAddress(keyspace.ShardID(index), replica); to == p.leader || l.now > p.probeStart {
