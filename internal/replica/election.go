@@ -100,12 +100,10 @@ func (r *Replica) advanceElection() (next time.Duration) {
 	timer := &r.election
 	switch {
 	case r.now < timer.deadline:
-	case !r.canCampaign() || !r.writer.isSynced():
-		// The completion of a sync causes another call. A vote that waits for it may end the election.
-		if r.hasGrantedUnsyncedVote() {
-			timer.deadline = r.now + r.options.ElectionTimeout
-			return timer.deadline
-		}
+	case !r.writer.isSynced() && timer.termCount > 0:
+		// The vote that waits for this sync may end the election.
+		timer.deadline = r.now + r.options.ElectionTimeout
+	case !r.writer.isSynced() || !r.canCampaign():
 		return never
 	case r.leader >= 0 && !timer.isExtended && r.now > timer.deadline+r.options.HeartbeatInterval:
 		// This process was not running, so the leader may not have been either.
@@ -117,10 +115,6 @@ func (r *Replica) advanceElection() (next time.Duration) {
 		r.stepLocal(raftpb.MsgHup)
 	}
 	return timer.deadline
-}
-
-func (r *Replica) hasGrantedUnsyncedVote() bool {
-	return r.election.termCount > 0 && !r.writer.isSynced()
 }
 
 // stepDown makes a leader a follower in the same term.

@@ -43,7 +43,9 @@ type logWriter struct {
 	pending []pendingSync
 	held    []heldMessage
 	// joinSequence is the first write after startRaft. No Raft message precedes its sync.
-	joinSequence   uint64
+	joinSequence uint64
+	// floorSequence is the write in which the log last reached a floor.
+	floorSequence  uint64
 	syncedSequence uint64
 	syncedIndex    uint64
 

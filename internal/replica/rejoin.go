@@ -219,8 +219,9 @@ func (r *Replica) hasReachedFloors() bool { return r.getFloor() == position{} }
 func (r *Replica) clearReachedFloors() {
 	last := r.log.getLastPosition()
 	for peer := range r.state.floors {
-		if !last.isBefore(r.state.floors[peer].position) {
-			r.state.floors[peer] = floor{}
+		if current := &r.state.floors[peer]; *current != (floor{}) && !last.isBefore(current.position) {
+			*current = floor{}
+			r.writer.isDirty, r.writer.floorSequence = true, r.state.sequence+1
 		}
 	}
 	if r.raft != nil && r.hasReachedFloors() {

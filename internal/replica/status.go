@@ -73,7 +73,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	return Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.published.isServing,
 		IsReady: reason == "", Reason: reason,
-		HasRejoined: r.raft != nil && r.hasReachedFloors() && r.writer.hasSyncedJoin(),
+		HasRejoined: r.raft != nil && r.hasReachedFloors() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.floorSequence,
 		Incarnation: r.state.incarnations[r.self].number,
 		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,
 		AppliedIndex: r.applied.index, CheckpointIndex: r.store.GetCheckpoint().Index,

@@ -1,0 +1,199 @@
+// Package simcluster runs production replicas on a simulated network, disk and clock, in one
+// goroutine. The same configuration and calls always give the same execution.
+//
+// A test scripts faults through Node and Rule, and moves time with RunFor and RunUntil. Throughout,
+// the cluster checks that replicas apply the same entries, that an applied entry was synced on two
+// disks, and that a term has one leader. Err reports the first violation.
+package simcluster
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// Engine is the state machine of a simulated node.
+type Engine interface {
+	replica.Engine
+	// CheckInvariants is called after every step of the node.
+	CheckInvariants() error
+}
+
+// Config describes a cluster. NewEngine is required, and the other fields have defaults.
+type Config struct {
+	Seed       uint64
+	ShardCount int
+	NewEngine  func(self wire.Address, store storage.Store, sender wire.Sender) Engine
+	Options    replica.Options
+	// NetworkLatency, SyncLatency and CheckpointLatency are typical durations. Each actual one is
+	// between half and twice as long.
+	NetworkLatency, SyncLatency, CheckpointLatency time.Duration
+	// MaxStepDelay is the longest time for which a process collects input before it advances.
+	MaxStepDelay time.Duration
+	// CheckpointWriteCount is the argument of storage.NewMemoryStore.
+	CheckpointWriteCount int
+	// NameMessage names the messages whose kind is at least wire.FirstShardKind.
+	NameMessage func(payload []byte) string
+	// Trace, if set, receives a line for each message, fault and log record of a replica.
+	Trace io.Writer
+}
+
+// Cluster is a simulated cluster. It is not safe for concurrent use.
+type Cluster struct {
+	// Noise applies to the messages that are sent while it is set.
+	Noise Noise
+
+	config  Config
+	random  *rand.Rand
+	now     time.Duration
+	events  eventQueue
+	nodes   []*Node
+	clients []*Client
+	rules   []*Rule
+	// arrivalTimes has the arrival time of the last ordered message of each link.
+	arrivalTimes map[link]time.Duration
+	monitors     []shardMonitor
+	traceDigest  *xxhash.Digest
+	err          error
+}
+
+// New returns an initialized cluster whose nodes have just started.
+func New(config Config) *Cluster {
+	config.ShardCount = cmp.Or(config.ShardCount, 1)
+	config.NetworkLatency = cmp.Or(config.NetworkLatency, 200*time.Microsecond)
+	config.SyncLatency = cmp.Or(config.SyncLatency, time.Millisecond)
+	config.CheckpointLatency = cmp.Or(config.CheckpointLatency, 20*time.Millisecond)
+	config.CheckpointWriteCount = cmp.Or(config.CheckpointWriteCount, 10_000)
+	c := &Cluster{
+		config: config, random: rand.New(rand.NewPCG(config.Seed, 0)),
+		arrivalTimes: map[link]time.Duration{}, traceDigest: xxhash.New(),
+	}
+	for shard := range config.ShardCount {
+		c.monitors = append(c.monitors, newShardMonitor())
+		for number := range keyspace.ReplicaCount {
+			c.nodes = append(c.nodes, newNode(c, wire.GetNodeAddress(keyspace.ShardID(shard), number)))
+		}
+	}
+	for _, node := range c.nodes {
+		node.Start()
+	}
+	return c
+}
+
+// GetTime returns the simulated time since New.
+func (c *Cluster) GetTime() time.Duration { return c.now }
+
+// GetEventCount returns the number of events scheduled so far.
+func (c *Cluster) GetEventCount() uint64 { return c.events.pushCount }
+
+// GetTraceHash returns a hash of all messages sent so far, with their times.
+func (c *Cluster) GetTraceHash() uint64 { return c.traceDigest.Sum64() }
+
+// GetNodes returns all nodes, in order of address.
+func (c *Cluster) GetNodes() []*Node { return c.nodes }
+
+// GetGroup returns the replicas of shard.
+func (c *Cluster) GetGroup(shard keyspace.ShardID) []*Node {
+	return c.nodes[wire.GetNodeAddress(shard, 0):][:keyspace.ReplicaCount]
+}
+
+// FindLeader returns the running replica of shard that serves in the highest term, or nil.
+func (c *Cluster) FindLeader(shard keyspace.ShardID) *Node {
+	var leader *Node
+	for _, node := range c.GetGroup(shard) {
+		if node.servingTerm > 0 && (leader == nil || node.servingTerm > leader.servingTerm) {
+			leader = node
+		}
+	}
+	return leader
+}
+
+// Err returns the first violation, or nil. The cluster stops at a violation.
+func (c *Cluster) Err() error { return c.err }
+
+// Fail records a violation.
+func (c *Cluster) Fail(err error) {
+	if c.err == nil {
+		c.err = fmt.Errorf("at %v: %w", c.now, err)
+	}
+}
+
+// Schedule calls action after delay.
+func (c *Cluster) Schedule(delay time.Duration, action func()) {
+	c.events.pushEvent(event{time: c.now + delay, action: action})
+}
+
+// RunFor moves time forward by duration.
+func (c *Cluster) RunFor(duration time.Duration) { c.RunUntil(duration, func() bool { return false }) }
+
+// RunUntil runs until condition holds, which it checks after every event, and reports whether
+// that happened within timeout and without a violation.
+func (c *Cluster) RunUntil(timeout time.Duration, condition func() bool) bool {
+	deadline := c.now + timeout
+	for instantCount := 0; c.err == nil; instantCount++ {
+		if condition() {
+			return true
+		}
+		if c.events.getNextTime() > deadline {
+			c.now = deadline
+			return false
+		}
+		next := c.events.popEvent()
+		if next.time > c.now {
+			c.now, instantCount = next.time, 0
+		} else if instantCount > maxEventsPerInstant {
+			c.Fail(fmt.Errorf("time has not moved in %d events", instantCount))
+		}
+		c.runEvent(next)
+	}
+	return false
+}
+
+const maxEventsPerInstant = 1_000_000
+
+func (c *Cluster) runEvent(next event) {
+	if next.message != nil {
+		c.Deliver(next.message)
+	} else {
+		next.action()
+	}
+}
+
+// Heal removes all rules and noise, repairs all disks, and resumes or starts every node.
+func (c *Cluster) Heal() {
+	c.Noise = Noise{}
+	for len(c.rules) > 0 {
+		c.rules[0].Remove()
+	}
+	for _, node := range c.nodes {
+		node.SetSyncDelay(0)
+		node.SetDiskStalled(false)
+		node.Resume()
+		node.Start()
+	}
+}
+
+// Logf adds a line to the trace.
+func (c *Cluster) Logf(format string, arguments ...any) {
+	if c.config.Trace != nil {
+		_, _ = fmt.Fprintf(c.config.Trace, "%11.6f %s\n", c.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// drawDuration returns a random duration in [0, limit].
+func (c *Cluster) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.random.Int64N(int64(limit) + 1))
+}
+
+func (c *Cluster) drawLatency(typical time.Duration) time.Duration {
+	return typical/2 + c.drawDuration(3*typical/2)
+}

@@ -1,0 +1,34 @@
+package simcluster
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/replica"
+)
+
+// DrawOne returns one of choices at random.
+func DrawOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// DrawConfig returns the latencies and replica options that seed selects. The limits are often
+// tiny, so that a short run truncates logs, fills stores and sends snapshots of many chunks.
+func DrawConfig(seed uint64) Config {
+	random := rand.New(rand.NewPCG(seed, 1))
+	return Config{
+		Seed:                 seed,
+		NetworkLatency:       DrawOne(random, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+		SyncLatency:          DrawOne(random, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		CheckpointLatency:    DrawOne(random, time.Millisecond, 20*time.Millisecond, 100*time.Millisecond),
+		MaxStepDelay:         DrawOne(random, 0, 200*time.Microsecond, 3*time.Millisecond),
+		CheckpointWriteCount: DrawOne(random, 20, 100, 10_000),
+		Options: replica.Options{
+			MaxProposalsInFlight: DrawOne(random, 1, 1, 2, 8),
+			ProposalInterval:     DrawOne(random, 0, 0, 5*time.Millisecond),
+			ThreeEagerSyncs:      random.IntN(4) == 0,
+			CheckpointInterval:   DrawOne(random, 0, 200*time.Millisecond, 2*time.Second),
+			RetainedLogBytes:     DrawOne(random, 0, 1, 2000),
+			CachedLogBytes:       DrawOne(random, 0, 1, 2000),
+			MessageBytes:         DrawOne(random, 0, 300, 2000),
+		},
+	}
+}

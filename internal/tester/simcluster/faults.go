@@ -1,0 +1,265 @@
+package simcluster
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// faultKind injects one fault, and returns the function that undoes it, or nil.
+type faultKind func(*faultInjector) (undo func())
+
+var faultKinds = []faultKind{
+	(*faultInjector).crashNode, (*faultInjector).crashAtMessage, (*faultInjector).crashAtMessage,
+	(*faultInjector).crashZone, (*faultInjector).crashGroup, (*faultInjector).handOver,
+	(*faultInjector).pauseNode, (*faultInjector).jumpClock,
+	(*faultInjector).isolateNode, (*faultInjector).isolateFromGroup, (*faultInjector).isolateFromShards,
+	(*faultInjector).cutOneWay, (*faultInjector).splitNodes, (*faultInjector).splitShards,
+	(*faultInjector).holdMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
+	(*faultInjector).stallDisk, (*faultInjector).slowDisk, (*faultInjector).wipeDisk, (*faultInjector).restoreDisk,
+}
+
+// faultInjector starts overlapping random faults within the fault model.
+type faultInjector struct {
+	*Cluster
+	// random is separate from the cluster's, so that the schedule does not depend on the traffic.
+	random     *rand.Rand
+	endTime    time.Duration
+	kinds      []faultKind
+	diskCopies map[wire.Address]Disk
+	faultCount int
+}
+
+// RunWithFaults runs for duration with about one random fault per meanInterval, heals the
+// cluster, and returns the number of faults. Each seed enables another subset of the kinds.
+func (c *Cluster) RunWithFaults(duration, meanInterval time.Duration) (faultCount int) {
+	injector := &faultInjector{
+		Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), endTime: c.now + duration,
+		diskCopies: map[wire.Address]Disk{},
+	}
+	for _, index := range injector.random.Perm(len(faultKinds))[:1+injector.random.IntN(len(faultKinds))] {
+		injector.kinds = append(injector.kinds, faultKinds[index])
+	}
+	for c.err == nil && c.now < injector.endTime {
+		c.RunFor(min(time.Duration(injector.random.ExpFloat64()*float64(meanInterval)), injector.endTime-c.now))
+		injector.injectFault()
+	}
+	c.Logf("healing")
+	c.Heal()
+	return injector.faultCount
+}
+
+func (f *faultInjector) injectFault() {
+	if f.now >= f.endTime {
+		return
+	}
+	if node := f.drawAnyNode(); f.random.IntN(2) == 0 {
+		f.diskCopies[node.Address] = node.CopyDisk()
+	}
+	f.faultCount++
+	if undo := f.kinds[f.random.IntN(len(f.kinds))](f); undo != nil {
+		f.scheduleUndo(undo)
+	}
+}
+
+// scheduleUndo ends a fault after 1 ms to 4 s, so that some end before any timeout and some after.
+func (f *faultInjector) scheduleUndo(undo func()) {
+	f.Schedule(time.Millisecond+time.Duration(f.random.Int64N(int64(4*time.Second)>>f.random.IntN(6))), undo)
+}
+
+func (f *faultInjector) drawAnyNode() *Node { return f.nodes[f.random.IntN(len(f.nodes))] }
+
+// drawNode favors leaders.
+func (f *faultInjector) drawNode() *Node {
+	node := f.drawAnyNode()
+	if leader := f.FindLeader(node.Address.GetShard()); leader != nil && f.random.IntN(2) == 0 {
+		return leader
+	}
+	return node
+}
+
+func (f *faultInjector) selectAddresses(isSelected func(wire.Address) bool) []wire.Address {
+	var addresses []wire.Address
+	for _, node := range f.nodes {
+		if isSelected(node.Address) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+func (f *faultInjector) stopNodes(addresses ...wire.Address) (undo func()) {
+	mode := f.random.IntN(4)
+	for _, address := range addresses {
+		switch node := f.nodes[address]; mode {
+		case 0:
+			node.LosePower()
+		case 1:
+			node.LosePowerWhileWriting()
+		default:
+			node.Crash()
+		}
+		f.scheduleUndo(f.nodes[address].Start)
+	}
+	return nil
+}
+
+func (f *faultInjector) crashNode() func() { return f.stopNodes(f.drawNode().Address) }
+
+func (f *faultInjector) crashZone() func() {
+	zone := f.random.IntN(keyspace.ReplicaCount)
+	return f.stopNodes(f.selectAddresses(func(a wire.Address) bool { return a.GetReplica() == zone })...)
+}
+
+func (f *faultInjector) crashGroup() func() {
+	shard := f.drawAnyNode().Address.GetShard()
+	return f.stopNodes(f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == shard })...)
+}
+
+// matchRandomStep selects messages of one name. Among the next few distinct names, each is equally
+// likely, so that a rare protocol step is hit as often as a common one.
+func (f *faultInjector) matchRandomStep() Filter {
+	skippedCount, seen, selected := f.random.IntN(14), map[string]bool{}, ""
+	return func(m *Message) bool {
+		name := m.GetName()
+		if selected == "" && !seen[name] {
+			if seen[name] = true; len(seen) > skippedCount {
+				selected = name
+			}
+		}
+		return name == selected
+	}
+}
+
+// crashAtMessage stops the sender or the receiver of a message, just before or after it is sent.
+func (f *faultInjector) crashAtMessage() func() {
+	return f.Trigger(func(m *Message) bool {
+		target := m.From
+		if target.IsClient() || !m.To.IsClient() && f.random.IntN(4) == 0 {
+			target = m.To
+		}
+		f.stopNodes(target)
+		return f.random.IntN(3) > 0
+	}, f.matchRandomStep()).Remove
+}
+
+func (f *faultInjector) handOver() func() {
+	node := f.drawNode()
+	if node.IsRunning() && !node.isPaused {
+		f.Logf("%v hands over", node.Address)
+		node.Replica.BeginHandOver()
+		node.Wake()
+		f.Schedule(time.Duration(f.random.IntN(30))*time.Millisecond, func() {
+			node.Crash()
+			f.scheduleUndo(node.Start)
+		})
+	}
+	return nil
+}
+
+func (f *faultInjector) pauseNode() func() {
+	node := f.drawNode()
+	node.Pause()
+	return node.Resume
+}
+
+func (f *faultInjector) jumpClock() func() {
+	f.drawNode().JumpClock(8 * time.Hour >> f.random.IntN(20))
+	return nil
+}
+
+func (f *faultInjector) isolateNode() func() { return f.Isolate(f.drawNode().Address).Remove }
+
+// cutLinks cuts a node off from its own group or from all others, but not from the clients.
+func (f *faultInjector) cutLinks(isOwnGroup bool) (undo func()) {
+	address := f.drawNode().Address
+	others := f.selectAddresses(func(a wire.Address) bool { return (a.GetShard() == address.GetShard()) == isOwnGroup })
+	return f.Drop(MatchBetween([]wire.Address{address}, others)).Remove
+}
+
+func (f *faultInjector) isolateFromGroup() func() { return f.cutLinks(true) }
+
+func (f *faultInjector) isolateFromShards() func() { return f.cutLinks(false) }
+
+func (f *faultInjector) cutOneWay() func() {
+	if f.random.IntN(2) == 0 {
+		return f.Drop(MatchFrom(f.drawNode().Address)).Remove
+	}
+	return f.Drop(MatchTo(f.drawNode().Address)).Remove
+}
+
+func (f *faultInjector) splitNodes() func() {
+	drawSide := func() []wire.Address {
+		return f.selectAddresses(func(wire.Address) bool { return f.random.IntN(3) == 0 })
+	}
+	return f.Drop(MatchBetween(drawSide(), drawSide())).Remove
+}
+
+func (f *faultInjector) splitShards() func() {
+	shard := f.drawAnyNode().Address.GetShard()
+	return f.Drop(func(m *Message) bool {
+		return !m.From.IsClient() && !m.To.IsClient() && (m.From.GetShard() == shard) != (m.To.GetShard() == shard)
+	}).Remove
+}
+
+// holdMessages delays what one node sends, or one protocol step, possibly across several terms.
+func (f *faultInjector) holdMessages() func() {
+	if f.random.IntN(2) == 0 {
+		return f.Hold(MatchFrom(f.drawNode().Address)).Release
+	}
+	rule := f.Hold(f.matchRandomStep())
+	return func() {
+		rule.Remove()
+		f.scheduleUndo(rule.Release)
+	}
+}
+
+func (f *faultInjector) dropMessageName() func() { return f.Drop(f.matchRandomStep()).Remove }
+
+func (f *faultInjector) addNoise() func() {
+	drawProbability := func() float64 { return f.random.Float64() * 0.2 * float64(f.random.IntN(2)) }
+	f.Noise = Noise{
+		Loss: drawProbability(), Duplication: drawProbability(), Delay: drawProbability(),
+		Disconnection: drawProbability() / 4, MaxDelay: 4 * time.Second,
+	}
+	f.Logf("noise %+v", f.Noise)
+	return func() { f.scheduleUndo(func() { f.Noise = Noise{} }) }
+}
+
+func (f *faultInjector) stallDisk() func() {
+	node := f.drawNode()
+	node.SetDiskStalled(true)
+	return func() { node.SetDiskStalled(false) }
+}
+
+func (f *faultInjector) slowDisk() func() {
+	node := f.drawNode()
+	node.SetSyncDelay(time.Second >> f.random.IntN(7))
+	return func() { node.SetSyncDelay(0) }
+}
+
+func (f *faultInjector) wipeDisk() func() {
+	node := f.drawNode()
+	if !node.CanLoseData() {
+		return nil
+	}
+	node.WipeDisk()
+	return node.Start
+}
+
+func (f *faultInjector) restoreDisk() func() {
+	node := f.drawNode()
+	disk, hasCopy := f.diskCopies[node.Address]
+	if !hasCopy || !node.CanLoseData() {
+		f.diskCopies[node.Address] = node.CopyDisk()
+		return nil
+	}
+	if f.random.IntN(4) == 0 {
+		node.RestoreStore(disk)
+	} else {
+		node.RestoreDisk(disk)
+	}
+	return node.Start
+}

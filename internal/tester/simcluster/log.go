@@ -1,0 +1,180 @@
+package simcluster
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/replica"
+)
+
+// segmentEntryCount is the granularity of truncation.
+const segmentEntryCount = 4
+
+type logEntry struct {
+	term uint64
+	data []byte
+}
+
+// logContent is the content of a log after some prefix of its operations.
+type logContent struct {
+	state      []byte
+	firstIndex uint64
+	entries    []logEntry
+}
+
+func (l logContent) clone() logContent {
+	l.entries = slices.Clone(l.entries)
+	return l
+}
+
+type operationKind uint8
+
+const (
+	operationAppend operationKind = iota
+	operationSaveState
+	operationReset
+	operationTruncate
+)
+
+type logOperation struct {
+	kind        operationKind
+	index, term uint64
+	data        []byte
+}
+
+func (l *logContent) applyOperation(operation logOperation) {
+	switch operation.kind {
+	case operationAppend:
+		if len(l.entries) == 0 {
+			l.firstIndex = operation.index
+		}
+		if operation.index < l.firstIndex || operation.index > l.firstIndex+uint64(len(l.entries)) {
+			panic(fmt.Sprintf("append index %d to a log of %d entries from index %d", operation.index, len(l.entries), l.firstIndex))
+		}
+		l.entries = append(l.entries[:operation.index-l.firstIndex], logEntry{operation.term, operation.data})
+	case operationSaveState:
+		l.state = operation.data
+	case operationReset:
+		l.entries = nil
+	case operationTruncate:
+		for len(l.entries) > 0 && l.firstIndex <= operation.index/segmentEntryCount*segmentEntryCount {
+			l.firstIndex, l.entries = l.firstIndex+1, l.entries[1:]
+		}
+	}
+}
+
+// simulatedLog implements replica.Log. It runs one sync at a time.
+type simulatedLog struct {
+	node *Node
+	// current is durable with the unsynced operations applied.
+	current, durable logContent
+	unsynced         []logOperation
+	// requestedSequence is that of the last Sync, or 0 if its sync has begun. It covers the first
+	// requestedCount unsynced operations.
+	requestedSequence uint64
+	requestedCount    int
+	isSyncing         bool
+}
+
+func (l *simulatedLog) addOperation(operation logOperation) {
+	l.current.applyOperation(operation)
+	l.unsynced = append(l.unsynced, operation)
+}
+
+func (l *simulatedLog) Append(index, term uint64, data []byte) {
+	l.addOperation(logOperation{kind: operationAppend, index: index, term: term, data: data})
+}
+
+func (l *simulatedLog) SaveState(state []byte) {
+	l.addOperation(logOperation{kind: operationSaveState, data: bytes.Clone(state)})
+}
+
+func (l *simulatedLog) Reset() { l.addOperation(logOperation{kind: operationReset}) }
+
+func (l *simulatedLog) Truncate(index uint64) {
+	l.addOperation(logOperation{kind: operationTruncate, index: index})
+}
+
+func (l *simulatedLog) Read(index uint64) []byte {
+	return l.current.entries[index-l.current.firstIndex].data
+}
+
+func (l *simulatedLog) Sync(sequence uint64) {
+	l.requestedSequence, l.requestedCount = sequence, len(l.unsynced)
+	l.beginSync()
+}
+
+func (l *simulatedLog) beginSync() {
+	if l.isSyncing || l.requestedSequence == 0 {
+		return
+	}
+	node, sequence, count := l.node, l.requestedSequence, l.requestedCount
+	l.isSyncing, l.requestedSequence = true, 0
+	node.scheduleDiskWork(node.cluster.config.SyncLatency, func() {
+		l.persistOperations(count)
+		l.isSyncing, l.requestedCount = false, l.requestedCount-count
+		l.beginSync()
+		node.receiveInput(func() { node.Replica.HandleSynced(node.GetClock(), sequence) })
+	})
+}
+
+func (l *simulatedLog) persistOperations(count int) {
+	for _, operation := range l.unsynced[:count] {
+		l.durable.applyOperation(operation)
+		if operation.kind == operationAppend {
+			l.node.getMonitor().recordSync(l.node.Address.GetReplica(), operation.index, operation.data)
+		}
+	}
+	l.unsynced = slices.Delete(l.unsynced, 0, count)
+}
+
+// crash keeps the first keptCount unsynced operations. They stay unsynced, as in a page cache.
+func (l *simulatedLog) crash(keptCount int) {
+	kept := l.unsynced[:keptCount]
+	*l = simulatedLog{node: l.node, durable: l.durable, current: l.durable.clone()}
+	for _, operation := range kept {
+		l.addOperation(operation)
+	}
+}
+
+func (l *simulatedLog) getRecovered() replica.Recovered {
+	recovered := replica.Recovered{State: l.current.state, FirstIndex: l.current.firstIndex}
+	for _, entry := range l.current.entries {
+		recovered.Entries = append(recovered.Entries, replica.EntryHeader{Term: entry.term, Size: len(entry.data)})
+	}
+	return recovered
+}
+
+// scheduleDiskWork calls complete after about latency, unless the process stops first. A stalled
+// disk postpones it.
+func (n *Node) scheduleDiskWork(latency time.Duration, complete func()) {
+	startCount := n.startCount
+	n.cluster.Schedule(n.cluster.drawLatency(latency)+n.syncDelay, func() {
+		switch {
+		case !n.IsRunning() || n.startCount != startCount:
+		case n.isDiskStalled:
+			n.stalledWork = append(n.stalledWork, complete)
+		default:
+			complete()
+		}
+	})
+}
+
+// SetSyncDelay adds delay to every sync and checkpoint that begins from now on.
+func (n *Node) SetSyncDelay(delay time.Duration) { n.syncDelay = delay }
+
+// SetDiskStalled keeps syncs and checkpoints from completing, as a stalled or full disk does.
+func (n *Node) SetDiskStalled(isStalled bool) {
+	if isStalled != n.isDiskStalled {
+		n.cluster.Logf("%v disk stalled: %t", n.Address, isStalled)
+	}
+	n.isDiskStalled = isStalled
+	if !isStalled {
+		for _, complete := range n.stalledWork {
+			complete()
+		}
+		n.stalledWork = nil
+	}
+}

@@ -1,0 +1,203 @@
+package simcluster
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// Node is a machine with a disk and a replica process.
+type Node struct {
+	process
+	// Replica and Engine are nil while the process is stopped.
+	Replica *replica.Replica
+	Engine  Engine
+	Store   *storage.MemoryStore
+
+	log           simulatedLog
+	marker        markerFile
+	isInitialized bool
+	startCount    int
+	// hasLostData is true from a change of disk until the replica has rejoined.
+	hasLostData bool
+	// servingTerm is 0 unless the engine is serving.
+	servingTerm uint64
+
+	isCheckpointScheduled bool
+	syncDelay             time.Duration
+	isDiskStalled         bool
+	stalledWork           []func()
+}
+
+type markerFile []byte
+
+func (m *markerFile) Store(data []byte) { *m = append((*m)[:0], data...) }
+
+// Disk is a copy of a data directory.
+type Disk struct {
+	log           logContent
+	store         *storage.MemoryStore
+	isInitialized bool
+}
+
+func newNode(cluster *Cluster, address wire.Address) *Node {
+	node := &Node{process: process{Address: address, cluster: cluster}, isInitialized: true}
+	node.Store, node.log.node = storage.NewMemoryStore(cluster.config.CheckpointWriteCount), node
+	return node
+}
+
+// Start starts the process, unless it is running.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		return
+	}
+	cluster := n.cluster
+	cluster.Logf("%v starts", n.Address)
+	n.startCount++
+	n.clockOrigin = cluster.now - time.Millisecond
+	n.Engine = cluster.config.NewEngine(n.Address, n.Store, &n.process)
+	config := replica.Config{
+		Self: n.Address, Options: cluster.config.Options, Seed: cluster.random.Uint64(),
+		Recovered: n.log.getRecovered(), Log: &n.log, Marker: &n.marker,
+		Store: n.Store, Engine: &monitoredEngine{Engine: n.Engine, node: n}, Sender: &n.process,
+	}
+	config.Recovered.IsInitialized, config.Recovered.Marker = n.isInitialized, n.marker
+	if cluster.config.Trace != nil {
+		config.Logger = slog.New(slog.NewTextHandler(traceWriter{n}, &slog.HandlerOptions{ReplaceAttr: omitTime}))
+	}
+	var err error
+	if n.Replica, err = replica.New(n.GetClock(), config); err != nil {
+		cluster.Fail(fmt.Errorf("start node %v: %w", n.Address, err))
+		return
+	}
+	n.start(nodeHandler{n})
+}
+
+// Crash kills the process. A random prefix of its unsynced log writes survives, as does its
+// restart marker, and its peers see their connections close.
+func (n *Node) Crash() {
+	if n.IsRunning() {
+		n.cluster.Logf("%v crashes", n.Address)
+		n.stopProcess(true, n.cluster.random.IntN(len(n.log.unsynced)+1))
+	}
+}
+
+// LosePower stops the machine without notice. It loses the restart marker and all unsynced writes.
+func (n *Node) LosePower() {
+	n.cluster.Logf("%v loses power", n.Address)
+	n.stopProcess(false, 0)
+	n.marker = nil
+}
+
+// LosePowerWhileWriting is LosePower, except that a random prefix of the unsynced writes survives.
+func (n *Node) LosePowerWhileWriting() {
+	n.log.persistOperations(n.cluster.random.IntN(len(n.log.unsynced) + 1))
+	n.LosePower()
+}
+
+func (n *Node) stopProcess(isConnectionRefused bool, keptOperationCount int) {
+	n.stop(isConnectionRefused)
+	n.log.crash(keptOperationCount)
+	n.Replica, n.Engine, n.Store = nil, nil, n.Store.CloneDurable()
+	n.servingTerm, n.isCheckpointScheduled, n.stalledWork = 0, false, nil
+}
+
+// CopyDisk returns a crash-consistent copy of the data directory.
+func (n *Node) CopyDisk() Disk {
+	return Disk{log: n.log.current.clone(), store: n.Store.CloneDurable(), isInitialized: n.isInitialized}
+}
+
+// RestoreDisk kills the process and replaces its data directory. The restart marker stays.
+func (n *Node) RestoreDisk(disk Disk) {
+	n.RestoreStore(disk)
+	n.cluster.Logf("%v has its log replaced", n.Address)
+	n.log = simulatedLog{node: n, current: disk.log.clone()}
+	// The monitor may not have seen the copy's last entries become durable.
+	for offset, entry := range disk.log.entries {
+		n.getMonitor().recordSync(n.Address.GetReplica(), disk.log.firstIndex+uint64(offset), entry.data)
+	}
+	n.log.durable, n.isInitialized = disk.log.clone(), disk.isInitialized
+}
+
+// RestoreStore is RestoreDisk for the store alone, which leaves it older than the log.
+func (n *Node) RestoreStore(disk Disk) {
+	n.Crash()
+	n.cluster.Logf("%v has its store replaced", n.Address)
+	n.Store, n.hasLostData = disk.store.CloneDurable(), true
+}
+
+// WipeDisk kills the process and empties its data directory.
+func (n *Node) WipeDisk() {
+	n.RestoreDisk(Disk{store: storage.NewMemoryStore(n.cluster.config.CheckpointWriteCount)})
+}
+
+// CanLoseData reports whether the fault model allows a change of this node's disk: both its peers
+// have caught up since theirs last changed.
+func (n *Node) CanLoseData() bool {
+	for _, peer := range n.cluster.GetGroup(n.Address.GetShard()) {
+		if peer != n && peer.hasLostData {
+			return false
+		}
+	}
+	return true
+}
+
+// GetStatus returns the status of the replica, which is zero while the process is stopped.
+func (n *Node) GetStatus() replica.Status {
+	if !n.IsRunning() {
+		return replica.Status{}
+	}
+	return n.Replica.GetStatus(n.GetClock())
+}
+
+// nodeHandler does what the event loop of a real node does.
+type nodeHandler struct{ *Node }
+
+func (n nodeHandler) HandleMessage(from wire.Address, payload []byte) {
+	n.Replica.HandleMessage(n.GetClock(), from, payload)
+}
+
+func (n nodeHandler) HandleDisconnect(peer wire.Address) {
+	n.Replica.HandleDisconnect(n.GetClock(), peer)
+}
+
+func (n nodeHandler) Advance() (next time.Duration) {
+	next = n.Replica.Advance(n.GetClock())
+	if err := errors.Join(n.Replica.CheckInvariants(), n.Engine.CheckInvariants()); err != nil {
+		n.cluster.Fail(fmt.Errorf("invariant of node %v: %w", n.Address, err))
+	}
+	if n.hasLostData && n.GetStatus().HasRejoined {
+		n.hasLostData = false
+	}
+	if n.Store.IsCheckpointing() && !n.isCheckpointScheduled {
+		n.isCheckpointScheduled = true
+		n.scheduleDiskWork(n.cluster.config.CheckpointLatency, func() {
+			n.receiveInput(func() {
+				n.isCheckpointScheduled = false
+				n.Store.CompleteCheckpoint()
+			})
+		})
+	}
+	return next
+}
+
+// traceWriter adds the log records of a node to the trace.
+type traceWriter struct{ node *Node }
+
+func (w traceWriter) Write(record []byte) (int, error) {
+	w.node.cluster.Logf("%v %s", w.node.Address, strings.TrimSpace(string(record)))
+	return len(record), nil
+}
+
+func omitTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.Attr{}
+	}
+	return attribute
+}

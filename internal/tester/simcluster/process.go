@@ -1,0 +1,184 @@
+package simcluster
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// minStepInterval separates two steps of a process that asks to be advanced at once.
+const minStepInterval = 10 * time.Microsecond
+
+// Handler is the code of a process. session.Session implements it.
+type Handler interface {
+	HandleMessage(from wire.Address, payload []byte)
+	HandleDisconnect(peer wire.Address)
+	// Advance returns the time, on the process's clock, at which it must be called again.
+	Advance() (next time.Duration)
+}
+
+// process is the event loop that nodes and clients share. It passes input to the handler as it
+// arrives, advances the handler a little later, and then sends the handler's messages.
+type process struct {
+	// Address is the process's address on the network.
+	Address wire.Address
+	cluster *Cluster
+	// handler is nil while the process is stopped.
+	handler Handler
+	// isConnectionRefused is true if the machine of a stopped process is up.
+	isConnectionRefused bool
+	// clockOrigin is the cluster's time at which the process's clock read 0.
+	clockOrigin time.Duration
+	isPaused    bool
+	backlog     []func()
+	outbox      []*Message
+	// dueTime is when the handler must advance, and timerTime that of the earliest timer event.
+	dueTime, timerTime time.Duration
+	timerAction        func()
+	// scratch holds the payload during HandleMessage, and is overwritten afterwards to expose a
+	// handler that retains it.
+	scratch []byte
+}
+
+func (p *process) start(handler Handler) {
+	p.handler, p.timerTime, p.dueTime, p.timerAction = handler, never, never, p.handleTimer
+	p.Wake()
+}
+
+func (p *process) stop(isConnectionRefused bool) {
+	p.handler, p.isConnectionRefused, p.isPaused, p.backlog, p.outbox = nil, isConnectionRefused, false, nil, nil
+	if !isConnectionRefused {
+		return
+	}
+	for _, node := range p.cluster.nodes {
+		if node.Address != p.Address {
+			p.cluster.reportDisconnect(node.Address, p.Address)
+		}
+	}
+	if !p.Address.IsClient() {
+		for _, client := range p.cluster.clients {
+			p.cluster.reportDisconnect(client.Address, p.Address)
+		}
+	}
+}
+
+// IsRunning reports whether the process has started and not stopped. It may be paused.
+func (p *process) IsRunning() bool { return p.handler != nil }
+
+// GetClock returns the time on the process's monotonic clock.
+func (p *process) GetClock() time.Duration { return p.cluster.now - p.clockOrigin }
+
+// JumpClock moves the process's clock forward.
+func (p *process) JumpClock(offset time.Duration) {
+	p.cluster.Logf("%v clock jumps by %v", p.Address, offset)
+	p.clockOrigin -= offset
+	p.Wake()
+}
+
+// Send implements wire.Sender.
+func (p *process) Send(to wire.Address, payload []byte) {
+	p.outbox = append(p.outbox, &Message{From: p.Address, To: to, Payload: bytes.Clone(payload), cluster: p.cluster})
+}
+
+// Pause stops a running process from handling input, which queues until Resume.
+func (p *process) Pause() {
+	p.cluster.Logf("%v pauses", p.Address)
+	p.isPaused = p.IsRunning()
+}
+
+// Resume ends a pause.
+func (p *process) Resume() {
+	if !p.isPaused {
+		return
+	}
+	p.cluster.Logf("%v resumes", p.Address)
+	backlog := p.backlog
+	p.isPaused, p.backlog = false, nil
+	for _, input := range backlog {
+		input()
+	}
+	p.Wake()
+}
+
+// Wake schedules a step. Call it after calling the process's code directly.
+func (p *process) Wake() {
+	if p.IsRunning() && p.dueTime > p.cluster.now+p.cluster.config.MaxStepDelay {
+		p.setDueTime(p.cluster.now + p.cluster.drawDuration(p.cluster.config.MaxStepDelay))
+	}
+}
+
+func (p *process) receiveInput(input func()) {
+	switch {
+	case p.isPaused:
+		p.backlog = append(p.backlog, input)
+	case p.IsRunning():
+		input()
+		p.Wake()
+	}
+}
+
+func (p *process) receiveMessage(message *Message) {
+	if p.isPaused {
+		p.backlog = append(p.backlog, func() { p.receiveMessage(message) })
+		return
+	}
+	p.scratch = append(p.scratch[:0], message.Payload...)
+	p.handler.HandleMessage(message.From, p.scratch)
+	clear(p.scratch)
+	p.Wake()
+}
+
+func (p *process) setDueTime(dueTime time.Duration) {
+	p.dueTime = dueTime
+	if dueTime < p.timerTime {
+		p.timerTime = dueTime
+		p.cluster.events.pushEvent(event{time: dueTime, action: p.timerAction})
+	}
+}
+
+// handleTimer advances the handler only when it is due, so that a missed deadline has an effect.
+func (p *process) handleTimer() {
+	now := p.cluster.now
+	if now != p.timerTime {
+		return
+	}
+	p.timerTime = never
+	switch {
+	case !p.IsRunning() || p.isPaused:
+		p.dueTime = never
+	case now < p.dueTime:
+		p.setDueTime(p.dueTime)
+	default:
+		p.runStep()
+	}
+}
+
+func (p *process) runStep() {
+	p.dueTime = never
+	if next := p.handler.Advance(); next < never/2 {
+		p.setDueTime(min(p.dueTime, max(next+p.clockOrigin, p.cluster.now+minStepInterval)))
+	}
+	// A rule may stop the process, which empties the outbox.
+	for index := 0; index < len(p.outbox); index++ {
+		p.cluster.transmit(p.outbox[index])
+	}
+	p.outbox = p.outbox[:0]
+}
+
+// Client is a process outside the cluster.
+type Client struct{ process }
+
+// AddClient starts a client. newHandler may use the client's Send and GetClock.
+func (c *Cluster) AddClient(newHandler func(*Client) Handler) *Client {
+	client := &Client{process{Address: wire.FirstClientAddress + wire.Address(len(c.clients)), cluster: c}}
+	c.clients = append(c.clients, client)
+	client.start(newHandler(client))
+	return client
+}
+
+// Stop ends the client. Unless isSilent, the nodes see its connections close.
+func (c *Client) Stop(isSilent bool) {
+	c.cluster.Logf("%v stops", c.Address)
+	c.stop(!isSilent)
+}
