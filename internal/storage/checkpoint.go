@@ -37,6 +37,7 @@ func (s *DiskStore) IsFull() bool { return s.active.getFillPercent() >= 100 }
 // the frozen one as a table.
 func (s *DiskStore) BeginCheckpoint(checkpoint Checkpoint) {
 	checkCanBeginCheckpoint(s, checkpoint)
+	s.drainWrites()
 	s.active, s.frozen = s.frozen, s.active
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
 	s.checkpointUrgency.Store(0)

@@ -18,16 +18,17 @@ import (
 const (
 	// Compaction starts at a random sublevel count in this range, so that the stores on one
 	// machine do not compact at the same time.
-	minCompactionSublevelCount = 6
-	maxCompactionSublevelCount = 10
+	minCompactionSublevelCount = 9
+	maxCompactionSublevelCount = 14
 	// unpacedSublevelCount is the count from which compactions no longer pause.
-	unpacedSublevelCount = 20
+	unpacedSublevelCount = 24
 	// maxSublevelCount is the count at which checkpoints wait for compaction.
-	maxSublevelCount = 30
+	maxSublevelCount = 32
 )
 
 const (
-	pebbleFormat = pebble.FormatTableFormatV6
+	// pebbleFormat is the last with row-oriented tables, which are faster to write than columnar ones.
+	pebbleFormat = pebble.FormatFlushableIngestExcises
 	// memtableBytes is small because all writes are ingested.
 	memtableBytes   = 64 << 10
 	blockBytes      = 8 << 10

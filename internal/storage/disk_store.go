@@ -15,6 +15,7 @@ import (
 // ingesting tables. The current value of a key is in the first of the active buffer, the frozen
 // buffer and Pebble that has the key. The row cache and the key filter only shorten that search.
 type DiskStore struct {
+	queue  writeQueue
 	active *writeBuffer
 	// frozen has the writes of the checkpoint in progress, and is empty if there is none.
 	frozen *writeBuffer
@@ -101,9 +102,11 @@ func (s *DiskStore) Poll() {
 
 // Get implements Store.
 func (s *DiskStore) Get(key string) (value []byte, found bool) {
+	s.drainWrites()
 	s.counts.GetCount++
 	hash := xxhash.Sum64String(key)
 	if isCacheableKey(key) {
+		s.cache.prefetchBucket(hash, true)
 		if value, found = s.cache.getValue(hash, key); found {
 			return value, true
 		}
@@ -135,33 +138,13 @@ func (s *DiskStore) getStoredValue(key string) (value []byte, found bool) {
 	return s.storedValue, true
 }
 
-// Put implements Store.
-func (s *DiskStore) Put(key string, value []byte) {
-	checkKey(key)
-	hash := xxhash.Sum64String(key)
-	s.filter.addHash(hash)
-	offset := s.active.putRecord(hash, key, value, uint32(len(value)))
-	// The argument may be the result of a Get, which an update of the cache would move.
-	value, _ = s.active.records.getValue(offset)
-	s.cache.putRow(hash, key, value)
-}
-
-// Delete implements Store.
-func (s *DiskStore) Delete(key string) {
-	checkKey(key)
-	hash := xxhash.Sum64String(key)
-	s.filter.addHash(hash)
-	s.active.putRecord(hash, key, nil, tombstoneLength)
-	s.cache.removeRow(hash, key)
-}
-
 // GetStatistics returns the current statistics. It takes some tens of microseconds.
 func (s *DiskStore) GetStatistics() Statistics {
 	metrics := s.database.Metrics()
 	total := metrics.Total()
 	statistics := s.counts
 	statistics.CheckpointIndex = s.checkpoint.Index
-	statistics.BufferedBytes = uint64(len(s.active.records) + len(s.frozen.records))
+	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.frozen.records))
 	statistics.CachedRowCount, statistics.EvictionCount = s.cache.rowCount, s.cache.evictionCount
 	statistics.IsWarm = s.warmup == nil
 	statistics.DiskBytes = uint64(total.TablesSize)

@@ -1,6 +1,12 @@
 package storage
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
+
+// recordLineCount is the number of cache lines that a merge prefetches of each record.
+const recordLineCount = 3
 
 // runCursor is a position in one sorted run.
 type runCursor struct {
@@ -17,6 +23,9 @@ func (c *runCursor) skipSuperseded() bool {
 	for ; len(c.offsets) > 0; c.offsets = c.offsets[1:] {
 		if c.records.getValueLength(c.offsets[0]) != supersededLength {
 			c.key = c.records.getKey(c.offsets[0])
+			if len(c.offsets) > 1 {
+				prefetchLines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
+			}
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"strings"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -104,6 +105,16 @@ func isCacheableSize(key string, value []byte) bool { return len(key)+len(value)
 
 func (c *rowCache) getBucket(hash uint64) *cacheBucket {
 	return &c.buckets.elements[scaleHash(hash, len(c.buckets.elements))]
+}
+
+// prefetchBucket starts to load the header of a bucket, and if withRows is true, most of its rows.
+func (c *rowCache) prefetchBucket(hash uint64, withRows bool) {
+	const typicalLineCount = 5
+	lineCount := 1
+	if withRows {
+		lineCount = typicalLineCount
+	}
+	prefetchLines(unsafe.Pointer(c.getBucket(hash)), lineCount)
 }
 
 func (c *rowCache) getValue(hash uint64, key string) (value []byte, found bool) {

@@ -11,6 +11,7 @@ func (s *DiskStore) Scan(startKey string, visit func(key string, value []byte) b
 	if startKey >= KeyLimit {
 		return
 	}
+	s.drainWrites()
 	buffered := newRecordIterator(startKey, s.active.getSortedRecords(), s.frozen.getSortedRecords())
 	s.requireSuccess("scan", mergeRows(buffered, s.openRowIterator(startKey), visit))
 }
@@ -49,6 +50,7 @@ func mergeRows(buffered *recordIterator, stored *pebble.Iterator, visit func(key
 
 // BeginDigest implements Store. It copies the buffered writes, which takes a few milliseconds.
 func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(Digest)) {
+	s.drainWrites()
 	active, frozen := s.active.getSortedRecords().clone(), s.frozen.getSortedRecords().clone()
 	stored := s.openRowIterator("")
 	s.startJob("compute digest", func(ctx context.Context) error {

@@ -131,6 +131,7 @@ func (s *DiskStore) installTables(paths []string, checkpoint Checkpoint) {
 	s.requireSuccess("install snapshot", err)
 
 	s.checkpoint, s.checkpointJob = checkpoint, nil
+	s.drainWrites()
 	s.active.removeAllRecords()
 	s.frozen.removeAllRecords()
 	s.cache.removeAllRows()

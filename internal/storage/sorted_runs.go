@@ -19,6 +19,7 @@ type sortedRuns struct {
 	// sortedCount is the length of the prefix of offsets that is in order. The rest belongs to the
 	// last run.
 	sortedCount int
+	sorter      recordSorter
 }
 
 func (r *sortedRuns) removeAllOffsets() { r.offsets, r.sortedCount = r.offsets[:0], 0 }
@@ -35,7 +36,7 @@ func (r *sortedRuns) getSortedOffsets(records recordArena) []uint32 {
 	runStart := r.sortedCount / runLength * runLength
 	run := r.offsets[runStart:]
 	if len(r.offsets)-r.sortedCount > maxInsertionCount {
-		sortOffsets(records, run)
+		r.sorter.sortOffsets(records, run)
 	} else {
 		for index := r.sortedCount - runStart; index < len(run); index++ {
 			offset := run[index]
@@ -54,10 +55,4 @@ func searchOffsets(records recordArena, run []uint32, key string) int {
 		return strings.Compare(records.getKey(offset), key)
 	})
 	return index
-}
-
-func sortOffsets(records recordArena, run []uint32) {
-	slices.SortFunc(run, func(left, right uint32) int {
-		return strings.Compare(records.getKey(left), records.getKey(right))
-	})
 }

@@ -1,51 +1,14 @@
 package storage
 
-import (
-	"encoding/binary"
-	"fmt"
-	"math"
-	"slices"
-)
+import "slices"
 
 const (
-	// A record is a header (key length in 2 bytes, value length in 4), the key and the value.
-	recordHeaderBytes = 6
-	// These value lengths mark a deleted key, and a record that a later one replaced.
-	tombstoneLength  = math.MaxUint32
-	supersededLength = math.MaxUint32 - 1
-
 	// bufferBytesPerSlot sizes the index for rows that average 43 bytes or more.
 	bufferBytesPerSlot = 32
 	// bufferSlackBytes is address space for the log entry that takes a buffer past its bound.
 	bufferSlackBytes = 8 << 20
 	slotOffsetMask   = 1<<32 - 1
 )
-
-// recordArena is a sequence of records, each named by its offset.
-type recordArena []byte
-
-func (a recordArena) getKey(offset uint32) string {
-	start := offset + recordHeaderBytes
-	return viewString(a[start : start+uint32(binary.LittleEndian.Uint16(a[offset:]))])
-}
-
-func (a recordArena) getValueLength(offset uint32) uint32 {
-	return binary.LittleEndian.Uint32(a[offset+2:])
-}
-
-func (a recordArena) setValueLength(offset, length uint32) {
-	binary.LittleEndian.PutUint32(a[offset+2:], length)
-}
-
-// getValue returns the value of a record that is not superseded.
-func (a recordArena) getValue(offset uint32) (value []byte, isDeleted bool) {
-	length := a.getValueLength(offset)
-	if length == tombstoneLength {
-		return nil, true
-	}
-	start := offset + recordHeaderBytes + uint32(binary.LittleEndian.Uint16(a[offset:]))
-	return a[start : start+length : start+length], false
-}
 
 // writeBuffer holds the latest write to each key since a checkpoint began. It has a hash index
 // for lookups and sorted runs for ordered iteration.
@@ -116,39 +79,20 @@ func (b *writeBuffer) findRecord(hash uint64, key string) (offset uint32, found 
 	return getSlotOffset(slot), slot != 0
 }
 
-// putRecord records a write and returns the offset of its record. valueLength is len(value), or
-// tombstoneLength with a nil value.
-func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, valueLength uint32) uint32 {
+// putRecord records a row, or a tombstone with a nil value.
+func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, isDeleted bool) {
 	if b.keyCount >= len(b.slots)*7/8 {
 		b.growIndex()
 	}
 	slot := b.findSlot(hash, key)
 	if *slot == 0 {
 		b.keyCount++
-	} else {
-		offset := getSlotOffset(*slot)
-		if previous, _ := b.records.getValue(offset); len(value) <= len(previous) {
-			copy(previous, value)
-			b.records.setValueLength(offset, valueLength)
-			return offset
-		}
-		b.records.setValueLength(offset, supersededLength)
+	} else if b.records.replaceValue(getSlotOffset(*slot), value, isDeleted) {
+		return
 	}
-	offset := b.appendRecord(key, value, valueLength)
+	offset := b.records.appendRecord(key, value, isDeleted)
 	*slot = hash&^slotOffsetMask | uint64(offset+1)
-	return offset
-}
-
-func (b *writeBuffer) appendRecord(key string, value []byte, valueLength uint32) uint32 {
-	offset := len(b.records)
-	if uint64(offset)+uint64(recordHeaderBytes+len(key)+len(value)) >= supersededLength {
-		panic(fmt.Sprintf("storage: %d bytes written without a checkpoint, the bound is %d", offset, b.capacityBytes))
-	}
-	records := binary.LittleEndian.AppendUint16(b.records, uint16(len(key)))
-	records = binary.LittleEndian.AppendUint32(records, valueLength)
-	b.records = append(append(records, key...), value...)
-	b.order.addOffset(b.records, uint32(offset))
-	return uint32(offset)
+	b.order.addOffset(b.records, offset)
 }
 
 func (b *writeBuffer) growIndex() {

@@ -1,0 +1,13 @@
+#include "textflag.h"
+
+// func prefetchLines(address unsafe.Pointer, lineCount int)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-16
+	MOVQ address+0(FP), AX
+	MOVQ lineCount+8(FP), CX
+
+loop:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	DECQ       CX
+	JNZ        loop
+	RET
