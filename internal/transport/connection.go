@@ -1,0 +1,145 @@
+package transport
+
+import (
+	"errors"
+	"time"
+)
+
+// connection is an established stream of frames. It implements socketHandler.
+type connection struct {
+	endpoint *endpoint
+	peer     *peer
+	socket   socket
+	tls      *tlsStream // nil for plaintext
+	input    buffer     // an incomplete frame
+	unsent   buffer     // bytes that the socket has not accepted
+
+	startTime   time.Duration
+	isOutgoing  bool
+	sharesClock bool // whether the peer's timestamps are comparable with readClock
+
+	hasSentGoodbye, hasReceivedGoodbye bool
+	isClosed                           bool
+	// isBroken means closed with an error. Frames that are held for injected latency are then lost.
+	isBroken bool
+}
+
+// write sends encoded frames, and keeps what the socket does not accept.
+func (c *connection) write(frames []byte) {
+	if c.tls != nil {
+		records, err := c.tls.encrypt(frames)
+		defer records.release()
+		if err != nil {
+			c.handleError(err)
+			return
+		}
+		frames = records.data
+	}
+	if len(c.unsent.data) == 0 {
+		frames = frames[c.writeSocket(frames):]
+	}
+	if !c.isClosed {
+		c.unsent.append(frames)
+		c.endpoint.unsentBytes += len(frames)
+	}
+}
+
+func (c *connection) writeSocket(data []byte) (acceptedBytes int) {
+	acceptedBytes, err := c.socket.write(data)
+	if err != nil {
+		c.handleError(err)
+		return 0
+	}
+	c.endpoint.counters.writes.Add(1)
+	c.endpoint.counters.bytesSent.Add(uint64(acceptedBytes))
+	return acceptedBytes
+}
+
+func (c *connection) handleWritable() {
+	if len(c.unsent.data) > 0 {
+		c.discardUnsent(c.writeSocket(c.unsent.data))
+		c.closeIfRetired()
+	}
+}
+
+func (c *connection) discardUnsent(byteCount int) {
+	c.unsent.consume(byteCount)
+	c.endpoint.unsentBytes -= byteCount
+}
+
+func (c *connection) handleData(data []byte) {
+	c.endpoint.counters.reads.Add(1)
+	c.endpoint.counters.bytesReceived.Add(uint64(len(data)))
+	var err error
+	switch {
+	case c.tls != nil:
+		err = c.tls.decrypt(data, &c.input)
+	case len(c.input.data) > 0:
+		c.input.append(data)
+	default:
+		c.input.append(data[c.handleFrames(data):])
+		return
+	}
+	c.input.consume(c.handleFrames(c.input.data))
+	if err != nil {
+		c.handleError(err)
+	}
+}
+
+// handleFrames handles the complete frames at the start of data, and returns their size.
+func (c *connection) handleFrames(data []byte) (handledBytes int) {
+	now, header := readClock(), &c.endpoint.inputHeader
+	for !c.isClosed {
+		body, size, err := decodeFrame(data[handledBytes:], header)
+		switch {
+		case err != nil:
+		case size == 0:
+			return handledBytes
+		case header.flags&flagGoodbye != 0:
+			c.hasReceivedGoodbye = true
+			c.closeIfRetired()
+		default:
+			err = c.endpoint.owner.handleFrame(now, c, header, body)
+		}
+		if err != nil {
+			c.handleError(err)
+		}
+		handledBytes += size
+	}
+	return len(data)
+}
+
+func (c *connection) handleError(err error) {
+	if c.isClosed {
+		return
+	}
+	if errors.Is(err, errCorruptFrame) {
+		c.endpoint.config.Logger.Warn("closing connection", "peer", getNode(c.peer.address).String(), "error", err)
+	}
+	c.endpoint.disconnect(c.peer)
+}
+
+// retire sends the last frame. The connection closes without loss once the peer has done the same.
+func (c *connection) retire() {
+	var goodbye buffer
+	defer goodbye.release()
+	appendFrame(&goodbye, &frameHeader{flags: flagGoodbye}, nil)
+	c.hasSentGoodbye = true
+	c.write(goodbye.data)
+	c.closeIfRetired()
+}
+
+func (c *connection) closeIfRetired() {
+	if c.hasSentGoodbye && c.hasReceivedGoodbye && len(c.unsent.data) == 0 && !c.isClosed {
+		c.close()
+		c.peer.retired = nil
+	}
+}
+
+// close leaves c.input alone, because a handler may be reading from it.
+func (c *connection) close() {
+	c.isClosed = true
+	c.socket.close()
+	c.discardUnsent(len(c.unsent.data))
+	c.endpoint.counters.connectionCount.Add(-1)
+}

@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"net"
+	"time"
+)
+
+// scope selects the event sources of a wait. Each scope includes the lower ones.
+type scope int
+
+const (
+	// scopeLocal is wake and the watched descriptors.
+	scopeLocal scope = iota
+	// scopeUrgent adds the sockets to the replicas of the local shard.
+	scopeUrgent
+	// scopeAll adds all other sockets.
+	scopeAll
+	scopeCount
+)
+
+// poller multiplexes sockets onto one goroutine, which calls all methods except wake.
+type poller interface {
+	// addSocket takes ownership of conn, also if it fails.
+	addSocket(conn *net.TCPConn, socketScope scope, handler socketHandler) (socket, error)
+	watchDescriptor(descriptor int, onReady func()) error
+	// wait blocks for at most timeout until a source in waitScope is ready, and calls the handlers
+	// of those that are. It reports whether wake was called or a watched descriptor was ready.
+	wait(timeout time.Duration, waitScope scope) (isWoken bool)
+	// wake ends the current or next wait. Any goroutine may call it, also after close.
+	wake()
+	// close frees the poller. All its sockets must be closed.
+	close()
+}
+
+// socket is a non-blocking byte stream.
+type socket interface {
+	// write returns how many bytes it accepted. After a short write, the handler's handleWritable
+	// is called once there is room.
+	write(data []byte) (int, error)
+	// close ends the stream after the accepted bytes. The handler receives no more calls.
+	close()
+}
+
+type socketHandler interface {
+	// handleData receives bytes that are valid during the call.
+	handleData(data []byte)
+	handleWritable()
+	// handleError receives io.EOF or a socket error, and must close the socket.
+	handleError(err error)
+}
+
+func newPoller(options Options) (poller, error) {
+	if options.UseGoroutinePoller {
+		return newGoroutinePoller(), nil
+	}
+	return newSystemPoller()
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package transport
+
+import (
+	"net"
+	"time"
+)
+
+// setAcknowledgementTimeout has no portable form: TCP's own timeouts and keepalives apply.
+func setAcknowledgementTimeout(*net.TCPConn) error { return nil }
+
+func identifyHostClock(time.Time) (clockID string, offset time.Duration) { return "", 0 }
+
+func newSystemPoller() (poller, error) { return newGoroutinePoller(), nil }
