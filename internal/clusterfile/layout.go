@@ -26,6 +26,8 @@ const (
 
 // Layout describes a new cluster.
 type Layout struct {
+	// ClusterID is random if it is 0. A restore sets it, to keep the data directories that it filled.
+	ClusterID  ID
 	ShardCount int
 	// Hosts is one host or a multiple of three; host i is in zone i mod 3. The default is DefaultHost.
 	Hosts []string
@@ -50,7 +52,7 @@ func New(directory string, layout Layout) (*Config, error) {
 	}
 	source := document{
 		FormatVersion: formatVersion,
-		ClusterID:     ID(1 + rand.Uint64N(math.MaxUint64)).String(),
+		ClusterID:     cmp.Or(layout.ClusterID, ID(1+rand.Uint64N(math.MaxUint64))).String(),
 		ShardCount:    layout.ShardCount,
 		DataDirectory: defaultDataDirectory,
 		Tuning:        layout.Tuning,
