@@ -1,0 +1,71 @@
+package workload
+
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/rail"
+)
+
+// feasibilityProbeCount is the number of requests of each stream that NewPlan generates, to find
+// constraints that the dataset cannot satisfy.
+const feasibilityProbeCount = 16
+
+// Plan is a workload bound to a shard count. It is immutable, and so safe for concurrent use.
+type Plan struct {
+	*Workload
+	Layout   *Layout
+	Keyspace keyspace.Map
+	streams  []streamPlan
+}
+
+// streamPlan is a stream with its precomputed distributions.
+type streamPlan struct {
+	*Stream
+	legCounts, seatCounts distribution
+	// hotRows is set if the stream has legs and a positive HotFraction.
+	hotRows *hotSet
+}
+
+// NewPlan returns the plan of workload on a cluster of shardCount shards, or an error that names the
+// fields that such a cluster cannot satisfy. The workload must not change afterwards.
+func NewPlan(workload *Workload, shardCount int) (*Plan, error) {
+	if err := workload.validateShardCount(shardCount); err != nil {
+		return nil, err
+	}
+	plan := &Plan{Workload: workload, Layout: newLayout(workload), Keyspace: keyspace.Map{ShardCount: shardCount}}
+	for index := range workload.Streams {
+		stream := &workload.Streams[index]
+		planned := streamPlan{Stream: stream, legCounts: stream.Legs.toDistribution(), seatCounts: stream.Seats.toDistribution()}
+		if stream.Kind.hasLegs() && stream.HotFraction > 0 {
+			planned.hotRows = newHotSet(plan.Layout, stream)
+		}
+		plan.streams = append(plan.streams, planned)
+	}
+	generator := plan.NewGenerator(0)
+	for index := range plan.streams {
+		for sequence := range feasibilityProbeCount {
+			if err := generator.Generate(RequestNumber(sequence*maxStreamCount+index), &Request{}); err != nil {
+				return nil, fmt.Errorf("streams[%d]: %w", index, err)
+			}
+		}
+	}
+	return plan, nil
+}
+
+// GetHottestShards returns the shard of the hottest stock row, and that of its route counter. The
+// hottest row is the first of the stream that has the most hot requests.
+func (p *Plan) GetHottestShards() (stockShard, routeShard keyspace.ShardID) {
+	var row int64
+	if p.Layout.HotTrainCount > 0 {
+		row = p.Layout.getHotTrain(0) * p.Layout.RowsPerTrain
+	}
+	var highestCount float64
+	for _, stream := range p.streams {
+		if count := stream.GetExpectedCount() * stream.HotFraction; stream.hotRows != nil && count > highestCount {
+			row, highestCount = stream.hotRows.rows[0], count
+		}
+	}
+	return p.Keyspace.GetShard(p.Layout.formatStockKey(&rail.Builder{}, row)),
+		p.Keyspace.GetShard(rail.FormatRouteKey(int(p.Layout.getRoute(row))))
+}

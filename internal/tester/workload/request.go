@@ -1,0 +1,122 @@
+package workload
+
+import (
+	"time"
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/rail"
+)
+
+// noRoute is the Request.Route of a request without a route counter.
+const noRoute = -1
+
+// Request is the content of one request in numbers. The stream's kind says which fields apply.
+type Request struct {
+	Stream *Stream
+	Number RequestNumber
+	// ID is set unless the request is a read. OrderID is the purchase that a refund reverses.
+	ID, OrderID TransactionID
+	// IsDuplicated is true if a second copy is to follow after DuplicateDelay.
+	IsDuplicated   bool
+	DuplicateDelay time.Duration
+
+	Legs []Leg
+	// Wallet is the source of a transfer, and DestinationWallet receives it.
+	Wallet, DestinationWallet int64
+	Route                     int64
+	Amount                    int64
+	ListSteps                 []ListStep
+}
+
+// Leg is a number of seats in one stock row.
+type Leg struct{ Row, SeatCount int64 }
+
+// ListStep reads a list, and appends Element to it unless that is empty.
+type ListStep struct{ Key, Element string }
+
+// IsInteractive reports whether the request reads inside its transaction.
+func (r *Request) IsInteractive() bool {
+	return r.Stream.Kind == KindListAppend || r.Stream.Mode != ModeDelta
+}
+
+// GetInflow returns the seats and money that enter the store if the request commits.
+func (r *Request) GetInflow() (seatCount, money int64) {
+	if r.Stream.Kind == KindTopUp {
+		return 0, r.Amount
+	}
+	if r.Stream.Kind == KindRestock {
+		for _, leg := range r.Legs {
+			seatCount += leg.SeatCount
+		}
+	}
+	return seatCount, 0
+}
+
+// Builder converts requests to keys and operations in reused memory. Each call invalidates the
+// results of the previous one.
+type Builder struct {
+	layout *Layout
+	rail   rail.Builder
+	order  rail.Order
+	ids    []byte
+	keys   []string
+}
+
+// NewBuilder returns a builder for the requests of the plan.
+func (p *Plan) NewBuilder() *Builder { return &Builder{layout: p.Layout} }
+
+// BuildTransaction returns the ID of a request that is not a read, and its operations in ModeDelta.
+// A list_append has none, because they depend on what it reads.
+func (b *Builder) BuildTransaction(request *Request) (transactionID string, operations []kv.Operation) {
+	order := b.buildOrder(request)
+	transactionID = b.formatID(request.ID)
+	switch request.Stream.Kind {
+	case KindPurchase:
+		operations = b.rail.BuildPurchase(transactionID, order, b.layout.OrderBytes)
+	case KindRefund:
+		operations = b.rail.BuildRefund(b.formatID(request.OrderID), order, 0)
+	case KindTopUp:
+		operations = b.rail.BuildTopUp(order.WalletKey, request.Amount)
+	case KindTransfer:
+		operations = b.rail.BuildTransfer(order.WalletKey, b.rail.FormatWalletKey(int(request.DestinationWallet)), request.Amount)
+	case KindRestock:
+		operations = b.rail.BuildRestock(order.Legs)
+	case KindListAppend, KindAvailability, KindStrictRead:
+	}
+	return transactionID, operations
+}
+
+// BuildReadKeys returns the keys of an availability or strict_read request.
+func (b *Builder) BuildReadKeys(request *Request) []string {
+	b.rail.Reset()
+	b.keys = b.keys[:0]
+	for _, leg := range request.Legs {
+		b.keys = append(b.keys, b.layout.formatStockKey(&b.rail, leg.Row))
+	}
+	if request.Stream.Kind == KindStrictRead {
+		b.keys = append(b.keys, b.rail.FormatWalletKey(int(request.Wallet)))
+		if request.Route != noRoute {
+			b.keys = append(b.keys, b.rail.FormatRouteKey(int(request.Route)))
+		}
+	}
+	return b.keys
+}
+
+func (b *Builder) buildOrder(request *Request) *rail.Order {
+	b.rail.Reset()
+	b.ids = b.ids[:0]
+	b.order = rail.Order{WalletKey: b.rail.FormatWalletKey(int(request.Wallet)), Amount: request.Amount, Legs: b.order.Legs[:0]}
+	if request.Route != noRoute {
+		b.order.RouteKey = b.rail.FormatRouteKey(int(request.Route))
+	}
+	for _, leg := range request.Legs {
+		b.order.Legs = append(b.order.Legs, rail.Leg{StockKey: b.layout.formatStockKey(&b.rail, leg.Row), SeatCount: leg.SeatCount})
+	}
+	return &b.order
+}
+
+func (b *Builder) formatID(id TransactionID) string {
+	b.ids = id.Append(b.ids)
+	return unsafe.String(&b.ids[len(b.ids)-idLength], idLength)
+}

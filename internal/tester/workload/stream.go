@@ -1,0 +1,140 @@
+package workload
+
+import (
+	"math"
+	"time"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// StreamKind selects the requests of a stream.
+type StreamKind string
+
+// The stream kinds.
+const (
+	KindPurchase     StreamKind = "purchase"
+	KindRefund       StreamKind = "refund"
+	KindTopUp        StreamKind = "top_up"
+	KindTransfer     StreamKind = "transfer"
+	KindRestock      StreamKind = "restock"
+	KindAvailability StreamKind = "availability"
+	KindStrictRead   StreamKind = "strict_read"
+	KindListAppend   StreamKind = "list_append"
+)
+
+// IsRead reports whether requests of this kind are read-only, and so have no transaction ID.
+func (k StreamKind) IsRead() bool { return k == KindAvailability || k == KindStrictRead }
+
+// hasLegs reports whether requests of this kind name stock rows that the generator draws.
+func (k StreamKind) hasLegs() bool { return k == KindPurchase || k == KindRestock || k.IsRead() }
+
+// hasMode reports whether Stream.Mode applies to this kind.
+func (k StreamKind) hasMode() bool { return k == KindPurchase || k == KindTransfer || k == KindRestock }
+
+// Mode selects how a purchase, transfer or restock changes its counters.
+type Mode string
+
+// The modes.
+const (
+	// ModeDelta sends one request of guarded additions.
+	ModeDelta Mode = "delta"
+	// ModeReadThenDelta reads the contended rows in the transaction, then adds.
+	ModeReadThenDelta Mode = "read_then_delta"
+	// ModeReadModifyWrite reads stock rows and wallets, and puts their new values.
+	ModeReadModifyWrite Mode = "read_modify_write"
+)
+
+// The supported values of Stream.ShardCount, besides 0.
+const (
+	singleShardSpan = 1
+	groupShardSpan  = 6
+	// groupLegCount is the number of legs of a purchase that spans groupShardSpan shards. The
+	// other three shards hold its wallet, route counter and order.
+	groupLegCount = 3
+)
+
+// Stream is an open-loop source of requests of one kind. Exactly one of Rate and Count is set.
+type Stream struct {
+	Name     string        `yaml:"name"`
+	Kind     StreamKind    `yaml:"kind"`
+	Start    time.Duration `yaml:"start"`
+	Duration time.Duration `yaml:"duration"`
+	// Rate is the mean number of Poisson arrivals per second.
+	Rate float64 `yaml:"rate"`
+	// Count is the number of arrivals, distributed uniformly over Duration.
+	Count int64 `yaml:"count"`
+	Mode  Mode  `yaml:"mode"`
+
+	HotFraction float64 `yaml:"hot_fraction"`
+	HotZipf     float64 `yaml:"hot_zipf"`
+	HotRowLimit int     `yaml:"hot_row_limit"`
+	HotOffset   int64   `yaml:"hot_offset"`
+
+	Legs        Weights    `yaml:"legs"`
+	IsSameTrain bool       `yaml:"same_train"`
+	Seats       Weights    `yaml:"seats"`
+	HotWallets  HotWallets `yaml:"hot_wallets"`
+	// ShardCount is the number of shards that each request spans, or 0 for no constraint.
+	ShardCount int   `yaml:"shards"`
+	Amount     Range `yaml:"amount"`
+	// ListCount is the number of active lists of a list_append stream.
+	ListCount int `yaml:"keys"`
+}
+
+// Weights maps each possible value to its relative frequency.
+type Weights map[int64]float64
+
+// HotWallets is a set of wallets that a share of the requests has in common.
+type HotWallets struct {
+	Count    int64   `yaml:"count"`
+	Fraction float64 `yaml:"fraction"`
+}
+
+// UnmarshalYAML decodes a stream over its defaults.
+func (s *Stream) UnmarshalYAML(node *yaml.Node) error {
+	type stream Stream
+	*s = Stream{Mode: ModeDelta, HotZipf: 1, Amount: Range{Min: 500, Max: 20_000}, ListCount: 100}
+	if err := node.Load((*stream)(s), yaml.WithKnownFields()); err != nil {
+		return err
+	}
+	switch {
+	case s.ShardCount == singleShardSpan:
+		s.Legs = Weights{1: 1}
+	case s.ShardCount == groupShardSpan:
+		s.Legs = Weights{groupLegCount: 1}
+	case s.Legs == nil:
+		s.Legs = Weights{1: 0.6, 2: 0.3, 3: 0.1}
+	}
+	if s.Seats == nil {
+		s.Seats = Weights{1: 0.7, 2: 0.2, 4: 0.1}
+	}
+	if !s.Kind.hasMode() && (s.Mode == ModeReadThenDelta || s.Mode == ModeReadModifyWrite) {
+		s.Mode = ModeDelta
+	}
+	return nil
+}
+
+// GetEnd returns the time of the stream's latest possible arrival.
+func (s *Stream) GetEnd() time.Duration { return s.Start + s.Duration }
+
+// GetExpectedCount returns the mean number of arrivals.
+func (s *Stream) GetExpectedCount() float64 { return float64(s.Count) + s.Rate*s.Duration.Seconds() }
+
+// setDuration changes the duration of a stream and keeps its arrival rate.
+func (s *Stream) setDuration(duration time.Duration) {
+	if s.Count > 0 {
+		s.Count = max(1, int64(math.Round(float64(s.Count)*duration.Seconds()/s.Duration.Seconds())))
+	}
+	s.Duration = duration
+}
+
+// getMax returns the highest value that has a positive weight.
+func (w Weights) getMax() int64 {
+	var highest int64
+	for value, weight := range w {
+		if weight > 0 {
+			highest = max(highest, value)
+		}
+	}
+	return highest
+}
