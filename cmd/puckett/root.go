@@ -23,6 +23,19 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newClusterCommand(),
+		newNodeCommand(),
+		newGetCommand(),
+		newPutCommand(),
+		newAddCommand(),
+		newDeleteCommand(),
+		newScanCommand(),
+		newCommitCommand(),
+		newOutcomeCommand(),
+		newImportCommand(),
+		newExportCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newSimulateCommand(),
 	)
 	return root
 }

@@ -66,7 +66,7 @@ func NewHandler(node Node) http.Handler {
 	mux.Handle("GET "+ReadyPath, serveCommand(func(ctx context.Context) error {
 		status, err := node.GetStatus(ctx)
 		if err == nil && !status.IsReady {
-			return fmt.Errorf("node %s is not ready: %s", status.Address, status.NotReadyReason)
+			return fmt.Errorf("node %s is not ready: %s", status.Address, status.Reason)
 		}
 		return err
 	}))

@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/diskfault"
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/storage"
 	"github.com/puckett-rail/puckett/internal/transport"
+	"github.com/puckett-rail/puckett/internal/txn"
 	"github.com/puckett-rail/puckett/internal/wal"
 	"github.com/puckett-rail/puckett/internal/wire"
 )
@@ -16,43 +19,34 @@ import (
 // --enable-fault-injection.
 var ErrFaultInjectionDisabled = errors.New("fault injection is disabled: the node was started without --enable-fault-injection")
 
-// Role is the Raft role of a replica.
-type Role string
-
-// The roles. RoleRecovering covers every state in which the replica takes no part in Raft.
-const (
-	RoleLeader     Role = "leader"
-	RoleFollower   Role = "follower"
-	RoleCandidate  Role = "candidate"
-	RoleRecovering Role = "recovering"
-)
-
-// Status is the state of one node. Counters start at zero with each process, and also when the node
-// reopens its files after a disk failure.
+// Status is the state of one node. Counters start at zero with each process. Those outside Process
+// and FaultEvidence also do when a running node sets corrupt files aside.
 type Status struct {
 	ClusterID string       `json:"cluster_id"`
 	Address   wire.Address `json:"address"`
-	Role      Role         `json:"role"`
-	Term      uint64       `json:"term"`
-	// Leader is the replica number of the shard's leader, or wire.NoLeader.
-	Leader       int    `json:"leader"`
-	LastIndex    uint64 `json:"last_index"`
-	CommitIndex  uint64 `json:"commit_index"`
-	AppliedIndex uint64 `json:"applied_index"`
-	// IsServing is true on a leader that answers clients.
-	IsServing bool `json:"is_serving"`
-	// IsReady is true if the replica has rejoined its group, has caught up, and knows a leader.
-	// Otherwise NotReadyReason says what it waits for.
-	IsReady        bool   `json:"is_ready"`
-	NotReadyReason string `json:"not_ready_reason,omitempty"`
+	// Status has the role, the indexes and the readiness. While the node opens its files, or its
+	// event loop waits for the disk, only Role, Leader and Reason are set.
+	replica.Status
 
+	Txn       txn.Status           `json:"txn"`
+	Storage   storage.Statistics   `json:"storage"`
 	Log       wal.Statistics       `json:"log"`
 	Transport transport.Statistics `json:"transport"`
+	Loop      Loop                 `json:"loop"`
 	Process   Process              `json:"process"`
 
 	// Faults is what SetFaults last set. The evidence of network faults is in Transport.
 	Faults        Faults        `json:"faults"`
 	FaultEvidence FaultEvidence `json:"fault_evidence"`
+}
+
+// Loop describes the event loop.
+type Loop struct {
+	// Iterations counts the flushes of the transport, and PacedIterations those followed by a pause.
+	Iterations      uint64 `json:"iterations"`
+	PacedIterations uint64 `json:"paced_iterations"`
+	// Pace is the current least time between two iterations.
+	Pace time.Duration `json:"pace"`
 }
 
 // Process describes the operating system process of a node. Its counters last as long as the process.
@@ -67,14 +61,14 @@ type Process struct {
 	PeakMemoryBytes uint64        `json:"peak_memory_bytes"`
 	HeapBytes       uint64        `json:"heap_bytes"`
 	GCCycles        uint64        `json:"gc_cycles"`
-	// LoopIterations counts the full iterations of the event loop.
-	LoopIterations uint64 `json:"loop_iterations"`
 	// StartedEmpty is true if the process found no data, and so had to copy it from a peer.
 	StartedEmpty bool `json:"started_empty"`
 	// Corruptions counts the times that the node set corrupt files aside.
 	Corruptions uint64 `json:"corruptions"`
-	// DiskFailures counts the times that the node closed its files after a failed write.
-	DiskFailures uint64 `json:"disk_failures"`
+	// IsDiskFull is true while a write waits for free space.
+	IsDiskFull bool `json:"is_disk_full"`
+	// ProcessorCount is the current GOMAXPROCS.
+	ProcessorCount int `json:"processor_count"`
 }
 
 // Faults is the complete set of injected faults of one node. The zero value is none. Faults do not
@@ -93,10 +87,6 @@ type FaultEvidence struct {
 	SkewedClockReads uint64 `json:"skewed_clock_reads"`
 }
 
-// Digest summarizes the applied state of a replica. The replicas of a shard have equal digests at
+// Digest summarizes the applied rows of a replica. The replicas of a shard have equal digests at
 // equal applied indexes.
-type Digest struct {
-	AppliedIndex uint64 `json:"applied_index"`
-	RowCount     uint64 `json:"row_count"`
-	Hash         uint64 `json:"hash,string"`
-}
+type Digest = storage.Digest

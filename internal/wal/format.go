@@ -30,11 +30,13 @@ type logHeader struct {
 	// remains in a recycled segment cannot imitate a frame.
 	logID    uint64
 	identity string
+	// isInitialized is true for a log that Initialize created.
+	isInitialized bool
 }
 
 func (h logHeader) encode() []byte {
 	buffer := codec.AppendUint(codec.AppendBytes(nil, headerMagic), FormatVersion)
-	buffer = codec.AppendBytes(codec.AppendFixed(buffer, h.logID), h.identity)
+	buffer = codec.AppendFlags(codec.AppendBytes(codec.AppendFixed(buffer, h.logID), h.identity), h.isInitialized)
 	return binary.LittleEndian.AppendUint64(buffer, xxhash.Sum64(buffer))
 }
 
@@ -48,6 +50,7 @@ func decodeLogHeader(data []byte) (logHeader, error) {
 			ErrIncompatible, magic, version, headerMagic, FormatVersion)
 	}
 	header := logHeader{logID: r.ReadFixed(), identity: r.ReadString()}
+	r.ReadFlags(&header.isInitialized)
 	if err := r.Finish(); err != nil {
 		return logHeader{}, fmt.Errorf("%w: header file: %w", ErrCorrupt, err)
 	}
@@ -62,9 +65,9 @@ func hasValidChecksum(data []byte) bool {
 
 // A frame is the unit of writing and of atomicity. It starts at a block boundary:
 //
-//	frameHeader | entries (index, term, data)... | trailer (base, state) | zero padding
+//	frameHeader | entries (index, term, data)... | trailer (base index, state) | zero padding
 //
-// Every frame repeats the base and the state, so only the last frame's are read.
+// Every frame repeats the base index and the state, so only the last frame's are read.
 type frameHeader struct {
 	logID uint64
 	// number increases by one with each frame of the log, from 1.
@@ -126,32 +129,37 @@ func decodeFrame(data []byte, logID uint64) (decoded frame, isValid bool) {
 	return frame{header, payload[:header.entriesLength], payload[header.entriesLength:]}, true
 }
 
-func appendTrailer(buffer []byte, base Position, state []byte) []byte {
-	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, base.Index), base.Term), state)
+func appendTrailer(buffer []byte, baseIndex uint64, state []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(buffer, baseIndex), state)
 }
 
-func decodeTrailer(trailer []byte) (base Position, state []byte, err error) {
+func decodeTrailer(trailer []byte) (baseIndex uint64, state []byte, err error) {
 	r := codec.NewReader(trailer)
-	base, state = Position{Index: r.ReadUint(), Term: r.ReadUint()}, r.ReadBytes()
-	return base, state, r.Finish()
+	baseIndex, state = r.ReadUint(), r.ReadBytes()
+	return baseIndex, state, r.Finish()
+}
+
+type logEntry struct {
+	index, term uint64
+	data        []byte
 }
 
 // maxEntryOverhead bounds the encoded size of an entry without its data.
 const maxEntryOverhead = 3 * binary.MaxVarintLen64
 
-func appendEntry(buffer []byte, entry Entry) []byte {
-	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, entry.Index), entry.Term), entry.Data)
+func appendEntry(buffer []byte, entry logEntry) []byte {
+	return codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, entry.index), entry.term), entry.data)
 }
 
 var errMalformedEntry = errors.New("malformed entry")
 
 // decodeEntry returns the entry at the start of entries and its encoded size.
-func decodeEntry(entries []byte) (entry Entry, size int, err error) {
+func decodeEntry(entries []byte) (entry logEntry, size int, err error) {
 	r := codec.NewReader(entries)
-	entry = Entry{Index: r.ReadUint(), Term: r.ReadUint(), Data: r.ReadBytes()}
+	entry = logEntry{index: r.ReadUint(), term: r.ReadUint(), data: r.ReadBytes()}
 	size = len(entries) - len(r.ReadRest())
 	if r.Finish() != nil {
-		return Entry{}, 0, errMalformedEntry
+		return logEntry{}, 0, errMalformedEntry
 	}
 	return entry, size, nil
 }

@@ -9,31 +9,31 @@ type entryLocation struct {
 	offset, dataSize uint32
 }
 
-func locateEntry(entry Entry, frameNumber uint64, offset int) entryLocation {
-	return entryLocation{entry.Term, frameNumber, uint32(offset), uint32(len(entry.Data))}
+func locateEntry(entry logEntry, frameNumber uint64, offset int) entryLocation {
+	return entryLocation{entry.term, frameNumber, uint32(offset), uint32(len(entry.data))}
 }
 
-// entryIndex locates the entries of the log. locations[i] is the entry base.Index+1+i.
+// entryIndex locates the entries of the log. locations[i] is the entry baseIndex+1+i.
 type entryIndex struct {
-	base      Position
+	baseIndex uint64
 	locations []entryLocation
 }
 
-func (x *entryIndex) getLastIndex() uint64 { return x.base.Index + uint64(len(x.locations)) }
+func (x *entryIndex) getLastIndex() uint64 { return x.baseIndex + uint64(len(x.locations)) }
 
 func (x *entryIndex) getLocation(index uint64) entryLocation {
-	if index <= x.base.Index || index > x.getLastIndex() {
-		panic(fmt.Sprintf("wal: index %d, expected above %d and at most %d", index, x.base.Index, x.getLastIndex()))
+	if index <= x.baseIndex || index > x.getLastIndex() {
+		panic(fmt.Sprintf("wal: index %d, expected above %d and at most %d", index, x.baseIndex, x.getLastIndex()))
 	}
-	return x.locations[index-x.base.Index-1]
+	return x.locations[index-x.baseIndex-1]
 }
 
 // add replaces the entries from index on.
 func (x *entryIndex) add(index uint64, location entryLocation) {
-	x.locations = append(x.locations[:index-x.base.Index-1], location)
+	x.locations = append(x.locations[:index-x.baseIndex-1], location)
 }
 
-func (x *entryIndex) compact(base Position) {
-	x.locations = x.locations[base.Index-x.base.Index:]
-	x.base = base
+func (x *entryIndex) truncate(baseIndex uint64) {
+	x.locations = x.locations[baseIndex-x.baseIndex:]
+	x.baseIndex = baseIndex
 }

@@ -1,7 +1,7 @@
 // Package wal is the Raft log on disk: a sequence of entries, and one small opaque state.
 //
 // Changes collect in memory and become durable together, as one frame, in one write. At most one
-// write is in flight, and no method but Open, ReadEntry and Close waits for the disk. Segments are
+// write is in flight, and no method but Open, ReadData and Close waits for the disk. Segments are
 // written once ahead of use and then recycled, so a sync changes no file system metadata.
 //
 // After a crash the log is as of some frame, and no earlier than the last one that Poll reported.
@@ -30,15 +30,6 @@ var (
 
 // maxIdleBufferBytes is the largest write buffer that is kept for reuse.
 const maxIdleBufferBytes = 1 << 20
-
-// Position identifies an entry.
-type Position struct{ Index, Term uint64 }
-
-// Entry is one entry of the log.
-type Entry struct {
-	Index, Term uint64
-	Data        []byte
-}
 
 // Options are the tuning switches. The zero value selects the defaults.
 type Options struct {
@@ -81,17 +72,13 @@ type Statistics struct {
 
 // Log is an open log.
 type Log struct {
-	logID uint64
-	index entryIndex
-	state []byte
+	header logHeader
+	index  entryIndex
+	state  []byte
 
 	// pending is the frame that collects changes, and inFlight the one being written, if any.
-	// Invariant: syncedFrame < pending.number <= syncedFrame+2.
 	pending, inFlight frameBuffer
 	idleBuffer        []byte
-	hasChanges        bool
-	requestedFrame    uint64
-	syncedFrame       uint64
 	submitTime        time.Time
 
 	segments   *segmentSet
@@ -104,15 +91,20 @@ type Log struct {
 type frameBuffer struct {
 	number, firstLive uint64
 	data              []byte
+	hasChanges        bool
+	// sequence is the argument of the last Sync that the frame satisfies, or 0.
+	sequence uint64
 }
 
-// GetBase returns the position before the first entry.
-func (l *Log) GetBase() Position { return l.index.base }
+// IsInitialized reports whether Initialize created the log, and not Open.
+func (l *Log) IsInitialized() bool { return l.header.isInitialized }
 
-// GetLastIndex returns the index of the last entry, or that of the base if there is none.
-func (l *Log) GetLastIndex() uint64 { return l.index.getLastIndex() }
+// GetIndexRange returns the indexes of the entries: from first to, but excluding, end.
+func (l *Log) GetIndexRange() (first, end uint64) {
+	return l.index.baseIndex + 1, l.index.getLastIndex() + 1
+}
 
-// GetState returns what SetState last stored. The caller must not modify it.
+// GetState returns what SaveState last stored. The caller must not modify it.
 func (l *Log) GetState() []byte { return l.state }
 
 // GetStatistics returns the counters.
@@ -122,100 +114,96 @@ func (l *Log) GetStatistics() Statistics {
 	return statistics
 }
 
-// Append copies entry to the log. It replaces the entries from entry.Index on, which must be above
-// the base and at most one above the last index.
-func (l *Log) Append(entry Entry) {
-	if entry.Index <= l.index.base.Index || entry.Index > l.GetLastIndex()+1 {
-		panic(fmt.Sprintf("wal: append index %d, expected above %d and at most %d",
-			entry.Index, l.index.base.Index, l.GetLastIndex()+1))
+// Append copies an entry to the log, and discards the entries from index on. Unless the log is
+// empty, index must be in the range of GetIndexRange, or its end.
+func (l *Log) Append(index, term uint64, data []byte) {
+	if len(l.index.locations) == 0 {
+		l.index.baseIndex = index - 1
 	}
-	l.index.add(entry.Index, locateEntry(entry, l.pending.number, len(l.pending.data)-frameHeaderSize))
-	l.pending.data = appendEntry(growAligned(l.pending.data, maxEntryOverhead+len(entry.Data)), entry)
-	l.hasChanges = true
+	if first, end := l.GetIndexRange(); index < max(first, 1) || index > end {
+		panic(fmt.Sprintf("wal: append index %d, expected %d to %d", index, first, end))
+	}
+	entry := logEntry{index, term, data}
+	l.index.add(index, locateEntry(entry, l.pending.number, len(l.pending.data)-frameHeaderSize))
+	l.pending.data = appendEntry(growAligned(l.pending.data, maxEntryOverhead+len(data)), entry)
+	l.pending.hasChanges = true
 }
 
-// SetState copies state to the log. Every frame repeats it, so it should be small.
-func (l *Log) SetState(state []byte) {
+// SaveState copies state to the log. Every frame repeats it, so it should be small.
+func (l *Log) SaveState(state []byte) {
 	l.state = append(l.state[:0], state...)
-	l.hasChanges = true
+	l.pending.hasChanges = true
 }
 
-// Compact discards the entries up to and including index, which must not exceed the last index.
-// Their segments become reusable after the next sync.
-func (l *Log) Compact(index uint64) {
-	if index > l.index.base.Index {
-		l.index.compact(Position{Index: index, Term: l.index.getLocation(index).term})
-		l.hasChanges = true
+// Truncate discards the entries at and below index. Their segments become reusable after the next sync.
+func (l *Log) Truncate(index uint64) {
+	switch {
+	case index >= l.index.getLastIndex():
+		l.Reset()
+	case index > l.index.baseIndex:
+		l.index.truncate(index)
+		l.pending.hasChanges = true
 	}
 }
 
-// Reset discards all entries, and makes the log continue after base.
-func (l *Log) Reset(base Position) {
-	l.index = entryIndex{base: base}
-	l.pending.data = l.pending.data[:frameHeaderSize]
-	l.hasChanges = true
+// Reset discards all entries.
+func (l *Log) Reset() {
+	l.index = entryIndex{}
+	l.pending.data, l.pending.hasChanges = l.pending.data[:frameHeaderSize], true
 }
 
-// RequestSync returns the number of a frame that covers all changes so far. Submit writes it.
-func (l *Log) RequestSync() uint64 {
-	if !l.hasChanges {
-		return l.pending.number - 1
-	}
-	l.requestedFrame = l.pending.number
-	return l.requestedFrame
-}
-
-// IsSyncing reports whether a requested frame has not been reported durable yet.
-func (l *Log) IsSyncing() bool { return l.requestedFrame > l.syncedFrame }
+// Sync requests that all changes so far become durable. Submit starts the write, and Poll then
+// returns sequence, which must not be 0, or that of a later call.
+func (l *Log) Sync(sequence uint64) { l.pending.sequence = sequence }
 
 // Submit starts to write the pending frame if a sync was requested and no write is in flight. Call
-// it after RequestSync and after Poll.
+// it after Sync and after Poll.
 func (l *Log) Submit() {
-	if l.inFlight.data != nil || l.requestedFrame < l.pending.number {
-		return
+	if l.inFlight.data == nil && l.pending.sequence != 0 {
+		l.submitTime = time.Now()
+		l.writer.submit(l.takePendingFrame())
 	}
+}
+
+func (l *Log) takePendingFrame() writeRequest {
 	l.sealPendingFrame()
 	l.inFlight = l.pending
-	l.startFrame(l.inFlight.number + 1)
-
+	l.startNextFrame()
 	request := l.segments.allocate(l.inFlight.number, l.inFlight.data)
 	if request.isExtending {
 		l.statistics.ExtendingSyncs++
 	}
-	l.submitTime = time.Now()
-	l.writer.submit(request)
+	return request
 }
 
-// Poll returns the number of the last durable frame. After an error the log can only be closed.
-func (l *Log) Poll() (syncedFrame uint64, err error) {
+// Poll returns, once, the sequence of a sync that has completed, and otherwise 0. After an error
+// the log can only be closed.
+func (l *Log) Poll() (sequence uint64, err error) {
 	if l.inFlight.data == nil {
-		return l.syncedFrame, nil
+		return 0, nil
 	}
 	isDone, err := l.writer.poll()
 	if err != nil {
-		return l.syncedFrame, fmt.Errorf("write log frame %d: %w", l.inFlight.number, err)
+		return 0, fmt.Errorf("write log frame %d: %w", l.inFlight.number, err)
 	}
-	if isDone {
-		l.completeWrite()
+	if !isDone {
+		return 0, nil
 	}
-	return l.syncedFrame, nil
-}
-
-func (l *Log) completeWrite() {
+	written := l.inFlight
+	l.inFlight = frameBuffer{}
 	l.statistics.Syncs++
 	l.statistics.SyncTime += time.Since(l.submitTime)
-	l.statistics.BytesWritten += uint64(len(l.inFlight.data))
-	l.syncedFrame = l.inFlight.number
-	l.segments.release(l.inFlight.firstLive)
-	if cap(l.inFlight.data) <= maxIdleBufferBytes {
-		l.idleBuffer = l.inFlight.data
+	l.statistics.BytesWritten += uint64(len(written.data))
+	l.segments.release(written.firstLive)
+	if cap(written.data) <= maxIdleBufferBytes {
+		l.idleBuffer = written.data
 	}
-	l.inFlight = frameBuffer{}
+	return written.sequence, nil
 }
 
-func (l *Log) startFrame(number uint64) {
+func (l *Log) startNextFrame() {
 	data := growAligned(l.idleBuffer[:0], frameHeaderSize)[:frameHeaderSize]
-	l.pending, l.idleBuffer, l.hasChanges = frameBuffer{number: number, data: data}, nil, false
+	l.pending, l.idleBuffer = frameBuffer{number: l.pending.number + 1, data: data}, nil
 }
 
 // sealPendingFrame adds the trailer, the padding and the header.
@@ -226,9 +214,9 @@ func (l *Log) sealPendingFrame() {
 		pending.firstLive = l.index.locations[0].frameNumber
 	}
 	entriesEnd := len(pending.data)
-	data := appendTrailer(growAligned(pending.data, maxEntryOverhead+len(l.state)), l.index.base, l.state)
+	data := appendTrailer(growAligned(pending.data, maxEntryOverhead+len(l.state)), l.index.baseIndex, l.state)
 	header := frameHeader{
-		logID:           l.logID,
+		logID:           l.header.logID,
 		number:          pending.number,
 		firstLive:       pending.firstLive,
 		entriesLength:   uint32(entriesEnd - frameHeaderSize),
@@ -240,26 +228,25 @@ func (l *Log) sealPendingFrame() {
 	clear(pending.data[len(data):])
 }
 
-// DescribeEntry returns the term and the data size of an entry above the base, without disk access.
+// DescribeEntry returns the term and the data size of an entry, without disk access.
 func (l *Log) DescribeEntry(index uint64) (term uint64, dataSize int) {
 	location := l.index.getLocation(index)
 	return location.term, int(location.dataSize)
 }
 
-// ReadEntry returns a copy of an entry above the base, synced or not. It may wait for the disk.
-func (l *Log) ReadEntry(index uint64) (Entry, error) {
+// ReadData returns a copy of the data of an entry, synced or not. It may wait for the disk.
+func (l *Log) ReadData(index uint64) ([]byte, error) {
 	location := l.index.getLocation(index)
 	entries, err := l.readFrameEntries(location.frameNumber)
 	if err != nil {
-		return Entry{}, fmt.Errorf("read log entry %d: %w", index, err)
+		return nil, fmt.Errorf("read log entry %d: %w", index, err)
 	}
 	entry, _, err := decodeEntry(entries[location.offset:])
-	if err != nil || entry.Index != index {
+	if err != nil || entry.index != index {
 		panic(fmt.Sprintf("wal: frame %d has entry %d at offset %d, expected entry %d: %v",
-			location.frameNumber, entry.Index, location.offset, index, err))
+			location.frameNumber, entry.index, location.offset, index, err))
 	}
-	entry.Data = bytes.Clone(entry.Data)
-	return entry, nil
+	return bytes.Clone(entry.data), nil
 }
 
 func (l *Log) readFrameEntries(frameNumber uint64) ([]byte, error) {
@@ -272,7 +259,12 @@ func (l *Log) readFrameEntries(frameNumber uint64) ([]byte, error) {
 	return l.reader.readEntries(l.segments.findSegment(frameNumber), frameNumber)
 }
 
-// Close waits for the write in flight, and closes the files. Changes that were not submitted are lost.
+// Close waits for the write in flight and closes the files. If none was in flight, it first writes
+// the pending changes, so that the next Open need not read truncated entries.
 func (l *Log) Close() error {
-	return errors.Join(l.writer.close(), l.reader.close(), l.segments.close())
+	err := l.writer.close()
+	if l.inFlight.data == nil && l.pending.hasChanges {
+		err = errors.Join(err, writeDurably(l.takePendingFrame()))
+	}
+	return errors.Join(err, l.reader.close(), l.segments.close())
 }

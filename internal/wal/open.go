@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+const directoryMode = 0o700
+
 // Open recovers the log in config.Directory. All that it recovers is durable when it returns.
 func Open(config Config) (*Log, error) {
 	if config.FS == nil {
@@ -28,9 +30,18 @@ func Open(config Config) (*Log, error) {
 	if err := errors.Join(log.load(config.Identity), log.reader.close()); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", config.Directory, errors.Join(err, segments.close()))
 	}
-	log.startFrame(log.syncedFrame + 1)
+	log.startNextFrame()
 	log.writer = newWriter(config)
 	return log, nil
+}
+
+// Initialize creates an empty log for which IsInitialized is true. directory must not exist.
+func Initialize(directory, identity string) error {
+	if err := os.Mkdir(directory, directoryMode); err != nil {
+		return err
+	}
+	_, err := createHeaderFile(vfs.Default, directory, logHeader{identity: identity, isInitialized: true})
+	return err
 }
 
 func (l *Log) load(identity string) error {
@@ -42,14 +53,14 @@ func (l *Log) load(identity string) error {
 	case errors.Is(err, os.ErrNotExist) && len(l.segments.spare) > 0:
 		return fmt.Errorf("%w: it has %d segments and no header file", ErrCorrupt, len(l.segments.spare))
 	case errors.Is(err, os.ErrNotExist):
-		header, err = createHeaderFile(l.segments.fs, l.segments.directory, identity)
+		header, err = createHeaderFile(l.segments.fs, l.segments.directory, logHeader{identity: identity})
 	case err == nil && header.identity != identity:
 		return fmt.Errorf("%w: it belongs to %s, expected %s", ErrIncompatible, header.identity, identity)
 	}
 	if err != nil {
 		return err
 	}
-	l.logID, l.reader.logID = header.logID, header.logID
+	l.header, l.reader.logID = header, header.logID
 	if err := l.recoverFrames(); err != nil {
 		return err
 	}
@@ -68,11 +79,11 @@ func readHeaderFile(fs vfs.FS, directory string) (logHeader, error) {
 	return decodeLogHeader(data)
 }
 
-// createHeaderFile writes the header atomically, and makes it and its directory durable.
-func createHeaderFile(fs vfs.FS, directory, identity string) (logHeader, error) {
+// createHeaderFile gives header a new ID, writes it atomically, and makes it and its directory durable.
+func createHeaderFile(fs vfs.FS, directory string, header logHeader) (logHeader, error) {
 	var logID [8]byte
 	_, _ = rand.Read(logID[:]) // Documented never to fail.
-	header := logHeader{logID: binary.LittleEndian.Uint64(logID[:]), identity: identity}
+	header.logID = binary.LittleEndian.Uint64(logID[:])
 	path := fs.PathJoin(directory, headerFileName)
 	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -90,7 +101,7 @@ func createHeaderFile(fs vfs.FS, directory, identity string) (logHeader, error) 
 
 // openFiles opens all segment files as spare segments.
 func (s *segmentSet) openFiles() error {
-	if err := s.fs.MkdirAll(s.directory, 0o700); err != nil {
+	if err := s.fs.MkdirAll(s.directory, directoryMode); err != nil {
 		return err
 	}
 	names, err := s.fs.List(s.directory)

@@ -11,11 +11,11 @@ import (
 // foundFrame is an intact frame on disk. Its entries have no data, so that recovery needs little memory.
 type foundFrame struct {
 	frameHeader
-	segment *segment
-	offset  int64
-	entries []foundEntry
-	base    Position
-	state   []byte
+	segment   *segment
+	offset    int64
+	entries   []foundEntry
+	baseIndex uint64
+	state     []byte
 }
 
 type foundEntry struct {
@@ -30,7 +30,7 @@ func (l *Log) recoverFrames() error {
 		return err
 	}
 	last := &frames[len(frames)-1]
-	l.index, l.state, l.syncedFrame = entryIndex{base: last.base}, last.state, last.number
+	l.index, l.state, l.pending.number = entryIndex{baseIndex: last.baseIndex}, last.state, last.number
 	for index := range frames {
 		found := &frames[index]
 		if expected := last.firstLive + uint64(index); found.number != expected {
@@ -84,7 +84,7 @@ func (l *Log) findLiveFrames() ([]foundFrame, error) {
 func (l *Log) readFirstFrameNumber(candidate *segment) error {
 	data, err := l.reader.readRange(candidate.path, 0, frameHeaderSize)
 	candidate.firstFrame = math.MaxUint64
-	if header, isValid := decodeFrameHeader(data, l.logID); isValid {
+	if header, isValid := decodeFrameHeader(data, l.header.logID); isValid {
 		candidate.firstFrame = header.number
 	}
 	return err
@@ -98,7 +98,7 @@ func (l *Log) scanSegment(scanned *segment) ([]foundFrame, error) {
 	}
 	var frames []foundFrame
 	for offset := 0; offset < len(data); {
-		decoded, isValid := decodeFrame(data[offset:], l.logID)
+		decoded, isValid := decodeFrame(data[offset:], l.header.logID)
 		if !isValid {
 			offset += blockSize
 			continue
@@ -119,11 +119,11 @@ func (f *foundFrame) decodePayload(decoded *frame) error {
 		if err != nil {
 			return err
 		}
-		f.entries = append(f.entries, foundEntry{entry.Index, locateEntry(entry, f.number, offset)})
+		f.entries = append(f.entries, foundEntry{entry.index, locateEntry(entry, f.number, offset)})
 		offset += size
 	}
-	base, state, err := decodeTrailer(decoded.trailer)
-	f.base, f.state = base, bytes.Clone(state)
+	baseIndex, state, err := decodeTrailer(decoded.trailer)
+	f.baseIndex, f.state = baseIndex, bytes.Clone(state)
 	return err
 }
 
@@ -143,12 +143,12 @@ func (s *segmentSet) restoreFrame(found *foundFrame) error {
 }
 
 // restoreEntries replays the entries of a frame on an index that already has the final base. An
-// entry at or below the base was compacted later, but it still replaced all entries above itself.
+// entry at or below the base was truncated later, but it still replaced all entries above itself.
 // The first live frame may start with entries that it goes on to replace, and those are skipped.
 func (x *entryIndex) restoreEntries(found *foundFrame) error {
 	for _, entry := range found.entries {
 		switch {
-		case entry.index <= x.base.Index:
+		case entry.index <= x.baseIndex:
 			x.locations = x.locations[:0]
 		case entry.index <= x.getLastIndex()+1:
 			x.add(entry.index, entry.location)

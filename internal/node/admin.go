@@ -1,0 +1,120 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/diskfault"
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// statusTimeout is how long GetStatus waits for the event loop.
+const statusTimeout = time.Second
+
+// GetStatus implements admin.Node. It answers even if the event loop does not, and then says why.
+func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
+	loopContext, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := callOnLoop(loopContext, n, (*eventLoop).getStatus)
+	if ctx.Err() != nil {
+		return admin.Status{}, ctx.Err()
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("the event loop did not respond within %v; the disk may be stalled", statusTimeout)
+	}
+	if err != nil {
+		status.Status = replica.Status{Role: replica.RoleJoining, Leader: wire.NoLeader, Reason: err.Error()}
+	}
+	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
+	if status.Process.IsDiskFull {
+		status.IsReady, status.Reason = false, "the disk is full"
+	}
+	if n.injector != nil {
+		status.FaultEvidence = admin.FaultEvidence{Disk: n.injector.GetEvidence(), SkewedClockReads: n.skewedClockReads.Load()}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	status.Faults = n.faults
+	return status, nil
+}
+
+func (l *eventLoop) getStatus() admin.Status {
+	return admin.Status{
+		Status:    l.replica.GetStatus(l.now),
+		Txn:       l.engine.GetStatus(l.now),
+		Storage:   l.store.GetStatistics(),
+		Log:       l.log.GetStatistics(),
+		Transport: l.transport.GetStatistics(),
+		Loop:      admin.Loop{Iterations: l.pacer.iteration - 1, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace},
+	}
+}
+
+// GetDigest implements admin.Node.
+func (n *node) GetDigest(ctx context.Context) (admin.Digest, error) {
+	digests := make(chan admin.Digest, 1)
+	loop, err := callOnLoop(ctx, n, func(loop *eventLoop) *eventLoop {
+		loop.store.BeginDigest(loop.replica.GetAppliedIndex(), func(digest admin.Digest) { digests <- digest })
+		return loop
+	})
+	if err != nil {
+		return admin.Digest{}, err
+	}
+	return receive(ctx, loop, digests)
+}
+
+// ForceRejoin implements admin.Node.
+func (n *node) ForceRejoin(ctx context.Context) error {
+	refusal, err := callOnLoop(ctx, n, func(loop *eventLoop) error { return loop.replica.OverrideRejoin(loop.now) })
+	return errors.Join(err, refusal)
+}
+
+// SetFaults implements admin.Node. It does not wait for the event loop, which a fault may be blocking.
+func (n *node) SetFaults(_ context.Context, faults admin.Faults) error {
+	if !n.EnableFaultInjection {
+		return admin.ErrFaultInjectionDisabled
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	previous := n.faults
+	n.faults = faults
+	if err := n.configureTransport(); err != nil {
+		n.faults = previous
+		return err
+	}
+	n.injector.SetFaults(faults.Disk)
+	n.clockOffset.Store(int64(faults.ClockOffset))
+	return nil
+}
+
+// ResetConnections implements admin.Node.
+func (n *node) ResetConnections(context.Context) error {
+	if !n.EnableFaultInjection {
+		return admin.ErrFaultInjectionDisabled
+	}
+	loop, err := n.getLoop()
+	if err != nil {
+		return err
+	}
+	return loop.transport.ResetConnections()
+}
+
+// CutPower implements admin.Node.
+func (n *node) CutPower(context.Context) (diskfault.PowerLoss, error) {
+	if !n.EnableFaultInjection {
+		return diskfault.PowerLoss{}, admin.ErrFaultInjectionDisabled
+	}
+	return n.injector.CutPower()
+}
+
+// getWallClock is the node's only source of wall-clock time outside its log messages.
+func (n *node) getWallClock() time.Time {
+	offset := time.Duration(n.clockOffset.Load())
+	if offset != 0 {
+		n.skewedClockReads.Add(1)
+	}
+	return time.Now().Add(offset)
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/puckett-rail/puckett/internal/wal"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// The subdirectories of a data directory.
+const (
+	// LogDirectoryName holds the Raft log.
+	LogDirectoryName = "log"
+	// StoreDirectoryName holds the rows.
+	StoreDirectoryName = "store"
+	// CorruptDirectoryName holds the log and the store that were last found to be corrupt. The node
+	// never reads it, and the operator may delete it.
+	CorruptDirectoryName = "corrupt"
+)
+
+const directoryMode = 0o700
+
+// formatIdentity returns the owner that the log and the store record, and name when they refuse a node.
+func formatIdentity(clusterID string, self wire.Address) string {
+	return fmt.Sprintf("node %v of cluster %s", self, clusterID)
+}
+
+// InitializeDirectory creates the data directory of a replica of a new, empty shard. A directory
+// that a node creates for itself stands for lost data instead, which it must copy from a peer.
+func InitializeDirectory(directory, clusterID string, self wire.Address) error {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return fmt.Errorf("create data directory: %w", err)
+	}
+	if err := wal.Initialize(filepath.Join(directory, LogDirectoryName), formatIdentity(clusterID, self)); err != nil {
+		return fmt.Errorf("initialize data directory %s: %w", directory, err)
+	}
+	return syncDirectory(filepath.Dir(directory))
+}
+
+// dataDirectory is a data directory that this process has locked.
+type dataDirectory struct{ file *os.File }
+
+// lockDirectory creates path if it is missing, and locks it until close or the end of the process.
+func lockDirectory(path string) (dataDirectory, error) {
+	if err := os.MkdirAll(path, directoryMode); err != nil {
+		return dataDirectory{}, fmt.Errorf("create data directory: %w", err)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return dataDirectory{}, fmt.Errorf("open data directory: %w", err)
+	}
+	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		err = errors.New("another process is using it")
+	}
+	if err = errors.Join(err, syncDirectory(filepath.Dir(path))); err != nil {
+		return dataDirectory{}, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), file.Close())
+	}
+	return dataDirectory{file}, nil
+}
+
+func (d dataDirectory) getPath(names ...string) string {
+	return filepath.Join(d.file.Name(), filepath.Join(names...))
+}
+
+func (d dataDirectory) isEmpty() bool {
+	_, err := os.Stat(d.getPath(LogDirectoryName))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// setAside moves the log and the store to CorruptDirectoryName, in place of any earlier ones. The
+// log goes first: after a crash in between, the store is an old disk without a log, which is safe.
+func (d dataDirectory) setAside() error {
+	target := d.getPath(CorruptDirectoryName)
+	if err := errors.Join(os.RemoveAll(target), os.Mkdir(target, directoryMode)); err != nil {
+		return err
+	}
+	for _, name := range []string{LogDirectoryName, StoreDirectoryName} {
+		if err := os.Rename(d.getPath(name), filepath.Join(target, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := d.file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d dataDirectory) close() error { return d.file.Close() }
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,198 @@
+// Package node runs one replica as a process. One goroutine, the event loop, connects the
+// deterministic core (packages replica and txn) to the transport, the log and the store. Other
+// goroutines serve the HTTP port, and reach the core only by queueing a task for the loop.
+//
+// A node survives what its disk does. A full disk stalls it until space returns, and corrupt files
+// are set aside and replaced by a copy from a peer. Any other I/O error ends the process.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/diskfault"
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/server"
+	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/wal"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// corruptionBackoff separates repeated attempts to replace corrupt files.
+const corruptionBackoff = time.Second
+
+// Config describes a node.
+type Config struct {
+	Cluster *clusterfile.Config
+	Self    wire.Address
+	// EnableFaultInjection lets an administrator inject network, disk and clock faults. It is for
+	// test clusters only, because one of those faults discards unsynced writes and stops the node.
+	EnableFaultInjection bool
+	Logger               *slog.Logger
+}
+
+// node has the state that lasts as long as the process. It implements admin.Node.
+type node struct {
+	Config
+	tuning      Tuning
+	credentials *clusterfile.Credentials
+	startTime   time.Time
+	directory   dataDirectory
+	marker      *marker
+	fs          *retryingFS
+	// injector is nil unless EnableFaultInjection is set.
+	injector *diskfault.Injector
+
+	startedEmpty                  bool
+	corruptions, skewedClockReads atomic.Uint64
+	clockOffset                   atomic.Int64
+
+	// mutex guards the fields below. It is never held during I/O.
+	mutex sync.Mutex
+	// loop is nil while the node opens or closes its files.
+	loop          *eventLoop
+	faults        admin.Faults
+	peerAddresses []string
+}
+
+// Run runs a node until ctx ends, and then hands over leadership and stops. It returns within
+// 12 s even if the disk is stalled, and changes settings of the Go runtime, so it must be all that
+// the process does.
+func Run(ctx context.Context, config Config) error {
+	configureRuntime()
+	n, err := newNode(config)
+	if err != nil {
+		return err
+	}
+	listener, err := n.listen("HTTP", config.Cluster.Nodes[config.Self].HTTPListenAddress)
+	if err != nil {
+		return errors.Join(err, n.close())
+	}
+	httpServer := server.New(server.Config{
+		Cluster: config.Cluster, Credentials: n.credentials, Self: config.Self, Node: n, Logger: config.Logger,
+	})
+	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopLoop()
+	serverResult, loopResult := make(chan error, 1), make(chan error, 1)
+	go func() { serverResult <- httpServer.Serve(listener) }()
+	go func() { loopResult <- errors.Join(n.runReplica(loopContext), n.close()) }()
+	go n.maintain(loopContext)
+
+	select {
+	case err := <-serverResult:
+		return fmt.Errorf("serve HTTP: %w", err)
+	case err := <-loopResult:
+		return errors.Join(err, listener.Close())
+	case <-ctx.Done():
+		return n.shutDown(httpServer, stopLoop, loopResult)
+	}
+}
+
+func newNode(config Config) (*node, error) {
+	n := &node{Config: config, startTime: time.Now(), peerAddresses: config.Cluster.GetBinaryAddresses()}
+	n.fs = &retryingFS{FS: vfs.Default, logger: config.Logger}
+	if config.EnableFaultInjection {
+		n.injector = diskfault.NewInjector(vfs.Default)
+		n.fs.FS = n.injector
+	}
+	var err error
+	if n.tuning, err = ParseTuning(config.Cluster.Tuning); err != nil {
+		return nil, fmt.Errorf("%s: %w", config.Cluster.Path, err)
+	}
+	if n.credentials, err = config.Cluster.LoadNodeCredentials(); err != nil {
+		return nil, err
+	}
+	if n.directory, err = lockDirectory(config.Cluster.Nodes[config.Self].DataDirectory); err != nil {
+		return nil, err
+	}
+	if n.marker, err = openMarker(config.Cluster.ClusterID.String(), config.Self); err != nil {
+		return nil, errors.Join(err, n.directory.close())
+	}
+	n.startedEmpty = n.directory.isEmpty()
+	return n, nil
+}
+
+func (n *node) close() error { return errors.Join(n.marker.close(), n.directory.close()) }
+
+func (n *node) listen(portName, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("open the %s port of node %v: %w", portName, n.Self, err)
+	}
+	return listener, nil
+}
+
+// runReplica runs the event loop until ctx ends. After corruption it starts again without data.
+func (n *node) runReplica(ctx context.Context) error {
+	for {
+		err := n.runLoop(ctx)
+		if !errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, replica.ErrCorrupt) {
+			return err
+		}
+		n.Logger.Error("setting corrupt files aside; a peer will supply the data",
+			"error", err, "directory", n.directory.getPath(CorruptDirectoryName))
+		if err := n.fs.retry(n.directory.setAside); err != nil {
+			return fmt.Errorf("set corrupt files aside: %w", err)
+		}
+		if n.corruptions.Add(1) > 1 {
+			time.Sleep(corruptionBackoff)
+		}
+	}
+}
+
+func (n *node) runLoop(ctx context.Context) error {
+	loop, err := n.openLoop()
+	if err != nil {
+		return err
+	}
+	if err = n.publishLoop(loop); err == nil {
+		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty, "uptime", n.getUptime())
+		err = loop.run(ctx)
+	}
+	return errors.Join(err, n.publishLoop(nil), loop.close())
+}
+
+// publishLoop makes loop, which may be nil, the target of administrative calls, and gives it the
+// settings that changed while there was none.
+func (n *node) publishLoop(loop *eventLoop) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.loop = loop
+	return n.configureTransport()
+}
+
+// configureTransport passes the peer addresses and the network faults on. The caller holds n.mutex.
+func (n *node) configureTransport() error {
+	if n.loop == nil {
+		return nil
+	}
+	err := n.loop.transport.SetNodeAddresses(n.peerAddresses)
+	if n.EnableFaultInjection {
+		err = errors.Join(err, n.loop.transport.SetFaults(n.faults.Network))
+	}
+	return err
+}
+
+var errNoLoop = errors.New("the node is opening or closing its files")
+
+func (n *node) getLoop() (*eventLoop, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.loop == nil {
+		return nil, errNoLoop
+	}
+	return n.loop, nil
+}
+
+// getUptime is the monotonic clock of the core.
+func (n *node) getUptime() time.Duration { return time.Since(n.startTime) }

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"errors"
+	"math/rand/v2"
+
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/transport"
+	"github.com/puckett-rail/puckett/internal/txn"
+	"github.com/puckett-rail/puckett/internal/wal"
+)
+
+// openLoop opens the binary port and the files, and recovers the replica from them.
+func (n *node) openLoop() (*eventLoop, error) {
+	loop := &eventLoop{
+		getTime: n.getUptime,
+		pacer:   newPacer(n.tuning.Loop, n.Cluster.ShardCount),
+		tasks:   make(chan func(), taskQueueLength),
+		stopped: make(chan struct{}),
+	}
+	var err error
+	if loop.transport, err = n.openTransport(); err != nil {
+		return nil, err
+	}
+	if err := loop.catchFailure(func() error { return n.recoverReplica(loop) }); err != nil {
+		return nil, errors.Join(err, loop.close())
+	}
+	return loop, nil
+}
+
+func (n *node) openTransport() (*transport.Transport, error) {
+	listener, err := n.listen("binary", n.Cluster.Nodes[n.Self].BinaryListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	return transport.New(transport.Config{
+		ClusterID:            n.Cluster.ClusterID.String(),
+		NodeAddresses:        n.Cluster.GetBinaryAddresses(),
+		Self:                 n.Self,
+		Listener:             listener,
+		DialTLS:              n.credentials.DialTLS,
+		ListenTLS:            n.credentials.ListenTLS,
+		Authorize:            n.credentials.GetRole,
+		EnableFaultInjection: n.EnableFaultInjection,
+		Logger:               n.Logger,
+		Options:              n.tuning.Transport,
+	})
+}
+
+func (n *node) recoverReplica(loop *eventLoop) (err error) {
+	identity := formatIdentity(n.Cluster.ClusterID.String(), n.Self)
+	logConfig := wal.Config{
+		FS: n.fs, Directory: n.directory.getPath(LogDirectoryName), Identity: identity, Options: n.tuning.Log,
+		Wake: loop.transport.Wake, WatchDescriptor: loop.transport.WatchDescriptor,
+	}
+	if n.injector != nil {
+		logConfig.CanBypassFS = n.injector.IsInactive
+	}
+	if loop.log, err = wal.Open(logConfig); err != nil {
+		return err
+	}
+	loop.store, err = storage.Open(storage.Config{
+		FS: n.fs, Directory: n.directory.getPath(StoreDirectoryName), Identity: identity, Options: n.tuning.Storage,
+		Logger: n.Logger, Wake: loop.transport.Wake, OnFatal: loop.stop,
+	})
+	if err != nil {
+		return err
+	}
+	engineConfig := txn.Config{Self: n.Self, ShardCount: n.Cluster.ShardCount, Options: n.tuning.Txn}
+	loop.engine = txn.NewEngine(engineConfig, loop.store, loop.transport)
+	loop.replica, err = replica.New(n.getUptime(), replica.Config{
+		Self: n.Self, Options: n.tuning.Replica, Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker),
+		Log: replicaLog{loop.log, loop.stop}, Marker: n.marker, Store: loop.store, Engine: loop.engine,
+		Sender: loop.transport, Logger: n.Logger,
+	})
+	return err
+}
+
+func describeRecovered(log *wal.Log, marker *marker) replica.Recovered {
+	first, end := log.GetIndexRange()
+	recovered := replica.Recovered{
+		IsInitialized: log.IsInitialized(), State: log.GetState(), FirstIndex: first, Marker: marker.load(),
+	}
+	for index := first; index < end; index++ {
+		term, size := log.DescribeEntry(index)
+		recovered.Entries = append(recovered.Entries, replica.EntryHeader{Term: term, Size: size})
+	}
+	return recovered
+}
+
+// replicaLog adapts a log to replica.Log, whose reads cannot return an error.
+type replicaLog struct {
+	*wal.Log
+	stop func(error)
+}
+
+// Read reports a failure as the store does: it stops the loop, and unwinds it with a panic.
+func (l replicaLog) Read(index uint64) []byte {
+	data, err := l.ReadData(index)
+	if err != nil {
+		l.stop(err)
+		panic(err)
+	}
+	return data
+}
+
+// close releases whatever openLoop opened.
+func (l *eventLoop) close() (err error) {
+	close(l.stopped)
+	l.transport.Close()
+	if l.replica != nil {
+		l.replica.Close()
+	}
+	if l.log != nil {
+		err = l.log.Close()
+	}
+	if l.store != nil {
+		err = errors.Join(err, l.store.Close())
+	}
+	return err
+}

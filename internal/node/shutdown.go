@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/server"
+)
+
+// Each step of a shutdown is an optimization, and is abandoned at its timeout.
+const (
+	handOverTimeout   = 1500 * time.Millisecond
+	drainTimeout      = 5 * time.Second
+	checkpointTimeout = 3 * time.Second
+	closeTimeout      = 2 * time.Second
+
+	// redirectPeriod is how long a former leader still tells clients and other shards its successor.
+	redirectPeriod       = 100 * time.Millisecond
+	shutdownPollInterval = 5 * time.Millisecond
+)
+
+// shutDown hands over leadership, lets HTTP calls finish, and writes a checkpoint so that the next
+// start has no log to apply.
+func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, loopResult <-chan error) error {
+	n.Logger.Info("shutting down")
+	startTime := time.Now()
+	n.runShutdownStep("hand over leadership", handOverTimeout, func(ctx context.Context) error {
+		return n.waitForReplica(ctx, (*replica.Replica).BeginHandOver, (*replica.Replica).IsHandedOver)
+	})
+	redirectEnd := time.Now().Add(redirectPeriod)
+	n.runShutdownStep("finish HTTP calls", drainTimeout, httpServer.Shutdown)
+	n.runShutdownStep("write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
+		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, (*replica.Replica).IsCheckpointed)
+	})
+	time.Sleep(time.Until(redirectEnd))
+	stopLoop()
+	select {
+	case err := <-loopResult:
+		n.Logger.Info("node stopped", "duration", time.Since(startTime))
+		return err
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("close the files of node %v: the disk did not respond within %v", n.Self, closeTimeout)
+	}
+}
+
+func (n *node) runShutdownStep(action string, timeout time.Duration, step func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if err := step(ctx); err != nil {
+		n.Logger.Warn("shutdown step did not complete", "action", action, "timeout", timeout, "error", err)
+	}
+}
+
+// waitForReplica calls begin on the loop, and then polls isDone there.
+func (n *node) waitForReplica(ctx context.Context, begin func(*replica.Replica), isDone func(*replica.Replica) bool) error {
+	hasEnded, err := callOnLoop(ctx, n, func(loop *eventLoop) bool {
+		begin(loop.replica)
+		return isDone(loop.replica)
+	})
+	for err == nil && !hasEnded {
+		time.Sleep(shutdownPollInterval)
+		hasEnded, err = callOnLoop(ctx, n, func(loop *eventLoop) bool { return isDone(loop.replica) })
+	}
+	return err
+}
