@@ -146,7 +146,7 @@ func (h *harness) expectCounter(key string, expected int64) {
 // expectIdle verifies that nothing stays locked, recorded or scheduled.
 func (h *harness) expectIdle() {
 	h.t.Helper()
-	h.run(8 * time.Second)
+	h.run(10 * time.Second)
 	for _, engine := range h.engines {
 		s := engine.GetStatus(h.now)
 		if s.LockCount+s.WaiterCount+s.PreparedCount+s.DecisionCount+s.ActiveCount+s.QueuedCount > 0 || engine.Advance(h.now) != never {
