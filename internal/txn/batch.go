@@ -34,6 +34,8 @@ type batch struct {
 	// messages holds address and payload pairs, and pages the scans, that wait for the batch.
 	messages []byte
 	pages    []*pageRequest
+	// arrivalTimes are those of the transactions that the batch decides.
+	arrivalTimes []time.Duration
 	// dueTime is when the batch must be proposed, or never while it is empty.
 	dueTime time.Duration
 	// data is the encoded entry, from sealing until TakeBatch.
@@ -51,7 +53,10 @@ type batchLog struct {
 
 func (g *batchLog) openBatch(sequence uint64) {
 	b := g.pool.Get()
-	*b = batch{sequence: sequence, records: b.records[:0], entries: b.entries[:0], messages: b.messages[:0], dueTime: never}
+	*b = batch{
+		sequence: sequence, dueTime: never,
+		records: b.records[:0], entries: b.entries[:0], messages: b.messages[:0], arrivalTimes: b.arrivalTimes[:0],
+	}
 	g.open = b
 }
 
@@ -138,6 +143,9 @@ func (l *leader) finishBatch(term, sequence uint64) {
 	l.log.sealed = append(l.log.sealed[:0], l.log.sealed[1:]...)
 	l.log.takenCount--
 	b.visitMessages(l.sender.Send)
+	for _, arrivalTime := range b.arrivalTimes {
+		l.commitLatency.Record(l.now - arrivalTime)
+	}
 	for _, entry := range b.entries {
 		l.locks.Unpin(entry)
 	}

@@ -213,6 +213,7 @@ func (t *transaction) decide() {
 		outcome: wire.AppendOutcome(make([]byte, 0, typicalOutcomeBytes), outcome),
 	}
 	l.respondAfterBatch(t.caller, &response)
+	l.log.open.arrivalTimes = append(l.log.open.arrivalTimes, t.arrivalTime)
 	l.recordDecision(t, &ruling)
 	l.finishHolder(&t.locks, &ruling, true)
 	delete(l.transactions, t.id)

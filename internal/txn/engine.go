@@ -16,6 +16,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/histogram"
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/wire"
 )
@@ -84,8 +85,9 @@ type Engine struct {
 	// leaderReplica is the leader of this shard, or wire.NoLeader.
 	leaderReplica int
 	// leader is nil unless this replica serves.
-	leader   *leader
-	counters Counters
+	leader        *leader
+	counters      Counters
+	commitLatency histogram.Latency
 
 	request wire.Request
 	scratch []byte

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/histogram"
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/lock"
 	"github.com/puckett-rail/puckett/kv"
@@ -48,12 +49,14 @@ type InDoubtAttempt struct {
 	Keys []string `json:"keys"`
 }
 
-// Status describes an engine. Only Counters, Clock, PreparedCount and DecisionCount are set on a
-// replica that does not serve.
+// Status describes an engine. Only Counters, Clock, CommitLatency, PreparedCount and DecisionCount
+// are set on a replica that does not serve.
 type Status struct {
 	lock.Status
 	Counters Counters `json:"counters"`
 	Clock    uint64   `json:"clock"`
+	// CommitLatency is the time from the arrival of a transaction to its durable decision.
+	CommitLatency histogram.Latency `json:"commit_latency"`
 	// PreparedCount and DecisionCount are the applied records that have not been forgotten.
 	PreparedCount int `json:"prepared_count"`
 	DecisionCount int `json:"decision_count"`
@@ -70,6 +73,7 @@ type Status struct {
 func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
 		Counters: e.counters, Clock: e.state.clock, PreparedCount: len(e.state.prepares), DecisionCount: len(e.state.decisions),
+		CommitLatency: e.commitLatency,
 	}
 	l := e.leader
 	if l == nil {
