@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -25,8 +26,10 @@ func newClusterCommand() *cobra.Command {
 		newClusterInitCommand(),
 		newClusterUpCommand(),
 		newClusterDownCommand(),
+		newClusterStatusCommand(),
 		newClusterRestartCommand(),
 		newClusterReplaceHostCommand(),
+		newClusterForceRejoinCommand(),
 	)
 	return command
 }
@@ -50,25 +53,32 @@ func newClusterInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			output := command.OutOrStdout()
-			fmt.Fprintf(output, "Created cluster %v with %d shards (%d nodes) in %s\n", config.ClusterID, config.ShardCount, len(config.Nodes), config.Path)
-			if config.IsSecure() {
-				fmt.Fprintf(output, "Certificates and tokens: %s\n", config.CredentialsDirectory)
-			}
-			if len(layout.Hosts) > 1 {
-				fmt.Fprintf(output, "Copy %s to every host before the first start, and run on each:\n", arguments[0])
-			}
-			fmt.Fprintf(output, "  puckett cluster up %s\n", arguments[0])
+			printCreatedCluster(command.OutOrStdout(), config, arguments[0])
 			return nil
 		},
 	}
+	command.Flags().IntVar(&layout.ShardCount, "shards", 4, "number of shards, each with three nodes")
+	addLayoutFlags(command, &layout)
+	return command
+}
+
+func addLayoutFlags(command *cobra.Command, layout *clusterfile.Layout) {
 	flags := command.Flags()
-	flags.IntVar(&layout.ShardCount, "shards", 4, "number of shards, each with three nodes")
 	flags.StringSliceVar(&layout.Hosts, "hosts", []string{clusterfile.DefaultHost}, "one host or a multiple of three; host i is in zone i mod 3")
 	flags.IntVar(&layout.BasePort, "base-port", clusterfile.DefaultBasePort, "first port on each host; a node uses two")
 	flags.BoolVar(&layout.ForceTLS, "tls", false, "use TLS and tokens even if all hosts are loopback")
 	flags.StringToStringVar(&layout.Tuning, "tune", nil, "tuning switch as name=value")
-	return command
+}
+
+func printCreatedCluster(output io.Writer, config *clusterfile.Config, directory string) {
+	fmt.Fprintf(output, "Created cluster %v with %d shards (%d nodes) in %s\n", config.ClusterID, config.ShardCount, len(config.Nodes), config.Path)
+	if config.IsSecure() {
+		fmt.Fprintf(output, "Certificates and tokens: %s\n", config.CredentialsDirectory)
+	}
+	if len(config.GetHosts()) > 1 {
+		fmt.Fprintf(output, "Copy %s to every host before the first start, and run on each:\n", directory)
+	}
+	fmt.Fprintf(output, "  puckett cluster up %s\n", directory)
 }
 
 // hostAction is the body of a command that works on the nodes of this machine.

@@ -44,7 +44,8 @@ type Config struct {
 	// CredentialsDirectory is empty for a loopback cluster without TLS.
 	CredentialsDirectory string
 
-	document document
+	document    document
+	contentHash uint64
 }
 
 // Node is the location of one replica.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cespare/xxhash/v2"
 	"go.yaml.in/yaml/v4"
 )
 
@@ -61,6 +62,20 @@ func Load(path string) (*Config, error) {
 	return config, nil
 }
 
+// Reload returns the current content of the cluster file, in which hosts may have been replaced.
+// It returns c itself if the file is unchanged, is invalid, or describes another cluster.
+func (c *Config) Reload() *Config {
+	content, err := os.ReadFile(c.Path)
+	if err != nil || xxhash.Sum64(content) == c.contentHash {
+		return c
+	}
+	config, err := parseConfig(c.Path, content)
+	if err != nil || config.ClusterID != c.ClusterID || config.ShardCount != c.ShardCount {
+		return c
+	}
+	return config
+}
+
 func parseConfig(path string, content []byte) (*Config, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
@@ -73,7 +88,11 @@ func parseConfig(path string, content []byte) (*Config, error) {
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has more than one YAML document")
 	}
-	return buildConfig(path, &parsed)
+	config, err := buildConfig(path, &parsed)
+	if err == nil {
+		config.contentHash = xxhash.Sum64(content)
+	}
+	return config, err
 }
 
 // Save writes the cluster file to c.Path, replacing an existing one atomically.

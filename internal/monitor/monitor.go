@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/admin"
@@ -18,7 +19,7 @@ const statusTimeout = 2 * time.Second
 
 // Monitor reaches the administrative interface of every node of a cluster, local or remote.
 type Monitor struct {
-	config     *clusterfile.Config
+	config     atomic.Pointer[clusterfile.Config]
 	token      string
 	httpClient *http.Client
 }
@@ -26,15 +27,20 @@ type Monitor struct {
 // New returns a monitor that authenticates with credentials. It connects on demand.
 func New(config *clusterfile.Config, credentials *clusterfile.Credentials) *Monitor {
 	transport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: time.Minute}
-	return &Monitor{config: config, token: credentials.Token, httpClient: &http.Client{Transport: transport}}
+	monitor := &Monitor{token: credentials.Token, httpClient: &http.Client{Transport: transport}}
+	monitor.config.Store(config)
+	return monitor
 }
 
 // GetConfig returns the cluster's configuration.
-func (m *Monitor) GetConfig() *clusterfile.Config { return m.config }
+func (m *Monitor) GetConfig() *clusterfile.Config { return m.config.Load() }
+
+// reloadConfig follows replaced hosts to their new addresses.
+func (m *Monitor) reloadConfig() { m.config.Store(m.GetConfig().Reload()) }
 
 // GetClient returns the administrative client of node.
 func (m *Monitor) GetClient(node wire.Address) admin.Client {
-	return admin.Client{BaseURL: m.config.GetURL(node), Token: m.token, HTTPClient: m.httpClient}
+	return admin.Client{BaseURL: m.GetConfig().GetURL(node), Token: m.token, HTTPClient: m.httpClient}
 }
 
 // GetStatus returns the status of node. It fails if another cluster or node answers at its address.
@@ -42,9 +48,9 @@ func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Statu
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := m.GetClient(node).GetStatus(ctx)
-	if err == nil && (status.ClusterID != m.config.ClusterID.String() || status.Address != node) {
+	if err == nil && (status.ClusterID != m.GetConfig().ClusterID.String() || status.Address != node) {
 		return admin.Status{}, fmt.Errorf("%s is node %v of cluster %s, expected node %v of cluster %v",
-			m.config.GetURL(node), status.Address, status.ClusterID, node, m.config.ClusterID)
+			m.GetConfig().GetURL(node), status.Address, status.ClusterID, node, m.GetConfig().ClusterID)
 	}
 	return status, err
 }
@@ -65,7 +71,7 @@ func (m *Monitor) CheckServing(ctx context.Context, node wire.Address) error {
 	case err != nil:
 		return err
 	case !status.IsReady:
-		return errors.New(status.NotReadyReason)
+		return errors.New(status.Reason)
 	case status.IsServing:
 		return nil
 	case status.Leader == wire.NoLeader:

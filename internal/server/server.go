@@ -8,10 +8,20 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/admin"
 	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/monitor"
 	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+const (
+	readTimeout    = 30 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 32 << 10
+	// maxStreamCount limits the concurrent calls of one HTTP/2 connection.
+	maxStreamCount = 1024
 )
 
 // Config describes the server of one node.
@@ -27,12 +37,34 @@ type Config struct {
 // Server serves the HTTP port of one node.
 type Server struct {
 	config     Config
+	service    *storeService
+	monitor    *monitor.Monitor
 	httpServer *http.Server
 }
 
 // New returns a server. It opens no connection until a request needs one.
 func New(config Config) *Server {
-	return &Server{config: config, httpServer: &http.Server{Handler: admin.NewHandler(config.Node), TLSConfig: config.Credentials.ListenTLS}}
+	s := &Server{
+		config:  config,
+		service: &storeService{clusterPath: config.Cluster.Path, token: config.Credentials.Token},
+		monitor: monitor.New(config.Cluster, config.Credentials),
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(!config.Cluster.IsSecure())
+	s.httpServer = &http.Server{
+		Handler:        s.newHandler(),
+		TLSConfig:      config.Credentials.ListenTLS.Clone(),
+		Protocols:      &protocols,
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ConnState:      new(connectionCounter).handleStateChange,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	return s
 }
 
 // Serve accepts connections from a plain TCP listener until Shutdown, and then returns nil.
@@ -52,5 +84,7 @@ func (s *Server) Serve(listener net.Listener) error {
 // Shutdown closes the listener, waits for the requests in progress until ctx ends, and closes all
 // connections. The node should keep running meanwhile.
 func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.monitor.CloseConnections()
+	defer s.service.closeClient()
 	return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close())
 }

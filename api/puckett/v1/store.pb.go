@@ -893,8 +893,8 @@ type Outcome struct {
 	AttemptCount uint32 `protobuf:"varint,6,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
 	// Identifies the operations that were committed or rejected.
 	RequestHash uint64 `protobuf:"fixed64,7,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
-	// Set after a conflict of a read-then-write transaction. Pass it to the first Fetch of the retry,
-	// which then keeps its priority and queues for the contended rows.
+	// Set for a read-then-write transaction without a final status. Pass it to the first Fetch of the
+	// retry, which then keeps its priority and queues for the contended rows.
 	RetryToken    []byte `protobuf:"bytes,8,opt,name=retry_token,json=retryToken,proto3,oneof" json:"retry_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1525,7 +1525,7 @@ type ScanRequest struct {
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The next_page_token of the previous page.
 	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	// The highest number of rows: 100 by default, and at most 10,000.
+	// The highest number of rows: 1,000 by default, and at most 10,000.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1745,8 +1745,10 @@ func (x *FetchRequest) GetToken() []byte {
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One row for each key, in the same order. They are confirmed only by Commit or Validate.
-	Rows          []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	Token         []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Rows  []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// If set, there are no rows. Discard all rows of the transaction, and begin again with token.
+	Refusal       *RefusalReason `protobuf:"varint,3,opt,name=refusal,proto3,enum=puckett.v1.RefusalReason,oneof" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1793,6 +1795,13 @@ func (x *FetchResponse) GetToken() []byte {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *FetchResponse) GetRefusal() RefusalReason {
+	if x != nil && x.Refusal != nil {
+		return *x.Refusal
+	}
+	return RefusalReason_refusal_unspecified
 }
 
 type ValidateRequest struct {
@@ -2098,10 +2107,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\"8\n" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"J\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\x90\x01\n" +
 	"\rFetchResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"N\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\x128\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.puckett.v1.RefusalReasonH\x00R\arefusal\x88\x01\x01B\n" +
+	"\n" +
+	"\b_refusal\"N\n" +
 	"\x0fValidateRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\fR\x05token\"W\n" +
@@ -2214,30 +2226,31 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	19, // 14: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
 	13, // 15: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
 	13, // 16: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	11, // 17: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	3,  // 18: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	15, // 19: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	17, // 20: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	20, // 21: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	22, // 22: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	22, // 23: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	23, // 24: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	25, // 25: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	27, // 26: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	11, // 27: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	16, // 28: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	18, // 29: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	21, // 30: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	11, // 31: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	11, // 32: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	24, // 33: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	26, // 34: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	28, // 35: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	27, // [27:36] is the sub-list for method output_type
-	18, // [18:27] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 17: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	11, // 18: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	3,  // 19: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	15, // 20: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	17, // 21: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	20, // 22: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	22, // 23: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	22, // 24: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	23, // 25: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	25, // 26: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	27, // 27: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	11, // 28: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	16, // 29: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	18, // 30: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	21, // 31: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	11, // 32: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	11, // 33: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	24, // 34: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	26, // 35: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	28, // 36: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -2271,6 +2284,7 @@ func file_puckett_v1_store_proto_init() {
 	}
 	file_puckett_v1_store_proto_msgTypes[11].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[16].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

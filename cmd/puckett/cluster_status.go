@@ -1,0 +1,94 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/monitor"
+)
+
+func openMonitor(directory string) (*monitor.Monitor, error) {
+	config, err := clusterfile.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := config.LoadClientCredentials()
+	if err != nil {
+		return nil, err
+	}
+	return monitor.New(config, credentials), nil
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	var printsJSON bool
+	command := &cobra.Command{
+		Use:   "status DIR",
+		Short: "Show replicas, traffic, hot keys and in-doubt transactions; exit with 1 unless every shard serves",
+		Args:  requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			clusterMonitor, err := openMonitor(arguments[0])
+			if err != nil {
+				return err
+			}
+			overview := monitor.NewSampler(clusterMonitor).GetOverview()
+			if printsJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(overview)
+			} else {
+				err = printOverview(command.OutOrStdout(), overview)
+			}
+			if shardCount := len(overview.Shards); err == nil && overview.ServingShardCount < shardCount {
+				return fmt.Errorf("%d of %d shards have no serving leader", shardCount-overview.ServingShardCount, shardCount)
+			}
+			return err
+		},
+	}
+	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
+	return command
+}
+
+func printOverview(output io.Writer, overview *monitor.Overview) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	traffic := &overview.Traffic
+	fmt.Fprintf(table, "Cluster %s: %d of %d shards serving, %d of %d nodes ready, %d in doubt\n", overview.ClusterID,
+		overview.ServingShardCount, len(overview.Shards), overview.ReadyNodeCount, overview.NodeCount, overview.InDoubtCount)
+	fmt.Fprintf(table, "Per second: %.0f committed, %.0f rejected, %.0f refused; p50 %.1f ms, p99 %.1f ms\n",
+		traffic.CommittedPerSecond, traffic.RejectedPerSecond, traffic.RefusedPerSecond, traffic.P50Millis, traffic.P99Millis)
+
+	var shardRows, problemRows, keyRows, attemptRows []string
+	for _, shard := range overview.Shards {
+		row := fmt.Sprintf("%d\t%s", shard.ID, shard.State)
+		for _, replica := range shard.Replicas {
+			row += "\t" + string(replica.State)
+			if replica.Reason != "" {
+				problemRows = append(problemRows, fmt.Sprintf("%s\t%s\t%s", replica.ID, replica.State, replica.Reason))
+			}
+		}
+		shardRows = append(shardRows, fmt.Sprintf("%s\t%.0f\t%.1f\t%d\t%d", row,
+			shard.Traffic.CommittedPerSecond, shard.Traffic.P99Millis, shard.QueuedCount, len(shard.UnreachableShards)))
+	}
+	for _, key := range overview.HotKeys {
+		keyRows = append(keyRows, fmt.Sprintf("%q\t%d\t%s\t%d\t%d", key.Key, key.Shard, key.Mode, key.QueueDepth, key.HolderCount))
+	}
+	for _, attempt := range overview.InDoubt {
+		age := time.Duration(attempt.AgeMillis) * time.Millisecond
+		attemptRows = append(attemptRows, fmt.Sprintf("%s\t%d\t%d\t%v\t%q", attempt.Attempt, attempt.Shard, attempt.Coordinator, age, attempt.Keys))
+	}
+	printSection(table, "SHARD\tSTATE\tZONE 0\tZONE 1\tZONE 2\tCOMMITS/S\tP99 MS\tQUEUED\tUNREACHABLE SHARDS", shardRows)
+	printSection(table, "NODE\tSTATE\tREASON", problemRows)
+	printSection(table, "HOT KEY\tSHARD\tMODE\tQUEUE DEPTH\tHOLDERS", keyRows)
+	printSection(table, "IN-DOUBT ATTEMPT\tSHARD\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
+	return table.Flush()
+}
+
+func printSection(output io.Writer, header string, rows []string) {
+	if len(rows) > 0 {
+		fmt.Fprintf(output, "\n%s\n%s\n", header, strings.Join(rows, "\n"))
+	}
+}

@@ -1,0 +1,150 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The enums of the schema have the numeric values of their counterparts in package kv.
+
+func decodeOperations(messages []*puckettv1.Operation) ([]kv.Operation, error) {
+	if len(messages) == 0 || len(messages) > kv.MaxOperationCount {
+		return nil, fmt.Errorf("%w: %d operations, expected 1 to %d", kv.ErrInvalid, len(messages), kv.MaxOperationCount)
+	}
+	operations := make([]kv.Operation, len(messages))
+	for index, message := range messages {
+		var err error
+		if operations[index], err = decodeOperation(message); err != nil {
+			return nil, fmt.Errorf("operations[%d]: %w: %w", index, kv.ErrInvalid, err)
+		}
+	}
+	return operations, nil
+}
+
+func decodeOperation(message *puckettv1.Operation) (kv.Operation, error) {
+	switch kind := message.GetKind().(type) {
+	case *puckettv1.Operation_Put:
+		return decodePut(kind.Put)
+	case *puckettv1.Operation_PutCounter:
+		counter := kind.PutCounter
+		return kv.PutCounter(counter.Key, counter.Value, counter.Min, decodeMaximum(counter.Max)), nil
+	case *puckettv1.Operation_Add:
+		return decodeAdd(kind.Add)
+	case *puckettv1.Operation_Delete:
+		return kv.Delete(kind.Delete.Key), nil
+	case *puckettv1.Operation_Check:
+		return decodeCheck(kind.Check)
+	default:
+		return kv.Operation{}, errors.New("expected one of put, put_counter, add, delete and check")
+	}
+}
+
+func decodeMaximum(maximum *int64) int64 {
+	if maximum == nil {
+		return math.MaxInt64
+	}
+	return *maximum
+}
+
+func decodePut(put *puckettv1.Put) (kv.Operation, error) {
+	switch content := put.Content.(type) {
+	case *puckettv1.Put_Value:
+		return kv.Put(put.Key, []byte(content.Value)), nil
+	case *puckettv1.Put_BinaryValue:
+		return kv.Put(put.Key, content.BinaryValue), nil
+	default:
+		return kv.Operation{}, errors.New("put requires value or binary_value")
+	}
+}
+
+func decodeAdd(add *puckettv1.Add) (kv.Operation, error) {
+	switch {
+	case add.Delta == nil:
+		return kv.Operation{}, errors.New("add requires delta")
+	case add.Create:
+		return kv.AddOrCreate(add.Key, add.GetDelta(), add.GetMin(), decodeMaximum(add.Max)), nil
+	case add.Min != nil || add.Max != nil:
+		return kv.Operation{}, errors.New("add has min or max without create; an existing counter keeps its own bounds")
+	default:
+		return kv.Add(add.Key, add.GetDelta()), nil
+	}
+}
+
+func decodeCheck(check *puckettv1.Check) (kv.Operation, error) {
+	switch version := check.GetVersion(); {
+	case check.GetExists():
+		return kv.CheckExists(check.Key), nil
+	case check.GetAbsent():
+		return kv.CheckAbsent(check.Key), nil
+	case version != nil:
+		return kv.CheckVersion(check.Key, kv.Version{Timestamp: version.Timestamp, DeltaCount: version.DeltaCount}), nil
+	default:
+		return kv.Operation{}, errors.New("check requires exists: true, absent: true or version")
+	}
+}
+
+func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
+	message := &puckettv1.Outcome{
+		Status:       puckettv1.Status(outcome.Status),
+		Duplicate:    outcome.IsDuplicate,
+		Timestamp:    outcome.Timestamp,
+		AttemptCount: uint32(outcome.AttemptCount),
+		RequestHash:  outcome.RequestHash,
+	}
+	switch outcome.Status {
+	case kv.StatusRejected:
+		message.Failure = &puckettv1.Failure{
+			Key:            outcome.Failure.Key,
+			Reason:         puckettv1.FailureReason(outcome.Failure.Reason),
+			OperationIndex: uint32(outcome.Failure.OperationIndex),
+		}
+	case kv.StatusRefused:
+		message.Refusal = new(puckettv1.RefusalReason(outcome.Refusal))
+	}
+	if !outcome.Status.IsFinal() {
+		message.RetryToken = retryToken
+	}
+	return message
+}
+
+func encodeRows(keys []string, rows []kv.Row) []*puckettv1.Row {
+	messages := make([]*puckettv1.Row, len(rows))
+	for index := range rows {
+		messages[index] = encodeRow(keys[index], &rows[index])
+	}
+	return messages
+}
+
+func encodeRow(key string, row *kv.Row) *puckettv1.Row {
+	message := &puckettv1.Row{Key: key, Exists: row.Exists()}
+	if !row.Exists() {
+		return message
+	}
+	message.Version = &puckettv1.Version{Timestamp: row.Version.Timestamp, DeltaCount: row.Version.DeltaCount}
+	switch {
+	case row.Kind == kv.RowCounter:
+		counter := &puckettv1.Counter{Value: row.Counter, Min: row.Min}
+		if row.Max != math.MaxInt64 {
+			counter.Max = new(row.Max)
+		}
+		message.Content = &puckettv1.Row_Counter{Counter: counter}
+	case utf8.Valid(row.Value):
+		message.Content = &puckettv1.Row_Value{Value: string(row.Value)}
+	default:
+		message.Content = &puckettv1.Row_BinaryValue{BinaryValue: row.Value}
+	}
+	return message
+}
+
+func encodeBounds(key string, bounds kv.Bounds) *puckettv1.Bounds {
+	message := &puckettv1.Bounds{Key: key, MayBeMissing: bounds.MayBeMissing, Timestamp: bounds.Timestamp}
+	if bounds.MayBeCounter {
+		message.Lowest, message.Highest = new(bounds.Lowest), new(bounds.Highest)
+	}
+	return message
+}

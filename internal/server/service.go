@@ -1,0 +1,194 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// maxCallTimeout caps the deadline that a caller asks for.
+	maxCallTimeout = time.Minute
+	// responseTimeDivisor reserves a tenth of the caller's deadline for the response, so that the
+	// caller sees refused or unknown instead of its own timeout.
+	responseTimeDivisor = 10
+	// maxForwardedBytes limits the memory of the calls that the SDK client has not finished.
+	maxForwardedBytes = 32 << 20
+)
+
+// storeService implements the public API by forwarding each call through the Go SDK.
+type storeService struct {
+	clusterPath, token string
+
+	mutex sync.Mutex
+	// client is opened by the first call: most nodes of a large cluster never get one.
+	client   *client.Client
+	isClosed bool
+}
+
+var _ puckettv1connect.StoreServiceHandler = (*storeService)(nil)
+
+// getClient returns a view of the SDK client with the options of one call.
+func (s *storeService) getClient(ctx context.Context, minTimestamp uint64) (*client.Client, error) {
+	options := client.CallOptions{MinTimestamp: minTimestamp}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		remaining := time.Until(deadline)
+		options.Timeout = min(remaining-remaining/responseTimeDivisor, maxCallTimeout)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return nil, client.ErrClosed
+	}
+	if s.client == nil {
+		var err error
+		if s.client, err = client.Open(s.clusterPath, client.Config{Token: s.token, MaxQueuedBytes: maxForwardedBytes}); err != nil {
+			return nil, err
+		}
+	}
+	return s.client.WithOptions(options), nil
+}
+
+func (s *storeService) closeClient() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.client != nil && !s.isClosed {
+		s.client.Close()
+	}
+	s.isClosed = true
+}
+
+// forwardCall runs call with the SDK client, and gives its error a Connect code.
+func forwardCall[Response any](ctx context.Context, s *storeService, minTimestamp uint64, call func(*client.Client) (*Response, error)) (*Response, error) {
+	store, err := s.getClient(ctx, minTimestamp)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	response, err := call(store)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return response, nil
+}
+
+func convertError(err error) error {
+	if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
+		converted := connect.NewError(connect.CodeAlreadyExists, err)
+		if detail, err := connect.NewErrorDetail(encodeOutcome(&mismatch.Outcome, nil)); err == nil {
+			converted.AddDetail(detail)
+		}
+		return converted
+	}
+	_, isRefused := errors.AsType[*client.RefusedError](err)
+	switch {
+	case errors.Is(err, kv.ErrInvalid):
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case isRefused, errors.Is(err, client.ErrClosed):
+		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, context.Canceled):
+		return connect.NewError(connect.CodeCanceled, err)
+	default:
+		return connect.NewError(connect.CodeInternal, err)
+	}
+}
+
+func (s *storeService) Commit(ctx context.Context, request *puckettv1.CommitRequest) (*puckettv1.Outcome, error) {
+	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.Outcome, error) {
+		operations, err := decodeOperations(request.Operations)
+		if err != nil {
+			return nil, err
+		}
+		if len(request.Token) == 0 {
+			outcome, err := store.Commit(ctx, request.TransactionId, operations...)
+			return encodeOutcome(&outcome, nil), err
+		}
+		outcome, retryToken, err := store.CommitFetched(ctx, request.Token, request.TransactionId, operations...)
+		return encodeOutcome(&outcome, retryToken), err
+	})
+}
+
+func (s *storeService) Read(ctx context.Context, request *puckettv1.ReadRequest) (*puckettv1.ReadResponse, error) {
+	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.ReadResponse, error) {
+		result, err := store.Read(ctx, request.Keys...)
+		return &puckettv1.ReadResponse{Rows: encodeRows(request.Keys, result.Rows), Timestamp: result.Timestamp}, err
+	})
+}
+
+func (s *storeService) GetBounds(ctx context.Context, request *puckettv1.GetBoundsRequest) (*puckettv1.GetBoundsResponse, error) {
+	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.GetBoundsResponse, error) {
+		allBounds, err := store.GetBounds(ctx, request.Keys...)
+		response := &puckettv1.GetBoundsResponse{Bounds: make([]*puckettv1.Bounds, len(allBounds))}
+		for index, bounds := range allBounds {
+			response.Bounds[index] = encodeBounds(request.Keys[index], bounds)
+		}
+		return response, err
+	})
+}
+
+func (s *storeService) Scan(ctx context.Context, request *puckettv1.ScanRequest) (*puckettv1.ScanResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.ScanResponse, error) {
+		page, err := store.Scan(ctx, client.ScanRequest{Prefix: request.Prefix, StartAfter: request.PageToken, Limit: int(request.Limit)})
+		response := &puckettv1.ScanResponse{Rows: make([]*puckettv1.Row, len(page.Entries)), NextPageToken: page.NextStartAfter}
+		for index := range page.Entries {
+			response.Rows[index] = encodeRow(page.Entries[index].Key, &page.Entries[index].Row)
+		}
+		return response, err
+	})
+}
+
+func (s *storeService) GetOutcome(ctx context.Context, request *puckettv1.OutcomeRequest) (*puckettv1.Outcome, error) {
+	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.Outcome, error) {
+		outcome, err := store.GetOutcome(ctx, request.TransactionId)
+		return encodeOutcome(&outcome, nil), err
+	})
+}
+
+func (s *storeService) ResolveOutcome(ctx context.Context, request *puckettv1.OutcomeRequest) (*puckettv1.Outcome, error) {
+	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.Outcome, error) {
+		outcome, err := store.ResolveOutcome(ctx, request.TransactionId)
+		return encodeOutcome(&outcome, nil), err
+	})
+}
+
+func (s *storeService) Fetch(ctx context.Context, request *puckettv1.FetchRequest) (*puckettv1.FetchResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.FetchResponse, error) {
+		rows, token, err := store.Fetch(ctx, request.Token, request.Keys...)
+		if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+			return &puckettv1.FetchResponse{Token: token, Refusal: new(puckettv1.RefusalReason(refused.Reason))}, nil
+		}
+		return &puckettv1.FetchResponse{Rows: encodeRows(request.Keys, rows), Token: token}, err
+	})
+}
+
+var errMissingToken = fmt.Errorf("%w: token is empty, expected the token of the last Fetch", kv.ErrInvalid)
+
+func (s *storeService) Validate(ctx context.Context, request *puckettv1.ValidateRequest) (*puckettv1.ValidateResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.ValidateResponse, error) {
+		if len(request.Token) == 0 {
+			return nil, errMissingToken
+		}
+		outcome, retryToken, err := store.Validate(ctx, request.Token, request.TransactionId)
+		if outcome.Status == kv.StatusNotFound {
+			return &puckettv1.ValidateResponse{Valid: true}, err
+		}
+		return &puckettv1.ValidateResponse{Outcome: encodeOutcome(&outcome, retryToken)}, err
+	})
+}
+
+func (s *storeService) Release(ctx context.Context, request *puckettv1.ReleaseRequest) (*puckettv1.ReleaseResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.ReleaseResponse, error) {
+		if len(request.Token) == 0 {
+			return nil, errMissingToken
+		}
+		return &puckettv1.ReleaseResponse{}, store.Release(request.Token)
+	})
+}
