@@ -81,11 +81,15 @@ func (t *Table) isReadCurrent(entry *Entry, token wire.ReadToken) bool {
 }
 
 // ValidateReads reports whether all reads are current and have no prepared writer.
+//
+// It takes no lock, so it needs every row to have been committed when it was fetched, and rejects a
+// handed-off one. Otherwise a reader could see writer W's result here, validate another shard
+// before W's prepare arrives there, and validate this shard after W has committed.
 func (t *Table) ValidateReads(reads []wire.ReadStamp) bool {
 	areCurrent := true
 	for _, read := range reads {
 		entry := t.PinKey(read.Key)
-		if !t.isReadCurrent(entry, read.Token) {
+		if entry.hasWriter() || read.Token != t.getToken(entry) {
 			t.addHeat(entry, conflictHeat)
 			areCurrent = false
 		}
