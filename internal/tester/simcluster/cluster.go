@@ -60,10 +60,11 @@ type Cluster struct {
 	clients []*Client
 	rules   []*Rule
 	// arrivalTimes has the arrival time of the last ordered message of each link.
-	arrivalTimes map[link]time.Duration
-	monitors     []shardMonitor
-	traceDigest  *xxhash.Digest
-	err          error
+	arrivalTimes       map[link]time.Duration
+	lastDelayedArrival time.Duration
+	monitors           []shardMonitor
+	traceDigest        *xxhash.Digest
+	err                error
 }
 
 // New returns an initialized cluster whose nodes have just started.

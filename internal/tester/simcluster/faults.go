@@ -30,6 +30,8 @@ type faultInjector struct {
 	kinds      []faultKind
 	diskCopies map[wire.Address]Disk
 	faultCount int
+	// pendingUndos has the actions of scheduleUndo. Those that have run are nil.
+	pendingUndos []func()
 }
 
 // RunWithFaults runs for duration with about one random fault per meanInterval, heals the
@@ -47,6 +49,10 @@ func (c *Cluster) RunWithFaults(duration, meanInterval time.Duration) (faultCoun
 		injector.injectFault()
 	}
 	c.Logf("healing")
+	// An undo may append another.
+	for index := 0; index < len(injector.pendingUndos); index++ {
+		injector.runUndo(index)
+	}
 	c.Heal()
 	return injector.faultCount
 }
@@ -66,7 +72,20 @@ func (f *faultInjector) injectFault() {
 
 // scheduleUndo ends a fault after 1 ms to 4 s, so that some end before any timeout and some after.
 func (f *faultInjector) scheduleUndo(undo func()) {
-	f.Schedule(time.Millisecond+time.Duration(f.random.Int64N(int64(4*time.Second)>>f.random.IntN(6))), undo)
+	f.scheduleUndoAfter(time.Millisecond+time.Duration(f.random.Int64N(int64(4*time.Second)>>f.random.IntN(6))), undo)
+}
+
+func (f *faultInjector) scheduleUndoAfter(delay time.Duration, undo func()) {
+	index := len(f.pendingUndos)
+	f.pendingUndos = append(f.pendingUndos, undo)
+	f.Schedule(delay, func() { f.runUndo(index) })
+}
+
+func (f *faultInjector) runUndo(index int) {
+	if undo := f.pendingUndos[index]; undo != nil {
+		f.pendingUndos[index] = nil
+		undo()
+	}
 }
 
 func (f *faultInjector) drawAnyNode() *Node { return f.nodes[f.random.IntN(len(f.nodes))] }
@@ -151,7 +170,7 @@ func (f *faultInjector) handOver() func() {
 		f.Logf("%v hands over", node.Address)
 		node.Replica.BeginHandOver()
 		node.Wake()
-		f.Schedule(time.Duration(f.random.IntN(30))*time.Millisecond, func() {
+		f.scheduleUndoAfter(time.Duration(f.random.IntN(30))*time.Millisecond, func() {
 			node.Crash()
 			f.scheduleUndo(node.Start)
 		})

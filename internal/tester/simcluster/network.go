@@ -173,7 +173,9 @@ func (c *Cluster) applyNoise(message *Message, arrivalTime time.Duration) bool {
 	switch {
 	case isDelayed || isDuplicated:
 		// Every order of magnitude of delay is likely.
-		c.events.pushEvent(event{time: arrivalTime + c.drawDuration(noise.MaxDelay>>c.random.IntN(8)), message: message})
+		arrivalTime += c.drawDuration(noise.MaxDelay >> c.random.IntN(8))
+		c.lastDelayedArrival = max(c.lastDelayedArrival, arrivalTime)
+		c.events.pushEvent(event{time: arrivalTime, message: message})
 		return isDuplicated
 	case draw > 1-noise.Disconnection:
 		c.reportDisconnect(message.From, message.To)
@@ -184,6 +186,9 @@ func (c *Cluster) applyNoise(message *Message, arrivalTime time.Duration) bool {
 	c.traceMessage("lost", message)
 	return false
 }
+
+// AwaitDelayedMessages runs until the messages that Noise has delayed so far have arrived.
+func (c *Cluster) AwaitDelayedMessages() { c.RunFor(max(c.lastDelayedArrival-c.now, 0)) }
 
 // Deliver passes message to its receiver now, without applying rules.
 func (c *Cluster) Deliver(message *Message) {

@@ -1,0 +1,280 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Client runs a production session, and records its calls. Its methods start a call and return.
+type Client struct {
+	*simcluster.Client
+	// Timeout applies to the calls that start while it is set. 0 selects session.DefaultTimeout.
+	Timeout time.Duration
+	// Inflow is what the transactions that start while it is set add to the total assets.
+	Inflow   history.Assets
+	scenario *Scenario
+	session  *session.Session
+	pending  []*Call
+}
+
+// Call is the result of a call, once IsDone is true. Only the fields of its method are set.
+type Call struct {
+	IsDone  bool
+	Err     error
+	Outcome kv.Outcome
+	Rows    []kv.Row
+	Bounds  []kv.Bounds
+	Page    session.ScanPage
+
+	name     string
+	interval history.Interval
+	// record adds the finished call to the history.
+	record func()
+}
+
+// errClientKilled ends the calls of a killed client.
+var errClientKilled = errors.New("the client was killed")
+
+// AddClient starts a client whose wall clock, which sets its priority, is ahead by clockOffset.
+func (s *Scenario) AddClient(clockOffset time.Duration) *Client {
+	client := &Client{scenario: s}
+	client.Client = s.Cluster.AddClient(func(process *simcluster.Client) simcluster.Handler {
+		client.session = session.New(session.Config{
+			ShardCount: s.shards.ShardCount, Sender: process, Clock: process.GetClock,
+			WallClockOrigin: (24*time.Hour + clockOffset).Microseconds(), Seed: s.config.Cluster.Seed<<16 + uint64(len(s.clients)),
+		})
+		return client.session
+	})
+	s.clients = append(s.clients, client)
+	return client
+}
+
+// Kill stops the client, whose unfinished calls end as unknown. Unless isSilent, the nodes see its
+// connections close.
+func (c *Client) Kill(isSilent bool) {
+	c.Stop(isSilent)
+	for len(c.pending) > 0 {
+		c.pending[0].Outcome.Status = kv.StatusUnknown
+		c.endCall(c.pending[0], errClientKilled)
+	}
+}
+
+func (c *Client) beginCall(name string) (*Call, session.Options) {
+	s := c.scenario
+	call := &Call{name: name, interval: history.Interval{Invoked: s.takeHistoryTime()}}
+	c.pending = append(c.pending, call)
+	options := session.Options{Timeout: c.Timeout}
+	if !s.config.History.OmitsMinTimestamp {
+		options.MinTimestamp = s.highestTimestamp
+	}
+	c.Wake()
+	return call, options
+}
+
+func (c *Client) endCall(call *Call, err error, timestamps ...uint64) {
+	s := c.scenario
+	if call.IsDone {
+		s.Fail(fmt.Errorf("%s ended twice", call.name))
+		return
+	}
+	if errors.Is(err, kv.ErrInvalid) {
+		s.Fail(fmt.Errorf("%s: %w", call.name, err))
+	}
+	for _, timestamp := range timestamps {
+		s.highestTimestamp = max(s.highestTimestamp, timestamp)
+	}
+	call.IsDone, call.Err, call.interval.Completed = true, err, s.takeHistoryTime()
+	c.pending = slices.DeleteFunc(c.pending, func(other *Call) bool { return other == call })
+	if s.config.Cluster.Trace != nil {
+		s.Logf("%v ends %s: error %v, outcome %+v, rows %v, bounds %v", c.Address, call.name, err, call.Outcome, call.Rows, call.Bounds)
+	}
+	call.record()
+}
+
+// beginOutcomeCall is beginCall for a method that returns the outcome of transactionID.
+func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.Options, session.OutcomeCallback) {
+	s := c.scenario
+	if _, isKnown := s.isFinal[transactionID]; !isKnown {
+		s.isFinal[transactionID], s.transactionIDs = false, append(s.transactionIDs, transactionID)
+	}
+	call, options := c.beginCall(method + " " + transactionID)
+	return call, options, func(outcome kv.Outcome, err error) {
+		if mismatch, isMismatch := errors.AsType[*session.MismatchError](err); isMismatch {
+			outcome = mismatch.Outcome
+		}
+		call.Outcome = outcome
+		s.isFinal[transactionID] = s.isFinal[transactionID] || outcome.Status.IsFinal()
+		c.endCall(call, err, outcome.Timestamp)
+	}
+}
+
+// IsMismatch reports whether the transaction ID has the recorded Outcome for other operations.
+func (c *Call) IsMismatch() bool {
+	_, isMismatch := errors.AsType[*session.MismatchError](c.Err)
+	return isMismatch
+}
+
+// Commit starts session.Session.Commit.
+func (c *Client) Commit(transactionID string, operations ...kv.Operation) *Call {
+	call, options, done := c.beginOutcomeCall("commit", transactionID)
+	inflow := c.Inflow
+	call.record = func() {
+		c.scenario.recorder.RecordCommit(&history.Commit{
+			Interval: call.interval, TransactionID: transactionID, Operations: operations,
+			Outcome: call.Outcome, IsMismatch: call.IsMismatch(), Inflow: inflow,
+		})
+	}
+	c.session.Commit(options, transactionID, operations, done)
+	return call
+}
+
+// ErrDeclined ends a Transact whose Decide returned no operation, once its reads have validated.
+var ErrDeclined = errors.New("the transaction function declined")
+
+// Transaction describes the function of a Transact.
+type Transaction struct {
+	// Rounds has the keys of each fetch. They are distinct.
+	Rounds [][]string
+	// ThinkTime passes after each fetch.
+	ThinkTime time.Duration
+	// Decide receives the rows of all rounds, and returns the operations to commit.
+	Decide func(rows []kv.Row) []kv.Operation
+}
+
+// Transact starts session.Session.Transact. Call.Rows is what its last attempt read.
+func (c *Client) Transact(transactionID string, transaction Transaction) *Call {
+	call, options, done := c.beginOutcomeCall("transact", transactionID)
+	record := history.Transact{TransactionID: transactionID, Inflow: c.Inflow}
+	call.record = func() {
+		record.Interval, record.Outcome, record.IsMismatch = call.interval, call.Outcome, call.IsMismatch()
+		if errors.Is(call.Err, ErrDeclined) && call.Outcome.Status == kv.StatusNotFound {
+			c.scenario.recorder.RecordRead(&history.Read{
+				Interval: call.interval, Keys: slices.Concat(transaction.Rounds...), Rows: call.Rows, Timestamp: call.Outcome.Timestamp,
+			})
+			record.Outcome = kv.Outcome{Status: kv.StatusRefused}
+		}
+		c.scenario.recorder.RecordTransact(&record)
+	}
+	c.session.Transact(options, transactionID, session.TransactCall{
+		Run: func(attempt *session.Attempt) {
+			call.Rows = nil
+			c.runRounds(attempt, call, transaction)
+		},
+		Observe: func(attempt *session.AttemptRecord) {
+			record.Attempts = append(record.Attempts, history.Attempt{Hash: attempt.RequestHash, Reads: attempt.Reads, Operations: attempt.Operations})
+		},
+		Done: done,
+	})
+	return call
+}
+
+func (c *Client) runRounds(attempt *session.Attempt, call *Call, remaining Transaction) {
+	if len(remaining.Rounds) == 0 {
+		if operations := remaining.Decide(call.Rows); len(operations) > 0 {
+			attempt.Write(operations...)
+			attempt.Finish(nil)
+		} else {
+			attempt.Finish(ErrDeclined)
+		}
+		return
+	}
+	attempt.Fetch(remaining.Rounds[0], func(rows []kv.Row, err error) {
+		if err != nil {
+			attempt.Finish(err)
+			return
+		}
+		call.Rows, remaining.Rounds = append(call.Rows, rows...), remaining.Rounds[1:]
+		c.scenario.Schedule(remaining.ThinkTime, func() {
+			if c.IsRunning() {
+				c.runRounds(attempt, call, remaining)
+				c.Wake()
+			}
+		})
+	})
+}
+
+func (c *Client) queryOutcome(transactionID string, isResolve bool) *Call {
+	name, query := "get-outcome", c.session.GetOutcome
+	if isResolve {
+		name, query = "resolve", c.session.ResolveOutcome
+	}
+	call, options, done := c.beginOutcomeCall(name, transactionID)
+	call.record = func() {
+		c.scenario.recorder.RecordOutcomeQuery(&history.OutcomeQuery{
+			Interval: call.interval, TransactionID: transactionID, IsResolve: isResolve, Outcome: call.Outcome,
+		})
+	}
+	query(options, transactionID, done)
+	return call
+}
+
+// GetOutcome starts session.Session.GetOutcome.
+func (c *Client) GetOutcome(transactionID string) *Call { return c.queryOutcome(transactionID, false) }
+
+// ResolveOutcome starts session.Session.ResolveOutcome.
+func (c *Client) ResolveOutcome(transactionID string) *Call {
+	return c.queryOutcome(transactionID, true)
+}
+
+// beginRead is beginCall for a method whose failures are not recorded.
+func (c *Client) beginRead(name string, record func(*Call)) (*Call, session.Options) {
+	call, options := c.beginCall(name)
+	call.record = func() {
+		if call.Err == nil {
+			record(call)
+		}
+	}
+	return call, options
+}
+
+// Read starts session.Session.Read.
+func (c *Client) Read(keys ...string) *Call {
+	call, options := c.beginRead(fmt.Sprint("read ", keys), func(call *Call) {
+		c.scenario.recorder.RecordRead(&history.Read{Interval: call.interval, Keys: keys, Rows: call.Rows, Timestamp: call.Outcome.Timestamp})
+	})
+	c.session.Read(options, keys, func(result session.ReadResult, err error) {
+		call.Rows, call.Outcome.Timestamp, call.Outcome.AttemptCount = result.Rows, result.Timestamp, result.AttemptCount
+		c.endCall(call, err, result.Timestamp)
+	})
+	return call
+}
+
+// GetBounds starts session.Session.GetBounds.
+func (c *Client) GetBounds(keys ...string) *Call { return c.readBounds(keys, false) }
+
+func (c *Client) readBounds(keys []string, isIdle bool) *Call {
+	call, options := c.beginRead(fmt.Sprint("bounds ", keys), func(call *Call) {
+		c.scenario.recorder.RecordBounds(&history.BoundsRead{Interval: call.interval, Keys: keys, Bounds: call.Bounds, IsIdle: isIdle})
+	})
+	c.session.GetBounds(options, keys, func(bounds []kv.Bounds, err error) {
+		call.Bounds = slices.Clone(bounds)
+		var highest uint64
+		for _, keyBounds := range bounds {
+			highest = max(highest, keyBounds.Timestamp)
+		}
+		c.endCall(call, err, highest)
+	})
+	return call
+}
+
+// Scan starts session.Session.Scan.
+func (c *Client) Scan(request session.ScanRequest) *Call {
+	call, options := c.beginRead("scan "+request.Prefix, func(call *Call) {
+		c.scenario.recorder.RecordScan(&history.Scan{
+			Interval: call.interval, Prefix: request.Prefix, StartAfter: request.StartAfter,
+			Entries: call.Page.Entries, HasMore: call.Page.NextStartAfter != "",
+		})
+	})
+	c.session.Scan(options, request, func(page session.ScanPage, err error) {
+		call.Page = page
+		c.endCall(call, err)
+	})
+	return call
+}

@@ -1,0 +1,127 @@
+package simulator
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Finish heals the cluster, resolves every transaction ID, waits until no lock is left, reads the
+// final state and checks the history. It returns the first violation of the whole scenario.
+func (s *Scenario) Finish() error {
+	s.recoverFromFaults()
+	for _, client := range s.clients {
+		s.Await(append([]*Call(nil), client.pending...)...)
+	}
+	s.AwaitDelayedMessages()
+	s.pollNodes(s.checkIdleness)
+	s.recordFinalState()
+	s.pollNodes(s.checkIdleness)
+	if err := s.Err(); err != nil {
+		return err
+	}
+	s.recordAudits()
+	return checker.Check(s.history, checker.Options{WorkerCount: 1}).Err()
+}
+
+// recoverFromFaults heals the cluster, and requires every ID to resolve within recoveryTimeout.
+func (s *Scenario) recoverFromFaults() {
+	s.Heal()
+	s.history.AddFault(history.Fault{Kind: "simulated faults", End: s.takeHistoryTime()})
+	client, deadline := s.AddClient(0), s.GetTime()+recoveryTimeout
+	for s.Err() == nil {
+		client.Timeout = deadline - s.GetTime()
+		var calls []*Call
+		for _, transactionID := range s.transactionIDs {
+			if s.isFinal[transactionID] {
+				continue
+			}
+			if client.Timeout <= 0 {
+				s.Fail(fmt.Errorf("liveness: transaction %s did not resolve within %v of healing", transactionID, recoveryTimeout))
+				return
+			}
+			calls = append(calls, client.ResolveOutcome(transactionID))
+		}
+		if len(calls) == 0 {
+			break
+		}
+		s.Await(calls...)
+		s.RunFor(pollInterval)
+	}
+	s.AwaitReadiness()
+}
+
+// checkIdleness passes if node holds nothing of any transaction, and has applied its leader's log.
+func (s *Scenario) checkIdleness(node *simcluster.Node) error {
+	leader := s.FindLeader(node.Address.GetShard())
+	if leader == nil {
+		return errors.New("has no leader")
+	}
+	if applied, last := node.Replica.GetAppliedIndex(), leader.GetStatus().LastIndex; applied != last {
+		return fmt.Errorf("has applied index %d, and its leader's log ends at %d", applied, last)
+	}
+	status := GetEngineStatus(node)
+	if status.LockCount+status.WaiterCount+status.PreparedCount+status.DecisionCount+status.ActiveCount+status.QueuedCount > 0 {
+		return fmt.Errorf("has %d locks, %d waiters, %d prepare records, %d decision records and %d transactions",
+			status.LockCount, status.WaiterCount, status.PreparedCount, status.DecisionCount, status.ActiveCount+status.QueuedCount)
+	}
+	return nil
+}
+
+// recordFinalState scans all rows, and reads the bounds of the counters, which must now be exact.
+func (s *Scenario) recordFinalState() {
+	client := s.AddClient(0)
+	var counterKeys []string
+	for request := (session.ScanRequest{}); ; {
+		call := client.Scan(request)
+		if !s.expectAnswers(call) {
+			return
+		}
+		for _, entry := range call.Page.Entries {
+			s.recorder.RecordFinalRow(entry.Key, entry.Row)
+			if entry.Row.Kind == kv.RowCounter {
+				counterKeys = append(counterKeys, entry.Key)
+			}
+		}
+		if request.StartAfter = call.Page.NextStartAfter; request.StartAfter == "" {
+			break
+		}
+	}
+	s.history.MarkFinalStateComplete()
+	if len(counterKeys) > 0 {
+		s.expectAnswers(client.readBounds(counterKeys, true))
+	}
+}
+
+// expectAnswers waits for calls to a healthy cluster. It is a violation if one is refused or unknown.
+func (s *Scenario) expectAnswers(calls ...*Call) bool {
+	s.Await(calls...)
+	for _, call := range calls {
+		_, isRefused := errors.AsType[*session.RefusedError](call.Err)
+		if isRefused || call.Outcome.Status == kv.StatusRefused || call.Outcome.Status == kv.StatusUnknown {
+			s.Fail(fmt.Errorf("liveness: without faults, %s ended with status %v, refusal %v and error %q",
+				call.name, call.Outcome.Status, call.Outcome.Refusal, fmt.Sprint(call.Err)))
+		}
+	}
+	return s.Err() == nil
+}
+
+func (s *Scenario) recordAudits() {
+	for _, node := range s.GetNodes() {
+		status := GetEngineStatus(node)
+		node.Store.BeginDigest(node.Replica.GetAppliedIndex(), func(digest storage.Digest) {
+			s.history.AddAudit(history.Audit{
+				Shard: int(node.Address.GetShard()), Replica: node.Address.GetReplica(),
+				AppliedIndex: digest.AppliedIndex, Digest: strconv.FormatUint(digest.Hash, 16),
+				LockCount: status.LockCount + status.WaiterCount, PreparedCount: status.PreparedCount, DecisionCount: status.DecisionCount,
+			})
+		})
+	}
+}

@@ -1,0 +1,27 @@
+package simulator
+
+import (
+	"github.com/puckett-rail/puckett/internal/txn"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+var methodNames = map[wire.Method]string{
+	wire.MethodProbe: "probe", wire.MethodFetch: "fetch", wire.MethodValidate: "validate", wire.MethodRelease: "release",
+	wire.MethodBounds: "bounds", wire.MethodScan: "scan", wire.MethodGetOutcome: "get-outcome",
+	wire.MethodCommit: "commit", wire.MethodResolve: "resolve",
+	wire.MethodBackupArm: "backup-arm", wire.MethodBackupCut: "backup-cut", wire.MethodBackupScan: "backup-scan",
+	wire.MethodBackupEnd: "backup-end", wire.MethodRestore: "restore",
+}
+
+// getMessageName returns a name such as "commit-request" or "commit-response" for a client's
+// message, and otherwise that of txn.GetMessageName.
+func getMessageName(payload []byte) string {
+	switch wire.Kind(payload[0]) {
+	case wire.KindRequest:
+		return methodNames[wire.Method(payload[1])] + "-request"
+	case wire.KindResponse:
+		return methodNames[wire.Method(payload[1])] + "-response"
+	default:
+		return txn.GetMessageName(payload)
+	}
+}

@@ -1,0 +1,156 @@
+package simulator
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/txn"
+)
+
+// settlingTime lets the leaders of a recovered cluster find that the other shards answer again.
+const settlingTime = 500 * time.Millisecond
+
+// Totals describe one or more runs.
+type Totals struct {
+	RunCount      int           `json:"run_count"`
+	CallCount     int           `json:"call_count"`
+	FaultCount    int           `json:"fault_count"`
+	EventCount    uint64        `json:"event_count"`
+	SimulatedTime time.Duration `json:"simulated_ns"`
+}
+
+func (t *Totals) add(other Totals) {
+	t.RunCount += other.RunCount
+	t.CallCount += other.CallCount
+	t.FaultCount += other.FaultCount
+	t.EventCount += other.EventCount
+	t.SimulatedTime += other.SimulatedTime
+}
+
+// Result is the result of one seed.
+type Result struct {
+	Seed uint64
+	Totals
+	// TraceHash covers every message and its time.
+	TraceHash uint64
+	// Err is nil if the run passed.
+	Err error
+}
+
+// run is the random experiment of one seed: bursts of calls under faults, recovery, and further
+// bursts that must all be answered.
+type run struct {
+	*Scenario
+	random   *rand.Rand
+	workload *workload
+	// activeClients has a running client in each element.
+	activeClients []*Client
+	totals        Totals
+}
+
+// Run executes one seed. A trace that is not nil receives every message, fault and call.
+func Run(seed uint64, trace io.Writer) (result Result) {
+	result.Seed = seed
+	defer func() {
+		if value := recover(); value != nil {
+			result.RunCount, result.Err = 1, fmt.Errorf("panic: %v\n%s", value, debug.Stack())
+		}
+	}()
+	random := rand.New(rand.NewPCG(seed, 2))
+	config := drawConfig(seed, random)
+	config.Cluster.Trace = trace
+	r := &run{Scenario: NewScenario(config), random: random}
+	r.Logf("%d shards, %+v, %+v", config.Cluster.ShardCount, config.Transaction, config.Cluster.Options)
+	r.workload = newWorkload(r.Scenario, random)
+	result.Err = r.execute()
+	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
+	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()
+	return result
+}
+
+func drawConfig(seed uint64, random *rand.Rand) Config {
+	config := Config{
+		Cluster: simcluster.DrawConfig(seed),
+		Transaction: txn.Options{
+			Concurrency: simcluster.DrawOne(random,
+				txn.ConcurrencyAdaptive, txn.ConcurrencyAdaptive, txn.ConcurrencyAdaptive, txn.ConcurrencyOptimistic, txn.ConcurrencyLocking),
+			DisableInDoubtRefusal: random.IntN(8) == 0,
+			DisableEarlyHandoff:   random.IntN(4) == 0,
+		},
+		History: history.Config{
+			Name: fmt.Sprint("simulation ", seed), OmitsMinTimestamp: random.IntN(6) == 0, ListPrefix: listPrefix, GetAssets: getAssets,
+		},
+	}
+	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
+	return config
+}
+
+func (r *run) execute() error {
+	r.AwaitReadiness()
+	r.expectAnswers(r.workload.loadRows(r.AddClient(0)))
+	for range 1 + r.random.IntN(4) {
+		r.activeClients = append(r.activeClients, r.addSkewedClient())
+	}
+	// The search for an order without timestamps is exponential in the number of concurrent calls.
+	burstCount, maxBurstSize := 5+r.random.IntN(30), simcluster.DrawOne(r.random, 3, 8, 20)
+	if r.config.History.OmitsMinTimestamp {
+		burstCount, maxBurstSize = 8, 3
+	}
+	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
+	for range burstCount {
+		r.Schedule(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })
+	}
+	r.totals.FaultCount = r.RunWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))
+	r.RunFor(maxBurstSpread)
+	r.recoverFromFaults()
+
+	r.RunFor(settlingTime)
+	var calls []*Call
+	for range maxBurstSize {
+		client := simcluster.DrawOne(r.random, r.activeClients...)
+		client.Timeout = recoveryTimeout
+		calls = append(calls, r.startCall(client))
+	}
+	r.expectAnswers(calls...)
+	return r.Finish()
+}
+
+func (r *run) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(r.random.Int64N(int64(limit)))
+}
+
+func (r *run) addSkewedClient() *Client {
+	return r.AddClient(simcluster.DrawOne(r.random, 0, 0, 0, 5*time.Millisecond, -time.Second, time.Hour))
+}
+
+func (r *run) startCall(client *Client) *Call {
+	r.totals.CallCount++
+	return r.workload.startCall(client)
+}
+
+// maxBurstSpread is the longest time between the start of a burst and its last call.
+const maxBurstSpread = 60 * time.Millisecond
+
+// startBurst starts overlapping calls, and sometimes kills a client in their midst.
+func (r *run) startBurst(maxSize int) {
+	spread := maxBurstSpread >> r.random.IntN(6)
+	for range 1 + r.random.IntN(maxSize) {
+		r.Schedule(r.drawDuration(spread), func() {
+			client := simcluster.DrawOne(r.random, r.activeClients...)
+			client.Timeout = simcluster.DrawOne(r.random, 20*time.Millisecond, 300*time.Millisecond, 2*time.Second, 2*time.Second, 5*time.Second)
+			r.startCall(client)
+		})
+	}
+	if r.random.IntN(12) == 0 {
+		r.Schedule(r.drawDuration(maxBurstSpread), func() {
+			index := r.random.IntN(len(r.activeClients))
+			r.activeClients[index].Kill(r.random.IntN(2) == 0)
+			r.activeClients[index] = r.addSkewedClient()
+		})
+	}
+}

@@ -1,0 +1,129 @@
+// Package simulator runs the production replica, transaction and client cores on a simulated
+// cluster, and passes what the clients saw to the checker.
+//
+// Run executes the random workload and faults that one seed selects, and RunSeeds many seeds in
+// parallel. A Scenario is the same environment under the control of a test.
+package simulator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/txn"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// Config describes a Scenario. The zero value is one shard with default settings.
+type Config struct {
+	// Cluster needs neither NewEngine nor NameMessage.
+	Cluster     simcluster.Config
+	Transaction txn.Options
+	History     history.Config
+}
+
+// Scenario is a simulated cluster whose clients record a history. A test starts calls through
+// AddClient, injects faults through the embedded cluster, and ends with Finish.
+type Scenario struct {
+	*simcluster.Cluster
+	config   Config
+	shards   keyspace.Map
+	history  *history.History
+	recorder *history.Recorder
+	clients  []*Client
+	// transactionIDs has the IDs in order of first use, and isFinal those with a final answer.
+	transactionIDs []string
+	isFinal        map[string]bool
+	// highestTimestamp is the highest that any client has received.
+	highestTimestamp uint64
+	lastHistoryTime  time.Duration
+	nameCount        int
+}
+
+// NewScenario returns a scenario whose nodes have just started. See AwaitReadiness.
+func NewScenario(config Config) *Scenario {
+	config.Cluster.ShardCount = max(config.Cluster.ShardCount, 1)
+	config.Cluster.NameMessage = getMessageName
+	config.Cluster.NewEngine = func(self wire.Address, store storage.Store, sender wire.Sender) simcluster.Engine {
+		return txn.NewEngine(txn.Config{Self: self, ShardCount: config.Cluster.ShardCount, Options: config.Transaction}, store, sender)
+	}
+	recorded := history.New(config.History)
+	return &Scenario{
+		Cluster: simcluster.New(config.Cluster), config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
+		history: recorded, recorder: recorded.NewRecorder(), isFinal: map[string]bool{},
+	}
+}
+
+// NewKey returns an unused key that starts with prefix and belongs to shard.
+func (s *Scenario) NewKey(prefix string, shard keyspace.ShardID) string {
+	for {
+		s.nameCount++
+		if key := fmt.Sprint(prefix, s.nameCount); s.shards.GetShard(key) == shard {
+			return key
+		}
+	}
+}
+
+// NewTransactionID returns an unused ID whose outcome row is on shard.
+func (s *Scenario) NewTransactionID(shard keyspace.ShardID) string { return s.NewKey("t", shard) }
+
+// GetEngineStatus returns the status of the transaction layer of a running node.
+func GetEngineStatus(node *simcluster.Node) txn.Status {
+	return node.Engine.(*txn.Engine).GetStatus(node.GetClock())
+}
+
+// Await runs until all calls are done, and reports whether they were before any violation.
+func (s *Scenario) Await(calls ...*Call) bool {
+	return s.RunUntil(wire.MaxTimeout, func() bool {
+		for len(calls) > 0 && calls[0].IsDone {
+			calls = calls[1:]
+		}
+		return len(calls) == 0
+	})
+}
+
+// AwaitReadiness runs until every replica is ready. It is a violation if that takes too long.
+func (s *Scenario) AwaitReadiness() {
+	s.pollNodes(func(node *simcluster.Node) error {
+		if status := node.GetStatus(); !status.IsReady {
+			return fmt.Errorf("is not ready: %s", status.Reason)
+		}
+		return nil
+	})
+}
+
+const (
+	// recoveryTimeout limits each wait of a healed cluster.
+	recoveryTimeout = 10 * time.Second
+	pollInterval    = 20 * time.Millisecond
+)
+
+// pollNodes runs until check passes on every node at once.
+func (s *Scenario) pollNodes(check func(*simcluster.Node) error) {
+	checkAll := func() error {
+		for _, node := range s.GetNodes() {
+			if err := check(node); err != nil {
+				return fmt.Errorf("liveness: after %v without faults, node %v %w", recoveryTimeout, node.Address, err)
+			}
+		}
+		return nil
+	}
+	for deadline := s.GetTime() + recoveryTimeout; s.Err() == nil; s.RunFor(pollInterval) {
+		err := checkAll()
+		if err == nil {
+			return
+		}
+		if s.GetTime() >= deadline {
+			s.Fail(err)
+		}
+	}
+}
+
+// takeHistoryTime returns the current time, made distinct so that it orders the events of one instant.
+func (s *Scenario) takeHistoryTime() time.Duration {
+	s.lastHistoryTime = max(s.lastHistoryTime+1, s.GetTime())
+	return s.lastHistoryTime
+}

@@ -1,0 +1,293 @@
+package simulator
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The key families. Wallets change only by transfers, stock only by additions, and lists only by
+// appends. A mixed key gets every operation.
+const (
+	walletPrefix = "wallet/"
+	stockPrefix  = "stock/"
+	listPrefix   = "list/"
+	mixedPrefix  = "mixed/"
+
+	initialBalance = 10
+	initialStock   = 5
+	maxStock       = 12
+	// recentCount is how far back a call may refer to an earlier transaction.
+	recentCount = 8
+)
+
+func getAssets(key string, row kv.Row) history.Assets {
+	if strings.HasPrefix(key, walletPrefix) {
+		return history.Assets{Money: row.Counter}
+	}
+	return history.Assets{}
+}
+
+type callKind func(*workload, *Client) *Call
+
+var (
+	writeKinds = []callKind{
+		(*workload).commitPurchase, (*workload).commitPurchase, (*workload).commitTransfer, (*workload).commitMixed,
+		(*workload).transactTransfer, (*workload).transactStock, (*workload).transactAppend, (*workload).transactMixed,
+	}
+	otherKinds = []callKind{
+		(*workload).readKeys, (*workload).readKeys, (*workload).readBounds, (*workload).scanPrefix,
+		(*workload).repeatTransaction, (*workload).reuseTransactionID, (*workload).queryOutcome,
+	}
+)
+
+// workload starts random calls on a few contended keys.
+type workload struct {
+	scenario *Scenario
+	random   *rand.Rand
+	// keyCount is the number of keys of each family.
+	keyCount int
+	kinds    []callKind
+	// transactions has the ID of each earlier transaction, with the function that starts it again.
+	transactions []pastTransaction
+	// reads has the earlier calls that read a mixed key first, as a source of versions.
+	reads      []pastRead
+	valueCount int
+}
+
+type pastTransaction struct {
+	id    string
+	start func(*Client) *Call
+}
+
+type pastRead struct {
+	key  string
+	call *Call
+}
+
+// newWorkload enables a random subset of the kinds of call, so that some runs repeat a few often.
+func newWorkload(scenario *Scenario, random *rand.Rand) *workload {
+	w := &workload{scenario: scenario, random: random, keyCount: simcluster.DrawOne(random, 1, 2, 2, 3, 5)}
+	for _, kinds := range [][]callKind{writeKinds, otherKinds} {
+		for _, index := range random.Perm(len(kinds))[:1+random.IntN(len(kinds))] {
+			w.kinds = append(w.kinds, kinds[index])
+		}
+	}
+	return w
+}
+
+func (w *workload) getKey(prefix string, index int) string {
+	// The seed moves the keys between shards.
+	return fmt.Sprintf("%s%d-%d", prefix, index, w.scenario.config.Cluster.Seed%16)
+}
+
+func (w *workload) loadRows(client *Client) *Call {
+	var operations []kv.Operation
+	for index := range w.keyCount {
+		operations = append(operations,
+			kv.PutCounter(w.getKey(walletPrefix, index), initialBalance, 0, math.MaxInt64),
+			kv.PutCounter(w.getKey(stockPrefix, index), initialStock, 0, maxStock))
+	}
+	client.Inflow = history.Assets{Money: int64(w.keyCount) * initialBalance}
+	return client.Commit("load", operations...)
+}
+
+func (w *workload) startCall(client *Client) *Call {
+	return simcluster.DrawOne(w.random, w.kinds...)(w, client)
+}
+
+func (w *workload) drawKey(prefixes ...string) string {
+	return w.getKey(simcluster.DrawOne(w.random, prefixes...), w.random.IntN(w.keyCount))
+}
+
+// drawKeys returns 1 to limit distinct keys, in random order.
+func (w *workload) drawKeys(limit int, prefixes ...string) []string {
+	var keys []string
+	for range 1 + w.random.IntN(limit) {
+		if key := w.drawKey(prefixes...); !slices.Contains(keys, key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func (w *workload) drawDelta() int64 {
+	return simcluster.DrawOne[int64](w.random, -4, -2, -1, -1, 0, 1, 1, 2, 4)
+}
+
+func (w *workload) newValue() []byte {
+	w.valueCount++
+	return fmt.Append(nil, w.valueCount, ",")
+}
+
+func (w *workload) drawMixedOperation() kv.Operation {
+	key := w.drawKey(mixedPrefix)
+	switch w.random.IntN(12) {
+	case 0:
+		return kv.Put(key, w.newValue())
+	case 1, 2:
+		return kv.PutCounter(key, w.random.Int64N(6), 0, 4+w.random.Int64N(6))
+	case 3, 4:
+		return kv.Add(key, w.drawDelta())
+	case 5, 6, 7:
+		return kv.AddOrCreate(key, w.drawDelta(), -3, 6)
+	case 8:
+		return kv.Delete(key)
+	case 9:
+		return kv.CheckAbsent(key)
+	case 10:
+		if len(w.reads) > 0 {
+			if read := drawRecent(w.random, w.reads); len(read.call.Rows) > 0 && read.call.Rows[0].Exists() {
+				return kv.CheckVersion(read.key, read.call.Rows[0].Version)
+			}
+		}
+	}
+	return kv.CheckExists(key)
+}
+
+func (w *workload) drawMixedOperations() []kv.Operation {
+	var operations []kv.Operation
+	for range 1 + w.random.IntN(3) {
+		operations = append(operations, w.drawMixedOperation())
+	}
+	if w.random.IntN(3) == 0 {
+		operations = append(operations, kv.Add(w.drawKey(stockPrefix), w.drawDelta()))
+	}
+	return operations
+}
+
+func drawRecent[T any](random *rand.Rand, elements []T) T {
+	return simcluster.DrawOne(random, elements[max(len(elements)-recentCount, 0):]...)
+}
+
+func (w *workload) getNextTransactionID() string { return fmt.Sprint("t", len(w.transactions)) }
+
+func (w *workload) startTransaction(client *Client, start func(client *Client, id string) *Call) *Call {
+	id := w.getNextTransactionID()
+	w.transactions = append(w.transactions, pastTransaction{id, func(client *Client) *Call { return start(client, id) }})
+	return start(client, id)
+}
+
+func (w *workload) commit(client *Client, operations ...kv.Operation) *Call {
+	return w.startTransaction(client, func(client *Client, id string) *Call { return client.Commit(id, operations...) })
+}
+
+// transact fetches keys in one round or in two.
+func (w *workload) transact(client *Client, keys []string, decide func([]kv.Row) []kv.Operation) *Call {
+	transaction := Transaction{Rounds: [][]string{keys}, Decide: decide}
+	if split := w.random.IntN(len(keys)); split > 0 {
+		transaction.Rounds = [][]string{keys[:split], keys[split:]}
+	}
+	transaction.ThinkTime = simcluster.DrawOne(w.random, 0, 0, 0, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)
+	return w.startTransaction(client, func(client *Client, id string) *Call { return client.Transact(id, transaction) })
+}
+
+func (w *workload) commitPurchase(client *Client) *Call {
+	operations := []kv.Operation{kv.Put("order/{"+w.getNextTransactionID()+"}", w.newValue())}
+	for range 1 + w.random.IntN(3) {
+		operations = append(operations, kv.Add(w.drawKey(stockPrefix), w.drawDelta()))
+	}
+	return w.commit(client, operations...)
+}
+
+func (w *workload) commitTransfer(client *Client) *Call {
+	amount := 1 + w.random.Int64N(initialBalance)
+	return w.commit(client, kv.Add(w.drawKey(walletPrefix), -amount), kv.Add(w.drawKey(walletPrefix), amount))
+}
+
+func (w *workload) commitMixed(client *Client) *Call {
+	return w.commit(client, w.drawMixedOperations()...)
+}
+
+// transactTransfer overwrites both balances, so that a lost update changes the total.
+func (w *workload) transactTransfer(client *Client) *Call {
+	keys, amount := w.drawKeys(3, walletPrefix), 1+w.random.Int64N(initialBalance)
+	return w.transact(client, keys, func(rows []kv.Row) []kv.Operation {
+		if len(rows) < 2 || rows[0].Counter < amount {
+			return nil
+		}
+		return []kv.Operation{
+			kv.PutCounter(keys[0], rows[0].Counter-amount, 0, math.MaxInt64), kv.PutCounter(keys[1], rows[1].Counter+amount, 0, math.MaxInt64),
+		}
+	})
+}
+
+func (w *workload) transactStock(client *Client) *Call {
+	keys := w.drawKeys(2, stockPrefix)
+	operations := []kv.Operation{kv.Add(keys[0], w.drawDelta()), kv.Add(w.drawKey(stockPrefix), w.drawDelta())}[:1+w.random.IntN(2)]
+	return w.transact(client, keys, func([]kv.Row) []kv.Operation { return operations })
+}
+
+// transactAppend leaves some of the lists that it reads unchanged, which invites write skew.
+func (w *workload) transactAppend(client *Client) *Call {
+	keys := w.drawKeys(3, listPrefix)
+	writeCount := 1 + w.random.IntN(len(keys))
+	return w.transact(client, keys, func(rows []kv.Row) (operations []kv.Operation) {
+		for index := range writeCount {
+			operations = append(operations, kv.Put(keys[index], slices.Concat(rows[index].Value, w.newValue())))
+		}
+		return operations
+	})
+}
+
+func (w *workload) transactMixed(client *Client) *Call {
+	keys, operations := w.drawKeys(3, mixedPrefix, mixedPrefix, stockPrefix), w.drawMixedOperations()
+	declinedKind := kv.RowKind(w.random.IntN(8))
+	return w.transact(client, keys, func(rows []kv.Row) []kv.Operation {
+		if rows[0].Kind == declinedKind {
+			return nil
+		}
+		return operations
+	})
+}
+
+func (w *workload) readKeys(client *Client) *Call {
+	keys := w.drawKeys(4, walletPrefix, stockPrefix, listPrefix, mixedPrefix)
+	call := client.Read(keys...)
+	if strings.HasPrefix(keys[0], mixedPrefix) {
+		w.reads = append(w.reads, pastRead{keys[0], call})
+	}
+	return call
+}
+
+func (w *workload) readBounds(client *Client) *Call {
+	return client.GetBounds(w.drawKeys(3, walletPrefix, stockPrefix, mixedPrefix)...)
+}
+
+func (w *workload) scanPrefix(client *Client) *Call {
+	request := session.ScanRequest{
+		Prefix: simcluster.DrawOne(w.random, "", "order/", stockPrefix, mixedPrefix), Limit: simcluster.DrawOne(w.random, 1, 3, 100),
+	}
+	if w.random.IntN(3) == 0 {
+		request.StartAfter = w.getKey(request.Prefix, 0)
+	}
+	return client.Scan(request)
+}
+
+// drawTransaction returns a recent transaction, which may still be running.
+func (w *workload) drawTransaction(client *Client) pastTransaction {
+	if len(w.transactions) == 0 {
+		w.commitPurchase(client)
+	}
+	return drawRecent(w.random, w.transactions)
+}
+
+func (w *workload) repeatTransaction(client *Client) *Call {
+	return w.drawTransaction(client).start(client)
+}
+
+func (w *workload) reuseTransactionID(client *Client) *Call {
+	return client.Commit(w.drawTransaction(client).id, kv.Put(w.drawKey(mixedPrefix), w.newValue()))
+}
+
+func (w *workload) queryOutcome(client *Client) *Call {
+	return client.queryOutcome(w.drawTransaction(client).id, w.random.IntN(2) == 0)
+}
