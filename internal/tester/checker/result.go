@@ -20,29 +20,6 @@ const (
 	VerdictNotExercised Verdict = "not_exercised"
 )
 
-// Property is one checked consequence of a promise.
-type Property string
-
-// The properties.
-const (
-	PropertySerializability  Property = "serializability"
-	PropertyRealTimeOrder    Property = "real_time_order"
-	PropertyHintFreeOrder    Property = "hint_free_order"
-	PropertyListAppend       Property = "list_append"
-	PropertyScans            Property = "scans"
-	PropertyReplicaAgreement Property = "replica_agreement"
-	PropertyBackups          Property = "backups"
-	PropertyAtomicity        Property = "atomicity"
-	PropertyCounterBounds    Property = "counter_bounds"
-	PropertyConservation     Property = "conservation"
-	PropertyRefusals         Property = "refusals"
-	PropertyFinalOutcomes    Property = "final_outcomes"
-	PropertyResolution       Property = "resolution"
-	PropertyLockRelease      Property = "lock_release"
-	PropertyAtMostOnce       Property = "at_most_once"
-	PropertyTrueRejections   Property = "true_rejections"
-)
-
 // PropertyResult is the conclusion about one property.
 type PropertyResult struct {
 	Property Property `json:"property"`
@@ -53,26 +30,6 @@ type PropertyResult struct {
 	// CheckedCount is the number of comparisons made.
 	CheckedCount   int64 `json:"checked_count"`
 	ViolationCount int64 `json:"violation_count"`
-}
-
-// properties lists every property, in the order of the promises.
-var properties = [...]PropertyResult{
-	{Property: PropertySerializability, Promise: 1, Description: "Every read, bound and guard matches one serial order"},
-	{Property: PropertyRealTimeOrder, Promise: 1, Description: "That order agrees with real time"},
-	{Property: PropertyHintFreeOrder, Promise: 1, Description: "Porcupine finds such an order without the store's timestamps"},
-	{Property: PropertyListAppend, Promise: 1, Description: "List appends and reads have no dependency cycle"},
-	{Property: PropertyScans, Promise: 1, Description: "A scan returns only committed rows, and all acknowledged ones"},
-	{Property: PropertyReplicaAgreement, Promise: 1, Description: "The replicas of each shard end with the same rows"},
-	{Property: PropertyBackups, Promise: 1, Description: "A backup is a prefix of the serial order"},
-	{Property: PropertyAtomicity, Promise: 2, Description: "The final state holds each committed transaction whole, and nothing else"},
-	{Property: PropertyCounterBounds, Promise: 2, Description: "No commit takes a counter outside its bounds"},
-	{Property: PropertyConservation, Promise: 2, Description: "Seats and money are neither created nor lost"},
-	{Property: PropertyRefusals, Promise: 3, Description: "A refused request has no effect"},
-	{Property: PropertyFinalOutcomes, Promise: 3, Description: "A final outcome never changes"},
-	{Property: PropertyResolution, Promise: 3, Description: "An unknown outcome resolves within 10 s of healing"},
-	{Property: PropertyLockRelease, Promise: 3, Description: "No lock or reservation remains once the cluster is idle"},
-	{Property: PropertyAtMostOnce, Promise: 4, Description: "Each transaction ID takes effect at most once"},
-	{Property: PropertyTrueRejections, Promise: 5, Description: "The guard that a rejection names really failed"},
 }
 
 // Violation is a counterexample to a property.

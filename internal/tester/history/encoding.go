@@ -96,9 +96,13 @@ func (record *Record) readAnswer(r *codec.Reader) {
 	}
 }
 
-// appendAttempt stores the hash relative to that of the answer, so that it usually takes one byte.
-func appendAttempt(buffer []byte, attempt *Attempt, answerHash uint64) []byte {
-	buffer = appendEntries(codec.AppendUint(buffer, attempt.Hash^answerHash), attempt.Reads)
+// appendAttempt stores the hash relative to that of a final answer, so that it usually takes one byte.
+func appendAttempt(buffer []byte, attempt *Attempt, answer *kv.Outcome) []byte {
+	hash := attempt.Hash
+	if answer.Status.IsFinal() {
+		hash ^= answer.RequestHash
+	}
+	buffer = appendEntries(codec.AppendUint(buffer, hash), attempt.Reads)
 	buffer = codec.AppendCount(buffer, len(attempt.Operations))
 	for index := range attempt.Operations {
 		buffer = appendOperation(buffer, &attempt.Operations[index])

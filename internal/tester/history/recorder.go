@@ -102,7 +102,7 @@ func (r *Recorder) RecordCommit(call *Commit) {
 	}
 	buffer := appendAnswer(r.beginCall(KindCommit, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
 	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), 1)
-	r.store(appendAttempt(buffer, &attempt, call.Outcome.RequestHash))
+	r.store(appendAttempt(buffer, &attempt, &call.Outcome))
 }
 
 // RecordTransact records a call of Transact.
@@ -110,7 +110,7 @@ func (r *Recorder) RecordTransact(call *Transact) {
 	buffer := appendAnswer(r.beginCall(KindTransact, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
 	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), len(call.Attempts))
 	for index := range call.Attempts {
-		buffer = appendAttempt(buffer, &call.Attempts[index], call.Outcome.RequestHash)
+		buffer = appendAttempt(buffer, &call.Attempts[index], &call.Outcome)
 	}
 	r.store(buffer)
 }

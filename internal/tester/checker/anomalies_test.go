@@ -1,0 +1,269 @@
+package checker
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// anomaly is an invalid history. It must violate exactly the expected properties, and a
+// counterexample must contain expectedText.
+type anomaly struct {
+	name         string
+	expected     []Property
+	expectedText string
+	build        func(b *builder)
+}
+
+var purchase = []kv.Operation{kv.Add("seat", -1), kv.AddOrCreate("sold", 1, 0, math.MaxInt64)}
+
+var serializabilityAnomalies = []anomaly{
+	{"stale read with a later timestamp", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+		b.addTransfer()
+		b.addRead(30, 40, 11, beforeDebit)
+	}},
+	{"stale read with an earlier timestamp", []Property{PropertyRealTimeOrder, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+		b.addTransfer()
+		b.addRead(30, 40, 9, beforeDebit)
+	}},
+	{"stale read after a duplicate answer", []Property{PropertyRealTimeOrder}, "duplicate", func(b *builder) {
+		b.addCommit(10, 90, "t", newCommitted(10), transfer...)
+		b.addCommit(15, 20, "t", newRecorded(newCommitted(10), transfer...), transfer...)
+		b.addRead(30, 40, 9, beforeDebit)
+		b.setFinalRows(afterDebit, afterCredit)
+	}},
+	{"read from the future", []Property{PropertyRealTimeOrder, PropertyHintFreeOrder}, "read", func(b *builder) {
+		b.addRead(2, 3, 11, afterDebit)
+		b.addTransfer()
+	}},
+	{"fractured read", []Property{PropertySerializability, PropertyHintFreeOrder}, "wallet/1", func(b *builder) {
+		b.addTransfer()
+		b.addRead(10, 20, 11, afterDebit, beforeCredit)
+	}},
+	{"dirty read of a rejected transaction", []Property{PropertySerializability, PropertyHintFreeOrder}, "wallet/0", func(b *builder) {
+		b.addCommit(10, 20, "t", newRejected(10, kv.FailureBelowMinimum, 1, "seat"), kv.Add("wallet/0", -30), kv.Add("seat", -2))
+		b.addRead(10, 20, 11, afterDebit)
+	}},
+	{"write skew", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "x"}}, kv.Put("y", []byte("1")))
+		b.addTransact(10, 20, "b", newCommitted(11), []kv.Entry{{Key: "y"}}, kv.Put("x", []byte("1")))
+		b.setFinalRows(kv.Entry{Key: "x", Row: newBytes("1", 11)}, kv.Entry{Key: "y", Row: newBytes("1", 10)})
+	}},
+	{"write skew hidden by equal timestamps", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "x"}}, kv.Put("y", nil))
+		b.addTransact(10, 20, "b", newCommitted(10), []kv.Entry{{Key: "y"}}, kv.Put("x", nil))
+		b.setFinalRows(kv.Entry{Key: "x", Row: newBytes("", 10)}, kv.Entry{Key: "y", Row: newBytes("", 10)})
+	}},
+	{"lost list append", []Property{PropertySerializability, PropertyHintFreeOrder, PropertyListAppend}, "read a value overwritten by", func(b *builder) {
+		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("a")))
+		b.addTransact(10, 20, "b", newCommitted(11), []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("b")))
+		b.setFinalRows(kv.Entry{Key: "list/0", Row: newBytes("b", 11)})
+	}},
+	{"stale list read", []Property{PropertyRealTimeOrder, PropertyHintFreeOrder, PropertyListAppend}, "completed before the invocation of", func(b *builder) {
+		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("a")))
+		b.addRead(30, 40, 5, kv.Entry{Key: "list/0"})
+		b.setFinalRows(kv.Entry{Key: "list/0", Row: newBytes("a", 10)})
+	}},
+	{"aborted list read", []Property{PropertySerializability, PropertyHintFreeOrder, PropertyListAppend}, "no committed transaction wrote", func(b *builder) {
+		b.addTransact(10, 20, "a", refusedOutcome, []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("a")))
+		b.addRead(30, 40, 11, kv.Entry{Key: "list/0", Row: newBytes("a", 10)})
+	}},
+	{"wrong version", []Property{PropertySerializability, PropertyHintFreeOrder}, "version 0+2", func(b *builder) {
+		b.addTransfer()
+		b.addRead(30, 40, 11, kv.Entry{Key: "wallet/0", Row: newCounter(70, 0, 2)})
+	}},
+	{"initial version changes", []Property{PropertySerializability, PropertyHintFreeOrder}, "version 8+0", func(b *builder) {
+		b.addRead(10, 20, 10, kv.Entry{Key: "seat", Row: newCounter(1, 7, 0)})
+		b.addRead(30, 40, 11, kv.Entry{Key: "seat", Row: newCounter(1, 8, 0)})
+	}},
+	{"ignored check", []Property{PropertySerializability, PropertyHintFreeOrder}, "check_absent seat", func(b *builder) {
+		b.addCommit(10, 20, "t", newCommitted(10), kv.CheckAbsent("seat"))
+	}},
+	{"bounds exclude the value", []Property{PropertySerializability, PropertyHintFreeOrder}, "80..100", func(b *builder) {
+		b.addTransfer()
+		b.addBounds(30, 40, "wallet/0", false, kv.Bounds{MayBeCounter: true, Lowest: 80, Highest: 100, Timestamp: 11})
+	}},
+	{"scan omits an acknowledged insert", []Property{PropertyScans}, "scanned row: absent", func(b *builder) {
+		b.addScan(30, 40, "un")
+	}},
+	{"scan omits an acknowledged addition", []Property{PropertyScans}, "wallet/1", func(b *builder) {
+		b.addTransfer()
+		b.addScan(30, 40, "wallet/", afterDebit, beforeCredit)
+	}},
+	{"scan shows a later addition", []Property{PropertyScans}, "wallet/0", func(b *builder) {
+		b.addTransfer()
+		b.addScan(2, 3, "wallet/", afterDebit, beforeCredit)
+	}},
+	{"scan shows an uncommitted row", []Property{PropertyScans}, "phantom", func(b *builder) {
+		b.addScan(30, 40, "p", kv.Entry{Key: "phantom", Row: newBytes("1", 5)})
+	}},
+	{"scan out of order", []Property{PropertyScans}, `after "wallet/1"`, func(b *builder) {
+		b.addScan(30, 40, "wallet/", beforeCredit, beforeDebit)
+	}},
+}
+
+var stateAnomalies = []anomaly{
+	{"partial commit", []Property{PropertyAtomicity, PropertyConservation, PropertyHintFreeOrder}, `may have been lost: 0.010000s to 0.020000s: transaction "t"`, func(b *builder) {
+		b.addTransfer()
+		b.setFinalRows(beforeCredit)
+	}},
+	{"lost commit", []Property{PropertyAtomicity, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+		b.addCommit(10, 20, "t", newCommitted(10), transfer...)
+	}},
+	{"double charge", []Property{PropertyAtomicity, PropertyConservation, PropertyHintFreeOrder}, "may have been applied twice", func(b *builder) {
+		b.addTransfer()
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(40, 0, 2)})
+	}},
+	{"effect of a refused request", []Property{PropertyAtomicity}, "wallet/0", func(b *builder) {
+		b.addCommit(10, 20, "t", refusedOutcome, transfer...)
+		b.setFinalRows(afterDebit, afterCredit)
+	}},
+	{"lost initial row", []Property{PropertyAtomicity, PropertyConservation}, `starting with "wallet/1"`, func(b *builder) {
+		delete(b.finalRows, "wallet/1")
+	}},
+	{"row that nothing wrote", []Property{PropertyAtomicity}, "phantom", func(b *builder) {
+		b.setFinalRows(kv.Entry{Key: "phantom", Row: newBytes("a value longer than a digest", 5)})
+	}},
+	{"oversold seat", []Property{PropertyCounterBounds, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+		b.addCommit(10, 20, "a", newCommitted(10), purchase...)
+		b.addCommit(10, 20, "b", newCommitted(11), purchase...)
+		b.setFinalRows(kv.Entry{Key: "seat", Row: newCounter(-1, 0, 2)}, kv.Entry{Key: "sold", Row: newCounter(2, 10, 1)})
+	}},
+	{"overflow", []Property{PropertyCounterBounds, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+		b.addCommit(10, 20, "t", newCommitted(10), kv.Add("seat", math.MaxInt64))
+	}},
+	{"undeclared inflow", []Property{PropertyConservation}, "money is 205, which is +5", func(b *builder) {
+		b.addCommit(10, 20, "t", newCommitted(10), kv.Add("wallet/0", 5))
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(105, 0, 1)})
+	}},
+	{"sold out for reserved units", []Property{PropertyTrueRejections, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+		b.addCommit(10, 20, "a", refusedOutcome, purchase...)
+		b.addCommit(12, 14, "b", newRejected(10, kv.FailureBelowMinimum, 0, "seat"), purchase...)
+	}},
+	{"rejection for another reason", []Property{PropertyTrueRejections, PropertyHintFreeOrder}, "row_absent", func(b *builder) {
+		b.addCommit(10, 20, "t", newRejected(10, kv.FailureRowAbsent, 0, "seat"), kv.Add("seat", -2))
+	}},
+	{"rejection names no operation", []Property{PropertyTrueRejections}, "does not have", func(b *builder) {
+		b.addCommit(10, 20, "t", newRejected(10, kv.FailureBelowMinimum, 1, "seat"), kv.Add("seat", -2))
+	}},
+	{"rejection based on a stale read", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "u"`, func(b *builder) {
+		b.addTransfer()
+		b.addTransact(30, 40, "u", newRejected(11, kv.FailureBelowMinimum, 0, "wallet/1"), []kv.Entry{beforeCredit}, kv.PutCounter("wallet/1", -20, 0, math.MaxInt64))
+	}},
+	{"leftover reservation", []Property{PropertyLockRelease, PropertyHintFreeOrder}, "0..1", func(b *builder) {
+		b.addBounds(30, 40, "seat", true, kv.Bounds{MayBeCounter: true, Highest: 1, Timestamp: 11})
+	}},
+	{"leftover lock", []Property{PropertyLockRelease}, "node 3.1 has 2 locks", func(b *builder) {
+		b.AddAudit(history.Audit{Shard: 3, Replica: 1, LockCount: 2})
+	}},
+	{"diverged replica", []Property{PropertyReplicaAgreement}, "node 3.2", func(b *builder) {
+		for replica, digest := range []string{"a", "a", "b"} {
+			b.AddAudit(history.Audit{Shard: 3, Replica: replica, AppliedIndex: 9, Digest: digest})
+		}
+	}},
+	{"backup with half a transaction", []Property{PropertyBackups}, "wallet/0", func(b *builder) {
+		rows := maps.Clone(b.finalRows)
+		rows["wallet/0"] = afterDebit.Row
+		b.addBackup(5, 9, rows)
+		b.addTransfer()
+	}},
+	{"backup without an outcome row", []Property{PropertyBackups}, "is missing from", func(b *builder) {
+		b.addTransfer()
+		b.addBackup(5, 10, b.finalRows)
+	}},
+	{"backup omits an acknowledged commit", []Property{PropertyBackups}, "before the backup began", func(b *builder) {
+		b.addBackup(30, 9, b.finalRows)
+		b.addTransfer()
+	}},
+}
+
+var outcomeAnomalies = []anomaly{
+	{"executed twice", []Property{PropertyAtMostOnce}, "executed 2 times", func(b *builder) {
+		b.addTransfer()
+		b.addCommit(30, 40, "t", newCommitted(11), transfer...)
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(40, 0, 2)}, kv.Entry{Key: "wallet/1", Row: newCounter(160, 0, 2)})
+	}},
+	{"other operations without a mismatch error", []Property{PropertyAtMostOnce}, "without a mismatch error", func(b *builder) {
+		b.addTransfer()
+		b.addCommit(30, 40, "t", newRecorded(newCommitted(10), transfer...), purchase...)
+	}},
+	{"mismatch error for the same operations", []Property{PropertyAtMostOnce}, "mismatch error for the recorded", func(b *builder) {
+		b.addTransfer()
+		b.recorder.RecordCommit(&history.Commit{Interval: newInterval(30, 40), TransactionID: "t", Operations: transfer, IsMismatch: true, Outcome: newRecorded(newCommitted(10), transfer...)})
+	}},
+	{"commit that nobody sent", []Property{PropertyAtMostOnce}, "no client sent", func(b *builder) {
+		b.addQuery(30, 40, "t", false, newRecorded(newCommitted(10), transfer...))
+	}},
+	{"commit after an abort", []Property{PropertyFinalOutcomes}, "disagree", func(b *builder) {
+		b.addQuery(2, 3, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+		b.addTransfer()
+	}},
+	{"forgotten outcome", []Property{PropertyFinalOutcomes}, "not_found", func(b *builder) {
+		b.addTransfer()
+		b.addQuery(30, 40, "t", false, kv.Outcome{Status: kv.StatusNotFound})
+	}},
+	{"abort without a resolution", []Property{PropertyFinalOutcomes}, "never called", func(b *builder) {
+		b.addCommit(10, 20, "t", kv.Outcome{Status: kv.StatusAborted, Timestamp: 5}, transfer...)
+	}},
+	{"refused request commits", []Property{PropertyRefusals}, "refused (overloaded)", func(b *builder) {
+		b.addCommit(10, 20, "t", refusedOutcome, transfer...)
+		b.addQuery(30, 40, "t", false, newRecorded(newCommitted(10), transfer...))
+		b.setFinalRows(afterDebit, afterCredit)
+	}},
+	{"slow resolution", []Property{PropertyResolution}, "active fault: partition zone:1", func(b *builder) {
+		b.AddFault(history.Fault{Kind: "partition", Target: "zone:1", End: 5 * time.Second})
+		b.AddFault(history.Fault{Kind: ClockSkewKind, End: time.Minute})
+		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
+		b.addQuery(30, 8000, "t", true, unknownOutcome)
+		b.addQuery(8100, 15001, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+	}},
+}
+
+func getViolatedProperties(result *Result) []Property {
+	var violated []Property
+	for _, property := range result.Properties {
+		if property.Verdict == VerdictFail {
+			violated = append(violated, property.Property)
+		}
+	}
+	return violated
+}
+
+func TestEveryAnomalyIsReported(t *testing.T) {
+	var isCovered [propertyCount]bool
+	for _, c := range slices.Concat(serializabilityAnomalies, stateAnomalies, outcomeAnomalies) {
+		t.Run(c.name, func(t *testing.T) {
+			b := newBuilder(history.Config{})
+			c.build(b)
+			result := Check(b.finishHistory(), Options{CrossCheck: true})
+			expected := slices.Sorted(slices.Values(c.expected))
+			if actual := getViolatedProperties(result); result.Verdict != VerdictFail || !slices.Equal(actual, expected) {
+				t.Fatalf("violated properties are %v, expected %v; %v", actual, expected, result.Err())
+			}
+			if text := result.Err().Error(); !strings.Contains(text, c.expectedText) {
+				t.Errorf("counterexample lacks %q:\n%s", c.expectedText, text)
+			}
+		})
+		for _, property := range c.expected {
+			isCovered[property] = true
+		}
+	}
+	if index := slices.Index(isCovered[:], false); index >= 0 {
+		t.Errorf("no anomaly violates property %v", Property(index))
+	}
+}
+
+func TestStaleReadIsFoundWithoutMinTimestamp(t *testing.T) {
+	b := newBuilder(history.Config{OmitsMinTimestamp: true})
+	b.addTransfer()
+	b.addRead(30, 40, 9, beforeDebit)
+	if actual := getViolatedProperties(Check(b.finishHistory(), Options{})); !slices.Equal(actual, []Property{PropertyHintFreeOrder}) {
+		t.Errorf("violated properties are %v, expected only %v", actual, PropertyHintFreeOrder)
+	}
+}

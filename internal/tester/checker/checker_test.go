@@ -1,0 +1,173 @@
+package checker
+
+import (
+	"maps"
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+var validHistories = map[string]func(b *builder){
+	"concurrent read on either side": func(b *builder) {
+		b.addTransfer()
+		b.addRead(10, 20, 9, beforeDebit, beforeCredit)
+		b.addRead(10, 20, 11, afterDebit, afterCredit)
+	},
+	"unknown that committed": func(b *builder) {
+		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
+		b.addRead(30, 40, 9, beforeDebit)
+		b.addQuery(41, 42, "t", false, kv.Outcome{Status: kv.StatusPending})
+		b.addQuery(50, 60, "t", true, newRecorded(newCommitted(10), transfer...))
+		b.setFinalRows(afterDebit, afterCredit)
+	},
+	"unknown that aborted": func(b *builder) {
+		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
+		b.addQuery(50, 60, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+		b.addCommit(70, 80, "t", kv.Outcome{Status: kv.StatusAborted, Timestamp: 5, IsDuplicate: true}, transfer...)
+	},
+	"retry after a refusal, then a mismatch": func(b *builder) {
+		b.addCommit(2, 3, "t", refusedOutcome, transfer...)
+		b.addTransfer()
+		b.recorder.RecordCommit(&history.Commit{Interval: newInterval(30, 40), TransactionID: "t", Operations: purchase, IsMismatch: true, Outcome: newRecorded(newCommitted(10), transfer...)})
+	},
+	"earlier attempt with provisional reads, and a read without a version": func(b *builder) {
+		b.addTransfer()
+		b.recorder.RecordTransact(&history.Transact{
+			Interval: newInterval(5, 40), TransactionID: "u", Outcome: kv.Outcome{Status: kv.StatusCommitted, Timestamp: 11, RequestHash: 2},
+			Attempts: []history.Attempt{
+				{Hash: 1, Reads: []kv.Entry{afterDebit, beforeCredit}, Operations: purchase},
+				{Hash: 2, Reads: []kv.Entry{{Key: "wallet/0", Row: newCounter(70, 0, 0)}}},
+			},
+		})
+	},
+	"declared inflow counts once": func(b *builder) {
+		operations := []kv.Operation{kv.Add("wallet/0", 5)}
+		for _, outcome := range []kv.Outcome{unknownOutcome, newRecorded(newCommitted(10), operations...), newRecorded(newCommitted(10), operations...)} {
+			b.recorder.RecordCommit(&history.Commit{Interval: newInterval(10, 20), TransactionID: "t", Operations: operations, Outcome: outcome, Inflow: history.Assets{Money: 5}})
+		}
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(105, 0, 1)})
+	},
+	"rejection names a later operation on the failing key": func(b *builder) {
+		b.addCommit(10, 20, "t", newRejected(10, kv.FailureBelowMinimum, 1, "seat"), kv.Add("seat", -2), kv.Add("seat", -1))
+	},
+	"scan sees the later of two concurrent additions": func(b *builder) {
+		b.addCommit(10, 50, "a", newCommitted(10), kv.Add("wallet/0", -1), kv.Add("wallet/1", 1))
+		b.addCommit(10, 50, "b", newCommitted(11), transfer...)
+		b.addScan(20, 30, "wallet/", afterDebit, beforeCredit)
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(69, 0, 2)}, kv.Entry{Key: "wallet/1", Row: newCounter(131, 0, 2)})
+	},
+	"backups before and at a commit": func(b *builder) {
+		b.addBackup(5, 9, maps.Clone(b.finalRows))
+		b.addTransfer()
+		b.addBackup(5, 10, b.finalRows)
+		b.recorder.RecordBackupOutcome(10, "t", new(newRecorded(newCommitted(10), transfer...)))
+	},
+	"listed initial row overrides its range": func(b *builder) {
+		b.recorder.RecordInitialRow("wallet/1", newCounter(math.MaxInt32, 0, 0))
+		b.setFinalRows(kv.Entry{Key: "wallet/1", Row: newCounter(math.MaxInt32, 77, 0)})
+	},
+}
+
+func TestValidHistoriesPass(t *testing.T) {
+	for name, build := range validHistories {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder(history.Config{})
+			build(b)
+			if err := Check(b.finishHistory(), Options{CrossCheck: true}).Err(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestIncompleteRunsAreInconclusive(t *testing.T) {
+	incompleteRuns := map[string]func(b *builder) *history.History{
+		"never resolved": func(b *builder) *history.History {
+			b.addCommit(10, 20, "t", unknownOutcome, transfer...)
+			return b.finishHistory()
+		},
+		"did not take effect": func(b *builder) *history.History {
+			b.AddFault(history.Fault{Kind: "kill", Error: "no running node"})
+			return b.finishHistory()
+		},
+		"only 1 of the 3 replicas": func(b *builder) *history.History {
+			b.AddAudit(history.Audit{})
+			return b.finishHistory()
+		},
+		"final state was not recorded": func(b *builder) *history.History { return b.History },
+		"no transaction committed": func(*builder) *history.History {
+			empty := history.New(history.Config{})
+			empty.MarkFinalStateComplete()
+			return empty
+		},
+		"needs one generator": func(b *builder) *history.History {
+			return history.Merge(b.finishHistory(), history.New(history.Config{OmitsMinTimestamp: true}))
+		},
+	}
+	for reason, build := range incompleteRuns {
+		result := Check(build(newBuilder(history.Config{})), Options{})
+		if result.Verdict != VerdictInconclusive || !strings.Contains(result.Err().Error(), reason) {
+			t.Errorf("result is %v, expected inconclusive because of %q", result.Err(), reason)
+		}
+	}
+}
+
+func TestResolutionTimeExcludesFaultsAndClientPauses(t *testing.T) {
+	b := newBuilder(history.Config{})
+	b.AddFault(history.Fault{Kind: "partition", End: 20 * time.Second})
+	b.AddFault(history.Fault{Kind: "kill", Start: 15 * time.Second, End: 30 * time.Second})
+	b.addCommit(10, 20, "t", unknownOutcome, transfer...)
+	b.addQuery(30, 31000, "t", true, unknownOutcome)
+	b.addQuery(31100, 32000, "t", true, unknownOutcome)
+	b.addQuery(90000, 90005, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+	result := Check(b.finishHistory(), Options{})
+	if result.Err() != nil || result.MaxResolveAfterHeal != 2*time.Second {
+		t.Errorf("MaxResolveAfterHeal is %v with error %v, expected 2s", result.MaxResolveAfterHeal, result.Err())
+	}
+}
+
+func TestRealTimeOrderHoldsOnlyWithinAGenerator(t *testing.T) {
+	first, second := newBuilder(history.Config{}), &builder{History: history.New(history.Config{})}
+	second.recorder = second.NewRecorder()
+	first.addTransfer()
+	second.addRead(30, 40, 9, beforeDebit)
+	if err := Check(history.Merge(first.finishHistory(), second.History), Options{}).Err(); err != nil {
+		t.Fatal(err)
+	}
+	second.addRead(50, 60, 8, beforeDebit)
+	if result := Check(history.Merge(first.History, second.History), Options{}); result.Properties[PropertyRealTimeOrder].ViolationCount != 1 {
+		t.Errorf("result is %v, expected one violation of real-time order", result.Err())
+	}
+}
+
+func TestCollidingNamesAreSeparated(t *testing.T) {
+	b := newBuilder(history.Config{})
+	b.addTransfer()
+	c := newCheck(b.finishHistory(), Options{})
+	var events []event
+	w := c.workers[0]
+	collide := grouping{kinds: stepKinds | history.RowKinds, emit: (*worker).emitKeyEvents, visit: (*worker).replayKey}
+	(&partitioning{grouping: collide, partitionCount: 1, stripeCounts: make([][]int, 1)}).visitStripe(w, 0, func(_ int, e event) {
+		e.hash = 0
+		events = append(events, e)
+	})
+	collide.visitPartition(w, events)
+	if w.violationCounts != [propertyCount]int64{} || w.checkedCounts[PropertyAtomicity] != 4 {
+		t.Errorf("violations are %v with %d keys compared, expected none with 4", w.violations, w.checkedCounts[PropertyAtomicity])
+	}
+}
+
+func TestResultDoesNotDependOnWorkersOrRounds(t *testing.T) {
+	recorded := generateRandomHistory(randomConfig{seed: 1, callCount: 30000, keyCount: 3000, corruptionPeriod: 500})
+	expected := Check(recorded, Options{WorkerCount: 1})
+	c := newCheck(recorded, Options{WorkerCount: 5})
+	c.maxEventCount = 10000
+	if actual := c.run(Options{}); expected.Verdict != VerdictFail || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("result with 5 workers and several rounds is\n%+v\nexpected the failure\n%+v", actual, expected)
+	}
+}

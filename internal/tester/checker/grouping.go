@@ -1,0 +1,178 @@
+package checker
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+)
+
+const (
+	recordsPerPartition = 4096
+	maxPartitionCount   = 2048
+	stripesPerWorker    = 4
+	itemBits            = 16
+)
+
+// event says that one item of a record concerns the key or transaction ID with hash.
+type event struct {
+	hash, timestamp uint64
+	// location is the record's position, followed by itemBits bits of item index.
+	location uint64
+}
+
+func (e event) getPosition() history.Position { return history.Position(e.location >> itemBits) }
+
+func (e event) getItem() int { return int(e.location % (1 << itemBits)) }
+
+func compareEvents(a, b event) int {
+	switch {
+	case a.hash != b.hash:
+		return cmp.Compare(a.hash, b.hash)
+	case a.timestamp != b.timestamp:
+		return cmp.Compare(a.timestamp, b.timestamp)
+	}
+	return cmp.Compare(a.location, b.location)
+}
+
+// emitter receives the events of the current record.
+type emitter func(name string, timestamp uint64, item int)
+
+// grouping is a parallel group-by over the history.
+type grouping struct {
+	kinds history.KindSet
+	// emit produces the events of w.record. It runs several times for each record.
+	emit func(w *worker, emit emitter)
+	// visit processes the events that have the name of the first, in serial order. It returns the
+	// others, which share only its hash.
+	visit func(w *worker, events []event) (collisions []event)
+}
+
+// runTasks calls task once for each index below taskCount, on any worker.
+func (c *check) runTasks(taskCount int, task func(w *worker, index int)) {
+	var nextIndex atomic.Int64
+	runWorker := func(w *worker) {
+		for index := nextIndex.Add(1) - 1; index < int64(taskCount); index = nextIndex.Add(1) - 1 {
+			task(w, int(index))
+		}
+	}
+	var group sync.WaitGroup
+	for _, w := range c.workers[1:] {
+		group.Go(func() { runWorker(w) })
+	}
+	runWorker(c.workers[0])
+	group.Wait()
+}
+
+// collectRecords concatenates, in the order of the history, what appendItems returns for each
+// w.record of kinds.
+func collectRecords[T any](c *check, kinds history.KindSet, appendItems func(w *worker, items []T) []T) []T {
+	chunkItems := make([][]T, c.history.GetChunkCount())
+	c.runTasks(len(chunkItems), func(w *worker, chunkIndex int) {
+		c.history.VisitChunk(chunkIndex, kinds, &w.record, func() {
+			chunkItems[chunkIndex] = appendItems(w, chunkItems[chunkIndex])
+		})
+	})
+	return slices.Concat(chunkItems...)
+}
+
+// partitioning is a counting sort of events by ranges of their hash. The chunks are divided into
+// stripes, and each stripe writes its own part of every partition, so that no locks are needed.
+type partitioning struct {
+	grouping
+	partitionCount int
+	// stripeCounts has the number of events of each stripe in each partition.
+	stripeCounts [][]int
+}
+
+// groupEvents runs g. If the events exceed maxEventCount it takes several rounds, each of which
+// reads the history again and keeps a range of partitions.
+func (c *check) groupEvents(g grouping) {
+	p := partitioning{
+		grouping:       g,
+		partitionCount: min(1+c.history.GetRecordCount()/recordsPerPartition, maxPartitionCount),
+		stripeCounts:   make([][]int, min(stripesPerWorker*len(c.workers), c.history.GetChunkCount())),
+	}
+	c.runTasks(len(p.stripeCounts), func(w *worker, stripe int) {
+		counts := make([]int, p.partitionCount)
+		p.visitStripe(w, stripe, func(partition int, _ event) { counts[partition]++ })
+		p.stripeCounts[stripe] = counts
+	})
+	starts := p.getPartitionStarts()
+	for first, end := 0, 0; first < p.partitionCount; first = end {
+		for end = first + 1; end < p.partitionCount && starts[end+1]-starts[first] <= c.maxEventCount; {
+			end++
+		}
+		c.runRound(&p, first, starts[first:end+1])
+	}
+}
+
+func (p *partitioning) visitStripe(w *worker, stripe int, visit func(partition int, e event)) {
+	emit := func(name string, timestamp uint64, item int) {
+		hash := xxhash.Sum64String(name)
+		partition, _ := bits.Mul64(hash, uint64(p.partitionCount))
+		visit(int(partition), event{hash: hash, timestamp: timestamp, location: uint64(w.record.Position)<<itemBits | uint64(item)})
+	}
+	for chunkIndex := stripe; chunkIndex < w.history.GetChunkCount(); chunkIndex += len(p.stripeCounts) {
+		w.history.VisitChunk(chunkIndex, p.kinds, &w.record, func() { p.emit(w, emit) })
+	}
+}
+
+// getPartitionStarts returns the number of events before each partition, and then the total.
+func (p *partitioning) getPartitionStarts() []int {
+	starts := make([]int, p.partitionCount+1)
+	for partition := range p.partitionCount {
+		starts[partition+1] = starts[partition]
+		for _, counts := range p.stripeCounts {
+			starts[partition+1] += counts[partition]
+		}
+	}
+	return starts
+}
+
+// runRound processes the partitions from first, whose boundaries are starts.
+func (c *check) runRound(p *partitioning, first int, starts []int) {
+	partitionCount := len(starts) - 1
+	if eventCount := starts[partitionCount] - starts[0]; eventCount > len(c.events) {
+		c.events = make([]event, eventCount)
+	}
+	c.runTasks(len(p.stripeCounts), func(w *worker, stripe int) {
+		cursors := make([]int, partitionCount)
+		for index := range cursors {
+			cursors[index] = starts[index] - starts[0]
+			for _, counts := range p.stripeCounts[:stripe] {
+				cursors[index] += counts[first+index]
+			}
+		}
+		p.visitStripe(w, stripe, func(partition int, e event) {
+			if index := partition - first; index >= 0 && index < partitionCount {
+				c.events[cursors[index]] = e
+				cursors[index]++
+			}
+		})
+	})
+	partitions := make([][]event, partitionCount)
+	for index := range partitions {
+		partitions[index] = c.events[starts[index]-starts[0] : starts[index+1]-starts[0]]
+	}
+	// The partitions of hot keys start first, so that they do not finish alone.
+	slices.SortFunc(partitions, func(a, b []event) int { return len(b) - len(a) })
+	c.runTasks(partitionCount, func(w *worker, index int) { p.visitPartition(w, partitions[index]) })
+}
+
+func (g *grouping) visitPartition(w *worker, events []event) {
+	slices.SortFunc(events, compareEvents)
+	for start, end := 0, 0; start < len(events); start = end {
+		for end < len(events) && events[end].hash == events[start].hash {
+			end++
+		}
+		for group := events[start:end]; len(group) > 0; {
+			group = g.visit(w, group)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package checker
+
+import (
+	"fmt"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+)
+
+// initialRange is a parsed history.InitialRange.
+type initialRange struct {
+	pattern *history.KeyPattern
+	row     history.Row
+	assets  history.Assets
+	// seenBits has one bit per key, which is set once the key has been replayed.
+	seenBits []atomic.Uint64
+}
+
+func newInitialRanges(descriptions []history.InitialRange) []*initialRange {
+	var ranges []*initialRange
+	for _, description := range descriptions {
+		pattern, err := history.ParseKeyPattern(description.KeyFormat, description.Counts)
+		if err != nil {
+			panic(fmt.Sprintf("history has an initial range that was not validated: %v", err))
+		}
+		ranges = append(ranges, &initialRange{
+			pattern: pattern, row: description.Row, assets: description.Assets,
+			seenBits: make([]atomic.Uint64, (pattern.KeyCount+63)/64),
+		})
+	}
+	return ranges
+}
+
+func (c *check) findInitialRange(key string) (initial *initialRange, index int) {
+	for _, candidate := range c.initialRanges {
+		if index, found := candidate.pattern.FindIndex(key); found {
+			return candidate, index
+		}
+	}
+	return nil, 0
+}
+
+func (r *initialRange) markSeen(index int) { r.seenBits[index/64].Or(1 << (index % 64)) }
+
+// checkUnseenInitialRows reports the rows of initial ranges that no record mentions. The final
+// state lacks them, although nothing deleted them.
+func (w *worker) checkUnseenInitialRows() {
+	for _, initial := range w.initialRanges {
+		missingCount, firstIndex := initial.pattern.KeyCount, -1
+		for wordIndex := range initial.seenBits {
+			word := initial.seenBits[wordIndex].Load()
+			missingCount -= bits.OnesCount64(word)
+			if firstIndex < 0 && ^word != 0 {
+				firstIndex = wordIndex*64 + bits.TrailingZeros64(^word)
+			}
+		}
+		if missingCount > 0 {
+			w.reportFinal(PropertyAtomicity, "the final state lacks %d initial rows that nothing wrote, starting with %q", missingCount, initial.pattern.FormatKey(firstIndex))
+		}
+	}
+}
+
+// listedRows are the initial or the final rows that have their own record.
+type listedRows map[string]history.Row
+
+// loadListedRows returns the rows of kind for which isSelected is true.
+func (c *check) loadListedRows(kind history.Kind, isSelected func(key string) bool) listedRows {
+	rows := make(listedRows)
+	for _, entry := range collectRecords(c, 1<<kind, func(w *worker, entries []history.Entry) []history.Entry {
+		if isSelected(w.record.Entries[0].Key) {
+			return append(entries, w.record.Entries[0])
+		}
+		return entries
+	}) {
+		rows[entry.Key] = entry.Row
+	}
+	return rows
+}
+
+// getInitialRow returns the row at key before the run, given the listed initial rows.
+func (c *check) getInitialRow(listed listedRows, key string) history.Row {
+	row, isListed := listed[key]
+	if initial, _ := c.findInitialRange(key); initial != nil && !isListed {
+		return initial.row
+	}
+	return row
+}

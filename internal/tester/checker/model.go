@@ -1,0 +1,196 @@
+package checker
+
+import (
+	"math"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// This file is the sequential model of one row. It is written from the documented behaviour, and
+// deliberately does not call kv.Row.Apply.
+//
+// The version timestamp of an initial row is 0, which means unknown. The first observation fixes it.
+
+// discrepancy is a way in which a step can contradict the model.
+type discrepancy struct {
+	property    Property
+	explanation string
+}
+
+var (
+	wrongRead       = &discrepancy{PropertySerializability, "a read differs from the row in the serial order"}
+	wrongBounds     = &discrepancy{PropertySerializability, "the bounds exclude the row in the serial order"}
+	inexactBounds   = &discrepancy{PropertyLockRelease, "the bounds are not exact although the cluster is idle"}
+	ignoredGuard    = &discrepancy{PropertySerializability, "a transaction committed although its guard fails in the serial order"}
+	exceededBound   = &discrepancy{PropertyCounterBounds, "a transaction committed although it takes the counter outside its bounds"}
+	falseRejection  = &discrepancy{PropertyTrueRejections, "a transaction was rejected although its guard holds in the serial order"}
+	wrongRejection  = &discrepancy{PropertyTrueRejections, "a transaction was rejected for a reason other than the true one"}
+	wrongFinalRow   = &discrepancy{PropertyAtomicity, "the final row differs from the result of the committed transactions"}
+	wrongBackupRow  = &discrepancy{PropertyBackups, "the backup differs from the row at its timestamp"}
+	impossibleScan  = &discrepancy{PropertyScans, "a scan shows a state that the row could not have had while it ran"}
+	ambiguousRecord = &discrepancy{PropertyAtomicity, "the row was listed twice with different contents"}
+)
+
+// apply executes on row the part of the step that concerns key. For a transaction that is every item
+// with key, and otherwise only item.
+func (s step) apply(key string, item int, row *history.Row) *discrepancy {
+	switch s.Kind {
+	case history.KindRead:
+		if !matchRow(row, s.Entries[item].Row) {
+			return wrongRead
+		}
+		return nil
+	case history.KindBounds:
+		return checkBounds(row, &s.Bounds[item].Bounds, s.IsIdle)
+	default:
+	}
+	for index := range s.request.Reads {
+		if read := &s.request.Reads[index]; read.Key == key && !matchTransactRead(row, read.Row) {
+			return wrongRead
+		}
+	}
+	if s.Outcome.Status == kv.StatusRejected {
+		return s.checkRejection(key, *row)
+	}
+	_, reason := applyOperations(row, key, s.request.Operations, s.Outcome.Timestamp, true)
+	switch reason {
+	case kv.FailureNone:
+		return nil
+	case kv.FailureBelowMinimum, kv.FailureAboveMaximum:
+		return exceededBound
+	default:
+		return ignoredGuard
+	}
+}
+
+// checkRejection requires that the named operation fails for the named reason, or that an earlier one
+// on its key fails: escrow can prove a failure without knowing which of them is the first.
+func (s step) checkRejection(key string, row history.Row) *discrepancy {
+	failure := &s.Outcome.Failure
+	if !isValidFailure(failure, s.request) || failure.Key != key {
+		return nil
+	}
+	index, reason := applyOperations(&row, key, s.request.Operations[:failure.OperationIndex+1], s.Outcome.Timestamp, false)
+	switch {
+	case reason == kv.FailureNone:
+		return falseRejection
+	case index == failure.OperationIndex && reason != failure.Reason:
+		return wrongRejection
+	}
+	return nil
+}
+
+func isValidFailure(failure *kv.Failure, request *history.Request) bool {
+	index := failure.OperationIndex
+	return index >= 0 && index < len(request.Operations) && request.Operations[index].Key == failure.Key
+}
+
+// applyOperations executes those operations that name key, up to the first that fails. isCommitted
+// says that a version check is evidence for the unknown version of an initial row.
+func applyOperations(row *history.Row, key string, operations []history.Operation, timestamp uint64, isCommitted bool) (int, kv.FailureReason) {
+	isWritten := false
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Key != key {
+			continue
+		}
+		if operation.Kind == kv.OperationCheckVersion && row.Kind != kv.RowAbsent {
+			if isCommitted && row.Version.Timestamp == 0 {
+				row.Version.Timestamp = operation.Version.Timestamp
+			}
+			if isWritten || row.Version != operation.Version {
+				return index, kv.FailureVersionMismatch
+			}
+		}
+		if reason := applyOperation(row, operation, timestamp); reason != kv.FailureNone {
+			return index, reason
+		}
+		isWritten = isWritten || operation.Kind.IsWrite()
+	}
+	return len(operations), kv.FailureNone
+}
+
+func applyOperation(row *history.Row, operation *history.Operation, timestamp uint64) kv.FailureReason {
+	exists, created := row.Kind != kv.RowAbsent, kv.Version{Timestamp: timestamp}
+	switch kind := operation.Kind; {
+	case kind == kv.OperationPut:
+		*row = history.Row{Kind: kv.RowBytes, Value: operation.Value, Version: created}
+	case kind == kv.OperationDelete:
+		*row = history.Row{}
+	case kind == kv.OperationPutCounter, operation.Create && !exists:
+		return storeCounter(row, history.Row{Kind: kv.RowCounter, Counter: operation.Number, Min: operation.Min, Max: operation.Max, Version: created})
+	case kind == kv.OperationCheckAbsent:
+		if exists {
+			return kv.FailureRowExists
+		}
+	case !exists:
+		return kv.FailureRowAbsent
+	case kind == kv.OperationAdd:
+		return addDelta(row, operation.Number)
+	}
+	return kv.FailureNone
+}
+
+func addDelta(row *history.Row, delta int64) kv.FailureReason {
+	switch {
+	case row.Kind != kv.RowCounter:
+		return kv.FailureNotCounter
+	case delta > 0 && row.Counter > math.MaxInt64-delta:
+		return kv.FailureAboveMaximum
+	case delta < 0 && row.Counter < math.MinInt64-delta:
+		return kv.FailureBelowMinimum
+	}
+	sum := *row
+	sum.Counter += delta
+	sum.Version.DeltaCount++
+	return storeCounter(row, sum)
+}
+
+func storeCounter(row *history.Row, counter history.Row) kv.FailureReason {
+	switch {
+	case counter.Counter < counter.Min:
+		return kv.FailureBelowMinimum
+	case counter.Counter > counter.Max:
+		return kv.FailureAboveMaximum
+	}
+	*row = counter
+	return kv.FailureNone
+}
+
+// matchRow reports whether observed equals row, and learns an unknown version timestamp from it.
+func matchRow(row *history.Row, observed history.Row) bool {
+	expected := *row
+	if expected.Version.Timestamp == 0 {
+		expected.Version.Timestamp = observed.Version.Timestamp
+	}
+	if expected != observed {
+		return false
+	}
+	*row = expected
+	return true
+}
+
+// matchTransactRead also accepts a row without a version, which the store hands on before its writer
+// has a timestamp.
+func matchTransactRead(row *history.Row, observed history.Row) bool {
+	if observed.Version == (kv.Version{}) {
+		observed.Version = row.Version
+	}
+	return matchRow(row, observed)
+}
+
+func checkBounds(row *history.Row, bounds *kv.Bounds, isIdle bool) *discrepancy {
+	isCovered, isExact := bounds.MayBeMissing, !bounds.MayBeCounter
+	if row.Kind == kv.RowCounter {
+		isCovered = bounds.MayBeCounter && bounds.Lowest <= row.Counter && row.Counter <= bounds.Highest
+		isExact = !bounds.MayBeMissing && bounds.Lowest == bounds.Highest
+	}
+	switch {
+	case !isCovered:
+		return wrongBounds
+	case isIdle && !isExact:
+		return inexactBounds
+	}
+	return nil
+}

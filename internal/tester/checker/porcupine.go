@@ -1,0 +1,197 @@
+package checker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+)
+
+// The search gives up at these limits. They are counts, not times, so that the verdict is repeatable.
+const (
+	maxSearchRecordCount     = 100_000
+	maxSearchTransitionCount = 500_000
+)
+
+// searchOperation is one operation for Porcupine: a step, one key of a bounds read, or a final row.
+// The store's timestamps serve only as the labels of versions.
+type searchOperation struct {
+	step  step
+	items []searchItem
+	// finalRow is set instead of step.
+	finalRow *history.Row
+	// hasSucceeded is true once the search has found a state that allows the operation.
+	hasSucceeded bool
+}
+
+type searchItem struct {
+	key  string
+	item int
+}
+
+// search is the hint-free check of a set of keys that no operation connects to any other key.
+type search struct {
+	operations []*searchOperation
+	// keyIndexes maps a key to its row in a state.
+	keyIndexes      map[string]int
+	initialState    []history.Row
+	transitionCount int
+	latestFailure   *searchOperation
+}
+
+// checkHintFreeOrder searches for a strictly serializable order. It returns an error if it gives up.
+func (w *worker) checkHintFreeOrder() error {
+	if recordCount := w.history.GetRecordCount(); recordCount > maxSearchRecordCount || w.metadata.GeneratorCount > 1 {
+		return fmt.Errorf("the search needs one generator and at most %d records, not %d and %d", maxSearchRecordCount, w.metadata.GeneratorCount, recordCount)
+	}
+	isAnyKey := func(string) bool { return true }
+	initialRows, finalRows := w.loadListedRows(history.KindInitialRow, isAnyKey), w.loadListedRows(history.KindFinalRow, isAnyKey)
+	for _, s := range splitSearches(w.collectSearchOperations()) {
+		for index, key := range slices.Sorted(maps.Keys(s.keyIndexes)) {
+			s.keyIndexes[key] = index
+			s.initialState = append(s.initialState, w.getInitialRow(initialRows, key))
+			if w.metadata.HasFinalState {
+				s.operations = append(s.operations, &searchOperation{items: []searchItem{{key: key}}, finalRow: new(finalRows[key])})
+			}
+		}
+		isValid := s.run()
+		if s.transitionCount > maxSearchTransitionCount {
+			return fmt.Errorf("the search gave up on %d operations after %d transitions", len(s.operations), maxSearchTransitionCount)
+		}
+		w.checkedCounts[PropertyHintFreeOrder] += int64(len(s.operations))
+		if !isValid {
+			w.reportSearch(s)
+		}
+	}
+	return nil
+}
+
+func (c *check) collectSearchOperations() []*searchOperation {
+	return collectRecords(c, stepKinds, func(w *worker, operations []*searchOperation) []*searchOperation {
+		if _, isStep := c.getStep(&w.record); !isStep {
+			return operations
+		}
+		s := c.readStep(w.record.Position)
+		var operation *searchOperation
+		s.visitItems(func(key string, _ uint64, item int) {
+			if operation == nil || s.Kind == history.KindBounds {
+				operation = &searchOperation{step: s}
+				operations = append(operations, operation)
+			}
+			if s.request == nil || !slices.ContainsFunc(operation.items, func(other searchItem) bool { return other.key == key }) {
+				operation.items = append(operation.items, searchItem{key: key, item: item})
+			}
+		})
+		return operations
+	})
+}
+
+// splitSearches groups operations by the connected components of their keys, using union-find.
+func splitSearches(operations []*searchOperation) []*search {
+	parents := make(map[string]string)
+	var findRoot func(key string) string
+	findRoot = func(key string) string {
+		if parent, found := parents[key]; found && parent != key {
+			parents[key] = findRoot(parent)
+			return parents[key]
+		}
+		return key
+	}
+	for _, operation := range operations {
+		for _, item := range operation.items {
+			parents[findRoot(item.key)] = findRoot(operation.items[0].key)
+		}
+	}
+	var searches []*search
+	rootSearches := make(map[string]*search)
+	for _, operation := range operations {
+		root := findRoot(operation.items[0].key)
+		if rootSearches[root] == nil {
+			rootSearches[root] = &search{keyIndexes: make(map[string]int)}
+			searches = append(searches, rootSearches[root])
+		}
+		s := rootSearches[root]
+		s.operations = append(s.operations, operation)
+		for _, item := range operation.items {
+			s.keyIndexes[item.key] = 0
+		}
+	}
+	return searches
+}
+
+func (s *search) run() bool {
+	var operations []porcupine.Operation
+	for _, operation := range s.operations {
+		interval := operation.getInterval()
+		operations = append(operations, porcupine.Operation{Input: operation, Call: int64(interval.Invoked), Return: int64(interval.Completed)})
+	}
+	return porcupine.CheckOperations(porcupine.Model{
+		Init:  func() any { return s.initialState },
+		Equal: func(a, b any) bool { return slices.Equal(a.([]history.Row), b.([]history.Row)) },
+		Step: func(state, input, _ any) (bool, any) {
+			return s.applyTransition(state.([]history.Row), input.(*searchOperation))
+		},
+	}, operations)
+}
+
+func (o *searchOperation) getInterval() history.Interval {
+	if o.finalRow != nil {
+		return history.Interval{Invoked: endOfTime, Completed: endOfTime}
+	}
+	return o.step.Interval
+}
+
+// applyTransition returns the state after operation, without modifying state. Past the transition
+// limit it refuses everything, which ends the search.
+func (s *search) applyTransition(state []history.Row, operation *searchOperation) (isAllowed bool, next []history.Row) {
+	if s.transitionCount++; s.transitionCount > maxSearchTransitionCount {
+		return false, nil
+	}
+	next, isCopied := state, false
+	for _, item := range operation.items {
+		index := s.keyIndexes[item.key]
+		row := next[index]
+		if !operation.applyItem(item, &row) {
+			if s.latestFailure == nil || operation.getInterval().Invoked > s.latestFailure.getInterval().Invoked {
+				s.latestFailure = operation
+			}
+			return false, nil
+		}
+		if row != next[index] {
+			if !isCopied {
+				next, isCopied = slices.Clone(state), true
+			}
+			next[index] = row
+		}
+	}
+	operation.hasSucceeded = true
+	return true, next
+}
+
+func (o *searchOperation) applyItem(item searchItem, row *history.Row) bool {
+	if o.finalRow != nil {
+		return matchRow(row, *o.finalRow)
+	}
+	return o.step.apply(item.key, item.item, row) == nil
+}
+
+// reportSearch names the operation at which the search stopped: the first to complete among those
+// that no state allowed, unless the search never got that far.
+func (w *worker) reportSearch(s *search) {
+	culprit := s.latestFailure
+	for _, operation := range s.operations {
+		if culprit == nil || !operation.hasSucceeded && operation.getInterval().Completed < culprit.getInterval().Completed {
+			culprit = operation
+		}
+	}
+	summary := fmt.Sprintf("no strictly serializable order exists for the %d operations connected to key %q", len(s.operations), culprit.items[0].key)
+	w.report(PropertyHintFreeOrder, culprit.getInterval(), summary, func() []string {
+		if culprit.finalRow != nil {
+			return []string{"the search stops at the final row: " + describeRow(*culprit.finalRow)}
+		}
+		return []string{"the search stops at: " + describeCall(culprit.step.Record)}
+	})
+}

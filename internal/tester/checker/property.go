@@ -1,0 +1,67 @@
+package checker
+
+import "fmt"
+
+// Property is one checked consequence of a promise.
+type Property int
+
+// The properties, in the order of their promises.
+const (
+	PropertySerializability Property = iota
+	PropertyRealTimeOrder
+	PropertyHintFreeOrder
+	PropertyListAppend
+	PropertyScans
+	PropertyReplicaAgreement
+	PropertyBackups
+	PropertyAtomicity
+	PropertyCounterBounds
+	PropertyConservation
+	PropertyRefusals
+	PropertyFinalOutcomes
+	PropertyResolution
+	PropertyLockRelease
+	PropertyAtMostOnce
+	PropertyTrueRejections
+	propertyCount
+)
+
+var propertyDefinitions = [propertyCount]struct {
+	name        string
+	promise     int
+	description string
+}{
+	PropertySerializability:  {"serializability", 1, "Every read, bound and guard matches one serial order"},
+	PropertyRealTimeOrder:    {"real_time_order", 1, "That order agrees with real time"},
+	PropertyHintFreeOrder:    {"hint_free_order", 1, "Porcupine finds such an order without the store's timestamps"},
+	PropertyListAppend:       {"list_append", 1, "List appends and reads have no dependency cycle"},
+	PropertyScans:            {"scans", 1, "A scan returns only committed rows, and all acknowledged ones"},
+	PropertyReplicaAgreement: {"replica_agreement", 1, "The replicas of each shard end with the same rows"},
+	PropertyBackups:          {"backups", 1, "A backup is a prefix of the serial order"},
+	PropertyAtomicity:        {"atomicity", 2, "The final state holds each commit whole, and nothing else"},
+	PropertyCounterBounds:    {"counter_bounds", 2, "No commit takes a counter outside its bounds"},
+	PropertyConservation:     {"conservation", 2, "Seats and money are neither created nor lost"},
+	PropertyRefusals:         {"refusals", 3, "A refused request has no effect"},
+	PropertyFinalOutcomes:    {"final_outcomes", 3, "A final outcome never changes"},
+	PropertyResolution:       {"resolution", 3, "An unknown outcome resolves within 10 s of healing"},
+	PropertyLockRelease:      {"lock_release", 3, "No lock or reservation remains once the cluster is idle"},
+	PropertyAtMostOnce:       {"at_most_once", 4, "Each transaction ID takes effect at most once"},
+	PropertyTrueRejections:   {"true_rejections", 5, "The guard that a rejection names really failed"},
+}
+
+// String returns the name of the property in reports.
+func (p Property) String() string { return propertyDefinitions[p].name }
+
+// MarshalText returns the name of the property.
+func (p Property) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText parses the name of a property.
+func (p *Property) UnmarshalText(name []byte) error {
+	for property := range propertyCount {
+		if property.String() == string(name) {
+			*p = property
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown property %q", name)
+}

@@ -1,0 +1,124 @@
+package checker
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+)
+
+// A scan is not a snapshot, so it has no position in the serial order. Each of its rows, and each row
+// that it omits, must instead be a state that the key could have had while the scan ran.
+
+// scanPage is one recorded page of a scan.
+type scanPage struct {
+	history.Record
+	rows map[string]history.Row
+}
+
+// rowChange is the effect of one commit on the current key.
+type rowChange struct {
+	history.Interval
+	generator     int
+	before, after history.Row
+	// isAddition is true if the change commutes with its neighbours of the same kind.
+	isAddition bool
+}
+
+func (c *check) loadScanPages() {
+	c.scanPages = collectRecords(c, 1<<history.KindScan, func(w *worker, pages []*scanPage) []*scanPage {
+		page := &scanPage{rows: make(map[string]history.Row)}
+		w.history.ReadRecord(w.record.Position, &page.Record)
+		w.operationCount++
+		previousKey := page.StartAfter
+		for _, entry := range page.Entries {
+			if entry.Key <= previousKey || !strings.HasPrefix(entry.Key, page.Prefix) {
+				summary := fmt.Sprintf("a scan of prefix %q returned key %q after %q", page.Prefix, entry.Key, previousKey)
+				w.report(PropertyScans, page.Interval, summary, func() []string { return []string{describeCall(&page.Record)} })
+			}
+			page.rows[entry.Key], previousKey = entry.Row, entry.Key
+		}
+		return append(pages, page)
+	})
+}
+
+func (p *scanPage) coversKey(key string) bool {
+	isBeforeEnd := !p.HasMore || len(p.Entries) > 0 && key <= p.Entries[len(p.Entries)-1].Key
+	return isBeforeEnd && key > p.StartAfter && strings.HasPrefix(key, p.Prefix)
+}
+
+// checkScans compares the replayed key with every page that covers it.
+func (w *worker) checkScans() {
+	r := &w.replay
+	for _, page := range w.scanPages {
+		if r.hasFailed || !page.coversKey(r.key) {
+			continue
+		}
+		w.checkedCounts[PropertyScans]++
+		if observed := page.rows[r.key]; !page.canObserve(observed, r.initial, r.changes) {
+			w.reportKey(impossibleScan, page.Interval, func() []string {
+				return []string{"scanned row: " + describeRow(observed), describeCall(&page.Record)}
+			})
+		}
+	}
+}
+
+// canObserve reports whether observed results from all changes that were acknowledged before the
+// scan, and some of those that were concurrent with it.
+func (p *scanPage) canObserve(observed, initial history.Row, changes []rowChange) bool {
+	isMatch := false
+	current := epoch{required: initial, isVisible: true}
+	for _, change := range changes {
+		isComparable := change.generator == p.Generator
+		isRequired := isComparable && change.Completed < p.Invoked
+		isVisible := !isComparable || change.Invoked <= p.Completed
+		switch {
+		case !change.isAddition:
+			isMatch = isMatch || current.allowsRow(observed)
+			current = epoch{required: change.after, isVisible: isVisible}
+		case isVisible:
+			current.includeAddition(change, isRequired)
+		}
+		isMatch = isMatch && !isRequired
+	}
+	return isMatch || current.allowsRow(observed)
+}
+
+// epoch is a row from one put, create or delete to the next. Concurrent additions may be applied in
+// any order, so that a scan can see any subset of them.
+type epoch struct {
+	isVisible bool
+	// required is the row with the additions that the scan must see.
+	required history.Row
+	// These sum up the additions that it may see.
+	optionalCount            uint64
+	negativeSum, positiveSum int64
+}
+
+func (e *epoch) includeAddition(change rowChange, isRequired bool) {
+	delta, deltaCount := change.after.Counter-change.before.Counter, change.after.Version.DeltaCount-change.before.Version.DeltaCount
+	if isRequired {
+		e.required.Counter += delta
+		e.required.Version.DeltaCount += deltaCount
+		return
+	}
+	e.optionalCount += deltaCount
+	e.negativeSum += min(delta, 0)
+	e.positiveSum += max(delta, 0)
+}
+
+func (e *epoch) allowsRow(observed history.Row) bool {
+	expected := e.required
+	extraCount, difference := observed.Version.DeltaCount-expected.Version.DeltaCount, observed.Counter-expected.Counter
+	switch {
+	case extraCount == 0:
+	case extraCount == e.optionalCount:
+		expected.Counter += e.negativeSum + e.positiveSum
+	case extraCount < e.optionalCount && e.negativeSum <= difference && difference <= e.positiveSum:
+		expected.Counter = observed.Counter
+	default:
+		return false
+	}
+	expected.Version.DeltaCount += extraCount
+	return e.isVisible && matchRow(&expected, observed)
+}

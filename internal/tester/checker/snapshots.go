@@ -1,0 +1,167 @@
+package checker
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// A snapshot is a complete listing of the rows at one timestamp: a backup, or the final state.
+
+const finalTimestamp = math.MaxUint64
+
+func getSnapshotTimestamps(metadata *history.Metadata) []uint64 {
+	var timestamps []uint64
+	for _, backup := range metadata.Backups {
+		timestamps = append(timestamps, backup.Timestamp)
+	}
+	if metadata.HasFinalState {
+		timestamps = append(timestamps, finalTimestamp)
+	}
+	slices.Sort(timestamps)
+	return slices.Compact(timestamps)
+}
+
+// loadRow takes note of an initial, final or backup row of the current key.
+func (w *worker) loadRow(record *history.Record) {
+	r, row := &w.replay, record.Entries[0].Row
+	switch record.Kind {
+	case history.KindInitialRow:
+		w.initialAssets.Add(r.initialAssets, -1)
+		w.initialAssets.Add(record.Assets, 1)
+		r.initial, r.row, r.initialAssets = row, row, record.Assets
+	case history.KindBackupRow:
+		w.loadSnapshotRow(record.Timestamp, row)
+	case history.KindFinalRow:
+		if !w.loadSnapshotRow(finalTimestamp, row) {
+			return
+		}
+		w.finalRowCount++
+		w.finalAssets.Add(record.Assets, 1)
+		if row.Counter < row.Min || row.Counter > row.Max {
+			w.reportFinal(PropertyCounterBounds, "key %q: the final row is %s", r.key, describeRow(row))
+		}
+	default:
+	}
+}
+
+// loadSnapshotRow reports whether row is the first of the current key in a complete snapshot.
+func (w *worker) loadSnapshotRow(timestamp uint64, row history.Row) bool {
+	index := slices.Index(w.snapshotTimestamps, timestamp)
+	if index < 0 {
+		return false
+	}
+	previous := &w.replay.snapshotRows[index]
+	if previous.Kind == kv.RowAbsent {
+		*previous = row
+		return true
+	}
+	if *previous != row {
+		w.reportKey(ambiguousRecord, history.Interval{Invoked: endOfTime, Completed: endOfTime}, func() []string {
+			return []string{describeRow(*previous), describeRow(row)}
+		})
+	}
+	return false
+}
+
+// compareSnapshots compares the current row with each remaining snapshot below timestamp.
+func (w *worker) compareSnapshots(timestamp uint64, events []event) {
+	for r := &w.replay; r.nextSnapshot < len(r.snapshotRows) && w.snapshotTimestamps[r.nextSnapshot] < timestamp; {
+		w.compareNextSnapshot(events)
+	}
+}
+
+func (w *worker) compareAllSnapshots(events []event) {
+	for w.replay.nextSnapshot < len(w.replay.snapshotRows) {
+		w.compareNextSnapshot(events)
+	}
+}
+
+func (w *worker) compareNextSnapshot(events []event) {
+	r := &w.replay
+	timestamp, observed := w.snapshotTimestamps[r.nextSnapshot], r.snapshotRows[r.nextSnapshot]
+	r.nextSnapshot++
+	found := wrongBackupRow
+	if timestamp == finalTimestamp {
+		found = wrongFinalRow
+	}
+	w.checkedCounts[found.property]++
+	if r.hasFailed || matchRow(&r.row, observed) {
+		return
+	}
+	// The fault that matters is one that overlaps the writes.
+	interval := history.Interval{Invoked: endOfTime, Completed: endOfTime}
+	if r.writeCount > 0 {
+		interval.Invoked = w.readStep(r.recentWrites[max(r.writeCount-recentWriteCount, 0)%recentWriteCount]).Invoked
+		interval.Completed = w.readStep(r.recentWrites[(r.writeCount-1)%recentWriteCount]).Completed
+	}
+	w.reportKey(found, interval, func() []string {
+		actual := "final row: "
+		if found == wrongBackupRow {
+			actual = fmt.Sprintf("row in the backup at timestamp %d: ", timestamp)
+		}
+		return append([]string{"expected row: " + describeRow(r.row), actual + describeRow(observed)}, w.describeSuspects(events, observed)...)
+	})
+}
+
+// describeSuspects lists the commits whose loss or repetition would explain the observed counter.
+func (w *worker) describeSuspects(events []event, observed history.Row) []string {
+	expected := w.replay.row
+	delta, label := observed.Counter-expected.Counter, "may have been applied twice: "
+	switch {
+	case observed.Kind != kv.RowCounter || observed.Version.Timestamp != expected.Version.Timestamp && expected.Version.Timestamp != 0:
+		return nil
+	case observed.Version.DeltaCount+1 == expected.Version.DeltaCount:
+		delta, label = -delta, "may have been lost: "
+	case observed.Version.DeltaCount != expected.Version.DeltaCount+1:
+		return nil
+	}
+	var lines []string
+	for _, e := range events {
+		if e.timestamp == 0 {
+			continue
+		}
+		s := w.readStep(e.getPosition())
+		if s.request == nil || s.Outcome.Status != kv.StatusCommitted || e.getItem() < len(s.request.Reads) {
+			continue
+		}
+		if operation := s.request.Operations[e.getItem()-len(s.request.Reads)]; operation.Kind == kv.OperationAdd && operation.Number == delta {
+			if lines = append(lines, label+describeCall(s.Record)); len(lines) > recentWriteCount {
+				return []string{fmt.Sprintf("%sone of more than %d additions of %+d", label, recentWriteCount, delta)}
+			}
+		}
+	}
+	return lines
+}
+
+// checkBackupOutcomes compares the ID's outcome with its outcome row in each backup. A rejection or
+// an abort near the timestamp of a backup may be either in it or not.
+func (t *transactionCalls) checkBackupOutcomes(outcomeRows []history.Record) {
+	for _, backup := range t.metadata.Backups {
+		t.checkedCounts[PropertyBackups]++
+		index := slices.IndexFunc(outcomeRows, func(row history.Record) bool { return row.Timestamp == backup.Timestamp })
+		var problem string
+		switch {
+		case t.final == nil:
+			if index >= 0 && !t.hasCall(mayHaveEffect) && isDecided(&outcomeRows[index].Outcome) {
+				problem = "was only refused, but has an outcome in"
+			}
+		case index >= 0 && !isSameOutcome(&outcomeRows[index].Outcome, &t.final.Outcome):
+			problem = "has another outcome in"
+		case t.final.Outcome.Status != kv.StatusCommitted:
+			if index < 0 && t.final.Generator == backup.Generator && t.final.Completed < backup.Invoked {
+				problem = "was final earlier, but is missing from"
+			}
+		case index < 0 && t.final.Outcome.Timestamp <= backup.Timestamp:
+			problem = "committed earlier, but is missing from"
+		case index >= 0 && t.final.Outcome.Timestamp > backup.Timestamp:
+			problem = "committed later, but is in"
+		}
+		if problem != "" {
+			t.reportCalls(PropertyBackups, fmt.Sprintf("%s the backup at timestamp %d", problem, backup.Timestamp))
+		}
+	}
+}
