@@ -33,7 +33,7 @@ func runStep[T any](ctx context.Context, c *Client, loop *driver.Loop, token []b
 }
 
 // Fetch reads keys in the transaction of token. The rows are provisional until CommitFetched or
-// Validate succeeds. After a *RefusedError, discard all rows of the attempt.
+// Validate succeeds, and have a zero Version. After a *RefusedError, discard all rows of the attempt.
 func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows []kv.Row, nextToken []byte, err error) {
 	if err := kv.ValidateKeys(keys); err != nil {
 		return nil, nil, err

@@ -78,7 +78,8 @@ func (t *Txn) Get(key string) (kv.Row, error) {
 }
 
 // GetMany reads keys in parallel, and returns their rows in the same order. The rows include the
-// transaction's earlier writes, and must not be modified. The function should return any error.
+// transaction's earlier writes, have a zero Version, and must not be modified. The function should
+// return any error.
 func (t *Txn) GetMany(keys ...string) ([]kv.Row, error) {
 	keys, operations := slices.Clone(keys), t.operations
 	t.operations = nil

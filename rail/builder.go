@@ -86,8 +86,8 @@ func (b *Builder) BuildPurchase(transactionID string, order *Order, orderBytes i
 // partial refunds have already returned. A second cancellation is rejected with kv.FailureRowExists.
 func (b *Builder) BuildRefund(orderID string, order *Order, refundedAmount int64) []kv.Operation {
 	start := len(b.operations)
-	cancellationKey := b.formatTaggedKey(CancellationPrefix, orderID)
-	b.addOperations(kv.CheckAbsent(cancellationKey), kv.Put(cancellationKey, nil))
+	cancellationKey, seatCount := b.formatTaggedKey(CancellationPrefix, orderID), order.GetSeatCount()
+	b.addOperations(kv.CheckAbsent(cancellationKey), kv.PutCounter(cancellationKey, seatCount, seatCount, seatCount))
 	b.BuildPartialRefund(orderID, order, order.Amount-refundedAmount)
 	b.addLegs(order.Legs, 1)
 	b.addRoute(order, -1)

@@ -5,7 +5,7 @@
 // shard of its transaction ID. Two sums change only through TopUp and Restock:
 //
 //	money = wallet balances + order amounts - refund counters
-//	seats = stock rows + seats of the orders that have no cancellation row
+//	seats = stock rows + order seats - cancellation counters
 package rail
 
 import "strconv"
@@ -20,7 +20,7 @@ const (
 	OrderPrefix = "order/"
 	// RefundPrefix starts the key of the counter of cents refunded for an order.
 	RefundPrefix = "refund/"
-	// CancellationPrefix starts the key of the empty row that marks an order's seats as returned.
+	// CancellationPrefix starts the key of the counter of seats returned by an order's cancellation.
 	CancellationPrefix = "cancel/"
 )
 

@@ -48,6 +48,34 @@ func (o *Order) Validate() error {
 	return validateLegs(o.Legs)
 }
 
+// GetSeatCount returns the seats of all legs.
+func (o *Order) GetSeatCount() (seatCount int64) {
+	for _, leg := range o.Legs {
+		seatCount += leg.SeatCount
+	}
+	return seatCount
+}
+
+// GetRowTotals returns what a row contributes to the sums of seats and money. A row that is not
+// part of this package's model contributes nothing.
+func GetRowTotals(key string, row kv.Row) (seatCount, money int64) {
+	switch {
+	case strings.HasPrefix(key, StockPrefix):
+		return row.Counter, 0
+	case strings.HasPrefix(key, WalletPrefix):
+		return 0, row.Counter
+	case strings.HasPrefix(key, CancellationPrefix):
+		return -row.Counter, 0
+	case strings.HasPrefix(key, RefundPrefix):
+		return 0, -row.Counter
+	case strings.HasPrefix(key, OrderPrefix):
+		if order, err := ParseOrder(row.Value); err == nil {
+			return order.GetSeatCount(), order.Amount
+		}
+	}
+	return 0, 0
+}
+
 func validateKey(key, prefix string) error {
 	if name, found := strings.CutPrefix(key, prefix); !found || name == "" || strings.ContainsFunc(name, unicode.IsSpace) {
 		return fmt.Errorf("%w: key is %q, expected %q followed by a name without whitespace", kv.ErrInvalid, key, prefix)
@@ -66,13 +94,17 @@ func validateLegs(legs []Leg) error {
 	if len(legs) == 0 || len(legs) > MaxLegCount {
 		return fmt.Errorf("%w: %d legs, expected 1 to %d", kv.ErrInvalid, len(legs), MaxLegCount)
 	}
-	stockKeys := make(map[string]bool, len(legs))
+	stockKeys := map[string]bool{}
+	var seatCount int64
 	for index, leg := range legs {
 		if err := validateKey(leg.StockKey, StockPrefix); err != nil {
 			return fmt.Errorf("legs[%d]: %w", index, err)
 		}
 		if err := validatePositive("seat count", leg.SeatCount); err != nil {
 			return fmt.Errorf("legs[%d]: %w", index, err)
+		}
+		if seatCount += leg.SeatCount; seatCount < 0 {
+			return fmt.Errorf("legs[%d]: %w: the sum of the seat counts exceeds %d", index, kv.ErrInvalid, int64(math.MaxInt64))
 		}
 		if stockKeys[leg.StockKey] {
 			return fmt.Errorf("legs[%d]: %w: stock key %q repeats an earlier leg", index, kv.ErrInvalid, leg.StockKey)

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"math/rand/v2"
-	"os"
 	"sync"
 	"time"
 
@@ -43,9 +42,8 @@ type Loop struct {
 	// isClockStale is true from the start of Poll, which may block, until its first event.
 	isClockStale bool
 
-	cluster          *clusterfile.Config
-	nextReloadTime   time.Duration
-	modificationTime time.Time
+	cluster        *clusterfile.Config
+	nextReloadTime time.Duration
 }
 
 func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQueuedBytes int) *Loop {
@@ -139,19 +137,13 @@ func (h *eventHandler) getShardRefusal(shard keyspace.ShardID) error {
 	return nil
 }
 
-// reloadAddresses follows a replaced machine to its new address in the cluster file. A file that
-// is unreadable or describes another cluster leaves the addresses as they are.
+// reloadAddresses follows a replaced machine to its new address in the cluster file.
 func (l *Loop) reloadAddresses() {
 	if l.getTime() < l.nextReloadTime {
 		return
 	}
 	l.nextReloadTime = l.now + reloadInterval
-	info, err := os.Stat(l.cluster.Path)
-	if err != nil || info.ModTime().Equal(l.modificationTime) {
-		return
-	}
-	cluster, err := clusterfile.Load(l.cluster.Path)
-	if err == nil && cluster.ClusterID == l.cluster.ClusterID && l.network.SetNodeAddresses(cluster.GetBinaryAddresses()) == nil {
-		l.modificationTime = info.ModTime()
+	if cluster := l.cluster.Reload(); cluster != l.cluster && l.network.SetNodeAddresses(cluster.GetBinaryAddresses()) == nil {
+		l.cluster = cluster
 	}
 }

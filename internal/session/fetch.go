@@ -25,7 +25,16 @@ type fetchRound struct {
 // until CommitReadSet or ValidateReadSet confirms them. After an error, reads holds no locks and
 // is ready for another attempt. The caller must not modify keys before done runs.
 func (s *Session) Fetch(options Options, reads *ReadSet, keys []string, done RowsCallback) {
-	s.fetchRows(s.newScope(options), reads, keys, wire.LockExclusive, done)
+	s.fetchRows(s.newScope(options), reads, keys, wire.LockExclusive, func(rows []kv.Row, err error) { done(clearVersions(rows), err) })
+}
+
+// clearVersions hides the versions of provisional rows. A row that a lock queue hands on before its
+// writer has committed has none yet, and validation makes a version check unnecessary.
+func clearVersions(rows []kv.Row) []kv.Row {
+	for index := range rows {
+		rows[index].Version = kv.Version{}
+	}
+	return rows
 }
 
 func (s *Session) fetchRows(scope scope, reads *ReadSet, keys []string, lock wire.LockPolicy, done RowsCallback) {
@@ -137,7 +146,7 @@ func (s *Session) validateStamps(scope scope, reads *ReadSet, done func(timestam
 		done(0, nil)
 		return
 	}
-	timestamp := max(reads.highestClock, scope.minTimestamp) + 1
+	timestamp := reads.highestClock + 1
 	groups := s.groupKeys(nil, len(stamps), func(index int) string { return stamps[index].Key })
 	round := gather{remainingCount: len(groups)}
 	handler := handlerFunc(func(part int, response *wire.Response, _ bool) {

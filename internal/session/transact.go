@@ -69,8 +69,8 @@ func (t *transaction) concludeAttempt(c conclusion) {
 	t.Done(c.outcome, c.err)
 }
 
-// Fetch reads keys in parallel. The rows include the effect of earlier Write calls, with version
-// timestamp 0, and a repeated key is not read again. After an error, call Finish.
+// Fetch reads keys in parallel. The rows include the effect of earlier Write calls, and have a
+// zero Version. A repeated key is not read again. After an error, call Finish.
 func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 	if a.fetchErr == nil && len(keys) > 0 {
 		a.fetchErr = kv.ValidateKeys(keys)
@@ -117,7 +117,7 @@ func (a *Attempt) getRows(keys []string) ([]kv.Row, error) {
 	for index, key := range keys {
 		rows[index] = entries[a.readIndexes[key]].Row
 	}
-	return rows, nil
+	return clearVersions(rows), nil
 }
 
 // Write appends operations to the commit request. Their keys and values must not change afterwards.

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/backup"
+	"github.com/puckett-rail/puckett/internal/clusterfile"
+)
+
+func newBackupCommand() *cobra.Command {
+	var flags clientFlags
+	var options backup.Options
+	var verifies bool
+	command := &cobra.Command{
+		Use:   "backup DIR",
+		Short: "Write a transactionally consistent copy of a running cluster to DIR",
+		Args:  requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if !verifies {
+				if err := createBackup(command, arguments[0], &flags, options); err != nil {
+					return explainRefusal(err)
+				}
+			}
+			opened, err := backup.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			return printManifest(command.OutOrStdout(), opened.Manifest, flags.isJSON)
+		},
+	}
+	flags.addFlags(command)
+	command.Flags().BoolVar(&verifies, "verify", false, "only check the existing backup in DIR")
+	command.Flags().IntVar(&options.MaxRowsPerSecond, "rate", 0, "highest number of rows read per second, or 0 for no limit")
+	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of attempts; a leader change restarts the backup")
+	return command
+}
+
+func createBackup(command *cobra.Command, directory string, flags *clientFlags, options backup.Options) error {
+	if options.MaxRowsPerSecond < 0 || options.MaxAttemptCount < 1 {
+		return fmt.Errorf("--rate is %d and --attempts is %d, expected at least 0 and 1", options.MaxRowsPerSecond, options.MaxAttemptCount)
+	}
+	path, err := flags.getClusterPath()
+	if err != nil {
+		return err
+	}
+	config, err := clusterfile.Load(path)
+	if err != nil {
+		return err
+	}
+	advance, stop := startRowProgress(command.ErrOrStderr(), "Copying", -1)
+	defer stop()
+	options.OnProgress = advance
+	options.OnRestart = func(cause error) { fmt.Fprintf(command.ErrOrStderr(), "Restarting the backup: %v\n", cause) }
+	_, err = backup.Create(command.Context(), config, directory, options)
+	return err
+}
+
+func printManifest(output io.Writer, manifest *backup.Manifest, isJSON bool) error {
+	if isJSON {
+		return printJSON(output, manifest)
+	}
+	totals := manifest.GetTotals()
+	_, err := fmt.Fprintf(output, "Verified backup of %s: %d rows and %d outcomes from %d shards, %.1f MiB, at timestamp %d.\n",
+		manifest.CreatedAt.Format(time.RFC3339), totals.RowCount, totals.OutcomeCount, len(manifest.Shards), float64(totals.ByteCount)/(1<<20), manifest.Timestamp)
+	return err
+}
+
+func newRestoreCommand() *cobra.Command {
+	var options backup.RestoreOptions
+	command := &cobra.Command{
+		Use:   "restore BACKUP DIR",
+		Short: "Create a new cluster in DIR from a backup",
+		Args:  requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			opened, err := backup.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			totals := opened.Manifest.GetTotals()
+			advance, stop := startRowProgress(command.ErrOrStderr(), "Restoring", totals.RowCount+totals.OutcomeCount)
+			options.OnProgress = advance
+			config, err := opened.Restore(command.Context(), arguments[1], options)
+			stop()
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Restored %d rows and %d outcomes.\n", totals.RowCount, totals.OutcomeCount)
+			printCreatedCluster(command.OutOrStdout(), config, arguments[1])
+			return nil
+		},
+	}
+	command.Flags().IntVar(&options.Layout.ShardCount, "shards", 0, "number of shards (default: as in the backup)")
+	addLayoutFlags(command, &options.Layout)
+	return command
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// operationSyntax is one kind of operation on the command line of 'puckett commit'.
+type operationSyntax struct {
+	// usage is the name followed by one word for each argument.
+	usage string
+	build func(key string, arguments []string) (kv.Operation, error)
+}
+
+func getOperationSyntaxes() []operationSyntax {
+	withKey := func(build func(string) kv.Operation) func(string, []string) (kv.Operation, error) {
+		return func(key string, _ []string) (kv.Operation, error) { return build(key), nil }
+	}
+	return []operationSyntax{
+		{"put KEY VALUE", func(key string, arguments []string) (kv.Operation, error) {
+			return kv.Put(key, []byte(arguments[0])), nil
+		}},
+		{"put_counter KEY VALUE MIN MAX", withBounds(kv.PutCounter)},
+		{"add KEY DELTA", func(key string, arguments []string) (kv.Operation, error) {
+			delta, err := parseInteger("DELTA", arguments[0])
+			return kv.Add(key, delta), err
+		}},
+		{"add_or_create KEY DELTA MIN MAX", withBounds(kv.AddOrCreate)},
+		{"delete KEY", withKey(kv.Delete)},
+		{"check_exists KEY", withKey(kv.CheckExists)},
+		{"check_absent KEY", withKey(kv.CheckAbsent)},
+		{"check_version KEY VERSION", func(key string, arguments []string) (kv.Operation, error) {
+			version, err := parseVersion(arguments[0])
+			return kv.CheckVersion(key, version), err
+		}},
+	}
+}
+
+func withBounds(build func(key string, number, minimum, maximum int64) kv.Operation) func(string, []string) (kv.Operation, error) {
+	return func(key string, arguments []string) (kv.Operation, error) {
+		number, numberErr := parseInteger("the number", arguments[0])
+		minimum, minimumErr := parseInteger("MIN", arguments[1])
+		maximum, maximumErr := parseInteger("MAX", arguments[2])
+		if arguments[2] == "none" {
+			maximum, maximumErr = math.MaxInt64, nil
+		}
+		return build(key, number, minimum, maximum), cmp.Or(numberErr, minimumErr, maximumErr)
+	}
+}
+
+func newCommitCommand() *cobra.Command {
+	command := newWriteCommand("commit OPERATION...", "Apply several operations atomically and in order", cobra.MinimumNArgs(1),
+		func(_ *cobra.Command, words []string) ([]kv.Operation, error) { return parseOperations(words) })
+	lines := []string{command.Short + ". MAX may be 'none'. The operations are:\n"}
+	for _, syntax := range getOperationSyntaxes() {
+		lines = append(lines, "  "+syntax.usage)
+	}
+	command.Long = strings.Join(lines, "\n")
+	command.Example = "  puckett commit --id order-17 add s/12/3 -2 add w/alice -5000 put 'order/{order-17}' '2 seats'"
+	return command
+}
+
+func parseOperations(words []string) (operations []kv.Operation, err error) {
+	syntaxes := getOperationSyntaxes()
+	for len(words) > 0 {
+		index := slices.IndexFunc(syntaxes, func(syntax operationSyntax) bool { return strings.Fields(syntax.usage)[0] == words[0] })
+		if index < 0 {
+			return nil, fmt.Errorf("operations[%d]: %q is not an operation; see 'puckett commit --help'", len(operations), words[0])
+		}
+		syntax := syntaxes[index]
+		wordCount := len(strings.Fields(syntax.usage))
+		if len(words) < wordCount {
+			return nil, fmt.Errorf("operations[%d]: %d arguments, expected '%s'", len(operations), len(words)-1, syntax.usage)
+		}
+		operation, err := syntax.build(words[1], words[2:wordCount])
+		if err != nil {
+			return nil, fmt.Errorf("operations[%d] (%s): %w", len(operations), syntax.usage, err)
+		}
+		operations, words = append(operations, operation), words[wordCount:]
+	}
+	return operations, nil
+}
+
+func parseInteger(name, text string) (int64, error) {
+	number, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%s is %q, expected a 64-bit integer", name, text)
+	}
+	return number, nil
+}
+
+// parseVersion is the inverse of formatVersion.
+func parseVersion(text string) (kv.Version, error) {
+	timestampText, countText, _ := strings.Cut(text, ".")
+	timestamp, timestampErr := strconv.ParseUint(timestampText, 10, 64)
+	deltaCount, countErr := strconv.ParseUint(countText, 10, 64)
+	if timestampErr != nil || countErr != nil {
+		return kv.Version{}, fmt.Errorf("version is %q, expected TIMESTAMP.DELTA_COUNT as printed by 'get --json'", text)
+	}
+	return kv.Version{Timestamp: timestamp, DeltaCount: deltaCount}, nil
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/clusterfile"
+)
+
+// clientFlags are the flags of every command that calls a cluster.
+type clientFlags struct {
+	clusterPath string
+	isJSON      bool
+	timeout     time.Duration
+	loopCount   int
+}
+
+func (f *clientFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.clusterPath, "cluster", "", "cluster file or its directory (default $"+clusterfile.PathVariable+")")
+	flags.BoolVar(&f.isJSON, "json", false, "print JSON, one object per line")
+}
+
+func (f *clientFlags) getClusterPath() (string, error) {
+	if path := cmp.Or(f.clusterPath, os.Getenv(clusterfile.PathVariable)); path != "" {
+		return path, nil
+	}
+	return "", fmt.Errorf("no cluster is given: pass --cluster FILE or set %s", clusterfile.PathVariable)
+}
+
+// clientAction is the body of a client command.
+type clientAction func(command *cobra.Command, c *client.Client, arguments []string) error
+
+// newClientCommand returns a command that opens a client for action. Unlike cobra, it takes a
+// negative number for an argument, not for a flag.
+func newClientCommand(use, summary string, checkArguments cobra.PositionalArgs, flags *clientFlags, action clientAction) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, DisableFlagParsing: true}
+	command.RunE = func(command *cobra.Command, words []string) error {
+		arguments, err := parseFlags(command, words)
+		if err != nil {
+			return command.FlagErrorFunc()(command, err)
+		}
+		if command.Flags().Changed("help") {
+			return command.Help()
+		}
+		if checkArguments(command, arguments) != nil {
+			return fmt.Errorf("%d arguments, expected '%s %s'", len(arguments), command.Parent().CommandPath(), use)
+		}
+		c, err := flags.openClient()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return explainRefusal(action(command, c, arguments))
+	}
+	flags.addFlags(command)
+	command.Flags().DurationVar(&flags.timeout, "timeout", client.DefaultTimeout, "longest wait for one request, including retries")
+	return command
+}
+
+func (f *clientFlags) openClient() (*client.Client, error) {
+	if f.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout is %v, expected a positive duration", f.timeout)
+	}
+	path, err := f.getClusterPath()
+	if err != nil {
+		return nil, err
+	}
+	return client.Open(path, client.Config{Timeout: f.timeout, LoopCount: f.loopCount})
+}
+
+// parseFlags sets the command's flags from words, and returns the other words.
+func parseFlags(command *cobra.Command, words []string) (arguments []string, err error) {
+	for len(words) > 0 && err == nil {
+		word, wordCount := words[0], 1
+		_, numberErr := strconv.ParseFloat(word, 64)
+		switch {
+		case word == "--":
+			return append(arguments, words[1:]...), nil
+		case word == "-" || !strings.HasPrefix(word, "-") || numberErr == nil:
+			arguments = append(arguments, word)
+		default:
+			if flag := command.Flags().Lookup(strings.TrimPrefix(word, "--")); flag != nil && flag.NoOptDefVal == "" {
+				wordCount = min(2, len(words))
+			}
+			err = command.Flags().Parse(words[:wordCount])
+		}
+		words = words[wordCount:]
+	}
+	return arguments, err
+}
+
+func explainRefusal(err error) error {
+	if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+		return fmt.Errorf("%w (%s)", err, describeRefusal(refused.Reason))
+	}
+	return err
+}

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/bulk"
+	"github.com/puckett-rail/puckett/internal/rowfile"
+)
+
+type exportFlags struct {
+	clientFlags
+	formatName string
+	prefix     string
+	overwrites bool
+}
+
+func newExportCommand() *cobra.Command {
+	flags := exportFlags{clientFlags: clientFlags{loopCount: bulkLoopCount}}
+	command := newClientCommand("export [FILE]", "Write rows in key order as CSV or JSON Lines, to FILE or standard output", cobra.MaximumNArgs(1), &flags.clientFlags,
+		func(command *cobra.Command, c *client.Client, arguments []string) error {
+			if len(arguments) > 0 && arguments[0] != "-" {
+				return exportToFile(command, c, arguments[0], &flags)
+			}
+			format, err := rowfile.SelectFormat(cmp.Or(flags.formatName, string(rowfile.FormatJSONLines)), "")
+			if err == nil {
+				_, err = bulk.Export(command.Context(), c, command.OutOrStdout(), bulk.ExportOptions{Format: format, Prefix: flags.prefix})
+			}
+			return err
+		})
+	command.Long = command.Short + ".\n\nAn export is not a snapshot: use 'puckett backup' for a consistent copy of a cluster under load."
+	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension, and jsonl for standard output)")
+	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the keys with this prefix")
+	command.Flags().BoolVar(&flags.overwrites, "overwrite", false, "replace FILE if it exists")
+	return command
+}
+
+func exportToFile(command *cobra.Command, c *client.Client, path string, flags *exportFlags) error {
+	format, err := rowfile.SelectFormat(flags.formatName, path)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file: redirect standard output instead", formatWord(path))
+	} else if err == nil && !flags.overwrites {
+		return fmt.Errorf("%s exists: pass --overwrite to replace it", formatWord(path))
+	}
+	advance, stop := startRowProgress(command.ErrOrStderr(), "Exporting", -1)
+	var rowCount int
+	err = writeCompleteFile(path, func(output io.Writer) (err error) {
+		rowCount, err = bulk.Export(command.Context(), c, output, bulk.ExportOptions{Format: format, Prefix: flags.prefix, OnProgress: advance})
+		return err
+	})
+	stop()
+	switch {
+	case err != nil:
+		return err
+	case flags.isJSON:
+		return printJSON(command.OutOrStdout(), map[string]int{"rows": rowCount})
+	}
+	fmt.Fprintf(command.OutOrStdout(), "Exported %d rows to %s.\n", rowCount, formatWord(path))
+	return nil
+}
+
+// writeCompleteFile creates or replaces path only once write has succeeded.
+func writeCompleteFile(path string, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+	if err != nil {
+		return err
+	}
+	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return nil
+}

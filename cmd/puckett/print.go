@@ -1,0 +1,136 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"github.com/puckett-rail/puckett/internal/rowfile"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// formatWord quotes text unless it is one printable word, so that it cannot control a terminal or
+// pass for other output.
+func formatWord(text string) string {
+	if quoted := strconv.Quote(text); text == "" || strings.Contains(text, " ") || len(quoted) != len(text)+2 {
+		return quoted
+	}
+	return text
+}
+
+func formatVersion(version kv.Version) string {
+	return fmt.Sprintf("%d.%d", version.Timestamp, version.DeltaCount)
+}
+
+// jsonText is user text whose JSON has no unprintable character.
+type jsonText string
+
+func (t jsonText) MarshalJSON() ([]byte, error) { return rowfile.AppendJSONString(nil, string(t)), nil }
+
+func printJSON[T any](output io.Writer, value T) error { return json.NewEncoder(output).Encode(value) }
+
+// printEntry prints a counter as a number and a bytes row as a quoted string.
+func printEntry(output io.Writer, entry *kv.Entry, isJSON bool) (err error) {
+	row := &entry.Row
+	switch {
+	case isJSON && row.Exists():
+		_, err = fmt.Fprintf(output, "{%s,\"version\":%q}\n", rowfile.AppendJSONFields(nil, entry), formatVersion(row.Version))
+	case isJSON:
+		_, err = fmt.Fprintf(output, "{%s,\"absent\":true}\n", rowfile.AppendJSONFields(nil, entry))
+	case row.Kind == kv.RowCounter:
+		_, err = fmt.Fprintf(output, "%s\t%d%s\n", formatWord(entry.Key), row.Counter, formatLimits(row))
+	case row.Kind == kv.RowBytes:
+		_, err = fmt.Fprintf(output, "%s\t%q\n", formatWord(entry.Key), row.Value)
+	default:
+		_, err = fmt.Fprintf(output, "%s\tabsent\n", formatWord(entry.Key))
+	}
+	return err
+}
+
+// formatLimits returns the bounds of a counter that differ from the defaults.
+func formatLimits(row *kv.Row) (text string) {
+	if row.Min != 0 {
+		text += fmt.Sprintf("\tmin=%d", row.Min)
+	}
+	if row.Max != math.MaxInt64 {
+		text += fmt.Sprintf("\tmax=%d", row.Max)
+	}
+	return text
+}
+
+type outcomeJSON struct {
+	TransactionID jsonText     `json:"transaction_id"`
+	Status        string       `json:"status"`
+	IsDuplicate   bool         `json:"duplicate"`
+	Timestamp     uint64       `json:"timestamp,omitempty"`
+	Refusal       string       `json:"refusal,omitempty"`
+	Failure       *failureJSON `json:"failure,omitempty"`
+}
+
+type failureJSON struct {
+	Reason         string   `json:"reason"`
+	Key            jsonText `json:"key"`
+	OperationIndex int      `json:"operation_index"`
+}
+
+func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, isJSON bool) error {
+	printed := outcomeJSON{TransactionID: jsonText(transactionID), Status: outcome.Status.String(), IsDuplicate: outcome.IsDuplicate}
+	line := fmt.Sprintf("%v id=%s", outcome.Status, formatWord(transactionID))
+	if outcome.Status.IsFinal() {
+		printed.Timestamp = outcome.Timestamp
+		line += fmt.Sprintf(" timestamp=%d", outcome.Timestamp)
+	}
+	switch failure := outcome.Failure; outcome.Status {
+	case kv.StatusRejected:
+		printed.Failure = &failureJSON{Reason: failure.Reason.String(), Key: jsonText(failure.Key), OperationIndex: failure.OperationIndex}
+		line += fmt.Sprintf(" reason=%v key=%s", failure.Reason, formatWord(failure.Key))
+	case kv.StatusRefused:
+		printed.Refusal = outcome.Refusal.String()
+		line += " reason=" + printed.Refusal
+	}
+	if isJSON {
+		return printJSON(output, printed)
+	}
+	if outcome.IsDuplicate {
+		line += " duplicate"
+	}
+	_, err := fmt.Fprintln(output, line)
+	return err
+}
+
+func describeRefusal(reason kv.RefusalReason) string {
+	switch reason {
+	case kv.RefusalUnreachable, kv.RefusalUnavailable:
+		return "a shard is not serving; see 'puckett cluster status'"
+	case kv.RefusalInDoubt:
+		return "a row is locked by a transaction whose coordinator is unreachable"
+	default:
+		return "the cluster or a row is busy"
+	}
+}
+
+// startRowProgress shows a progress bar if output is a terminal. rowCount is -1 if it is not known.
+// advance is safe for concurrent use.
+func startRowProgress(output io.Writer, description string, rowCount int) (advance func(rowCount int), stop func()) {
+	if !isTerminal(output) || rowCount == 0 {
+		return func(int) {}, func() {}
+	}
+	bar := progressbar.NewOptions(rowCount, progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionClearOnFinish())
+	// A failure to draw the bar must not fail the command.
+	return func(rowCount int) { _ = bar.Add(rowCount) }, func() { _ = bar.Clear() }
+}

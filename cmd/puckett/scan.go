@@ -1,0 +1,54 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func newScanCommand() *cobra.Command {
+	var flags clientFlags
+	var request client.ScanRequest
+	var limit int
+	command := newClientCommand("scan [PREFIX]", "List rows in key order", cobra.MaximumNArgs(1), &flags,
+		func(command *cobra.Command, c *client.Client, arguments []string) error {
+			if limit < 0 {
+				return fmt.Errorf("--limit is %d, expected 0 or more", limit)
+			}
+			request.Prefix = strings.Join(arguments, "")
+			return scanRows(command, c, request, limit, flags.isJSON)
+		})
+	command.Flags().IntVar(&limit, "limit", 100, "highest number of rows, or 0 for all")
+	command.Flags().StringVar(&request.StartAfter, "start-after", "", "list only keys above this one")
+	return command
+}
+
+func scanRows(command *cobra.Command, c *client.Client, request client.ScanRequest, limit int, isJSON bool) error {
+	output := bufio.NewWriter(command.OutOrStdout())
+	for rowCount := 0; ; {
+		request.Limit = kv.MaxScanRowCount
+		if limit > 0 {
+			request.Limit = min(request.Limit, limit-rowCount)
+		}
+		page, err := c.Scan(command.Context(), request)
+		for index := 0; index < len(page.Entries) && err == nil; index++ {
+			err = printEntry(output, &page.Entries[index], isJSON)
+		}
+		if err == nil {
+			err = output.Flush()
+		}
+		if err != nil || page.NextStartAfter == "" {
+			return err
+		}
+		request.StartAfter = page.NextStartAfter
+		if rowCount += len(page.Entries); rowCount == limit {
+			fmt.Fprintf(command.ErrOrStderr(), "Stopped at --limit %d. Continue with --start-after %s\n", limit, formatWord(request.StartAfter))
+			return nil
+		}
+	}
+}

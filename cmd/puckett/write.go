@@ -1,0 +1,155 @@
+package main
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// buildOperations converts the arguments of a write command.
+type buildOperations func(command *cobra.Command, arguments []string) ([]kv.Operation, error)
+
+// newWriteCommand returns a command that commits one transaction, and fails unless it is committed.
+func newWriteCommand(use, summary string, checkArguments cobra.PositionalArgs, build buildOperations) *cobra.Command {
+	var flags clientFlags
+	var transactionID string
+	command := newClientCommand(use, summary, checkArguments, &flags, func(command *cobra.Command, c *client.Client, arguments []string) error {
+		operations, err := build(command, arguments)
+		if err != nil {
+			return err
+		}
+		if !command.Flags().Changed("id") {
+			transactionID = rand.Text()
+		}
+		outcome, err := c.Commit(command.Context(), transactionID, operations...)
+		if outcome.Status != 0 {
+			err = cmp.Or(printOutcome(command.OutOrStdout(), transactionID, outcome, flags.isJSON), err)
+		}
+		return cmp.Or(err, getOutcomeError(transactionID, outcome))
+	})
+	command.Flags().StringVar(&transactionID, "id", "", "transaction ID, which commits at most once (default: random)")
+	return command
+}
+
+func getOutcomeError(transactionID string, outcome kv.Outcome) error {
+	switch outcome.Status {
+	case kv.StatusCommitted:
+		return nil
+	case kv.StatusRefused:
+		return fmt.Errorf("the request had no effect: %s", describeRefusal(outcome.Refusal))
+	case kv.StatusUnknown:
+		return fmt.Errorf("the transaction may still commit: repeat it with --id %[1]s, or run 'puckett outcome --resolve %[1]s'", formatWord(transactionID))
+	default:
+		return fmt.Errorf("the transaction was %v, and changed nothing", outcome.Status)
+	}
+}
+
+// counterFlags are the bounds of a counter that a command creates if its flag isEnabled is set.
+type counterFlags struct {
+	isEnabled        bool
+	minimum, maximum int64
+}
+
+func (f *counterFlags) addFlags(command *cobra.Command, name, usage string) {
+	command.Flags().BoolVar(&f.isEnabled, name, false, usage)
+	command.Flags().Int64Var(&f.minimum, "min", 0, "with --"+name+": lowest value of the counter")
+	command.Flags().Int64Var(&f.maximum, "max", math.MaxInt64, "with --"+name+": highest value of the counter")
+}
+
+func (f *counterFlags) hasUnusedBounds(command *cobra.Command) bool {
+	return !f.isEnabled && (command.Flags().Changed("min") || command.Flags().Changed("max"))
+}
+
+func newPutCommand() *cobra.Command {
+	var counter counterFlags
+	var guards guardFlags
+	command := newWriteCommand("put KEY VALUE", "Store a value or a counter; VALUE - reads standard input", cobra.ExactArgs(2),
+		func(command *cobra.Command, arguments []string) ([]kv.Operation, error) {
+			if counter.hasUnusedBounds(command) {
+				return nil, errors.New("--min and --max need --counter")
+			}
+			put, err := buildPut(command.InOrStdin(), arguments[0], arguments[1], counter)
+			if err != nil {
+				return nil, err
+			}
+			return guards.guardOperation(command, put)
+		})
+	counter.addFlags(command, "counter", "store VALUE as a counter")
+	guards.addVersionFlag(command)
+	command.Flags().BoolVar(&guards.requiresAbsent, "if-absent", false, "reject if the row exists")
+	return command
+}
+
+func buildPut(input io.Reader, key, text string, counter counterFlags) (kv.Operation, error) {
+	switch {
+	case counter.isEnabled:
+		value, err := parseInteger("VALUE", text)
+		return kv.PutCounter(key, value, counter.minimum, counter.maximum), err
+	case text == "-":
+		value, err := io.ReadAll(io.LimitReader(input, kv.MaxValueBytes+1))
+		if len(value) > kv.MaxValueBytes {
+			err = fmt.Errorf("standard input exceeds the value limit of %d bytes", kv.MaxValueBytes)
+		}
+		return kv.Put(key, value), err
+	default:
+		return kv.Put(key, []byte(text)), nil
+	}
+}
+
+func newAddCommand() *cobra.Command {
+	var counter counterFlags
+	command := newWriteCommand("add KEY DELTA", "Add to a counter, unless the result is outside its bounds", cobra.ExactArgs(2),
+		func(command *cobra.Command, arguments []string) ([]kv.Operation, error) {
+			if counter.hasUnusedBounds(command) {
+				return nil, errors.New("--min and --max need --create")
+			}
+			delta, err := parseInteger("DELTA", arguments[1])
+			if counter.isEnabled {
+				return []kv.Operation{kv.AddOrCreate(arguments[0], delta, counter.minimum, counter.maximum)}, err
+			}
+			return []kv.Operation{kv.Add(arguments[0], delta)}, err
+		})
+	counter.addFlags(command, "create", "start an absent counter from 0")
+	return command
+}
+
+func newDeleteCommand() *cobra.Command {
+	var guards guardFlags
+	command := newWriteCommand("delete KEY", "Delete a row", cobra.ExactArgs(1),
+		func(command *cobra.Command, arguments []string) ([]kv.Operation, error) {
+			return guards.guardOperation(command, kv.Delete(arguments[0]))
+		})
+	guards.addVersionFlag(command)
+	return command
+}
+
+// guardFlags are the conditions of a put or delete.
+type guardFlags struct {
+	requiresAbsent bool
+	version        string
+}
+
+func (f *guardFlags) addVersionFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.version, "if-version", "", "reject unless the row has this version, as printed by 'get --json'")
+}
+
+// guardOperation returns the checks of the flags, followed by operation.
+func (f *guardFlags) guardOperation(command *cobra.Command, operation kv.Operation) (operations []kv.Operation, err error) {
+	if f.requiresAbsent {
+		operations = append(operations, kv.CheckAbsent(operation.Key))
+	}
+	if command.Flags().Changed("if-version") {
+		var version kv.Version
+		version, err = parseVersion(f.version)
+		operations = append(operations, kv.CheckVersion(operation.Key, version))
+	}
+	return append(operations, operation), err
+}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"net/http"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/rail"
+)
+
+const (
+	seatPriceCents = 2500
+	maxSeatCount   = 9
+	maxBodyBytes   = 4096
+)
+
+type purchaseRequest struct {
+	Wallet    string `json:"wallet"`
+	Train     int    `json:"train"`
+	Row       int    `json:"row"`
+	SeatCount int64  `json:"seats"`
+}
+
+type checkout struct{ tickets rail.Service }
+
+func newHandler(tickets rail.Service) http.Handler {
+	c := checkout{tickets: tickets}
+	mux := http.NewServeMux()
+	// The caller chooses the order ID, which is also the transaction ID. A repeated PUT therefore
+	// returns the first result, and never charges twice.
+	mux.HandleFunc("PUT /orders/{id}", c.purchaseOrder)
+	mux.HandleFunc("GET /orders/{id}", c.getOrder)
+	mux.HandleFunc("DELETE /orders/{id}", c.refundOrder)
+	mux.HandleFunc("GET /seats/{train}/{row}", c.getSeats)
+	return mux
+}
+
+// getOrderID prefixes the ID from the URL, so that a caller cannot use up the ID of a refund.
+func getOrderID(r *http.Request) string { return "buy-" + r.PathValue("id") }
+
+func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {
+	var request purchaseRequest
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&request); err != nil {
+		writeStatus(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	if request.SeatCount < 1 || request.SeatCount > maxSeatCount {
+		writeStatus(w, http.StatusBadRequest, fmt.Sprintf("seats is %d, expected 1 to %d", request.SeatCount, maxSeatCount))
+		return
+	}
+	order := rail.Order{
+		WalletKey: rail.WalletPrefix + request.Wallet,
+		Amount:    request.SeatCount * seatPriceCents,
+		Legs:      []rail.Leg{{StockKey: rail.FormatStockKey(request.Train, request.Row), SeatCount: request.SeatCount}},
+	}
+	outcome, err := c.tickets.Purchase(r.Context(), getOrderID(r), order)
+	switch failure := outcome.Failure; {
+	case outcome.Status != kv.StatusRejected:
+		writeOutcome(w, outcome, err, "purchased")
+	case failure.Reason != kv.FailureBelowMinimum:
+		writeStatus(w, http.StatusNotFound, "no such wallet or train")
+	case failure.Key == order.WalletKey:
+		writeStatus(w, http.StatusPaymentRequired, "insufficient funds")
+	default:
+		writeStatus(w, http.StatusConflict, "sold out")
+	}
+}
+
+func (c checkout) refundOrder(w http.ResponseWriter, r *http.Request) {
+	outcome, err := c.tickets.Refund(r.Context(), "refund-"+r.PathValue("id"), getOrderID(r))
+	writeOutcome(w, outcome, err, "refunded")
+}
+
+func (c checkout) getOrder(w http.ResponseWriter, r *http.Request) {
+	order, err := c.tickets.GetOrder(r.Context(), getOrderID(r))
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	writeJSON(w, http.StatusOK, map[string]int64{"seats": order.Legs[0].SeatCount, "amount": order.Amount, "refunded": order.RefundedAmount})
+}
+
+func (c checkout) getSeats(w http.ResponseWriter, r *http.Request) {
+	bounds, err := c.tickets.GetAvailability(r.Context(), rail.StockPrefix+r.PathValue("train")+"/"+r.PathValue("row"))
+	switch {
+	case err != nil:
+		writeError(w, err)
+	case !bounds[0].MayBeCounter:
+		writeStatus(w, http.StatusNotFound, "no such train or row")
+	default:
+		writeJSON(w, http.StatusOK, map[string]int64{"at_least": bounds[0].Lowest, "at_most": bounds[0].Highest})
+	}
+}
+
+func writeOutcome(w http.ResponseWriter, outcome kv.Outcome, err error, committedText string) {
+	switch {
+	case err != nil:
+		writeError(w, err)
+	case outcome.Status == kv.StatusCommitted:
+		writeStatus(w, http.StatusOK, committedText)
+	case outcome.Status.IsFinal():
+		writeStatus(w, http.StatusConflict, outcome.Status.String())
+	default:
+		// An earlier request for this order may have committed, so this is never reported as a failure.
+		w.Header().Set("Retry-After", "1")
+		writeStatus(w, http.StatusServiceUnavailable, "not confirmed yet; repeat the same request")
+	}
+}
+
+func writeError(w http.ResponseWriter, err error) {
+	_, isMismatch := errors.AsType[*client.MismatchError](err)
+	switch {
+	case isMismatch:
+		writeStatus(w, http.StatusUnprocessableEntity, "the order ID belongs to another purchase")
+	case errors.Is(err, rail.ErrOrderNotFound):
+		writeStatus(w, http.StatusNotFound, "no such order")
+	case errors.Is(err, kv.ErrInvalid):
+		writeStatus(w, http.StatusBadRequest, err.Error())
+	default:
+		log.Print(err)
+		writeStatus(w, http.StatusServiceUnavailable, "repeat the same request")
+	}
+}
+
+func writeStatus(w http.ResponseWriter, code int, text string) {
+	writeJSON(w, code, map[string]string{"status": text})
+}
+
+func writeJSON[T any](w http.ResponseWriter, code int, body T) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	if err := json.NewEncoder(w).Encode(body); err != nil {
+		log.Printf("write response: %v", err)
+	}
+}

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/cluster/clustertest"
+	"github.com/puckett-rail/puckett/rail"
+)
+
+func TestCheckout(t *testing.T) {
+	clusterPath := clustertest.Start(t, 2).GetConfig().Path
+	if output, err := exec.Command(clustertest.GetExecutable(t), "import", "data.csv", "--cluster", clusterPath).CombinedOutput(); err != nil {
+		t.Fatalf("import: %v: %s", err, output)
+	}
+	store, err := client.Open(clusterPath, client.Config{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	handler := newHandler(rail.Service{Client: store})
+
+	const twoSeats = `{"wallet":"alice","train":12,"row":0,"seats":2}`
+	steps := []struct {
+		method, path, body string
+		expectedCode       int
+		expectedText       string
+	}{
+		{"PUT", "/orders/1", twoSeats, http.StatusOK, "purchased"},
+		{"PUT", "/orders/1", twoSeats, http.StatusOK, "purchased"},
+		{"PUT", "/orders/2", twoSeats, http.StatusConflict, "sold out"},
+		{"PUT", "/orders/1", `{"wallet":"alice","train":12,"row":1,"seats":2}`, http.StatusUnprocessableEntity, "another purchase"},
+		{"PUT", "/orders/3", `{"wallet":"bob","train":12,"row":1,"seats":1}`, http.StatusPaymentRequired, "insufficient funds"},
+		{"PUT", "/orders/4", `{"wallet":"bob","train":12,"row":1,"seats":-1}`, http.StatusBadRequest, "seats is -1"},
+		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":0`},
+		{"DELETE", "/orders/2", "", http.StatusNotFound, "no such order"},
+		{"DELETE", "/orders/1", "", http.StatusOK, "refunded"},
+		{"DELETE", "/orders/1", "", http.StatusOK, "refunded"},
+		{"GET", "/orders/1", "", http.StatusOK, `"refunded":5000`},
+		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":2`},
+	}
+	for index, step := range steps {
+		recorder := httptest.NewRecorder()
+		handler.ServeHTTP(recorder, httptest.NewRequest(step.method, step.path, strings.NewReader(step.body)))
+		if recorder.Code != step.expectedCode || !strings.Contains(recorder.Body.String(), step.expectedText) {
+			t.Fatalf("step %d, %s %s: %d %s, expected %d with %q", index, step.method, step.path, recorder.Code, recorder.Body, step.expectedCode, step.expectedText)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package rowfile
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+type jsonRecord struct {
+	Key         string      `json:"key"`
+	Counter     json.Number `json:"counter"`
+	Min         json.Number `json:"min"`
+	Max         json.Number `json:"max"`
+	Value       *string     `json:"value"`
+	KeyBase64   string      `json:"key_base64"`
+	ValueBase64 string      `json:"value_base64"`
+	// Version is ignored. It lets the output of 'scan --json' be imported.
+	Version string `json:"version"`
+}
+
+func parseJSONLines(chunk Chunk, visit visitRecord) error {
+	line := chunk.firstLine - 1
+	for text := range bytes.Lines(chunk.data) {
+		line++
+		if len(bytes.TrimSpace(text)) == 0 {
+			continue
+		}
+		r, err := parseJSONRecord(text)
+		if err == nil {
+			err = visit(line, &r)
+		}
+		if err != nil {
+			return &LineError{Line: line, Err: err}
+		}
+	}
+	return nil
+}
+
+func parseJSONRecord(text []byte) (record, error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	var parsed jsonRecord
+	if err := decoder.Decode(&parsed); err != nil {
+		return record{}, fmt.Errorf("expected one JSON object per line, with key and either counter or a string value: %w", err)
+	}
+	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
+		return record{}, errors.New("text follows the JSON object; expected one object per line")
+	}
+	r := record{allowsEmptyValue: parsed.Value != nil, fields: [fieldCount]string{
+		fieldKey: parsed.Key, fieldCounter: string(parsed.Counter), fieldMin: string(parsed.Min), fieldMax: string(parsed.Max),
+		fieldKeyBase64: parsed.KeyBase64, fieldValueBase64: parsed.ValueBase64,
+	}}
+	if parsed.Value != nil {
+		r.fields[fieldValue] = *parsed.Value
+	}
+	return r, nil
+}
+
+// AppendJSONFields appends the members of entry's JSON object, without the braces. An absent row
+// has only a key.
+func AppendJSONFields(buffer []byte, entry *kv.Entry) []byte {
+	buffer = AppendJSONString(append(buffer, `"key":`...), entry.Key)
+	row := &entry.Row
+	switch {
+	case row.Kind == kv.RowCounter:
+		buffer = strconv.AppendInt(append(buffer, `,"counter":`...), row.Counter, 10)
+		buffer = strconv.AppendInt(append(buffer, `,"min":`...), row.Min, 10)
+		if row.Max != math.MaxInt64 {
+			buffer = strconv.AppendInt(append(buffer, `,"max":`...), row.Max, 10)
+		}
+	case row.Kind == kv.RowBytes && utf8.Valid(row.Value):
+		buffer = AppendJSONString(append(buffer, `,"value":`...), string(row.Value))
+	case row.Kind == kv.RowBytes:
+		buffer = append(base64.StdEncoding.AppendEncode(append(buffer, `,"value_base64":"`...), row.Value), '"')
+	}
+	return buffer
+}
+
+// AppendJSONString appends text as a JSON string. Unlike encoding/json, it escapes every character
+// that is not printable, so the result cannot control a terminal.
+func AppendJSONString(buffer []byte, text string) []byte {
+	buffer = append(buffer, '"')
+	for _, character := range text {
+		switch {
+		case character == '"' || character == '\\':
+			buffer = append(buffer, '\\', byte(character))
+		case strconv.IsPrint(character):
+			buffer = utf8.AppendRune(buffer, character)
+		default:
+			for _, unit := range utf16.AppendRune(nil, character) {
+				buffer = fmt.Appendf(buffer, `\u%04x`, unit)
+			}
+		}
+	}
+	return append(buffer, '"')
+}

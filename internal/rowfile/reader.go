@@ -1,0 +1,141 @@
+package rowfile
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	defaultChunkBytes = 2 << 20
+	// maxRecordBytes exceeds the longest valid record: a value in which every byte is escaped.
+	maxRecordBytes = 8 * kv.MaxValueBytes
+	// maxTitleLineCount limits the lines above a CSV header.
+	maxTitleLineCount = 20
+)
+
+// Options configures a Reader.
+type Options struct {
+	Format Format
+	// Columns maps the names in a CSV header to field names or IgnoredColumn.
+	Columns map[string]string
+	// ChunkBytes is the minimum size of every chunk but the last. The default is 2 MiB.
+	ChunkBytes int
+}
+
+// Chunk is a run of whole records. The chunks of a file depend only on its content and the options.
+type Chunk struct {
+	// Index counts the chunks of a file from 0.
+	Index     int
+	firstLine int
+	data      []byte
+}
+
+// GetText returns the text of the records in UTF-8.
+func (c Chunk) GetText() []byte { return c.data }
+
+// Reader splits a file into chunks, which can be parsed in parallel.
+type Reader struct {
+	input      *bufio.Reader
+	chunkBytes int
+	// header is nil for JSON Lines.
+	header     *csvHeader
+	lineCount  int
+	chunkCount int
+}
+
+type visitRecord func(line int, r *record) error
+
+// NewReader reads UTF-8, or UTF-16 with a byte order mark. For CSV it finds the header and the delimiter.
+func NewReader(input io.Reader, options Options) (*Reader, error) {
+	decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+	r := &Reader{input: bufio.NewReaderSize(decoded, maxRecordBytes), chunkBytes: cmp.Or(options.ChunkBytes, defaultChunkBytes)}
+	if options.Format != FormatCSV {
+		return r, nil
+	}
+	renames := map[string]string{}
+	for name, target := range options.Columns {
+		renames[normalizeName(name)] = normalizeName(target)
+	}
+	for r.header == nil {
+		line, err := r.readLine()
+		if err != nil {
+			return nil, err
+		}
+		if len(line) == 0 || r.lineCount > maxTitleLineCount {
+			return nil, fmt.Errorf("no header with a column named key in the first %d lines: start the file with a line such as key,counter or key,value, or pass --column NAME=key", maxTitleLineCount)
+		}
+		if r.header, err = parseCSVHeader(line, renames); err != nil {
+			return nil, &LineError{Line: r.lineCount, Err: err}
+		}
+	}
+	return r, nil
+}
+
+// readLine returns the next line with its terminator, or nothing at the end of the input.
+func (r *Reader) readLine() ([]byte, error) {
+	line, err := r.input.ReadSlice('\n')
+	r.lineCount++
+	switch {
+	case errors.Is(err, bufio.ErrBufferFull):
+		err = fmt.Errorf("more than %d bytes without a line feed", maxRecordBytes)
+	case err != nil && !errors.Is(err, io.EOF):
+	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
+		err = errors.New("the text is not UTF-8: save the file as UTF-8 (in a spreadsheet, as CSV UTF-8)")
+	case r.lineCount == 1 && bytes.IndexByte(bytes.TrimRight(line, "\r\n"), '\r') >= 0:
+		err = errors.New("lines end with a carriage return only: save the file with LF or CRLF line endings")
+	default:
+		return line, nil
+	}
+	return nil, &LineError{Line: r.lineCount, Err: err}
+}
+
+// ReadChunk returns the next chunk, or io.EOF.
+func (r *Reader) ReadChunk() (Chunk, error) {
+	chunk := Chunk{Index: r.chunkCount, firstLine: r.lineCount + 1, data: make([]byte, 0, r.chunkBytes+r.chunkBytes/8)}
+	// A chunk ends only outside a quoted cell. After an unmatched quote it ends at a size limit
+	// instead, and ParseChunk reports the quote.
+	for isInQuotes := false; len(chunk.data) < r.chunkBytes || isInQuotes && len(chunk.data) < r.chunkBytes+maxRecordBytes; {
+		line, err := r.readLine()
+		if err != nil {
+			return Chunk{}, err
+		}
+		if len(line) == 0 {
+			break
+		}
+		chunk.data = append(chunk.data, line...)
+		if r.header != nil && bytes.Count(line, []byte{'"'})%2 == 1 {
+			isInQuotes = !isInQuotes
+		}
+	}
+	if len(chunk.data) == 0 {
+		return Chunk{}, io.EOF
+	}
+	r.chunkCount++
+	return chunk, nil
+}
+
+// ParseChunk calls visit with the put or put_counter of each record. An error, from visit too, is a
+// *LineError. It is safe for concurrent use, also with ReadChunk.
+func (r *Reader) ParseChunk(chunk Chunk, visit func(line int, operation kv.Operation) error) error {
+	visitOperation := func(line int, parsed *record) error {
+		operation, err := parsed.getOperation()
+		if err != nil {
+			return err
+		}
+		return visit(line, operation)
+	}
+	if r.header == nil {
+		return parseJSONLines(chunk, visitOperation)
+	}
+	return r.header.parseChunk(chunk, visitOperation)
+}

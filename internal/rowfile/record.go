@@ -1,0 +1,146 @@
+// Package rowfile reads and writes rows as CSV and JSON Lines. Both formats have the fields key,
+// counter, min, max and value. Text that a format cannot carry safely goes in key_base64 or
+// value_base64. Every row that is written reads back unchanged, apart from its version.
+package rowfile
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Format is a file format.
+type Format string
+
+// The formats.
+const (
+	FormatCSV       Format = "csv"
+	FormatJSONLines Format = "jsonl"
+)
+
+// SelectFormat returns the format called name or, if name is empty, that of path's extension.
+func SelectFormat(name, path string) (Format, error) {
+	switch cmp.Or(name, strings.TrimPrefix(strings.ToLower(filepath.Ext(path)), ".")) {
+	case "csv", "tsv", "txt":
+		return FormatCSV, nil
+	case "jsonl", "ndjson":
+		return FormatJSONLines, nil
+	}
+	if name != "" {
+		return "", fmt.Errorf("format is %q, expected csv or jsonl", name)
+	}
+	return "", fmt.Errorf("cannot tell the format of %q from its extension: pass --format csv or --format jsonl, and save a workbook as CSV first", path)
+}
+
+// field is the index of a field in a record.
+type field int
+
+const (
+	fieldKey field = iota
+	fieldCounter
+	fieldMin
+	fieldMax
+	fieldValue
+	fieldKeyBase64
+	fieldValueBase64
+	fieldCount
+)
+
+var fieldNames = [fieldCount]string{"key", "counter", "min", "max", "value", "key_base64", "value_base64"}
+
+// record is the text of one row. A missing field is empty.
+type record struct {
+	fields [fieldCount]string
+	// allowsEmptyValue is true if a record without a counter or a value is an empty bytes row.
+	allowsEmptyValue bool
+}
+
+// LineError is an error in the input.
+type LineError struct {
+	Line int
+	Err  error
+}
+
+// Error names the line and the cause.
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+
+// Unwrap returns the cause.
+func (e *LineError) Unwrap() error { return e.Err }
+
+// getOperation returns the put or put_counter that stores the record.
+func (r *record) getOperation() (kv.Operation, error) {
+	key, err := r.getText(fieldKey, fieldKeyBase64)
+	if err != nil {
+		return kv.Operation{}, err
+	}
+	if err := kv.ValidateKey(key); err != nil {
+		return kv.Operation{}, err
+	}
+	value, err := r.getText(fieldValue, fieldValueBase64)
+	switch {
+	case err != nil:
+		return kv.Operation{}, err
+	case r.fields[fieldCounter] != "" && value != "":
+		return kv.Operation{}, fmt.Errorf("key %q has both a counter and a value", key)
+	case r.fields[fieldCounter] != "":
+		return r.getCounterOperation(key)
+	case r.fields[fieldMin] != "" || r.fields[fieldMax] != "":
+		return kv.Operation{}, fmt.Errorf("key %q has min or max but no counter", key)
+	case value == "" && !r.allowsEmptyValue:
+		return kv.Operation{}, fmt.Errorf("key %q has neither a counter nor a value", key)
+	case len(value) > kv.MaxValueBytes:
+		return kv.Operation{}, fmt.Errorf("value of key %q has %d bytes, the limit is %d", key, len(value), kv.MaxValueBytes)
+	}
+	return kv.Put(key, []byte(value)), nil
+}
+
+func (r *record) getText(plain, encoded field) (string, error) {
+	if r.fields[encoded] == "" {
+		return r.fields[plain], nil
+	}
+	if r.fields[plain] != "" {
+		return "", fmt.Errorf("both %s and %s are set", fieldNames[plain], fieldNames[encoded])
+	}
+	data, err := base64.StdEncoding.DecodeString(r.fields[encoded])
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", fieldNames[encoded], err)
+	}
+	return string(data), nil
+}
+
+func (r *record) getCounterOperation(key string) (kv.Operation, error) {
+	counter, counterErr := r.getInteger(fieldCounter, 0)
+	minimum, minimumErr := r.getInteger(fieldMin, 0)
+	maximum, maximumErr := r.getInteger(fieldMax, math.MaxInt64)
+	if err := cmp.Or(counterErr, minimumErr, maximumErr); err != nil {
+		return kv.Operation{}, err
+	}
+	if counter < minimum || counter > maximum {
+		return kv.Operation{}, fmt.Errorf("counter %d of key %q is outside min %d and max %d", counter, key, minimum, maximum)
+	}
+	return kv.PutCounter(key, counter, minimum, maximum), nil
+}
+
+// getInteger accepts only digits and a sign: 1.000 and 12.50 mean different amounts in different
+// locales and units, and 1.2E+15 has lost digits.
+func (r *record) getInteger(index field, defaultValue int64) (int64, error) {
+	text := r.fields[index]
+	if text == "" {
+		return defaultValue, nil
+	}
+	number, err := strconv.ParseInt(text, 10, 64)
+	switch {
+	case errors.Is(err, strconv.ErrRange):
+		return 0, fmt.Errorf("%s %.40q does not fit in 64 bits", fieldNames[index], text)
+	case err != nil:
+		return 0, fmt.Errorf("%s %.40q is not a plain integer: write digits only, without separators, decimals, exponent or unit", fieldNames[index], text)
+	}
+	return number, nil
+}
