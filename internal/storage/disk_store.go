@@ -11,15 +11,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
+// populateThresholdBytes is the size of the active buffer at which both buffers are made resident.
+// A store with few writes stays small.
+const populateThresholdBytes = 512 << 10
+
 // DiskStore is the production Store. Pebble holds the latest checkpoint and is written only by
 // ingesting tables. The current value of a key is in the first of the active buffer, the frozen
 // buffer and Pebble that has the key. The row cache and the key filter only shorten that search.
 type DiskStore struct {
-	queue  writeQueue
+	queue  rowBatch
 	active *writeBuffer
 	// frozen has the writes of the checkpoint in progress, and is empty if there is none.
-	frozen *writeBuffer
-	cache  *rowCache
+	frozen              *writeBuffer
+	areBuffersPopulated bool
+	cache               *rowCache
 	// filter has every key written since the last warm-up began. If isFilterComplete is true, it
 	// has every other key of the store too.
 	filter           *keyFilter
@@ -81,7 +86,7 @@ func (s *DiskStore) Close() error {
 	s.endWarmup()
 	s.active.release()
 	s.frozen.release()
-	s.cache.buckets.release()
+	s.cache.release()
 	s.filter.release()
 	if err := s.database.Close(); err != nil {
 		return s.describeError("close", err)
@@ -92,6 +97,11 @@ func (s *DiskStore) Close() error {
 // Poll takes the results of background work: a checkpoint completes only here. The event loop calls
 // it in every iteration. It does not block.
 func (s *DiskStore) Poll() {
+	if !s.areBuffersPopulated && len(s.active.records) >= populateThresholdBytes {
+		s.areBuffersPopulated = true
+		s.active.beginPopulate()
+		s.frozen.beginPopulate()
+	}
 	if s.checkpointJob != nil {
 		s.pollCheckpoint()
 	}

@@ -63,6 +63,7 @@ func TestWarmupKeepsLaterWrites(t *testing.T) {
 	store.Put(getTestKey(0), []byte("later"))
 	store.Put(getTestKey(1), []byte(largeValue))
 	store.Delete(getTestKey(2))
+	store.drainWrites()
 	waitForWarmup(t, store)
 	for index, expected := range []string{"later", largeValue, "", "value"} {
 		checkValue(t, store, getTestKey(index), expected)

@@ -1,5 +1,7 @@
 package storage
 
+import "unsafe"
+
 const (
 	filterBlockBytes = 32
 	// minFilterBitsPerKey is the density at which about half of the lookups of absent keys pass.
@@ -31,6 +33,8 @@ func getFilterMask(hash uint64) filterBlock {
 func (f *keyFilter) getBlock(hash uint64) *filterBlock {
 	return &f.elements[scaleHash(hash, len(f.elements))]
 }
+
+func (f *keyFilter) prefetchBlock(hash uint64) { prefetchLines(unsafe.Pointer(f.getBlock(hash)), 1) }
 
 func (b *filterBlock) addBits(mask filterBlock) {
 	b[0] |= mask[0]

@@ -13,8 +13,8 @@ const (
 	pieceBytes = 256 << 10
 	// maxWriteDelay is the pause after each piece of a table without backlog, for 2 MB/s.
 	maxWriteDelay = 125 * time.Millisecond
-	// readDelay is the pause after each piece of a background scan.
-	readDelay = time.Millisecond
+	// maxReadDelay bounds the pause after each piece of a background scan.
+	maxReadDelay = 10 * time.Millisecond
 )
 
 // waitForDelay returns after delay, or earlier with the error of ctx.
@@ -28,10 +28,16 @@ func waitForDelay(ctx context.Context, delay time.Duration) error {
 	return ctx.Err()
 }
 
-// readPacer makes a background scan yield to the event loop.
+// readPacer makes a background scan pause for as long as it runs, so that it takes at most half of
+// a core.
 type readPacer struct {
-	ctx       context.Context
-	byteCount int
+	ctx        context.Context
+	pieceStart time.Time
+	byteCount  int
+}
+
+func newReadPacer(ctx context.Context) *readPacer {
+	return &readPacer{ctx: ctx, pieceStart: time.Now()}
 }
 
 // paceRow accounts for one row, and returns false once the scan is canceled.
@@ -39,8 +45,9 @@ func (p *readPacer) paceRow(key string, value []byte) bool {
 	if p.byteCount += len(key) + len(value); p.byteCount < pieceBytes {
 		return true
 	}
-	p.byteCount = 0
-	return waitForDelay(p.ctx, readDelay) == nil
+	err := waitForDelay(p.ctx, min(time.Since(p.pieceStart), maxReadDelay))
+	p.pieceStart, p.byteCount = time.Now(), 0
+	return err == nil
 }
 
 // writePacer spreads table writes over time, so that processes which share a disk and CPUs do not

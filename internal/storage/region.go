@@ -2,10 +2,13 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+const hugePageBytes = 2 << 20
 
 // region is zeroed memory outside the Go heap. It does not count toward the heap size that paces
 // the garbage collector, and its pages become resident on first use.
@@ -26,8 +29,24 @@ func allocateRegion[T byte | uint64 | cacheBucket | filterBlock](elementCount in
 	return region[T]{elements: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), elementCount), mapping: mapping}
 }
 
-// release unmaps the region. No slice of it may be used afterwards.
+// beginPopulate faults in the first byteCount bytes in the background. In a virtual machine the
+// first use of a huge page can take 10 ms, which the event loop should not wait for. The region may
+// be used or released meanwhile.
+func (r *region[T]) beginPopulate(byteCount int) {
+	mapping := r.mapping[:byteCount]
+	go func() {
+		// Each call holds the lock of the address space, so it covers one page only.
+		for page := range slices.Chunk(mapping, hugePageBytes) {
+			populatePages(page)
+		}
+	}()
+}
+
+// release unmaps the region, if it is allocated. No slice of it may be used afterwards.
 func (r *region[T]) release() {
+	if r.mapping == nil {
+		return
+	}
 	if err := unix.Munmap(r.mapping); err != nil {
 		panic(fmt.Sprintf("storage: unmap %d bytes: %v", len(r.mapping), err))
 	}

@@ -17,6 +17,8 @@ const (
 	// A cache starts at 1/512 of its bound, and grows eightfold up to three times.
 	cacheGrowthShift = 3
 	cacheGrowthCount = 3
+	// nextSizeRowsPerBucket is about half of the load at which the first bucket overflows.
+	nextSizeRowsPerBucket = 4
 )
 
 // cacheBucket stores its rows inline, oldest first. A row is its key length in one byte, the key
@@ -79,7 +81,9 @@ func (b *cacheBucket) appendRow(tag uint8, key string, value []byte) bool {
 // rowCache is a set-associative cache of small rows. It holds no pointers and needs no allocator.
 // Invariant: a cached row has the current value of its key, so any row may be evicted.
 type rowCache struct {
-	buckets        region[cacheBucket]
+	buckets region[cacheBucket]
+	// nextBuckets is the next size. It is allocated early, so that its pages are resident in time.
+	nextBuckets    region[cacheBucket]
 	maxBucketCount int
 	// sizeShift is the base-2 logarithm of maxBucketCount over the current bucket count.
 	sizeShift     int
@@ -88,14 +92,18 @@ type rowCache struct {
 }
 
 func newRowCache(maxBytes int) *rowCache {
-	cache := &rowCache{maxBucketCount: maxBytes / cacheBucketBytes}
-	cache.allocateBuckets(cacheGrowthShift * cacheGrowthCount)
+	cache := &rowCache{maxBucketCount: maxBytes / cacheBucketBytes, sizeShift: cacheGrowthShift * cacheGrowthCount}
+	cache.buckets = cache.allocateBuckets(cache.sizeShift)
 	return cache
 }
 
-func (c *rowCache) allocateBuckets(sizeShift int) {
-	c.buckets = allocateRegion[cacheBucket](max(c.maxBucketCount>>sizeShift, 1))
-	c.sizeShift, c.rowCount = sizeShift, 0
+func (c *rowCache) allocateBuckets(sizeShift int) region[cacheBucket] {
+	return allocateRegion[cacheBucket](max(c.maxBucketCount>>sizeShift, 1))
+}
+
+func (c *rowCache) release() {
+	c.buckets.release()
+	c.nextBuckets.release()
 }
 
 // isCacheableKey excludes outcome rows, which are written once and seldom read.
@@ -166,11 +174,23 @@ func (c *rowCache) insertRow(hash uint64, key string, value []byte) {
 		c.evictionCount++
 	}
 	c.rowCount++
+	if c.sizeShift > 0 && c.rowCount > uint64(nextSizeRowsPerBucket*len(c.buckets.elements)) {
+		c.prepareNextSize()
+	}
+}
+
+func (c *rowCache) prepareNextSize() {
+	if c.nextBuckets.mapping == nil {
+		c.nextBuckets = c.allocateBuckets(c.sizeShift - cacheGrowthShift)
+		c.nextBuckets.beginPopulate(len(c.nextBuckets.mapping))
+	}
 }
 
 func (c *rowCache) growBuckets() {
+	c.prepareNextSize()
 	previous := c.buckets
-	c.allocateBuckets(c.sizeShift - cacheGrowthShift)
+	c.buckets, c.nextBuckets = c.nextBuckets, region[cacheBucket]{}
+	c.sizeShift, c.rowCount = c.sizeShift-cacheGrowthShift, 0
 	for bucketIndex := range previous.elements {
 		bucket, offset := &previous.elements[bucketIndex], 0
 		for index, size := range bucket.sizes[:bucket.rowCount] {

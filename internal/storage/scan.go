@@ -48,14 +48,14 @@ func mergeRows(buffered *recordIterator, stored *pebble.Iterator, visit func(key
 	return stored.Close()
 }
 
-// BeginDigest implements Store. It copies the buffered writes, which takes a few milliseconds.
+// BeginDigest implements Store. It copies the buffered writes, which can take 30 ms.
 func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(Digest)) {
 	s.drainWrites()
 	active, frozen := s.active.getSortedRecords().clone(), s.frozen.getSortedRecords().clone()
 	stored := s.openRowIterator("")
 	s.startJob("compute digest", func(ctx context.Context) error {
 		digest := Digest{AppliedIndex: appliedIndex}
-		pacer := readPacer{ctx: ctx}
+		pacer := newReadPacer(ctx)
 		err := mergeRows(newRecordIterator("", active, frozen), stored, func(key string, value []byte) bool {
 			digest.addRow(key, value)
 			return pacer.paceRow(key, value)

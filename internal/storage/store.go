@@ -84,7 +84,7 @@ type SnapshotReader interface {
 	// GetCheckpoint returns the checkpoint that the chunks belong to.
 	GetCheckpoint() Checkpoint
 	// AppendChunk appends the next chunk to buffer. A chunk ends with the row that takes it to
-	// targetBytes or beyond. The last chunk may have no rows. 256 KiB take about a millisecond.
+	// targetBytes or beyond. The last chunk may have no rows. 256 KiB take about 2 ms.
 	AppendChunk(buffer []byte, targetBytes int) (extended []byte, isLast bool)
 	// Close releases the reader.
 	Close()

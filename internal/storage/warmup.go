@@ -2,25 +2,32 @@ package storage
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
-	// warmupPageBytes is about 2,000 counters, which the event loop caches in 0.2 ms.
-	warmupPageBytes = 64 << 10
+	// warmupPageRowCount is the number of rows that the event loop caches in about 0.2 ms.
+	warmupPageRowCount = 2048
 	// warmupQueueLength is the number of pages that one Poll may have to cache.
-	warmupQueueLength = 4
+	warmupQueueLength = 8
 )
 
 // warmup loads the row cache and the key filter from the checkpoint on disk, after Open or after
 // a snapshot is installed. The store works meanwhile, with more reads from Pebble.
 type warmup struct {
 	job *job
-	// pages carries cacheable rows, in the encoding of appendRow, to the event loop.
-	pages chan []byte
-	// The job owns these fields until it ends. filter has every key on disk if isComplete is true.
+	// pages carries cacheable rows to the event loop.
+	pages chan rowBatch
+	wake  func()
+
+	// The job owns the remaining fields until it ends.
+	page rowBatch
+	// remainingCacheBytes stops the pages once they would only evict each other.
+	remainingCacheBytes int
+	// filter has every key on disk if isComplete is true.
 	filter     *keyFilter
 	isComplete bool
 }
@@ -30,48 +37,60 @@ func (s *DiskStore) beginWarmup() {
 	if s.isFilterComplete = s.database.Metrics().Total().TablesCount == 0; s.isFilterComplete {
 		return
 	}
+	started := &warmup{
+		pages:               make(chan rowBatch, warmupQueueLength),
+		wake:                s.config.Wake,
+		remainingCacheBytes: s.memory.cacheBytes,
+		filter:              newKeyFilter(s.memory.filterBytes),
+	}
 	stored := s.openRowIterator("")
-	started := &warmup{pages: make(chan []byte, warmupQueueLength), filter: newKeyFilter(s.memory.filterBytes)}
-	started.job = s.startJob("load row cache", func(ctx context.Context) error {
-		return started.readRows(ctx, stored, s.memory.cacheBytes, s.config.Wake)
-	})
+	started.job = s.startJob("load row cache", func(ctx context.Context) error { return started.readRows(ctx, stored) })
 	s.warmup = started
 }
 
 // readRows ends early if the filter saturates, which bounds the work for data of any size.
-func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator, cacheBytes int, wake func()) error {
-	var page []byte
-	sendPage := func() {
-		select {
-		case w.pages <- page:
-			wake()
-		case <-ctx.Done():
-		}
-		cacheBytes -= len(page)
-		page = make([]byte, 0, warmupPageBytes+2*maxCachedRowBytes)
-	}
-	pacer, keyCapacity := readPacer{ctx: ctx}, w.filter.getKeyCapacity()
+func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator) error {
+	pacer, remainingKeyCount := newReadPacer(ctx), w.filter.getKeyCapacity()
+	// A hash is added one row late, when its block has been prefetched.
+	var previousHash uint64
 	w.isComplete = true
 	err := mergeRows(newRecordIterator(""), stored, func(key string, value []byte) bool {
-		w.filter.addHash(xxhash.Sum64String(key))
-		if cacheBytes > 0 && isCacheableKey(key) && isCacheableSize(key, value) {
-			if page = appendRow(page, key, value); len(page) >= warmupPageBytes {
-				sendPage()
+		hash := xxhash.Sum64String(key)
+		w.filter.prefetchBlock(hash)
+		w.filter.addHash(previousHash)
+		previousHash = hash
+		if w.remainingCacheBytes > 0 && isCacheableKey(key) && isCacheableSize(key, value) {
+			if w.page.addRow(hash, key, value, false); len(w.page.rows) == warmupPageRowCount {
+				w.sendPage(ctx)
 			}
 		}
-		keyCapacity--
-		w.isComplete = keyCapacity > 0 && pacer.paceRow(key, value)
+		remainingKeyCount--
+		w.isComplete = remainingKeyCount > 0 && pacer.paceRow(key, value)
 		return w.isComplete
 	})
-	sendPage()
+	w.filter.addHash(previousHash)
+	w.sendPage(ctx)
 	return err
+}
+
+func (w *warmup) sendPage(ctx context.Context) {
+	select {
+	case w.pages <- w.page:
+		w.wake()
+	case <-ctx.Done():
+	}
+	w.remainingCacheBytes -= len(w.page.records)
+	w.page = rowBatch{records: make(recordArena, 0, cap(w.page.records)), rows: make([]batchRow, 0, warmupPageRowCount)}
 }
 
 func (s *DiskStore) pollWarmup() {
 	// The flag is read first: once it is set, every page is in the queue.
 	isRead := s.warmup.job.hasSucceeded.Load()
 	for range len(s.warmup.pages) {
-		s.requireSuccess("decode cache page", visitRows(<-s.warmup.pages, s.cacheStoredRow))
+		page := <-s.warmup.pages
+		for rows := range slices.Chunk(page.rows, maxQueuedWriteCount) {
+			s.cacheStoredRows(page.records, rows)
+		}
 	}
 	if !isRead {
 		return
@@ -83,13 +102,20 @@ func (s *DiskStore) pollWarmup() {
 	s.endWarmup()
 }
 
-// cacheStoredRow caches a row as it was when the warm-up began, unless it may have changed. Until
-// the warm-up ends, the filter holds just the keys written since then.
-func (s *DiskStore) cacheStoredRow(key string, value []byte) bool {
-	if hash := xxhash.Sum64String(key); !s.filter.mayContain(hash) {
-		s.cache.putRow(hash, key, value)
+// cacheStoredRows caches rows as they were when the warm-up began, unless they may have changed.
+// Until the warm-up ends, the filter holds just the keys written since then. A write that is still
+// queued updates the cache afterwards.
+func (s *DiskStore) cacheStoredRows(records recordArena, rows []batchRow) {
+	for _, row := range rows {
+		s.filter.prefetchBlock(row.hash)
+		s.cache.prefetchBucket(row.hash, false)
 	}
-	return true
+	for _, row := range rows {
+		if !s.filter.mayContain(row.hash) {
+			value, _ := records.getValue(row.offset)
+			s.cache.putRow(row.hash, records.getKey(row.offset), value)
+		}
+	}
 }
 
 func (s *DiskStore) endWarmup() {

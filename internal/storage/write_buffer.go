@@ -1,6 +1,9 @@
 package storage
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 const (
 	// bufferBytesPerSlot sizes the index for rows that average 43 bytes or more.
@@ -36,6 +39,11 @@ func newWriteBuffer(capacityBytes int) *writeBuffer {
 	return buffer
 }
 
+func (b *writeBuffer) beginPopulate() {
+	b.slotRegion.beginPopulate(len(b.slotRegion.mapping))
+	b.recordRegion.beginPopulate(b.capacityBytes)
+}
+
 func (b *writeBuffer) release() {
 	b.recordRegion.release()
 	b.slotRegion.release()
@@ -56,6 +64,10 @@ func (b *writeBuffer) getFillPercent() int {
 }
 
 func getSlotOffset(slot uint64) uint32 { return uint32(slot) - 1 }
+
+func (b *writeBuffer) prefetchSlot(hash uint64) {
+	prefetchLines(unsafe.Pointer(&b.slots[scaleHash(hash, len(b.slots))]), 1)
+}
 
 // findSlot returns the slot of key, or the empty slot where it belongs.
 func (b *writeBuffer) findSlot(hash uint64, key string) *uint64 {

@@ -1,10 +1,6 @@
 package storage
 
-import (
-	"unsafe"
-
-	"github.com/cespare/xxhash/v2"
-)
+import "github.com/cespare/xxhash/v2"
 
 // The queue is drained when it reaches either bound.
 const (
@@ -12,16 +8,19 @@ const (
 	maxQueuedWriteBytes = 8 << 10
 )
 
-// writeQueue delays writes until the memory that they modify has been prefetched, so that the cache
-// misses of several writes overlap. Every read of the store drains it first.
-type writeQueue struct {
+// rowBatch is a sequence of rows or tombstones with the hashes of their keys.
+type rowBatch struct {
 	records recordArena
-	writes  []queuedWrite
+	rows    []batchRow
 }
 
-type queuedWrite struct {
+type batchRow struct {
 	hash   uint64
 	offset uint32
+}
+
+func (b *rowBatch) addRow(hash uint64, key string, value []byte, isDeleted bool) {
+	b.rows = append(b.rows, batchRow{hash: hash, offset: b.records.appendRecord(key, value, isDeleted)})
 }
 
 // Put implements Store.
@@ -30,24 +29,25 @@ func (s *DiskStore) Put(key string, value []byte) { s.queueWrite(key, value, fal
 // Delete implements Store.
 func (s *DiskStore) Delete(key string) { s.queueWrite(key, nil, true) }
 
+// queueWrite delays a write until the memory that it modifies has been prefetched, so that the
+// cache misses of several writes overlap. Every read of the store drains the queue first.
 func (s *DiskStore) queueWrite(key string, value []byte, isDeleted bool) {
 	checkKey(key)
 	hash := xxhash.Sum64String(key)
-	prefetchLines(unsafe.Pointer(s.filter.getBlock(hash)), 1)
-	prefetchLines(unsafe.Pointer(&s.active.slots[scaleHash(hash, len(s.active.slots))]), 1)
+	s.filter.prefetchBlock(hash)
+	s.active.prefetchSlot(hash)
 	if isCacheableKey(key) {
 		s.cache.prefetchBucket(hash, isCacheableSize(key, value))
 	}
-	queue := &s.queue
-	queue.writes = append(queue.writes, queuedWrite{hash: hash, offset: queue.records.appendRecord(key, value, isDeleted)})
-	if len(queue.writes) >= maxQueuedWriteCount || len(queue.records) >= maxQueuedWriteBytes {
+	s.queue.addRow(hash, key, value, isDeleted)
+	if len(s.queue.rows) >= maxQueuedWriteCount || len(s.queue.records) >= maxQueuedWriteBytes {
 		s.drainWrites()
 	}
 }
 
 func (s *DiskStore) drainWrites() {
 	queue := &s.queue
-	for _, write := range queue.writes {
+	for _, write := range queue.rows {
 		key := queue.records.getKey(write.offset)
 		value, isDeleted := queue.records.getValue(write.offset)
 		s.filter.addHash(write.hash)
@@ -58,5 +58,5 @@ func (s *DiskStore) drainWrites() {
 			s.cache.putRow(write.hash, key, value)
 		}
 	}
-	queue.records, queue.writes = queue.records[:0], queue.writes[:0]
+	queue.records, queue.rows = queue.records[:0], queue.rows[:0]
 }
