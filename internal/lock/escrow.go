@@ -38,6 +38,8 @@ func (t *Table) setNeedsUnits(c *claim, needsUnits bool) {
 
 // isBehindUnitWaiter reports whether an older delta of the same direction waits for units.
 // Without this rule, wounded holders could take turns at the units that the older one needs.
+// A delta of the other direction passes until the waiter has wounded a holder. After that it could
+// be that holder's next attempt, and keep the waiter from ever being rejected.
 func (c *claim) isBehindUnitWaiter() bool {
 	queue := c.entry.queue
 	if c.mode != ModeDelta || queue == nil || queue.unitWaiterCount == 0 {
@@ -47,7 +49,7 @@ func (c *claim) isBehindUnitWaiter() bool {
 		if !waiter.request.isOlderThan(c.request) {
 			break
 		}
-		if waiter.needsUnits && waiter.isDecrease == c.isDecrease {
+		if waiter.needsUnits && (waiter.isDecrease == c.isDecrease || waiter.hasWounded) {
 			return true
 		}
 	}

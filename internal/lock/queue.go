@@ -197,7 +197,7 @@ func (t *Table) collectVictims(waiter *claim, holders []*claim) {
 		r := holder.request
 		isOwnAdvisoryLock := r.isAdvisory && r.Owner == waiter.request.Owner
 		if !r.isWounded && !isOwnAdvisoryLock && waiter.request.isOlderThan(r) {
-			r.isWounded = true
+			r.isWounded, waiter.hasWounded = true, true
 			t.scratch = append(t.scratch, r.getReference())
 		}
 	}

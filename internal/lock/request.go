@@ -106,6 +106,8 @@ type claim struct {
 	checksVersion       bool
 	// needsUnits is true while the claim waits for escrow.
 	needsUnits bool
+	// hasWounded is true once the claim has wounded a holder of the key.
+	hasWounded bool
 	// isBlockedByOrder is true if every younger waiter of this mode is blocked as well.
 	isBlockedByOrder bool
 	// bypassesQueue is true if the owner held an advisory lock on the key when the claim was queued.
