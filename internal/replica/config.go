@@ -109,7 +109,8 @@ type Options struct {
 	// it on where each replica has its own disk and spare cores. See journal/replication.md.
 	ThreeEagerSyncs bool `yaml:"three_eager_syncs"`
 	// CheckpointInterval is the longest time for which applied entries stay without a checkpoint.
-	// Each interval is drawn between a third of it and all of it. It defaults to 30 s.
+	// Each interval is drawn between a third of it and all of it. It defaults to 5 minutes,
+	// because every checkpoint adds compaction work. Under load the store asks for one sooner.
 	CheckpointInterval time.Duration `yaml:"checkpoint_interval"`
 	// CheckpointLogBytes bounds the log that a restart applies again. It defaults to 64 MiB.
 	CheckpointLogBytes int `yaml:"checkpoint_log_bytes"`
@@ -127,7 +128,7 @@ func (o Options) applyDefaults() Options {
 	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, 500*time.Millisecond)
 	o.MaxProposalsInFlight = cmp.Or(o.MaxProposalsInFlight, 1)
 	o.LazyAppendInterval = cmp.Or(o.LazyAppendInterval, 30*time.Millisecond)
-	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 30*time.Second)
+	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Minute)
 	o.CheckpointLogBytes = cmp.Or(o.CheckpointLogBytes, 64<<20)
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
 	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)

@@ -33,8 +33,10 @@ type Call struct {
 	Bounds  []kv.Bounds
 	Page    session.ScanPage
 
-	name     string
-	interval history.Interval
+	name string
+	// isDeclined is true if the last attempt of a Transact declined.
+	isDeclined bool
+	interval   history.Interval
 	// record adds the finished call to the history.
 	record func()
 }
@@ -101,8 +103,8 @@ func (c *Client) endCall(call *Call, err error, timestamps ...uint64) {
 // beginOutcomeCall is beginCall for a method that returns the outcome of transactionID.
 func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.Options, session.OutcomeCallback) {
 	s := c.scenario
-	if _, isKnown := s.isFinal[transactionID]; !isKnown {
-		s.isFinal[transactionID], s.transactionIDs = false, append(s.transactionIDs, transactionID)
+	if _, isKnown := s.statuses[transactionID]; !isKnown {
+		s.statuses[transactionID], s.transactionIDs = kv.StatusPending, append(s.transactionIDs, transactionID)
 	}
 	call, options := c.beginCall(method + " " + transactionID)
 	return call, options, func(outcome kv.Outcome, err error) {
@@ -110,7 +112,9 @@ func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.
 			outcome = mismatch.Outcome
 		}
 		call.Outcome = outcome
-		s.isFinal[transactionID] = s.isFinal[transactionID] || outcome.Status.IsFinal()
+		if !s.statuses[transactionID].IsFinal() && (outcome.Status.IsFinal() || outcome.Status == kv.StatusUnknown) {
+			s.statuses[transactionID] = outcome.Status
+		}
 		c.endCall(call, err, outcome.Timestamp)
 	}
 }
@@ -155,9 +159,7 @@ func (c *Client) Transact(transactionID string, transaction Transaction) *Call {
 	call.record = func() {
 		record.Interval, record.Outcome, record.IsMismatch = call.interval, call.Outcome, call.IsMismatch()
 		if errors.Is(call.Err, ErrDeclined) && call.Outcome.Status == kv.StatusNotFound {
-			c.scenario.recorder.RecordRead(&history.Read{
-				Interval: call.interval, Keys: slices.Concat(transaction.Rounds...), Rows: call.Rows, Timestamp: call.Outcome.Timestamp,
-			})
+			c.recordValidatedReads(call, slices.Concat(transaction.Rounds...))
 			record.Outcome = kv.Outcome{Status: kv.StatusRefused}
 		}
 		c.scenario.recorder.RecordTransact(&record)
@@ -175,13 +177,30 @@ func (c *Client) Transact(transactionID string, transaction Transaction) *Call {
 	return call
 }
 
+// recordValidatedReads records what a declined transaction read. Its rows have no versions, which
+// a recorded Read needs, so counters become exact bounds and bytes rows are left out.
+func (c *Client) recordValidatedReads(call *Call, keys []string) {
+	read, counters := history.Read{Interval: call.interval, Timestamp: call.Outcome.Timestamp}, history.BoundsRead{Interval: call.interval}
+	for index, row := range call.Rows {
+		if !row.Exists() {
+			read.Keys, read.Rows = append(read.Keys, keys[index]), append(read.Rows, row)
+		} else if row.Kind == kv.RowCounter {
+			counters.Keys = append(counters.Keys, keys[index])
+			counters.Bounds = append(counters.Bounds, kv.Bounds{MayBeCounter: true, Lowest: row.Counter, Highest: row.Counter, Timestamp: read.Timestamp})
+		}
+	}
+	c.scenario.recorder.RecordRead(&read)
+	c.scenario.recorder.RecordBounds(&counters)
+}
+
 func (c *Client) runRounds(attempt *session.Attempt, call *Call, remaining Transaction) {
 	if len(remaining.Rounds) == 0 {
-		if operations := remaining.Decide(call.Rows); len(operations) > 0 {
-			attempt.Write(operations...)
-			attempt.Finish(nil)
-		} else {
+		operations := remaining.Decide(call.Rows)
+		attempt.Write(operations...)
+		if call.isDeclined = len(operations) == 0; call.isDeclined {
 			attempt.Finish(ErrDeclined)
+		} else {
+			attempt.Finish(nil)
 		}
 		return
 	}

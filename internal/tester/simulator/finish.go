@@ -17,9 +17,15 @@ import (
 // final state and checks the history. It returns the first violation of the whole scenario.
 func (s *Scenario) Finish() error {
 	s.recoverFromFaults()
+	return s.checkHistory()
+}
+
+// checkHistory is the part of Finish that follows the recovery.
+func (s *Scenario) checkHistory() error {
 	for _, client := range s.clients {
 		s.Await(append([]*Call(nil), client.pending...)...)
 	}
+	s.resolveTransactions()
 	s.AwaitDelayedMessages()
 	s.pollNodes(s.checkIdleness)
 	s.recordFinalState()
@@ -31,16 +37,21 @@ func (s *Scenario) Finish() error {
 	return checker.Check(s.history, checker.Options{WorkerCount: 1}).Err()
 }
 
-// recoverFromFaults heals the cluster, and requires every ID to resolve within recoveryTimeout.
 func (s *Scenario) recoverFromFaults() {
 	s.Heal()
 	s.history.AddFault(history.Fault{Kind: "simulated faults", End: s.takeHistoryTime()})
+	s.resolveTransactions()
+	s.AwaitReadiness()
+}
+
+// resolveTransactions requires every ID to have a final outcome within recoveryTimeout.
+func (s *Scenario) resolveTransactions() {
 	client, deadline := s.AddClient(0), s.GetTime()+recoveryTimeout
 	for s.Err() == nil {
 		client.Timeout = deadline - s.GetTime()
 		var calls []*Call
 		for _, transactionID := range s.transactionIDs {
-			if s.isFinal[transactionID] {
+			if s.statuses[transactionID].IsFinal() {
 				continue
 			}
 			if client.Timeout <= 0 {
@@ -50,12 +61,11 @@ func (s *Scenario) recoverFromFaults() {
 			calls = append(calls, client.ResolveOutcome(transactionID))
 		}
 		if len(calls) == 0 {
-			break
+			return
 		}
 		s.Await(calls...)
 		s.RunFor(pollInterval)
 	}
-	s.AwaitReadiness()
 }
 
 // checkIdleness passes if node holds nothing of any transaction, and has applied its leader's log.
@@ -105,7 +115,9 @@ func (s *Scenario) expectAnswers(calls ...*Call) bool {
 	s.Await(calls...)
 	for _, call := range calls {
 		_, isRefused := errors.AsType[*session.RefusedError](call.Err)
-		if isRefused || call.Outcome.Status == kv.StatusRefused || call.Outcome.Status == kv.StatusUnknown {
+		// A Transact that declines after a change of leader cannot know the fate of its earlier attempt.
+		isUnknown := call.Outcome.Status == kv.StatusUnknown && !call.isDeclined
+		if isRefused || isUnknown || call.Outcome.Status == kv.StatusRefused {
 			s.Fail(fmt.Errorf("liveness: without faults, %s ended with status %v, refusal %v and error %q",
 				call.name, call.Outcome.Status, call.Outcome.Refusal, fmt.Sprint(call.Err)))
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/txn"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // settlingTime lets the leaders of a recovered cluster find that the other shards answer again.
@@ -96,10 +97,9 @@ func (r *run) execute() error {
 	for range 1 + r.random.IntN(4) {
 		r.activeClients = append(r.activeClients, r.addSkewedClient())
 	}
-	// The search for an order without timestamps is exponential in the number of concurrent calls.
 	burstCount, maxBurstSize := 5+r.random.IntN(30), simcluster.DrawOne(r.random, 3, 8, 20)
 	if r.config.History.OmitsMinTimestamp {
-		burstCount, maxBurstSize = 8, 3
+		burstCount, maxBurstSize = 12, maxHintFreeConcurrency
 	}
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
 	for range burstCount {
@@ -117,7 +117,7 @@ func (r *run) execute() error {
 		calls = append(calls, r.startCall(client))
 	}
 	r.expectAnswers(calls...)
-	return r.Finish()
+	return r.checkHistory()
 }
 
 func (r *run) drawDuration(limit time.Duration) time.Duration {
@@ -133,6 +133,23 @@ func (r *run) startCall(client *Client) *Call {
 	return r.workload.startCall(client)
 }
 
+// maxHintFreeConcurrency limits the open calls of a run without min_timestamp, because the search
+// for their order is exponential.
+const maxHintFreeConcurrency = 5
+
+// countOpenCalls returns the unfinished calls, plus the unknown transactions that may still commit.
+func (r *run) countOpenCalls() (count int) {
+	for _, client := range r.activeClients {
+		count += len(client.pending)
+	}
+	for _, status := range r.statuses {
+		if status == kv.StatusUnknown {
+			count++
+		}
+	}
+	return count
+}
+
 // maxBurstSpread is the longest time between the start of a burst and its last call.
 const maxBurstSpread = 60 * time.Millisecond
 
@@ -141,6 +158,9 @@ func (r *run) startBurst(maxSize int) {
 	spread := maxBurstSpread >> r.random.IntN(6)
 	for range 1 + r.random.IntN(maxSize) {
 		r.Schedule(r.drawDuration(spread), func() {
+			if r.config.History.OmitsMinTimestamp && r.countOpenCalls() >= maxHintFreeConcurrency {
+				return
+			}
 			client := simcluster.DrawOne(r.random, r.activeClients...)
 			client.Timeout = simcluster.DrawOne(r.random, 20*time.Millisecond, 300*time.Millisecond, 2*time.Second, 2*time.Second, 5*time.Second)
 			r.startCall(client)

@@ -15,6 +15,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/txn"
 	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // Config describes a Scenario. The zero value is one shard with default settings.
@@ -34,9 +35,10 @@ type Scenario struct {
 	history  *history.History
 	recorder *history.Recorder
 	clients  []*Client
-	// transactionIDs has the IDs in order of first use, and isFinal those with a final answer.
+	// transactionIDs has the IDs in order of first use, and statuses the final answer of each, or
+	// else kv.StatusUnknown if any call ended so.
 	transactionIDs []string
-	isFinal        map[string]bool
+	statuses       map[string]kv.Status
 	// highestTimestamp is the highest that any client has received.
 	highestTimestamp uint64
 	lastHistoryTime  time.Duration
@@ -53,7 +55,7 @@ func NewScenario(config Config) *Scenario {
 	recorded := history.New(config.History)
 	return &Scenario{
 		Cluster: simcluster.New(config.Cluster), config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
-		history: recorded, recorder: recorded.NewRecorder(), isFinal: map[string]bool{},
+		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{},
 	}
 }
 

@@ -45,7 +45,7 @@ var (
 	}
 	otherKinds = []callKind{
 		(*workload).readKeys, (*workload).readKeys, (*workload).readBounds, (*workload).scanPrefix,
-		(*workload).repeatTransaction, (*workload).reuseTransactionID, (*workload).queryOutcome,
+		(*workload).repeatTransaction, (*workload).reuseTransactionID, (*workload).queryOutcome, (*workload).takeBackup,
 	}
 )
 
@@ -290,4 +290,12 @@ func (w *workload) reuseTransactionID(client *Client) *Call {
 
 func (w *workload) queryOutcome(client *Client) *Call {
 	return client.queryOutcome(w.drawTransaction(client).id, w.random.IntN(2) == 0)
+}
+
+// takeBackup is usually a read, because overlapping backups cancel each other.
+func (w *workload) takeBackup(client *Client) *Call {
+	if w.scenario.config.History.OmitsMinTimestamp || w.random.IntN(4) > 0 {
+		return w.readKeys(client)
+	}
+	return client.Backup()
 }

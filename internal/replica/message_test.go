@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+func FuzzRaftMessage(f *testing.F) {
+	f.Add(appendRaftMessage(nil, &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), Term: new(uint64(3)), Index: new(uint64(7)), Commit: new(uint64(6)),
+		Entries: []*raftpb.Entry{{Term: new(uint64(2))}, {Term: new(uint64(3)), Data: []byte("batch")}},
+	}))
+	f.Add(appendRaftMessage(nil, &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: new(uint64(1)), Context: []byte(transferContext)}))
+	f.Add(appendRaftMessage(nil, &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: new(uint64(1))}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, err := decodeRaftMessage(data, 0, 1)
+		if err != nil {
+			return
+		}
+		if !isPeerMessageType(message.GetType()) {
+			t.Fatalf("decoded a message of the local type %v", message.GetType())
+		}
+		if again, err := decodeRaftMessage(appendRaftMessage(nil, message), 0, 1); err != nil || !proto.Equal(again, message) {
+			t.Fatalf("round trip gave %v and error %v, expected %v", again, err, message)
+		}
+	})
+}
+
+func FuzzDescribeMessage(f *testing.F) {
+	f.Add((&handshakeMessage{isRequest: true, term: 4}).encode())
+	f.Add(new(header).appendTo([]byte{byte(kindRaft)}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if DescribeMessage(payload).Name == "" {
+			t.Fatalf("payload %x has no name", payload)
+		}
+	})
+}
+
+func FuzzState(f *testing.F) {
+	state := durableState{sequence: 1 << 41, term: 5, vote: 2, commit: 9, isInitialized: true}
+	state.incarnations[1], state.floors[2] = incarnation{3, 1 << 63}, floor{2, position{4, 8}}
+	f.Add(state.appendTo(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := decodeState(data)
+		if err != nil {
+			return
+		}
+		if again, err := decodeState(decoded.appendTo(nil)); err != nil || again != decoded {
+			t.Fatalf("round trip gave %+v and error %v, expected %+v", again, err, decoded)
+		}
+	})
+}
+
+func TestDamagedMarkerProvesNothing(t *testing.T) {
+	marker := restartMarker{incarnation: incarnation{7, 99}, sequence: 1234, startCount: 2}
+	data := marker.appendTo(nil)
+	if actual := decodeMarker(data); actual != marker {
+		t.Fatalf("decoded %+v, expected %+v", actual, marker)
+	}
+	for index := range data {
+		data[index] ^= 1
+		if decodeMarker(data) != (restartMarker{}) || decodeMarker(data[:index]) != (restartMarker{}) {
+			t.Errorf("a marker with damage at byte %d was accepted", index)
+		}
+		data[index] ^= 1
+	}
+}
