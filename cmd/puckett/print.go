@@ -35,10 +35,12 @@ func formatVersion(version kv.Version) string {
 	return fmt.Sprintf("%d.%d", version.Timestamp, version.DeltaCount)
 }
 
-// jsonText is user text whose JSON has no unprintable character.
+// jsonText is user text whose JSON has no control character.
 type jsonText string
 
-func (t jsonText) MarshalJSON() ([]byte, error) { return rowfile.AppendJSONString(nil, string(t)), nil }
+func (t jsonText) MarshalJSON() ([]byte, error) { //nolint:unparam // The signature is that of json.Marshaler.
+	return rowfile.AppendJSONString(nil, string(t)), nil
+}
 
 func printJSON[T any](output io.Writer, value T) error { return json.NewEncoder(output).Encode(value) }
 

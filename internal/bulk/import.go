@@ -98,12 +98,13 @@ func (i *importer) importChunk(ctx context.Context, reader *rowfile.Reader, chun
 	shards, ctx := errgroup.WithContext(ctx)
 	for shard, puts := range shardPuts {
 		shards.Go(func() error {
-			for start, end := 0, 0; start < len(puts); start = end {
-				end = start + getBatchLength(puts[start:])
+			for start := 0; start < len(puts); {
+				end := start + getBatchLength(puts[start:])
 				batchName := fmt.Sprintf("%s-%d-%d", i.runID, chunk.Index, start)
 				if err := i.importBatch(ctx, keyspace.ShardID(shard), batchName, puts[start:end]); err != nil {
 					return err
 				}
+				start = end
 			}
 			return nil
 		})

@@ -29,8 +29,10 @@ const (
 // csvHeader is the layout of a CSV file.
 type csvHeader struct {
 	delimiter rune
-	names     []string
-	columns   []field
+	// isPadded is true if spaces follow the delimiters of the header, and so those of every line.
+	isPadded bool
+	names    []string
+	columns  []field
 }
 
 func newCSVReader(data []byte, delimiter rune) *csv.Reader {
@@ -56,7 +58,8 @@ func parseCSVHeader(line []byte, renames map[string]string) (*csvHeader, error) 
 			}
 		}
 		if slices.Contains(targets, fieldNames[fieldKey]) {
-			header := &csvHeader{delimiter: delimiter, names: names}
+			isPadded := delimiter != '\t' && len(names) > 1 && strings.HasPrefix(names[1], " ")
+			header := &csvHeader{delimiter: delimiter, isPadded: isPadded, names: names}
 			return header, header.assignColumns(targets)
 		}
 	}
@@ -91,6 +94,7 @@ func (h *csvHeader) hasValueColumn() bool {
 
 func (h *csvHeader) parseChunk(chunk Chunk, visit visitRecord) error {
 	reader := newCSVReader(chunk.data, h.delimiter)
+	reader.TrimLeadingSpace = h.isPadded
 	r := record{allowsEmptyValue: h.hasValueColumn()}
 	for {
 		cells, err := reader.Read()
@@ -100,7 +104,7 @@ func (h *csvHeader) parseChunk(chunk Chunk, visit visitRecord) error {
 		if parseErr, isParseErr := errors.AsType[*csv.ParseError](err); isParseErr {
 			return &LineError{Line: chunk.firstLine + parseErr.StartLine - 1, Err: parseErr.Err}
 		}
-		if !slices.ContainsFunc(cells, hasText) || slices.Equal(cells, h.names) {
+		if !slices.ContainsFunc(cells, hasText) || slices.EqualFunc(cells, h.names, isSameName) {
 			continue
 		}
 		line, _ := reader.FieldPos(0)
@@ -112,6 +116,15 @@ func (h *csvHeader) parseChunk(chunk Chunk, visit visitRecord) error {
 			return &LineError{Line: line, Err: err}
 		}
 	}
+}
+
+func isSameName(cell, name string) bool { return strings.TrimSpace(cell) == strings.TrimSpace(name) }
+
+// isTotalLabel reports whether key is what a spreadsheet calls a row of sums.
+func isTotalLabel(key string) bool {
+	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total", "sum"}, func(label string) bool {
+		return strings.EqualFold(strings.TrimSuffix(key, ":"), label)
+	})
 }
 
 func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }
@@ -134,6 +147,9 @@ func (h *csvHeader) fillRecord(r *record, cells []string) error {
 			r.fields[h.columns[index]] = strings.TrimSpace(cell)
 		}
 	}
+	if key := r.fields[fieldKey]; isTotalLabel(key) {
+		return fmt.Errorf("key %q looks like a row of sums: delete the row, or give the key in key_base64 if it is one", key)
+	}
 	if r.fields[fieldCounter] != "" && !hasText(r.fields[fieldValue]) {
 		r.fields[fieldValue] = ""
 	}
@@ -142,8 +158,7 @@ func (h *csvHeader) fillRecord(r *record, cells []string) error {
 
 // isPlainCell reports whether text reads back unchanged, and is not a formula to a spreadsheet.
 func isPlainCell(text string) bool {
-	return utf8.ValidString(text) && strings.IndexAny(text, "=+-@") != 0 &&
-		!strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) })
+	return utf8.ValidString(text) && strings.IndexAny(text, "=+-@") != 0 && !strings.ContainsFunc(text, isControlCharacter)
 }
 
 func appendCell(buffer []byte, text string) []byte {
@@ -163,7 +178,7 @@ func splitText(text string, isPlain bool) (plain, encoded string) {
 
 // appendCSVCells appends the cells in the order of fieldNames.
 func appendCSVCells(buffer []byte, entry *kv.Entry) []byte {
-	key, keyBase64 := splitText(entry.Key, strings.TrimSpace(entry.Key) == entry.Key)
+	key, keyBase64 := splitText(entry.Key, strings.TrimSpace(entry.Key) == entry.Key && !isTotalLabel(entry.Key))
 	value, valueBase64 := splitText(string(entry.Row.Value), true)
 	buffer = append(appendCell(buffer, key), ',')
 	if row := &entry.Row; row.Kind == kv.RowCounter {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -84,20 +83,18 @@ func AppendJSONFields(buffer []byte, entry *kv.Entry) []byte {
 	return buffer
 }
 
-// AppendJSONString appends text as a JSON string. Unlike encoding/json, it escapes every character
-// that is not printable, so the result cannot control a terminal.
+// AppendJSONString appends text as a JSON string. Unlike encoding/json, it escapes all control
+// characters, so the result cannot control a terminal.
 func AppendJSONString(buffer []byte, text string) []byte {
 	buffer = append(buffer, '"')
 	for _, character := range text {
 		switch {
 		case character == '"' || character == '\\':
 			buffer = append(buffer, '\\', byte(character))
-		case strconv.IsPrint(character):
-			buffer = utf8.AppendRune(buffer, character)
+		case isControlCharacter(character):
+			buffer = fmt.Appendf(buffer, `\u%04x`, character)
 		default:
-			for _, unit := range utf16.AppendRune(nil, character) {
-				buffer = fmt.Appendf(buffer, `\u%04x`, unit)
-			}
+			buffer = utf8.AppendRune(buffer, character)
 		}
 	}
 	return append(buffer, '"')

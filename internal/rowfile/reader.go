@@ -90,7 +90,7 @@ func (r *Reader) readLine() ([]byte, error) {
 		err = fmt.Errorf("more than %d bytes without a line feed", maxRecordBytes)
 	case err != nil && !errors.Is(err, io.EOF):
 	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
-		err = errors.New("the text is not UTF-8: save the file as UTF-8 (in a spreadsheet, as CSV UTF-8)")
+		err = errors.New("the text is not UTF-8, or has a NUL byte: save the file as UTF-8 (in a spreadsheet, as CSV UTF-8)")
 	case r.lineCount == 1 && bytes.IndexByte(bytes.TrimRight(line, "\r\n"), '\r') >= 0:
 		err = errors.New("lines end with a carriage return only: save the file with LF or CRLF line endings")
 	default:

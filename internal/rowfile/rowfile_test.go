@@ -5,7 +5,6 @@ import (
 	"io"
 	"math"
 	"reflect"
-	"strconv"
 	"strings"
 	"testing"
 	"unicode/utf8"
@@ -42,6 +41,7 @@ func TestSpreadsheetFormsGiveTheSameRows(t *testing.T) {
 	forms := map[string]string{
 		"clean":                 clean,
 		"byte order mark, CRLF": "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"spaces after commas":   strings.NewReplacer(", ", ", ", ",", ", ").Replace(clean),
 		"UTF-16":                utf16Text,
 		"title and empty rows":  "Stock for 12\" tickets,,,\n,,,\n" + clean + ",,,\n\n",
 		"semicolons":            "sep=;\n Key ;COUNTER;Max;Value;\n w/zoë ; 1500\ns/1/2;+7;500;;\nnote;;;\"a, \"\"b\"\"\nc\"",
@@ -67,6 +67,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{FormatCSV, "key,counter\na,1,000\n", "line 2: cell 3"},
 		{FormatCSV, "key,counter\na,9223372036854775808\n", "line 2: counter \"9223372036854775808\" does not fit"},
 		{FormatCSV, "key,counter\na,-1\n", "line 2: counter -1 of key \"a\" is outside min 0"},
+		{FormatCSV, "key,counter\na,1\nTotal,1\n", `line 3: key "Total" looks like a row of sums`},
 		{FormatCSV, "key,counter\na,\n", "line 2: key \"a\" has neither"},
 		{FormatCSV, "key,value\na,\"1\n2\"\n,x\n", "line 4: invalid request: key is empty"},
 		{FormatCSV, "key,value\na,\"open\nb,c\n", "line 2: extraneous or missing \""},
@@ -86,7 +87,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 }
 
 func TestWrittenRowsArePrintableAndReadBack(t *testing.T) {
-	text := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{"key", " a", "=1+1", "a\r\nb", "\x1b[2J", "\u009b", `"`, "a;b"}))
+	text := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{"key", "Total", " a", "=1+1", "a\r\nb", "\x1b[2J", "\u009b", `"`, "a;b"}))
 	rapid.Check(t, func(r *rapid.T) {
 		operation := kv.Put(text.Filter(func(key string) bool { return kv.ValidateKey(key) == nil }).Draw(r, "key"), nil)
 		if rapid.Bool().Draw(r, "is counter") {
@@ -99,7 +100,7 @@ func TestWrittenRowsArePrintableAndReadBack(t *testing.T) {
 		entry.Row.Apply(&operation, 1)
 		for _, format := range []Format{FormatCSV, FormatJSONLines} {
 			line := string(format.AppendLine(nil, &entry))
-			if !utf8.ValidString(line) || strings.IndexFunc(line, func(c rune) bool { return !strconv.IsPrint(c) }) != len(line)-1 {
+			if !utf8.ValidString(line) || strings.IndexFunc(line, isControlCharacter) != len(line)-1 {
 				r.Fatalf("%s line %q is not printable", format, line)
 			}
 			if actual, err := parseAll(format.GetHeader()+line, Options{Format: format, ChunkBytes: 1}); err != nil || !reflect.DeepEqual(actual, []kv.Operation{operation}) {

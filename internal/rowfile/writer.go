@@ -2,6 +2,7 @@ package rowfile
 
 import (
 	"strings"
+	"unicode"
 
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -20,4 +21,9 @@ func (f Format) AppendLine(buffer []byte, entry *kv.Entry) []byte {
 		return append(appendCSVCells(buffer, entry), '\n')
 	}
 	return append(AppendJSONFields(append(buffer, '{'), entry), '}', '\n')
+}
+
+// isControlCharacter reports whether character can control a terminal or reorder the text around it.
+func isControlCharacter(character rune) bool {
+	return unicode.IsControl(character) || character > unicode.MaxLatin1 && unicode.Is(unicode.Bidi_Control, character)
 }

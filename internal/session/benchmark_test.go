@@ -39,7 +39,8 @@ func BenchmarkCommit(b *testing.B) {
 		if index > 0 {
 			continue
 		}
-		for position := 0; position < len(queue.responses); position++ {
+		// The answer to a probe adds the shard's parked requests to the queue.
+		for position := 0; position < len(queue.responses); position++ { //nolint:intrange // The queue grows.
 			payload = queue.responses[position].Append(payload[:0])
 			s.HandleMessage(queue.receivers[position], payload)
 		}

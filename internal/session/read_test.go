@@ -86,16 +86,7 @@ func TestScanReturnsEveryKeyInOrderFromShortPages(t *testing.T) {
 				request.StartAfter, hasMore = page.NextStartAfter, page.NextStartAfter != ""
 			})
 			for _, sent := range h.takeRequests(wire.MethodScan, testShardCount) {
-				var response wire.Response
-				pageLength := rapid.IntRange(1, sent.Limit).Draw(r, "page length")
-				for _, key := range keys {
-					if key <= sent.StartAfter || h.shardMap.GetShard(key) != sent.to.GetShard() {
-						continue
-					}
-					if response.HasMore = len(response.Entries) == pageLength; !response.HasMore {
-						response.Entries = append(response.Entries, kv.Entry{Key: key})
-					}
-				}
+				response := h.newScanResponse(sent, keys, rapid.IntRange(1, sent.Limit).Draw(r, "page length"))
 				h.sendResponse(sent, response)
 			}
 		}
@@ -103,4 +94,16 @@ func TestScanReturnsEveryKeyInOrderFromShortPages(t *testing.T) {
 			r.Fatalf("scanned %v, expected %v", scanned, keys)
 		}
 	})
+}
+
+func (h *harness) newScanResponse(request sentRequest, keys []string, pageLength int) (response wire.Response) {
+	for _, key := range keys {
+		if key <= request.StartAfter || h.shardMap.GetShard(key) != request.to.GetShard() {
+			continue
+		}
+		if response.HasMore = len(response.Entries) == pageLength; !response.HasMore {
+			response.Entries = append(response.Entries, kv.Entry{Key: key})
+		}
+	}
+	return response
 }
