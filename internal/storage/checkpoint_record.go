@@ -13,6 +13,8 @@ import (
 const FormatVersion = 1
 
 const (
+	// minKey is the lowest row key.
+	minKey = "\x00"
 	// checkpointKey holds the checkpoint record. Every ingestion replaces it.
 	checkpointKey = KeyLimit + "checkpoint"
 	// databaseKeyLimit is above every key in the database.

@@ -18,7 +18,7 @@ func (s *DiskStore) Scan(startKey string, visit func(key string, value []byte) b
 
 // openRowIterator returns an iterator of the rows in the latest ingested checkpoint.
 func (s *DiskStore) openRowIterator(startKey string) *pebble.Iterator {
-	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: []byte(startKey), UpperBound: []byte(KeyLimit)})
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: []byte(max(startKey, minKey)), UpperBound: []byte(KeyLimit)})
 	s.requireSuccess("open iterator", err)
 	return iterator
 }

@@ -126,7 +126,7 @@ func (s *DiskStore) installTables(paths []string, checkpoint Checkpoint) {
 		s.checkpointJob.stopJob()
 	}
 	s.endWarmup()
-	allKeys := pebble.KeyRange{Start: []byte{0}, End: []byte(databaseKeyLimit)}
+	allKeys := pebble.KeyRange{Start: []byte(minKey), End: []byte(databaseKeyLimit)}
 	_, err := s.database.IngestAndExcise(s.ctx, paths, nil, nil, allKeys)
 	s.requireSuccess("install snapshot", err)
 

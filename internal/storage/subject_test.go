@@ -60,41 +60,41 @@ func (s *diskSubject) crashStore() {
 	s.store = openStore(s.t, getTestConfig(s.fs))
 }
 
-func openStore(t testing.TB, config Config) *DiskStore {
-	t.Helper()
+func openStore(tb testing.TB, config Config) *DiskStore {
+	tb.Helper()
 	store, err := Open(config)
-	requireNoError(t, err)
+	requireNoError(tb, err)
 	return store
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
+func requireNoError(tb testing.TB, err error) {
+	tb.Helper()
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 }
 
-func waitUntil(t testing.TB, description string, isDone func() bool) {
-	t.Helper()
+func waitUntil(tb testing.TB, description string, isDone func() bool) {
+	tb.Helper()
 	const timeout = time.Minute
 	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v waiting for %s", timeout, description)
+			tb.Fatalf("timeout of %v waiting for %s", timeout, description)
 		}
 	}
 }
 
-func waitForCheckpoint(t testing.TB, store *DiskStore) {
-	t.Helper()
-	waitUntil(t, "the checkpoint", func() bool {
+func waitForCheckpoint(tb testing.TB, store *DiskStore) {
+	tb.Helper()
+	waitUntil(tb, "the checkpoint", func() bool {
 		store.Poll()
 		return !store.IsCheckpointing()
 	})
 }
 
-func waitForWarmup(t testing.TB, store *DiskStore) {
-	t.Helper()
-	waitUntil(t, "the warm-up", func() bool {
+func waitForWarmup(tb testing.TB, store *DiskStore) {
+	tb.Helper()
+	waitUntil(tb, "the warm-up", func() bool {
 		store.Poll()
 		return store.warmup == nil
 	})
@@ -122,14 +122,14 @@ func computeDigest(store Store, appliedIndex uint64) Digest {
 }
 
 // stageSnapshot copies reader to a staged snapshot of target, and closes it.
-func stageSnapshot(t testing.TB, reader SnapshotReader, target Store) SnapshotWriter {
+func stageSnapshot(tb testing.TB, reader SnapshotReader, target Store) SnapshotWriter {
 	defer reader.Close()
 	writer := target.StageSnapshot(reader.GetCheckpoint())
 	var chunk []byte
 	for isLast := false; !isLast; {
 		chunk, isLast = reader.AppendChunk(chunk[:0], 4<<10)
-		requireNoError(t, writer.WriteChunk(chunk, isLast))
+		requireNoError(tb, writer.WriteChunk(chunk, isLast))
 	}
-	waitUntil(t, "the staged snapshot", writer.IsStaged)
+	waitUntil(tb, "the staged snapshot", writer.IsStaged)
 	return writer
 }
