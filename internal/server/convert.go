@@ -125,7 +125,9 @@ func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 	if !row.Exists() {
 		return message
 	}
-	message.Version = &puckettv1.Version{Timestamp: row.Version.Timestamp, DeltaCount: row.Version.DeltaCount}
+	if row.Version != (kv.Version{}) {
+		message.Version = &puckettv1.Version{Timestamp: row.Version.Timestamp, DeltaCount: row.Version.DeltaCount}
+	}
 	switch {
 	case row.Kind == kv.RowCounter:
 		counter := &puckettv1.Counter{Value: row.Counter, Min: row.Min}

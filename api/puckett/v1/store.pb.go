@@ -1059,8 +1059,9 @@ type Row struct {
 	//	*Row_Value
 	//	*Row_BinaryValue
 	//	*Row_Counter
-	Content       isRow_Content `protobuf_oneof:"content"`
-	Version       *Version      `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	Content isRow_Content `protobuf_oneof:"content"`
+	// Unset for an absent row, and in the result of Fetch.
+	Version       *Version `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
