@@ -35,6 +35,8 @@ func newRootCommand() *cobra.Command {
 		newExportCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newCheckCommand(),
+		newRunCommand(),
 		newSimulateCommand(),
 	)
 	return root

@@ -62,6 +62,11 @@ func (c Client) CutPower(ctx context.Context) (diskfault.PowerLoss, error) {
 	return query[diskfault.PowerLoss](ctx, c, http.MethodPost, powerLossPath)
 }
 
+// GetCPUProfile records the node's CPU profile for the given time, and returns it in pprof format.
+func (c Client) GetCPUProfile(ctx context.Context, seconds int) ([]byte, error) {
+	return c.send(ctx, http.MethodGet, fmt.Sprintf("%sprofile?seconds=%d", profilePath, seconds), nil)
+}
+
 func query[T any](ctx context.Context, c Client, method, path string) (T, error) {
 	var result T
 	body, err := c.send(ctx, method, path, nil)

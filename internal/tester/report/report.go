@@ -3,6 +3,7 @@ package report
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -43,6 +44,13 @@ type Report struct {
 	MaxShardStallMS float64 `json:"max_shard_stall_ms"`
 
 	Streams map[string]*Stream `json:"streams"`
+	// Costs is absent if nothing committed, or if a node restarted while the streams ran.
+	Costs *Costs `json:"costs,omitempty"`
+	// MaxGeneratorLagMS is the longest time from a scheduled arrival to its submission. It is part
+	// of that request's latency.
+	MaxGeneratorLagMS float64 `json:"max_generator_lag_ms"`
+	// Notes lists the ways in which the run deviated from the workload file.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // Stream has the measurements of one request stream. Latency runs from a request's scheduled arrival
@@ -66,9 +74,14 @@ type Stream struct {
 	ReachableCommitted int64    `json:"reachable_committed"`
 	ReachableP99MS     float64  `json:"reachable_p99_ms"`
 	Timeline           []Second `json:"timeline"`
+	// Refusals counts the refused requests by reason.
+	Refusals map[string]int64 `json:"refusals,omitempty"`
+	// Skipped counts the refunds that found no committed order. They are not offered.
+	Skipped int64 `json:"skipped,omitempty"`
 }
 
-// Second has the measurements of one stream in one second since the start of the run.
+// Second has the measurements of one stream in one second since the start of the run. Offered and
+// P99MS cover the requests that arrived in it, and Committed those that were answered in it.
 type Second struct {
 	Second    int     `json:"second"`
 	Offered   int64   `json:"offered"`
@@ -103,6 +116,26 @@ func (r *Report) MarkInconclusive(reason string) {
 	if r.Verdict != checker.VerdictFail {
 		r.Verdict = checker.VerdictInconclusive
 	}
+}
+
+// Err returns nil only for the verdict pass.
+func (r *Report) Err() error {
+	if r.Verdict != checker.VerdictPass {
+		return fmt.Errorf("the verdict is %s", r.Verdict)
+	}
+	return nil
+}
+
+// SaveFiles calls SaveJSON and SaveHTML for the paths that are not empty.
+func (r *Report) SaveFiles(jsonPath, htmlPath string) error {
+	var jsonErr, htmlErr error
+	if jsonPath != "" {
+		jsonErr = r.SaveJSON(jsonPath)
+	}
+	if htmlPath != "" {
+		htmlErr = r.SaveHTML(htmlPath)
+	}
+	return errors.Join(jsonErr, htmlErr)
 }
 
 // SaveJSON writes the report to the file at path.

@@ -95,7 +95,23 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.FaultsInjected > 0, "Faults injected", strconv.Itoa(r.FaultsInjected))
 	addFigure(r.FaultsInjected > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", r.MaxResolveAfterHealMS))
 	addFigure(r.MaxShardStallMS > 0, "Longest shard stall", fmt.Sprintf("%.0f ms", r.MaxShardStallMS))
+	addFigure(r.MaxGeneratorLagMS > 0, "Longest generator lag", fmt.Sprintf("%.1f ms", r.MaxGeneratorLagMS))
+	rows = append(rows, r.Costs.getFigures()...)
+	for _, name := range r.getStreamNames() {
+		addFigure(len(r.Streams[name].Refusals) > 0, "Refusals of "+name, formatRefusals(r.Streams[name].Refusals))
+	}
+	for _, note := range r.Notes {
+		addFigure(true, "Note", note)
+	}
 	return rows
+}
+
+func formatRefusals(counts map[string]int64) string {
+	var parts []string
+	for _, reason := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, formatCount(counts[reason])+" "+reason)
+	}
+	return strings.Join(parts, ", ")
 }
 
 // formatCount formats a count that is not negative, with thousands separators.

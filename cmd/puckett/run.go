@@ -1,0 +1,181 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/runner"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/workloads"
+)
+
+const defaultRunShardCount = 48
+
+// temporaryClusterFlags describe a cluster that the run starts, and so exclude --cluster.
+var temporaryClusterFlags = []string{"shards", "tune", "tls", "data-directory", "log-directory"}
+
+// runFlags are the flags of `puckett run`.
+type runFlags struct {
+	options   runner.Options
+	outputs   runOutputs
+	generator string
+	rateScale float64
+	seed      int64
+	duration  time.Duration
+}
+
+// runOutputs are the paths of the files that a run writes. An empty path is skipped.
+type runOutputs struct{ reportPath, htmlPath, historyPath string }
+
+func newRunCommand() *cobra.Command {
+	var f runFlags
+	command := &cobra.Command{
+		Use:   "run WORKLOAD.yaml",
+		Short: "Run a workload with its faults on a fresh cluster, and check the history",
+		Long: "Start a cluster, load it, run the workload's streams and faults, check the recorded history, and clean up.\n" +
+			"The exit status is 0 only for the verdict pass. A name without a directory or extension, such as crush,\n" +
+			"selects a built-in workload.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error { return f.execute(command, arguments[0]) },
+	}
+	flags, temporary := command.Flags(), &f.options.Temporary
+	flags.IntVar(&temporary.Layout.ShardCount, "shards", defaultRunShardCount, "number of shards, each with three nodes")
+	flags.StringToStringVar(&temporary.Layout.Tuning, "tune", nil, "tuning switch as name=value")
+	flags.BoolVar(&temporary.Layout.ForceTLS, "tls", false, "use TLS and tokens, as a cluster beyond loopback does")
+	flags.StringVar(&temporary.ParentDirectory, "data-directory", "", "directory that holds the cluster's data during the run (default $TMPDIR)")
+	flags.StringVar(&temporary.LogDirectory, "log-directory", "", "directory that receives the nodes' logs")
+	flags.StringVar(&f.options.ClusterFile, "cluster", "", "use this running cluster, which must be empty or hold only earlier runs")
+	flags.StringVar(&f.generator, "generator", "0/1", "with --cluster: run share I of N of the load, as I/N; needs --history")
+	flags.BoolVar(&f.options.HasExternalFaults, "external-faults", false, "with --cluster: faults are injected from outside while the streams run")
+	flags.Float64Var(&f.rateScale, "rate-scale", 1, "multiply each rate and count")
+	flags.Int64Var(&f.seed, "seed", 0, "replace the workload's seed")
+	flags.DurationVar(&f.duration, "duration", 0, "shorten or extend the streams to end at this time")
+	flags.IntVar(&f.options.WorkerCount, "workers", 0, "goroutines that generate requests (default: by the peak rate)")
+	flags.BoolVar(&f.options.OmitsMinTimestamp, "omit-min-timestamp", false, "check the history without timestamp hints; for small workloads only")
+	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
+	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")
+	flags.StringVar(&f.outputs.historyPath, "history", "", "write the history to this file, for `puckett check`")
+	flags.StringVar(&f.options.ProfileDirectory, "profile-directory", "", "write CPU profiles of two leaders, a follower and the generator here")
+	for _, name := range temporaryClusterFlags {
+		command.MarkFlagsMutuallyExclusive("cluster", name)
+	}
+	return command
+}
+
+func (f *runFlags) execute(command *cobra.Command, path string) (err error) {
+	if f.options.Generator, err = parseGenerator(f.generator); err != nil {
+		return err
+	}
+	if f.options.Generator.Count > 1 && f.outputs.historyPath == "" {
+		return fmt.Errorf("--generator is %s, which needs --history: only the merged histories can be checked", f.generator)
+	}
+	if f.options.WorkerCount < 0 {
+		return fmt.Errorf("--workers is %d, expected a positive number", f.options.WorkerCount)
+	}
+	specification, err := loadWorkload(path)
+	if err != nil {
+		return err
+	}
+	if command.Flags().Changed("seed") {
+		specification.Seed = f.seed
+	}
+	if command.Flags().Changed("duration") {
+		if err := specification.SetDuration(f.duration); err != nil {
+			return fmt.Errorf("--duration: %w", err)
+		}
+	}
+	if err := specification.ScaleRates(f.rateScale); err != nil {
+		return fmt.Errorf("--rate-scale: %w", err)
+	}
+	return runWorkload(command, specification, f.options, f.outputs)
+}
+
+func parseGenerator(text string) (workload.Partition, error) {
+	const maxGeneratorCount = 1024
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || index < 0 || index >= count || count > maxGeneratorCount {
+		return workload.Partition{}, fmt.Errorf("--generator is %q, expected I/N with 0 <= I < N <= %d", text, maxGeneratorCount)
+	}
+	return workload.Partition{Index: index, Count: count}, nil
+}
+
+// loadWorkload parses the file at path or, if there is none, the built-in workload with that name.
+func loadWorkload(path string) (*workload.Workload, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if builtIn, builtInErr := workloads.Files.ReadFile(path + ".yaml"); builtInErr == nil {
+			text, err = builtIn, nil
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the workload: %w", err)
+	}
+	specification, err := workload.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return specification, nil
+}
+
+// runWorkload runs specification, prints and saves the results, and fails unless the verdict is pass.
+func runWorkload(command *cobra.Command, specification *workload.Workload, options runner.Options, outputs runOutputs) error {
+	if err := outputs.checkDirectories(); err != nil {
+		return err
+	}
+	options.Progress = command.ErrOrStderr()
+	options.StartProgressBar = func(description string, rowCount int) (func(int), func()) {
+		return startRowProgress(command.ErrOrStderr(), description, rowCount)
+	}
+	result, err := runner.Run(command.Context(), specification, options)
+	if result == nil {
+		return err
+	}
+	// The report includes err.
+	fmt.Fprint(command.OutOrStdout(), "\n"+result.Report.FormatText())
+	if err := outputs.saveFiles(command, result); err != nil {
+		return err
+	}
+	if verdict := result.Report.Verdict; verdict != checker.VerdictPass {
+		return fmt.Errorf("the verdict is %s", verdict)
+	}
+	return nil
+}
+
+// checkDirectories finds a mistyped output path before the run instead of after it.
+func (o runOutputs) checkDirectories() error {
+	for _, path := range []string{o.reportPath, o.htmlPath, o.historyPath} {
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return fmt.Errorf("output file %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+func (o runOutputs) saveFiles(command *cobra.Command, result *runner.Result) error {
+	saveFile := func(description, path string, save func(string) error) error {
+		if path == "" {
+			return nil
+		}
+		if err := save(path); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "%s: %s\n", description, path)
+		return nil
+	}
+	return errors.Join(
+		saveFile("history", o.historyPath, result.History.Save),
+		saveFile("JSON report", o.reportPath, result.Report.SaveJSON),
+		saveFile("HTML report", o.htmlPath, result.Report.SaveHTML),
+	)
+}

@@ -1,0 +1,89 @@
+package nemesis
+
+import (
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// connectivity is what a set of injections leaves of the cluster. It is immutable. A link counts
+// only if it works in both directions, and a slow link or disk still counts.
+type connectivity struct {
+	// candidates has, for each shard, the replicas that could serve: those that are up, and linked to
+	// clients and to another replica that is up.
+	candidates [][]wire.Address
+	// cutLinks has a set of peers for each node. It is nil for a node whose links all work.
+	cutLinks [][]bool
+}
+
+func computeConnectivity(shardCount int, injections []*injection) *connectivity {
+	nodeCount := shardCount * keyspace.ReplicaCount
+	c := &connectivity{candidates: make([][]wire.Address, shardCount), cutLinks: make([][]bool, nodeCount)}
+	isDown, isCutFromClients := make([]bool, nodeCount), make([]bool, nodeCount)
+	for _, active := range injections {
+		for _, node := range active.nodes {
+			var faults admin.Faults
+			active.addFaults(node.address, &faults)
+			if active.Kind.IsKill() || active.Kind == workload.FaultPause || faults.Disk.IsFull {
+				isDown[node.address] = true
+			}
+			if faults.Network.DropClientInbound || faults.Network.DropClientOutbound {
+				isCutFromClients[node.address] = true
+			}
+			c.cutLinksOf(node.address, slices.Concat(faults.Network.DropInbound, faults.Network.DropOutbound))
+		}
+	}
+	for node := range wire.Address(nodeCount) {
+		shard, hasPeer := node.GetShard(), false
+		for replica := range keyspace.ReplicaCount {
+			peer := wire.GetNodeAddress(shard, replica)
+			hasPeer = hasPeer || peer != node && !isDown[peer] && c.isLinked(node, peer)
+		}
+		if hasPeer && !isDown[node] && !isCutFromClients[node] {
+			c.candidates[shard] = append(c.candidates[shard], node)
+		}
+	}
+	return c
+}
+
+func (c *connectivity) cutLinksOf(node wire.Address, peers []wire.Address) {
+	for _, peer := range peers {
+		if c.cutLinks[node] == nil {
+			c.cutLinks[node] = make([]bool, len(c.cutLinks))
+		}
+		c.cutLinks[node][peer] = true
+	}
+}
+
+func (c *connectivity) isLinked(a, b wire.Address) bool {
+	return (c.cutLinks[a] == nil || !c.cutLinks[a][b]) && (c.cutLinks[b] == nil || !c.cutLinks[b][a])
+}
+
+// isReachable reports whether each of shards has a candidate, and each pair has linked candidates.
+func (c *connectivity) isReachable(shards []keyspace.ShardID) bool {
+	for index, shard := range shards {
+		if len(c.candidates[shard]) == 0 {
+			return false
+		}
+		for _, other := range shards[:index] {
+			if !c.hasLinkedCandidates(shard, other) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (c *connectivity) hasLinkedCandidates(a, b keyspace.ShardID) bool {
+	for _, node := range c.candidates[a] {
+		for _, peer := range c.candidates[b] {
+			if c.isLinked(node, peer) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,226 @@
+package nemesis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// injection is one occurrence of a fault.
+type injection struct {
+	*workload.Fault
+	nemesis        *Nemesis
+	scheduledStart time.Duration
+	random         *rand.Rand
+
+	// nodes is in ascending order. It and targets do not change once the target is drawn.
+	nodes   []*nodeController
+	targets map[wire.Address]*targetNode
+	// hasEvidence is true once any of the nodes has shown the effect.
+	hasEvidence atomic.Bool
+}
+
+// targetNode is what an injection knows about one of its nodes.
+type targetNode struct {
+	// baseline is the status before the injection. It is zero if the node did not answer.
+	baseline admin.Status
+	// cutPeers are the nodes from which a partition separates this one.
+	cutPeers []wire.Address
+	// copyDirectory holds the data for restore_old_disk, as of the log index copiedIndex.
+	copyDirectory string
+	copiedIndex   uint64
+	damageSeed    uint64
+}
+
+// run injects the fault and undoes it. The record's Error says why it had no effect. The error
+// reports a failure to control the cluster, which ends the run.
+func (i *injection) run(ctx context.Context) (history.Fault, error) {
+	n := i.nemesis
+	record := history.Fault{Kind: string(i.Kind), Target: i.Target.String(), Start: i.scheduledStart, End: i.scheduledStart}
+	i.setNodes(n.drawTarget(ctx, i.Target, i.random))
+	for _, node := range i.nodes {
+		record.Nodes = append(record.Nodes, node.address.String())
+	}
+	if len(i.nodes) == 0 {
+		record.Error = "no running node matches the target"
+		return record, nil
+	}
+	err := i.runOnTarget(ctx, &record)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("fault %s on %s at %v: %w", i.Kind, i.Target, i.scheduledStart, err)
+		record.Error = err.Error()
+	case !i.hasEvidence.Load():
+		record.Error = "no node of the target showed its effect"
+	}
+	return record, err
+}
+
+func (i *injection) setNodes(nodes []*nodeController) {
+	i.nodes, i.targets = nodes, map[wire.Address]*targetNode{}
+	for _, node := range nodes {
+		i.targets[node.address] = &targetNode{damageSeed: i.random.Uint64()}
+	}
+	if i.Kind == workload.FaultPartition {
+		for address, target := range i.targets {
+			target.cutPeers = i.selectCutPeers(address)
+		}
+	}
+}
+
+func (i *injection) runOnTarget(ctx context.Context, record *history.Fault) (err error) {
+	n := i.nemesis
+	if i.Kind == workload.FaultRestoreOldDisk {
+		defer func() { err = errors.Join(err, i.removeCopies()) }()
+		if err := i.copyDataDirectories(ctx); err != nil {
+			return err
+		}
+		if err := n.sleepUntil(ctx, i.scheduledStart); err != nil {
+			return err
+		}
+	}
+	if i.Kind.IsDataLoss() {
+		releaseSlots, err := n.acquireRecoverySlots(ctx, i.nodes)
+		defer releaseSlots()
+		// A repetition that had to wait past the end of the streams is dropped.
+		if err != nil || i.Every > 0 && i.scheduledStart > i.Start && n.getElapsed() > n.Plan.GetDuration() {
+			return err
+		}
+	}
+	defer n.Timeline.removeInjection(i, n.getElapsed)
+	if err := i.injectAndUndo(ctx, record); err != nil || !i.Kind.IsDataLoss() {
+		return err
+	}
+	if err := runOnNodes(i.nodes, func(node *nodeController) error { return i.waitForRecovery(ctx, node) }); err != nil {
+		return err
+	}
+	n.Logger.Printf("%6.1f s  recovered from %s on %s", n.getElapsed().Seconds(), i.Kind, i.Target)
+	return nil
+}
+
+func (i *injection) injectAndUndo(ctx context.Context, record *history.Fault) error {
+	n := i.nemesis
+	_ = runOnNodes(i.nodes, func(node *nodeController) error {
+		i.targets[node.address].baseline, _ = node.getStatus(ctx) // See targetNode.baseline.
+		return nil
+	})
+	record.Start = n.Timeline.addInjection(i, n.getElapsed)
+	n.Logger.Printf("%6.1f s  %s on %s (%s) for %v", record.Start.Seconds(), i.Kind, i.Target, summarizeNodes(record.Nodes), i.Duration)
+	// A transition is never interrupted, and is undone even if the run is canceled.
+	controlContext := context.WithoutCancel(ctx)
+	err := runOnNodes(i.nodes, func(node *nodeController) error {
+		return node.attach(controlContext, i, func() error { return i.applyOneTimeEffect(controlContext, node) })
+	})
+	if err == nil {
+		err = i.collectEvidence(ctx, record.Start+i.Duration)
+	}
+	record.End = n.getElapsed()
+	return errors.Join(err, runOnNodes(i.nodes, func(node *nodeController) error { return node.detach(controlContext, i) }))
+}
+
+// applyOneTimeEffect performs the part of the fault that is not a state of the node.
+func (i *injection) applyOneTimeEffect(ctx context.Context, node *nodeController) error {
+	target := i.targets[node.address]
+	switch i.Kind {
+	case workload.FaultKill, workload.FaultPowerLoss:
+		// Supervisor.Kill has waited for the end of a process that answered just before.
+		i.addEvidence(target.baseline.Process.PID != 0)
+	case workload.FaultWipeDisk:
+		return wipeDirectory(node.getDataDirectory())
+	case workload.FaultRestoreOldDisk:
+		i.addEvidence(target.baseline.LastIndex > target.copiedIndex)
+		return replaceDirectory(node.getDataDirectory(), target.copyDirectory)
+	case workload.FaultCorruptDisk:
+		// The first node has every file damaged, so that at least one must notice.
+		return corruptDirectory(node.getDataDirectory(), target.damageSeed, node == i.nodes[0])
+	case workload.FaultResetConnections:
+		if node.isRunning() {
+			ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+			defer cancel()
+			return node.supervisor.GetClient(node.address).ResetConnections(ctx)
+		}
+	}
+	return nil
+}
+
+// addFaults adds the injection's lasting effect on a running node to faults.
+func (i *injection) addFaults(node wire.Address, faults *admin.Faults) {
+	network := &faults.Network
+	switch i.Kind {
+	case workload.FaultSlowDisk:
+		faults.Disk.SyncDelay += i.Delay
+	case workload.FaultFullDisk:
+		faults.Disk.IsFull = true
+	case workload.FaultClockSkew:
+		faults.ClockOffset += i.Offset
+	case workload.FaultDelay:
+		network.Delay, network.DelayJitter = network.Delay+i.Delay, network.DelayJitter+i.Jitter
+	case workload.FaultPartition:
+		if i.Direction != workload.DirectionOutbound {
+			network.DropInbound = append(network.DropInbound, i.targets[node].cutPeers...)
+			network.DropClientInbound = network.DropClientInbound || i.IncludesClients
+		}
+		if i.Direction != workload.DirectionInbound {
+			network.DropOutbound = append(network.DropOutbound, i.targets[node].cutPeers...)
+			network.DropClientOutbound = network.DropClientOutbound || i.IncludesClients
+		}
+	}
+}
+
+// selectCutPeers returns the nodes in the partition's scope that are outside the target. If the
+// target includes all of them, as `all` does, the partition isolates node from all of them.
+func (i *injection) selectCutPeers(node wire.Address) []wire.Address {
+	var inside, outside []wire.Address
+	for _, peer := range i.nemesis.nodes {
+		isOwnShard := peer.address.GetShard() == node.GetShard()
+		switch {
+		case peer.address == node, i.Scope == workload.ScopeOwnShard && !isOwnShard, i.Scope == workload.ScopeOtherShards && isOwnShard:
+		case i.targets[peer.address] != nil:
+			inside = append(inside, peer.address)
+		default:
+			outside = append(outside, peer.address)
+		}
+	}
+	if len(outside) == 0 {
+		return inside
+	}
+	return outside
+}
+
+// acquireRecoverySlots waits for the previous recovery in the shard of each of nodes, in ascending
+// order. The caller calls release even after an error.
+func (n *Nemesis) acquireRecoverySlots(ctx context.Context, nodes []*nodeController) (release func(), err error) {
+	var acquired []chan struct{}
+	release = func() {
+		for _, slot := range acquired {
+			<-slot
+		}
+	}
+	for _, node := range nodes {
+		slot := n.recoverySlots[node.address.GetShard()]
+		select {
+		case slot <- struct{}{}:
+			acquired = append(acquired, slot)
+		case <-ctx.Done():
+			return release, fmt.Errorf("wait for the previous recovery of shard %d: %w", node.address.GetShard(), context.Cause(ctx))
+		}
+	}
+	return release, nil
+}
+
+func summarizeNodes(names []string) string {
+	const maxListedCount = 6
+	if len(names) > maxListedCount {
+		return fmt.Sprintf("%d nodes", len(names))
+	}
+	return strings.Join(names, " ")
+}

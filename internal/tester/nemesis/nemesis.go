@@ -1,0 +1,181 @@
+// Package nemesis executes the fault schedule of a workload against real node processes.
+//
+// Each occurrence of a fault is an injection that is attached to its nodes. A node's state is
+// computed from all its injections, so overlapping faults compose: it is stopped, paused or cut off
+// for as long as any of them says so. An injection counts only if a node shows evidence of it.
+package nemesis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+)
+
+// recoveryTimeout limits the time, after the end of the schedule, in which replicas that lost data
+// must catch up.
+const recoveryTimeout = 3 * time.Minute
+
+// Config names the cluster and the schedule.
+type Config struct {
+	Plan       *workload.Plan
+	Supervisor *cluster.Supervisor
+	// History receives every injection, and every fault that did not take effect.
+	History *history.History
+	// Logger receives one line when an injection begins, and one when it ends.
+	Logger *log.Logger
+}
+
+// Nemesis controls the faults of one run.
+type Nemesis struct {
+	Config
+	// Timeline says which shards the faults leave reachable.
+	Timeline *Timeline
+
+	origin time.Time
+	nodes  []*nodeController
+	// recoverySlots has one semaphore per shard. An injection that destroys data holds it until the
+	// replica has caught up, because the fault model allows one such replica per shard.
+	recoverySlots []chan struct{}
+}
+
+// New returns a nemesis that has injected nothing.
+func New(config Config) *Nemesis {
+	n := &Nemesis{Config: config, Timeline: newTimeline(config.Plan.Keyspace.ShardCount)}
+	for _, address := range config.Supervisor.GetConfig().GetAllNodes() {
+		n.nodes = append(n.nodes, &nodeController{address: address, supervisor: config.Supervisor})
+	}
+	for range config.Plan.Keyspace.ShardCount {
+		n.recoverySlots = append(n.recoverySlots, make(chan struct{}, 1))
+	}
+	return n
+}
+
+// SetNetwork replaces the latency that is injected at every node, including nodes restarted later.
+func (n *Nemesis) SetNetwork(ctx context.Context, network workload.Network) error {
+	return runOnNodes(n.nodes, func(node *nodeController) error { return node.setNetwork(ctx, network) })
+}
+
+// FindUnexpectedExit returns an error with the log excerpt of a node that is not running although
+// no fault has stopped it. It requires that all nodes are local.
+func (n *Nemesis) FindUnexpectedExit() error {
+	for _, node := range n.nodes {
+		if err := node.findUnexpectedExit(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Run executes the schedule, whose times count from origin. It returns once every fault is undone
+// and every replica that lost data has caught up. It undoes the active faults if ctx is canceled.
+func (n *Nemesis) Run(ctx context.Context, origin time.Time) error {
+	n.origin = origin
+	scheduleEnd := n.Plan.GetDuration()
+	for _, fault := range n.Plan.Faults {
+		scheduleEnd = max(scheduleEnd, max(fault.Start, n.Plan.GetDuration())+fault.Duration)
+	}
+	ctx, cancel := context.WithDeadline(ctx, origin.Add(scheduleEnd+recoveryTimeout))
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range n.Plan.Faults {
+		group.Go(func() error { return n.runFault(ctx, index) })
+	}
+	return group.Wait()
+}
+
+// runFault runs all occurrences of one fault. They overlap if Duration exceeds Every.
+func (n *Nemesis) runFault(ctx context.Context, faultIndex int) error {
+	fault := &n.Plan.Faults[faultIndex]
+	group, ctx := errgroup.WithContext(ctx)
+	var mutex sync.Mutex
+	var hasTakenEffect bool
+	var ineffective []history.Fault
+	for occurrence, start := uint64(0), fault.Start; n.sleepUntil(ctx, start-fault.Age) == nil; occurrence++ {
+		random := n.Plan.NewRandom(workload.PurposeFaults, uint64(faultIndex)<<32|occurrence)
+		current := &injection{Fault: fault, nemesis: n, scheduledStart: start, random: random}
+		group.Go(func() error {
+			record, err := current.run(ctx)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if record.Error != "" {
+				ineffective = append(ineffective, record)
+			} else {
+				hasTakenEffect = true
+				n.History.AddFault(record)
+			}
+			return err
+		})
+		if start += fault.Every; fault.Every == 0 || start >= n.Plan.GetDuration() {
+			break
+		}
+	}
+	err := group.Wait()
+	if !hasTakenEffect && len(ineffective) > 0 {
+		n.History.AddFault(ineffective[0])
+	}
+	return err
+}
+
+func (n *Nemesis) getElapsed() time.Duration { return time.Since(n.origin) }
+
+func (n *Nemesis) sleepUntil(ctx context.Context, elapsed time.Duration) error {
+	return Sleep(ctx, elapsed-n.getElapsed())
+}
+
+// Sleep waits for duration, or returns the cause of the cancellation of ctx.
+func Sleep(ctx context.Context, duration time.Duration) error {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// RetryUntilSuccess calls attempt at the given interval until it returns nil. If ctx ends first, the
+// result includes the last error of attempt.
+func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
+	var lastErr error
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if err := Sleep(ctx, interval); err != nil {
+			return fmt.Errorf("%w: %w", err, lastErr)
+		}
+	}
+}
+
+// runOnNodes calls action concurrently for all of nodes, and returns the first few errors.
+func runOnNodes(nodes []*nodeController, action func(*nodeController) error) error {
+	const maxErrorCount = 3
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	var errs []error
+	for _, node := range nodes {
+		group.Go(func() {
+			err := action(node)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil && len(errs) < maxErrorCount {
+				errs = append(errs, fmt.Errorf("node %v: %w", node.address, err))
+			}
+		})
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,176 @@
+package nemesis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+const (
+	// statusTimeout limits one status request, and controlTimeout a restart or a change of faults.
+	statusTimeout  = 2 * time.Second
+	controlTimeout = time.Minute
+	pollInterval   = 100 * time.Millisecond
+)
+
+// nodeController keeps one node in the state that its injections demand.
+type nodeController struct {
+	address    wire.Address
+	supervisor *cluster.Supervisor
+
+	// mutex is held during a whole transition. isStopped and isPaused change only under it.
+	mutex               sync.Mutex
+	isStopped, isPaused atomic.Bool
+	network             workload.Network
+	injections          []*injection
+}
+
+func (c *nodeController) isRunning() bool { return !c.isStopped.Load() && !c.isPaused.Load() }
+
+func (c *nodeController) getDataDirectory() string {
+	return c.supervisor.GetConfig().Nodes[c.address].DataDirectory
+}
+
+func (c *nodeController) getStatus(ctx context.Context) (admin.Status, error) {
+	if !c.isRunning() {
+		return admin.Status{}, errors.New("another fault has stopped or paused it")
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return c.supervisor.GetStatus(ctx, c.address)
+}
+
+// findUnexpectedExit skips a node in transition. The next call examines it.
+func (c *nodeController) findUnexpectedExit() error {
+	if !c.mutex.TryLock() {
+		return nil
+	}
+	defer c.mutex.Unlock()
+	return c.checkProcess()
+}
+
+func (c *nodeController) checkProcess() error {
+	if c.isStopped.Load() || c.supervisor.IsRunning(c.address) {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrNodeExited, c.supervisor.DescribeExit(c.address))
+}
+
+// ErrNodeExited is wrapped by the error that reports a node process that ended without a fault.
+var ErrNodeExited = errors.New("a node exited on its own")
+
+func (c *nodeController) setNetwork(ctx context.Context, network workload.Network) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.network = network
+	return c.sendFaults(ctx)
+}
+
+// attach adds an injection and brings the node into the resulting state. It then calls action, if
+// that is not nil, before any other injection can change the state.
+func (c *nodeController) attach(ctx context.Context, added *injection, action func() error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.injections = append(c.injections, added)
+	if err := c.reconcile(ctx); err != nil || action == nil {
+		return err
+	}
+	return action()
+}
+
+// detach removes an injection and brings the node into the resulting state.
+func (c *nodeController) detach(ctx context.Context, removed *injection) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.injections = slices.DeleteFunc(c.injections, func(other *injection) bool { return other == removed })
+	return c.reconcile(ctx)
+}
+
+func (c *nodeController) hasInjection(matches func(workload.FaultKind) bool) bool {
+	return slices.ContainsFunc(c.injections, func(active *injection) bool { return matches(active.Kind) })
+}
+
+func (c *nodeController) hasKind(kind workload.FaultKind) bool {
+	return c.hasInjection(func(other workload.FaultKind) bool { return other == kind })
+}
+
+func (c *nodeController) reconcile(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	if err := c.checkProcess(); err != nil {
+		return err
+	}
+	if c.hasInjection(workload.FaultKind.IsKill) {
+		return c.stopProcess(ctx)
+	}
+	if c.isStopped.Load() {
+		if err := c.startProcess(ctx); err != nil {
+			return err
+		}
+	}
+	if c.hasKind(workload.FaultPause) {
+		c.isPaused.Store(true)
+		return c.supervisor.Pause(c.address)
+	}
+	if c.isPaused.Load() {
+		if err := c.supervisor.Resume(c.address); err != nil {
+			return err
+		}
+		c.isPaused.Store(false)
+	}
+	return c.sendFaults(ctx)
+}
+
+// stopProcess kills the node. Under fault injection a node holds unsynced writes in memory, so a
+// power loss needs no help from a node that is already paused or stopped.
+func (c *nodeController) stopProcess(ctx context.Context) error {
+	isPowerLoss := c.hasKind(workload.FaultPowerLoss)
+	if isPowerLoss && c.isRunning() {
+		if _, err := c.supervisor.GetClient(c.address).CutPower(ctx); err != nil {
+			return errors.Join(c.checkProcess(), fmt.Errorf("cut power: %w", err))
+		}
+	}
+	c.isStopped.Store(true)
+	c.isPaused.Store(false)
+	if err := c.supervisor.Kill(c.address); err != nil || !isPowerLoss {
+		return err
+	}
+	return c.supervisor.RemoveMarkers(c.address)
+}
+
+func (c *nodeController) startProcess(ctx context.Context) error {
+	if err := c.supervisor.Start(c.address); err != nil {
+		return err
+	}
+	err := c.supervisor.WaitUntilListening(ctx, c.address)
+	c.isStopped.Store(false)
+	if exitErr := c.checkProcess(); exitErr != nil {
+		return exitErr
+	}
+	return err
+}
+
+// sendFaults gives the node the combination of its network, disk and clock faults.
+func (c *nodeController) sendFaults(ctx context.Context) error {
+	var faults admin.Faults
+	faults.Network.RoundTrip, faults.Network.Jitter = c.network.RoundTrip, c.network.Jitter
+	for _, active := range c.injections {
+		active.addFaults(c.address, &faults)
+	}
+	current, err := c.supervisor.GetStatus(ctx, c.address)
+	// A node without fault injection refuses SetFaults, and can still be killed and paused.
+	if err == nil && !reflect.DeepEqual(current.Faults, faults) {
+		err = c.supervisor.GetClient(c.address).SetFaults(ctx, faults)
+	}
+	return err
+}

@@ -1,0 +1,71 @@
+package nemesis
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+)
+
+// Timeline records how the faults limit connectivity over time. An injection enters it before it
+// acts and leaves it after it is undone, so the answer for any past interval is final. It is safe
+// for concurrent use.
+type Timeline struct {
+	shardCount int
+	// epochs is in order of time, and replaced on each change. Before the first, all is connected.
+	epochs atomic.Pointer[[]epoch]
+
+	mutex  sync.Mutex
+	active []*injection
+}
+
+// epoch is a period with one set of injections. It lasts until the start of the next.
+type epoch struct {
+	start        time.Duration
+	connectivity *connectivity
+}
+
+func newTimeline(shardCount int) *Timeline {
+	timeline := &Timeline{shardCount: shardCount}
+	timeline.epochs.Store(&[]epoch{})
+	return timeline
+}
+
+// addInjection returns the time from which the injection counts.
+func (t *Timeline) addInjection(added *injection, getElapsed func() time.Duration) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.active = append(t.active, added)
+	return t.startEpoch(getElapsed)
+}
+
+func (t *Timeline) removeInjection(removed *injection, getElapsed func() time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.active = slices.DeleteFunc(t.active, func(other *injection) bool { return other == removed })
+	t.startEpoch(getElapsed)
+}
+
+func (t *Timeline) startEpoch(getElapsed func() time.Duration) time.Duration {
+	added := epoch{connectivity: computeConnectivity(t.shardCount, t.active), start: getElapsed()}
+	epochs := append(slices.Clip(*t.epochs.Load()), added)
+	t.epochs.Store(&epochs)
+	return added.start
+}
+
+// IsReachable reports whether, from start to end, each of shards had a majority that could
+// communicate with clients and with those of the other shards.
+func (t *Timeline) IsReachable(shards []keyspace.ShardID, start, end time.Duration) bool {
+	epochs := *t.epochs.Load()
+	for index := len(epochs) - 1; index >= 0; index-- {
+		if epochs[index].start <= end && !epochs[index].connectivity.isReachable(shards) {
+			return false
+		}
+		if epochs[index].start <= start {
+			break
+		}
+	}
+	return true
+}

@@ -1,0 +1,107 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// resolveInterval is the shortest time between two calls of ResolveOutcome for one ID. It bounds the
+// error of the measured time to resolution.
+const resolveInterval = 200 * time.Millisecond
+
+// processAnswer records an answered call, and frees it or schedules its resolution.
+func (w *worker) processAnswer(c *call) error {
+	_, isMismatch := errors.AsType[*client.MismatchError](c.err)
+	if c.err != nil && !isMismatch {
+		return fmt.Errorf("stream %s: %w", c.request.Stream.Name, c.err)
+	}
+	w.shards = w.shards[:0]
+	switch {
+	case c.role == roleResolution:
+		w.recorder.RecordOutcomeQuery(&history.OutcomeQuery{
+			Interval: c.interval, TransactionID: c.request.ID.String(), IsResolve: true, Outcome: c.outcome,
+		})
+	case c.request.Stream.Kind.IsRead():
+		w.recordRead(c)
+	default:
+		w.recordTransaction(c, isMismatch)
+	}
+	if c.role == roleScheduled {
+		w.unansweredCount--
+		w.statistics.addAnswer(c, w.shards, w.timeline.IsReachable(w.shards, c.dueTime, c.interval.Completed))
+	}
+	isNewOrder := c.outcome.Status == kv.StatusCommitted && c.request.Stream.Kind == workload.KindPurchase && c.role != roleDuplicate
+	if isNewOrder && w.orders != nil {
+		w.orders.addPurchase(c.request.Number)
+	}
+	w.continueCall(c)
+	return nil
+}
+
+func (w *worker) continueCall(c *call) {
+	switch {
+	case c.role == roleResolution && !c.outcome.Status.IsFinal() && !w.isAbandoned.Load():
+		c.dueTime = c.interval.Invoked + resolveInterval
+		w.delayCall(c)
+	case c.role == roleResolution:
+		w.resolvingCount--
+		w.releaseCall(c)
+	case c.outcome.Status == kv.StatusUnknown:
+		c.role = roleResolution
+		w.unresolvedCalls = append(w.unresolvedCalls, c)
+	default:
+		w.releaseCall(c)
+	}
+}
+
+// recordRead records a read that was answered, and sets w.shards.
+func (w *worker) recordRead(c *call) {
+	keys := w.builder.BuildReadKeys(&c.request)
+	for _, key := range keys {
+		w.addShard(w.plan.Keyspace.GetShard(key))
+	}
+	switch {
+	case c.outcome.Status != kv.StatusCommitted:
+	case c.request.Stream.Kind == workload.KindAvailability:
+		w.recorder.RecordBounds(&history.BoundsRead{Interval: c.interval, Keys: keys, Bounds: c.bounds})
+	default:
+		w.recorder.RecordRead(&history.Read{Interval: c.interval, Keys: keys, Rows: c.rows, Timestamp: c.outcome.Timestamp})
+	}
+}
+
+// recordTransaction records a call of Commit or Transact, and sets w.shards.
+func (w *worker) recordTransaction(c *call, isMismatch bool) {
+	transactionID, operations := w.builder.BuildTransaction(&c.request)
+	w.addShard(w.plan.Keyspace.GetTransactionShard(transactionID))
+	for index := range operations {
+		w.addShard(w.plan.Keyspace.GetShard(operations[index].Key))
+	}
+	for _, step := range c.request.ListSteps {
+		w.addShard(w.plan.Keyspace.GetShard(step.Key))
+	}
+	var inflow history.Assets
+	inflow.Seats, inflow.Money = c.request.GetInflow()
+	if c.request.IsInteractive() {
+		w.recorder.RecordTransact(&history.Transact{
+			Interval: c.interval, TransactionID: transactionID, Attempts: c.attempts, Outcome: c.outcome, IsMismatch: isMismatch, Inflow: inflow,
+		})
+		return
+	}
+	w.recorder.RecordCommit(&history.Commit{
+		Interval: c.interval, TransactionID: transactionID, Operations: operations, Outcome: c.outcome, IsMismatch: isMismatch, Inflow: inflow,
+	})
+}
+
+func (w *worker) addShard(shard keyspace.ShardID) {
+	if !slices.Contains(w.shards, shard) {
+		w.shards = append(w.shards, shard)
+	}
+}

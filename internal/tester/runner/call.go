@@ -1,0 +1,152 @@
+package runner
+
+import (
+	"errors"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/rail"
+)
+
+// resolveTimeout limits one call of ResolveOutcome.
+const resolveTimeout = 2 * time.Second
+
+// callRole says why a call is made.
+type callRole uint8
+
+const (
+	// roleScheduled is the first copy of a request. Only these count in the stream statistics.
+	roleScheduled callRole = iota
+	// roleDuplicate is the second copy of a transaction.
+	roleDuplicate
+	// roleResolution is ResolveOutcome for a transaction whose outcome was unknown.
+	roleResolution
+)
+
+// call is one SDK call. It holds the request in numbers; its keys and operations are built once for
+// sending and again for the history, which costs less than keeping them. The SDK's goroutine owns
+// the call from submitCall until queueCompletion.
+type call struct {
+	worker  *worker
+	role    callRole
+	request workload.Request
+	// dueTime is the scheduled time of the submission, and delayNumber orders equal due times.
+	dueTime     time.Duration
+	delayNumber uint64
+
+	interval history.Interval
+	// outcome has StatusCommitted for an answered read.
+	outcome  kv.Outcome
+	err      error
+	bounds   []kv.Bounds
+	rows     []kv.Row
+	attempts []history.Attempt
+
+	// The callbacks are method values that are allocated once.
+	onOutcome func(kv.Outcome, error)
+	onBounds  func([]kv.Bounds, error)
+	// legs backs request.Legs for a request of usual length.
+	legs [3]workload.Leg
+}
+
+func newCall(w *worker) *call {
+	c := &call{worker: w}
+	c.request.Legs, c.onOutcome = c.legs[:0], c.handleOutcome
+	return c
+}
+
+func (w *worker) submitCall(c *call) {
+	options := client.CallOptions{Timeout: w.plan.Clients.Timeout}
+	if c.interval.Invoked, options.MinTimestamp = w.clock.beginCall(); w.omitsMinTimestamp {
+		options.MinTimestamp = 0
+	}
+	request := &c.request
+	switch {
+	case c.role == roleResolution:
+		options.Timeout = resolveTimeout
+		w.client.ResolveOutcomeAsync(options, request.ID.String(), c.onOutcome)
+	case request.Stream.Kind == workload.KindAvailability:
+		if c.onBounds == nil {
+			c.onBounds = c.handleBounds
+		}
+		w.client.GetBoundsAsync(options, w.builder.BuildReadKeys(request), c.onBounds)
+	case request.Stream.Kind == workload.KindStrictRead:
+		// The SDK retains the keys of this and of an interactive call, so they get their own builder.
+		w.client.ReadAsync(options, w.plan.NewBuilder().BuildReadKeys(request), c.handleRead)
+	case request.IsInteractive():
+		c.submitInteractive(options)
+	default:
+		transactionID, operations := w.builder.BuildTransaction(request)
+		w.committer.CommitAsync(options, transactionID, operations, c.onOutcome)
+	}
+}
+
+func (c *call) submitInteractive(options client.CallOptions) {
+	transactionID, operations := c.worker.plan.NewBuilder().BuildTransaction(&c.request)
+	keys, buildWrites := planInteraction(&c.request, operations)
+	c.attempts = nil
+	c.worker.client.TransactAsync(options, transactionID, client.TransactCall{
+		Run: func(attempt *client.Attempt) {
+			attempt.Fetch(keys, func(rows []kv.Row, err error) {
+				if err == nil {
+					attempt.Write(buildWrites(rows)...)
+				}
+				attempt.Finish(err)
+			})
+		},
+		Observe: func(record *client.AttemptRecord) {
+			c.attempts = append(c.attempts, history.Attempt{Hash: record.RequestHash, Reads: record.Reads, Operations: record.Operations})
+		},
+		Done: c.onOutcome,
+	})
+}
+
+// planInteraction returns the keys that an interactive request reads, and the function that computes
+// its writes from their rows. operations are the request's in ModeDelta.
+func planInteraction(request *workload.Request, operations []kv.Operation) (keys []string, buildWrites func([]kv.Row) []kv.Operation) {
+	if steps := request.ListSteps; request.Stream.Kind == workload.KindListAppend {
+		for _, step := range steps {
+			keys = append(keys, step.Key)
+		}
+		return keys, func(rows []kv.Row) []kv.Operation { return workload.BuildListAppends(steps, rows) }
+	}
+	mode := rail.ModeReadThenDelta
+	if request.Stream.Mode == workload.ModeReadModifyWrite {
+		mode = rail.ModeReadModifyWrite
+	}
+	return rail.AppendReadKeys(nil, operations, mode), func(rows []kv.Row) []kv.Operation { return rail.ApplyMode(operations, mode, rows) }
+}
+
+func (c *call) handleOutcome(outcome kv.Outcome, err error) {
+	if err != nil {
+		if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
+			outcome = mismatch.Outcome
+		} else if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
+			outcome, err = kv.Outcome{Status: kv.StatusRefused, Refusal: refused.Reason}, nil
+		}
+	}
+	c.outcome, c.err = outcome, err
+	c.interval.Completed = c.worker.clock.endCall(outcome.Timestamp)
+	c.worker.queueCompletion(c)
+}
+
+func (c *call) handleBounds(bounds []kv.Bounds, err error) {
+	c.bounds = append(c.bounds[:0], bounds...)
+	c.handleOutcome(kv.Outcome{Status: kv.StatusCommitted, Timestamp: getHighestTimestamp(bounds), AttemptCount: 1}, err)
+}
+
+func (c *call) handleRead(result client.ReadResult, err error) {
+	c.rows = result.Rows
+	c.handleOutcome(kv.Outcome{Status: kv.StatusCommitted, Timestamp: result.Timestamp, AttemptCount: result.AttemptCount}, err)
+}
+
+func getHighestTimestamp(bounds []kv.Bounds) uint64 {
+	var highest uint64
+	for index := range bounds {
+		highest = max(highest, bounds[index].Timestamp)
+	}
+	return highest
+}

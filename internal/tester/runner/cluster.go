@@ -1,0 +1,204 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	// adminTimeout limits a round of administrative calls.
+	adminTimeout  = 5 * time.Second
+	watchInterval = time.Second
+)
+
+// TemporaryOptions describe the local cluster that a run starts.
+type TemporaryOptions struct {
+	Layout clusterfile.Layout
+	// ParentDirectory holds the cluster's directory. The default is the system's temporary directory.
+	ParentDirectory string
+	// LogDirectory, if set, receives a copy of every node's log before the cluster is removed.
+	LogDirectory string
+}
+
+// openCluster sets r.plan and r.supervisor.
+func (r *run) openCluster(ctx context.Context, specification *workload.Workload) (closeCluster func() error, err error) {
+	if r.Generator.Count > 1 && r.ClusterFile == "" {
+		return nil, fmt.Errorf("%d generators need a running cluster to share", r.Generator.Count)
+	}
+	options := cluster.Options{Executable: r.Executable, EnableFaultInjection: true, IsDetached: r.ClusterFile != ""}
+	if r.ClusterFile != "" {
+		if err := r.attachToCluster(specification, options); err != nil {
+			return nil, err
+		}
+		return func() error { r.supervisor.CloseConnections(); return nil }, nil
+	}
+	layout := r.Temporary.Layout
+	if r.plan, err = workload.NewPlan(specification, layout.ShardCount); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	start := time.Now()
+	temporary, err := cluster.StartTemporary(ctx, r.Temporary.ParentDirectory, layout, options)
+	if err != nil {
+		return nil, fmt.Errorf("start the cluster: %w", err)
+	}
+	r.supervisor = temporary.Supervisor
+	config := r.supervisor.GetConfig()
+	r.logger.Printf("started %d nodes in %.1f s; cluster file %s, dashboard %s/", len(config.Nodes), time.Since(start).Seconds(), config.Path, config.GetURL(0))
+	return func() error { return errors.Join(r.saveLogs(), temporary.Close()) }, nil
+}
+
+func (r *run) attachToCluster(specification *workload.Workload, options cluster.Options) error {
+	config, err := clusterfile.Load(r.ClusterFile)
+	if err != nil {
+		return err
+	}
+	if r.plan, err = workload.NewPlan(specification, config.ShardCount); err != nil {
+		return err
+	}
+	if r.supervisor, err = cluster.NewSupervisor(config, options); err != nil {
+		return err
+	}
+	if len(specification.Faults) == 0 {
+		return nil
+	}
+	if r.Generator.Count > 1 {
+		return fmt.Errorf("the workload has faults, which %d generators cannot share: remove them and inject faults from outside", r.Generator.Count)
+	}
+	if remote := r.supervisor.FilterRunning(config.GetAllNodes(), false); len(remote) > 0 {
+		return fmt.Errorf("the workload has faults, but node %v was not started on this machine by `puckett cluster up`: "+
+			"remove them and inject faults from outside", remote[0])
+	}
+	return nil
+}
+
+func (r *run) saveLogs() error {
+	if r.Temporary.LogDirectory == "" {
+		return nil
+	}
+	if err := os.MkdirAll(r.Temporary.LogDirectory, 0o750); err != nil {
+		return fmt.Errorf("save node logs: %w", err)
+	}
+	for _, node := range r.supervisor.GetConfig().GetAllNodes() {
+		path := r.supervisor.GetLogPath(node)
+		content, err := os.ReadFile(path)
+		if err == nil {
+			err = os.WriteFile(filepath.Join(r.Temporary.LogDirectory, filepath.Base(path)), content, 0o600)
+		}
+		if err != nil {
+			return fmt.Errorf("save node logs: %w", err)
+		}
+	}
+	return nil
+}
+
+// injectLatency applies the workload's network to all nodes. If a running cluster does not allow it,
+// the run continues on the real network and says so.
+func (r *run) injectLatency(ctx context.Context) (removeLatency func() error, err error) {
+	network := r.plan.Network
+	removeLatency = func() error {
+		if r.ClusterFile == "" && ctx.Err() != nil || network == (workload.Network{}) {
+			return nil
+		}
+		return r.nemesis.SetNetwork(context.WithoutCancel(ctx), workload.Network{})
+	}
+	if network == (workload.Network{}) {
+		return removeLatency, nil
+	}
+	err = r.nemesis.SetNetwork(ctx, network)
+	if errors.Is(err, admin.ErrFaultInjectionDisabled) {
+		r.addNote(fmt.Sprintf("network.round_trip %v and network.jitter %v were not injected, because nodes run without --enable-fault-injection",
+			network.RoundTrip, network.Jitter))
+		return func() error { return nil }, removeLatency()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("inject network latency: %w", err), removeLatency())
+	}
+	return removeLatency, nil
+}
+
+// watchNodes calls phases. Meanwhile it samples the memory of a temporary cluster, and cancels the
+// phases if one of its nodes exits on its own.
+func (r *run) watchNodes(ctx context.Context, phases func(context.Context) error) error {
+	if r.ClusterFile != "" {
+		return phases(ctx)
+	}
+	phaseContext, cancelPhases := context.WithCancel(ctx)
+	defer cancelPhases()
+	finished := make(chan error, 1)
+	go func() { finished <- phases(phaseContext) }()
+	for {
+		r.report.PeakMemoryBytes = max(r.report.PeakMemoryBytes, int64(r.supervisor.GetUsage().MemoryBytes))
+		select {
+		case err := <-finished:
+			if exitErr := r.nemesis.FindUnexpectedExit(); exitErr != nil {
+				return exitErr
+			}
+			return err
+		case <-time.After(watchInterval):
+		}
+		if err := r.nemesis.FindUnexpectedExit(); err != nil {
+			cancelPhases()
+			<-finished // Its error is the cancellation.
+			return err
+		}
+	}
+}
+
+// reportExit fails the run because of the node exit that err describes.
+func (r *run) reportExit(err error) {
+	summary, excerpt, _ := strings.Cut(err.Error(), "\n")
+	elapsed := r.clock.getElapsed()
+	r.report.Verdict = checker.VerdictFail
+	r.report.Violations = append(r.report.Violations, checker.Violation{
+		Property: checker.PropertyNodeSurvival, Promise: 1, Summary: summary, Evidence: strings.Split(excerpt, "\n"), Start: elapsed, End: elapsed,
+	})
+	for index := range r.report.Properties {
+		if property := &r.report.Properties[index]; property.Property == checker.PropertyNodeSurvival {
+			property.Verdict, property.CheckedCount, property.ViolationCount = checker.VerdictFail, int64(r.report.NodeCount), 1
+		}
+	}
+}
+
+// readStatuses returns the status of every node, indexed by address. That of a node that does not
+// answer is zero, and the error names one such node.
+func (r *run) readStatuses(ctx context.Context) ([]admin.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return collectFromNodes(r.supervisor.GetConfig().GetAllNodes(), func(node wire.Address) (admin.Status, error) {
+		return r.supervisor.GetStatus(ctx, node)
+	})
+}
+
+// collectFromNodes calls query concurrently for all of nodes. It returns all results and the first error.
+func collectFromNodes[T any](nodes []wire.Address, query func(wire.Address) (T, error)) ([]T, error) {
+	results := make([]T, len(nodes))
+	var group errgroup.Group
+	for index, node := range nodes {
+		group.Go(func() error {
+			result, err := query(node)
+			if err != nil {
+				return fmt.Errorf("node %v: %w", node, err)
+			}
+			results[index] = result
+			return nil
+		})
+	}
+	return results, group.Wait()
+}

@@ -1,0 +1,88 @@
+package runner
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/tester/report"
+)
+
+// usage is a reading of the resource counters of the nodes and of this process.
+type usage struct {
+	// statuses is indexed by node address. A node that did not answer has a zero status.
+	statuses []admin.Status
+	// supervisedCPUTime includes nodes that have ended. It is zero for a cluster from a file.
+	supervisedCPUTime time.Duration
+	generatorCPUTime  time.Duration
+}
+
+func (r *run) measureUsage(ctx context.Context) usage {
+	var self syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &self) // It fails only for invalid arguments.
+	measured := usage{generatorCPUTime: time.Duration(self.Utime.Nano() + self.Stime.Nano())}
+	if r.ClusterFile == "" {
+		measured.supervisedCPUTime = r.supervisor.GetUsage().CPUTime
+	}
+	measured.statuses, _ = r.readStatuses(ctx) // A fault may be active. See usage.statuses.
+	return measured
+}
+
+// reportCosts reports the resources used between two readings.
+func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []*worker) {
+	var nodeCPUTime time.Duration
+	var peakMemoryBytes, nodeCommitCount uint64
+	isContinuous := true
+	for index := range after.statuses {
+		first, last := &before.statuses[index], &after.statuses[index]
+		nodeCPUTime += last.Process.UserTime + last.Process.SystemTime
+		if last.Process.PID == first.Process.PID {
+			nodeCPUTime -= first.Process.UserTime + first.Process.SystemTime
+		}
+		peakMemoryBytes += last.Process.PeakMemoryBytes
+		nodeCommitCount += last.Txn.Counters.Committed - first.Txn.Counters.Committed
+		isContinuous = isContinuous && first.Process.PID != 0 && last.Process.PID == first.Process.PID &&
+			last.Process.Corruptions == first.Process.Corruptions
+	}
+	if r.ClusterFile == "" {
+		nodeCPUTime = after.supervisedCPUTime - before.supervisedCPUTime
+	} else {
+		r.report.PeakMemoryBytes = int64(peakMemoryBytes)
+	}
+	generatorCPUTime := after.generatorCPUTime - before.generatorCPUTime
+	r.report.RunSeconds, r.report.CPUSeconds, r.report.GeneratorCPUSeconds = elapsed.Seconds(), nodeCPUTime.Seconds(), generatorCPUTime.Seconds()
+	if !isContinuous || nodeCommitCount == 0 {
+		return
+	}
+	var generatorCommitCount int64
+	for _, current := range workers {
+		generatorCommitCount += current.statistics.commitCount
+	}
+	costs := &report.Costs{
+		GeneratorCPUMicroseconds: divide(float64(generatorCPUTime.Microseconds()), float64(generatorCommitCount)),
+		BusyCores:                (nodeCPUTime + generatorCPUTime).Seconds() / elapsed.Seconds(),
+	}
+	for index := range after.statuses {
+		roleCosts := &costs.Followers
+		if after.statuses[index].Role == replica.RoleLeader {
+			roleCosts = &costs.Leaders
+		}
+		addCounters(roleCosts, &after.statuses[index], 1/float64(nodeCommitCount))
+		addCounters(roleCosts, &before.statuses[index], -1/float64(nodeCommitCount))
+	}
+	r.report.Costs = costs
+}
+
+// addCounters adds the counters of status, multiplied by weight, to costs.
+func addCounters(costs *report.RoleCosts, status *admin.Status, weight float64) {
+	process := &status.Process
+	costs.CPUMicroseconds += weight * float64((process.UserTime + process.SystemTime).Microseconds())
+	costs.SystemCPUMicroseconds += weight * float64(process.SystemTime.Microseconds())
+	costs.ContextSwitches += weight * float64(process.ContextSwitches)
+	costs.Packets += weight * float64(status.Transport.Writes)
+	costs.NetworkBytes += weight * float64(status.Transport.BytesSent)
+	costs.LogSyncs += weight * float64(status.Log.Syncs)
+	costs.LogBytes += weight * float64(status.Log.BytesWritten)
+}

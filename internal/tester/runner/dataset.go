@@ -1,0 +1,123 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/bulk"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/rail"
+)
+
+const maxLoadProducerCount = 8
+
+// loadDataset writes the initial rows, and records them in the history.
+func (r *run) loadDataset(ctx context.Context) error {
+	start, layout := time.Now(), r.plan.Layout
+	rowCount, producerCount := layout.GetRowCount(), min(runtime.GOMAXPROCS(0), maxLoadProducerCount)
+	writeRows := func(producerIndex int, writer *bulk.Writer) error {
+		var builder rail.Builder
+		first, end := rowCount*int64(producerIndex)/int64(producerCount), rowCount*int64(producerIndex+1)/int64(producerCount)
+		for index := first; index < end; index++ {
+			builder.Reset()
+			key, row := layout.GetInitialRow(&builder, index)
+			if err := writer.Write(kv.PutCounter(key, row.Counter, row.Min, row.Max)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	advanceBar, stopBar := r.StartProgressBar("loading", int(rowCount))
+	timestamp, err := bulk.Load(ctx, r.client, bulk.Options{ProducerCount: producerCount, OnProgress: advanceBar}, writeRows)
+	stopBar()
+	if err != nil {
+		return fmt.Errorf("load the dataset: %w", err)
+	}
+	r.clock.observeTimestamp(timestamp)
+	r.report.LoadSeconds = time.Since(start).Seconds()
+	r.logger.Printf("loaded %d rows in %.1f s", rowCount, r.report.LoadSeconds)
+	return recordInitialState(r.history, layout)
+}
+
+// keyRange is a set of loaded keys with one initial value, in the form of History.AddInitialRange.
+type keyRange struct {
+	keyFormat string
+	counts    []int
+	value     int64
+}
+
+func getKeyRanges(dataset *workload.Dataset) []keyRange {
+	return []keyRange{
+		{rail.StockPrefix + "%d/%d", []int{int(dataset.TrainCount), int(dataset.RowsPerTrain)}, dataset.SeatsPerRow},
+		{rail.WalletPrefix + "%d", []int{int(dataset.WalletCount)}, dataset.WalletBalance},
+		{rail.RoutePrefix + "%d", []int{int(dataset.RouteCount)}, 0},
+	}
+}
+
+func recordInitialState(recorded *history.History, layout *workload.Layout) error {
+	recorder := recorded.NewRecorder()
+	for _, key := range layout.GetHotKeys() {
+		recorder.RecordInitialRow(key, workload.NewCounter(layout.HotSeatsPerRow))
+	}
+	var err error
+	for _, keys := range getKeyRanges(&layout.Dataset) {
+		err = errors.Join(err, recorded.AddInitialRange(workload.NewCounter(keys.value), keys.keyFormat, keys.counts...))
+	}
+	return err
+}
+
+// loadedKeys maps the keys of a dataset to the indexes below its row count.
+type loadedKeys []*history.KeyPattern
+
+func newLoadedKeys(dataset *workload.Dataset) loadedKeys {
+	var patterns loadedKeys
+	for _, keys := range getKeyRanges(dataset) {
+		pattern, err := history.ParseKeyPattern(keys.keyFormat, keys.counts)
+		if err != nil {
+			panic(fmt.Sprintf("key range of a validated dataset: %v", err))
+		}
+		patterns = append(patterns, pattern)
+	}
+	return patterns
+}
+
+func (l loadedKeys) findIndex(key string) (int, bool) {
+	offset := 0
+	for _, pattern := range l {
+		if index, found := pattern.FindIndex(key); found {
+			return offset + index, true
+		}
+		offset += pattern.KeyCount
+	}
+	return 0, false
+}
+
+// newKeyFilter returns a function that reports whether a key belongs to the run's history. That of
+// the first run on a cluster accepts every key but the tester's own, so that a stray row is noticed.
+func (r *run) newKeyFilter() func(key string) bool {
+	number := r.rendezvous.number
+	loaded, listPrefix := newLoadedKeys(&r.plan.Dataset), number.GetListPrefix()
+	return func(key string) bool {
+		if number == 0 {
+			return !strings.HasPrefix(key, controlPrefix)
+		}
+		if tag, found := keyspace.GetTag(key); found {
+			id, isID := workload.ParseTransactionID(tag)
+			return isID && id.GetRun() == number
+		}
+		_, isLoaded := loaded.findIndex(key)
+		return isLoaded || strings.HasPrefix(key, listPrefix)
+	}
+}
+
+func getAssets(key string, row kv.Row) (assets history.Assets) {
+	assets.Seats, assets.Money = rail.GetRowTotals(key, row)
+	return assets
+}

@@ -1,0 +1,207 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/nemesis"
+	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/rail"
+)
+
+const (
+	// readyTimeout limits the wait for all replicas to catch up, and idleTimeout the following wait
+	// for their locks to be released. What remains then is a violation.
+	readyTimeout     = 3 * time.Minute
+	idleTimeout      = 15 * time.Second
+	idlePollInterval = 50 * time.Millisecond
+	// finalReadTimeout limits one page, bounds read or digest with all its retries.
+	finalReadTimeout = time.Minute
+	// coldBoundsCount is the number of loaded rows, besides the hot ones, whose idle bounds are read.
+	coldBoundsCount  = 20_000
+	boundsBatchCount = 1000
+	// maxScanCount limits the shards that are scanned at a time, and so the memory of their pages.
+	maxScanCount = 64
+)
+
+// recordFinalState waits until the cluster is idle, and records its bounds, rows and replica audits.
+func (r *run) recordFinalState(ctx context.Context) error {
+	start := time.Now()
+	statuses, err := r.waitUntilIdle(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.recordIdleBounds(ctx); err != nil {
+		return fmt.Errorf("read the final bounds: %w", err)
+	}
+	rowCount, err := r.recordFinalRows(ctx)
+	if err != nil {
+		return fmt.Errorf("scan the final rows: %w", err)
+	}
+	r.history.MarkFinalStateComplete()
+	var group errgroup.Group
+	for replicas := range slices.Chunk(statuses, keyspace.ReplicaCount) {
+		group.Go(func() error { return r.auditShard(ctx, replicas) })
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("read the replica digests: %w", err)
+	}
+	r.logger.Printf("read %d final rows and %d replica digests in %.1f s", rowCount, len(statuses), time.Since(start).Seconds())
+	return nil
+}
+
+// waitUntilIdle returns the status of every node once all are ready, and either none holds
+// transaction state or idleTimeout has passed.
+func (r *run) waitUntilIdle(ctx context.Context) (statuses []admin.Status, err error) {
+	readyContext, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	var readyTime time.Time
+	err = nemesis.RetryUntilSuccess(readyContext, idlePollInterval, func() error {
+		if statuses, err = r.readStatuses(readyContext); err != nil {
+			return err
+		}
+		if index := slices.IndexFunc(statuses, func(status admin.Status) bool { return !status.IsReady }); index >= 0 {
+			return fmt.Errorf("node %v is not ready: %s", statuses[index].Address, statuses[index].Reason)
+		}
+		if readyTime.IsZero() {
+			readyTime = time.Now()
+		}
+		if slices.ContainsFunc(statuses, holdsTransactionState) && time.Since(readyTime) < idleTimeout {
+			return errors.New("transactions are still undecided")
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("wait for the cluster to become idle: %w", err)
+	}
+	return statuses, nil
+}
+
+func getLockCount(status *admin.Status) int {
+	return status.Txn.LockCount + status.Txn.WaiterCount + status.Txn.ActiveCount + status.Txn.QueuedCount
+}
+
+func holdsTransactionState(status admin.Status) bool {
+	return getLockCount(&status)+status.Txn.PreparedCount+status.Txn.DecisionCount > 0
+}
+
+// retryFinalRead repeats a read that is refused, as it may be during a leadership transfer.
+func retryFinalRead(ctx context.Context, read func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
+	defer cancel()
+	return nemesis.RetryUntilSuccess(ctx, idlePollInterval, func() error { return read(ctx) })
+}
+
+// recordIdleBounds reads the bounds of the hot rows and of evenly spaced other rows. They must be exact.
+func (r *run) recordIdleBounds(ctx context.Context) error {
+	layout, recorder := r.plan.Layout, r.history.NewRecorder()
+	keys := layout.GetHotKeys()
+	var builder rail.Builder
+	for index := layout.GetRowCount() - 1; index >= 0; index -= 1 + layout.GetRowCount()/coldBoundsCount {
+		key, _ := layout.GetInitialRow(&builder, index)
+		keys = append(keys, key)
+	}
+	for batch := range slices.Chunk(keys, boundsBatchCount) {
+		err := retryFinalRead(ctx, func(ctx context.Context) (err error) {
+			read := history.BoundsRead{Keys: batch, IsIdle: true}
+			var options client.CallOptions
+			read.Invoked, options.MinTimestamp = r.clock.beginCall()
+			if read.Bounds, err = r.client.WithOptions(options).GetBounds(ctx, batch...); err == nil {
+				read.Completed = r.clock.endCall(getHighestTimestamp(read.Bounds))
+				recorder.RecordBounds(&read)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordFinalRows scans all shards in parallel, and returns the number of rows that it recorded.
+func (r *run) recordFinalRows(ctx context.Context) (int64, error) {
+	advanceBar, stopBar := r.StartProgressBar("reading the final state", -1)
+	defer stopBar()
+	isRecorded := r.newKeyFilter()
+	var rowCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxScanCount)
+	for shard := range r.plan.Keyspace.ShardCount {
+		group.Go(func() error {
+			recorder := r.history.NewRecorder()
+			return r.scanShard(ctx, shard, func(entries []kv.Entry) {
+				advanceBar(len(entries))
+				entries = slices.DeleteFunc(entries, func(entry kv.Entry) bool { return !isRecorded(entry.Key) })
+				for index := range entries {
+					recorder.RecordFinalRow(entries[index].Key, entries[index].Row)
+				}
+				rowCount.Add(int64(len(entries)))
+			})
+		})
+	}
+	err := group.Wait()
+	return rowCount.Load(), err
+}
+
+func (r *run) scanShard(ctx context.Context, shard int, visitPage func([]kv.Entry)) error {
+	request := client.ScanRequest{Limit: kv.MaxScanRowCount}
+	for {
+		var page client.ScanPage
+		err := retryFinalRead(ctx, func(ctx context.Context) (err error) {
+			page, err = r.client.ScanShard(ctx, shard, request)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+		visitPage(page.Entries)
+		if request.StartAfter = page.NextStartAfter; request.StartAfter == "" {
+			return nil
+		}
+	}
+}
+
+// auditShard records the audits of one shard's replicas, with digests at equal applied indexes.
+func (r *run) auditShard(ctx context.Context, statuses []admin.Status) error {
+	var nodes []wire.Address
+	for index := range statuses {
+		nodes = append(nodes, statuses[index].Address)
+	}
+	var digests []admin.Digest
+	err := retryFinalRead(ctx, func(ctx context.Context) (err error) {
+		digests, err = collectFromNodes(nodes, func(node wire.Address) (admin.Digest, error) { return r.supervisor.GetClient(node).GetDigest(ctx) })
+		// An entry may have changed no row, so only differing digests need equal indexes.
+		isComparable := func(digest admin.Digest) bool {
+			return digest.Hash == digests[0].Hash || digest.AppliedIndex == digests[0].AppliedIndex
+		}
+		if err == nil && (!isComparable(digests[1]) || !isComparable(digests[2])) {
+			return fmt.Errorf("nodes %v have different applied indexes: %+v", nodes, digests)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for index, node := range nodes {
+		status := &statuses[index]
+		r.history.AddAudit(history.Audit{
+			Shard: int(node.GetShard()), Replica: node.GetReplica(), AppliedIndex: digests[index].AppliedIndex,
+			Digest:    strconv.FormatUint(digests[index].Hash, 16),
+			LockCount: getLockCount(status), PreparedCount: status.Txn.PreparedCount, DecisionCount: status.Txn.DecisionCount,
+		})
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+// Package runner runs a workload against real node processes: it loads the dataset, generates the
+// request streams in an open loop, has package nemesis inject the faults, reads the final state, and
+// has package checker judge the recorded history.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/nemesis"
+	"github.com/puckett-rail/puckett/internal/tester/report"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+)
+
+// Options configure a run.
+type Options struct {
+	// ClusterFile names a running cluster. If it is empty, the run starts a local cluster as
+	// Temporary describes, and removes it at the end.
+	ClusterFile string
+	Temporary   TemporaryOptions
+	// Executable is the puckett binary that starts nodes. The default is the running program.
+	Executable string
+
+	// Generator is this process's share of the streams. The zero value is all of them. Generator 0
+	// loads the dataset, injects the faults and reads the final state.
+	Generator workload.Partition
+	// WorkerCount is the number of goroutines that generate requests, and of SDK loops that send
+	// them. The default follows the workload's peak rate.
+	WorkerCount int
+	// HasExternalFaults declares that faults come from outside while the streams run. The time to
+	// resolve an unknown outcome then counts from the end of the streams.
+	HasExternalFaults bool
+	// OmitsMinTimestamp records a history without min_timestamp, which the checker must order
+	// without hints. It tests that the hint hides no anomaly. It is off because that search is
+	// exponential; turn it on for a few thousand requests. See journal/load-generator.md.
+	OmitsMinTimestamp bool
+
+	// ProfileDirectory, if set, receives CPU profiles from the middle of the run.
+	ProfileDirectory string
+	// Progress receives one line per phase and fault. Nil discards them.
+	Progress io.Writer
+	// StartProgressBar, if set, is called for the load and the final scan. advance is called concurrently.
+	StartProgressBar func(description string, rowCount int) (advance func(rowCount int), stop func())
+}
+
+// Result is what a run produced.
+type Result struct {
+	Report  *report.Report
+	History *history.History
+}
+
+// run is the state of one call of Run.
+type run struct {
+	Options
+	plan       *workload.Plan
+	supervisor *cluster.Supervisor
+	client     *client.Client
+	logger     *log.Logger
+	report     *report.Report
+	rendezvous *rendezvous
+	history    *history.History
+	nemesis    *nemesis.Nemesis
+	clock      clock
+}
+
+// Run executes the workload and checks its history. If it returns an error, the result is nil unless
+// the streams had started; the result's verdict then is not a pass.
+func Run(ctx context.Context, specification *workload.Workload, options Options) (*Result, error) {
+	options.Generator.Count = max(options.Generator.Count, 1)
+	if options.StartProgressBar == nil {
+		options.StartProgressBar = func(string, int) (func(int), func()) { return func(int) {}, func() {} }
+	}
+	r := &run{Options: options, logger: log.New(cmp.Or(options.Progress, io.Discard), "", 0)}
+	closeCluster, err := r.openCluster(ctx, specification)
+	if err != nil {
+		return nil, err
+	}
+	r.report = &report.Report{
+		Workload: specification.Name, Seed: uint64(specification.Seed),
+		NodeCount: len(r.supervisor.GetConfig().Nodes), RowCount: specification.Dataset.GetRowCount(),
+	}
+	// The cluster is closed before the check, which then has the machine's memory and cores.
+	err = errors.Join(r.execute(ctx), closeCluster())
+	if ctx.Err() != nil {
+		return nil, errors.Join(errors.New("the run was interrupted"), err)
+	}
+	if r.report.Streams == nil {
+		return nil, err
+	}
+	r.checkHistory(err)
+	return &Result{Report: r.report, History: r.history}, err
+}
+
+// execute performs all phases that need the cluster.
+func (r *run) execute(ctx context.Context) (err error) {
+	r.WorkerCount = cmp.Or(r.WorkerCount, selectWorkerCount(r.plan, r.Generator.Count))
+	if r.client, err = client.Open(r.supervisor.GetConfig().Path, client.Config{LoopCount: r.WorkerCount}); err != nil {
+		return err
+	}
+	defer r.client.Close()
+	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator, clock: &r.clock}
+	r.history = history.New(history.Config{
+		Name: r.plan.Name, OmitsMinTimestamp: r.OmitsMinTimestamp, ListPrefix: workload.ListPrefix, GetAssets: getAssets,
+	})
+	r.nemesis = nemesis.New(nemesis.Config{Plan: r.plan, Supervisor: r.supervisor, History: r.history, Logger: r.logger})
+	if r.Generator.Index > 0 {
+		r.logger.Printf("generator %d of %d waits for generator 0 to load the dataset", r.Generator.Index, r.Generator.Count)
+		return r.runStreams(ctx)
+	}
+	return r.watchNodes(ctx, r.executePrimary)
+}
+
+// executePrimary performs the phases of generator 0.
+func (r *run) executePrimary(ctx context.Context) error {
+	if err := r.rendezvous.claimRunNumber(ctx); err != nil {
+		return err
+	}
+	if err := r.loadDataset(ctx); err != nil {
+		return err
+	}
+	removeLatency, err := r.injectLatency(ctx)
+	if err != nil {
+		return err
+	}
+	err = r.runStreams(ctx)
+	if err = errors.Join(err, removeLatency()); err != nil {
+		return err
+	}
+	return r.recordFinalState(ctx)
+}
+
+// checkHistory completes the report. runErr is the error that ended the run early, or nil.
+func (r *run) checkHistory(runErr error) {
+	start := time.Now()
+	result := &checker.Result{Verdict: checker.VerdictInconclusive}
+	if r.Generator.Count == 1 {
+		r.logger.Printf("checking %d records", r.history.GetRecordCount())
+		result = checker.Check(r.history, checker.Options{})
+	}
+	r.report.SetCheckResult(r.history, result, time.Since(start))
+	r.report.HotWriteFraction = computeHotWriteFraction(r.history, &r.plan.Dataset)
+	if r.HasExternalFaults && r.Generator.Index == 0 {
+		r.report.FaultsInjected--
+	}
+	if r.Generator.Count > 1 {
+		r.report.MarkInconclusive(fmt.Sprintf("this is one of %d generators: pass all their histories to `puckett check`", r.Generator.Count))
+	}
+	if errors.Is(runErr, nemesis.ErrNodeExited) {
+		r.reportExit(runErr)
+	} else if runErr != nil {
+		r.report.MarkInconclusive("the run ended early: " + runErr.Error())
+	}
+}
+
+// addNote reports a deviation from the workload, at once and in the report.
+func (r *run) addNote(note string) {
+	r.logger.Print("note: " + note)
+	r.report.Notes = append(r.report.Notes, note)
+}

@@ -1,0 +1,242 @@
+package runner
+
+import (
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/report"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// statistics are the measurements of one worker, or of several after merge.
+type statistics struct {
+	timeout                time.Duration
+	streams                []streamStatistics
+	shards                 []shardActivity
+	maxLag, lastAnswerTime time.Duration
+	// commitCount counts committed transactions, without reads.
+	commitCount int64
+}
+
+type streamStatistics struct {
+	statusCounts                  [kv.StatusPending + 1]int64
+	refusalCounts                 map[kv.RefusalReason]int64
+	skippedCount                  int64
+	reachableCommitCount          int64
+	attemptSum, shardSum          int64
+	maxAttempts                   int
+	lastCommitTime, maxLatency    time.Duration
+	latencies, reachableLatencies latencyHistogram
+	seconds                       []secondStatistics
+}
+
+// secondStatistics has the latencies of the requests that arrived in one second, and the commits
+// that were answered in it.
+type secondStatistics struct {
+	latencies   latencyHistogram
+	commitCount int64
+}
+
+func newStatistics(plan *workload.Plan) *statistics {
+	s := &statistics{
+		timeout: plan.Clients.Timeout,
+		streams: make([]streamStatistics, len(plan.Streams)),
+		shards:  make([]shardActivity, plan.Keyspace.ShardCount),
+	}
+	for index := range s.streams {
+		s.streams[index].refusalCounts = map[kv.RefusalReason]int64{}
+	}
+	return s
+}
+
+// addAnswer counts the answer to a scheduled request that involves shards.
+func (s *statistics) addAnswer(c *call, shards []keyspace.ShardID, isReachable bool) {
+	stream, status := &s.streams[c.request.Number.GetStreamIndex()], c.outcome.Status
+	// Latency counts from the scheduled arrival, so a generator that falls behind hides no delay.
+	latency := c.interval.Completed - c.dueTime
+	isAnswered := status == kv.StatusCommitted || status == kv.StatusRejected
+	if !isAnswered {
+		latency = max(latency, s.timeout)
+	}
+	s.maxLag, s.lastAnswerTime = max(s.maxLag, c.interval.Invoked-c.dueTime), max(s.lastAnswerTime, c.interval.Completed)
+	stream.statusCounts[status]++
+	stream.attemptSum += int64(max(c.outcome.AttemptCount, 1))
+	stream.maxAttempts = max(stream.maxAttempts, c.outcome.AttemptCount, 1)
+	stream.shardSum += int64(len(shards))
+	stream.addLatency(c.dueTime, latency, isReachable)
+	switch status {
+	case kv.StatusCommitted:
+		stream.addCommit(c.interval.Completed, isReachable)
+	case kv.StatusRefused:
+		stream.refusalCounts[c.outcome.Refusal]++
+	}
+	if c.request.Stream.Kind.IsRead() {
+		return
+	}
+	if status == kv.StatusCommitted {
+		s.commitCount++
+	}
+	for _, shard := range shards {
+		if isReachable {
+			s.shards[shard].waiting.addRange(c.dueTime, c.dueTime+latency)
+		}
+		if isAnswered {
+			s.shards[shard].progress.addRange(c.interval.Completed, c.interval.Completed)
+		}
+	}
+}
+
+func (s *streamStatistics) addLatency(arrival, latency time.Duration, isReachable bool) {
+	s.maxLatency = max(s.maxLatency, latency)
+	s.latencies.addLatency(latency, totalDigitCount)
+	s.getSecond(int(arrival/time.Second)).latencies.addLatency(latency, secondDigitCount)
+	if isReachable {
+		s.reachableLatencies.addLatency(latency, totalDigitCount)
+	}
+}
+
+func (s *streamStatistics) addCommit(completed time.Duration, isReachable bool) {
+	s.getSecond(int(completed/time.Second)).commitCount++
+	s.lastCommitTime = max(s.lastCommitTime, completed)
+	if isReachable {
+		s.reachableCommitCount++
+	}
+}
+
+func (s *streamStatistics) getSecond(second int) *secondStatistics {
+	for len(s.seconds) <= second {
+		s.seconds = append(s.seconds, secondStatistics{})
+	}
+	return &s.seconds[second]
+}
+
+func (s *statistics) merge(other *statistics) {
+	s.maxLag, s.lastAnswerTime = max(s.maxLag, other.maxLag), max(s.lastAnswerTime, other.lastAnswerTime)
+	for index := range s.streams {
+		s.streams[index].merge(&other.streams[index])
+	}
+	for index := range s.shards {
+		s.shards[index].waiting.merge(other.shards[index].waiting)
+		s.shards[index].progress.merge(other.shards[index].progress)
+	}
+}
+
+func (s *streamStatistics) merge(other *streamStatistics) {
+	for status, count := range other.statusCounts {
+		s.statusCounts[status] += count
+	}
+	for reason, count := range other.refusalCounts {
+		s.refusalCounts[reason] += count
+	}
+	s.skippedCount += other.skippedCount
+	s.reachableCommitCount += other.reachableCommitCount
+	s.attemptSum += other.attemptSum
+	s.shardSum += other.shardSum
+	s.maxAttempts = max(s.maxAttempts, other.maxAttempts)
+	s.lastCommitTime, s.maxLatency = max(s.lastCommitTime, other.lastCommitTime), max(s.maxLatency, other.maxLatency)
+	s.latencies.merge(other.latencies)
+	s.reachableLatencies.merge(other.reachableLatencies)
+	for index, second := range other.seconds {
+		s.getSecond(index).latencies.merge(second.latencies)
+		s.getSecond(index).commitCount += second.commitCount
+	}
+}
+
+// summarize returns the report of a stream. Its commit rate is over the stream's duration, or up to
+// its last commit if that is later.
+func (s *streamStatistics) summarize(stream *workload.Stream) *report.Stream {
+	offered, committed := s.latencies.getCount(), s.statusCounts[kv.StatusCommitted]
+	maxMS := report.ToMilliseconds(s.maxLatency)
+	// A histogram rounds up, which must not take a percentile above the exact maximum.
+	getPercentile := func(histogram latencyHistogram, percentile float64) float64 {
+		return min(maxMS, report.ToMilliseconds(histogram.getPercentile(percentile)))
+	}
+	summary := &report.Stream{
+		Offered: offered, Committed: committed, Rejected: s.statusCounts[kv.StatusRejected], Unknown: s.statusCounts[kv.StatusUnknown],
+		// An ID is aborted if the resolution of its duplicate overtook it. That request had no effect.
+		Refused:            s.statusCounts[kv.StatusRefused] + s.statusCounts[kv.StatusAborted],
+		Skipped:            s.skippedCount,
+		CommittedPerSecond: divide(float64(committed), max(stream.Duration, s.lastCommitTime-stream.Start).Seconds()),
+		P50MS:              getPercentile(s.latencies, 50), P99MS: getPercentile(s.latencies, 99), P999MS: getPercentile(s.latencies, 99.9), MaxMS: maxMS,
+		MeanAttempts: divide(float64(s.attemptSum), float64(offered)), MaxAttempts: s.maxAttempts,
+		MeanShards:       divide(float64(s.shardSum), float64(offered)),
+		ReachableOffered: s.reachableLatencies.getCount(), ReachableCommitted: s.reachableCommitCount,
+		ReachableP99MS: getPercentile(s.reachableLatencies, 99),
+		Refusals:       map[string]int64{},
+		Timeline:       []report.Second{},
+	}
+	for reason, count := range s.refusalCounts {
+		summary.Refusals[reason.String()] = count
+	}
+	for index, second := range s.seconds {
+		summary.Timeline = append(summary.Timeline, report.Second{
+			Second: index, Offered: second.latencies.getCount(), Committed: second.commitCount, P99MS: getPercentile(second.latencies, 99),
+		})
+	}
+	return summary
+}
+
+// divide returns 0 for a divisor of 0, because JSON has no NaN.
+func divide(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return dividend / divisor
+}
+
+func (r *run) reportStatistics(workers []*worker) {
+	total := newStatistics(r.plan)
+	for _, current := range workers {
+		total.merge(current.statistics)
+	}
+	r.report.Streams = map[string]*report.Stream{}
+	for index := range r.plan.Streams {
+		stream := &r.plan.Streams[index]
+		r.report.Streams[stream.Name] = total.streams[index].summarize(stream)
+	}
+	r.report.MaxGeneratorLagMS = report.ToMilliseconds(total.maxLag)
+	r.report.MaxShardStallMS = report.ToMilliseconds(findLongestStall(total.shards, total.lastAnswerTime, r.nemesis.Timeline.IsReachable))
+}
+
+// The significant digits of a stream's histograms, and of those of one second.
+const (
+	totalDigitCount  = 3
+	secondDigitCount = 2
+)
+
+// latencyHistogram counts latencies in microseconds. The zero value is empty and uses no memory.
+type latencyHistogram struct{ counts *hdrhistogram.Histogram }
+
+func (h *latencyHistogram) addLatency(latency time.Duration, digitCount int) {
+	const maxLatency = 2 * time.Hour
+	if h.counts == nil {
+		h.counts = hdrhistogram.New(1, maxLatency.Microseconds(), digitCount)
+	}
+	_ = h.counts.RecordValue(min(latency, maxLatency).Microseconds()) // It fails only above the maximum.
+}
+
+// merge adds the latencies of other, which must not be used afterwards.
+func (h *latencyHistogram) merge(other latencyHistogram) {
+	if h.counts == nil {
+		h.counts = other.counts
+	} else if other.counts != nil {
+		h.counts.Merge(other.counts)
+	}
+}
+
+func (h *latencyHistogram) getCount() int64 {
+	if h.counts == nil {
+		return 0
+	}
+	return h.counts.TotalCount()
+}
+
+func (h *latencyHistogram) getPercentile(percentile float64) time.Duration {
+	if h.counts == nil {
+		return 0
+	}
+	return time.Duration(h.counts.ValueAtPercentile(percentile)) * time.Microsecond
+}

@@ -1,0 +1,152 @@
+package runner
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/nemesis"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// ratePerWorker is the request rate that one worker and one SDK loop are given. It leaves them
+	// most of a core idle. See journal/load-generator.md.
+	ratePerWorker = 150_000
+	// burstDuration is the shortest time over which selectWorkerCount spreads a stream's count.
+	burstDuration = 500 * time.Millisecond
+	// resolutionTimeout is the time after the last fault and request for which unknown outcomes are
+	// still resolved. It is well above the promised limit, so that a late resolution is measured.
+	resolutionTimeout = 30 * time.Second
+	// externalFaultKind is the history.Fault.Kind that stands for Options.HasExternalFaults.
+	externalFaultKind = "external"
+)
+
+// committer sends one-request transactions. It copies its arguments before it returns.
+type committer interface {
+	CommitAsync(options client.CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error))
+}
+
+// load is what the workers of one generator share.
+type load struct {
+	plan              *workload.Plan
+	number            workload.RunNumber
+	client            *client.Client
+	committer         committer
+	clock             *clock
+	timeline          *nemesis.Timeline
+	omitsMinTimestamp bool
+	// orders is nil if the workload has no refunds.
+	orders *orderPool
+	// answered is done once every scheduled request has its answer.
+	answered sync.WaitGroup
+	// isAbandoned makes the workers stop resolving unknown outcomes.
+	isAbandoned atomic.Bool
+}
+
+// selectWorkerCount returns enough workers for one generator's share of the workload's peak rate.
+func selectWorkerCount(plan *workload.Plan, generatorCount int) int {
+	var peakRate float64
+	for _, started := range plan.Streams {
+		var rate float64
+		for _, stream := range plan.Streams {
+			if stream.Start <= started.Start && started.Start <= stream.GetEnd() {
+				rate += stream.Rate + float64(stream.Count)/max(stream.Duration, burstDuration).Seconds()
+			}
+		}
+		peakRate = max(peakRate, rate)
+	}
+	return max(1, min(int(math.Ceil(peakRate/float64(generatorCount)/ratePerWorker)), runtime.GOMAXPROCS(0)/2))
+}
+
+// runStreams sends all requests, injects the faults and resolves unknown outcomes. It fills in the
+// stream statistics even if it ends early.
+func (r *run) runStreams(ctx context.Context) error {
+	if err := r.rendezvous.passBarrier(ctx, barrierStart); err != nil {
+		return err
+	}
+	shared := &load{
+		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, clock: &r.clock,
+		timeline: r.nemesis.Timeline, omitsMinTimestamp: r.OmitsMinTimestamp, orders: newOrderPool(r.plan.Workload),
+	}
+	workers := make([]*worker, r.WorkerCount)
+	for index := range workers {
+		workers[index] = newWorker(shared, r.Generator.Split(index, len(workers)), r.history.NewRecorder())
+	}
+	r.logger.Printf("running %d streams and %d faults for %v", len(r.plan.Streams), len(r.plan.Faults), r.plan.GetDuration())
+	err := r.runWorkers(ctx, shared, workers)
+	r.reportStatistics(workers)
+	if err != nil {
+		return err
+	}
+	return r.rendezvous.passBarrier(ctx, barrierEnd)
+}
+
+func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) error {
+	usageBefore := r.measureUsage(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	r.clock.origin = time.Now()
+	shared.answered.Add(len(workers))
+	for _, current := range workers {
+		group.Go(func() error { return current.run(ctx) })
+	}
+	group.Go(func() error { return r.saveProfiles(ctx) })
+	group.Go(func() error {
+		shared.answered.Wait()
+		elapsed := r.clock.getElapsed()
+		r.reportCosts(usageBefore, r.measureUsage(ctx), elapsed, workers)
+		return nil
+	})
+	abandonTimer := time.AfterFunc(math.MaxInt64, func() { shared.isAbandoned.Store(true) })
+	defer abandonTimer.Stop()
+	group.Go(func() error {
+		err := r.nemesis.Run(ctx, r.clock.origin)
+		shared.answered.Wait()
+		if r.HasExternalFaults && r.Generator.Index == 0 {
+			r.history.AddFault(history.Fault{Kind: externalFaultKind, Target: "unknown", End: r.clock.getElapsed()})
+		}
+		abandonTimer.Reset(r.plan.Clients.DuplicateDelay + r.plan.Clients.Timeout + resolutionTimeout)
+		return err
+	})
+	return group.Wait()
+}
+
+// orderPool holds the committed purchases of a generator, for refunds to draw from.
+type orderPool struct {
+	mutex     sync.Mutex
+	purchases []workload.RequestNumber
+}
+
+// newOrderPool returns nil if the workload has no refunds.
+func newOrderPool(specification *workload.Workload) *orderPool {
+	if !slices.ContainsFunc(specification.Streams, func(stream workload.Stream) bool { return stream.Kind == workload.KindRefund }) {
+		return nil
+	}
+	return &orderPool{}
+}
+
+func (p *orderPool) addPurchase(number workload.RequestNumber) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.purchases = append(p.purchases, number)
+}
+
+// drawPurchase returns false if no purchase has committed. A purchase can be drawn repeatedly.
+func (p *orderPool) drawPurchase(random *rand.Rand) (workload.RequestNumber, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.purchases) == 0 {
+		return 0, false
+	}
+	return p.purchases[random.IntN(len(p.purchases))], true
+}

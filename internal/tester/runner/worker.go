@@ -1,0 +1,211 @@
+package runner
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/btree"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+)
+
+const (
+	// tickInterval is the shortest time between two wake-ups of a worker. An arrival waits half of it
+	// on average, which counts toward its latency.
+	tickInterval = time.Millisecond
+	// idleInterval is the longest sleep, and so the longest delay in processing an answer.
+	idleInterval = 10 * time.Millisecond
+	// maxArrivalsPerTurn keeps a burst in one stream from delaying the other streams.
+	maxArrivalsPerTurn = 256
+	// maxResolvingCount limits the transaction IDs that one worker resolves at a time.
+	maxResolvingCount = 8192
+)
+
+// worker generates one partition of every stream in an open loop: it submits each request at its
+// scheduled arrival, however many are unanswered. SDK callbacks only queue their call; everything
+// else runs on the worker's goroutine and reuses its memory.
+type worker struct {
+	*load
+	generator  *workload.Generator
+	builder    *workload.Builder
+	recorder   *history.Recorder
+	random     *rand.Rand
+	arrivals   []*workload.Arrivals
+	statistics *statistics
+
+	freeCalls []*call
+	// liveCount counts the calls that are not free, and unansweredCount the scheduled requests among them.
+	liveCount, unansweredCount int
+	// delayedCalls holds duplicates and repeated resolutions until their dueTime.
+	delayedCalls *btree.BTreeG[*call]
+	delayCount   uint64
+	// unresolvedCalls wait until resolvingCount is below maxResolvingCount.
+	unresolvedCalls []*call
+	resolvingCount  int
+	shards          []keyspace.ShardID
+
+	completionMutex sync.Mutex
+	completions     []*call
+	// spareCompletions is the slice that completions is exchanged with.
+	spareCompletions []*call
+}
+
+func newWorker(shared *load, partition workload.Partition, recorder *history.Recorder) *worker {
+	const treeDegree = 16
+	w := &worker{
+		load:       shared,
+		generator:  shared.plan.NewGenerator(shared.number),
+		builder:    shared.plan.NewBuilder(),
+		recorder:   recorder,
+		random:     shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
+		statistics: newStatistics(shared.plan),
+		delayedCalls: btree.NewG(treeDegree, func(a, b *call) bool {
+			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.delayNumber < b.delayNumber
+		}),
+	}
+	for index := range shared.plan.Streams {
+		w.arrivals = append(w.arrivals, shared.plan.NewArrivals(index, partition))
+	}
+	return w
+}
+
+// run returns once every request has been answered and every unknown outcome is resolved or abandoned.
+func (w *worker) run(ctx context.Context) error {
+	markAnswered := sync.OnceFunc(w.answered.Done)
+	defer markAnswered()
+	for ctx.Err() == nil {
+		now := w.clock.getElapsed()
+		nextArrival, err := w.submitArrivals(now)
+		if err != nil {
+			return err
+		}
+		if err := w.processCompletions(); err != nil {
+			return err
+		}
+		nextDelayed := w.submitDelayedCalls(now)
+		if nextArrival == workload.Never && w.unansweredCount == 0 {
+			if markAnswered(); w.liveCount == 0 {
+				return nil
+			}
+		}
+		if next := min(nextArrival, nextDelayed, now+idleInterval); next > now {
+			time.Sleep(max(next, now+tickInterval) - w.clock.getElapsed())
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// submitArrivals submits requests that are due at now, and returns the earliest remaining arrival.
+func (w *worker) submitArrivals(now time.Duration) (next time.Duration, err error) {
+	next = workload.Never
+	for _, arrivals := range w.arrivals {
+		for count := 0; arrivals.Time <= now && count < maxArrivalsPerTurn; count++ {
+			if err := w.submitArrival(arrivals); err != nil {
+				return 0, err
+			}
+			arrivals.Advance()
+		}
+		next = min(next, arrivals.Time)
+	}
+	return next, nil
+}
+
+func (w *worker) submitArrival(arrivals *workload.Arrivals) error {
+	c := w.acquireCall(roleScheduled, arrivals.Time)
+	request := &c.request
+	if err := w.generator.Generate(arrivals.Number, request); err != nil {
+		return err
+	}
+	if request.Stream.Kind == workload.KindRefund {
+		purchase, found := w.orders.drawPurchase(w.random)
+		if !found {
+			w.statistics.streams[request.Number.GetStreamIndex()].skippedCount++
+			w.releaseCall(c)
+			return nil
+		}
+		if err := w.generator.AttachOrder(request, purchase); err != nil {
+			return err
+		}
+	}
+	if request.IsDuplicated {
+		duplicate := w.acquireCall(roleDuplicate, arrivals.Time+request.DuplicateDelay)
+		duplicate.request = *request
+		duplicate.request.Legs = slices.Clone(request.Legs)
+		w.delayCall(duplicate)
+	}
+	w.unansweredCount++
+	w.submitCall(c)
+	return nil
+}
+
+func (w *worker) delayCall(c *call) {
+	w.delayCount++
+	c.delayNumber = w.delayCount
+	w.delayedCalls.ReplaceOrInsert(c)
+}
+
+// submitDelayedCalls submits the delayed calls that are due at now and starts waiting resolutions.
+// It returns the earliest remaining due time.
+func (w *worker) submitDelayedCalls(now time.Duration) time.Duration {
+	for ; len(w.unresolvedCalls) > 0 && w.resolvingCount < maxResolvingCount; w.unresolvedCalls = w.unresolvedCalls[1:] {
+		if w.isAbandoned.Load() {
+			w.releaseCall(w.unresolvedCalls[0])
+			continue
+		}
+		w.resolvingCount++
+		w.submitCall(w.unresolvedCalls[0])
+	}
+	for {
+		c, found := w.delayedCalls.Min()
+		if !found {
+			return workload.Never
+		}
+		if c.dueTime > now {
+			return c.dueTime
+		}
+		w.delayedCalls.DeleteMin()
+		w.submitCall(c)
+	}
+}
+
+// queueCompletion passes an answered call to the worker. It is called from any goroutine.
+func (w *worker) queueCompletion(c *call) {
+	w.completionMutex.Lock()
+	w.completions = append(w.completions, c)
+	w.completionMutex.Unlock()
+}
+
+func (w *worker) processCompletions() error {
+	w.completionMutex.Lock()
+	completed := w.completions
+	w.completions, w.spareCompletions = w.spareCompletions[:0], completed
+	w.completionMutex.Unlock()
+	for _, c := range completed {
+		if err := w.processAnswer(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *worker) acquireCall(role callRole, dueTime time.Duration) *call {
+	if len(w.freeCalls) == 0 {
+		w.freeCalls = append(w.freeCalls, newCall(w))
+	}
+	last := len(w.freeCalls) - 1
+	c := w.freeCalls[last]
+	w.freeCalls = w.freeCalls[:last]
+	w.liveCount++
+	c.role, c.dueTime = role, dueTime
+	return c
+}
+
+func (w *worker) releaseCall(c *call) {
+	w.liveCount--
+	w.freeCalls = append(w.freeCalls, c)
+}
