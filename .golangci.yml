@@ -39,7 +39,7 @@ linters:
     exhaustive:
       # A switch over an enumeration often handles a subset on purpose. Mark the others with
       # "//exhaustive:enforce".
-      explicit-exhaustive-switch: true
+      explicit-exhaustive: true
     funlen:
       lines: 80
       statements: 50

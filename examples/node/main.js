@@ -1,0 +1,86 @@
+// Sells the last two seats of a train through gRPC, with a client generated from the schema.
+//
+//   puckett cluster init demo && puckett cluster up demo
+//   npm ci && npm start
+//
+// PUCKETT_URL selects the node. A cluster with TLS also needs PUCKETT_TOKEN, and
+// NODE_EXTRA_CA_CERTS set to its ca.pem.
+
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Code, ConnectError, createClient } from "@connectrpc/connect";
+import { createGrpcTransport } from "@connectrpc/connect-node";
+import { FailureReason, Status, StoreService } from "./generated/puckett/v1/store_pb.js";
+
+const MAX_ATTEMPT_COUNT = 20;
+const RETRY_DELAY_MS = 100;
+const PRICE_CENTS = 1500n;
+
+const addToken = (next) => (request) => {
+  request.header.set("Authorization", `Bearer ${process.env.PUCKETT_TOKEN}`);
+  return next(request);
+};
+const store = createClient(StoreService, createGrpcTransport({
+  baseUrl: process.env.PUCKETT_URL ?? "http://127.0.0.1:7400",
+  defaultTimeoutMs: 5000,
+  interceptors: process.env.PUCKETT_TOKEN ? [addToken] : [],
+}));
+
+const put = (key, text) => ({ kind: { case: "put", value: { key, content: { case: "value", value: text } } } });
+const putCounter = (key, value) => ({ kind: { case: "putCounter", value: { key, value } } });
+const add = (key, delta) => ({ kind: { case: "add", value: { key, delta } } });
+
+/**
+ * Calls runAttempt until it returns a final outcome. Every attempt uses the same transaction ID, so
+ * a retry after a lost response cannot charge twice.
+ */
+async function retryUntilFinal(transactionId, runAttempt) {
+  let lastError;
+  for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    try {
+      const outcome = await runAttempt();
+      if ([Status.committed, Status.rejected, Status.aborted].includes(outcome?.status)) return outcome;
+    } catch (error) {
+      if (![Code.Unavailable, Code.DeadlineExceeded, Code.Aborted].includes(ConnectError.from(error).code)) throw error;
+      lastError = error;
+    }
+    await sleep(RETRY_DELAY_MS);
+  }
+  throw new Error(`transaction ${transactionId} has no final outcome; call ResolveOutcome later`, { cause: lastError });
+}
+
+function commit(transactionId, operations) {
+  return retryUntilFinal(transactionId, () => store.commit({ transactionId, operations }));
+}
+
+/** Commits buildOperations(rows) if the rows of keys are still unchanged, and otherwise reads again. */
+function transact(transactionId, keys, buildOperations) {
+  let retryToken;
+  return retryUntilFinal(transactionId, async () => {
+    const { rows, token, refusal } = await store.fetch({ keys, token: retryToken });
+    if (refusal !== undefined) {
+      retryToken = token;
+      return undefined;
+    }
+    const outcome = await store.commit({ transactionId, token, operations: buildOperations(rows) });
+    retryToken = outcome.retryToken;
+    return outcome;
+  });
+}
+
+function printOutcome(label, { status, duplicate, failure }) {
+  const detail = failure ? ` (${failure.key}: ${FailureReason[failure.reason]})` : "";
+  console.log(`${label}: ${Status[status]}${duplicate ? " (duplicate)" : ""}${detail}`);
+}
+
+const runId = randomUUID();
+const seatsKey = `example/${runId}/seats`;
+const walletKey = `example/${runId}/wallet`;
+const buySeat = (orderId) => commit(orderId, [add(seatsKey, -1n), add(walletKey, -PRICE_CENTS), put(`order/{${orderId}}`, "1 seat")]);
+
+printOutcome("setup", await commit(`${runId}-setup`, [putCounter(seatsKey, 2n), putCounter(walletKey, 10_000n)]));
+for (const order of [1, 1, 2, 3]) printOutcome(`order ${order}`, await buySeat(`${runId}-${order}`));
+printOutcome("10% bonus", await transact(`${runId}-bonus`, [walletKey], ([wallet]) => [add(walletKey, wallet.content.value.value / 10n)]));
+
+const [seats, wallet] = (await store.read({ keys: [seatsKey, walletKey] })).rows.map((row) => row.content.value.value);
+console.log(`seats: ${seats}, wallet: ${wallet}`);
