@@ -73,7 +73,7 @@ func runHandshake(ctx context.Context, h *handshake, exchange func() error) erro
 	defer stopClosing()
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: keepAliveInterval}
 	err := errors.Join(h.conn.SetDeadline(time.Now().Add(handshakeTimeout)),
-		h.conn.SetKeepAliveConfig(keepAlive), setAcknowledgementTimeout(h.conn))
+		h.conn.SetKeepAliveConfig(keepAlive), setSocketOptions(h.conn))
 	if err == nil {
 		err = exchange()
 	}
@@ -177,10 +177,13 @@ func (h *handshake) authorize(token string) (code uint8, reason string) {
 
 // compareClocks also compares the IP addresses, because cloned virtual machines share a boot ID.
 func (h *handshake) compareClocks(remoteClockID string) {
-	local, _ := h.conn.LocalAddr().(*net.TCPAddr)
-	remote, _ := h.conn.RemoteAddr().(*net.TCPAddr)
-	isSameHost := local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
-	h.sharesClock = isSameHost && hostClockID != "" && remoteClockID == hostClockID
+	h.sharesClock = hostClockID != "" && remoteClockID == hostClockID && isSameHost(h.conn)
+}
+
+func isSameHost(conn net.Conn) bool {
+	local, _ := conn.LocalAddr().(*net.TCPAddr)
+	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
+	return local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
 }
 
 func (h *handshake) writePreamble(usesTLS bool) error {

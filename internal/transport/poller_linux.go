@@ -75,7 +75,7 @@ func (p *epollPoller) open() (err error) {
 	if p.wakeDescriptor, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
 		return err
 	}
-	if p.waiter, err = newWaiter(); err != nil {
+	if p.waiter, err = newWaiter(p.sets[:]); err != nil {
 		return err
 	}
 	return p.watchDescriptor(p.wakeDescriptor, func() {})

@@ -3,6 +3,8 @@ package transport
 import (
 	"cmp"
 	"fmt"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,12 +49,14 @@ func (t *Transport) getRelay() *relay {
 
 func (r *relay) run() {
 	defer close(r.stopped)
+	addProcessors(1) // a busy relay keeps its P during its short waits
+	defer addProcessors(-1)
 	e := r.endpoint
 	interval := cmp.Or(e.config.Options.RelayInterval, defaultRelayInterval)
 	for !r.isStopping.Load() {
-		e.wait(never, scopeAll)
-		if r.forwardedCount == 0 {
-			continue
+		e.wait(interval, scopeAll)
+		for r.forwardedCount == 0 && !r.isStopping.Load() {
+			e.wait(never, scopeAll)
 		}
 		nextCycleTime := readClock() + interval
 		e.flush()
@@ -60,6 +64,14 @@ func (r *relay) run() {
 		r.forwardedCount = 0
 		e.wait(nextCycleTime-readClock(), scopeLocal)
 	}
+}
+
+var processorMutex sync.Mutex
+
+func addProcessors(delta int) {
+	processorMutex.Lock()
+	defer processorMutex.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + delta)
 }
 
 // stop waits until the relay's goroutine has exited.

@@ -8,9 +8,8 @@ import (
 
 const (
 	// Relays are used from startRelayRate frames a second to other shards, until the rate is below
-	// stopRelayRate. At lower rates they save little CPU time and would delay a lone request.
+	// half of that. At lower rates they save little CPU time and would delay a lone request.
 	startRelayRate = 2000
-	stopRelayRate  = 1000
 	rateInterval   = 50 * time.Millisecond
 	// maxSegmentBytes is the size above which a frame fills its own packets, and goes directly.
 	maxSegmentBytes = 16 << 10
@@ -47,6 +46,7 @@ type router struct {
 	topology topology
 	relays   map[wire.Address]*relayState
 
+	startRate     float64
 	isRelaying    bool
 	rateStartTime time.Duration
 	frameCount    int // relayable frames since rateStartTime
@@ -58,7 +58,7 @@ type router struct {
 func newRouter(e *endpoint) *router {
 	r := &router{
 		endpoint: e, links: make([]*link, len(e.config.NodeAddresses)),
-		relays: map[wire.Address]*relayState{}, nextScanTime: never,
+		relays: map[wire.Address]*relayState{}, startRate: startRelayRate, nextScanTime: never,
 	}
 	r.updateTopology()
 	return r
@@ -120,7 +120,7 @@ func (r *router) measureRate(now time.Duration) {
 		return
 	}
 	rate := float64(r.frameCount) / elapsed.Seconds()
-	r.isRelaying = rate >= startRelayRate || r.isRelaying && rate >= stopRelayRate
+	r.isRelaying = rate >= r.startRate || r.isRelaying && rate >= r.startRate/2
 	r.rateStartTime, r.frameCount = now, 0
 	r.chooseRoutes(now)
 }

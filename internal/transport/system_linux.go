@@ -14,8 +14,12 @@ import (
 // apart; after it, dials take over. A healed path is therefore in use again within about a second.
 const acknowledgementTimeout = 2 * time.Second
 
-func setAcknowledgementTimeout(conn *net.TCPConn) error {
+func setSocketOptions(conn *net.TCPConn) error {
 	return controlDescriptor(conn, func(descriptor int) error {
+		if isSameHost(conn) && os.Getenv("PUCKETT_BBR") == "" {
+			// Loopback has no congestion, and a system default of BBR would pace packets with timers.
+			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
 		milliseconds := int(acknowledgementTimeout.Milliseconds())
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds)
 	})

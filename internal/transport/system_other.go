@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// setAcknowledgementTimeout has no portable form: TCP's own timeouts and keepalives apply.
-func setAcknowledgementTimeout(*net.TCPConn) error { return nil }
+// setSocketOptions has no portable form: TCP's own timeouts and keepalives apply.
+func setSocketOptions(*net.TCPConn) error { return nil }
 
 func identifyHostClock(time.Time) (clockID string, offset time.Duration) { return "", 0 }
 
