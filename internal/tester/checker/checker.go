@@ -58,6 +58,7 @@ type worker struct {
 	callBuffer       []history.Record
 	newInferredSteps []inferredStep
 	completionBuffer []completion
+	prefetchChecksum byte
 	replay           keyReplay
 }
 

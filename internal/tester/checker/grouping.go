@@ -17,6 +17,7 @@ const (
 	maxPartitionCount   = 2048
 	stripesPerWorker    = 4
 	itemBits            = 16
+	prefetchCount       = 32
 )
 
 // event says that one item of a record concerns the key or transaction ID with hash.
@@ -139,7 +140,7 @@ func (p *partitioning) getPartitionStarts() []int {
 func (c *check) runRound(p *partitioning, first int, starts []int) {
 	partitionCount := len(starts) - 1
 	if eventCount := starts[partitionCount] - starts[0]; eventCount > len(c.events) {
-		c.events = make([]event, eventCount)
+		c.events = history.Allocate[event](eventCount)
 	}
 	c.runTasks(len(p.stripeCounts), func(w *worker, stripe int) {
 		cursors := make([]int, partitionCount)
@@ -167,12 +168,23 @@ func (c *check) runRound(p *partitioning, first int, starts []int) {
 
 func (g *grouping) visitPartition(w *worker, events []event) {
 	slices.SortFunc(events, compareEvents)
-	for start, end := 0, 0; start < len(events); start = end {
+	for start, end, prefetchEnd := 0, 0, 0; start < len(events); start = end {
+		if start >= prefetchEnd {
+			w.prefetchRecords(events[start:])
+			prefetchEnd = start + prefetchCount
+		}
 		for end < len(events) && events[end].hash == events[start].hash {
 			end++
 		}
 		for group := events[start:end]; len(group) > 0; {
 			group = g.visit(w, group)
 		}
+	}
+}
+
+// prefetchRecords loads the records of the first prefetchCount events into the CPU cache.
+func (w *worker) prefetchRecords(events []event) {
+	for _, e := range events[:min(len(events), prefetchCount)] {
+		w.prefetchChecksum += w.history.Prefetch(e.getPosition())
 	}
 }

@@ -53,6 +53,9 @@ func (w *worker) emitKeyEvents(emit emitter) {
 func (w *worker) replayKey(events []event) (collisions []event) {
 	previous := event{location: ^uint64(0)}
 	for index, e := range events {
+		if index > 0 && index%prefetchCount == 0 {
+			w.prefetchRecords(events[index:])
+		}
 		s := step{Record: &w.record}
 		w.history.ReadRecord(e.getPosition(), s.Record)
 		if e.timestamp > 0 {

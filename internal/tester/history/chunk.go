@@ -30,14 +30,12 @@ func (h *History) addChunk(previous *chunk, recordBytes int) *chunk {
 	if previous != nil {
 		capacity = min(4*cap(previous.data), maxChunkBytes)
 	}
-	added := &chunk{data: allocateChunk(max(capacity, binary.MaxVarintLen32+recordBytes))[:0]}
+	added := &chunk{data: Allocate[byte](max(capacity, binary.MaxVarintLen32+recordBytes))[:0]}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.chunks = append(h.chunks, added)
 	return added
 }
-
-func allocateChunk(byteCount int) []byte { return make([]byte, byteCount) }
 
 // Position locates a record in its History. It fits in 48 bits.
 type Position uint64
@@ -75,6 +73,15 @@ func (h *History) ReadRecord(position Position, record *Record) {
 	if _, err := h.decodeAt(position, AllKinds, record); err != nil {
 		panic(fmt.Sprintf("read history record: %v", err))
 	}
+}
+
+// Prefetch loads the start of the record at position into the CPU cache, and returns a checksum that
+// the caller must keep so that the loads are not optimized away. Consecutive calls overlap their cache
+// misses, whereas decoding waits for each.
+func (h *History) Prefetch(position Position) byte {
+	const cacheLineBytes = 64
+	data := h.chunks[position>>offsetBits].data[position%maxChunkBytes:]
+	return data[0] + data[min(cacheLineBytes, len(data)-1)] + data[min(2*cacheLineBytes, len(data)-1)]
 }
 
 func (h *History) decodeChunk(chunkIndex int, kinds KindSet, record *Record, visit func()) error {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -79,7 +80,7 @@ func writeFrame(writer io.Writer, payload []byte) error {
 
 // Load reads the file that Save wrote, and verifies every checksum and record.
 func Load(path string) (*History, error) {
-	data, err := os.ReadFile(path)
+	data, err := readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("load history: %w", err)
 	}
@@ -88,6 +89,21 @@ func Load(path string) (*History, error) {
 		return nil, fmt.Errorf("load history %s: %w", path, err)
 	}
 	return loaded, nil
+}
+
+func readFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	buffer := bytes.NewBuffer(Allocate[byte](int(info.Size()) + bytes.MinRead)[:0])
+	_, err = buffer.ReadFrom(file)
+	return buffer.Bytes(), err
 }
 
 // Decode parses the contents of a history file. The result shares data.

@@ -1,0 +1,110 @@
+package report
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// buildReport returns the report of a run with one commit to key, which is lost unless isDurable.
+func buildReport(key string, isDurable bool) *Report {
+	recorded := history.New(history.Config{})
+	recorder := recorded.NewRecorder()
+	recorder.RecordCommit(&history.Commit{
+		Interval: history.Interval{Invoked: 2 * time.Second, Completed: 3 * time.Second}, TransactionID: "t",
+		Operations: []kv.Operation{kv.Put(key, nil)}, Outcome: kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1},
+	})
+	if isDurable {
+		recorder.RecordFinalRow(key, kv.Row{Kind: kv.RowBytes, Version: kv.Version{Timestamp: 1}})
+	}
+	recorded.MarkFinalStateComplete()
+	recorded.AddFault(history.Fault{Kind: "power_loss", Target: "all", Nodes: []string{"0.0"}, Start: 2 * time.Second, End: 4 * time.Second})
+	recorded.AddFault(history.Fault{Kind: checker.ClockSkewKind, Start: 5 * time.Second, End: 6 * time.Second})
+	r := &Report{Workload: "sample", Streams: map[string]*Stream{"buyers": {
+		Offered: 1234567, ReachableOffered: 4, ReachableCommitted: 3,
+		Timeline: []Second{{Second: 0, Offered: 10, Committed: 10, P99MS: 10}, {Second: 1}, {Second: 9, Offered: 10, Committed: 5, P99MS: 100}},
+	}}}
+	r.SetCheckResult(recorded, checker.Check(recorded, checker.Options{}), time.Second)
+	return r
+}
+
+func saveAndRead(t *testing.T, save func(path string) error) string {
+	path := filepath.Join(t.TempDir(), "report")
+	if err := save(path); err != nil {
+		t.Fatal(err)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func requireSubstrings(t *testing.T, text string, substrings ...string) {
+	t.Helper()
+	for _, substring := range substrings {
+		if !strings.Contains(text, substring) {
+			t.Errorf("output lacks %q:\n%s", substring, text)
+		}
+	}
+}
+
+func TestJSONHasTheDocumentedFields(t *testing.T) {
+	encoded := saveAndRead(t, buildReport("k", true).SaveJSON)
+	requireSubstrings(t, encoded, `"verdict": "pass"`, `"violations": []`, `"faults_injected": 2`, `"checked_operations": 1`)
+	for field := range strings.FieldsSeq(`node_count row_count load_seconds check_seconds cpu_seconds peak_memory_bytes hot_write_fraction
+		max_resolve_after_heal_ms max_shard_stall_ms streams offered committed rejected refused unknown committed_per_second p50_ms p99_ms
+		p999_ms max_ms mean_attempts max_attempts mean_shards reachable_offered reachable_committed reachable_p99_ms timeline second`) {
+		requireSubstrings(t, encoded, `"`+field+`":`)
+	}
+}
+
+func TestFailureSurvivesJSONAndInconclusiveReasons(t *testing.T) {
+	failed := buildReport("k", false)
+	failed.MarkInconclusive("interrupted")
+	var decoded Report
+	if err := json.Unmarshal([]byte(saveAndRead(t, failed.SaveJSON)), &decoded); err != nil {
+		t.Fatal(err)
+	}
+	requireSubstrings(t, decoded.FormatText(), "1,234,567", "promise 2 (atomicity) violated", "active fault: power_loss all", "inconclusive: interrupted", "\nverdict: fail\n")
+
+	passed := buildReport("k", true)
+	if passed.MarkInconclusive("interrupted"); passed.Verdict != checker.VerdictInconclusive {
+		t.Errorf("verdict is %s, expected inconclusive", passed.Verdict)
+	}
+}
+
+func TestHTMLIsSelfContainedAndEscaped(t *testing.T) {
+	content := saveAndRead(t, buildReport("<script>", false).SaveHTML)
+	requireSubstrings(t, content, "&lt;script&gt;", `class="verdict fail"`, "3 of 4 reachable", "power_loss all, 1 nodes")
+	if external := regexp.MustCompile(`<script|src=|https?:|url\(|@import|ZgotmplZ|NaN`).FindString(content); external != "" {
+		t.Errorf("page contains %q", external)
+	}
+}
+
+func TestPromiseHasItsWorstVerdict(t *testing.T) {
+	expected := []checker.Verdict{"pass", "fail", "not_exercised", "pass", "not_exercised", "measured", "inconclusive"}
+	for index, p := range buildReport("k", false).getPromises() {
+		if p.Verdict != expected[index] {
+			t.Errorf("promise %d has verdict %s, expected %s", p.Number, p.Verdict, expected[index])
+		}
+	}
+}
+
+func TestTimelinePlacesValuesAndFaults(t *testing.T) {
+	actual := buildReport("k", true).buildTimeline()
+	if path, expected := actual.Charts[1].Series[0].Path, "M172.5 110h0M937.5 10h0"; path != expected {
+		t.Errorf("latency path is %q, expected %q", path, expected)
+	}
+	if mark := actual.Faults[0]; mark.X != 300 || mark.Width != 170 || !mark.IsShaded || actual.Faults[1].IsShaded {
+		t.Errorf("fault marks are %+v, expected only the first shaded, at 300 with width 170", actual.Faults)
+	}
+}
