@@ -205,7 +205,6 @@ func (e *endpoint) adoptConnection(h *handshake) {
 	e.installConnection(p, c)
 	e.markUnflushed(p)
 	if c.tls != nil {
-		c.tls.detach()
 		c.handleData(nil) // the TLS session may have read frames along with the handshake
 	}
 }

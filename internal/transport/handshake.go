@@ -82,8 +82,12 @@ func runHandshake(ctx context.Context, h *handshake, exchange func() error) erro
 	}
 	if err != nil {
 		h.abort()
+		return err
 	}
-	return err
+	if h.tls != nil {
+		h.tls.detach()
+	}
+	return nil
 }
 
 func (h *handshake) abort() { _ = h.conn.Close() }
