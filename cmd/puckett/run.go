@@ -60,6 +60,8 @@ func newRunCommand() *cobra.Command {
 	flags.Int64Var(&f.seed, "seed", 0, "replace the workload's seed")
 	flags.DurationVar(&f.duration, "duration", 0, "shorten or extend the streams to end at this time")
 	flags.IntVar(&f.options.WorkerCount, "workers", 0, "goroutines that generate requests (default: by the peak rate)")
+	flags.TextVar(&f.options.Protocol, "protocol", f.options.Protocol, "send one-request transactions as http (JSON) or grpc calls instead of through the Go SDK")
+	flags.IntVar(&f.options.APINodeCount, "api-nodes", 6, "with --protocol: number of nodes that receive the calls")
 	flags.BoolVar(&f.options.OmitsMinTimestamp, "omit-min-timestamp", false, "check the history without timestamp hints; for small workloads only")
 	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
 	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")

@@ -36,6 +36,17 @@ const (
 	ProtocolGRPC Protocol = "grpc"
 )
 
+// MarshalText implements encoding.TextMarshaler.
+func (p Protocol) MarshalText() ([]byte, error) { return []byte(p), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Protocol) UnmarshalText(text []byte) error {
+	if *p = Protocol(text); *p != ProtocolHTTP && *p != ProtocolGRPC {
+		return fmt.Errorf("expected %s or %s", ProtocolHTTP, ProtocolGRPC)
+	}
+	return nil
+}
+
 const (
 	// maxCallCount limits the calls in progress. Further ones are refused as overloaded.
 	maxCallCount = 1 << 16
@@ -64,17 +75,14 @@ func New(config *clusterfile.Config, protocol Protocol, nodeCount int) (*Client,
 		TLSClientConfig: credentials.DialTLS, Protocols: new(http.Protocols), DisableCompression: true,
 		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount,
 	}
-	options := []connect.ClientOption{connect.WithAcceptCompression("gzip", nil, nil), WithToken(credentials.Token)}
-	switch protocol {
-	case ProtocolHTTP:
+	options := []connect.ClientOption{connect.WithAcceptCompression("gzip", nil, nil), withToken(credentials.Token)}
+	if protocol == ProtocolHTTP {
 		transport.Protocols.SetHTTP1(true)
 		options = append(options, connect.WithProtoJSON())
-	case ProtocolGRPC:
+	} else {
 		transport.Protocols.SetHTTP2(true)
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		options = append(options, connect.WithGRPC())
-	default:
-		return nil, fmt.Errorf("protocol is %q, expected %s or %s", protocol, ProtocolHTTP, ProtocolGRPC)
 	}
 	if nodeCount < 1 {
 		return nil, fmt.Errorf("API node count is %d, expected at least 1", nodeCount)
@@ -106,8 +114,8 @@ func isPreferredLeader(node wire.Address) bool {
 	return keyspace.GetPreferredLeader(node.GetShard()) == node.GetReplica()
 }
 
-// WithToken makes a Connect client send token, unless it is empty.
-func WithToken(token string) connect.ClientOption {
+// withToken makes a Connect client send token, unless it is empty.
+func withToken(token string) connect.ClientOption {
 	if token == "" {
 		return connect.WithClientOptions()
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/nemesis"
@@ -36,6 +37,10 @@ type Options struct {
 	// WorkerCount is the number of goroutines that generate requests, and of SDK loops that send
 	// them. The default follows the workload's peak rate.
 	WorkerCount int
+	// Protocol, if set, sends each one-request transaction as one call of the public API, to
+	// APINodeCount nodes in turn. All other requests use the Go SDK.
+	Protocol     apiclient.Protocol
+	APINodeCount int
 	// HasExternalFaults declares that faults come from outside while the streams run. The time to
 	// resolve an unknown outcome then counts from the end of the streams.
 	HasExternalFaults bool

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/nemesis"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -78,6 +79,14 @@ func (r *run) runStreams(ctx context.Context) error {
 	shared := &load{
 		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, clock: &r.clock,
 		timeline: r.nemesis.Timeline, omitsMinTimestamp: r.OmitsMinTimestamp, orders: newOrderPool(r.plan.Workload),
+	}
+	if r.Protocol != "" {
+		apiClient, err := apiclient.New(r.supervisor.GetConfig(), r.Protocol, r.APINodeCount)
+		if err != nil {
+			return err
+		}
+		defer apiClient.Close()
+		shared.committer = apiClient
 	}
 	workers := make([]*worker, r.WorkerCount)
 	for index := range workers {
