@@ -14,7 +14,7 @@ import (
 // The paths of the handler. All but HealthPath and ReadyPath start with PathPrefix.
 const (
 	PathPrefix = "/admin/"
-	// HealthPath answers 200 while the event loop responds.
+	// HealthPath answers 200 while the process runs, even if its disk is stalled: a restart would not help.
 	HealthPath = "/healthz"
 	// ReadyPath answers 200 if Status.IsReady, and otherwise 503 with the reason.
 	ReadyPath = "/readyz"

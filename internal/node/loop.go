@@ -80,6 +80,7 @@ func (l *eventLoop) iterate() {
 	for wasWaitingForCommit && l.replica.GetAppliedIndex() == appliedIndex && l.now < l.pacer.getCommitDeadline() {
 		timeout := l.pacer.getCommitDeadline() - l.now
 		l.now = 0
+		l.transport.FlushUrgent()
 		l.transport.PollUrgent(timeout, l)
 		l.poll(0)
 		l.advance()

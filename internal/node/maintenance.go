@@ -2,23 +2,18 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"runtime"
-	"slices"
 	"time"
-
-	"github.com/puckett-rail/puckett/internal/clusterfile"
 )
 
 const maintenanceInterval = time.Second
 
-// maintain adjusts the processor count and follows the cluster file, until ctx ends.
+// maintain adjusts the processor count, and follows peers that the cluster file moves to another
+// machine, until ctx ends. Other changes of that file need a restart.
 func (n *node) maintain(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	scaler := newProcessorScaler()
-	var loadedFile os.FileInfo
+	scaler, cluster := newProcessorScaler(), n.Cluster
 	for {
 		select {
 		case <-ctx.Done():
@@ -26,36 +21,21 @@ func (n *node) maintain(ctx context.Context) {
 		case <-ticker.C:
 		}
 		runtime.GOMAXPROCS(scaler.chooseCount(n.getUptime(), readCPUTime()))
-		if file, err := os.Stat(n.Cluster.Path); err == nil && !isSameVersion(file, loadedFile) {
-			loadedFile = file
-			if err := n.reloadPeerAddresses(); err != nil {
-				n.Logger.Warn("ignoring the changed cluster file", "error", err)
-			}
+		if reloaded := cluster.Reload(); reloaded != cluster {
+			cluster = reloaded
+			n.setPeerAddresses(cluster.GetBinaryAddresses())
 		}
 	}
 }
 
-func isSameVersion(file, other os.FileInfo) bool {
-	return other != nil && os.SameFile(file, other) && file.ModTime().Equal(other.ModTime()) && file.Size() == other.Size()
-}
-
-// reloadPeerAddresses follows nodes that moved to another machine. Other changes need a restart.
-func (n *node) reloadPeerAddresses() error {
-	cluster, err := clusterfile.Load(n.Cluster.Path)
-	if err != nil {
-		return err
-	}
-	if cluster.ClusterID != n.Cluster.ClusterID || cluster.ShardCount != n.Cluster.ShardCount {
-		return fmt.Errorf("%s describes cluster %v with %d shards, expected cluster %v with %d",
-			cluster.Path, cluster.ClusterID, cluster.ShardCount, n.Cluster.ClusterID, n.Cluster.ShardCount)
-	}
+func (n *node) setPeerAddresses(addresses []string) {
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	addresses := cluster.GetBinaryAddresses()
-	if slices.Equal(addresses, n.peerAddresses) {
-		return nil
-	}
-	n.Logger.Info("peer addresses changed", "file", cluster.Path)
 	n.peerAddresses = addresses
-	return n.configureTransport()
+	err := n.configureTransport()
+	n.mutex.Unlock()
+	if err != nil {
+		n.Logger.Warn("cannot use the peer addresses of the changed cluster file", "error", err)
+		return
+	}
+	n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
 }

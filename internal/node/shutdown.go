@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/replica"
 	"github.com/puckett-rail/puckett/internal/server"
+	"github.com/puckett-rail/puckett/internal/wire"
 )
 
 // Each step of a shutdown is an optimization, and is abandoned at its timeout.
@@ -27,12 +29,14 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	n.Logger.Info("shutting down")
 	startTime := time.Now()
 	n.runShutdownStep("hand over leadership", handOverTimeout, func(ctx context.Context) error {
-		return n.waitForReplica(ctx, (*replica.Replica).BeginHandOver, (*replica.Replica).IsHandedOver)
+		return n.waitForReplica(ctx, (*replica.Replica).BeginHandOver, n.hasHandOverEnded)
 	})
 	redirectEnd := time.Now().Add(redirectPeriod)
 	n.runShutdownStep("finish HTTP calls", drainTimeout, httpServer.Shutdown)
 	n.runShutdownStep("write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
-		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, (*replica.Replica).IsCheckpointed)
+		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, func(loop *eventLoop) bool {
+ return loop.replica.IsCheckpointed()
+})
 	})
 	time.Sleep(time.Until(redirectEnd))
 	stopLoop()
@@ -45,6 +49,16 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	}
 }
 
+// hasHandOverEnded is also true once both peers are gone, as when the whole cluster stops.
+func (n *node) hasHandOverEnded(loop *eventLoop) bool {
+	for number := range keyspace.ReplicaCount {
+		if peer := wire.GetNodeAddress(n.Self.GetShard(), number); peer != n.Self && loop.transport.IsConnected(peer) {
+			return loop.replica.IsHandedOver()
+		}
+	}
+	return true
+}
+
 func (n *node) runShutdownStep(action string, timeout time.Duration, step func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -54,14 +68,14 @@ func (n *node) runShutdownStep(action string, timeout time.Duration, step func(c
 }
 
 // waitForReplica calls begin on the loop, and then polls isDone there.
-func (n *node) waitForReplica(ctx context.Context, begin func(*replica.Replica), isDone func(*replica.Replica) bool) error {
+func (n *node) waitForReplica(ctx context.Context, begin func(*replica.Replica), isDone func(*eventLoop) bool) error {
 	hasEnded, err := callOnLoop(ctx, n, func(loop *eventLoop) bool {
 		begin(loop.replica)
-		return isDone(loop.replica)
+		return isDone(loop)
 	})
 	for err == nil && !hasEnded {
 		time.Sleep(shutdownPollInterval)
-		hasEnded, err = callOnLoop(ctx, n, func(loop *eventLoop) bool { return isDone(loop.replica) })
+		hasEnded, err = callOnLoop(ctx, n, isDone)
 	}
 	return err
 }
