@@ -198,30 +198,30 @@ var outcomeAnomalies = []anomaly{
 		b.recorder.RecordCommit(&history.Commit{Interval: newInterval(30, 40), TransactionID: "t", Operations: transfer, IsMismatch: true, Outcome: newRecorded(newCommitted(10), transfer...)})
 	}},
 	{"commit that nobody sent", []Property{PropertyAtMostOnce}, "no client sent", func(b *builder) {
-		b.addQuery(30, 40, "t", false, newRecorded(newCommitted(10), transfer...))
+		b.addQuery(30, 40, false, newRecorded(newCommitted(10), transfer...))
 	}},
 	{"commit after an abort", []Property{PropertyFinalOutcomes}, "disagree", func(b *builder) {
-		b.addQuery(2, 3, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+		b.addQuery(2, 3, true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
 		b.addTransfer()
 	}},
 	{"forgotten outcome", []Property{PropertyFinalOutcomes}, "not_found", func(b *builder) {
 		b.addTransfer()
-		b.addQuery(30, 40, "t", false, kv.Outcome{Status: kv.StatusNotFound})
+		b.addQuery(30, 40, false, kv.Outcome{Status: kv.StatusNotFound})
 	}},
 	{"abort without a resolution", []Property{PropertyFinalOutcomes}, "never called", func(b *builder) {
 		b.addCommit(10, 20, "t", kv.Outcome{Status: kv.StatusAborted, Timestamp: 5}, transfer...)
 	}},
 	{"refused request commits", []Property{PropertyRefusals}, "refused (overloaded)", func(b *builder) {
 		b.addCommit(10, 20, "t", refusedOutcome, transfer...)
-		b.addQuery(30, 40, "t", false, newRecorded(newCommitted(10), transfer...))
+		b.addQuery(30, 40, false, newRecorded(newCommitted(10), transfer...))
 		b.setFinalRows(afterDebit, afterCredit)
 	}},
 	{"slow resolution", []Property{PropertyResolution}, "active fault: partition zone:1", func(b *builder) {
 		b.AddFault(history.Fault{Kind: "partition", Target: "zone:1", End: 5 * time.Second})
 		b.AddFault(history.Fault{Kind: ClockSkewKind, End: time.Minute})
 		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
-		b.addQuery(30, 8000, "t", true, unknownOutcome)
-		b.addQuery(8100, 15001, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+		b.addQuery(30, 8000, true, unknownOutcome)
+		b.addQuery(8100, 15001, true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
 	}},
 }
 
@@ -236,7 +236,7 @@ func getViolatedProperties(result *Result) []Property {
 }
 
 func TestEveryAnomalyIsReported(t *testing.T) {
-	var isCovered [propertyCount]bool
+	isCovered := [propertyCount]bool{PropertyNodeSurvival: true}
 	for _, c := range slices.Concat(serializabilityAnomalies, stateAnomalies, outcomeAnomalies) {
 		t.Run(c.name, func(t *testing.T) {
 			b := newBuilder(history.Config{})

@@ -92,8 +92,9 @@ func (b *builder) addTransact(invoked, completed int, transactionID string, outc
 	})
 }
 
-func (b *builder) addQuery(invoked, completed int, transactionID string, isResolve bool, outcome kv.Outcome) {
-	b.recorder.RecordOutcomeQuery(&history.OutcomeQuery{Interval: newInterval(invoked, completed), TransactionID: transactionID, IsResolve: isResolve, Outcome: outcome})
+// addQuery records a query of transaction "t".
+func (b *builder) addQuery(invoked, completed int, isResolve bool, outcome kv.Outcome) {
+	b.recorder.RecordOutcomeQuery(&history.OutcomeQuery{Interval: newInterval(invoked, completed), TransactionID: "t", IsResolve: isResolve, Outcome: outcome})
 }
 
 func (b *builder) addRead(invoked, completed int, timestamp uint64, entries ...kv.Entry) {

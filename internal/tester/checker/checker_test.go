@@ -21,13 +21,13 @@ var validHistories = map[string]func(b *builder){
 	"unknown that committed": func(b *builder) {
 		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
 		b.addRead(30, 40, 9, beforeDebit)
-		b.addQuery(41, 42, "t", false, kv.Outcome{Status: kv.StatusPending})
-		b.addQuery(50, 60, "t", true, newRecorded(newCommitted(10), transfer...))
+		b.addQuery(41, 42, false, kv.Outcome{Status: kv.StatusPending})
+		b.addQuery(50, 60, true, newRecorded(newCommitted(10), transfer...))
 		b.setFinalRows(afterDebit, afterCredit)
 	},
 	"unknown that aborted": func(b *builder) {
 		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
-		b.addQuery(50, 60, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+		b.addQuery(50, 60, true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
 		b.addCommit(70, 80, "t", kv.Outcome{Status: kv.StatusAborted, Timestamp: 5, IsDuplicate: true}, transfer...)
 	},
 	"retry after a refusal, then a mismatch": func(b *builder) {
@@ -44,6 +44,10 @@ var validHistories = map[string]func(b *builder){
 				{Hash: 2, Reads: []kv.Entry{{Key: "wallet/0", Row: newCounter(70, 0, 0)}}},
 			},
 		})
+	},
+	"validated read without versions": func(b *builder) {
+		b.addTransfer()
+		b.recorder.RecordRead(&history.Read{Interval: newInterval(30, 40), Keys: []string{"wallet/0"}, Rows: []kv.Row{newCounter(70, 0, 0)}, Timestamp: 11, OmitsVersions: true})
 	},
 	"declared inflow counts once": func(b *builder) {
 		operations := []kv.Operation{kv.Add("wallet/0", 5)}
@@ -122,9 +126,9 @@ func TestResolutionTimeExcludesFaultsAndClientPauses(t *testing.T) {
 	b.AddFault(history.Fault{Kind: "partition", End: 20 * time.Second})
 	b.AddFault(history.Fault{Kind: "kill", Start: 15 * time.Second, End: 30 * time.Second})
 	b.addCommit(10, 20, "t", unknownOutcome, transfer...)
-	b.addQuery(30, 31000, "t", true, unknownOutcome)
-	b.addQuery(31100, 32000, "t", true, unknownOutcome)
-	b.addQuery(90000, 90005, "t", true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
+	b.addQuery(30, 31000, true, unknownOutcome)
+	b.addQuery(31100, 32000, true, unknownOutcome)
+	b.addQuery(90000, 90005, true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 5})
 	result := Check(b.finishHistory(), Options{})
 	if result.Err() != nil || result.MaxResolveAfterHeal != 2*time.Second {
 		t.Errorf("MaxResolveAfterHeal is %v with error %v, expected 2s", result.MaxResolveAfterHeal, result.Err())

@@ -105,11 +105,13 @@ func (c *check) groupEvents(g grouping) {
 		p.stripeCounts[stripe] = counts
 	})
 	starts := p.getPartitionStarts()
-	for first, end := 0, 0; first < p.partitionCount; first = end {
-		for end = first + 1; end < p.partitionCount && starts[end+1]-starts[first] <= c.maxEventCount; {
+	for first := 0; first < p.partitionCount; {
+		end := first + 1
+		for end < p.partitionCount && starts[end+1]-starts[first] <= c.maxEventCount {
 			end++
 		}
 		c.runRound(&p, first, starts[first:end+1])
+		first = end
 	}
 }
 

@@ -37,7 +37,7 @@ var (
 func (s step) apply(key string, item int, row *history.Row) *discrepancy {
 	switch s.Kind {
 	case history.KindRead:
-		if !matchRow(row, s.Entries[item].Row) {
+		if !matchRead(row, s.Entries[item].Row, s.OmitsVersions) {
 			return wrongRead
 		}
 		return nil
@@ -46,7 +46,7 @@ func (s step) apply(key string, item int, row *history.Row) *discrepancy {
 	default:
 	}
 	for index := range s.request.Reads {
-		if read := &s.request.Reads[index]; read.Key == key && !matchTransactRead(row, read.Row) {
+		if read := &s.request.Reads[index]; read.Key == key && !matchRead(row, read.Row, true) {
 			return wrongRead
 		}
 	}
@@ -171,10 +171,10 @@ func matchRow(row *history.Row, observed history.Row) bool {
 	return true
 }
 
-// matchTransactRead also accepts a row without a version, which the store hands on before its writer
-// has a timestamp.
-func matchTransactRead(row *history.Row, observed history.Row) bool {
-	if observed.Version == (kv.Version{}) {
+// matchRead is matchRow, except that with mayOmitVersion it accepts a zero version. A Transact can
+// read a row before its writer has a timestamp.
+func matchRead(row *history.Row, observed history.Row, mayOmitVersion bool) bool {
+	if mayOmitVersion && observed.Version == (kv.Version{}) {
 		observed.Version = row.Version
 	}
 	return matchRow(row, observed)

@@ -47,6 +47,7 @@ func (record *Record) decode(data []byte) error {
 		record.readAnswer(&r)
 	case KindRead:
 		record.Timestamp = r.ReadUint()
+		r.ReadFlags(&record.OmitsVersions)
 		record.Entries = readEntries(&r, record.Entries, readItemCount(&r))
 	case KindBounds:
 		record.readBounds(&r)

@@ -27,10 +27,10 @@ var (
 )
 
 // recordSamples returns a history with one record of each kind, in the order of the kinds.
-func recordSamples(t testing.TB) *History {
+func recordSamples(tb testing.TB) *History {
 	h := New(Config{Name: "sample", GetAssets: func(_ string, row kv.Row) Assets { return Assets{Money: row.Counter} }})
 	if err := h.AddInitialRange(sampleCounter, "s/%d/%02d", 3, 4); err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	h.AddFault(Fault{Kind: "kill", Target: "all", Nodes: []string{"0.0"}, End: time.Second})
 	h.AddAudit(Audit{Shard: 1, Digest: "d"})
@@ -64,10 +64,10 @@ func readAllRecords(h *History) []Record {
 	return records
 }
 
-func encodeFile(t testing.TB, h *History) []byte {
+func encodeFile(tb testing.TB, h *History) []byte {
 	var buffer bytes.Buffer
 	if err := h.write(&buffer); err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	return buffer.Bytes()
 }

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -84,8 +85,7 @@ func ParseKeyPattern(keyFormat string, counts []int) (*KeyPattern, error) {
 // FormatKey returns the key with index.
 func (p *KeyPattern) FormatKey(index int) string {
 	key := p.suffix
-	for fieldIndex := len(p.fields) - 1; fieldIndex >= 0; fieldIndex-- {
-		field := p.fields[fieldIndex]
+	for _, field := range slices.Backward(p.fields) {
 		key = fmt.Sprintf("%s%0*d%s", field.literal, field.width, index%field.count, key)
 		index /= field.count
 	}

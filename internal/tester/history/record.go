@@ -119,7 +119,8 @@ type Record struct {
 	// Timestamp is that of a read or of a backup.
 	Timestamp uint64
 	// Entries are the rows of a read or scan, or the single initial, final or backup row.
-	Entries []Entry
+	Entries       []Entry
+	OmitsVersions bool
 	// Assets are the inflow of a transaction, or what an initial or final row holds.
 	Assets Assets
 

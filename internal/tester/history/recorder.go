@@ -61,6 +61,9 @@ type Read struct {
 	Keys      []string
 	Rows      []kv.Row
 	Timestamp uint64
+	// OmitsVersions is true for the validated reads of a Transact that did not commit, whose rows
+	// have a zero Version.
+	OmitsVersions bool
 }
 
 // BoundsRead is one answered call of GetBounds. Bounds follow the order of Keys.
@@ -127,7 +130,7 @@ func (r *Recorder) RecordOutcomeQuery(call *OutcomeQuery) {
 // RecordRead records a call of Read.
 func (r *Recorder) RecordRead(call *Read) {
 	buffer := codec.AppendUint(r.beginCall(KindRead, call.Interval), call.Timestamp)
-	buffer = codec.AppendCount(buffer, len(call.Keys))
+	buffer = codec.AppendCount(codec.AppendFlags(buffer, call.OmitsVersions), len(call.Keys))
 	for index, key := range call.Keys {
 		buffer = appendEntry(buffer, key, &call.Rows[index])
 	}

@@ -17,6 +17,8 @@ type Client struct {
 	*simcluster.Client
 	// Timeout applies to the calls that start while it is set. 0 selects session.DefaultTimeout.
 	Timeout time.Duration
+	// WasUnknown is session.Options.WasUnknown for those calls.
+	WasUnknown bool
 	// Inflow is what the transactions that start while it is set add to the total assets.
 	Inflow   history.Assets
 	scenario *Scenario
@@ -72,7 +74,7 @@ func (c *Client) beginCall(name string) (*Call, session.Options) {
 	s := c.scenario
 	call := &Call{name: name, interval: history.Interval{Invoked: s.takeHistoryTime()}}
 	c.pending = append(c.pending, call)
-	options := session.Options{Timeout: c.Timeout}
+	options := session.Options{Timeout: c.Timeout, WasUnknown: c.WasUnknown}
 	if !s.config.History.OmitsMinTimestamp {
 		options.MinTimestamp = s.highestTimestamp
 	}
@@ -159,7 +161,9 @@ func (c *Client) Transact(transactionID string, transaction Transaction) *Call {
 	call.record = func() {
 		record.Interval, record.Outcome, record.IsMismatch = call.interval, call.Outcome, call.IsMismatch()
 		if errors.Is(call.Err, ErrDeclined) && call.Outcome.Status == kv.StatusNotFound {
-			c.recordValidatedReads(call, slices.Concat(transaction.Rounds...))
+			c.scenario.recorder.RecordRead(&history.Read{
+				Interval: call.interval, Keys: slices.Concat(transaction.Rounds...), Rows: call.Rows, Timestamp: call.Outcome.Timestamp, OmitsVersions: true,
+			})
 			record.Outcome = kv.Outcome{Status: kv.StatusRefused}
 		}
 		c.scenario.recorder.RecordTransact(&record)
@@ -175,22 +179,6 @@ func (c *Client) Transact(transactionID string, transaction Transaction) *Call {
 		Done: done,
 	})
 	return call
-}
-
-// recordValidatedReads records what a declined transaction read. Its rows have no versions, which
-// a recorded Read needs, so counters become exact bounds and bytes rows are left out.
-func (c *Client) recordValidatedReads(call *Call, keys []string) {
-	read, counters := history.Read{Interval: call.interval, Timestamp: call.Outcome.Timestamp}, history.BoundsRead{Interval: call.interval}
-	for index, row := range call.Rows {
-		if !row.Exists() {
-			read.Keys, read.Rows = append(read.Keys, keys[index]), append(read.Rows, row)
-		} else if row.Kind == kv.RowCounter {
-			counters.Keys = append(counters.Keys, keys[index])
-			counters.Bounds = append(counters.Bounds, kv.Bounds{MayBeCounter: true, Lowest: row.Counter, Highest: row.Counter, Timestamp: read.Timestamp})
-		}
-	}
-	c.scenario.recorder.RecordRead(&read)
-	c.scenario.recorder.RecordBounds(&counters)
 }
 
 func (c *Client) runRounds(attempt *session.Attempt, call *Call, remaining Transaction) {
