@@ -35,8 +35,8 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	n.runShutdownStep("finish HTTP calls", drainTimeout, httpServer.Shutdown)
 	n.runShutdownStep("write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
 		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, func(loop *eventLoop) bool {
- return loop.replica.IsCheckpointed()
-})
+			return loop.replica.IsCheckpointed()
+		})
 	})
 	time.Sleep(time.Until(redirectEnd))
 	stopLoop()

@@ -16,10 +16,10 @@ const (
 
 // aioControlBlock is struct iocb on a little-endian machine.
 type aioControlBlock struct {
-	data           uint64
-	key, rwFlags   uint32
+	_              [3]uint32 // data and key
+	rwFlags        uint32
 	command        uint16
-	priority       int16
+	_              int16 // priority
 	descriptor     uint32
 	buffer, length uint64
 	offset         int64
@@ -29,8 +29,8 @@ type aioControlBlock struct {
 
 // aioEvent is struct io_event.
 type aioEvent struct {
-	data, object      uint64
-	result, secondary int64
+	_         [2]uint64 // data and obj
+	result, _ int64
 }
 
 // aioContext is a Linux AIO context for one write. Its calls are raw system calls, which do not
