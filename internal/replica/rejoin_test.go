@@ -87,12 +87,13 @@ func TestHandshakeWritesDoNotSatisfyTheOldMarker(t *testing.T) {
 	disk := node.CopyDisk()
 	g.commitKeys(1)
 	node.RestoreDisk(disk)
-	g.Drop(matchTo(node), simcluster.MatchName("handshake-reply"))
+	g.Drop(matchFrom(node))
 	node.Start()
 	// Each new incarnation of a peer causes a write.
 	for range 10 {
 		g.nodes[2].LosePower()
-		g.startAndAwaitHandshake(g.nodes[2])
+		g.nodes[2].Start()
+		g.RunFor(20 * time.Millisecond)
 	}
 	node.Crash()
 	node.Start()

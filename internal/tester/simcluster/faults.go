@@ -18,7 +18,8 @@ var faultKinds = []faultKind{
 	(*faultInjector).isolateNode, (*faultInjector).isolateFromGroup, (*faultInjector).isolateFromShards,
 	(*faultInjector).cutOneWay, (*faultInjector).splitNodes, (*faultInjector).splitShards,
 	(*faultInjector).holdMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
-	(*faultInjector).stallDisk, (*faultInjector).slowDisk, (*faultInjector).wipeDisk, (*faultInjector).restoreDisk,
+	(*faultInjector).stallDisk, (*faultInjector).slowDisk, (*faultInjector).loseData, (*faultInjector).loseData,
+	(*faultInjector).loseDataDuringFailover,
 }
 
 // faultInjector starts overlapping random faults within the fault model.
@@ -88,7 +89,13 @@ func (f *faultInjector) runUndo(index int) {
 	}
 }
 
-func (f *faultInjector) drawAnyNode() *Node { return f.nodes[f.random.IntN(len(f.nodes))] }
+// drawAnyNode favors one shard, so that the faults of a group overlap.
+func (f *faultInjector) drawAnyNode() *Node {
+	if f.random.IntN(2) == 0 {
+		return DrawOne(f.random, f.GetGroup(keyspace.ShardID(f.config.Seed%uint64(f.config.ShardCount)))...)
+	}
+	return DrawOne(f.random, f.nodes...)
+}
 
 // drawNode favors leaders.
 func (f *faultInjector) drawNode() *Node {
@@ -259,26 +266,51 @@ func (f *faultInjector) slowDisk() func() {
 	return func() { node.SetSyncDelay(0) }
 }
 
-func (f *faultInjector) wipeDisk() func() {
+func (f *faultInjector) loseData() func() {
 	node := f.drawNode()
-	if !node.CanLoseData() {
-		return nil
-	}
-	node.WipeDisk()
+	f.replaceDisk(node)
 	return node.Start
 }
 
-func (f *faultInjector) restoreDisk() func() {
-	node := f.drawNode()
+// replaceDisk gives node an empty or older disk, if the fault model allows it.
+func (f *faultInjector) replaceDisk(node *Node) {
 	disk, hasCopy := f.diskCopies[node.Address]
-	if !hasCopy || !node.CanLoseData() {
-		f.diskCopies[node.Address] = node.CopyDisk()
-		return nil
-	}
-	if f.random.IntN(4) == 0 {
+	switch mode := f.random.IntN(6); {
+	case !node.CanLoseData():
+	case !hasCopy || mode < 2:
+		node.WipeDisk()
+	case mode == 2:
 		node.RestoreStore(disk)
-	} else {
+	default:
 		node.RestoreDisk(disk)
 	}
-	return node.Start
+}
+
+// loseDataDuringFailover builds the state that the rejoin protocol exists for, which independent
+// faults seldom reach: one follower lags, the other loses what it acknowledged, and the leader
+// stops before either has caught up.
+func (f *faultInjector) loseDataDuringFailover() func() {
+	shard := f.drawAnyNode().Address.GetShard()
+	leader := f.FindLeader(shard)
+	if leader == nil {
+		return nil
+	}
+	victim := f.GetGroup(shard)[(leader.Address.GetReplica()+1+f.random.IntN(2))%keyspace.ReplicaCount]
+	f.diskCopies[victim.Address] = victim.CopyDisk()
+	matchAppends := MatchName("MsgApp", "snapshot-chunk")
+	lag := f.Drop(func(m *Message) bool { return m.From == leader.Address && m.To != victim.Address }, matchAppends)
+	acknowledgements := f.Hold(MatchFrom(victim.Address), func(*Message) bool { return f.random.IntN(8) == 0 })
+	f.scheduleUndoAfter(time.Duration(f.random.IntN(200))*time.Millisecond, func() {
+		acknowledgements.Remove()
+		catchUp := f.Drop(MatchFrom(leader.Address), matchAppends)
+		f.replaceDisk(victim)
+		victim.Start()
+		f.scheduleUndoAfter(time.Duration(f.random.IntN(80))*time.Millisecond, func() {
+			acknowledgements.Release()
+			f.stopNodes([]wire.Address{leader.Address, victim.Address}[:1+f.random.IntN(2)]...)
+			lag.Remove()
+			catchUp.Remove()
+		})
+	})
+	return nil
 }
