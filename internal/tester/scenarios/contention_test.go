@@ -1,0 +1,117 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/internal/txn"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// One booking reads and writes six rows, each of which is never free of other buyers.
+func TestCase07GroupBookingIsNotStarved(t *testing.T) {
+	const shardCount, maxAttemptCount = 6, 5
+	singleBuyers := map[string]func(f *fixture, shard keyspace.ShardID, wallet, stock string) *call{
+		"readers": func(f *fixture, shard keyspace.ShardID, wallet, stock string) *call {
+			return newPurchase(f.NewTransactionID(shard), wallet, stock).startInteractive(f.client, time.Millisecond, false)
+		},
+		// With another coordinator, their reservations overlap.
+		"additions": func(f *fixture, shard keyspace.ShardID, wallet, stock string) *call {
+			return newPurchase(f.NewTransactionID((shard+1)%shardCount), wallet, stock).start(f.client)
+		},
+	}
+	for name, startSingle := range singleBuyers {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(shardCount), func(f *fixture) {
+				var stockKeys []string
+				var loads []*load
+				for shard := range keyspace.ShardID(shardCount) {
+					stock, wallet := f.createStock(shard, 1_000_000), f.createWallet(shard)
+					stockKeys = append(stockKeys, stock)
+					loads = append(loads, f.startClosedLoop(8, func() *call { return startSingle(f, shard, wallet, stock) }))
+				}
+				wallet, booker := f.createWallet(0), f.AddClient(0)
+				f.RunFor(50 * time.Millisecond)
+				booker.Timeout = 500 * time.Millisecond
+				outcome := f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stockKeys...).startInteractive(booker, time.Millisecond, false), kv.StatusCommitted)
+				f.require(outcome.AttemptCount <= maxAttemptCount, "the booking took %d attempts, the limit is %d", outcome.AttemptCount, maxAttemptCount)
+				for _, l := range loads {
+					commitCount, _ := l.measureCommits(20 * time.Millisecond)
+					f.require(commitCount > 0, "the single buyers of one row have stopped")
+					l.stop()
+				}
+			})
+		})
+	}
+}
+
+// 500 buyers lock row A and then row B, and 500 lock B and then A.
+func TestCase08OppositeLockOrder(t *testing.T) {
+	const buyerCount = 1000
+	// In adaptive mode the rows start as optimistic, and switch under this load.
+	for _, mode := range []txn.ConcurrencyMode{txn.ConcurrencyLocking, txn.ConcurrencyAdaptive} {
+		t.Run(string(mode), func(t *testing.T) {
+			c := newConfig(3)
+			c.Transaction.Concurrency = mode
+			runOnce(t, c, func(f *fixture) {
+				rows, wallet := []string{f.createStock(0, buyerCount), f.createStock(1, buyerCount)}, f.createWallet(2)
+				f.client.Timeout = time.Minute
+				var calls []*call
+				for index := range buyerCount {
+					sale := newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), wallet, rows[index%2], rows[1-index%2])
+					calls = append(calls, sale.startInteractive(f.client, 0, true))
+					f.RunFor(10 * time.Microsecond)
+				}
+				f.waitUntil("a row is in lock-queue mode", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).HotKeyCount > 0 })
+				committedCount := f.countStatus(calls, kv.StatusCommitted)
+				f.require(committedCount == buyerCount, "%d of %d buyers committed", committedCount, buyerCount)
+				f.requireCounter(rows[0], 0)
+				f.requireCounter(rows[1], 0)
+			})
+		})
+	}
+}
+
+// Clients with a short timeout retry at once. A surge must not leave the cluster overloaded.
+func TestCase09OverloadIsNotMetastable(t *testing.T) {
+	c := newConfig(2)
+	c.Cluster.SyncLatency = 4 * time.Millisecond
+	runOnce(t, c, func(f *fixture) {
+		// Every transaction holds one row for a round trip to the other shard, which limits the capacity.
+		operations := []kv.Operation{kv.Put(f.NewKey("row/", 0), nil), kv.Put(f.NewKey("row/", 1), nil)}
+		transactionIDs := map[*call]string{}
+		startWithID := func(id string) *call {
+			started := f.client.Commit(id, operations...)
+			transactionIDs[started] = id
+			return started
+		}
+		startNew := func() *call { return startWithID(f.NewTransactionID(0)) }
+		calibration := f.startClosedLoop(4, startNew)
+		capacity, _ := calibration.measureCommits(time.Second)
+		calibration.stop()
+
+		f.client.Timeout = 250 * time.Millisecond
+		interval := time.Second * 10 / time.Duration(6*capacity)
+		l := f.newLoad()
+		l.onEnd = func(ended *call) {
+			if !ended.Outcome.Status.IsFinal() {
+				l.addCall(startWithID(transactionIDs[ended]))
+			}
+		}
+		l.addArrivals(func() time.Duration { return interval }, startNew)
+		baseline, _ := l.measureCommits(2 * time.Second)
+
+		interval /= 3
+		surgeCount, _ := l.measureCommits(10 * time.Second)
+		interval *= 3
+		status := simulator.GetEngineStatus(f.FindLeader(0))
+		f.require(status.ActiveCount+status.QueuedCount <= len(l.open), "the leader holds %d transactions for %d open calls", status.ActiveCount+status.QueuedCount, len(l.open))
+		f.RunFor(8 * time.Second)
+		recovered, _ := l.measureCommits(2 * time.Second)
+		f.require(surgeCount >= 5*baseline, "%d commits in the 10 s of the surge, and %d in 2 s before it", surgeCount, baseline)
+		f.require(recovered >= baseline*9/10, "%d commits in 2 s after the surge, and %d before it", recovered, baseline)
+		l.stop()
+	})
+}

@@ -1,0 +1,143 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// A replaced leader wakes up to acknowledgements from before its pause, and to new reads.
+func TestCase10PausedLeaderServesNoStaleRead(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		wallet, seat := f.createWallet(0), f.createStock(1, 1)
+		paused := f.FindLeader(0)
+		reader := f.addClientOf(paused)
+		f.Await(reader.Read(wallet))
+		delayedAcknowledgements := f.Hold(simcluster.MatchTo(paused.Address), simcluster.MatchName("MsgAppResp", "MsgHeartbeatResp"))
+		inFlight := reader.Read(wallet)
+		f.waitForMessage(delayedAcknowledgements)
+		f.RunFor(150 * time.Millisecond)
+		paused.Pause()
+		f.Drop(simcluster.MatchTo(paused.Address), matchFromShard(0))
+		f.waitForSuccessor(paused)
+		sale := newPurchase(f.NewTransactionID(0), wallet, seat)
+		f.requireStatus(sale.start(f.addClientOf(f.FindLeader(0))), kv.StatusCommitted)
+
+		paused.Resume()
+		delayedAcknowledgements.Release()
+		f.Await(inFlight)
+		f.require(paused.GetStatus().IsServing, "node %v stepped down too early for this script", paused.Address)
+		reader.Timeout = 2 * time.Second
+		reads := []*call{reader.Read(wallet), reader.Read(wallet, seat), reader.GetBounds(wallet), reader.Scan(session.ScanRequest{}), reader.GetOutcome(sale.id)}
+		f.Await(reads...)
+		for index, read := range reads {
+			f.require(read.Err != nil || read.Outcome.Status == kv.StatusRefused, "the replaced leader answered read %d with %+v", index, read)
+		}
+	})
+}
+
+// startPurchases starts a cross-shard purchase every 20 ms, coordinated by shard 0.
+func (f *fixture) startPurchases(shardCount keyspace.ShardID) *load {
+	stock, wallet := f.createStock(1, 1_000_000), f.createWallet(shardCount-1)
+	f.client.Timeout = 2 * time.Second
+	return f.startOpenLoop(20*time.Millisecond, func() *call { return newPurchase(f.NewTransactionID(0), wallet, stock).start(f.client) })
+}
+
+// purchasesPerSecond is the rate of startPurchases.
+const purchasesPerSecond = 50
+
+// requireFullGoodput requires that at least 90% of the offered purchases commit in each second.
+func (f *fixture) requireFullGoodput(l *load, duration time.Duration) {
+	f.t.Helper()
+	for range duration / time.Second {
+		commitCount, _ := l.measureCommits(time.Second)
+		f.require(commitCount >= purchasesPerSecond*9/10, "%d of %d purchases committed in one second", commitCount, purchasesPerSecond)
+	}
+}
+
+func (f *fixture) sumTerms() (sum uint64) {
+	for shard := range keyspace.ShardID(len(f.GetNodes()) / keyspace.ReplicaCount) {
+		sum += f.FindLeader(shard).GetStatus().Term
+	}
+	return sum
+}
+
+// Each partition leaves a connected majority, which must settle on a leader and keep committing.
+func TestCase11OneWayAndPartialPartitions(t *testing.T) {
+	partitions := map[string]func(f *fixture) simcluster.Filter{
+		"leader cannot receive":   func(f *fixture) simcluster.Filter { return simcluster.MatchTo(f.FindLeader(1).Address) },
+		"follower cannot receive": func(f *fixture) simcluster.Filter { return simcluster.MatchTo(f.getPeers(f.FindLeader(1))[0].Address) },
+		"two leaders cannot talk": func(f *fixture) simcluster.Filter {
+			return simcluster.MatchBetween(getAddresses(f.FindLeader(0)), getAddresses(f.FindLeader(1)))
+		},
+	}
+	for name, getFilter := range partitions {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(3), func(f *fixture) {
+				l := f.startPurchases(3)
+				f.RunFor(time.Second)
+				f.Drop(getFilter(f))
+				f.RunFor(3 * time.Second)
+				settledTerms := f.sumTerms()
+				f.requireFullGoodput(l, 27*time.Second)
+				f.require(f.sumTerms() == settledTerms, "%d elections followed the first ones", f.sumTerms()-settledTerms)
+				l.stop()
+			})
+		})
+	}
+}
+
+// Nodes read only a monotonic clock, which here jumps 8 hours on a participant and on a coordinator.
+// The wall clock is read only by clients, for their priority, and here is wrong in both directions.
+func TestCase12ClockJumpExpiresNothing(t *testing.T) {
+	const offset = 8 * time.Hour
+	for name, skewedShard := range map[string]keyspace.ShardID{"coordinator": 0, "participant": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(3), func(f *fixture) {
+				seats, wallet := f.createStock(1, 10), f.createWallet(2)
+				lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
+				sale := newPurchase(f.NewTransactionID(0), wallet, seats)
+				f.requireStatus(sale.start(f.client), kv.StatusCommitted)
+				f.FindLeader(skewedShard).JumpClock(offset)
+				f.RunFor(3 * time.Second)
+
+				f.requireBounds(seats, 9, 10)
+				f.require(f.requireStatus(sale.start(f.client), kv.StatusCommitted).IsDuplicate, "the retry executed the purchase again")
+				lostDecisions.Remove()
+				var calls []*call
+				for _, clockOffset := range []time.Duration{offset, 0, -offset} {
+					calls = append(calls, newPurchase(f.NewTransactionID(0), wallet, seats).startInteractive(f.AddClient(clockOffset), 0, false))
+				}
+				f.require(f.countStatus(calls, kv.StatusCommitted) == len(calls), "a client with a skewed clock did not commit")
+				f.requireCounter(seats, 6)
+			})
+		})
+	}
+}
+
+// A coordinator is cut off while it has a reservation on a busy row. Only requests that need that
+// reservation to end are refused, and they do not block the others.
+func TestRuleInDoubtHolderBlocksOnlyItsOwnUnits(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		seats, wallet := f.createStock(1, 3), f.createWallet(1)
+		votes := f.Hold(simcluster.MatchName("vote"))
+		newPurchase(f.NewTransactionID(0), wallet, seats).start(f.AddClient(0))
+		f.waitForMessage(votes)
+		votes.Remove()
+		f.Isolate(getAddresses(f.GetGroup(0)...)...)
+		f.RunFor(3 * time.Second)
+		f.require(simulator.GetEngineStatus(f.FindLeader(1)).InDoubtCount == 1, "the reservation is not in doubt")
+
+		startTime, reader := f.GetTime(), f.client.Read(seats)
+		for _, expected := range []kv.Status{kv.StatusCommitted, kv.StatusCommitted, kv.StatusRefused} {
+			f.requireStatus(newPurchase(f.NewTransactionID(2), wallet, seats).start(f.client), expected)
+		}
+		f.Await(reader)
+		f.require(reader.Err != nil && f.GetTime()-startTime < 100*time.Millisecond, "the read ended with error %v after %v, expected a prompt refusal", reader.Err, f.GetTime()-startTime)
+	})
+}

@@ -1,0 +1,98 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The abort of an attempt reaches the stock shard first, and its prepare reaches the next leader.
+func TestCase04PrepareAfterAbort(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		seats, wallet := f.createStock(1, 2), f.createWallet(2)
+		delayed := f.Hold(simcluster.MatchName("prepare"), matchToShard(1))
+		aborts := f.Observe(simcluster.MatchName("abort"), matchToShard(1))
+		shortTimeoutClient := f.AddClient(0)
+		shortTimeoutClient.Timeout = 500 * time.Millisecond
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(shortTimeoutClient), kv.StatusRefused)
+		f.waitForMessage(aborts)
+		delayed.Remove()
+		f.requireBounds(seats, 2, 2)
+
+		successor := f.crashLeader(1)
+		f.deliverTo(delayed.Messages[0], successor)
+		f.require(simulator.GetEngineStatus(successor).LockCount == 1, "the late prepare took no lock, so the script tests nothing")
+		f.waitUntil("the late prepare is aborted", func() bool { return simulator.GetEngineStatus(successor).LockCount == 0 })
+		for _, expected := range []kv.Status{kv.StatusCommitted, kv.StatusCommitted, kv.StatusRejected} {
+			f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), expected)
+		}
+		f.requireCounter(wallet, ampleBalance-2*price)
+	})
+}
+
+// A replica learns an outcome row, a prepare record and a decision record only from a snapshot, and
+// then leads.
+func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
+	c := newConfig(3)
+	c.Cluster.Options.CheckpointInterval, c.Cluster.Options.RetainedLogBytes = 100*time.Millisecond, 1
+	runScenario(t, c, func(f *fixture) {
+		seats, remoteSeats, wallet := f.createStock(1, 10), f.createStock(2, 10), f.createWallet(1)
+		leader := f.FindLeader(1)
+		follower, other := f.getPeers(leader)[0], f.getPeers(leader)[1]
+		follower.Crash()
+		finished := newPurchase(f.NewTransactionID(1), wallet, seats)
+		original := f.requireStatus(finished.start(f.client), kv.StatusCommitted)
+		lostDecisions := f.Drop(simcluster.MatchName("decision"))
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, remoteSeats).start(f.client), kv.StatusCommitted)
+		lastIndex := leader.GetStatus().LastIndex
+		for leader.GetStatus().FirstIndex <= lastIndex {
+			f.commit(1, kv.Put(f.NewKey("filler/", 1), nil))
+			f.RunFor(20 * time.Millisecond)
+		}
+
+		follower.Start()
+		f.waitUntil("the follower has caught up from a snapshot", func() bool {
+			status := follower.GetStatus()
+			return status.SnapshotInstallCount > 0 && status.AppliedIndex == leader.GetStatus().LastIndex
+		})
+		f.Drop(simcluster.MatchFrom(other.Address), simcluster.MatchName("MsgPreVote", "MsgVote"))
+		f.require(f.crashLeader(1) == follower, "node %v did not become leader", follower.Address)
+
+		repeated := f.requireStatus(finished.start(f.client), kv.StatusCommitted)
+		f.require(repeated.IsDuplicate && repeated.Timestamp == original.Timestamp, "the retry returned %+v, expected a duplicate of %+v", repeated, original)
+		f.requireBounds(seats, 8, 9)
+		lostDecisions.Remove()
+		f.requireCounter(seats, 8)
+		f.requireCounter(remoteSeats, 9)
+		f.requireCounter(wallet, ampleBalance-3*price)
+	})
+}
+
+// The stock shard's leader dies between the commit of the last seat and hearing of it.
+func TestCase06NewLeaderRestoresReservationFirst(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		seat, wallet, rivalWallet := f.createStock(1, 1), f.createWallet(2), f.createWallet(2)
+		lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).start(f.client), kv.StatusCommitted)
+
+		var rivals []*call
+		for index := range 100 {
+			f.Schedule(time.Duration(index)*4*time.Millisecond, func() {
+				rivals = append(rivals, newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), rivalWallet, seat).start(f.client))
+			})
+		}
+		f.RunFor(10 * time.Millisecond)
+		f.crashLeader(1)
+		f.RunFor(time.Second)
+		lostDecisions.Remove()
+		rejectedCount := f.countStatus(rivals, kv.StatusRejected)
+		f.require(rejectedCount == 100, "%d of 100 rivals were rejected", rejectedCount)
+		f.requireCounter(seat, 0)
+		f.requireCounter(rivalWallet, ampleBalance)
+	})
+}

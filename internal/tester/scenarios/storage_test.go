@@ -1,0 +1,85 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+// Every leader loses power in the middle of a write, and later must stand in for another replica.
+// The simulated log is torn between records; package wal tests a tear inside one.
+func TestCase13PowerLossDuringWrite(t *testing.T) {
+	const shardCount = 3
+	runScenario(t, newConfig(shardCount), func(f *fixture) {
+		l := f.startPurchases(shardCount)
+		f.RunFor(time.Second)
+		var victims []*simcluster.Node
+		for shard := range keyspace.ShardID(shardCount) {
+			victims = append(victims, f.FindLeader(shard))
+		}
+		f.waitUntil("a participant's leader is writing", victims[1].Replica.HasProposalsInFlight)
+		for _, victim := range victims {
+			victim.LosePowerWhileWriting()
+		}
+		f.RunFor(2 * time.Second)
+		f.Heal()
+		f.AwaitReadiness()
+		for _, victim := range victims {
+			f.getPeers(victim)[0].LosePower()
+		}
+		f.RunFor(2 * time.Second)
+		f.requireFullGoodput(l, 2*time.Second)
+		l.stop()
+	})
+}
+
+// delayEveryFifthSync makes node delay one sync in five by 3 s, until the scenario ends.
+func (f *fixture) delayEveryFifthSync(node *simcluster.Node) {
+	var adjustDelay func()
+	adjustDelay = func() {
+		node.SetSyncDelay(0)
+		if f.isFinishing {
+			return
+		}
+		if node.GetStatus().SyncCount%5 == 0 {
+			node.SetSyncDelay(3 * time.Second)
+		}
+		f.Schedule(time.Millisecond, adjustDelay)
+	}
+	adjustDelay()
+}
+
+// A disk stalls while its node's network is healthy. The cluster verifies throughout that no entry
+// is applied before two replicas have synced it.
+func TestCase14SlowDisk(t *testing.T) {
+	stalls := map[string]func(f *fixture, node *simcluster.Node){
+		"intermittent": (*fixture).delayEveryFifthSync,
+		"blocked":      func(_ *fixture, node *simcluster.Node) { node.SetDiskStalled(true) },
+	}
+	for name, stallDisk := range stalls {
+		t.Run(name+" on the leader", func(t *testing.T) {
+			runScenario(t, newConfig(2), func(f *fixture) {
+				l, leader := f.startPurchases(2), f.FindLeader(1)
+				stallDisk(f, leader)
+				f.waitForSuccessor(leader)
+				f.RunFor(time.Second)
+				f.requireFullGoodput(l, 20*time.Second)
+				f.require(f.FindLeader(1) != leader, "leadership returned to the slow node %v", leader.Address)
+				l.stop()
+			})
+		})
+		t.Run(name+" on a follower", func(t *testing.T) {
+			for followerIndex := range 2 {
+				runOnce(t, newConfig(2), func(f *fixture) {
+					l := f.startPurchases(2)
+					stallDisk(f, f.getPeers(f.FindLeader(1))[followerIndex])
+					commitCount, maxLatency := l.measureCommits(20 * time.Second)
+					f.require(commitCount >= 19*purchasesPerSecond && maxLatency < 100*time.Millisecond, "%d commits with a latency of up to %v", commitCount, maxLatency)
+					l.stop()
+				})
+			}
+		})
+	}
+}
