@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newCheckCommand(),
+		newDemoCommand(),
 		newRunCommand(),
 		newSimulateCommand(),
 	)

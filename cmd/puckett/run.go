@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/runner"
@@ -18,7 +19,10 @@ import (
 	"github.com/puckett-rail/puckett/workloads"
 )
 
-const defaultRunShardCount = 48
+const (
+	defaultRunShardCount = 48
+	dataDirectoryUsage   = "directory that holds the cluster's data during the run (default $TMPDIR)"
+)
 
 // temporaryClusterFlags describe a cluster that the run starts, and so exclude --cluster.
 var temporaryClusterFlags = []string{"shards", "tune", "tls", "data-directory", "log-directory"}
@@ -51,7 +55,7 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&temporary.Layout.ShardCount, "shards", defaultRunShardCount, "number of shards, each with three nodes")
 	flags.StringToStringVar(&temporary.Layout.Tuning, "tune", nil, "tuning switch as name=value")
 	flags.BoolVar(&temporary.Layout.ForceTLS, "tls", false, "use TLS and tokens, as a cluster beyond loopback does")
-	flags.StringVar(&temporary.ParentDirectory, "data-directory", "", "directory that holds the cluster's data during the run (default $TMPDIR)")
+	flags.StringVar(&temporary.ParentDirectory, "data-directory", "", dataDirectoryUsage)
 	flags.StringVar(&temporary.LogDirectory, "log-directory", "", "directory that receives the nodes' logs")
 	flags.StringVar(&f.options.ClusterFile, "cluster", "", "use this running cluster, which must be empty or hold only earlier runs")
 	flags.StringVar(&f.generator, "generator", "0/1", "with --cluster: run share I of N of the load, as I/N; needs --history")
@@ -63,9 +67,10 @@ func newRunCommand() *cobra.Command {
 	flags.TextVar(&f.options.Protocol, "protocol", f.options.Protocol, "send one-request transactions as http (JSON) or grpc calls instead of through the Go SDK")
 	flags.IntVar(&f.options.APINodeCount, "api-nodes", 6, "with --protocol: number of nodes that receive the calls")
 	flags.BoolVar(&f.options.OmitsMinTimestamp, "omit-min-timestamp", false, "check the history without timestamp hints; for small workloads only")
+	flags.DurationSliceVar(&f.options.BackupTimes, "backup-at", nil, "take a backup at each of these times, and check that it is a prefix of the serial order")
 	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
 	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")
-	flags.StringVar(&f.outputs.historyPath, "history", "", "write the history to this file, for `puckett check`")
+	flags.StringVar(&f.outputs.historyPath, "history", "", "write the history to this file, for 'puckett check'")
 	flags.StringVar(&f.options.ProfileDirectory, "profile-directory", "", "write CPU profiles of two leaders, a follower and the generator here")
 	for _, name := range temporaryClusterFlags {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
@@ -97,6 +102,11 @@ func (f *runFlags) execute(command *cobra.Command, path string) (err error) {
 	}
 	if err := specification.ScaleRates(f.rateScale); err != nil {
 		return fmt.Errorf("--rate-scale: %w", err)
+	}
+	for _, startTime := range f.options.BackupTimes {
+		if startTime < 0 || startTime > specification.GetDuration() {
+			return fmt.Errorf("--backup-at is %v, expected 0s to the end of the streams at %v", startTime, specification.GetDuration())
+		}
 	}
 	return runWorkload(command, specification, f.options, f.outputs)
 }
@@ -157,8 +167,8 @@ func runWorkload(command *cobra.Command, specification *workload.Workload, optio
 // checkDirectories finds a mistyped output path before the run instead of after it.
 func (o runOutputs) checkDirectories() error {
 	for _, path := range []string{o.reportPath, o.htmlPath, o.historyPath} {
-		if _, err := os.Stat(filepath.Dir(path)); err != nil {
-			return fmt.Errorf("output file %s: %w", path, err)
+		if err := unix.Access(filepath.Dir(path), unix.W_OK); path != "" && err != nil {
+			return fmt.Errorf("directory of output file %s: %w", path, err)
 		}
 	}
 	return nil

@@ -176,24 +176,20 @@ func (i *injection) addFaults(node wire.Address, faults *admin.Faults) {
 	}
 }
 
-// selectCutPeers returns the nodes in the partition's scope that are outside the target. If the
-// target includes all of them, as `all` does, the partition isolates node from all of them.
+// selectCutPeers returns the nodes in the partition's scope. In the default scope the target forms
+// one side of the partition, unless it is the whole cluster, in which case each node is isolated.
 func (i *injection) selectCutPeers(node wire.Address) []wire.Address {
-	var inside, outside []wire.Address
+	var peers []wire.Address
 	for _, peer := range i.nemesis.nodes {
-		isOwnShard := peer.address.GetShard() == node.GetShard()
-		switch {
-		case peer.address == node, i.Scope == workload.ScopeOwnShard && !isOwnShard, i.Scope == workload.ScopeOtherShards && isOwnShard:
-		case i.targets[peer.address] != nil:
-			inside = append(inside, peer.address)
-		default:
-			outside = append(outside, peer.address)
+		isCut := i.targets[peer.address] == nil || len(i.nodes) == len(i.nemesis.nodes)
+		if i.Scope == workload.ScopeOwnShard || i.Scope == workload.ScopeOtherShards {
+			isCut = (peer.address.GetShard() == node.GetShard()) == (i.Scope == workload.ScopeOwnShard)
+		}
+		if isCut && peer.address != node {
+			peers = append(peers, peer.address)
 		}
 	}
-	if len(outside) == 0 {
-		return inside
-	}
-	return outside
+	return peers
 }
 
 // acquireRecoverySlots waits for the previous recovery in the shard of each of nodes, in ascending

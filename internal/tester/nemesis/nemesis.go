@@ -49,7 +49,7 @@ type Nemesis struct {
 
 // New returns a nemesis that has injected nothing.
 func New(config Config) *Nemesis {
-	n := &Nemesis{Config: config, Timeline: newTimeline(config.Plan.Keyspace.ShardCount)}
+	n := &Nemesis{Config: config, Timeline: NewTimeline(config.Plan.Keyspace.ShardCount)}
 	for _, address := range config.Supervisor.GetConfig().GetAllNodes() {
 		n.nodes = append(n.nodes, &nodeController{address: address, supervisor: config.Supervisor})
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,6 +71,8 @@ var ErrNodeExited = errors.New("a node exited on its own")
 func (c *nodeController) setNetwork(ctx context.Context, network workload.Network) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
 	c.network = network
 	return c.sendFaults(ctx)
 }
@@ -167,10 +168,5 @@ func (c *nodeController) sendFaults(ctx context.Context) error {
 	for _, active := range c.injections {
 		active.addFaults(c.address, &faults)
 	}
-	current, err := c.supervisor.GetStatus(ctx, c.address)
-	// A node without fault injection refuses SetFaults, and can still be killed and paused.
-	if err == nil && !reflect.DeepEqual(current.Faults, faults) {
-		err = c.supervisor.GetClient(c.address).SetFaults(ctx, faults)
-	}
-	return err
+	return c.supervisor.GetClient(c.address).SetFaults(ctx, faults)
 }

@@ -27,7 +27,8 @@ type epoch struct {
 	connectivity *connectivity
 }
 
-func newTimeline(shardCount int) *Timeline {
+// NewTimeline returns a timeline without faults.
+func NewTimeline(shardCount int) *Timeline {
 	timeline := &Timeline{shardCount: shardCount}
 	timeline.epochs.Store(&[]epoch{})
 	return timeline
@@ -58,12 +59,11 @@ func (t *Timeline) startEpoch(getElapsed func() time.Duration) time.Duration {
 // IsReachable reports whether, from start to end, each of shards had a majority that could
 // communicate with clients and with those of the other shards.
 func (t *Timeline) IsReachable(shards []keyspace.ShardID, start, end time.Duration) bool {
-	epochs := *t.epochs.Load()
-	for index := len(epochs) - 1; index >= 0; index-- {
-		if epochs[index].start <= end && !epochs[index].connectivity.isReachable(shards) {
+	for _, period := range slices.Backward(*t.epochs.Load()) {
+		if period.start <= end && !period.connectivity.isReachable(shards) {
 			return false
 		}
-		if epochs[index].start <= start {
+		if period.start <= start {
 			break
 		}
 	}

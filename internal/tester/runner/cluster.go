@@ -1,12 +1,14 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,7 +44,7 @@ func (r *run) openCluster(ctx context.Context, specification *workload.Workload)
 	}
 	options := cluster.Options{Executable: r.Executable, EnableFaultInjection: true, IsDetached: r.ClusterFile != ""}
 	if r.ClusterFile != "" {
-		if err := r.attachToCluster(specification, options); err != nil {
+		if err := r.attachToCluster(ctx, specification, options); err != nil {
 			return nil, err
 		}
 		return func() error { r.supervisor.CloseConnections(); return nil }, nil
@@ -64,7 +66,7 @@ func (r *run) openCluster(ctx context.Context, specification *workload.Workload)
 	return func() error { return errors.Join(r.saveLogs(), temporary.Close()) }, nil
 }
 
-func (r *run) attachToCluster(specification *workload.Workload, options cluster.Options) error {
+func (r *run) attachToCluster(ctx context.Context, specification *workload.Workload, options cluster.Options) error {
 	config, err := clusterfile.Load(r.ClusterFile)
 	if err != nil {
 		return err
@@ -85,7 +87,22 @@ func (r *run) attachToCluster(specification *workload.Workload, options cluster.
 		return fmt.Errorf("the workload has faults, but node %v was not started on this machine by `puckett cluster up`: "+
 			"remove them and inject faults from outside", remote[0])
 	}
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	if err := r.supervisor.GetClient(0).SetFaults(ctx, admin.Faults{}); err != nil {
+		return fmt.Errorf("the workload has faults: %w", err)
+	}
 	return nil
+}
+
+// noteMemoryFileSystem reports a temporary cluster whose syncs reach no disk.
+func (r *run) noteMemoryFileSystem() {
+	const tmpfsMagic = 0x01021994
+	directory := r.supervisor.GetConfig().GetDirectory()
+	var fileSystem syscall.Statfs_t
+	if r.ClusterFile == "" && syscall.Statfs(directory, &fileSystem) == nil && fileSystem.Type == tmpfsMagic {
+		r.addNote(directory + " is on tmpfs, so syncs cost nothing and data uses memory; --data-directory selects a disk")
+	}
 }
 
 func (r *run) saveLogs() error {
@@ -108,29 +125,29 @@ func (r *run) saveLogs() error {
 	return nil
 }
 
-// injectLatency applies the workload's network to all nodes. If a running cluster does not allow it,
-// the run continues on the real network and says so.
-func (r *run) injectLatency(ctx context.Context) (removeLatency func() error, err error) {
+// runWithLatency calls phase with the workload's latency injected at all nodes. If a running cluster
+// does not allow that, the phase runs on the real network and the report says so.
+func (r *run) runWithLatency(ctx context.Context, phase func(context.Context) error) error {
 	network := r.plan.Network
-	removeLatency = func() error {
-		if r.ClusterFile == "" && ctx.Err() != nil || network == (workload.Network{}) {
-			return nil
-		}
-		return r.nemesis.SetNetwork(context.WithoutCancel(ctx), workload.Network{})
-	}
 	if network == (workload.Network{}) {
-		return removeLatency, nil
+		return phase(ctx)
 	}
-	err = r.nemesis.SetNetwork(ctx, network)
-	if errors.Is(err, admin.ErrFaultInjectionDisabled) {
+	err := r.nemesis.SetNetwork(ctx, network)
+	switch {
+	case errors.Is(err, admin.ErrFaultInjectionDisabled):
 		r.addNote(fmt.Sprintf("network.round_trip %v and network.jitter %v were not injected, because nodes run without --enable-fault-injection",
 			network.RoundTrip, network.Jitter))
-		return func() error { return nil }, removeLatency()
+		return phase(ctx)
+	case err != nil:
+		err = fmt.Errorf("inject network latency: %w", err)
+	default:
+		err = phase(ctx)
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("inject network latency: %w", err), removeLatency())
+	// A running cluster outlives the run, so it loses the latency even after a failure.
+	if removalErr := r.nemesis.SetNetwork(context.WithoutCancel(ctx), workload.Network{}); removalErr != nil {
+		r.logger.Printf("some nodes may keep the injected latency: %v", removalErr)
 	}
-	return removeLatency, nil
+	return err
 }
 
 // watchNodes calls phases. Meanwhile it samples the memory of a temporary cluster, and cancels the
@@ -141,21 +158,22 @@ func (r *run) watchNodes(ctx context.Context, phases func(context.Context) error
 	}
 	phaseContext, cancelPhases := context.WithCancel(ctx)
 	defer cancelPhases()
-	finished := make(chan error, 1)
-	go func() { finished <- phases(phaseContext) }()
+	var phaseErr error
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		phaseErr = phases(phaseContext)
+	}()
 	for {
 		r.report.PeakMemoryBytes = max(r.report.PeakMemoryBytes, int64(r.supervisor.GetUsage().MemoryBytes))
 		select {
-		case err := <-finished:
-			if exitErr := r.nemesis.FindUnexpectedExit(); exitErr != nil {
-				return exitErr
-			}
-			return err
+		case <-finished:
+			return cmp.Or(r.nemesis.FindUnexpectedExit(), phaseErr)
 		case <-time.After(watchInterval):
 		}
 		if err := r.nemesis.FindUnexpectedExit(); err != nil {
 			cancelPhases()
-			<-finished // Its error is the cancellation.
+			<-finished
 			return err
 		}
 	}

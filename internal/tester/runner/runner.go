@@ -48,6 +48,9 @@ type Options struct {
 	// without hints. It tests that the hint hides no anomaly. It is off because that search is
 	// exponential; turn it on for a few thousand requests. See journal/load-generator.md.
 	OmitsMinTimestamp bool
+	// BackupTimes are the times from the start of the streams at which a backup is taken. The checker
+	// compares each with the serial order at its timestamp.
+	BackupTimes []time.Duration
 
 	// ProfileDirectory, if set, receives CPU profiles from the middle of the run.
 	ProfileDirectory string
@@ -93,6 +96,7 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 		Workload: specification.Name, Seed: uint64(specification.Seed),
 		NodeCount: len(r.supervisor.GetConfig().Nodes), RowCount: specification.Dataset.GetRowCount(),
 	}
+	r.noteMemoryFileSystem()
 	// The cluster is closed before the check, which then has the machine's memory and cores.
 	err = errors.Join(r.execute(ctx), closeCluster())
 	if ctx.Err() != nil {
@@ -132,12 +136,7 @@ func (r *run) executePrimary(ctx context.Context) error {
 	if err := r.loadDataset(ctx); err != nil {
 		return err
 	}
-	removeLatency, err := r.injectLatency(ctx)
-	if err != nil {
-		return err
-	}
-	err = r.runStreams(ctx)
-	if err = errors.Join(err, removeLatency()); err != nil {
+	if err := r.runWithLatency(ctx, r.runStreams); err != nil {
 		return err
 	}
 	return r.recordFinalState(ctx)

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -94,6 +95,13 @@ func (r *run) runStreams(ctx context.Context) error {
 	}
 	r.logger.Printf("running %d streams and %d faults for %v", len(r.plan.Streams), len(r.plan.Faults), r.plan.GetDuration())
 	err := r.runWorkers(ctx, shared, workers)
+	if err != nil {
+		// A call in flight may have committed, so the history needs it. Close ends it as unknown.
+		r.client.Close()
+		for _, current := range workers {
+			err = errors.Join(err, current.processCompletions())
+		}
+	}
 	r.reportStatistics(workers)
 	if err != nil {
 		return err
@@ -110,6 +118,7 @@ func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) e
 		group.Go(func() error { return current.run(ctx) })
 	}
 	group.Go(func() error { return r.saveProfiles(ctx) })
+	group.Go(func() error { return r.runBackups(ctx, shared.answered.Wait) })
 	group.Go(func() error {
 		shared.answered.Wait()
 		elapsed := r.clock.getElapsed()

@@ -1,0 +1,103 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/backup"
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+// backupTimeout is the time after the end of the streams by which a backup must be complete.
+const backupTimeout = 2 * time.Minute
+
+// runBackups takes a backup at each of BackupTimes, one at a time, and records them for the checker.
+// Recording is expensive, so it waits for waitUntilAnswered to return.
+func (r *run) runBackups(ctx context.Context, waitUntilAnswered func()) (err error) {
+	if len(r.BackupTimes) == 0 || r.Generator.Index > 0 {
+		return nil
+	}
+	parentDirectory, err := os.MkdirTemp(r.Temporary.ParentDirectory, "puckett-backups-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(parentDirectory)) }()
+	getDirectory := func(index int) string { return fmt.Sprintf("%s/%d", parentDirectory, index) }
+	invocationTimes := make([]time.Duration, len(r.BackupTimes))
+	for index, startTime := range r.BackupTimes {
+		select {
+		case <-time.After(startTime - r.clock.getElapsed()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		invocationTimes[index] = r.clock.getElapsed()
+		if err := r.createBackup(ctx, getDirectory(index)); err != nil {
+			return fmt.Errorf("backup at %v: %w", startTime, err)
+		}
+	}
+	waitUntilAnswered()
+	for index, invoked := range invocationTimes {
+		if err := r.recordBackup(getDirectory(index), invoked); err != nil {
+			return fmt.Errorf("read the backup taken at %v: %w", r.BackupTimes[index], err)
+		}
+	}
+	return nil
+}
+
+// createBackup restarts the backup for as long as faults interrupt it.
+func (r *run) createBackup(ctx context.Context, directory string) error {
+	ctx, cancel := context.WithDeadline(ctx, r.clock.origin.Add(r.plan.GetDuration()+backupTimeout))
+	defer cancel()
+	attemptCount, attemptTime := 1, r.clock.getElapsed()
+	options := backup.Options{MaxAttemptCount: math.MaxInt, OnRestart: func(error) { attemptCount, attemptTime = attemptCount+1, r.clock.getElapsed() }}
+	manifest, err := backup.Create(ctx, r.supervisor.GetConfig(), directory, options)
+	if err != nil {
+		return err
+	}
+	totals := manifest.GetTotals()
+	r.logger.Printf("backed up %d rows and %d outcomes in attempt %d, from %.1f s to %.1f s",
+		totals.RowCount, totals.OutcomeCount, attemptCount, attemptTime.Seconds(), r.clock.getElapsed().Seconds())
+	return nil
+}
+
+func (r *run) recordBackup(directory string, invoked time.Duration) error {
+	opened, err := backup.Open(directory)
+	if err != nil {
+		return err
+	}
+	timestamp, isRecorded := opened.Manifest.Timestamp, r.newKeyFilter()
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for shard := range opened.Manifest.Shards {
+		recorder := r.history.NewRecorder()
+		group.Go(func() error {
+			return opened.VisitShard(shard, func(stored wire.StoredRow) error {
+				if transactionID, isOutcome := strings.CutPrefix(stored.Key, keyspace.OutcomePrefix); isOutcome {
+					outcome, err := wire.DecodeOutcome(stored.Value)
+					recorder.RecordBackupOutcome(timestamp, transactionID, &outcome)
+					return err
+				}
+				row, err := wire.DecodeRow(stored.Value)
+				if isRecorded(stored.Key) {
+					recorder.RecordBackupRow(timestamp, stored.Key, row)
+				}
+				return err
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.history.AddBackup(history.Backup{Timestamp: timestamp, Invoked: invoked})
+	return nil
+}
