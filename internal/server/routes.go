@@ -42,7 +42,7 @@ func (s *Server) newHandler() http.Handler {
 		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(metrics.observeCalls)),
 	)
-	apiHandler = requireContentType(limitMemory(semaphore.NewWeighted(maxInFlightBytes), apiHandler))
+	apiHandler = requireContentType(limitMemory(semaphore.NewWeighted(maxInFlightBytes), batchResponses(apiHandler)))
 	for procedure, role := range procedureRoles {
 		addRoute(procedure, role, apiHandler)
 	}

@@ -61,6 +61,7 @@ func New(config Config) *Server {
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
+		ConnContext:    attachConnection,
 		ConnState:      new(connectionCounter).handleStateChange,
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
@@ -69,6 +70,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections from a plain TCP listener until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
+	listener = batchingListener{listener}
 	var err error
 	if s.config.Cluster.IsSecure() {
 		err = s.httpServer.ServeTLS(listener, "", "")

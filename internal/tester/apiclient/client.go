@@ -1,22 +1,25 @@
 // Package apiclient sends transactions through the public API, one call each, as an application in
 // another language would. The tester uses it in place of the Go SDK to measure and check that path.
+//
+// It writes HTTP/1.1 requests and HTTP/2 frames itself, because it shares the machine with the
+// cluster and net/http's client costs more CPU time than the server. See journal/http-api.md.
 package apiclient
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
-	"net/http"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
-	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/clusterfile"
 	"github.com/puckett-rail/puckett/internal/keyspace"
@@ -32,7 +35,7 @@ type Protocol string
 const (
 	// ProtocolHTTP is JSON over HTTP/1.1, with one connection for each call in progress.
 	ProtocolHTTP Protocol = "http"
-	// ProtocolGRPC is protobuf over HTTP/2.
+	// ProtocolGRPC is protobuf over HTTP/2, with one connection for each node.
 	ProtocolGRPC Protocol = "grpc"
 )
 
@@ -50,46 +53,78 @@ func (p *Protocol) UnmarshalText(text []byte) error {
 const (
 	// maxCallCount limits the calls in progress. Further ones are refused as overloaded.
 	maxCallCount = 1 << 16
-	// maxConnectionCount limits the connections to one node. Further HTTP/1.1 calls wait for one.
-	maxConnectionCount = 1024
-	retryDelay         = 10 * time.Millisecond
+	// maxNodeCallCount limits the calls that one node has at once. Further ones wait.
+	maxNodeCallCount = 1000
+	retryDelay       = 10 * time.Millisecond
 )
+
+// errPermanent is wrapped by an error that a retry cannot change.
+var errPermanent = errors.New("the node refused the call")
+
+// endpoint calls Commit on one node. Its methods are safe for concurrent use.
+type endpoint interface {
+	// sendCommit sends an encoded request. ctx has a deadline.
+	sendCommit(ctx context.Context, request []byte) (*puckettv1.Outcome, error)
+	closeConnections()
+}
+
+// target is the address of a node, with the credentials for it.
+type target struct {
+	address     string
+	credentials *clusterfile.Credentials
+}
+
+// connect dials the node. With TLS, it negotiates applicationProtocol over the result of wrapSocket.
+func (t target) connect(ctx context.Context, applicationProtocol string, wrapSocket func(net.Conn) net.Conn) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", t.address)
+	if err != nil {
+		return nil, err
+	}
+	if socket = wrapSocket(socket); t.credentials.DialTLS == nil {
+		return socket, nil
+	}
+	config := t.credentials.DialTLS.Clone()
+	config.NextProtos = []string{applicationProtocol}
+	secured := tls.Client(socket, config)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return secured, nil
+}
+
+// limitedEndpoint is an endpoint with at most maxNodeCallCount calls.
+type limitedEndpoint struct {
+	endpoint
+	slots *semaphore.Weighted
+}
 
 // Client spreads calls round-robin over some nodes, and retries on the next after a failure. It is
 // safe for concurrent use.
 type Client struct {
-	transport *http.Transport
-	services  []puckettv1connect.StoreServiceClient
-	nextIndex atomic.Uint64
-	slots     *semaphore.Weighted
-	calls     sync.WaitGroup
+	encodeRequest func(transactionID string, operations []kv.Operation, minTimestamp uint64) ([]byte, error)
+	endpoints     []limitedEndpoint
+	nextIndex     atomic.Uint64
+	slots         *semaphore.Weighted
+	calls         sync.WaitGroup
 }
 
-// New returns a client that calls nodeCount nodes, spread evenly over the cluster file.
+// New returns a client that calls nodeCount nodes, spread evenly over the hosts.
 func New(config *clusterfile.Config, protocol Protocol, nodeCount int) (*Client, error) {
+	if nodeCount < 1 {
+		return nil, fmt.Errorf("API node count is %d, expected at least 1", nodeCount)
+	}
 	credentials, err := config.LoadClientCredentials()
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{
-		TLSClientConfig: credentials.DialTLS, Protocols: new(http.Protocols), DisableCompression: true,
-		MaxConnsPerHost: maxConnectionCount, MaxIdleConnsPerHost: maxConnectionCount,
+	c := &Client{encodeRequest: encodeJSONRequest, slots: semaphore.NewWeighted(maxCallCount)}
+	newEndpoint := newHTTPEndpoint
+	if protocol == ProtocolGRPC {
+		c.encodeRequest, newEndpoint = encodeGRPCRequest, newGRPCEndpoint
 	}
-	options := []connect.ClientOption{connect.WithAcceptCompression("gzip", nil, nil), withToken(credentials.Token)}
-	if protocol == ProtocolHTTP {
-		transport.Protocols.SetHTTP1(true)
-		options = append(options, connect.WithProtoJSON())
-	} else {
-		transport.Protocols.SetHTTP2(true)
-		transport.Protocols.SetUnencryptedHTTP2(true)
-		options = append(options, connect.WithGRPC())
-	}
-	if nodeCount < 1 {
-		return nil, fmt.Errorf("API node count is %d, expected at least 1", nodeCount)
-	}
-	c := &Client{transport: transport, slots: semaphore.NewWeighted(maxCallCount)}
 	for _, node := range selectNodes(config, nodeCount) {
-		c.services = append(c.services, puckettv1connect.NewStoreServiceClient(&http.Client{Transport: transport}, config.GetURL(node), options...))
+		endpoint := newEndpoint(target{config.Nodes[node].HTTPAddress, credentials})
+		c.endpoints = append(c.endpoints, limitedEndpoint{endpoint, semaphore.NewWeighted(maxNodeCallCount)})
 	}
 	return c, nil
 }
@@ -99,7 +134,7 @@ func selectNodes(config *clusterfile.Config, nodeCount int) []wire.Address {
 	nodes := config.GetAllNodes()
 	ranks, hostCounts := make([]int, len(nodes)), map[string]int{}
 	for _, node := range nodes {
-		if host := config.Nodes[node].Host; isPreferredLeader(node) {
+		if host := config.Nodes[node].Host; keyspace.GetPreferredLeader(node.GetShard()) == node.GetReplica() {
 			ranks[node] = len(nodes)
 		} else {
 			ranks[node] = hostCounts[host]
@@ -110,30 +145,17 @@ func selectNodes(config *clusterfile.Config, nodeCount int) []wire.Address {
 	return nodes[:min(nodeCount, len(nodes))]
 }
 
-func isPreferredLeader(node wire.Address) bool {
-	return keyspace.GetPreferredLeader(node.GetShard()) == node.GetReplica()
-}
-
-// withToken makes a Connect client send token, unless it is empty.
-func withToken(token string) connect.ClientOption {
-	if token == "" {
-		return connect.WithClientOptions()
-	}
-	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			request.Header().Set("Authorization", "Bearer "+token)
-			return next(ctx, request)
-		}
-	}))
-}
-
-// CommitAsync has the contract of client.Client.CommitAsync, except that done may block.
+// CommitAsync has the contract of client.Client.CommitAsync, except that its errors have no type.
 func (c *Client) CommitAsync(options client.CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error)) {
+	request, err := c.encodeRequest(transactionID, operations, options.MinTimestamp)
+	if err != nil {
+		done(kv.Outcome{}, fmt.Errorf("encode transaction %q: %w", transactionID, err))
+		return
+	}
 	if !c.slots.TryAcquire(1) {
 		done(session.NewRefusedOutcome(kv.RefusalOverloaded, options.WasUnknown), nil)
 		return
 	}
-	request := encodeRequest(transactionID, operations, options.MinTimestamp)
 	deadline := time.Now().Add(cmp.Or(options.Timeout, client.DefaultTimeout))
 	c.calls.Go(func() {
 		defer c.slots.Release(1)
@@ -143,27 +165,39 @@ func (c *Client) CommitAsync(options client.CallOptions, transactionID string, o
 	})
 }
 
-// commit repeats request until a node answers with a status or an error that a retry cannot change.
-func (c *Client) commit(ctx context.Context, request *puckettv1.CommitRequest, wasUnknown bool) (kv.Outcome, error) {
-	for ctx.Err() == nil {
-		response, err := c.services[c.nextIndex.Add(1)%uint64(len(c.services))].Commit(ctx, request)
-		if err == nil {
-			if outcome := decodeOutcome(response); outcome.Status != kv.StatusRefused || !wasUnknown {
-				return outcome, nil
-			}
-			break
+// commit repeats request until a node answers with a status or a permanent error.
+func (c *Client) commit(ctx context.Context, request []byte, wasUnknown bool) (kv.Outcome, error) {
+	for {
+		node := c.endpoints[c.nextIndex.Add(1)%uint64(len(c.endpoints))]
+		if node.slots.Acquire(ctx, 1) != nil {
+			return session.NewRefusedOutcome(kv.RefusalTimeout, wasUnknown), nil
 		}
-		if err := getPermanentError(err); err != nil {
+		response, err := node.sendCommit(ctx, request)
+		node.slots.Release(1)
+		switch {
+		case errors.Is(err, errPermanent):
 			return kv.Outcome{}, err
+		case err != nil:
+			wasUnknown = true
+			time.Sleep(retryDelay)
+		case response.Status == puckettv1.Status_refused && wasUnknown:
+			return kv.Outcome{Status: kv.StatusUnknown}, nil
+		default:
+			return decodeOutcome(response), nil
 		}
-		wasUnknown = true
-		time.Sleep(retryDelay)
 	}
-	return session.NewRefusedOutcome(kv.RefusalTimeout, wasUnknown), nil
 }
 
 // Close waits for the calls in progress, and closes the connections.
 func (c *Client) Close() {
 	c.calls.Wait()
-	c.transport.CloseIdleConnections()
+	for _, node := range c.endpoints {
+		node.closeConnections()
+	}
+}
+
+// getRemainingMillis returns the positive time to the deadline of ctx.
+func getRemainingMillis(ctx context.Context) int64 {
+	deadline, _ := ctx.Deadline()
+	return max(1, time.Until(deadline).Milliseconds())
 }

@@ -1,64 +1,98 @@
 package apiclient
 
 import (
-	"errors"
-	"slices"
-	"strings"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
 
-	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
-	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// encodeRequest returns a request that shares no memory with its arguments, whose strings can be
-// views of a reused buffer.
-func encodeRequest(transactionID string, operations []kv.Operation, minTimestamp uint64) *puckettv1.CommitRequest {
+// encodeGRPCRequest returns a length-prefixed message.
+func encodeGRPCRequest(transactionID string, operations []kv.Operation, minTimestamp uint64) ([]byte, error) {
 	request := &puckettv1.CommitRequest{
-		TransactionId: strings.Clone(transactionID), MinTimestamp: minTimestamp, Operations: make([]*puckettv1.Operation, len(operations)),
+		TransactionId: transactionID, MinTimestamp: minTimestamp, Operations: make([]*puckettv1.Operation, len(operations)),
 	}
 	for index := range operations {
-		request.Operations[index] = encodeOperation(&operations[index])
+		request.Operations[index] = buildOperationMessage(&operations[index])
 	}
-	return request
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, grpcPrefixBytes), request)
+	if err == nil {
+		binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-grpcPrefixBytes))
+	}
+	return encoded, err
 }
 
-func encodeOperation(operation *kv.Operation) *puckettv1.Operation {
-	key, message := strings.Clone(operation.Key), new(puckettv1.Operation)
+func buildOperationMessage(operation *kv.Operation) *puckettv1.Operation {
+	key, message := operation.Key, new(puckettv1.Operation)
 	switch operation.Kind {
 	case kv.OperationPut:
-		content := &puckettv1.Put_BinaryValue{BinaryValue: slices.Clone(operation.Value)}
+		content := &puckettv1.Put_BinaryValue{BinaryValue: operation.Value}
 		message.Kind = &puckettv1.Operation_Put{Put: &puckettv1.Put{Key: key, Content: content}}
 	case kv.OperationPutCounter:
-		counter := &puckettv1.PutCounter{Key: key, Value: operation.Number, Min: operation.Min, Max: new(operation.Max)}
+		counter := &puckettv1.PutCounter{Key: key, Value: operation.Number, Min: operation.Min, Max: &operation.Max}
 		message.Kind = &puckettv1.Operation_PutCounter{PutCounter: counter}
 	case kv.OperationAdd:
-		add := &puckettv1.Add{Key: key, Delta: new(operation.Number), Create: operation.Create}
+		add := &puckettv1.Add{Key: key, Delta: &operation.Number, Create: operation.Create}
 		if operation.Create {
-			add.Min, add.Max = new(operation.Min), new(operation.Max)
+			add.Min, add.Max = &operation.Min, &operation.Max
 		}
 		message.Kind = &puckettv1.Operation_Add{Add: add}
 	case kv.OperationDelete:
 		message.Kind = &puckettv1.Operation_Delete{Delete: &puckettv1.Delete{Key: key}}
-	default:
-		message.Kind = &puckettv1.Operation_Check{Check: encodeCheck(key, operation)}
+	case kv.OperationCheckExists:
+		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Exists{Exists: true}}}
+	case kv.OperationCheckAbsent:
+		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Absent{Absent: true}}}
+	case kv.OperationCheckVersion:
+		version := &puckettv1.Version{Timestamp: operation.Version.Timestamp, DeltaCount: operation.Version.DeltaCount}
+		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Version{Version: version}}}
 	}
 	return message
 }
 
-func encodeCheck(key string, operation *kv.Operation) *puckettv1.Check {
-	check := &puckettv1.Check{Key: key}
-	switch operation.Kind {
-	case kv.OperationCheckExists:
-		check.Condition = &puckettv1.Check_Exists{Exists: true}
-	case kv.OperationCheckAbsent:
-		check.Condition = &puckettv1.Check_Absent{Absent: true}
-	case kv.OperationCheckVersion:
-		version := &puckettv1.Version{Timestamp: operation.Version.Timestamp, DeltaCount: operation.Version.DeltaCount}
-		check.Condition = &puckettv1.Check_Version{Version: version}
+// encodeJSONRequest formats the text directly, which is several times faster than package protojson.
+func encodeJSONRequest(transactionID string, operations []kv.Operation, minTimestamp uint64) ([]byte, error) {
+	const typicalRequestBytes = 512
+	text := fmt.Appendf(make([]byte, 0, typicalRequestBytes), `{"transaction_id":%s,"min_timestamp":%d,"operations":[`, quoteJSON(transactionID), minTimestamp)
+	for index := range operations {
+		if index > 0 {
+			text = append(text, ',')
+		}
+		text = appendJSONOperation(text, &operations[index])
 	}
-	return check
+	return append(text, "]}"...), nil
+}
+
+func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
+	key, number, minimum, maximum := quoteJSON(operation.Key), operation.Number, operation.Min, operation.Max
+	switch kind := operation.Kind; {
+	case kind == kv.OperationPut:
+		return fmt.Appendf(text, `{"put":{"key":%s,"binary_value":"%s"}}`, key, base64.StdEncoding.EncodeToString(operation.Value))
+	case kind == kv.OperationPutCounter:
+		return fmt.Appendf(text, `{"put_counter":{"key":%s,"value":%d,"min":%d,"max":%d}}`, key, number, minimum, maximum)
+	case kind == kv.OperationAdd && operation.Create:
+		return fmt.Appendf(text, `{"add":{"key":%s,"delta":%d,"create":true,"min":%d,"max":%d}}`, key, number, minimum, maximum)
+	case kind == kv.OperationAdd:
+		return fmt.Appendf(text, `{"add":{"key":%s,"delta":%d}}`, key, number)
+	case kind == kv.OperationDelete:
+		return fmt.Appendf(text, `{"delete":{"key":%s}}`, key)
+	case kind == kv.OperationCheckExists:
+		return fmt.Appendf(text, `{"check":{"key":%s,"exists":true}}`, key)
+	case kind == kv.OperationCheckAbsent:
+		return fmt.Appendf(text, `{"check":{"key":%s,"absent":true}}`, key)
+	default:
+		return fmt.Appendf(text, `{"check":{"key":%s,"version":{"timestamp":%d,"delta_count":%d}}}`, key, operation.Version.Timestamp, operation.Version.DeltaCount)
+	}
+}
+
+func quoteJSON(text string) []byte {
+	quoted, _ := json.Marshal(text) // Encoding a string cannot fail.
+	return quoted
 }
 
 func decodeOutcome(message *puckettv1.Outcome) kv.Outcome {
@@ -71,29 +105,5 @@ func decodeOutcome(message *puckettv1.Outcome) kv.Outcome {
 		RequestHash:  message.RequestHash,
 		Failure:      kv.Failure{Reason: kv.FailureReason(failure.GetReason()), OperationIndex: int(failure.GetOperationIndex()), Key: failure.GetKey()},
 		AttemptCount: int(message.AttemptCount),
-	}
-}
-
-// getPermanentError returns the SDK's form of a call's error, or nil if a retry can succeed.
-func getPermanentError(err error) error {
-	callError, isCallError := errors.AsType[*connect.Error](err)
-	if !isCallError || !connect.IsWireError(err) {
-		return nil
-	}
-	switch callError.Code() {
-	case connect.CodeInvalidArgument, connect.CodeResourceExhausted:
-		return errors.Join(kv.ErrInvalid, err)
-	case connect.CodeUnauthenticated, connect.CodePermissionDenied:
-		return errors.Join(client.ErrDenied, err)
-	case connect.CodeAlreadyExists:
-		for _, detail := range callError.Details() {
-			value, _ := detail.Value() // A detail of another type is skipped.
-			if outcome, isOutcome := value.(*puckettv1.Outcome); isOutcome {
-				return &client.MismatchError{Outcome: decodeOutcome(outcome)}
-			}
-		}
-		return err
-	default:
-		return nil
 	}
 }
