@@ -10,7 +10,7 @@ import (
 
 // The default and the bounds of Options.MemoryBytes.
 const (
-	DefaultMemoryBytes = 100 << 20
+	DefaultMemoryBytes = 88 << 20
 	MinMemoryBytes     = 256 << 10
 	MaxMemoryBytes     = 64 << 30
 )
@@ -21,7 +21,7 @@ const maxBufferBytes = 64 << 20
 // Options are the tunable settings of a DiskStore. The zero value selects the defaults.
 type Options struct {
 	// MemoryBytes is the total of the row cache, the write buffers, the key filter and the block
-	// cache. The default keeps about 900,000 counters resident.
+	// cache. The default keeps about 800,000 counters resident.
 	MemoryBytes int `yaml:"memory_bytes"`
 }
 
@@ -38,10 +38,10 @@ func (o Options) getMemoryBudget() (memoryBudget, error) {
 		return memoryBudget{}, fmt.Errorf("storage memory is %d bytes, expected %d to %d", total, MinMemoryBytes, MaxMemoryBytes)
 	}
 	return memoryBudget{
-		bufferBytes:     min(total*16/100, maxBufferBytes),
-		cacheBytes:      total * 44 / 100,
-		filterBytes:     total * 12 / 100,
-		blockCacheBytes: total * 4 / 100,
+		bufferBytes:     min(total*18/100, maxBufferBytes),
+		cacheBytes:      total * 39 / 100,
+		filterBytes:     total * 11 / 100,
+		blockCacheBytes: total * 5 / 100,
 	}, nil
 }
 
@@ -49,7 +49,8 @@ func (o Options) getMemoryBudget() (memoryBudget, error) {
 type Config struct {
 	// FS is the file system. Nil selects vfs.Default.
 	FS vfs.FS
-	// Directory holds the files of the store and nothing else. Open creates it if necessary.
+	// Directory holds the files of the store and nothing else. Open creates it if necessary, in a
+	// parent directory that is already durable.
 	Directory string
 	// Identity names the cluster and the replica. Open refuses a store with another identity.
 	Identity string
@@ -62,7 +63,8 @@ type Config struct {
 	// OnFatal is called from any goroutine, possibly more than once, after an I/O error or on
 	// corruption. The error wraps ErrCorrupt, or the cause such as syscall.ENOSPC. It should end
 	// the process, and nil selects a panic. If it returns, a failed read or install panics, and
-	// failed background work never completes.
+	// failed background work never completes. Pebble cannot continue after a failed write of its
+	// manifest, so that panics too, on any goroutine.
 	OnFatal func(err error)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Every checkpoint adds one sublevel to Pebble's level 0, and a compaction merges many of them at
@@ -36,6 +37,8 @@ const (
 	baseLevelBytes  = 256 << 20
 )
 
+const directoryMode = 0o700
+
 func (s *DiskStore) getDatabaseDirectory() string {
 	return s.config.FS.PathJoin(s.config.Directory, "tables")
 }
@@ -46,6 +49,12 @@ func (s *DiskStore) getStagingDirectory() string {
 
 // openDatabase opens Pebble, reads the checkpoint and removes the tables that a crash left staged.
 func (s *DiskStore) openDatabase() error {
+	if err := s.createDirectory(); err != nil {
+		return err
+	}
+	if err := s.checkFreeSpace(); err != nil {
+		return err
+	}
 	options := s.getDatabaseOptions()
 	database, err := pebble.Open(s.getDatabaseDirectory(), options)
 	if err != nil {
@@ -59,13 +68,40 @@ func (s *DiskStore) openDatabase() error {
 		err = errors.Join(err, iterator.Close())
 	}
 	if err == nil {
-		err = errors.Join(s.config.FS.RemoveAll(s.getStagingDirectory()), s.config.FS.MkdirAll(s.getStagingDirectory(), 0o700))
+		err = errors.Join(s.config.FS.RemoveAll(s.getStagingDirectory()), s.config.FS.MkdirAll(s.getStagingDirectory(), directoryMode))
 	}
 	if err != nil {
 		s.cancel()
 		return errors.Join(err, database.Close())
 	}
 	return nil
+}
+
+func (s *DiskStore) createDirectory() error {
+	if _, err := s.config.FS.Stat(s.getDatabaseDirectory()); err == nil {
+		return nil
+	}
+	if err := s.config.FS.MkdirAll(s.config.Directory, directoryMode); err != nil {
+		return err
+	}
+	parent, err := s.config.FS.OpenDir(s.config.FS.PathDir(s.config.Directory))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+// checkFreeSpace fails on a full disk. Pebble writes its manifest at every Open, on a goroutine
+// that could only panic.
+func (s *DiskStore) checkFreeSpace() error {
+	const probeBytes = 256 << 10
+	path := s.config.FS.PathJoin(s.config.Directory, "space-probe")
+	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, probeBytes))
+	return errors.Join(err, file.Close(), s.config.FS.Remove(path))
 }
 
 // classifyOpenError marks the errors of pebble.Open that report damage. Pebble leaves many of them
@@ -98,7 +134,7 @@ func (s *DiskStore) getDatabaseOptions() *pebble.Options {
 		L0StopWritesThreshold: 2 * maxSublevelCount,
 		LBaseMaxBytes:         baseLevelBytes,
 		FlushSplitBytes:       targetFileBytes,
-		Logger:                pebbleLogger{logger: s.config.Logger, onFatal: func(err error) { s.requireSuccess("update manifest", err) }},
+		Logger:                pebbleLogger{logger: s.config.Logger, onFatal: func(err error) { s.requireSuccess("write manifest", err) }},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if s.ctx.Err() == nil {

@@ -115,7 +115,7 @@ func TestOpenDoesNotReportIntactFilesAsCorrupt(t *testing.T) {
 	})
 	t.Run("later table format", func(t *testing.T) {
 		fs := createStore(t, 1)
-		marker, err := fs.Create("node/store/tables/marker.format-version.000099.999", vfs.WriteCategoryUnspecified)
+		marker, err := fs.Create("store/tables/marker.format-version.000099.999", vfs.WriteCategoryUnspecified)
 		requireNoError(t, errors.Join(err, marker.Close()))
 		if _, err := Open(getTestConfig(fs)); !errors.Is(err, ErrIncompatible) || errors.Is(err, ErrCorrupt) {
 			t.Errorf("error is %v, expected only ErrIncompatible", err)
@@ -195,6 +195,18 @@ func TestFullDiskIsFatalAndKeepsCheckpoint(t *testing.T) {
 	store = openStore(t, getTestConfig(fs))
 	checkValue(t, store, getTestKey(0), "value")
 	requireNoError(t, store.Close())
+}
+
+func TestOpenOnFullDiskReturnsError(t *testing.T) {
+	fs := errorfs.Wrap(createStore(t, 10), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if _, err := Open(getTestConfig(fs)); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrCorrupt) {
+		t.Errorf("error is %v, expected only ENOSPC", err)
+	}
 }
 
 // TestDamageIsNeverAnAbsentRow damages each file in several ways. The store must report corruption,

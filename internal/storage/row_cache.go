@@ -11,7 +11,7 @@ import (
 
 const (
 	cacheBucketBytes    = 512
-	cacheBucketRowCount = 20
+	cacheBucketRowCount = 24
 	// maxCachedRowBytes admits counters, and keeps orders and other large rows from evicting them.
 	maxCachedRowBytes = 80
 	// A cache starts at 1/512 of its bound, and grows eightfold up to three times.

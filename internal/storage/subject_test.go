@@ -40,7 +40,7 @@ type diskSubject struct {
 }
 
 func getTestConfig(fs vfs.FS) Config {
-	return Config{FS: fs, Directory: "node/store", Identity: "test 0.0", Options: Options{MemoryBytes: MinMemoryBytes}}
+	return Config{FS: fs, Directory: "store", Identity: "test 0.0", Options: Options{MemoryBytes: MinMemoryBytes}}
 }
 
 func newDiskSubject(t *testing.T) *diskSubject {
