@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 
@@ -124,8 +125,13 @@ func splitSearches(operations []*searchOperation) []*search {
 
 func (s *search) run() bool {
 	var operations []porcupine.Operation
-	for _, operation := range s.operations {
+	for index, operation := range s.operations {
 		interval := operation.getInterval()
+		if operation.finalRow != nil {
+			// If the final rows were concurrent, each wrong order would cost a search of all their subsets.
+			interval.Invoked -= time.Duration(len(s.operations) - index)
+			interval.Completed = interval.Invoked
+		}
 		operations = append(operations, porcupine.Operation{Input: operation, Call: int64(interval.Invoked), Return: int64(interval.Completed)})
 	}
 	return porcupine.CheckOperations(porcupine.Model{
