@@ -97,7 +97,7 @@ func (r *Replica) flushLazyAppends() (next time.Duration) {
 func (r *Replica) trackCommitLatency() {
 	lazy := &r.leadership.lazy
 	if lazy.uncommittedSince != never && r.state.commit >= lazy.awaitedIndex {
-		lazy.commitLatency += (r.now - lazy.uncommittedSince - lazy.commitLatency) / 8
+		lazy.commitLatency += (min(r.now-lazy.uncommittedSince, r.options.ElectionTimeout) - lazy.commitLatency) / 8
 		lazy.uncommittedSince = never
 	}
 	if lazy.uncommittedSince == never && r.state.commit < r.log.getLastIndex() {

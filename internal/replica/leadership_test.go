@@ -156,13 +156,18 @@ func TestHandOverAnswersLoggedEntriesFirst(t *testing.T) {
 	}
 }
 
-func TestFailedTransferResumesProposals(t *testing.T) {
+// The timeout of a transfer grows with the measured commit latency, which a clock jump distorts.
+func TestFailedTransferResumesProposalsAfterClockJump(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
+	leader := g.nodes[0]
 	g.Drop(simcluster.MatchName("MsgTimeoutNow"))
 	g.startLoad(4 * time.Millisecond)
-	g.nodes[0].Replica.BeginHandOver()
-	if stall := g.measureLongestStall(5 * time.Second); stall > 300*time.Millisecond {
-		t.Errorf("longest stall is %v, expected at most 300ms", stall)
+	g.waitUntil("an entry is proposed", time.Second, leader.Replica.HasProposalsInFlight)
+	leader.JumpClock(8 * time.Hour)
+	g.RunFor(20 * time.Millisecond)
+	leader.Replica.BeginHandOver()
+	if stall := g.measureLongestStall(5 * time.Second); stall > 400*time.Millisecond || leader.GetStatus().TransferCount == 0 {
+		t.Errorf("longest stall is %v with status %+v, expected a transfer and at most 400ms", stall, leader.GetStatus())
 	}
 }
 

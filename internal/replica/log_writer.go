@@ -80,7 +80,8 @@ func (w *logWriter) getSyncLatency(now time.Duration) time.Duration {
 }
 
 func (w *logWriter) recordLatency(now time.Duration) {
-	latency := w.getPendingAge(now)
+	// The limit keeps a pause or a clock jump from distorting the average for long.
+	latency := min(w.getPendingAge(now), stalledSyncLatency)
 	w.smoothedLatency += (latency - w.smoothedLatency) / 8
 	w.lastSyncTime = now
 	if latency >= stalledSyncLatency {

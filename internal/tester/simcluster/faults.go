@@ -50,8 +50,7 @@ func (c *Cluster) RunWithFaults(duration, meanInterval time.Duration) (faultCoun
 		injector.injectFault()
 	}
 	c.Logf("healing")
-	// An undo may append another.
-	for index := 0; index < len(injector.pendingUndos); index++ {
+	for index := 0; index < len(injector.pendingUndos); index++ { //nolint:intrange // An undo may append another.
 		injector.runUndo(index)
 	}
 	c.Heal()

@@ -159,8 +159,7 @@ func (p *process) runStep() {
 	if next := p.handler.Advance(); next < never/2 {
 		p.setDueTime(min(p.dueTime, max(next+p.clockOrigin, p.cluster.now+minStepInterval)))
 	}
-	// A rule may stop the process, which empties the outbox.
-	for index := 0; index < len(p.outbox); index++ {
+	for index := 0; index < len(p.outbox); index++ { //nolint:intrange // A rule may stop the process, which empties the outbox.
 		p.cluster.transmit(p.outbox[index])
 	}
 	p.outbox = p.outbox[:0]

@@ -105,7 +105,8 @@ func (s *Scenario) recordFinalState() {
 		}
 	}
 	s.history.MarkFinalStateComplete()
-	if len(counterKeys) > 0 {
+	// Each key would be one more concurrent operation in the search for an order without timestamps.
+	if len(counterKeys) > 0 && !s.config.History.OmitsMinTimestamp {
 		s.expectAnswers(client.readBounds(counterKeys, true))
 	}
 }
