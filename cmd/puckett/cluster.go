@@ -183,6 +183,8 @@ func newClusterReplaceHostCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s in %s.\n", oldHost, newHost, config.Path)
+			fmt.Fprintln(command.OutOrStdout(), "Copy that file to all hosts and Go clients, which need no restart.")
+			fmt.Fprintf(command.OutOrStdout(), "Copy it and any credentials, but no data, to %s, and run there:\n  puckett cluster up %s\n", newHost, directory)
 			return nil
 		},
 	}

@@ -130,8 +130,7 @@ async function pollOverview() {
   setTimeout(pollOverview, POLL_INTERVAL_MS);
 }
 
-async function lookUpTransaction(event) {
-  event.preventDefault();
+async function lookUpTransaction() {
   const setResult = (className, textContent) => Object.assign(getElement("lookup-result"), { className, textContent });
   setResult("", "Looking up…");
   try {
@@ -146,5 +145,10 @@ async function lookUpTransaction(event) {
   }
 }
 
-getElement("lookup-form").addEventListener("submit", lookUpTransaction);
+getElement("lookup-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  lookUpTransaction();
+});
+getElement("transaction-id").value = new URLSearchParams(location.search).get("transaction_id") ?? "";
+if (getElement("transaction-id").value) lookUpTransaction();
 pollOverview();
