@@ -151,10 +151,11 @@ func (e *endpoint) wait(timeout time.Duration, waitScope scope) (isWoken bool) {
 	}
 	isWoken = e.poller.wait(timeout, waitScope)
 	e.runTasks()
-	for index := 0; index < len(e.disconnected); index++ { // the owner may cause more
-		e.owner.handleDisconnect(e.disconnected[index])
+	for len(e.disconnected) > 0 { // the owner may cause more
+		address := e.disconnected[0]
+		e.disconnected = e.disconnected[1:]
+		e.owner.handleDisconnect(address)
 	}
-	e.disconnected = e.disconnected[:0]
 	return isWoken
 }
 

@@ -258,15 +258,15 @@ func (h *handshake) writeBlock(block []byte) error {
 
 // readBlock reads exactly one frame, and returns its body.
 func (h *handshake) readBlock() ([]byte, error) {
-	frame := make([]byte, frameHeaderBytes)
-	if _, err := io.ReadFull(h.stream, frame); err != nil {
+	frame := make([]byte, frameHeaderBytes+maxHandshakeBytes)
+	if _, err := io.ReadFull(h.stream, frame[:frameHeaderBytes]); err != nil {
 		return nil, err
 	}
 	bodyLength := getBodyLength(frame)
 	if bodyLength > maxHandshakeBytes {
 		return nil, fmt.Errorf("%w: handshake frame of %d bytes exceeds %d", ErrWrongProtocol, bodyLength, maxHandshakeBytes)
 	}
-	frame = append(frame, make([]byte, bodyLength)...)
+	frame = frame[:frameHeaderBytes+bodyLength]
 	if _, err := io.ReadFull(h.stream, frame[frameHeaderBytes:]); err != nil {
 		return nil, err
 	}

@@ -25,10 +25,6 @@ type link struct {
 	inbound  receiveWindow
 }
 
-// route is the first and the last relay of a segment's path; they are equal within one host. The
-// zero value is the direct connection.
-type route struct{ entry, exit *relayState }
-
 // sendWindow has the segments that the destination has not acknowledged.
 type sendWindow struct {
 	route route
@@ -75,7 +71,7 @@ func (w *sendWindow) acknowledge(sequence uint32) (sendTime time.Duration, isNew
 // earlier route or an earlier process fall outside the window.
 func (w *sendWindow) reset(newRoute route) {
 	w.bodies.release()
-	w.route, w.isVerified, w.firstSequence, w.segments = newRoute, false, rand.Uint32(), w.segments[:0]
+	*w = sendWindow{route: newRoute, firstSequence: rand.Uint32(), segments: w.segments[:0]}
 }
 
 // receiveWindow tracks what to acknowledge. It does not filter duplicates.

@@ -165,7 +165,7 @@ func TestRelayDoesNotCrossPartition(t *testing.T) {
 func TestRelayedFramesHaveInjectedLatencyOnce(t *testing.T) {
 	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
 	r.waitForAllMessages()
-	const roundTrip = 4 * segmentTimeout
+	const roundTrip = 4 * minSegmentTimeout
 	for _, node := range r.nodes {
 		requireNoError(t, node.SetFaults(Faults{RoundTrip: roundTrip}))
 	}
@@ -178,7 +178,7 @@ func TestRelayedFramesHaveInjectedLatencyOnce(t *testing.T) {
 			t.Errorf("message %d took %v, expected at least %v", number, latency, roundTrip/2)
 		}
 	}
-	exit := r.nodes[getNode(r.source.router.topology.relaysByHost[1][0])].GetStatistics()
+	exit := r.nodes[getNode(r.source.router.routes.hosts[1].candidates[0].address)].GetStatistics()
 	if exit.ForwardedSegments == 0 || exit.LatencyDelays != 0 {
 		t.Errorf("the exit relay forwarded %d segments and delayed %d, expected some and 0", exit.ForwardedSegments, exit.LatencyDelays)
 	}
@@ -236,5 +236,24 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 		if _, isNew := sender.acknowledge(reply.acknowledged); isNew != expected || !slices.Equal(sender.bodies.data, []byte{3, 4}) {
 			t.Errorf("isNew %t and retained %v, expected %t and [3 4]", isNew, sender.bodies.data, expected)
 		}
+	}
+}
+
+func TestSegmentTimeoutFollowsDelays(t *testing.T) {
+	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
+	table := newRouteTable(newTopology(addresses, 0, 0), 0)
+	host := table.getHost(4)
+	for _, step := range []struct{ delay, expected time.Duration }{
+		{time.Millisecond, minSegmentTimeout}, {minSegmentTimeout, 2 * minSegmentTimeout}, {time.Hour, maxSegmentTimeout},
+	} {
+		if host.recordDelay(step.delay); host.getTimeout() != step.expected {
+			t.Errorf("timeout %v after a delay of %v, expected %v", host.getTimeout(), step.delay, step.expected)
+		}
+	}
+	for range 3 * time.Second / rateInterval {
+		table.decayDelays()
+	}
+	if host.getTimeout() != minSegmentTimeout {
+		t.Errorf("timeout %v after 3 s without delays, expected %v", host.getTimeout(), minSegmentTimeout)
 	}
 }

@@ -17,23 +17,11 @@ const (
 	maxWindowBytes = targetBodyBytes
 	// acknowledgementDelay is how long an acknowledgement waits for a frame to carry it.
 	acknowledgementDelay = 10 * time.Millisecond
-	// segmentTimeout is how long a segment may be unacknowledged before it is sent directly.
-	segmentTimeout = 50 * time.Millisecond
-	// scanInterval is the resolution of acknowledgementDelay and segmentTimeout.
+	// scanInterval is the resolution of acknowledgementDelay and of segment timeouts.
 	scanInterval = 5 * time.Millisecond
 	// probeInterval is how long a link stays direct after a timeout.
 	probeInterval = 100 * time.Millisecond
-	// suspensionInterval is how long a failed relay is avoided.
-	suspensionInterval = 2 * time.Second
 )
-
-// relayState is what one source knows about a relay.
-type relayState struct {
-	address wire.Address
-	// confirmedTime is the latest send time of an acknowledged segment that this relay carried.
-	confirmedTime time.Duration
-	resumeTime    time.Duration
-}
 
 // router sends each frame directly or through relays, and recovers from a relay's failure.
 //
@@ -43,23 +31,17 @@ type relayState struct {
 type router struct {
 	endpoint *endpoint
 	links    []*link // by node address; nil until used
-	topology topology
-	relays   map[wire.Address]*relayState
+	routes   routeTable
 
-	startRate     float64
 	isRelaying    bool
+	startRate     float64
 	rateStartTime time.Duration
 	frameCount    int // relayable frames since rateStartTime
 	nextScanTime  time.Duration
-	// routeByHost is the current route to each host. It is valid while isRelaying.
-	routeByHost []route
 }
 
 func newRouter(e *endpoint) *router {
-	r := &router{
-		endpoint: e, links: make([]*link, len(e.config.NodeAddresses)),
-		relays: map[wire.Address]*relayState{}, startRate: startRelayRate, nextScanTime: never,
-	}
+	r := &router{endpoint: e, links: make([]*link, len(e.config.NodeAddresses)), startRate: startRelayRate, nextScanTime: never}
 	r.updateTopology()
 	return r
 }
@@ -67,8 +49,8 @@ func newRouter(e *endpoint) *router {
 func (r *router) updateTopology() {
 	e := r.endpoint
 	if !e.self.IsClient() && !e.config.Options.DisableRelays {
-		r.topology = newTopology(*e.nodeAddresses.Load(), e.self, e.config.Options.RelayCount)
-		r.routeByHost = make([]route, len(r.topology.relaysByHost))
+		r.fallBackIf(readClock(), func(route) bool { return true })
+		r.routes = newRouteTable(newTopology(*e.nodeAddresses.Load(), e.self, e.config.Options.RelayCount), e.self)
 	}
 }
 
@@ -92,7 +74,7 @@ func (r *router) sendPending(now time.Duration, l *link) {
 
 // prepareRoute reports whether the next frame of l can be relayed, and probes its route if needed.
 func (r *router) prepareRoute(now time.Duration, l *link) bool {
-	if len(r.routeByHost) == 0 {
+	if len(r.routes.hosts) == 0 {
 		return false
 	}
 	r.measureRate(now)
@@ -100,13 +82,13 @@ func (r *router) prepareRoute(now time.Duration, l *link) bool {
 		return false
 	}
 	window := &l.outbound
-	if currentRoute := r.routeByHost[r.topology.hostByNode[l.address]]; window.route != currentRoute {
+	if currentRoute := r.routes.getHost(l.address).route; window.route != currentRoute {
 		if len(window.segments) > 0 {
 			return false // they are acknowledged or time out on the old route first
 		}
 		window.reset(currentRoute)
 	}
-	if !window.isVerified && window.route.entry != nil && len(window.segments) == 0 && now >= window.nextProbeTime {
+	if !window.isVerified && len(window.segments) == 0 && now >= window.nextProbeTime {
 		r.sendSegment(now, l, nil)
 	}
 	return window.isVerified && len(window.bodies.data)+maxSegmentBytes <= maxWindowBytes
@@ -122,33 +104,8 @@ func (r *router) measureRate(now time.Duration) {
 	rate := float64(r.frameCount) / elapsed.Seconds()
 	r.isRelaying = rate >= r.startRate || r.isRelaying && rate >= r.startRate/2
 	r.rateStartTime, r.frameCount = now, 0
-	r.chooseRoutes(now)
-}
-
-func (r *router) chooseRoutes(now time.Duration) {
-	clear(r.routeByHost)
-	if !r.isRelaying {
-		return
-	}
-	entry := r.chooseRelay(now, r.topology.hostByNode[r.endpoint.self])
-	for host := range r.routeByHost {
-		if exit := r.chooseRelay(now, host); entry != nil && exit != nil {
-			r.routeByHost[host] = route{entry, exit}
-		}
-	}
-}
-
-// chooseRelay returns the first relay of host that is not suspended, or nil.
-func (r *router) chooseRelay(now time.Duration, host int) *relayState {
-	for _, address := range r.topology.relaysByHost[host] {
-		if r.relays[address] == nil {
-			r.relays[address] = &relayState{address: address}
-		}
-		if relay := r.relays[address]; now >= relay.resumeTime {
-			return relay
-		}
-	}
-	return nil
+	r.routes.decayDelays()
+	r.routes.chooseRoutes(now)
 }
 
 func (r *router) sendDirectly(now time.Duration, l *link, body []byte) {
@@ -180,7 +137,7 @@ func (r *router) sendFrame(now time.Duration, l *link, firstHop *peer, header *f
 }
 
 // handleHeader processes the sequence fields of a frame from l. It runs on arrival, so injected
-// latency does not count against segmentTimeout.
+// latency does not count against a segment's timeout.
 func (r *router) handleHeader(now time.Duration, l *link, header *frameHeader) {
 	if header.flags&flagSequenced != 0 {
 		l.inbound.add(now, header)
@@ -190,8 +147,8 @@ func (r *router) handleHeader(now time.Duration, l *link, header *frameHeader) {
 		return
 	}
 	if sendTime, isNew := l.outbound.acknowledge(header.acknowledged); isNew {
-		entry, exit := l.outbound.route.entry, l.outbound.route.exit
-		entry.confirmedTime, exit.confirmedTime = max(entry.confirmedTime, sendTime), max(exit.confirmedTime, sendTime)
+		l.outbound.route.confirm(sendTime)
+		r.routes.getHost(l.address).recordDelay(now - sendTime)
 	}
 }
 
@@ -210,7 +167,7 @@ func (r *router) scanLinks(readTime, now time.Duration) {
 		if l == nil {
 			continue
 		}
-		if segments := l.outbound.segments; len(segments) > 0 && readTime-segments[0].sendTime >= segmentTimeout {
+		if segments := l.outbound.segments; len(segments) > 0 && readTime-segments[0].sendTime >= r.routes.getHost(l.address).getTimeout() {
 			r.handleTimeout(now, l)
 		}
 		if l.inbound.firstArrivalTime != 0 && now-l.inbound.firstArrivalTime >= acknowledgementDelay {
@@ -226,7 +183,7 @@ func (r *router) scanLinks(readTime, now time.Duration) {
 // acknowledgement.
 func (r *router) sendAcknowledgement(now time.Duration, l *link) {
 	window := &l.outbound
-	if !window.isVerified || now-window.route.entry.confirmedTime > segmentTimeout {
+	if !window.isVerified || now-window.route.entry.confirmedTime > minSegmentTimeout {
 		r.sendDirectly(now, l, nil)
 		return
 	}
@@ -240,39 +197,49 @@ func (r *router) handleTimeout(now time.Duration, l *link) {
 	window := &l.outbound
 	for _, relay := range []*relayState{window.route.entry, window.route.exit} {
 		if relay.confirmedTime < window.segments[0].sendTime {
+			host := r.routes.getHost(l.address)
+			host.recordDelay(host.getTimeout())
 			r.suspendRelay(now, relay)
 			return
 		}
 	}
 	r.fallBack(now, l)
-	window.nextProbeTime = now + probeInterval
 }
 
 // handleDisconnect reacts to a broken connection to a node or a relay.
 func (r *router) handleDisconnect(now time.Duration, address wire.Address) {
-	if relay := r.relays[address]; relay != nil {
+	if relay := r.routes.relays[address]; relay != nil {
 		r.suspendRelay(now, relay)
 	} else if !isRelay(address) && r.links[address] != nil {
-		r.links[address].outbound.reset(route{})
+		r.fallBack(now, r.links[address])
 	}
 }
 
 func (r *router) suspendRelay(now time.Duration, relay *relayState) {
+	if relay.confirmedTime > relay.resumeTime { // otherwise it has not worked since its last suspension
+		r.endpoint.config.Logger.Info("suspending relay", "relay", getNode(relay.address).String())
+	}
 	relay.resumeTime = now + suspensionInterval
-	r.chooseRoutes(now)
+	r.routes.chooseRoutes(now)
+	r.fallBackIf(now, func(linkRoute route) bool { return linkRoute.entry == relay || linkRoute.exit == relay })
+}
+
+func (r *router) fallBackIf(now time.Duration, matches func(route) bool) {
 	for _, l := range r.links {
-		if l != nil && (l.outbound.route.entry == relay || l.outbound.route.exit == relay) {
+		if l != nil && matches(l.outbound.route) {
 			r.fallBack(now, l)
 		}
 	}
 }
 
-// fallBack sends the unacknowledged messages of l directly, and forgets its route.
+// fallBack sends the unacknowledged messages of l directly. The link then stays direct until a
+// probe succeeds: at once over another route, or after probeInterval over the same.
 func (r *router) fallBack(now time.Duration, l *link) {
 	window := &l.outbound
 	if len(window.bodies.data) > 0 {
 		r.endpoint.counters.relayFallbacks.Add(uint64(len(window.segments)))
 		r.sendDirectly(now, l, window.bodies.data)
 	}
-	window.reset(route{})
+	window.reset(window.route)
+	window.nextProbeTime = now + probeInterval
 }
