@@ -49,7 +49,7 @@ type Config struct {
 	// LoopCount is the number of goroutines that send requests and run callbacks. The default is 1.
 	LoopCount int
 	// MaxQueuedBytes limits the memory of unfinished requests. Further calls are refused with
-	// kv.RefusalOverloaded. The default is 192 MiB, about 550,000 purchases.
+	// kv.RefusalOverloaded. The default is 192 MiB, about 500,000 purchases.
 	MaxQueuedBytes int
 }
 

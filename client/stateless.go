@@ -40,7 +40,13 @@ func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows 
 	}
 	keys = slices.Clone(keys)
 	return runStep(ctx, c, c.getKeyLoop(keys[0]), token, func(s *session.Session, reads *session.ReadSet, done func([]kv.Row, error)) {
-		s.Fetch(c.getOptions(ctx), reads, keys, done)
+		s.Fetch(c.getOptions(ctx), reads, keys, func(rows []kv.Row, err error) {
+			// A caller that has left would otherwise hold a hot row until its lease expires.
+			if driver.IsCanceled(ctx) {
+				s.Release(reads)
+			}
+			done(rows, err)
+		})
 	})
 }
 

@@ -15,6 +15,14 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+// The suffixes of the transaction IDs that mark a run.
+const (
+	startMarker      = "-start"
+	completionMarker = "-end"
+)
+
+var errFileChanged = errors.New("the file changed during the import")
+
 // ImportOptions configures Import.
 type ImportOptions struct {
 	// Overwrite replaces existing rows. By default they are kept.
@@ -36,8 +44,11 @@ type importer struct {
 	*committer
 	options ImportOptions
 	runID   string
-	mutex   sync.Mutex
-	result  ImportResult
+	// isResumed is true if an earlier call started the run. Otherwise a duplicate outcome only means
+	// that the client had to send the batch twice.
+	isResumed bool
+	mutex     sync.Mutex
+	result    ImportResult
 }
 
 // Import stores the rows of source. The transaction ID of each batch is derived from the file's
@@ -45,7 +56,7 @@ type importer struct {
 // with Overwrite. Once an import has completed, another of the same file starts afresh.
 func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (ImportResult, error) {
 	i := &importer{committer: newCommitter(c), options: options}
-	if err := i.selectRunID(ctx, source); err != nil {
+	if err := i.startRun(ctx, source); err != nil {
 		return ImportResult{}, err
 	}
 	chunkCount := 0
@@ -62,26 +73,38 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 		err = errFileChanged
 	}
 	if err == nil {
-		_, err = i.commitBatch(ctx, 0, i.runID, nil)
+		err = i.commitMarker(ctx, completionMarker)
 	}
 	return i.result, err
 }
 
-var errFileChanged = errors.New("the file changed during the import")
-
-// selectRunID finds the first run of this import that has not completed. An empty transaction
-// named after the run marks its completion.
-func (i *importer) selectRunID(ctx context.Context, source *Source) error {
-	for runNumber := 0; ; runNumber++ {
+// startRun starts or resumes the first run of this import that has not completed. Two empty
+// transactions mark the start and the completion of a run.
+func (i *importer) startRun(ctx context.Context, source *Source) (err error) {
+	for runNumber, isComplete := 0, true; isComplete && err == nil; runNumber++ {
 		i.runID = fmt.Sprintf("import-%s-%d-%t-%d", source.digest, i.client.GetShardCount(), i.options.Overwrite, runNumber)
-		outcome, err := i.client.GetOutcome(ctx, i.tags[0]+i.runID)
-		if err == nil && outcome.Status == kv.StatusRefused {
-			err = &client.RefusedError{Reason: outcome.Refusal}
-		}
-		if err != nil || !outcome.Status.IsFinal() {
-			return err
-		}
+		isComplete, err = i.hasMarker(ctx, completionMarker)
 	}
+	if err == nil {
+		i.isResumed, err = i.hasMarker(ctx, startMarker)
+	}
+	if err != nil {
+		return err
+	}
+	return i.commitMarker(ctx, startMarker)
+}
+
+func (i *importer) hasMarker(ctx context.Context, marker string) (bool, error) {
+	outcome, err := i.client.GetOutcome(ctx, i.tags[0]+i.runID+marker)
+	if err == nil && outcome.Status == kv.StatusRefused {
+		err = &client.RefusedError{Reason: outcome.Refusal}
+	}
+	return outcome.Status.IsFinal(), err
+}
+
+func (i *importer) commitMarker(ctx context.Context, marker string) error {
+	_, err := i.commitBatch(ctx, 0, i.runID+marker, nil)
+	return err
 }
 
 func (i *importer) importChunk(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
@@ -135,7 +158,7 @@ func (i *importer) importBatch(ctx context.Context, shard keyspace.ShardID, batc
 		switch {
 		case err != nil:
 			return err
-		case outcome.Status == kv.StatusCommitted && outcome.IsDuplicate:
+		case outcome.Status == kv.StatusCommitted && outcome.IsDuplicate && i.isResumed:
 			i.addResult(ImportResult{ResumedCount: rowCount})
 			return nil
 		case outcome.Status == kv.StatusCommitted:

@@ -77,6 +77,12 @@ func (c *Credentials) GetRole(token string) wire.Role {
 // LoadClientCredentials reads the CA certificate and a token: the value of TokenVariable if it is
 // set, or else the token file of the highest role that is present.
 func (c *Config) LoadClientCredentials() (*Credentials, error) {
+	return c.LoadClientCredentialsWithToken("")
+}
+
+// LoadClientCredentialsWithToken is LoadClientCredentials, except that a token that is not empty
+// takes precedence.
+func (c *Config) LoadClientCredentialsWithToken(token string) (*Credentials, error) {
 	if !c.IsSecure() {
 		return &Credentials{isOpen: true}, nil
 	}
@@ -84,9 +90,10 @@ func (c *Config) LoadClientCredentials() (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	token, err := c.findClientToken()
-	if err != nil {
-		return nil, err
+	if token == "" {
+		if token, err = c.findClientToken(); err != nil {
+			return nil, err
+		}
 	}
 	return &Credentials{DialTLS: dialTLS, Token: token}, nil
 }

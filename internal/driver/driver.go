@@ -33,7 +33,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	if config.LoopCount < 0 || config.MaxQueuedBytes < 0 {
 		return nil, fmt.Errorf("LoopCount %d and MaxQueuedBytes %d must not be negative", config.LoopCount, config.MaxQueuedBytes)
 	}
-	credentials, err := cluster.LoadClientCredentials()
+	credentials, err := cluster.LoadClientCredentialsWithToken(config.Token)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 			ClusterID:     cluster.ClusterID.String(),
 			NodeAddresses: cluster.GetBinaryAddresses(),
 			DialTLS:       credentials.DialTLS,
-			Token:         cmp.Or(config.Token, credentials.Token),
+			Token:         credentials.Token,
 		})
 		if err != nil {
 			pool.Close()

@@ -24,7 +24,7 @@ const (
 	Never time.Duration = math.MaxInt64
 	// DefaultTimeout applies to a call whose Options.Timeout is 0.
 	DefaultTimeout = 10 * time.Second
-	// DefaultMaxQueuedBytes holds about 550,000 purchases.
+	// DefaultMaxQueuedBytes holds about 500,000 purchases.
 	DefaultMaxQueuedBytes = 192 << 20
 	// DefaultResendDelay exceeds the time that a request spends in a server queue during a burst.
 	DefaultResendDelay = 3 * time.Second

@@ -44,7 +44,8 @@ type Attempt struct {
 	// readIndexes maps a key to its index in record.Reads.
 	readIndexes map[string]int
 	// fetchErr is the error of a failed Fetch, which takes precedence over the argument of Finish.
-	fetchErr error
+	fetchErr    error
+	isAbandoned bool
 }
 
 // Transact runs an interactive transaction, and reruns it after each conflict with the priority of
@@ -82,6 +83,9 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 	}
 	t := a.transaction
 	t.session.fetchRows(t.scope, &t.reads, newKeys, wire.LockExclusive, func(rows []kv.Row, err error) {
+		if a.isAbandoned {
+			t.session.Release(&t.reads)
+		}
 		a.fetchErr = err
 		for index, row := range rows {
 			if key := newKeys[index]; !a.hasRead(key) {
@@ -152,5 +156,9 @@ func (a *Attempt) Finish(err error) {
 	}
 }
 
-// Abandon releases the attempt's locks and ends the transaction without calling Done.
-func (a *Attempt) Abandon() { a.transaction.session.Release(&a.transaction.reads) }
+// Abandon releases the attempt's locks, those of an unfinished Fetch included, and ends the
+// transaction without calling Done.
+func (a *Attempt) Abandon() {
+	a.isAbandoned = true
+	a.transaction.session.Release(&a.transaction.reads)
+}

@@ -94,6 +94,17 @@ func TestRefusedTransactReleasesLocks(t *testing.T) {
 	result.requireStatus(t, kv.StatusRefused, kv.RefusalOverloaded)
 }
 
+func TestAbandonedAttemptReleasesLockThatIsGrantedLater(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.Transact(Options{}, "id", TransactCall{Run: func(a *Attempt) {
+		a.Fetch([]string{"key"}, func([]kv.Row, error) {})
+		a.Abandon()
+	}})
+	fetch := h.takeRequest(wire.MethodFetch)
+	h.sendResponse(fetch, newFetchResponse(5, 1, 1))
+	requireEqual(t, "released owner", h.takeRequest(wire.MethodRelease).Owner, fetch.Owner)
+}
+
 func TestAttemptReadsItsWritesWithoutFetchingAgain(t *testing.T) {
 	h := newHarness(t, Config{})
 	var attempt *Attempt
