@@ -63,14 +63,14 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 
 	var shardRows, problemRows, keyRows, attemptRows []string
 	for _, shard := range overview.Shards {
-		row := fmt.Sprintf("%d\t%s", shard.ID, shard.State)
+		var states []string
 		for _, replica := range shard.Replicas {
-			row += "\t" + string(replica.State)
+			states = append(states, string(replica.State))
 			if replica.Reason != "" {
 				problemRows = append(problemRows, fmt.Sprintf("%s\t%s\t%s", replica.ID, replica.State, replica.Reason))
 			}
 		}
-		shardRows = append(shardRows, fmt.Sprintf("%s\t%.0f\t%.1f\t%d\t%d", row,
+		shardRows = append(shardRows, fmt.Sprintf("%d\t%s\t%s\t%.0f\t%.1f\t%d\t%d", shard.ID, shard.State, strings.Join(states, "\t"),
 			shard.Traffic.CommittedPerSecond, shard.Traffic.P99Millis, shard.QueuedCount, len(shard.UnreachableShards)))
 	}
 	for _, key := range overview.HotKeys {

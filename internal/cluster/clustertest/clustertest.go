@@ -22,20 +22,14 @@ const startTimeout = 2 * time.Minute
 // buildExecutable links the binary into the Go build cache, so that all test packages share one
 // copy and none has to delete it. go.mod lists cmd/puckett as a tool for this purpose.
 var buildExecutable = sync.OnceValues(func() (string, error) {
-	var path string
-	// The first call after a change links the binary in a temporary directory and stores it in the
-	// cache. The second one prints the path of the stored copy.
-	for range 2 {
-		var diagnostics strings.Builder
-		command := exec.Command("go", "tool", "-n", "puckett")
-		command.Stderr = &diagnostics
-		output, err := command.Output()
-		if err != nil {
-			return "", fmt.Errorf("build the puckett binary: %w\n%s", err, &diagnostics)
-		}
-		path = strings.TrimSpace(string(output))
+	var diagnostics strings.Builder
+	command := exec.Command("go", "tool", "-n", "puckett")
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("build the puckett binary: %w\n%s", err, &diagnostics)
 	}
-	return path, nil
+	return strings.TrimSpace(string(output)), nil
 })
 
 // GetExecutable returns the path of a puckett binary that is built from the current sources.

@@ -170,7 +170,7 @@ func (c *Client) commit(ctx context.Context, request []byte, wasUnknown bool) (k
 	for {
 		node := c.endpoints[c.nextIndex.Add(1)%uint64(len(c.endpoints))]
 		if node.slots.Acquire(ctx, 1) != nil {
-			return session.NewRefusedOutcome(kv.RefusalTimeout, wasUnknown), nil
+			return session.NewRefusedOutcome(kv.RefusalTimeout, wasUnknown), nil //nolint:nilerr // A timeout is a status.
 		}
 		response, err := node.sendCommit(ctx, request)
 		node.slots.Release(1)
