@@ -20,7 +20,11 @@ func (n *node) maintain(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		runtime.GOMAXPROCS(scaler.chooseCount(n.getUptime(), readCPUTime()))
+		processorCount := scaler.chooseCount(n.getUptime(), readCPUTime())
+		if loop, err := n.getLoop(); err == nil && loop.transport.HasRelay() {
+			processorCount++
+		}
+		runtime.GOMAXPROCS(processorCount)
 		if reloaded := cluster.Reload(); reloaded != cluster {
 			cluster = reloaded
 			n.setPeerAddresses(cluster.GetBinaryAddresses())

@@ -3,8 +3,6 @@ package transport
 import (
 	"cmp"
 	"fmt"
-	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +39,10 @@ func (t *Transport) startRelay() (*relay, error) {
 	return r, nil
 }
 
+// HasRelay reports whether this process runs a relay. A busy relay occupies one P, so the process
+// needs a higher GOMAXPROCS. Any goroutine may call it.
+func (t *Transport) HasRelay() bool { return t.getRelay() != nil }
+
 func (t *Transport) getRelay() *relay {
 	t.relayMutex.Lock()
 	defer t.relayMutex.Unlock()
@@ -49,8 +51,6 @@ func (t *Transport) getRelay() *relay {
 
 func (r *relay) run() {
 	defer close(r.stopped)
-	addProcessors(1) // a busy relay keeps its P during its short waits
-	defer addProcessors(-1)
 	e := r.endpoint
 	interval := cmp.Or(e.config.Options.RelayInterval, defaultRelayInterval)
 	for !r.isStopping.Load() {
@@ -64,14 +64,6 @@ func (r *relay) run() {
 		r.forwardedCount = 0
 		e.wait(nextCycleTime-readClock(), scopeLocal)
 	}
-}
-
-var processorMutex sync.Mutex
-
-func addProcessors(delta int) {
-	processorMutex.Lock()
-	defer processorMutex.Unlock()
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + delta)
 }
 
 // stop waits until the relay's goroutine has exited.
