@@ -49,7 +49,7 @@ func (l *eventLoop) getStatus() admin.Status {
 		Storage:   l.store.GetStatistics(),
 		Log:       l.log.GetStatistics(),
 		Transport: l.transport.GetStatistics(),
-		Loop:      admin.Loop{Iterations: l.pacer.iteration - 1, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace},
+		Loop:      admin.Loop{Iterations: l.pacer.iterations, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace},
 	}
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -13,12 +12,10 @@ import (
 )
 
 const (
-	// MinProcessorCount is the usual GOMAXPROCS of a node: one processor for the event loop, which
+	// minProcessorCount is the usual GOMAXPROCS of a node: one processor for the event loop, which
 	// keeps it during short waits, and one for all else. Each further one costs CPU time in every
 	// wake-up and every garbage collection. See journal/event-loop.md.
-	MinProcessorCount = 2
-	// gcPercent suits a small heap: the rows are outside it.
-	gcPercent = 200
+	minProcessorCount = 2
 
 	// The processors beyond the event loop's are multiplied when they are busier than
 	// highUtilization, and halved when they are less busy than lowUtilization.
@@ -26,14 +23,11 @@ const (
 	processorGrowthFactor           = 3
 )
 
-// configureRuntime applies the settings of a node. GOGC in the environment takes precedence, and
-// GOMAXPROCS there replaces MinProcessorCount.
+// configureRuntime sets the initial processor count, unless the environment does. The garbage
+// collector keeps its defaults: the rows are outside the heap, so a cycle is short.
 func configureRuntime() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(MinProcessorCount)
+		runtime.GOMAXPROCS(minProcessorCount)
 	}
 }
 

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/wire"
+)
+
+const testShardCount = 64
+
+// simulateTraffic delivers one message of kind in every 50 us, from senderCount shards in turn, for
+// 200 ms from start. It returns the last pause.
+func simulateTraffic(p *pacer, start time.Duration, kind wire.Kind, senderCount int) (pause time.Duration) {
+	var nextStart time.Duration
+	for index := range 4000 {
+		now := start + time.Duration(index)*50*time.Microsecond
+		p.recordMessage(wire.GetNodeAddress(keyspace.ShardID(index%senderCount), 0), []byte{byte(kind)})
+		if now >= nextStart {
+			nextStart = p.endIteration(now)
+			pause = nextStart - now
+		}
+	}
+	return pause
+}
+
+func TestPaceFollowsFanIn(t *testing.T) {
+	options := LoopOptions{MaxPace: 3 * time.Millisecond, PacePerShard: 100 * time.Microsecond}
+	p := newPacer(options, testShardCount)
+	for index, c := range []struct {
+		name          string
+		kind          wire.Kind
+		senderCount   int
+		expectedPause time.Duration
+	}{
+		{"many messages from few shards", wire.FirstShardKind, unpacedShardCount, 0},
+		{"ten further shards", wire.FirstShardKind, unpacedShardCount + 10, time.Millisecond},
+		{"all shards", wire.FirstShardKind, testShardCount, options.MaxPace},
+		{"a follower's traffic", wire.FirstGroupKind, testShardCount, 0},
+	} {
+		if pause := simulateTraffic(&p, time.Duration(index)*time.Second, c.kind, c.senderCount); pause != c.expectedPause {
+			t.Errorf("%s: pause %v, expected %v", c.name, pause, c.expectedPause)
+		}
+	}
+}
+
+func TestDisabledPacerNeverPauses(t *testing.T) {
+	p := newPacer(LoopOptions{DisablePacing: true}, testShardCount)
+	if simulateTraffic(&p, 0, wire.FirstShardKind, testShardCount); p.pacedIterations != 0 {
+		t.Errorf("%d paced iterations, expected 0", p.pacedIterations)
+	}
+}
