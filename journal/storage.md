@@ -1,0 +1,109 @@
+# Storage: sorted checkpoints and resident counters
+
+## Problem
+
+At 250,000 purchases a second, the whole machine has 128 us of CPU for each purchase, and a node has
+170 MB. Pebble's ordinary write path would take more than half of that CPU. The target for storage was
+12 us on all three replicas together, background work included. Data must still be able to exceed memory.
+
+## Method
+
+`BenchmarkPurchase` in `internal/storage` runs one of 48 shards: three stores with 790,000 counters, log
+entries of 20 purchases, reads on the leader only. It reports process CPU time, so checkpoints and
+compactions count, and so does the generator. 312,000 purchases are one minute at 250,000 a second, and
+2,000,000 are 15 minutes at 100,000. It does not count compaction that is still owed at its end. The
+machine (32 AMD EPYC vCPUs) had other work on it, so compare figures only within one table.
+
+## Memtable against sorted checkpoints
+
+Three alternating runs of 312,000 purchases:
+
+| design | CPU us a purchase | table bytes written a purchase and replica |
+|---|---|--:|
+| Pebble batches, 16 MB memtable, Bloom filters, 100 MB cache (`Purchase/memtable`) | 80.4, 74.9, 72.5 | 373 |
+| hash-indexed buffer, one ingested table a checkpoint, resident counters (`Purchase/buffered`) | 6.6, 7.5, 8.4 | 101 |
+
+The memtable variant stays in the benchmark. It is not a production switch, because it won nothing that
+this workload needs. What the chosen design pays:
+
+- A lookup that reaches Pebble costs 40 to 70 us with 5 to 7 tables, and more with more. Each checkpoint
+  adds a table to read until the next compaction. Refunds and duplicate requests pay this.
+- A one-row scan costs 0.2 ms, for a seek in every table and every sorted run.
+
+## Each change by itself
+
+312,000 purchases, CPU us a purchase. Each row adds to the one above. Commit 7636115 is the first version.
+
+| change | three runs |
+|---|---|
+| first version, columnar tables | 16.7, 16.9, 14.9 |
+| row-oriented tables (also 8% smaller) | 14.9, 15.1, 14.4 |
+| the same, measured again beside the next three | 15.1, 15.4, 14.0 |
+| queue 16 writes and prefetch their filter block, index slot and cache bucket | 13.6, 12.7, 11.9 |
+| prefetch the next record of each run in the merge | 11.2, 11.0, 11.2 |
+| radix sort on 8-byte key abbreviations instead of `slices.SortFunc` | 10.5, 8.7, 9.4 |
+
+A cache miss costs about 160 ns here, and a write had four. That is why a 12-line assembly function for
+`PREFETCHT0` exists.
+
+Tried without gain:
+
+| change | three runs | against |
+|---|---|---|
+| MinLZ instead of Snappy | 14.0, 14.6, 15.3 | 14.9, 15.1, 14.4 |
+| no compression (195 bytes a purchase instead of 102: 53 GB for 90 million) | 13.9, 13.8, 15.0 | 14.9, 15.1, 14.4 |
+| 4 KiB blocks (disk lookup 50 us instead of 55, full scan 25% slower), 624,000 purchases | 7.8, 7.8, 7.7 | 8.2, 7.2, 7.8 |
+| prefetch 3 lines of a cache bucket instead of 5, 624,000 purchases | 7.9, 7.5, 7.8 | 7.8, 7.8, 7.7 |
+
+## Structure
+
+The starting idea was one hash table for both dirty and clean rows, with arenas and eviction. It was not
+built. Two separate structures are simpler, and the prefetch queue hides the extra miss:
+
+- The **write buffer** is append-only, so a checkpoint freezes it by exchanging two pointers.
+- The **row cache** never holds the only copy of a row, so it needs no allocator and no dirty state. Rows
+  sit inline in 512-byte buckets. With 44 MiB, 86 of 790,000 counters were evicted.
+
+The starting idea also sorted the dirty rows in the background. But scans need them in order too, and the
+first scan of a full buffer would have sorted 260,000 rows on the event loop. So every 4,096 new records
+are sorted at once, while they are in the CPU cache (0.2 ms), and scans and checkpoints share one merge.
+
+There is one Bloom filter for all keys, and Pebble's are off. This was reasoned, not measured by itself:
+they need the same bits in the block cache, and a lookup still visits each table. The filter has a fixed
+size, so it degrades as rows pile up. `docs/storage-format.md` has the sizing rule.
+
+The warm-up after a restart races with writes. It needs no versions: until it ends, the loop's filter holds
+exactly the keys written since it began, so a row that the filter may contain is skipped.
+
+## Compaction
+
+Rewriting a row costs about as much as checkpointing it, so the lever is how seldom that happens. In the
+first version, with compaction after 6 to 10 checkpoints, 2,000,000 purchases cost 21.4 us each, and writing
+compaction output was 23% of the profile. With 9 to 14 and the changes above they cost 8.8, 9.2 and 9.4 us,
+and wrote 101 to 135 bytes each. One run of 6,000,000, at a load average of 20 to 34, cost 17.7 us and
+wrote 204 bytes each. So the 12 us target holds for the 15-minute run, but not for hours at the full rate.
+Tiered compaction would help there, and Pebble has none.
+
+Every checkpoint adds a sublevel, however small it is. A 30 s checkpoint timer would make an almost idle node
+rewrite its base level every few minutes, so the timer is 5 minutes.
+
+## Wrong guess: huge pages are free
+
+Timing each `Put` showed pauses of 8 to 15 ms, and one of 265 ms when the row cache grew. This virtual
+machine returns free memory to its host, so touching 64 MB of fresh huge pages takes 186 to 304 ms, against
+2 ms for pages freed a moment earlier. A goroutine now populates the buffers and the cache's next size ahead of
+their use. In two runs of 312,000 purchases the longest `Put` was then 0.6 and 8 ms (15 before), and the longest
+start or completion of a checkpoint 0.4 ms. A load at a million rows a second still outruns it (13 and 109 ms).
+
+Other pauses of the loop: a digest copies the buffers (23 to 32 ms when both are full), a snapshot chunk of
+256 KiB takes 2 ms, and installing a snapshot 2 to 59 ms. `Open` takes 8 to 13 ms, and the warm-up of 1.4
+million rows 1.3 s, with about 1 s of CPU.
+
+## What the tests found
+
+- Pebble does not mark a truncated table, a lost format marker or a damaged options file as corruption, so a
+  node would have refused to start instead of rejoining. `TestDamageIsNeverAnAbsentRow` found it.
+- Every `pebble.Open` writes the manifest on a background goroutine, where a full disk can only panic.
+  Recovering inside `Open` did not work for that reason. `Open` now writes a probe file first.
+- The first version of that probe created the directory without a sync. Pebble then no longer synced its parent,
+  and a power loss dropped the whole store. `TestCrashAtEveryFileOperation` caught it before the commit.
