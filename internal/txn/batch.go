@@ -92,28 +92,9 @@ func (l *leader) logRow(entry *lock.Entry) {
 
 // sendAfterBatch sends payload once the open batch is applied, and proposes that within delay.
 func (l *leader) sendAfterBatch(to wire.Address, payload []byte, delay time.Duration) {
-	l.log.open.addMessage(to, payload)
+	open := l.log.open
+	open.messages = codec.AppendBytes(codec.AppendUint(open.messages, uint64(to)), payload)
 	l.scheduleBatch(delay)
-}
-
-func (b *batch) addMessage(to wire.Address, payload []byte) {
-	b.messages = codec.AppendBytes(codec.AppendUint(b.messages, uint64(to)), payload)
-}
-
-// answerDecision sends the response to t once the batch with this sequence number is applied.
-func (l *leader) answerDecision(t *transaction, response *wire.Response, sequence uint64) {
-	l.scheduleBatch(0)
-	if l.log.isApplied(sequence) {
-		l.sendResponse(t.caller, response)
-		l.commitLatency.Record(l.now - t.arrivalTime)
-		return
-	}
-	b := l.log.open
-	if distance := int(b.sequence - sequence); distance > 0 {
-		b = l.log.sealed[len(l.log.sealed)-distance]
-	}
-	b.addMessage(t.client, l.encodeResponse(t.caller, response))
-	b.arrivalTimes = append(b.arrivalTimes, t.arrivalTime)
 }
 
 // sealIfFull closes a large open batch. It is called only between transactions, because the rows

@@ -101,7 +101,6 @@ func (t *transaction) sendPrepares() bool {
 	}
 	t.hasSentPrepares, t.prepareTime = true, l.now
 	t.isPinned = t.isPinned || t.locks.NeedsHotKey()
-	t.stageIfEligible()
 	for index := range t.participants {
 		if p := &t.participants[index]; t.needsVote(p) {
 			p.state = participantAsked
@@ -125,10 +124,6 @@ func (l *leader) handleVote(from wire.Address, id attemptID, r *codec.Reader) {
 	}
 	l.noteReply(from)
 	t := l.transactions[id]
-	if recovery := l.recoveries[id]; recovery != nil {
-		l.countRecoveryVote(id, recovery, from.GetShard(), &v)
-		return
-	}
 	if t == nil {
 		if v.kind == votePrepared {
 			l.handleQuery(from, id, false)
@@ -157,11 +152,10 @@ func (t *transaction) countVote(p *participant, v *vote) {
 	case voteRedirect:
 		t.leader.counters.Redirects++
 		t.abortAttempt(false)
-		t.revealAbort(t.client, t.leader.encodeResponse(t.caller, &wire.Response{Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: p.shard}))
+		t.leader.sendResponse(t.caller, &wire.Response{Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: p.shard})
 		t.finish()
 	default:
 		t.leader.advanceClock(v.timestamp)
-		t.staging.highestVote = max(t.staging.highestVote, v.timestamp)
 		if v.kind == votePrepared {
 			p.state = participantPrepared
 			t.holdsOutcomeRow = t.holdsOutcomeRow || p.shard == t.outcomeShard
@@ -189,13 +183,7 @@ func (t *transaction) hashRequest() uint64 {
 // decide logs the outcome together with the coordinator's own writes, and releases its locks.
 func (t *transaction) decide() {
 	l := t.leader
-	timestamp, answerBatch := l.takeTimestamp(), l.log.open.sequence
-	if t.isStaged() {
-		l.logRecord(recordForgetPrepare, t.id, nil)
-		if t.failure.Reason == kv.FailureNone {
-			timestamp, answerBatch = t.staging.highestVote+1, t.staging.batch
-		}
-	}
+	timestamp := l.takeTimestamp()
 	response := wire.Response{Outcome: kv.Outcome{Timestamp: timestamp, AttemptCount: t.attemptCount, Failure: t.failure}}
 	outcome := &response.Outcome
 	switch {
@@ -224,14 +212,9 @@ func (t *transaction) decide() {
 		timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted,
 		outcome: wire.AppendOutcome(make([]byte, 0, typicalOutcomeBytes), outcome),
 	}
-	l.answerDecision(t, &response, answerBatch)
-	l.shardScratch = l.shardScratch[:0]
-	for _, p := range t.participants {
-		if p.state == participantPrepared {
-			l.shardScratch = append(l.shardScratch, p.shard)
-		}
-	}
-	l.recordDecision(t.id, &ruling, l.shardScratch, t.outcomeShard)
+	l.respondAfterBatch(t.caller, &response)
+	l.log.open.arrivalTimes = append(l.log.open.arrivalTimes, t.arrivalTime)
+	l.recordDecision(t, &ruling)
 	l.finishHolder(&t.locks, &ruling, true)
 	delete(l.transactions, t.id)
 	t.finish()
@@ -257,7 +240,7 @@ func (t *transaction) refuse(reason kv.RefusalReason) {
 		t.leader.counters.Conflicts++
 	}
 	t.abortAttempt(true)
-	t.revealAbort(t.client, t.leader.encodeRefusal(t.caller, reason, t.attemptCount))
+	t.leader.sendRefusal(t.caller, reason, t.attemptCount)
 	t.finish()
 }
 
@@ -265,9 +248,6 @@ func (t *transaction) refuse(reason kv.RefusalReason) {
 // is presumed aborted.
 func (t *transaction) abortAttempt(isLastAttempt bool) {
 	l := t.leader
-	if t.isStaged() {
-		l.logRecord(recordForgetPrepare, t.id, nil)
-	}
 	t.abortParticipants(isLastAttempt)
 	if isLastAttempt && t.hasReads() && !t.hasSentPrepares {
 		l.releaseAdvisoryLocks(t.owner)
@@ -287,20 +267,11 @@ func (t *transaction) abortParticipant(p *participant, isLastAttempt bool) {
 	// A prepare ends the advisory locks on its shard. Without one the abort does.
 	endsAdvisoryLocks := isLastAttempt && p.state != participantPrepared && p.state != participantFinished && t.hasReadsOn(p.shard)
 	if endsAdvisoryLocks {
-		t.revealAbort(l.peers[p.shard].leader, wire.AppendOwner(l.beginMessage(kindAbort, t.id), t.owner))
+		l.sendMessage(l.peers[p.shard].leader, wire.AppendOwner(l.beginMessage(kindAbort, t.id), t.owner))
 	} else if p.state != participantIdle && p.state != participantFinished {
-		t.revealAbort(l.peers[p.shard].leader, l.beginMessage(kindAbort, t.id))
+		l.sendMessage(l.peers[p.shard].leader, l.beginMessage(kindAbort, t.id))
 	}
 	p.state = participantIdle
-}
-
-// revealAbort sends a message which implies that the transaction's attempts so far never commit.
-func (t *transaction) revealAbort(to wire.Address, message []byte) {
-	if t.hasStaged {
-		t.leader.sendAfterBatch(to, message, 0)
-	} else {
-		t.leader.sendMessage(to, message)
-	}
 }
 
 func (t *transaction) finish() {

@@ -19,29 +19,30 @@ type decision struct {
 	startTime, sendTime time.Duration
 }
 
-// recordDecision logs the ruling for the prepared participants, and sends it once it is durable.
-func (l *leader) recordDecision(id attemptID, ruling *ruling, participants []keyspace.ShardID, outcomeShard keyspace.ShardID) {
-	if len(participants) == 0 {
+// recordDecision logs the ruling for the prepared participants of t, and sends it once it is durable.
+func (l *leader) recordDecision(t *transaction, ruling *ruling) {
+	d := l.decisionPool.Get()
+	*d = decision{ruling: *ruling, pendingShards: d.pendingShards[:0], batch: l.log.open.sequence, startTime: l.now, sendTime: l.now}
+	for _, p := range t.participants {
+		if p.state == participantPrepared {
+			d.pendingShards = append(d.pendingShards, p.shard)
+			l.scratch = ruling.append(l.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
+			l.sendAfterBatch(l.peers[p.shard].leader, l.scratch, 0)
+		}
+	}
+	if len(d.pendingShards) == 0 {
+		l.decisionPool.Put(d)
 		return
 	}
-	d := l.decisionPool.Get()
-	*d = decision{
-		ruling: *ruling, pendingShards: append(d.pendingShards[:0], participants...),
-		batch: l.log.open.sequence, startTime: l.now, sendTime: l.now,
-	}
-	for _, shard := range participants {
-		l.scratch = ruling.append(l.beginMessage(kindDecision, id), shard == outcomeShard)
-		l.sendAfterBatch(l.peers[shard].leader, l.scratch, 0)
-	}
-	if outcomeShard == l.shard {
+	if t.outcomeShard == l.shard {
 		d.ruling.outcome = nil
 	}
 	l.scratch = d.ruling.append(l.scratch[:0], true)
 	for _, shard := range d.pendingShards {
 		l.scratch = codec.AppendUint(l.scratch, uint64(shard))
 	}
-	l.logRecord(recordDecision, id, l.scratch)
-	l.decisions[id] = d
+	l.logRecord(recordDecision, t.id, l.scratch)
+	l.decisions[t.id] = d
 }
 
 func (l *leader) restoreDecision(id attemptID, body []byte) {
@@ -88,11 +89,8 @@ func (l *leader) handleQuery(from wire.Address, id attemptID, isWound bool) {
 		if isWound {
 			t.HandleWound()
 		}
-	case l.recoveries[id] != nil:
-		l.sendMessage(from, append(l.beginMessage(kindDoubt, id), byte(l.parts[id].locks.GetDoubt())))
 	case d == nil:
-		// The batch may remove the attempt's staging record.
-		l.sendAfterBatch(from, l.beginMessage(kindAbort, id), 0)
+		l.sendMessage(from, l.beginMessage(kindAbort, id))
 	case l.log.isApplied(d.batch):
 		l.sendDecision(from, id, d)
 	}

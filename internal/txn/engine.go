@@ -61,9 +61,6 @@ type Options struct {
 	// read-then-write rate on one row. Turn it on if most such transactions are rejected
 	// (journal/hot-keys.md).
 	DisableEarlyHandoff bool `yaml:"disable_early_handoff"`
-	// OneRoundCommit answers a transaction without reads after one durable round instead of two.
-	// See journal/one-round-commit.md.
-	OneRoundCommit bool `yaml:"one_round_commit"`
 }
 
 // Config identifies the replica.

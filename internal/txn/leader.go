@@ -1,11 +1,9 @@
 package txn
 
 import (
-	"maps"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/codec"
-	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/lock"
 	"github.com/puckett-rail/puckett/internal/pool"
 	"github.com/puckett-rail/puckett/internal/wire"
@@ -33,10 +31,7 @@ type leader struct {
 	transactions map[attemptID]*transaction
 	decisions    map[attemptID]*decision
 	// parts are the waiting and prepared attempts of other coordinators.
-	parts      map[attemptID]*part
-	recoveries map[attemptID]*recovery
-	// fences is replicatedState.fences with the unapplied changes.
-	fences map[keyspace.ShardID]uint64
+	parts map[attemptID]*part
 
 	fetches      []*fetch
 	ownerFetches map[wire.Owner][]*fetch
@@ -51,7 +46,6 @@ type leader struct {
 	decisionPool    pool.Pool[decision]
 	partPool        pool.Pool[part]
 	response        wire.Response
-	shardScratch    []keyspace.ShardID
 	rowScratch      []byte
 }
 
@@ -60,7 +54,6 @@ func newLeader(e *Engine) *leader {
 	l := &leader{
 		Engine: e, clock: e.state.clock, transactions: map[attemptID]*transaction{}, decisions: map[attemptID]*decision{},
 		parts: map[attemptID]*part{}, ownerFetches: map[wire.Owner][]*fetch{},
-		recoveries: map[attemptID]*recovery{}, fences: maps.Clone(e.state.fences),
 	}
 	l.locks = lock.NewTable(e.term, l.loadRow)
 	l.log.openBatch(1)
@@ -68,11 +61,7 @@ func newLeader(e *Engine) *leader {
 		e.peers[index].isProbed = false
 	}
 	for _, id := range getSortedAttempts(e.state.prepares) {
-		if id.getShard() == e.shard {
-			l.restoreStaging(id, e.state.prepares[id])
-		} else {
-			l.restorePart(id, e.state.prepares[id])
-		}
+		l.restorePart(id, e.state.prepares[id])
 	}
 	for _, id := range getSortedAttempts(e.state.decisions) {
 		l.restoreDecision(id, e.state.decisions[id])
@@ -139,12 +128,8 @@ func (l *leader) stepDown() {
 		l.sendNotLeader(t.caller)
 	}
 	for _, id := range getSortedAttempts(l.transactions) {
-		if t := l.transactions[id]; t.hasStaged {
-			l.sendUnknown(t.caller)
-		} else {
-			t.abortParticipants(true)
-			l.sendNotLeader(t.caller)
-		}
+		l.transactions[id].abortParticipants(true)
+		l.sendNotLeader(l.transactions[id].caller)
 	}
 	for _, f := range l.fetches {
 		if f.locks.IsWaiting() {
@@ -169,7 +154,7 @@ func (l *leader) retractAnswer(to wire.Address, payload []byte) {
 	}
 	c := caller{client: to, requestID: response.ID, method: response.Method}
 	if c.method == wire.MethodCommit || c.method == wire.MethodResolve {
-		l.sendUnknown(c)
+		l.sendResponse(c, &wire.Response{Code: wire.CodeUnknown, Leader: l.leaderReplica, Term: l.term})
 	} else {
 		l.sendNotLeader(c)
 	}

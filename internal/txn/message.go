@@ -26,10 +26,6 @@ const (
 	// kindQuery asks for the fate of an attempt, and kindWound also says that an older request waits for it.
 	kindQuery
 	kindWound
-	// kindInquiry has the term of a coordinator that recovers a staged attempt. A vote answers it.
-	kindInquiry
-	// kindDoubt answers a query about such an attempt, with the refusal that its locks should cause.
-	kindDoubt
 )
 
 type voteKind uint8
@@ -44,8 +40,6 @@ const (
 	voteRefused
 	// voteRedirect asks to coordinate, because the attempt needs a hot key.
 	voteRedirect
-	// voteAbsent answers an inquiry: the attempt is not prepared, and never will be.
-	voteAbsent
 	// voteBlocked is not final: the prepare is in a wait queue.
 	voteBlocked
 )
@@ -142,7 +136,7 @@ func (e *Engine) handleShardMessage(from wire.Address, payload []byte) {
 func (l *leader) handleAttemptMessage(from wire.Address, kind wire.Kind, r *codec.Reader) {
 	id := readAttemptID(r)
 	coordinator := l.shard
-	if kind == kindPrepare || kind == kindDecision || kind == kindAbort || kind >= kindInquiry {
+	if kind == kindPrepare || kind == kindDecision || kind == kindAbort {
 		coordinator = from.GetShard()
 	}
 	if id.getShard() != coordinator {
@@ -162,12 +156,6 @@ func (l *leader) handleAttemptMessage(from wire.Address, kind wire.Kind, r *code
 		l.handleAcknowledge(from, id)
 	case kindQuery, kindWound:
 		l.handleQuery(from, id, kind == kindWound)
-	case kindInquiry:
-		l.handleInquiry(from, id, r)
-	case kindDoubt:
-		if doubt, p := kv.RefusalReason(r.ReadUint8()), l.parts[id]; p != nil {
-			p.reportedDoubt = doubt
-		}
 	default:
 		r.Fail()
 	}

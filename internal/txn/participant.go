@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/codec"
-	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/lock"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -19,9 +18,7 @@ type part struct {
 	// share is the encoded request, which the prepare record repeats.
 	share []byte
 	// coordinator sent the prepare, and is the only node that can count the vote.
-	coordinator wire.Address
-	// reportedDoubt is the content of the last kindDoubt.
-	reportedDoubt        kv.RefusalReason
+	coordinator          wire.Address
 	voteTimestamp        uint64
 	startTime, queryTime time.Duration
 	locks                lock.Request
@@ -30,7 +27,6 @@ type part struct {
 func (l *leader) newPart(id attemptID, share []byte) (p *part, isPinned bool, err error) {
 	p = l.partPool.Get()
 	p.leader, p.id, p.share, p.startTime, p.queryTime = l, id, share, l.now, l.now
-	p.reportedDoubt = kv.RefusalNone
 	p.locks.Reset()
 	p.locks.Handler, p.locks.Tiebreak = p, [2]uint64{id.origin, id.sequence}
 	r := codec.NewReader(share)
@@ -45,9 +41,6 @@ func (l *leader) newPart(id attemptID, share []byte) (p *part, isPinned bool, er
 
 func (l *leader) handlePrepare(from wire.Address, id attemptID, r *codec.Reader) {
 	coordinatorClock, share := r.ReadUint(), r.ReadRest()
-	if id.getTerm() < l.fences[id.getShard()] {
-		return
-	}
 	l.noteLeader(from, id.getTerm())
 	if p := l.parts[id]; p != nil {
 		p.coordinator = from
@@ -145,12 +138,6 @@ func (p *part) abort() {
 	p.remove()
 }
 
-func (p *part) applyRuling(ruling *ruling) {
-	p.leader.logRecord(recordForgetPrepare, p.id, nil)
-	p.leader.finishHolder(&p.locks, ruling, false)
-	p.remove()
-}
-
 func (p *part) remove() {
 	delete(p.leader.parts, p.id)
 	if cap(p.locks.Steps)+cap(p.locks.Reads) <= maxPooledStepCount {
@@ -161,16 +148,11 @@ func (p *part) remove() {
 func (l *leader) restorePart(id attemptID, body []byte) {
 	r := codec.NewReader(body)
 	voteTimestamp, failure := r.ReadUint(), wire.ReadFailure(&r)
-	l.restoreHolder(id, &r, voteTimestamp, failure)
-}
-
-// restoreHolder locks the share that ends a prepare or staging record.
-func (l *leader) restoreHolder(id attemptID, r *codec.Reader, voteTimestamp uint64, failure kv.Failure) {
 	p, _, err := l.newPart(id, r.ReadRest())
 	if err != nil {
 		r.Fail()
 	}
-	mustFinish(r, "prepare", id)
+	mustFinish(&r, "prepare", id)
 	p.voteTimestamp, p.locks.Failure = voteTimestamp, failure
 	p.startTime, p.queryTime = l.now-overdueAge, l.now-resendInterval
 	l.locks.Restore(&p.locks)
@@ -188,7 +170,9 @@ func (l *leader) handleDecision(from wire.Address, id attemptID, r *codec.Reader
 		// timestamp, so only a vote that the decision did not count can be above that.
 		p.abort()
 	default:
-		p.applyRuling(&ruling)
+		l.logRecord(recordForgetPrepare, id, nil)
+		l.finishHolder(&p.locks, &ruling, false)
+		p.remove()
 	}
 	// Even for an unknown attempt the acknowledgement waits for a batch: this leader may have been
 	// deposed, or may have applied the decision only in memory.
@@ -211,12 +195,14 @@ func (l *leader) handleAbort(id attemptID, r *codec.Reader) {
 func (l *leader) sweepParts() {
 	for _, id := range selectAttempts(l.parts, func(p *part) bool { return l.now-p.startTime >= overdueAge }) {
 		p, coordinator := l.parts[id], &l.peers[id.getShard()]
-		if recovery := l.recoveries[id]; recovery != nil {
-			l.sweepRecovery(p, recovery)
-			continue
-		}
 		l.watchShard(id.getShard(), p.startTime)
-		doubt := max(l.getDoubt(id.getShard()), p.reportedDoubt)
+		doubt := coordinator.getRefusal(l.now)
+		if doubt == kv.RefusalUnreachable {
+			doubt = kv.RefusalInDoubt
+		}
+		if l.config.Options.DisableInDoubtRefusal {
+			doubt = kv.RefusalNone
+		}
 		switch {
 		case p.locks.IsHolding():
 			l.locks.SetDoubt(&p.locks, doubt)
@@ -228,17 +214,5 @@ func (l *leader) sweepParts() {
 		if coordinator.isResendDue(l.now, p.queryTime) {
 			p.sendQuery()
 		}
-	}
-}
-
-// getDoubt returns the refusal caused by a holder that cannot finish without shard.
-func (l *leader) getDoubt(shard keyspace.ShardID) kv.RefusalReason {
-	switch refusal := l.peers[shard].getRefusal(l.now); {
-	case l.config.Options.DisableInDoubtRefusal:
-		return kv.RefusalNone
-	case refusal == kv.RefusalUnreachable:
-		return kv.RefusalInDoubt
-	default:
-		return refusal
 	}
 }

@@ -36,18 +36,10 @@ func (e *Engine) sendNotLeader(c caller) {
 	e.sendResponse(c, &wire.Response{Code: wire.CodeNotLeader, Leader: e.leaderReplica, Term: e.term})
 }
 
-func (e *Engine) sendUnknown(c caller) {
-	e.sendResponse(c, &wire.Response{Code: wire.CodeUnknown, Leader: e.leaderReplica, Term: e.term})
-}
-
-func (e *Engine) encodeRefusal(c caller, reason kv.RefusalReason, attemptCount int) []byte {
+func (e *Engine) sendRefusal(c caller, reason kv.RefusalReason, attemptCount int) {
 	e.counters.Refused++
 	outcome := kv.Outcome{Status: kv.StatusRefused, Refusal: reason, AttemptCount: attemptCount}
-	return e.encodeResponse(c, &wire.Response{Code: wire.CodeRefused, Outcome: outcome})
-}
-
-func (e *Engine) sendRefusal(c caller, reason kv.RefusalReason, attemptCount int) {
-	e.sender.Send(c.client, e.encodeRefusal(c, reason, attemptCount))
+	e.sendResponse(c, &wire.Response{Code: wire.CodeRefused, Outcome: outcome})
 }
 
 func (e *Engine) sendInvalid(c caller, err error) {

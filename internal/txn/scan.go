@@ -34,12 +34,10 @@ func (l *leader) submitPage(c caller, request *wire.Request, mustObserve func(*p
 		l.sendRefusal(c, kv.RefusalOverloaded, 0)
 		return
 	}
-	// A staged attempt commits at a timestamp that can be below the clock.
-	staged := selectAttempts(l.transactions, func(t *transaction) bool { return t.isStaged() && t.staging.ownVote <= request.BackupTimestamp })
 	l.waitingPages = append(l.waitingPages, &pageRequest{
 		caller: c, prefix: request.Prefix, startAfter: request.StartAfter, limit: request.Limit,
 		backupTimestamp: request.BackupTimestamp, deadline: l.now + request.Timeout,
-		writers: append(staged, selectAttempts(l.parts, func(p *part) bool { return p.locks.IsHolding() && mustObserve(p) })...),
+		writers: selectAttempts(l.parts, func(p *part) bool { return p.locks.IsHolding() && mustObserve(p) }),
 	})
 }
 
@@ -60,7 +58,7 @@ func (l *leader) advancePages() {
 			if p != nil {
 				refusal = max(refusal, p.locks.GetDoubt())
 			}
-			return p == nil && l.transactions[id] == nil
+			return p == nil
 		})
 		switch {
 		case len(page.writers) == 0:

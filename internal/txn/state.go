@@ -74,8 +74,6 @@ const (
 	// recordForgetPrepare and recordForgetDecision have an attemptID.
 	recordForgetPrepare
 	recordForgetDecision
-	// recordFence has an attemptID whose shard and term are an element of replicatedState.fences.
-	recordFence
 )
 
 func appendBatchHeader(buffer []byte, term, sequence, clock uint64) []byte {
@@ -96,12 +94,10 @@ type replicatedState struct {
 	clock     uint64
 	prepares  map[attemptID][]byte
 	decisions map[attemptID][]byte
-	// fences has, for some coordinator shards, the lowest term whose prepares are accepted.
-	fences map[keyspace.ShardID]uint64
 }
 
 func newReplicatedState() replicatedState {
-	return replicatedState{prepares: map[attemptID][]byte{}, decisions: map[attemptID][]byte{}, fences: map[keyspace.ShardID]uint64{}}
+	return replicatedState{prepares: map[attemptID][]byte{}, decisions: map[attemptID][]byte{}}
 }
 
 // applyBatch applies the records of data. With nil rows, a row record is an error.
@@ -125,9 +121,6 @@ func (s *replicatedState) applyBatch(data []byte, rows RowStore) (term, sequence
 			delete(s.prepares, readAttemptID(&r))
 		case kind == recordForgetDecision:
 			delete(s.decisions, readAttemptID(&r))
-		case kind == recordFence:
-			id := readAttemptID(&r)
-			s.fences[id.getShard()] = id.getTerm()
 		default:
 			r.Fail()
 		}
@@ -143,9 +136,6 @@ func (s *replicatedState) encode() []byte {
 	}
 	for _, id := range getSortedAttempts(s.decisions) {
 		buffer = appendRecord(buffer, recordDecision, id, s.decisions[id])
-	}
-	for _, shard := range slices.Sorted(maps.Keys(s.fences)) {
-		buffer = appendRecord(buffer, recordFence, newAttemptID(shard, s.fences[shard], 0), nil)
 	}
 	return buffer
 }

@@ -32,8 +32,6 @@ type transaction struct {
 	outcomeShard keyspace.ShardID
 	participants []participant
 	attemptCount int
-	// hasStaged is true once any attempt has logged a staging record.
-	hasStaged bool
 
 	attempt
 	locks lock.Request
@@ -53,7 +51,6 @@ type attempt struct {
 	// failure is the first failed guard, and failureTimestamp a moment at which it failed.
 	failure          kv.Failure
 	failureTimestamp uint64
-	staging          staging
 }
 
 type participantState uint8
@@ -83,7 +80,7 @@ func (l *leader) newTransaction(c caller, request *wire.Request, byteCount int) 
 	t.leader, t.caller, t.owner, t.transactionID = l, c, request.Owner, request.TransactionID
 	t.isInteractive, t.isPinned, t.byteCount = request.IsInteractive, request.IsPinned, byteCount
 	t.arrivalTime, t.deadline, t.attemptCount = l.now, l.now+request.Timeout, 0
-	t.operations, t.reads, t.hasStaged = t.operations[:0], t.reads[:0], false
+	t.operations, t.reads = t.operations[:0], t.reads[:0]
 	if request.Method == wire.MethodCommit {
 		t.operations, t.reads = append(t.operations, request.Operations...), append(t.reads, request.Reads...)
 	}
