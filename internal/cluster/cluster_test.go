@@ -38,6 +38,14 @@ func newContext(t *testing.T) context.Context {
 	return ctx
 }
 
+func waitUntil(ctx context.Context, t *testing.T, isDone func() bool) {
+	t.Helper()
+	for !isDone() {
+		requireNoError(t, ctx.Err())
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
 func createCluster(t *testing.T, layout clusterfile.Layout) (*cluster.Temporary, []wire.Address) {
 	temporary, err := cluster.CreateTemporary(t.TempDir(), layout, cluster.Options{Executable: clustertest.GetExecutable(t)})
 	requireNoError(t, err)
@@ -140,6 +148,41 @@ func TestAnotherSupervisorStopsPausedNodes(t *testing.T) {
 		t.Errorf("stopped %d nodes with error %v, expected %d", stoppedCount, err, len(nodes))
 	}
 	expectNoneRunning(t, other)
+}
+
+func TestKilledOwnerLeavesNoProcessAndNextClusterRemovesItsFiles(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has a parent-death signal")
+	}
+	parentDirectory, ctx := t.TempDir(), newContext(t)
+	createOtherCluster := func() {
+		other, err := cluster.CreateTemporary(parentDirectory, clusterfile.Layout{ShardCount: 1}, cluster.Options{})
+		requireNoError(t, err)
+		requireNoError(t, other.Close())
+	}
+	owner := exec.CommandContext(ctx, clustertest.GetExecutable(t), "run", "chaos", "--shards", "1", "--rate-scale", "0.01", "--data-directory", parentDirectory)
+	requireNoError(t, owner.Start())
+	var paths []string
+	waitUntil(ctx, t, func() bool {
+		paths, _ = filepath.Glob(filepath.Join(parentDirectory, "*", clusterfile.FileName))
+		return len(paths) > 0
+	})
+	config, err := clusterfile.Load(paths[0])
+	requireNoError(t, err)
+	observer, nodes := newSupervisor(t, config), config.GetAllNodes()
+	requireNoError(t, observer.WaitUntilServing(ctx, nodes...))
+	createOtherCluster()
+	requireNoError(t, observer.WaitUntilServing(ctx, nodes...))
+
+	requireNoError(t, owner.Process.Kill())
+	_ = owner.Wait() // The error is the signal.
+	waitUntil(ctx, t, func() bool { return len(observer.FilterRunning(nodes, true)) == 0 })
+	createOtherCluster()
+	for _, pattern := range []string{filepath.Join(parentDirectory, "*"), "/dev/shm/*" + config.ClusterID.String() + "*"} {
+		if paths, _ := filepath.Glob(pattern); len(paths) > 0 {
+			t.Errorf("the killed owner left %q", paths)
+		}
+	}
 }
 
 func TestPortReservationsDoNotOverlap(t *testing.T) {
@@ -248,10 +291,10 @@ func TestReplacedHostCopiesDataAndLeads(t *testing.T) {
 	})
 
 	preferredLeader := wire.GetNodeAddress(1, 1)
-	for status, _ := supervisor.GetStatus(ctx, preferredLeader); !status.IsServing; status, _ = supervisor.GetStatus(ctx, preferredLeader) {
-		requireNoError(t, ctx.Err())
-		time.Sleep(50 * time.Millisecond)
-	}
+	waitUntil(ctx, t, func() bool {
+		status, err := supervisor.GetStatus(ctx, preferredLeader)
+		return err == nil && status.IsServing
+	})
 	// Without the first host, every majority includes a replacement.
 	requireNoError(t, temporary.Stop(wire.GetNodeAddress(0, 0), wire.GetNodeAddress(1, 0)))
 	expectCounters(t, store, commitCount)

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,12 +14,16 @@ import (
 // Temporary is a local cluster on free ports, whose processes and files end with Close.
 type Temporary struct {
 	*Supervisor
-	ports *PortReservation
+	ports     *PortReservation
+	ownerFile *os.File
 }
 
 // CreateTemporary initializes a cluster in a new subdirectory of parentDirectory, or of the
 // system's temporary directory if that is empty. It chooses layout.BasePort, and starts nothing.
+// It first removes the clusters that killed processes have left there.
 func CreateTemporary(parentDirectory string, layout clusterfile.Layout, options Options) (*Temporary, error) {
+	parentDirectory = cmp.Or(parentDirectory, os.TempDir())
+	removeAbandonedClusters(parentDirectory)
 	if len(layout.Hosts) == 0 {
 		layout.Hosts = []string{clusterfile.DefaultHost}
 	}
@@ -28,28 +33,30 @@ func CreateTemporary(parentDirectory string, layout clusterfile.Layout, options 
 		return nil, err
 	}
 	layout.BasePort = ports.BasePort
-	supervisor, err := initializeSubdirectory(parentDirectory, layout, options)
-	if err != nil {
+	temporary := &Temporary{ports: ports}
+	if err := temporary.initializeSubdirectory(parentDirectory, layout, options); err != nil {
 		ports.Release()
 		return nil, err
 	}
-	return &Temporary{Supervisor: supervisor, ports: ports}, nil
+	return temporary, nil
 }
 
-func initializeSubdirectory(parentDirectory string, layout clusterfile.Layout, options Options) (*Supervisor, error) {
-	directory, err := os.MkdirTemp(parentDirectory, "puckett-cluster-")
+func (t *Temporary) initializeSubdirectory(parentDirectory string, layout clusterfile.Layout, options Options) error {
+	directory, err := os.MkdirTemp(parentDirectory, temporaryPrefix)
 	if err != nil {
-		return nil, fmt.Errorf("create cluster directory: %w", err)
+		return fmt.Errorf("create cluster directory: %w", err)
 	}
-	var supervisor *Supervisor
 	config, err := Initialize(directory, layout)
 	if err == nil {
-		supervisor, err = NewSupervisor(config, options)
+		t.Supervisor, err = NewSupervisor(config, options)
+	}
+	if err == nil {
+		t.ownerFile, err = claimDirectory(directory)
 	}
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
+		return errors.Join(err, os.RemoveAll(directory))
 	}
-	return supervisor, nil
+	return nil
 }
 
 // StartTemporary is CreateTemporary, followed by the start of all nodes. It returns once they serve.
@@ -72,7 +79,6 @@ func StartTemporary(ctx context.Context, parentDirectory string, layout clusterf
 // Close kills the nodes, and deletes their restart markers and the cluster directory.
 func (t *Temporary) Close() error {
 	defer t.ports.Release()
-	t.CloseConnections()
-	nodes := t.config.GetAllNodes()
-	return errors.Join(t.Kill(nodes...), t.RemoveMarkers(nodes...), os.RemoveAll(t.config.GetDirectory()))
+	defer t.ownerFile.Close()
+	return t.destroyCluster()
 }
