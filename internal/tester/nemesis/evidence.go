@@ -101,7 +101,7 @@ func (i *injection) checkReadiness(ctx context.Context, node *nodeController) er
 	}
 	i.addEvidence(i.Kind == workload.FaultWipeDisk && status.Process.StartedEmpty)
 	i.addEvidence(i.Kind == workload.FaultCorruptDisk && status.Process.Corruptions > 0)
-	if !status.IsReady {
+	if !status.IsReady || !status.HasRejoined {
 		return errors.New("not ready: " + status.Reason)
 	}
 	return nil

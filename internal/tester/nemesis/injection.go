@@ -143,10 +143,11 @@ func (i *injection) applyOneTimeEffect(ctx context.Context, node *nodeController
 		// The first node has every file damaged, so that at least one must notice.
 		return corruptDirectory(node.getDataDirectory(), target.damageSeed, node == i.nodes[0])
 	case workload.FaultResetConnections:
+		// A node that is down or opening its files has no connections. The evidence covers a failure.
 		if node.isRunning() {
-			ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
-			return node.supervisor.GetClient(node.address).ResetConnections(ctx)
+			_ = node.supervisor.GetClient(node.address).ResetConnections(ctx)
 		}
 	}
 	return nil

@@ -42,6 +42,9 @@ type Report struct {
 	// MaxShardStallMS is the longest time that a shard with a connected majority had requests
 	// waiting and committed none.
 	MaxShardStallMS float64 `json:"max_shard_stall_ms"`
+	// StalledShard and StallStartSeconds locate that stall.
+	StalledShard      int     `json:"stalled_shard"`
+	StallStartSeconds float64 `json:"stall_start_seconds"`
 
 	Streams map[string]*Stream `json:"streams"`
 	// Costs is absent if nothing committed, or if a node restarted while the streams ran.

@@ -50,20 +50,24 @@ type shardActivity struct {
 	progress millisecondSet
 }
 
-// findLongestStall returns the longest time for which a reachable shard had transactions waiting and
-// decided none. end is the time of the run's last answer.
-func findLongestStall(shards []shardActivity, end time.Duration, isReachable func(shards []keyspace.ShardID, start, end time.Duration) bool) time.Duration {
-	var longest time.Duration
-	for shard, activity := range shards {
-		shardList := []keyspace.ShardID{keyspace.ShardID(shard)}
-		var current time.Duration
+// stall is a period in which a reachable shard had transactions waiting and decided none.
+type stall struct {
+	shard           keyspace.ShardID
+	start, duration time.Duration
+}
+
+// findLongestStall searches up to end, the time of the run's last answer.
+func findLongestStall(shards []shardActivity, end time.Duration, isReachable func(shards []keyspace.ShardID, start, end time.Duration) bool) stall {
+	var longest stall
+	for index, activity := range shards {
+		current := stall{shard: keyspace.ShardID(index)}
+		shardList := []keyspace.ShardID{current.shard}
 		for millisecond := range int(end.Milliseconds()) {
 			now := time.Duration(millisecond) * time.Millisecond
-			if activity.waiting.contains(millisecond) && !activity.progress.contains(millisecond) && isReachable(shardList, now, now) {
-				current += time.Millisecond
-				longest = max(longest, current)
-			} else {
-				current = 0
+			if !activity.waiting.contains(millisecond) || activity.progress.contains(millisecond) || !isReachable(shardList, now, now) {
+				current.start, current.duration = now+time.Millisecond, 0
+			} else if current.duration += time.Millisecond; current.duration > longest.duration {
+				longest = current
 			}
 		}
 	}

@@ -198,7 +198,9 @@ func (r *run) reportStatistics(workers []*worker) {
 		r.report.Streams[stream.Name] = total.streams[index].summarize(stream)
 	}
 	r.report.MaxGeneratorLagMS = report.ToMilliseconds(total.maxLag)
-	r.report.MaxShardStallMS = report.ToMilliseconds(findLongestStall(total.shards, total.lastAnswerTime, r.nemesis.Timeline.IsReachable))
+	longest := findLongestStall(total.shards, total.lastAnswerTime, r.nemesis.Timeline.IsReachable)
+	r.report.MaxShardStallMS = report.ToMilliseconds(longest.duration)
+	r.report.StalledShard, r.report.StallStartSeconds = int(longest.shard), longest.start.Seconds()
 }
 
 // The significant digits of a stream's histograms, and of those of one second.

@@ -64,8 +64,8 @@ func TestLongestStall(t *testing.T) {
 	addTestAnswer(s, stream, 1290, 1300, kv.StatusRejected, true)
 	for majorityLossMS, expected := range map[int]time.Duration{2000: 300 * time.Millisecond, 1100: 100 * time.Millisecond} {
 		hasMajority := func(_ []keyspace.ShardID, _, end time.Duration) bool { return end < toDuration(majorityLossMS) }
-		if actual := findLongestStall(s.shards, s.lastAnswerTime, hasMajority); actual != expected {
-			t.Errorf("majority lost at %d ms: stall is %v, expected %v", majorityLossMS, actual, expected)
+		if actual := findLongestStall(s.shards, s.lastAnswerTime, hasMajority); actual != (stall{start: time.Second, duration: expected}) {
+			t.Errorf("majority lost at %d ms: stall is %+v, expected %v from 1s", majorityLossMS, actual, expected)
 		}
 	}
 }

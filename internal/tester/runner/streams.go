@@ -128,13 +128,15 @@ func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) e
 	abandonTimer := time.AfterFunc(math.MaxInt64, func() { shared.isAbandoned.Store(true) })
 	defer abandonTimer.Stop()
 	group.Go(func() error {
-		err := r.nemesis.Run(ctx, r.clock.origin)
+		if err := r.nemesis.Run(ctx, r.clock.origin); err != nil {
+			return err
+		}
 		shared.answered.Wait()
 		if r.HasExternalFaults && r.Generator.Index == 0 {
 			r.history.AddFault(history.Fault{Kind: externalFaultKind, Target: "unknown", End: r.clock.getElapsed()})
 		}
 		abandonTimer.Reset(r.plan.Clients.DuplicateDelay + r.plan.Clients.Timeout + resolutionTimeout)
-		return err
+		return nil
 	})
 	return group.Wait()
 }
