@@ -11,8 +11,8 @@ import (
 	"github.com/puckett-rail/puckett/rail"
 )
 
-// resolveTimeout limits one call of ResolveOutcome.
-const resolveTimeout = 2 * time.Second
+// minResolveTimeout replaces a shorter client timeout in a call of ResolveOutcome.
+const minResolveTimeout = 2 * time.Second
 
 // callRole says why a call is made.
 type callRole uint8
@@ -66,7 +66,7 @@ func (w *worker) submitCall(c *call) {
 	request := &c.request
 	switch {
 	case c.role == roleResolution:
-		options.Timeout = resolveTimeout
+		options.Timeout = max(options.Timeout, minResolveTimeout)
 		w.client.ResolveOutcomeAsync(options, request.ID.String(), c.onOutcome)
 	case request.Stream.Kind == workload.KindAvailability:
 		if c.onBounds == nil {
