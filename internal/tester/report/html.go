@@ -29,6 +29,7 @@ type page struct {
 	*Report
 	Style       template.CSS
 	Figures     [][]string
+	Details     [][]string
 	StreamTable [][]string
 	Promises    []promise
 	Timeline    *timeline
@@ -60,7 +61,7 @@ var promiseTexts = []string{
 // SaveHTML writes the report to the file at path, as one page that needs neither scripts nor a network.
 func (r *Report) SaveHTML(path string) error {
 	var content bytes.Buffer
-	data := page{Report: r, Style: template.CSS(pageStyle), Figures: r.getFigures(), Promises: r.getPromises(), Timeline: r.buildTimeline()}
+	data := page{Report: r, Style: template.CSS(pageStyle), Figures: r.getFigures(), Details: r.getDetails(), Promises: r.getPromises(), Timeline: r.buildTimeline()}
 	if len(r.Streams) > 0 {
 		data.StreamTable = r.getStreamTable()
 	}
@@ -90,17 +91,17 @@ func (r *Report) getPromises() []promise {
 }
 
 func (r *Report) describeAvailability(p *promise) {
-	var offered, answered int64
+	var offered, committed, rejected int64
 	for _, stream := range r.Streams {
-		offered, answered = offered+stream.ReachableOffered, answered+stream.ReachableCommitted
+		offered, committed, rejected = offered+stream.ReachableOffered, committed+stream.ReachableCommitted, rejected+stream.Rejected
 	}
 	if r.FaultsInjected == 0 || offered == 0 {
 		p.Note = "No requests ran under faults."
 		return
 	}
 	p.Verdict = verdictMeasured
-	p.Note = fmt.Sprintf("%s of %s reachable requests committed (%.2f%%; true rejections count against this). The longest shard stall was %.0f ms.",
-		formatCount(answered), formatCount(offered), 100*float64(answered)/float64(offered), r.MaxShardStallMS)
+	p.Note = fmt.Sprintf("%s of %s reachable requests committed (%.2f%%), and the run had %s rejections. The longest shard stall was %.0f ms.",
+		formatCount(committed), formatCount(offered), 100*float64(committed)/float64(offered), formatCount(rejected), r.MaxShardStallMS)
 }
 
 func (r *Report) describeClockSkew(p *promise) {

@@ -112,6 +112,20 @@ func (r *Report) SetCheckResult(recorded *history.History, result *checker.Resul
 	}
 }
 
+// SetNodeExits decides checker.PropertyNodeSurvival, for a run that watched the nodes' processes.
+// Call it after SetCheckResult.
+func (r *Report) SetNodeExits(exits ...checker.Violation) {
+	verdict := checker.VerdictPass
+	if len(exits) > 0 {
+		verdict, r.Verdict, r.Violations = checker.VerdictFail, checker.VerdictFail, append(r.Violations, exits...)
+	}
+	for index := range r.Properties {
+		if property := &r.Properties[index]; property.Property == checker.PropertyNodeSurvival {
+			property.Verdict, property.CheckedCount, property.ViolationCount = verdict, int64(r.NodeCount), int64(len(exits))
+		}
+	}
+}
+
 // MarkInconclusive adds a reason against a pass that the history does not show. Call it after
 // SetCheckResult.
 func (r *Report) MarkInconclusive(reason string) {

@@ -82,6 +82,16 @@ func TestFailureSurvivesJSONAndInconclusiveReasons(t *testing.T) {
 	}
 }
 
+func TestNodeExitFailsAPassingRun(t *testing.T) {
+	r := buildReport("k", true)
+	if r.SetNodeExits(); r.Err() != nil || r.Properties[checker.PropertyNodeSurvival].Verdict != checker.VerdictPass {
+		t.Errorf("without exits the verdict is %s and the property %+v", r.Verdict, r.Properties[checker.PropertyNodeSurvival])
+	}
+	if r.SetNodeExits(checker.Violation{Property: checker.PropertyNodeSurvival}); r.Err() == nil || r.getPromises()[0].Verdict != checker.VerdictFail {
+		t.Errorf("after an exit the verdict is %s and promise 1 is %+v", r.Verdict, r.getPromises()[0])
+	}
+}
+
 func TestHTMLIsSelfContainedAndEscaped(t *testing.T) {
 	content := saveAndRead(t, buildReport("<script>", false).SaveHTML)
 	requireSubstrings(t, content, "&lt;script&gt;", `class="verdict fail"`, "3 of 4 reachable", "power_loss all, 1 nodes")

@@ -18,7 +18,7 @@ func (r *Report) FormatText() string {
 		text.WriteString(formatTable(tabwriter.AlignRight, r.getStreamTable()) + "\n")
 	}
 	text.WriteString(formatTable(0, r.getPropertyTable()) + "\n")
-	text.WriteString(formatTable(0, r.getFigures()))
+	text.WriteString(formatTable(0, append(r.getFigures(), r.getDetails()...)))
 	for _, violation := range r.Violations {
 		fmt.Fprintf(&text, "\n%v\n", violation)
 	}
@@ -96,12 +96,19 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.FaultsInjected > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", r.MaxResolveAfterHealMS))
 	addFigure(r.MaxShardStallMS > 0, "Longest shard stall", fmt.Sprintf("%.0f ms (shard %d, from %.1f s)", r.MaxShardStallMS, r.StalledShard, r.StallStartSeconds))
 	addFigure(r.MaxGeneratorLagMS > 0, "Longest generator lag", fmt.Sprintf("%.1f ms", r.MaxGeneratorLagMS))
-	rows = append(rows, r.Costs.getFigures()...)
+	return rows
+}
+
+// getDetails returns the label and value of the secondary figures.
+func (r *Report) getDetails() [][]string {
+	rows := r.Costs.getFigures()
 	for _, name := range r.getStreamNames() {
-		addFigure(len(r.Streams[name].Refusals) > 0, "Refusals of "+name, formatRefusals(r.Streams[name].Refusals))
+		if refusals := r.Streams[name].Refusals; len(refusals) > 0 {
+			rows = append(rows, []string{"Refusals of " + name, formatRefusals(refusals)})
+		}
 	}
 	for _, note := range r.Notes {
-		addFigure(true, "Note", note)
+		rows = append(rows, []string{"Note", note})
 	}
 	return rows
 }

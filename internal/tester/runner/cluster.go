@@ -183,15 +183,9 @@ func (r *run) watchNodes(ctx context.Context, phases func(context.Context) error
 func (r *run) reportExit(err error) {
 	summary, excerpt, _ := strings.Cut(err.Error(), "\n")
 	elapsed := r.clock.getElapsed()
-	r.report.Verdict = checker.VerdictFail
-	r.report.Violations = append(r.report.Violations, checker.Violation{
+	r.report.SetNodeExits(checker.Violation{
 		Property: checker.PropertyNodeSurvival, Promise: 1, Summary: summary, Evidence: strings.Split(excerpt, "\n"), Start: elapsed, End: elapsed,
 	})
-	for index := range r.report.Properties {
-		if property := &r.report.Properties[index]; property.Property == checker.PropertyNodeSurvival {
-			property.Verdict, property.CheckedCount, property.ViolationCount = checker.VerdictFail, int64(r.report.NodeCount), 1
-		}
-	}
 }
 
 // readStatuses returns the status of every node, indexed by address. That of a node that does not

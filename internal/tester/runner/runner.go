@@ -158,6 +158,9 @@ func (r *run) checkHistory(runErr error) {
 	if r.Generator.Count > 1 {
 		r.report.MarkInconclusive(fmt.Sprintf("this is one of %d generators: pass all their histories to `puckett check`", r.Generator.Count))
 	}
+	if r.ClusterFile == "" {
+		r.report.SetNodeExits()
+	}
 	if errors.Is(runErr, nemesis.ErrNodeExited) {
 		r.reportExit(runErr)
 	} else if runErr != nil {
