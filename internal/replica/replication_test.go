@@ -132,3 +132,19 @@ func TestCrashBetweenSnapshotInstallAndLogReset(t *testing.T) {
 	node.LosePower()
 	g.expectConvergence()
 }
+
+func TestLostAcknowledgementDoesNotRepeatSnapshot(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 500}})
+	node := g.nodes[2]
+	node.Crash()
+	g.commitKeys(30)
+	node.Start()
+	g.waitUntil("the snapshot is installed", time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
+	expected := g.nodes[0].GetStatus().SnapshotSendCount
+	g.Trigger(func(*simcluster.Message) bool { return false }, matchFrom(node), simcluster.MatchName("MsgAppResp"))
+	g.RunFor(100 * time.Millisecond)
+	g.expectConvergence()
+	if actual := g.nodes[0].GetStatus().SnapshotSendCount; actual != expected {
+		t.Errorf("%d snapshots began, expected %d", actual, expected)
+	}
+}

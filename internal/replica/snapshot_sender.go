@@ -111,15 +111,18 @@ func (r *Replica) handleSnapshotAck(from int, reader *codec.Reader) {
 // checkOutgoingSnapshot runs at every heartbeat. It finishes, abandons or retransmits.
 func (r *Replica) checkOutgoingSnapshot(follower *follower) {
 	snapshot := follower.snapshot
-	switch {
-	case snapshot == nil:
+	if snapshot == nil {
 		if follower.matchIndex >= r.store.GetCheckpoint().Index || follower.isSilent(r.now, r.getSnapshotTimeout()) {
 			follower.isCatchingUp = false
 		}
-	case follower.matchIndex >= snapshot.index:
+		return
+	}
+	switch isExpired := r.now-snapshot.lastAckTime >= r.getSnapshotTimeout(); {
+	case follower.matchIndex >= snapshot.index, isExpired && snapshot.reader == nil && len(snapshot.window) == 0:
+		// If only the final MsgAppResp was lost, a probe at the snapshot's index succeeds.
 		follower.closeSnapshot()
 		r.raft.ReportSnapshot(getRaftID(follower.replica), raft.SnapshotFinish)
-	case r.now-snapshot.lastAckTime >= r.getSnapshotTimeout():
+	case isExpired:
 		r.logger.Warn("snapshot timed out", "follower", follower.replica, "index", snapshot.index)
 		r.abortOutgoingSnapshot(follower)
 	case r.now-snapshot.lastSendTime >= r.options.ElectionTimeout:
