@@ -1,0 +1,45 @@
+# Bugs that the simulator found
+
+## A declined Transact saw half of another transaction
+
+**What.** Early hand-off gives a reader the result of an undecided writer W. A `Transact` whose function
+returns an error only validates its reads, and validation accepted the handed-off row once W had
+committed. The reader could fetch W's result on the hot shard, fetch and validate the old row on another
+shard before W's prepare arrived there, and validate the hot shard after W's commit. It then reported
+an error that no serial state justifies. Commits were safe, because they lock what they read.
+
+**Found.** 23 of the first 3,000 runs: the rows that a declined transaction read contradicted the
+serial order at its timestamp.
+
+**Fix.** `lock.Table.ValidateReads` accepts only rows that were committed when they were fetched.
+
+**Test.** `TestDeclinedTransactionNeverSeesHalfOfAnother`.
+
+## Livelock between deltas of opposite sign
+
+**What.** A counter holds 3. A younger transaction holds +2 and waits on another shard for an older
+one, which wants -4 here. The older one can be neither granted nor rejected, so it wounds the younger.
+The younger restarted and took its delta lock again before the waiter was evaluated, because only deltas
+of the waiter's own sign queued behind it. This repeated every 2 ms, and stalled every request behind them
+for seconds.
+
+**Found.** 1 of 60,000 runs: a commit timed out in a cluster without faults.
+
+**Fix.** Once a waiter has wounded a holder, younger deltas of both signs queue behind it. Until then a
+refund still passes a waiting purchase.
+
+**Test.** `TestWoundedIncreaseDoesNotOvertakeOlderDecrease`.
+
+## A failed leadership transfer blocked proposals for hours
+
+**What.** A transfer's timeout grows with the leader's average commit latency. A clock jump of 4 hours during
+one commit entered that average. The same sample made the disk look slow, which started a transfer, and
+its `MsgTimeoutNow` was lost. The leader proposes nothing during a transfer. A long pause has the same effect
+on a smaller scale.
+
+**Found.** 1 of 100,000 runs: an ID did not resolve within 10 s of healing.
+
+**Fix.** Both averages limit their samples. The regression test also showed a leader resigning after
+a jump, because its followers seemed silent; it now skips that check when its own heartbeat is late.
+
+**Test.** `TestFailedTransferResumesProposalsAfterClockJump`.
