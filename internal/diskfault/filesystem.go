@@ -132,7 +132,7 @@ func (f *file) syncWith(syncFile func() error) error {
 		err := syncFile()
 		if err == nil {
 			f.changes.syncedBytes.Store(appendedBytes)
-			f.changes.overwrite.Store(nil)
+			f.changes.overwrites.Store(nil)
 		}
 		return err
 	})

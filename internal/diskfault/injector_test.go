@@ -41,13 +41,15 @@ func TestCutPowerKeepsExactlyWhatWasSynced(t *testing.T) {
 	_, err = appended.Write([]byte("lost"))
 	requireSuccess(t, errors.Join(err, injector.Rename(filepath.Join(root, "temporary"), filepath.Join(root, "appended"))))
 	_, err = overwritten.WriteAt([]byte("halflost"), 4)
+	requireSuccess(t, err)
+	_, err = overwritten.WriteAt([]byte("x"), 12)
 	requireSuccess(t, errors.Join(err, injector.Remove(filepath.Join(root, "removed"))))
 
 	loss, err := injector.CutPower()
-	if expected := (PowerLoss{LostBytes: 8, LostFiles: 1, IsLogTorn: true}); err != nil || loss != expected {
+	if expected := (PowerLoss{LostBytes: 9, LostFiles: 1, IsLogTorn: true}); err != nil || loss != expected {
 		t.Errorf("loss %+v and error %v, expected %+v", loss, err, expected)
 	}
-	expectedFiles := map[string]string{"synced": "kept", "appended": "kept", "overwritten": "kepthalf\x00\x00\x00\x00"}
+	expectedFiles := map[string]string{"synced": "kept", "appended": "kept", "overwritten": "kepthalf\x00\x00\x00\x00\x00"}
 	entries, err := os.ReadDir(root)
 	if err != nil || len(entries) != len(expectedFiles) {
 		t.Errorf("files %v and error %v, expected %d files", entries, err, len(expectedFiles))

@@ -25,9 +25,9 @@ type PowerLoss struct {
 }
 
 // CutPower leaves the disk as a power loss may: new files whose directory was not synced are
-// removed, appended bytes that were not synced are truncated, and the second half of an unsynced
-// WriteAt is zeroed. Every later change to the disk blocks forever, so the process must be killed.
-// The wrapped file system must be the operating system's.
+// removed, appended bytes that were not synced are truncated, and unsynced WriteAt calls are
+// zeroed from the middle of the first. Every later change to the disk blocks forever, so the process
+// must be killed. The wrapped file system must be the operating system's.
 func (i *Injector) CutPower() (PowerLoss, error) {
 	if i.isLosingPower.Swap(true) {
 		return PowerLoss{}, errors.New("the power has already been cut")
@@ -52,30 +52,42 @@ type fileChanges struct {
 	// unsyncedChanges.mutex guards it.
 	isNew                      bool
 	appendedBytes, syncedBytes atomic.Int64
-	// overwrite is the last unsynced WriteAt, without its zero padding.
-	overwrite atomic.Pointer[byteRange]
+	// overwrites are the unsynced WriteAt calls in order, without their zero padding.
+	overwrites atomic.Pointer[[]byteRange]
 }
 
 func (c *fileChanges) recordOverwrite(data []byte, offset int64) {
 	if length := len(bytes.TrimRight(data, "\x00")); length > 0 {
-		c.overwrite.Store(&byteRange{offset, int64(length)})
+		c.overwrites.Store(new(append(c.getOverwrites(), byteRange{offset, int64(length)})))
 	}
+}
+
+func (c *fileChanges) getOverwrites() []byteRange {
+	if overwrites := c.overwrites.Load(); overwrites != nil {
+		return *overwrites
+	}
+	return nil
 }
 
 func (c *fileChanges) discard(path string, loss *PowerLoss) error {
 	unsyncedBytes := c.appendedBytes.Load() - c.syncedBytes.Load()
 	loss.LostBytes += unsyncedBytes
-	switch overwrite := c.overwrite.Load(); {
+	switch {
 	case c.isNew:
 		loss.LostFiles++
 		return os.Remove(path)
 	case unsyncedBytes > 0:
 		return os.Truncate(path, c.syncedBytes.Load())
-	case overwrite != nil:
-		keptBytes := overwrite.length / 2
-		loss.LostBytes += overwrite.length - keptBytes
-		loss.IsLogTorn = true
-		return zeroRange(path, byteRange{overwrite.offset + keptBytes, overwrite.length - keptBytes})
+	}
+	for index, lost := range c.getOverwrites() {
+		if index == 0 {
+			keptBytes := lost.length / 2
+			lost, loss.IsLogTorn = byteRange{lost.offset + keptBytes, lost.length - keptBytes}, true
+		}
+		loss.LostBytes += lost.length
+		if err := zeroRange(path, lost); err != nil {
+			return err
+		}
 	}
 	return nil
 }
