@@ -96,8 +96,30 @@ their use. In two runs of 312,000 purchases the longest `Put` was then 0.6 and 8
 start or completion of a checkpoint 0.4 ms. A load at a million rows a second still outruns it (13 and 109 ms).
 
 Other pauses of the loop: a digest copies the buffers (23 to 32 ms when both are full), a snapshot chunk of
-256 KiB takes 2 ms, and installing a snapshot 2 to 59 ms. `Open` takes 8 to 13 ms, and the warm-up of 1.4
-million rows 1.3 s, with about 1 s of CPU.
+256 KiB takes 2 ms, and installing a snapshot 2 to 59 ms. `Open` takes 8 to 13 ms.
+
+## Warm-up pace
+
+Warming 1.4 million rows takes about 1 s of CPU. At first it ran at half a core (1.3 s). In a profile of a
+restart it was half of a node's CPU time, and competed with the log replay that serving waits for. A follower
+reads no rows, so the warm-up now takes an eighth of a core (6.2 s), and runs unpaced from the first lookup that
+reaches the disk (0.6 s). The price is that leadership returns to a restarted replica a few seconds later. The
+effect on a restart of the whole cluster was not measured.
+
+## In the real cluster
+
+`puckett run crush --rate-scale 3 --duration 45s --profile-directory DIR`, 144 nodes, 119,756 purchases a
+second, verdict `pass`, one run with other work on the machine. In 20 s profiles, in which a shard commits 50,000
+purchases, storage took 0.20 s on a follower and 0.27 s on a leader. That is about 13 us a purchase on three
+replicas, of 127 in all, from only 47 samples. Checkpoints were half of it.
+
+Peak node memory was 25.1 GiB in an overloaded run with a default of 100 MiB, so the default is now 88 MiB, with 24 rows
+to a cache bucket instead of 20 (167 of 790,000 counters evicted). The run above peaked at 20.5 GiB. The
+benchmark figures above predate this change. In a two-shard run at the same rate for each shard as 250,000 a second,
+20 of 620,000 lookups reached Pebble.
+
+Writes are paced and written back in 256 KiB pieces so that log syncs do not queue behind them. The gain over
+unpaced writes was not measured.
 
 ## What the tests found
 

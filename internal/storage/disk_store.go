@@ -138,6 +138,9 @@ func (s *DiskStore) Get(key string) (value []byte, found bool) {
 
 func (s *DiskStore) getStoredValue(key string) (value []byte, found bool) {
 	s.counts.DiskGetCount++
+	if s.warmup != nil {
+		s.warmup.isUrgent.Store(true)
+	}
 	value, closer, err := s.database.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false

@@ -14,7 +14,7 @@ const (
 	// maxWriteDelay is the pause after each piece of a table without backlog, for 2 MB/s.
 	maxWriteDelay = 125 * time.Millisecond
 	// maxReadDelay bounds the pause after each piece of a background scan.
-	maxReadDelay = 10 * time.Millisecond
+	maxReadDelay = 60 * time.Millisecond
 )
 
 // waitForDelay returns after delay, or earlier with the error of ctx.
@@ -28,16 +28,17 @@ func waitForDelay(ctx context.Context, delay time.Duration) error {
 	return ctx.Err()
 }
 
-// readPacer makes a background scan pause for as long as it runs, so that it takes at most half of
-// a core.
+// readPacer makes a background scan pause in proportion to the time that it runs.
 type readPacer struct {
-	ctx        context.Context
-	pieceStart time.Time
-	byteCount  int
+	ctx context.Context
+	// getPauseRatio returns the length of a pause over that of the piece before it.
+	getPauseRatio func() int
+	pieceStart    time.Time
+	byteCount     int
 }
 
-func newReadPacer(ctx context.Context) *readPacer {
-	return &readPacer{ctx: ctx, pieceStart: time.Now()}
+func newReadPacer(ctx context.Context, getPauseRatio func() int) *readPacer {
+	return &readPacer{ctx: ctx, getPauseRatio: getPauseRatio, pieceStart: time.Now()}
 }
 
 // paceRow accounts for one row, and returns false once the scan is canceled.
@@ -45,7 +46,7 @@ func (p *readPacer) paceRow(key string, value []byte) bool {
 	if p.byteCount += len(key) + len(value); p.byteCount < pieceBytes {
 		return true
 	}
-	err := waitForDelay(p.ctx, min(time.Since(p.pieceStart), maxReadDelay))
+	err := waitForDelay(p.ctx, min(time.Since(p.pieceStart)*time.Duration(p.getPauseRatio()), maxReadDelay))
 	p.pieceStart, p.byteCount = time.Now(), 0
 	return err == nil
 }

@@ -6,6 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
+// digestPauseRatio limits a digest to half of a core.
+const digestPauseRatio = 1
+
 // Scan implements Store.
 func (s *DiskStore) Scan(startKey string, visit func(key string, value []byte) bool) {
 	if startKey >= KeyLimit {
@@ -55,7 +58,7 @@ func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(Digest)) {
 	stored := s.openRowIterator("")
 	s.startJob("compute digest", func(ctx context.Context) error {
 		digest := Digest{AppliedIndex: appliedIndex}
-		pacer := newReadPacer(ctx)
+		pacer := newReadPacer(ctx, func() int { return digestPauseRatio })
 		err := mergeRows(newRecordIterator("", active, frozen), stored, func(key string, value []byte) bool {
 			digest.addRow(key, value)
 			return pacer.paceRow(key, value)

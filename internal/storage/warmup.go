@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +14,9 @@ const (
 	warmupPageRowCount = 2048
 	// warmupQueueLength is the number of pages that one Poll may have to cache.
 	warmupQueueLength = 8
+	// idleWarmupPauseRatio limits a warm-up that no reader waits for to an eighth of a core, which
+	// leaves the CPUs to log replay and to the other nodes of the machine.
+	idleWarmupPauseRatio = 7
 )
 
 // warmup loads the row cache and the key filter from the checkpoint on disk, after Open or after
@@ -22,6 +26,8 @@ type warmup struct {
 	// pages carries cacheable rows to the event loop.
 	pages chan rowBatch
 	wake  func()
+	// isUrgent is set once a lookup has had to read from Pebble. Followers do no lookups.
+	isUrgent atomic.Bool
 
 	// The job owns the remaining fields until it ends.
 	page rowBatch
@@ -50,7 +56,7 @@ func (s *DiskStore) beginWarmup() {
 
 // readRows ends early if the filter saturates, which bounds the work for data of any size.
 func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator) error {
-	pacer, remainingKeyCount := newReadPacer(ctx), w.filter.getKeyCapacity()
+	pacer, remainingKeyCount := newReadPacer(ctx, w.getPauseRatio), w.filter.getKeyCapacity()
 	// A hash is added one row late, when its block has been prefetched.
 	var previousHash uint64
 	w.isComplete = true
@@ -71,6 +77,13 @@ func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator) error {
 	w.filter.addHash(previousHash)
 	w.sendPage(ctx)
 	return err
+}
+
+func (w *warmup) getPauseRatio() int {
+	if w.isUrgent.Load() {
+		return 0
+	}
+	return idleWarmupPauseRatio
 }
 
 func (w *warmup) sendPage(ctx context.Context) {
