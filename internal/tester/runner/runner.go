@@ -71,13 +71,14 @@ type run struct {
 	Options
 	plan       *workload.Plan
 	supervisor *cluster.Supervisor
-	client     *client.Client
-	logger     *log.Logger
-	report     *report.Report
-	rendezvous *rendezvous
-	history    *history.History
-	nemesis    *nemesis.Nemesis
-	clock      clock
+	// client sends the streams. bulkClient, which has more loops, loads and scans the rows.
+	client, bulkClient *client.Client
+	logger             *log.Logger
+	report             *report.Report
+	rendezvous         *rendezvous
+	history            *history.History
+	nemesis            *nemesis.Nemesis
+	clock              clock
 }
 
 // Run executes the workload and checks its history. If it returns an error, the result is nil unless
@@ -111,11 +112,15 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 
 // execute performs all phases that need the cluster.
 func (r *run) execute(ctx context.Context) (err error) {
-	r.WorkerCount = cmp.Or(r.WorkerCount, selectWorkerCount(r.plan, r.Generator.Count))
+	r.WorkerCount = cmp.Or(r.WorkerCount, selectWorkerCount(r.plan, r.Generator.Count, r.Protocol))
 	if r.client, err = client.Open(r.supervisor.GetConfig().Path, client.Config{LoopCount: r.WorkerCount}); err != nil {
 		return err
 	}
 	defer r.client.Close()
+	if r.bulkClient, err = client.Open(r.supervisor.GetConfig().Path, client.Config{LoopCount: getBulkParallelism()}); err != nil {
+		return err
+	}
+	defer r.bulkClient.Close()
 	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator, clock: &r.clock}
 	r.history = history.New(history.Config{
 		Name: r.plan.Name, OmitsMinTimestamp: r.OmitsMinTimestamp, ListPrefix: workload.ListPrefix, GetAssets: getAssets,

@@ -25,6 +25,8 @@ const (
 	// ratePerWorker is the request rate that one worker and one SDK loop are given. It leaves them
 	// most of a core idle. See journal/load-generator.md.
 	ratePerWorker = 150_000
+	// ratePerAPIWorker replaces it for calls of the public API, which a worker also has to encode.
+	ratePerAPIWorker = 15_000
 	// burstDuration is the shortest time over which selectWorkerCount spreads a stream's count.
 	burstDuration = 500 * time.Millisecond
 	// resolutionTimeout is the time after the last fault and request for which unknown outcomes are
@@ -57,8 +59,12 @@ type load struct {
 }
 
 // selectWorkerCount returns enough workers for one generator's share of the workload's peak rate.
-func selectWorkerCount(plan *workload.Plan, generatorCount int) int {
+func selectWorkerCount(plan *workload.Plan, generatorCount int, protocol apiclient.Protocol) int {
 	var peakRate float64
+	workerRate := float64(ratePerWorker)
+	if protocol != "" {
+		workerRate = ratePerAPIWorker
+	}
 	for _, started := range plan.Streams {
 		var rate float64
 		for _, stream := range plan.Streams {
@@ -68,7 +74,7 @@ func selectWorkerCount(plan *workload.Plan, generatorCount int) int {
 		}
 		peakRate = max(peakRate, rate)
 	}
-	return max(1, min(int(math.Ceil(peakRate/float64(generatorCount)/ratePerWorker)), runtime.GOMAXPROCS(0)/2))
+	return max(1, min(int(math.Ceil(peakRate/float64(generatorCount)/workerRate)), runtime.GOMAXPROCS(0)/2))
 }
 
 // runStreams sends all requests, injects the faults and resolves unknown outcomes. It fills in the
@@ -77,6 +83,7 @@ func (r *run) runStreams(ctx context.Context) error {
 	if err := r.rendezvous.passBarrier(ctx, barrierStart); err != nil {
 		return err
 	}
+	r.connectToLeaders(ctx)
 	shared := &load{
 		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, clock: &r.clock,
 		timeline: r.nemesis.Timeline, omitsMinTimestamp: r.OmitsMinTimestamp, orders: newOrderPool(r.plan.Workload),
@@ -107,6 +114,16 @@ func (r *run) runStreams(ctx context.Context) error {
 		return err
 	}
 	return r.rendezvous.passBarrier(ctx, barrierEnd)
+}
+
+// connectToLeaders makes the SDK find every leader, so that the first requests do not measure that.
+func (r *run) connectToLeaders(ctx context.Context) {
+	var group sync.WaitGroup
+	for shard := range r.plan.Keyspace.ShardCount {
+		// A shard that does not answer shows in the streams' results.
+		group.Go(func() { _, _ = r.client.ScanShard(ctx, shard, client.ScanRequest{Prefix: runKey, Limit: 1}) })
+	}
+	group.Wait()
 }
 
 func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) error {
