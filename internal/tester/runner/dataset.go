@@ -16,12 +16,13 @@ import (
 	"github.com/puckett-rail/puckett/rail"
 )
 
-const maxLoadProducerCount = 8
+// getBulkParallelism returns the number of producers and of SDK loops for the load and the final scan.
+func getBulkParallelism() int { return min(max(1, runtime.GOMAXPROCS(0)/2), 12) }
 
 // loadDataset writes the initial rows, and records them in the history.
 func (r *run) loadDataset(ctx context.Context) error {
 	start, layout := time.Now(), r.plan.Layout
-	rowCount, producerCount := layout.GetRowCount(), min(runtime.GOMAXPROCS(0), maxLoadProducerCount)
+	rowCount, producerCount := layout.GetRowCount(), getBulkParallelism()
 	writeRows := func(producerIndex int, writer *bulk.Writer) error {
 		var builder rail.Builder
 		first, end := rowCount*int64(producerIndex)/int64(producerCount), rowCount*int64(producerIndex+1)/int64(producerCount)
@@ -35,7 +36,7 @@ func (r *run) loadDataset(ctx context.Context) error {
 		return nil
 	}
 	advanceBar, stopBar := r.StartProgressBar("loading", int(rowCount))
-	timestamp, err := bulk.Load(ctx, r.client, bulk.Options{ProducerCount: producerCount, OnProgress: advanceBar}, writeRows)
+	timestamp, err := bulk.Load(ctx, r.bulkClient, bulk.Options{ProducerCount: producerCount, OnProgress: advanceBar}, writeRows)
 	stopBar()
 	if err != nil {
 		return fmt.Errorf("load the dataset: %w", err)

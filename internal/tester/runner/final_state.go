@@ -51,6 +51,8 @@ func (r *run) recordFinalState(ctx context.Context) error {
 		return fmt.Errorf("scan the final rows: %w", err)
 	}
 	r.history.MarkFinalStateComplete()
+	r.logger.Printf("read %d final rows in %.1f s", rowCount, time.Since(start).Seconds())
+	start = time.Now()
 	var group errgroup.Group
 	for replicas := range slices.Chunk(statuses, keyspace.ReplicaCount) {
 		group.Go(func() error { return r.auditShard(ctx, replicas) })
@@ -58,7 +60,7 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("read the replica digests: %w", err)
 	}
-	r.logger.Printf("read %d final rows and %d replica digests in %.1f s", rowCount, len(statuses), time.Since(start).Seconds())
+	r.logger.Printf("read %d replica digests in %.1f s", len(statuses), time.Since(start).Seconds())
 	return nil
 }
 
@@ -161,7 +163,7 @@ func (r *run) scanShard(ctx context.Context, shard int, visitPage func([]kv.Entr
 	for {
 		var page client.ScanPage
 		err := retryFinalRead(ctx, func(ctx context.Context) (err error) {
-			page, err = r.client.ScanShard(ctx, shard, request)
+			page, err = r.bulkClient.ScanShard(ctx, shard, request)
 			return err
 		})
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -260,6 +261,9 @@ func (f *Fault) validateParameters() error {
 
 // validateShardCount checks that the workload can run on a cluster of shardCount shards.
 func (w *Workload) validateShardCount(shardCount int) error {
+	if err := checkRange("the shard count", shardCount, 1, keyspace.SlotCount); err != nil {
+		return err
+	}
 	for index := range w.Streams {
 		if stream := &w.Streams[index]; stream.ShardCount > shardCount {
 			return fmt.Errorf("streams[%d] (%s): shards is %d, but the cluster has %d shards",
