@@ -26,6 +26,7 @@ func TestClient(t *testing.T) {
 	t.Run("canceled transaction", func(t *testing.T) { testCanceledTransact(t, c) })
 	t.Run("stateless transaction", func(t *testing.T) { testStatelessTransaction(t, c) })
 	t.Run("scan", func(t *testing.T) { testScan(t, c) })
+	t.Run("asynchronous calls reuse memory", func(t *testing.T) { testAllocations(t, c) })
 	t.Run("invalid requests", func(t *testing.T) { testInvalidRequests(t, c) })
 }
 
@@ -148,6 +149,25 @@ func testScan(t *testing.T, c *client.Client) {
 	}
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("keys %v, expected %v", actual, expected)
+	}
+}
+
+func testAllocations(t *testing.T, c *client.Client) {
+	const callCount = 1000
+	var calls sync.WaitGroup
+	keys, operations := []string{"a", "b"}, []kv.Operation{kv.Put("reused", nil)}
+	onOutcome, onBounds := func(kv.Outcome, error) { calls.Done() }, func([]kv.Bounds, error) { calls.Done() }
+	allocationCount := testing.AllocsPerRun(20, func() {
+		calls.Add(2 * callCount)
+		for range callCount {
+			c.CommitAsync(client.CallOptions{}, "reused", operations, onOutcome)
+			c.GetBoundsAsync(client.CallOptions{}, keys, onBounds)
+		}
+		calls.Wait()
+	})
+	// The pools still grow whenever more calls than before are in flight.
+	if allocationCount >= callCount {
+		t.Errorf("%v allocations for %d calls of each method, expected none per call", allocationCount, callCount)
 	}
 }
 
