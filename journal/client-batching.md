@@ -41,3 +41,10 @@ writes 2.7 µs and the Go scheduler 1.1 µs. At 40,000 a second a flush has unde
 request is its own `send`. Only fewer destinations would change that.
 
 A burst of 250,000 uniform purchases, submitted at once, was fully committed after 0.67 s.
+
+## Overload
+
+One run offered 500,000 uniform purchases a second for 10 s to 6 shards, with a 5 s timeout. The client's live heap grew by
+218 MiB and stayed there, against a `MaxQueuedBytes` of 192 MiB that does not count allocator rounding and buffers. 3.02M
+calls committed, 1.98M were refused and none was unknown. The last answer came 3.1 s after the last call, and a following
+run at 20,000 a second had a p99 of 9 ms.
