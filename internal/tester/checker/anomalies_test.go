@@ -193,6 +193,11 @@ var outcomeAnomalies = []anomaly{
 		b.addTransfer()
 		b.addCommit(30, 40, "t", newRecorded(newCommitted(10), transfer...), purchase...)
 	}},
+	{"commit answered with the outcome of a Transact", []Property{PropertyAtMostOnce}, "without a mismatch error", func(b *builder) {
+		b.addTransact(10, 20, "t", newCommitted(10), []kv.Entry{beforeDebit}, transfer...)
+		b.addCommit(30, 40, "t", kv.Outcome{Status: kv.StatusCommitted, Timestamp: 10, IsDuplicate: true}, transfer...)
+		b.setFinalRows(afterDebit, afterCredit)
+	}},
 	{"mismatch error for the same operations", []Property{PropertyAtMostOnce}, "mismatch error for the recorded", func(b *builder) {
 		b.addTransfer()
 		b.recorder.RecordCommit(&history.Commit{Interval: newInterval(30, 40), TransactionID: "t", Operations: transfer, IsMismatch: true, Outcome: newRecorded(newCommitted(10), transfer...)})

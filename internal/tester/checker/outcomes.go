@@ -160,7 +160,7 @@ func (t *transactionCalls) checkDecision() {
 	default:
 		t.reportCalls(PropertyTrueRejections, "was rejected for an operation that it does not have")
 	}
-	if decider.Kind == history.KindCommit && len(t.calls) > 1 {
+	if request != nil && len(t.calls) > 1 {
 		t.checkMismatchErrors(request)
 	}
 }
@@ -196,12 +196,18 @@ func (t *transactionCalls) inferDecider() *history.Record {
 
 // checkMismatchErrors compares the operations themselves, because the store's hash may be at fault.
 func (t *transactionCalls) checkMismatchErrors(decided *history.Request) {
-	if wrongCall := t.findCall(func(call *history.Record) bool {
-		return call.Kind == history.KindCommit && isDecided(&call.Outcome) &&
-			call.IsMismatch == slices.Equal(call.Requests[0].Operations, decided.Operations)
-	}); wrongCall != nil && wrongCall.IsMismatch {
+	wrongCall := t.findCall(func(call *history.Record) bool {
+		if call.Kind != history.KindCommit || !isDecided(&call.Outcome) {
+			return false
+		}
+		isSameRequest := len(decided.Reads) == 0 && slices.Equal(call.Requests[0].Operations, decided.Operations)
+		return call.IsMismatch == isSameRequest
+	})
+	switch {
+	case wrongCall == nil:
+	case wrongCall.IsMismatch:
 		t.reportCalls(PropertyAtMostOnce, "returned a mismatch error for the recorded operations")
-	} else if wrongCall != nil {
+	default:
 		t.reportCalls(PropertyAtMostOnce, "returned the outcome of other operations without a mismatch error")
 	}
 }
