@@ -2,6 +2,8 @@ package lock
 
 import (
 	"slices"
+	"strings"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -22,15 +24,20 @@ func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExcl
 // Entry is the leader's state of one key. It exists while a claim, an unapplied write or its heat
 // refers to it, and its row then overrides the store's.
 type Entry struct {
+	// Key may share the entry's memory, which is reused after the last Unpin. So does a row's value.
 	Key string
 	// WriteBatch is the last log batch that wrote the row, and DecisionBatch the last one that
 	// decided such a write. The table's user maintains both.
 	WriteBatch, DecisionBatch uint64
 
-	row      kv.Row
-	isLoaded bool
-	isHot    bool
-	heat     float32
+	hash uint64
+	// shortKey stores Key if it fits, and valueBuffer stores the row's value.
+	shortKey    [32]byte
+	valueBuffer []byte
+	row         kv.Row
+	isLoaded    bool
+	isHot       bool
+	heat        float32
 	// referenceCount counts claims, pins and nonzero heat.
 	referenceCount int32
 	inDoubtCount   int32
@@ -49,6 +56,27 @@ type Entry struct {
 	advisoryHolders                  []*claim
 	// queue is nil while the entry has no waiter.
 	queue *waitQueue
+}
+
+// maxPooledValueBytes keeps the buffers of large values out of the pool of entries.
+const maxPooledValueBytes = 512
+
+// reset prepares an unused entry for key, and keeps its buffers.
+func (e *Entry) reset(key string, hash uint64) {
+	*e = Entry{hash: hash, holders: e.holders, advisoryHolders: e.advisoryHolders, valueBuffer: e.valueBuffer}
+	if len(key) <= len(e.shortKey) {
+		e.Key = unsafe.String(&e.shortKey[0], copy(e.shortKey[:], key))
+	} else {
+		e.Key = strings.Clone(key)
+	}
+}
+
+// copyValue makes the row independent of the memory that its value came from.
+func (e *Entry) copyValue() {
+	if e.row.Kind == kv.RowBytes {
+		e.valueBuffer = append(e.valueBuffer[:0], e.row.Value...)
+		e.row.Value = e.valueBuffer
+	}
 }
 
 // getHolderMode returns the mode of the prepared locks, or ModeNone.

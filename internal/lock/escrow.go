@@ -60,7 +60,7 @@ func (c *claim) isBehindUnitWaiter() bool {
 // the timestamp.
 func (t *Table) GetBounds(key string) kv.Bounds {
 	var bounds kv.Bounds
-	entry := t.entries[key]
+	entry, _ := t.findEntry(key)
 	if entry == nil {
 		includeRow(&bounds, t.loadRow(key))
 		return bounds

@@ -202,7 +202,7 @@ func TestKeyHeatsUpAndCoolsDown(t *testing.T) {
 	for now := time.Duration(0); now < 5*time.Second; now += CoolingInterval {
 		f.Cool(now)
 	}
-	if len(f.entries) != 0 || f.fetch(2, ScopeContended).HasLocks() {
+	if f.entries.Len() != 0 || f.fetch(2, ScopeContended).HasLocks() {
 		t.Error("the key did not return to optimistic mode")
 	}
 }

@@ -47,7 +47,7 @@ func (r *Request) HasLocks() bool {
 
 // Fetch reads one key of a granted advisory request, and returns its entry too.
 func (t *Table) Fetch(r *Request, key string) (wire.FetchedRow, *Entry) {
-	entry := t.entries[key]
+	entry, _ := t.findEntry(key)
 	fetched := wire.FetchedRow{Row: *t.GetRow(entry), Token: t.getToken(entry)}
 	for _, holder := range entry.advisoryHolders {
 		fetched.IsLocked = fetched.IsLocked || holder.request == r
@@ -67,7 +67,7 @@ func (t *Table) Fetch(r *Request, key string) (wire.FetchedRow, *Entry) {
 func (t *Table) getToken(entry *Entry) wire.ReadToken {
 	row := t.GetRow(entry)
 	if !row.Exists() {
-		return wire.ReadToken{Term: t.term, Count: uint64(*t.getDeleteCount(entry.Key)) << 1}
+		return wire.ReadToken{Term: t.term, Count: uint64(*t.getDeleteCount(entry)) << 1}
 	}
 	return wire.ReadToken{Term: t.term, Timestamp: row.Version.Timestamp, Count: row.Version.DeltaCount}
 }
@@ -98,7 +98,8 @@ func (t *Table) ValidateReads(reads []wire.ReadStamp) bool {
 	return areCurrent
 }
 
-// PeekRow returns the row of key after all decided writes, and whether a writer is prepared.
+// PeekRow returns the row of key after all decided writes, and whether a writer is prepared. The
+// row's value is valid until the next call.
 func (t *Table) PeekRow(key string) (row kv.Row, hasWriter bool) {
 	entry := t.PinKey(key)
 	defer t.Unpin(entry)

@@ -34,7 +34,7 @@ func (t *Table) GetWaiterCount() int { return t.waiterCount }
 // GetStatus returns the table's counts and at most keyLimit keys.
 func (t *Table) GetStatus(keyLimit int) Status {
 	status := Status{WaiterCount: t.waiterCount}
-	for _, entry := range t.entries {
+	for _, entry := range t.entries.Select(nil) {
 		status.LockCount += len(entry.holders) + len(entry.advisoryHolders)
 		if entry.isHot {
 			status.HotKeyCount++
@@ -61,9 +61,9 @@ func (t *Table) GetStatus(keyLimit int) Status {
 
 // CheckInvariants verifies lock compatibility and the escrow sums of every entry.
 func (t *Table) CheckInvariants() error {
-	for key, entry := range t.entries {
+	for _, entry := range t.entries.Select(nil) {
 		if err := entry.checkInvariants(); err != nil {
-			return fmt.Errorf("lock entry %q: %w", key, err)
+			return fmt.Errorf("lock entry %q: %w", entry.Key, err)
 		}
 	}
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/hashtable"
 	"github.com/puckett-rail/puckett/internal/pool"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -25,7 +26,7 @@ const deleteBucketCount = 4096
 type Table struct {
 	term    uint64
 	loadRow func(key string) kv.Row
-	entries map[string]*Entry
+	entries hashtable.Table[Entry]
 	pool    pool.Pool[Entry]
 	lastID  uint64
 	// deleteCounts, indexed by key hash, makes a read of an absent row detect an insert that was
@@ -54,18 +55,23 @@ func (f requestReference) isInState(state requestState) bool {
 	return f.request.id == f.id && f.request.state == state
 }
 
-// NewTable returns an empty table for a leader of term. loadRow returns a row that the table may retain.
+// NewTable returns an empty table for a leader of term. The table copies the value that loadRow returns.
 func NewTable(term uint64, loadRow func(key string) kv.Row) *Table {
-	return &Table{term: term, loadRow: loadRow, entries: map[string]*Entry{}}
+	return &Table{term: term, loadRow: loadRow}
+}
+
+func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
+	hash = xxhash.Sum64String(key)
+	return t.entries.Find(hash, func(entry *Entry) bool { return entry.Key == key }), hash
 }
 
 // PinKey returns the entry of key, and keeps it in the table until Unpin.
 func (t *Table) PinKey(key string) *Entry {
-	entry := t.entries[key]
+	entry, hash := t.findEntry(key)
 	if entry == nil {
 		entry = t.pool.Get()
-		*entry = Entry{Key: key, holders: entry.holders, advisoryHolders: entry.advisoryHolders}
-		t.entries[key] = entry
+		entry.reset(key, hash)
+		t.entries.Insert(hash, entry)
 	}
 	entry.referenceCount++
 	return entry
@@ -77,9 +83,10 @@ func (t *Table) Pin(entry *Entry) { entry.referenceCount++ }
 // Unpin undoes one Pin or PinKey.
 func (t *Table) Unpin(entry *Entry) {
 	if entry.referenceCount--; entry.referenceCount == 0 {
-		delete(t.entries, entry.Key)
-		entry.Key, entry.row.Value = "", nil
-		t.pool.Put(entry)
+		t.entries.Remove(entry.hash, entry)
+		if cap(entry.valueBuffer) <= maxPooledValueBytes {
+			t.pool.Put(entry)
+		}
 	}
 }
 
@@ -87,6 +94,7 @@ func (t *Table) Unpin(entry *Entry) {
 func (t *Table) GetRow(entry *Entry) *kv.Row {
 	if !entry.isLoaded {
 		entry.row, entry.isLoaded = t.loadRow(entry.Key), true
+		entry.copyValue()
 	}
 	return &entry.row
 }
@@ -94,6 +102,7 @@ func (t *Table) GetRow(entry *Entry) *kv.Row {
 // SetRow replaces the row of an entry that has no holder but the caller.
 func (t *Table) SetRow(entry *Entry, row kv.Row) {
 	entry.row, entry.isLoaded, entry.lastWriterID = row, true, 0
+	entry.copyValue()
 }
 
 // IsAbsentAndUnlocked reports whether entry has neither a row nor a prepared lock.
@@ -101,8 +110,8 @@ func (t *Table) IsAbsentAndUnlocked(entry *Entry) bool {
 	return len(entry.holders) == 0 && !t.GetRow(entry).Exists()
 }
 
-func (t *Table) getDeleteCount(key string) *uint32 {
-	return &t.deleteCounts[xxhash.Sum64String(key)%deleteBucketCount]
+func (t *Table) getDeleteCount(entry *Entry) *uint32 {
+	return &t.deleteCounts[entry.hash%deleteBucketCount]
 }
 
 // Build derives the claims of a transaction's request from its exported fields.
@@ -225,8 +234,9 @@ func (t *Table) Commit(r *Request, timestamp uint64, beforeWrite func(Write, uin
 			entry.isLoaded = true
 		}
 		Write{c}.ApplyTo(t.GetRow(entry), timestamp)
+		entry.copyValue()
 		if !entry.row.Exists() {
-			*t.getDeleteCount(entry.Key)++
+			*t.getDeleteCount(entry)++
 		}
 	}
 	t.release(r, true)

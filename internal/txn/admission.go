@@ -32,23 +32,24 @@ type admissionQueue struct {
 }
 
 func (l *leader) hasCapacity(headroom int) bool {
-	return len(l.transactions) < headroom*maxActiveCount && l.admission.activeBytes < headroom*maxActiveBytes &&
+	return l.transactions.Len() < headroom*maxActiveCount && l.admission.activeBytes < headroom*maxActiveBytes &&
 		len(l.log.sealed) < headroom*maxSealedCount
 }
 
-func (l *leader) submitTransaction(c caller, request *wire.Request, byteCount int) {
+func (l *leader) submitTransaction(c caller, request *wire.Request) {
 	queue := &l.admission
 	// A transaction with reads may hold advisory locks, and a resolution ends an earlier request.
 	// Both are work in progress.
 	isInProgress := len(request.Reads) > 0 || request.Method == wire.MethodResolve
 	switch {
 	case len(queue.waiting) == 0 && l.hasCapacity(1) || isInProgress && l.hasCapacity(priorityHeadroom):
-		l.newTransaction(c, request, byteCount).start()
+		l.newTransaction(c, request).start()
 	case len(queue.waiting) >= maxQueuedCount || queue.queuedBytes >= maxQueuedBytes || l.getQueueDelay() > request.Timeout/3:
 		l.sendRefusal(c, kv.RefusalOverloaded, 0)
 	default:
-		queue.waiting = append(queue.waiting, l.newTransaction(c, request, byteCount))
-		queue.queuedBytes += byteCount
+		t := l.newTransaction(c, request)
+		queue.waiting = append(queue.waiting, t)
+		queue.queuedBytes += len(t.payload)
 	}
 }
 
@@ -65,13 +66,12 @@ func (l *leader) admitTransactions() {
 	queue := &l.admission
 	for len(queue.waiting) > 0 {
 		t := queue.waiting[0]
-		// A transaction with under a quarter of its timeout left would probably finish too late.
-		isExpired := t.deadline-l.now < (t.deadline-t.arrivalTime)/4
+		isExpired := l.now > t.getLatestStart()
 		if !isExpired && !l.hasCapacity(1) {
 			return
 		}
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		queue.queuedBytes -= t.byteCount
+		queue.queuedBytes -= len(t.payload)
 		if isExpired {
 			l.sendRefusal(t.caller, kv.RefusalOverloaded, 0)
 			t.recycle()

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"time"
@@ -27,7 +26,8 @@ const (
 // batch is one log entry under construction or in flight, with everything that waits for it.
 type batch struct {
 	sequence uint64
-	records  []byte
+	// data is the encoded entry. Its header and rows are written when the batch is sealed.
+	data []byte
 	// entries are the pinned lock entries that the batch writes, each once.
 	entries  []*lock.Entry
 	rowBytes int
@@ -38,8 +38,6 @@ type batch struct {
 	arrivalTimes []time.Duration
 	// dueTime is when the batch must be proposed, or never while it is empty.
 	dueTime time.Duration
-	// data is the encoded entry, from sealing until TakeBatch.
-	data []byte
 }
 
 // batchLog is the leader's sequence of unapplied batches.
@@ -49,13 +47,16 @@ type batchLog struct {
 	sealed     []*batch
 	takenCount int
 	pool       pool.Pool[batch]
+	// freeSlots are the empty slots below slotCount, once all batches are applied.
+	freeSlots []recordSlot
+	slotCount recordSlot
 }
 
 func (g *batchLog) openBatch(sequence uint64) {
 	b := g.pool.Get()
 	*b = batch{
 		sequence: sequence, dueTime: never,
-		records: b.records[:0], entries: b.entries[:0], messages: b.messages[:0], arrivalTimes: b.arrivalTimes[:0],
+		data: appendBatchHeader(b.data[:0], 0, 0, 0), entries: b.entries[:0], messages: b.messages[:0], arrivalTimes: b.arrivalTimes[:0],
 	}
 	g.open = b
 }
@@ -73,8 +74,27 @@ func (l *leader) scheduleBatch(delay time.Duration) {
 	l.log.open.dueTime = min(l.log.open.dueTime, l.now+delay)
 }
 
-func (l *leader) logRecord(kind recordKind, id attemptID, body []byte) {
-	l.log.open.records = appendRecord(l.log.open.records, kind, id, body)
+// logRecord adds a prepare or decision record to the open batch.
+func (l *leader) logRecord(kind recordKind, body []byte) recordSlot {
+	g := &l.log
+	slot := g.slotCount
+	if last := len(g.freeSlots) - 1; last >= 0 {
+		slot, g.freeSlots = g.freeSlots[last], g.freeSlots[:last]
+	} else {
+		g.slotCount++
+	}
+	g.open.data = appendRecord(g.open.data, kind, slot, body)
+	l.scheduleBatch(lazyFlushDelay)
+	return slot
+}
+
+func (l *leader) forgetRecord(slot recordSlot) {
+	g := &l.log
+	if g.freeSlots = append(g.freeSlots, slot); len(g.freeSlots) == int(g.slotCount) {
+		// Starting again from 0 keeps the slots in use close together after a burst.
+		g.freeSlots, g.slotCount = g.freeSlots[:0], 0
+	}
+	g.open.data = appendRecord(g.open.data, recordForget, slot, nil)
 	l.scheduleBatch(lazyFlushDelay)
 }
 
@@ -100,7 +120,7 @@ func (l *leader) sendAfterBatch(to wire.Address, payload []byte, delay time.Dura
 // sealIfFull closes a large open batch. It is called only between transactions, because the rows
 // and records of one transaction must be in one entry.
 func (l *leader) sealIfFull() {
-	if open := l.log.open; len(open.records)+open.rowBytes >= sealBytes {
+	if open := l.log.open; len(open.data)+open.rowBytes >= sealBytes {
 		l.sealBatch()
 	}
 }
@@ -110,14 +130,13 @@ func (l *leader) sealBatch() {
 	for _, entry := range b.entries {
 		row := l.locks.GetRow(entry)
 		if !row.Exists() {
-			b.records = codec.AppendBytes(append(b.records, byte(recordDeleteRow)), entry.Key)
+			b.data = codec.AppendBytes(append(b.data, byte(recordDeleteRow)), entry.Key)
 			continue
 		}
 		l.rowScratch = appendStoredValue(l.rowScratch[:0], entry.Key, row)
-		b.records = codec.AppendBytes(codec.AppendBytes(append(b.records, byte(recordPutRow)), entry.Key), l.rowScratch)
+		b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(recordPutRow)), entry.Key), l.rowScratch)
 	}
-	l.rowScratch = appendBatchHeader(l.rowScratch[:0], l.term, b.sequence, l.clock)
-	b.data = bytes.Join([][]byte{l.rowScratch, b.records}, nil)
+	appendBatchHeader(b.data[:0], l.term, b.sequence, l.clock)
 	l.log.sealed = append(l.log.sealed, b)
 	l.log.openBatch(b.sequence + 1)
 }
@@ -129,9 +148,7 @@ func (l *leader) takeBatch() []byte {
 	b := l.log.sealed[l.log.takenCount]
 	l.log.takenCount++
 	l.counters.Batches++
-	data := b.data
-	b.data = nil
-	return data
+	return b.data
 }
 
 // finishBatch releases what waited for the oldest batch, which has just been applied.
@@ -152,7 +169,7 @@ func (l *leader) finishBatch(term, sequence uint64) {
 	for _, page := range b.pages {
 		l.answerPage(page)
 	}
-	if cap(b.records)+cap(b.messages) < sealBytes {
+	if cap(b.data)+cap(b.messages) < sealBytes {
 		l.log.pool.Put(b)
 	}
 }
@@ -173,15 +190,13 @@ func appendStoredValue(buffer []byte, key string, row *kv.Row) []byte {
 	return wire.AppendRow(buffer, row)
 }
 
-// decodeStoredValue returns a row that shares no memory with value.
+// decodeStoredValue returns a row that shares the memory of value.
 func decodeStoredValue(key string, value []byte) (kv.Row, error) {
 	if isOutcomeKey(key) {
 		_, err := wire.DecodeOutcome(value)
-		return kv.Row{Kind: kv.RowBytes, Value: bytes.Clone(value)}, err
+		return kv.Row{Kind: kv.RowBytes, Value: value}, err
 	}
-	row, err := wire.DecodeRow(value)
-	row.Value = bytes.Clone(row.Value)
-	return row, err
+	return wire.DecodeRow(value)
 }
 
 func mustDecodeStoredValue(key string, value []byte) kv.Row {

@@ -11,7 +11,7 @@ import (
 
 // start runs an admitted transaction.
 func (t *transaction) start() {
-	t.leader.admission.activeBytes += t.byteCount
+	t.leader.admission.activeBytes += len(t.payload)
 	t.findParticipants()
 	t.beginAttempt()
 }
@@ -23,7 +23,8 @@ func (t *transaction) beginAttempt() {
 	l.lastSequence++
 	t.attempt = attempt{id: newAttemptID(l.shard, l.term, l.lastSequence)}
 	t.attemptCount++
-	l.transactions[t.id] = t
+	l.transactions.Insert(t.id.getHash(), t)
+	l.nextSweep = min(l.nextSweep, t.getLatestStart())
 	t.buildLocks()
 	verdict := l.locks.Acquire(&t.locks, l.now)
 	if verdict != lock.Waiting {
@@ -94,17 +95,16 @@ func (t *transaction) sendPrepares() bool {
 	l := t.leader
 	for index := range t.participants {
 		p := &t.participants[index]
-		if reason := l.peers[p.shard].getRefusal(l.now); reason != kv.RefusalNone && t.needsVote(p) {
+		if reason := l.peers[p.shard].refusal; reason != kv.RefusalNone && t.needsVote(p) {
 			t.refuse(reason)
 			return false
 		}
 	}
-	t.hasSentPrepares, t.prepareTime = true, l.now
+	t.hasSentPrepares = true
 	t.isPinned = t.isPinned || t.locks.NeedsHotKey()
 	for index := range t.participants {
 		if p := &t.participants[index]; t.needsVote(p) {
-			p.state = participantAsked
-			t.pendingVoteCount++
+			t.setState(p, participantAsked)
 			t.sendPrepare(p)
 		}
 	}
@@ -123,7 +123,7 @@ func (l *leader) handleVote(from wire.Address, id attemptID, r *codec.Reader) {
 		return
 	}
 	l.noteReply(from)
-	t := l.transactions[id]
+	t := l.findTransaction(id)
 	if t == nil {
 		if v.kind == votePrepared {
 			l.handleQuery(from, id, false)
@@ -142,8 +142,7 @@ func (t *transaction) countVote(p *participant, v *vote) {
 		}
 		return
 	}
-	p.state = participantFinished
-	t.pendingVoteCount--
+	t.setState(p, participantFinished)
 	switch v.kind {
 	case voteDuplicate:
 		t.answerDuplicate(v.outcome)
@@ -207,16 +206,13 @@ func (t *transaction) decide() {
 			}
 		}
 	}
-	const typicalOutcomeBytes = 16
-	ruling := ruling{
-		timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted,
-		outcome: wire.AppendOutcome(make([]byte, 0, typicalOutcomeBytes), outcome),
-	}
+	l.outcomeScratch = wire.AppendOutcome(l.outcomeScratch[:0], outcome)
+	ruling := ruling{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: l.outcomeScratch}
 	l.respondAfterBatch(t.caller, &response)
 	l.log.open.arrivalTimes = append(l.log.open.arrivalTimes, t.arrivalTime)
 	l.recordDecision(t, &ruling)
 	l.finishHolder(&t.locks, &ruling, true)
-	delete(l.transactions, t.id)
+	l.transactions.Remove(t.id.getHash(), t)
 	t.finish()
 	l.sealIfFull()
 }
@@ -253,7 +249,7 @@ func (t *transaction) abortAttempt(isLastAttempt bool) {
 		l.releaseAdvisoryLocks(t.owner)
 	}
 	l.locks.Release(&t.locks)
-	delete(l.transactions, t.id)
+	l.transactions.Remove(t.id.getHash(), t)
 }
 
 func (t *transaction) abortParticipants(isLastAttempt bool) {
@@ -271,25 +267,27 @@ func (t *transaction) abortParticipant(p *participant, isLastAttempt bool) {
 	} else if p.state != participantIdle && p.state != participantFinished {
 		l.sendMessage(l.peers[p.shard].leader, l.beginMessage(kindAbort, t.id))
 	}
-	p.state = participantIdle
+	t.setState(p, participantIdle)
 }
 
 func (t *transaction) finish() {
-	t.leader.admission.activeBytes -= t.byteCount
+	t.leader.admission.activeBytes -= len(t.payload)
 	t.recycle()
 }
 
 // sweepTransactions handles deadlines, silent participants and lost prepares.
 func (l *leader) sweepTransactions() {
-	isLate := func(t *transaction) bool {
-		return l.now >= t.deadline || t.pendingVoteCount > 0 && l.now-t.prepareTime >= sweepInterval
-	}
-	for _, id := range selectAttempts(l.transactions, isLate) {
-		t := l.transactions[id]
+	for _, t := range l.transactions.Select(nil) {
+		expiry := t.deadline
+		if !t.hasSentPrepares {
+			expiry = t.getLatestStart()
+		}
 		if reason := t.checkParticipants(); reason != kv.RefusalNone {
 			t.refuse(reason)
-		} else if l.now >= t.deadline {
+		} else if l.now >= expiry {
 			t.refuse(kv.RefusalTimeout)
+		} else {
+			l.nextSweep = min(l.nextSweep, expiry)
 		}
 	}
 }
@@ -302,8 +300,7 @@ func (t *transaction) checkParticipants() kv.RefusalReason {
 		if !p.isPending() {
 			continue
 		}
-		l.watchShard(p.shard, t.prepareTime)
-		if reason := l.peers[p.shard].getRefusal(l.now); reason != kv.RefusalNone {
+		if reason := l.peers[p.shard].refusal; reason != kv.RefusalNone {
 			return reason
 		}
 		if l.peers[p.shard].isResendDue(l.now, p.sendTime) {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -11,22 +12,27 @@ import (
 
 // decision is a logged ruling that some participant has not acknowledged.
 type decision struct {
+	id     attemptID
+	slot   recordSlot
 	ruling ruling
 	// pendingShards have not acknowledged.
 	pendingShards []keyspace.ShardID
 	// batch holds the decision record. The ruling is revealed only after it is applied.
-	batch               uint64
-	startTime, sendTime time.Duration
+	batch    uint64
+	sendTime time.Duration
 }
 
 // recordDecision logs the ruling for the prepared participants of t, and sends it once it is durable.
-func (l *leader) recordDecision(t *transaction, ruling *ruling) {
+func (l *leader) recordDecision(t *transaction, g *ruling) {
 	d := l.decisionPool.Get()
-	*d = decision{ruling: *ruling, pendingShards: d.pendingShards[:0], batch: l.log.open.sequence, startTime: l.now, sendTime: l.now}
+	*d = decision{
+		id: t.id, pendingShards: d.pendingShards[:0], batch: l.log.open.sequence, sendTime: l.now,
+		ruling: ruling{timestamp: g.timestamp, isCommitted: g.isCommitted},
+	}
 	for _, p := range t.participants {
 		if p.state == participantPrepared {
 			d.pendingShards = append(d.pendingShards, p.shard)
-			l.scratch = ruling.append(l.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
+			l.scratch = g.append(l.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
 			l.sendAfterBatch(l.peers[p.shard].leader, l.scratch, 0)
 		}
 	}
@@ -34,43 +40,51 @@ func (l *leader) recordDecision(t *transaction, ruling *ruling) {
 		l.decisionPool.Put(d)
 		return
 	}
-	if t.outcomeShard == l.shard {
-		d.ruling.outcome = nil
+	if t.outcomeShard != l.shard {
+		d.ruling.outcome = bytes.Clone(g.outcome)
 	}
-	l.scratch = d.ruling.append(l.scratch[:0], true)
+	l.scratch = d.ruling.append(t.id.append(l.scratch[:0]), true)
 	for _, shard := range d.pendingShards {
 		l.scratch = codec.AppendUint(l.scratch, uint64(shard))
 	}
-	l.logRecord(recordDecision, t.id, l.scratch)
-	l.decisions[t.id] = d
+	d.slot = l.logRecord(recordDecision, l.scratch)
+	l.trackDecision(d)
 }
 
-func (l *leader) restoreDecision(id attemptID, body []byte) {
-	d := &decision{startTime: l.now, sendTime: l.now - resendInterval}
+func (l *leader) trackDecision(d *decision) {
+	l.decisions.Insert(d.id.getHash(), d)
+	for _, shard := range d.pendingShards {
+		l.peers[shard].beginWork(l.now)
+	}
+}
+
+func (l *leader) restoreDecision(slot recordSlot, body []byte) {
 	r := codec.NewReader(body)
+	d := &decision{id: readAttemptID(&r), slot: slot, sendTime: l.now - resendInterval}
 	for d.ruling.read(&r); r.HasMore(); {
 		d.pendingShards = append(d.pendingShards, keyspace.ShardID(r.ReadBounded(len(l.peers)-1)))
 	}
-	mustFinish(&r, "decision", id)
-	l.decisions[id] = d
+	mustFinish(&r, "decision", d.id)
+	l.trackDecision(d)
 }
 
-func (l *leader) sendDecision(to wire.Address, id attemptID, d *decision) {
-	l.sendMessage(to, d.ruling.append(l.beginMessage(kindDecision, id), true))
+func (l *leader) sendDecision(to wire.Address, d *decision) {
+	l.sendMessage(to, d.ruling.append(l.beginMessage(kindDecision, d.id), true))
 }
 
 func (l *leader) handleAcknowledge(from wire.Address, id attemptID) {
 	l.noteReply(from)
-	d := l.decisions[id]
+	d := l.findDecision(id)
 	if d == nil {
 		return
 	}
 	if index := slices.Index(d.pendingShards, from.GetShard()); index >= 0 {
 		d.pendingShards = slices.Delete(d.pendingShards, index, index+1)
+		l.peers[from.GetShard()].endWork()
 	}
 	if len(d.pendingShards) == 0 {
-		l.logRecord(recordForgetDecision, id, nil)
-		delete(l.decisions, id)
+		l.forgetRecord(d.slot)
+		l.decisions.Remove(id.getHash(), d)
 		l.decisionPool.Put(d)
 	}
 }
@@ -82,7 +96,7 @@ func (l *leader) handleAcknowledge(from wire.Address, id attemptID) {
 // commit, and a record is forgotten only after every participant has durably applied it. That
 // holds even if this leader has been deposed. An attempt of a later term is not known here.
 func (l *leader) handleQuery(from wire.Address, id attemptID, isWound bool) {
-	t, d := l.transactions[id], l.decisions[id]
+	t, d := l.findTransaction(id), l.findDecision(id)
 	switch {
 	case id.getTerm() > l.term:
 	case t != nil:
@@ -92,22 +106,17 @@ func (l *leader) handleQuery(from wire.Address, id attemptID, isWound bool) {
 	case d == nil:
 		l.sendMessage(from, l.beginMessage(kindAbort, id))
 	case l.log.isApplied(d.batch):
-		l.sendDecision(from, id, d)
+		l.sendDecision(from, d)
 	}
 }
 
 func (l *leader) sweepDecisions() {
-	isLate := func(d *decision) bool {
-		return l.log.isApplied(d.batch) && (l.now-d.startTime >= overdueAge || d.batch == 0)
-	}
-	for _, id := range selectAttempts(l.decisions, isLate) {
-		d := l.decisions[id]
+	for _, d := range l.decisions.Select(func(d *decision) bool { return l.log.isApplied(d.batch) }) {
 		sendTime := d.sendTime
 		for _, shard := range d.pendingShards {
-			l.watchShard(shard, d.startTime)
 			if l.peers[shard].isResendDue(l.now, sendTime) {
 				l.counters.Resends++
-				l.sendDecision(l.peers[shard].leader, id, d)
+				l.sendDecision(l.peers[shard].leader, d)
 				d.sendTime = l.now
 			}
 		}

@@ -81,7 +81,9 @@ type Engine struct {
 
 	state replicatedState
 	peers []peer
-	term  uint64
+	// hasPeerChanged is true if the unfinished work must be checked against the state of the peers.
+	hasPeerChanged bool
+	term           uint64
 	// leaderReplica is the leader of this shard, or wire.NoLeader.
 	leaderReplica int
 	// leader is nil unless this replica serves.
@@ -89,7 +91,9 @@ type Engine struct {
 	counters      Counters
 	commitLatency histogram.Latency
 
+	// request shares the memory of payload.
 	request wire.Request
+	payload []byte
 	scratch []byte
 	// redirectedPeer has already been told the leader since the last Advance.
 	redirectedPeer wire.Address
@@ -99,7 +103,7 @@ type Engine struct {
 func NewEngine(config Config, rows RowStore, sender wire.Sender) *Engine {
 	e := &Engine{
 		config: config, shard: config.Self.GetShard(), shards: keyspace.Map{ShardCount: config.ShardCount},
-		rows: rows, sender: sender, state: newReplicatedState(), leaderReplica: wire.NoLeader,
+		rows: rows, sender: sender, leaderReplica: wire.NoLeader,
 		peers: make([]peer, config.ShardCount), redirectedPeer: config.Self,
 	}
 	for index := range e.peers {
@@ -174,7 +178,7 @@ func (e *Engine) HandleDisconnect(now time.Duration, address wire.Address) {
 		e.leader.cancelFetches(func(f *fetch) bool { return f.client == address })
 		e.leader.locks.Dispatch()
 	} else if shard := address.GetShard(); int(shard) < len(e.peers) && e.peers[shard].leader == address {
-		e.peers[shard].lossTime = now
+		e.noteLoss(&e.peers[shard])
 	}
 }
 
@@ -191,6 +195,7 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 func (e *Engine) HasBatch() bool { return e.leader != nil && e.leader.log.isDue(e.now) }
 
 // TakeBatch returns the next log entry. The caller appends every batch, in order, in the serving term.
+// The result is valid until the batch is applied.
 func (e *Engine) TakeBatch() []byte { return e.leader.takeBatch() }
 
 // CheckInvariants verifies the leader's lock table.

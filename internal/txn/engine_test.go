@@ -179,7 +179,7 @@ func FuzzClientRequest(f *testing.F) {
 
 // FuzzRestoreMetadata verifies that metadata either fails to decode or survives a round trip.
 func FuzzRestoreMetadata(f *testing.F) {
-	f.Add(appendRecord(appendRecord(appendBatchHeader(nil, 0, 0, 7), recordPrepare, attemptID{1, 2}, []byte("p")), recordDecision, attemptID{3, 4}, nil))
+	f.Add(appendRecord(appendRecord(appendBatchHeader(nil, 0, 0, 7), recordPrepare, 0, []byte("p")), recordDecision, 1, nil))
 	f.Fuzz(func(t *testing.T, metadata []byte) {
 		first, err := decodeReplicatedState(metadata)
 		if err != nil {

@@ -93,7 +93,7 @@ func (h *harness) run(duration time.Duration) {
 		}
 		for _, engine := range h.engines {
 			for engine.Advance(h.now); engine.HasBatch(); {
-				engine.Apply(h.now, engine.TakeBatch())
+				engine.Apply(h.now, bytes.Clone(engine.TakeBatch()))
 			}
 			if err := engine.CheckInvariants(); err != nil {
 				h.t.Fatal(err)

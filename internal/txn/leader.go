@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/codec"
@@ -11,8 +12,10 @@ import (
 )
 
 const (
-	// sweepInterval is the period of the timeout checks while any work is outstanding.
-	sweepInterval = 20 * time.Millisecond
+	// tickInterval is the period of probes and lease checks while any work is outstanding.
+	tickInterval = 20 * time.Millisecond
+	// sweepInterval is the period of the pass over all attempts, unless a peer or a deadline needs one.
+	sweepInterval = 100 * time.Millisecond
 	// maxHintTimestamp caps min_timestamp, so that no client can make a clock overflow.
 	maxHintTimestamp = 1 << 62
 )
@@ -27,44 +30,44 @@ type leader struct {
 
 	admission    admissionQueue
 	lastSequence uint64
-	// transactions, by their current attempt, are the undecided transactions coordinated here.
-	transactions map[attemptID]*transaction
-	decisions    map[attemptID]*decision
-	// parts are the waiting and prepared attempts of other coordinators.
-	parts map[attemptID]*part
+	attemptTables
 
 	fetches      []*fetch
 	ownerFetches map[wire.Owner][]*fetch
 	waitingPages []*pageRequest
 	backup       *backup
 
-	nextSweep, nextWound time.Duration
+	nextTick, nextWound time.Duration
+	// nextSweep is no later than the expiry of any active transaction.
+	nextSweep time.Duration
 	// isProbing is true while some shard has not answered a probe.
 	isProbing bool
 
-	transactionPool pool.Pool[transaction]
-	decisionPool    pool.Pool[decision]
-	partPool        pool.Pool[part]
-	response        wire.Response
-	rowScratch      []byte
+	transactionPool            pool.Pool[transaction]
+	decisionPool               pool.Pool[decision]
+	partPool                   pool.Pool[part]
+	response                   wire.Response
+	rowScratch, outcomeScratch []byte
 }
 
 // newLeader restores the prepared locks and the unacknowledged decisions of earlier terms.
 func newLeader(e *Engine) *leader {
-	l := &leader{
-		Engine: e, clock: e.state.clock, transactions: map[attemptID]*transaction{}, decisions: map[attemptID]*decision{},
-		parts: map[attemptID]*part{}, ownerFetches: map[wire.Owner][]*fetch{},
-	}
+	l := &leader{Engine: e, clock: e.state.clock, ownerFetches: map[wire.Owner][]*fetch{}}
 	l.locks = lock.NewTable(e.term, l.loadRow)
 	l.log.openBatch(1)
 	for index := range e.peers {
-		e.peers[index].isProbed = false
+		e.peers[index].peerWatch = peerWatch{}
 	}
-	for _, id := range getSortedAttempts(e.state.prepares) {
-		l.restorePart(id, e.state.prepares[id])
-	}
-	for _, id := range getSortedAttempts(e.state.decisions) {
-		l.restoreDecision(id, e.state.decisions[id])
+	l.log.slotCount = recordSlot(len(e.state.records))
+	for slot, content := range slices.Backward(e.state.records) {
+		switch content.kind {
+		case recordPrepare:
+			l.restorePart(recordSlot(slot), content.body)
+		case recordDecision:
+			l.restoreDecision(recordSlot(slot), content.body)
+		default:
+			l.log.freeSlots = append(l.log.freeSlots, recordSlot(slot))
+		}
 	}
 	return l
 }
@@ -85,14 +88,12 @@ func (l *leader) takeTimestamp() uint64 {
 }
 
 func (l *leader) advance() time.Duration {
-	if l.now >= l.nextSweep {
-		l.nextSweep = l.now + sweepInterval
-		l.sweepTransactions()
-		l.sweepDecisions()
-		l.sweepParts()
+	if l.now >= l.nextTick {
+		l.nextTick = l.now + tickInterval
+		l.watchPeers()
+		l.sweepAttempts()
 		l.sweepFetches()
 		l.sweepBackup()
-		l.sendProbes()
 	}
 	if l.locks.HasWaiters() && l.now >= l.nextWound {
 		l.nextWound = l.now + lock.WoundGrace
@@ -105,13 +106,23 @@ func (l *leader) advance() time.Duration {
 	return l.getNextDeadline()
 }
 
+func (l *leader) sweepAttempts() {
+	if l.now < l.nextSweep && !l.hasPeerChanged {
+		return
+	}
+	l.nextSweep, l.hasPeerChanged = l.now+sweepInterval, false
+	l.sweepTransactions()
+	l.sweepDecisions()
+	l.sweepParts()
+}
+
 func (l *leader) getNextDeadline() time.Duration {
 	next := never
 	switch {
 	case l.locks.HasWaiters():
-		next = min(l.nextWound, l.nextSweep)
-	case len(l.transactions)+len(l.decisions)+len(l.parts)+len(l.fetches)+len(l.admission.waiting) > 0 || l.isProbing:
-		next = l.nextSweep
+		next = min(l.nextWound, l.nextTick)
+	case l.transactions.Len()+l.decisions.Len()+l.parts.Len()+len(l.fetches)+len(l.admission.waiting) > 0 || l.isProbing:
+		next = l.nextTick
 	case l.locks.HasHeat() || l.backup != nil:
 		next = l.now + lock.CoolingInterval
 	}
@@ -127,9 +138,9 @@ func (l *leader) stepDown() {
 	for _, t := range l.admission.waiting {
 		l.sendNotLeader(t.caller)
 	}
-	for _, id := range getSortedAttempts(l.transactions) {
-		l.transactions[id].abortParticipants(true)
-		l.sendNotLeader(l.transactions[id].caller)
+	for _, t := range l.transactions.Select(nil) {
+		t.abortParticipants(true)
+		l.sendNotLeader(t.caller)
 	}
 	for _, f := range l.fetches {
 		if f.locks.IsWaiting() {
@@ -137,8 +148,8 @@ func (l *leader) stepDown() {
 		}
 	}
 	pages := l.waitingPages
-	for _, b := range append(l.log.sealed, l.log.open) {
-		b.visitMessages(l.retractAnswer)
+	for index, b := range append(l.log.sealed, l.log.open) {
+		b.visitMessages(func(to wire.Address, payload []byte) { l.retractAnswer(to, payload, index < l.log.takenCount) })
 		pages = append(pages, b.pages...)
 	}
 	for _, page := range pages {
@@ -146,14 +157,14 @@ func (l *leader) stepDown() {
 	}
 }
 
-// retractAnswer replaces an answer whose batch may or may not commit.
-func (l *leader) retractAnswer(to wire.Address, payload []byte) {
+// retractAnswer replaces an answer whose batch is not applied. A proposed one may still commit.
+func (l *leader) retractAnswer(to wire.Address, payload []byte, wasProposed bool) {
 	var response wire.Response
 	if response.Decode(payload) != nil {
 		return
 	}
 	c := caller{client: to, requestID: response.ID, method: response.Method}
-	if c.method == wire.MethodCommit || c.method == wire.MethodResolve {
+	if wasProposed && (c.method == wire.MethodCommit || c.method == wire.MethodResolve) {
 		l.sendResponse(c, &wire.Response{Code: wire.CodeUnknown, Leader: l.leaderReplica, Term: l.term})
 	} else {
 		l.sendNotLeader(c)

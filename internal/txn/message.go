@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"bytes"
-
 	"github.com/puckett-rail/puckett/internal/codec"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -95,9 +93,7 @@ func (g *ruling) append(buffer []byte, includesOutcome bool) []byte {
 func (g *ruling) read(r *codec.Reader) {
 	g.timestamp = r.ReadUint()
 	r.ReadFlags(&g.isCommitted)
-	if outcome := r.ReadBytes(); len(outcome) > 0 {
-		g.outcome = bytes.Clone(outcome)
-	}
+	g.outcome = r.ReadBytes()
 }
 
 // beginMessage starts a message in the scratch buffer.

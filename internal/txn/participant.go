@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/codec"
@@ -20,34 +19,36 @@ type part struct {
 	// coordinator sent the prepare, and is the only node that can count the vote.
 	coordinator          wire.Address
 	voteTimestamp        uint64
+	slot                 recordSlot
 	startTime, queryTime time.Duration
 	locks                lock.Request
 }
 
 func (l *leader) newPart(id attemptID, share []byte) (p *part, isPinned bool, err error) {
 	p = l.partPool.Get()
-	p.leader, p.id, p.share, p.startTime, p.queryTime = l, id, share, l.now, l.now
+	p.leader, p.id, p.share, p.startTime, p.queryTime = l, id, append(p.share[:0], share...), l.now, l.now
 	p.locks.Reset()
 	p.locks.Handler, p.locks.Tiebreak = p, [2]uint64{id.origin, id.sequence}
-	r := codec.NewReader(share)
+	r := codec.NewReader(p.share)
 	isPinned = readShare(&r, &p.locks)
 	if err := r.Finish(); err != nil {
 		return nil, false, err
 	}
 	l.locks.Build(&p.locks)
-	l.parts[id] = p
+	l.parts.Insert(id.getHash(), p)
+	l.peers[id.getShard()].beginWork(l.now)
 	return p, isPinned, nil
 }
 
 func (l *leader) handlePrepare(from wire.Address, id attemptID, r *codec.Reader) {
 	coordinatorClock, share := r.ReadUint(), r.ReadRest()
 	l.noteLeader(from, id.getTerm())
-	if p := l.parts[id]; p != nil {
+	if p := l.findPart(id); p != nil {
 		p.coordinator = from
 		p.repeatVote()
 		return
 	}
-	p, isPinned, err := l.newPart(id, bytes.Clone(share))
+	p, isPinned, err := l.newPart(id, share)
 	if err != nil {
 		r.Fail()
 		return
@@ -73,9 +74,9 @@ func (p *part) HandleVerdict(verdict lock.Verdict) {
 	switch verdict {
 	case lock.Granted:
 		p.voteTimestamp = l.takeTimestamp()
-		l.scratch = wire.AppendFailure(codec.AppendUint(l.scratch[:0], p.voteTimestamp), &p.locks.Failure)
+		l.scratch = wire.AppendFailure(codec.AppendUint(p.id.append(l.scratch[:0]), p.voteTimestamp), &p.locks.Failure)
 		l.scratch = append(l.scratch, p.share...)
-		l.logRecord(recordPrepare, p.id, l.scratch)
+		p.slot = l.logRecord(recordPrepare, l.scratch)
 		l.counters.Prepares++
 		p.repeatVote()
 		l.sealIfFull()
@@ -132,29 +133,30 @@ func (p *part) decline(v *vote) {
 
 func (p *part) abort() {
 	if p.locks.IsHolding() {
-		p.leader.logRecord(recordForgetPrepare, p.id, nil)
+		p.leader.forgetRecord(p.slot)
 	}
 	p.leader.locks.Release(&p.locks)
 	p.remove()
 }
 
 func (p *part) remove() {
-	delete(p.leader.parts, p.id)
-	if cap(p.locks.Steps)+cap(p.locks.Reads) <= maxPooledStepCount {
+	p.leader.parts.Remove(p.id.getHash(), p)
+	p.leader.peers[p.id.getShard()].endWork()
+	if cap(p.share) <= maxPooledBytes {
 		p.leader.partPool.Put(p)
 	}
 }
 
-func (l *leader) restorePart(id attemptID, body []byte) {
+func (l *leader) restorePart(slot recordSlot, body []byte) {
 	r := codec.NewReader(body)
-	voteTimestamp, failure := r.ReadUint(), wire.ReadFailure(&r)
+	id, voteTimestamp, failure := readAttemptID(&r), r.ReadUint(), wire.ReadFailure(&r)
 	p, _, err := l.newPart(id, r.ReadRest())
 	if err != nil {
 		r.Fail()
 	}
 	mustFinish(&r, "prepare", id)
 	p.voteTimestamp, p.locks.Failure = voteTimestamp, failure
-	p.startTime, p.queryTime = l.now-overdueAge, l.now-resendInterval
+	p.slot, p.queryTime = slot, l.now-resendInterval
 	l.locks.Restore(&p.locks)
 }
 
@@ -163,14 +165,16 @@ func (l *leader) handleDecision(from wire.Address, id attemptID, r *codec.Reader
 	if ruling.read(r); r.Finish() != nil {
 		return
 	}
-	switch p := l.parts[id]; {
+	switch p := l.findPart(id); {
 	case p == nil:
 	case !p.locks.IsHolding() || p.voteTimestamp > ruling.timestamp:
 		// This is a late copy of the prepare. Applying the decision raised the clock to its
 		// timestamp, so only a vote that the decision did not count can be above that.
 		p.abort()
 	default:
-		l.logRecord(recordForgetPrepare, id, nil)
+		// The coordinator has received this shard's vote.
+		l.noteReply(from)
+		l.forgetRecord(p.slot)
 		l.finishHolder(&p.locks, &ruling, false)
 		p.remove()
 	}
@@ -185,7 +189,7 @@ func (l *leader) handleAbort(id attemptID, r *codec.Reader) {
 	if r.HasMore() {
 		l.releaseAdvisoryLocks(wire.ReadOwner(r))
 	}
-	if p := l.parts[id]; p != nil && r.Finish() == nil {
+	if p := l.findPart(id); p != nil && r.Finish() == nil {
 		p.abort()
 	}
 }
@@ -193,10 +197,9 @@ func (l *leader) handleAbort(id attemptID, r *codec.Reader) {
 // sweepParts asks the coordinators of old parts for their fate, and marks the holders whose
 // coordinator is silent as in doubt.
 func (l *leader) sweepParts() {
-	for _, id := range selectAttempts(l.parts, func(p *part) bool { return l.now-p.startTime >= overdueAge }) {
-		p, coordinator := l.parts[id], &l.peers[id.getShard()]
-		l.watchShard(id.getShard(), p.startTime)
-		doubt := coordinator.getRefusal(l.now)
+	for _, p := range l.parts.Select(nil) {
+		coordinator := &l.peers[p.id.getShard()]
+		doubt := coordinator.refusal
 		if doubt == kv.RefusalUnreachable {
 			doubt = kv.RefusalInDoubt
 		}

@@ -21,42 +21,58 @@ const (
 	// refusal is reported to the application.
 	unavailableSilence = 100 * time.Millisecond
 	unreachableSilence = 2 * time.Second
-	// resendInterval is the period of retransmission to a shard that answers probes.
-	resendInterval = 250 * time.Millisecond
+	// resendInterval is the period of retransmission to a shard that shows no sign of loss.
+	resendInterval = 500 * time.Millisecond
 )
 
 // peer is what this replica knows of another shard.
 type peer struct {
 	leader wire.Address
 	term   uint64
-	// replyTime is the last proof that the shard's leader receives our messages and can answer.
-	// Other traffic from the shard proves nothing under a one-way partition.
-	replyTime time.Duration
 	// lossTime is the last moment at which messages sent to the shard may have been lost.
 	lossTime time.Duration
+	peerWatch
+}
+
+// peerWatch is a leader's failure detector for one shard.
+type peerWatch struct {
+	// workCount counts the votes, decisions and acknowledgements that the shard has yet to send.
+	workCount int
+	// replyTime is the later of the start of that work and the last proof that the shard's leader
+	// receives our messages. Other traffic from the shard proves nothing under a one-way partition.
+	replyTime time.Duration
 
 	isProbed                 bool
 	probeStart, nextPingTime time.Duration
+	// refusal is the reason to refuse work that needs the shard, or RefusalNone.
+	refusal kv.RefusalReason
 }
 
+func (w *peerWatch) beginWork(now time.Duration) {
+	if w.workCount++; w.workCount == 1 {
+		w.replyTime = now
+	}
+}
+
+func (w *peerWatch) endWork() { w.workCount-- }
+
 // GetUnreachableShards returns the shards whose leader has stopped answering this leader.
-func (e *Engine) GetUnreachableShards(now time.Duration) []keyspace.ShardID {
+func (e *Engine) GetUnreachableShards(time.Duration) []keyspace.ShardID {
 	if e.leader == nil || !e.leader.isProbing {
 		return nil
 	}
 	var shards []keyspace.ShardID
 	for index := range e.peers {
-		if e.peers[index].getRefusal(now) != kv.RefusalNone {
+		if e.peers[index].refusal != kv.RefusalNone {
 			shards = append(shards, keyspace.ShardID(index))
 		}
 	}
 	return shards
 }
 
-// getRefusal returns the reason to refuse work that needs the shard, or RefusalNone.
-func (p *peer) getRefusal(now time.Duration) kv.RefusalReason {
-	switch silence := now - p.probeStart; {
-	case !p.isProbed || silence < unavailableSilence:
+func getSilenceRefusal(silence time.Duration) kv.RefusalReason {
+	switch {
+	case silence < unavailableSilence:
 		return kv.RefusalNone
 	case silence < unreachableSilence:
 		return kv.RefusalUnavailable
@@ -64,6 +80,8 @@ func (p *peer) getRefusal(now time.Duration) kv.RefusalReason {
 		return kv.RefusalUnreachable
 	}
 }
+
+func (e *Engine) noteLoss(p *peer) { p.lossTime, e.hasPeerChanged = e.now, true }
 
 // isResendDue reports whether a message sent at sendTime should be repeated.
 func (p *peer) isResendDue(now, sendTime time.Duration) bool {
@@ -77,16 +95,23 @@ func (e *Engine) noteLeader(leader wire.Address, term uint64) {
 		return
 	}
 	if p.term != 0 || leader != p.leader {
-		p.lossTime = e.now
+		e.noteLoss(p)
 	}
 	p.leader, p.term = leader, term
 }
 
 // noteReply records an answer from a serving leader.
 func (e *Engine) noteReply(from wire.Address) {
-	if p := &e.peers[from.GetShard()]; from == p.leader {
-		p.replyTime, p.isProbed = e.now, false
+	p := &e.peers[from.GetShard()]
+	if from != p.leader {
+		return
 	}
+	if p.refusal != kv.RefusalNone {
+		e.noteLoss(p)
+	}
+	// A retransmission may have been postponed by the probe.
+	e.hasPeerChanged = e.hasPeerChanged || p.isProbed && p.lossTime+resendInterval > e.now
+	p.replyTime, p.isProbed, p.refusal = e.now, false, kv.RefusalNone
 }
 
 func (e *Engine) sendPong(to wire.Address) {
@@ -109,37 +134,40 @@ func (e *Engine) handlePong(from wire.Address, r *codec.Reader) {
 		e.noteReply(from)
 	} else if from == p.leader {
 		// The replica has discarded what was sent to it.
-		p.lossTime = e.now
+		e.noteLoss(p)
 	}
 }
 
-// watchShard starts a probe if work with shard has been unfinished since startTime for too long,
-// and the shard has not answered anything recently.
-func (l *leader) watchShard(shard keyspace.ShardID, startTime time.Duration) {
-	p := &l.peers[shard]
-	if !p.isProbed && l.now-max(startTime, p.replyTime) >= overdueAge {
-		p.isProbed, p.probeStart, p.nextPingTime = true, l.now, l.now
-	}
-}
-
-func (l *leader) sendProbes() {
+// watchPeers probes the shards that owe an answer and have sent none recently. A probe continues
+// until it is answered.
+func (l *leader) watchPeers() {
 	l.isProbing = false
 	for index := range l.peers {
 		p := &l.peers[index]
-		l.isProbing = l.isProbing || p.isProbed
-		if !p.isProbed || l.now < p.nextPingTime {
+		if !p.isProbed && p.workCount > 0 && l.now-p.replyTime >= overdueAge {
+			p.isProbed, p.probeStart, p.nextPingTime = true, l.now, l.now
+		}
+		if !p.isProbed {
 			continue
 		}
-		p.nextPingTime = l.now + probeInterval
-		if p.getRefusal(l.now) == kv.RefusalUnreachable {
-			p.nextPingTime = l.now + slowProbeInterval
+		refusal := getSilenceRefusal(l.now - p.probeStart)
+		l.isProbing, l.hasPeerChanged, p.refusal = true, l.hasPeerChanged || refusal != p.refusal, refusal
+		if l.now >= p.nextPingTime {
+			l.sendPings(p)
 		}
-		ping := append(l.scratch[:0], byte(kindPing))
-		for replica := range keyspace.ReplicaCount {
-			// The first ping goes to the leader alone, which is usually only busy.
-			if to := wire.GetNodeAddress(keyspace.ShardID(index), replica); to == p.leader || l.now > p.probeStart {
-				l.sendMessage(to, ping)
-			}
+	}
+}
+
+func (l *leader) sendPings(p *peer) {
+	p.nextPingTime = l.now + probeInterval
+	if p.refusal == kv.RefusalUnreachable {
+		p.nextPingTime = l.now + slowProbeInterval
+	}
+	ping := append(l.scratch[:0], byte(kindPing))
+	for replica := range keyspace.ReplicaCount {
+		// The first ping goes to the leader alone, which is usually only busy.
+		if to := wire.GetNodeAddress(p.leader.GetShard(), replica); to == p.leader || l.now > p.probeStart {
+			l.sendMessage(to, ping)
 		}
 	}
 }

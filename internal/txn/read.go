@@ -54,6 +54,7 @@ func (l *leader) handleFetch(c caller, request *wire.Request) {
 		l.sendRefusal(c, kv.RefusalOverloaded, 0)
 		return
 	}
+	l.takePayload(nil)
 	f := &fetch{
 		leader: l, caller: c, keys: slices.Clone(request.Keys), isConfirmed: request.IsConfirmed,
 		isExclusive: request.Lock == wire.LockExclusive && !request.IsConfirmed,

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
@@ -47,12 +46,9 @@ func (e *Engine) sendInvalid(c caller, err error) {
 }
 
 func (e *Engine) handleRequest(from wire.Address, payload []byte) {
-	// The decoded strings share payload, and most methods keep them.
-	if len(payload) > 1 && wire.Method(payload[1]) != wire.MethodBounds {
-		payload = bytes.Clone(payload)
-	}
+	e.payload = append(e.payload[:0], payload...)
 	request := &e.request
-	err := request.Decode(payload)
+	err := request.Decode(e.payload)
 	c := caller{client: from, method: request.Method, requestID: request.ID}
 	if err == nil {
 		err = e.validateRequest(request)
@@ -61,13 +57,13 @@ func (e *Engine) handleRequest(from wire.Address, payload []byte) {
 	case err != nil:
 		e.sendInvalid(c, err)
 	case e.leader != nil:
-		e.leader.handleRequest(c, request, len(payload))
+		e.leader.handleRequest(c, request)
 	case request.Method != wire.MethodRelease:
 		e.sendNotLeader(c)
 	}
 }
 
-func (l *leader) handleRequest(c caller, request *wire.Request, byteCount int) {
+func (l *leader) handleRequest(c caller, request *wire.Request) {
 	l.advanceClock(min(request.MinTimestamp, maxHintTimestamp))
 	if len(l.log.open.messages) > maxHeldAnswerBytes && request.Method != wire.MethodProbe && request.Method != wire.MethodRelease {
 		l.sendRefusal(c, kv.RefusalOverloaded, 0)
@@ -77,7 +73,7 @@ func (l *leader) handleRequest(c caller, request *wire.Request, byteCount int) {
 	case wire.MethodProbe:
 		l.sendResponse(c, &wire.Response{Leader: l.leaderReplica, Term: l.term})
 	case wire.MethodCommit, wire.MethodResolve:
-		l.submitTransaction(c, request, byteCount)
+		l.submitTransaction(c, request)
 	case wire.MethodFetch:
 		l.handleFetch(c, request)
 	case wire.MethodValidate:
@@ -97,6 +93,14 @@ func (l *leader) handleRequest(c caller, request *wire.Request, byteCount int) {
 	case wire.MethodRestore:
 		l.handleRestore(c, request)
 	}
+}
+
+// takePayload gives the caller the memory that the strings of the current request share, in
+// exchange for an unused buffer, which may be nil.
+func (e *Engine) takePayload(unused []byte) []byte {
+	payload := e.payload
+	e.payload = unused
+	return payload
 }
 
 // validateRequest checks everything that later steps assume. The SDK checks the same limits, but

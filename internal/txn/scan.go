@@ -34,11 +34,15 @@ func (l *leader) submitPage(c caller, request *wire.Request, mustObserve func(*p
 		l.sendRefusal(c, kv.RefusalOverloaded, 0)
 		return
 	}
-	l.waitingPages = append(l.waitingPages, &pageRequest{
+	l.takePayload(nil)
+	page := &pageRequest{
 		caller: c, prefix: request.Prefix, startAfter: request.StartAfter, limit: request.Limit,
 		backupTimestamp: request.BackupTimestamp, deadline: l.now + request.Timeout,
-		writers: selectAttempts(l.parts, func(p *part) bool { return p.locks.IsHolding() && mustObserve(p) }),
-	})
+	}
+	for _, p := range l.parts.Select(func(p *part) bool { return p.locks.IsHolding() && mustObserve(p) }) {
+		page.writers = append(page.writers, p.id)
+	}
+	l.waitingPages = append(l.waitingPages, page)
 }
 
 func (l *leader) handleScan(c caller, request *wire.Request) {
@@ -54,7 +58,7 @@ func (l *leader) advancePages() {
 	l.waitingPages = slices.DeleteFunc(l.waitingPages, func(page *pageRequest) bool {
 		refusal := kv.RefusalNone
 		page.writers = slices.DeleteFunc(page.writers, func(id attemptID) bool {
-			p := l.parts[id]
+			p := l.findPart(id)
 			if p != nil {
 				refusal = max(refusal, p.locks.GetDoubt())
 			}

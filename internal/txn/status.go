@@ -72,7 +72,7 @@ type Status struct {
 // GetStatus returns a description that shares no memory with the engine.
 func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
-		Counters: e.counters, Clock: e.state.clock, PreparedCount: len(e.state.prepares), DecisionCount: len(e.state.decisions),
+		Counters: e.counters, Clock: e.state.clock, PreparedCount: e.state.countRecords(recordPrepare), DecisionCount: e.state.countRecords(recordDecision),
 		CommitLatency: e.commitLatency,
 	}
 	l := e.leader
@@ -80,14 +80,13 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		return status
 	}
 	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards(now)
-	status.ActiveCount, status.QueuedCount = len(l.transactions), len(l.admission.waiting)
-	ids := selectAttempts(l.parts, func(p *part) bool { return p.locks.GetDoubt() != kv.RefusalNone })
-	slices.SortStableFunc(ids, func(a, b attemptID) int { return cmp.Compare(l.parts[a].startTime, l.parts[b].startTime) })
-	status.InDoubtCount = len(ids)
-	for _, id := range ids[:min(len(ids), statusListLimit)] {
-		p := l.parts[id]
+	status.ActiveCount, status.QueuedCount = l.transactions.Len(), len(l.admission.waiting)
+	inDoubt := l.parts.Select(func(p *part) bool { return p.locks.GetDoubt() != kv.RefusalNone })
+	slices.SortStableFunc(inDoubt, func(a, b *part) int { return cmp.Compare(a.startTime, b.startTime) })
+	status.InDoubtCount = len(inDoubt)
+	for _, p := range inDoubt[:min(len(inDoubt), statusListLimit)] {
 		status.InDoubt = append(status.InDoubt, InDoubtAttempt{
-			Attempt: id.String(), Coordinator: id.getShard(), AgeMillis: (now - p.startTime).Milliseconds(), Keys: p.getKeys(),
+			Attempt: p.id.String(), Coordinator: p.id.getShard(), AgeMillis: (now - p.startTime).Milliseconds(), Keys: p.getKeys(),
 		})
 	}
 	return status
@@ -96,10 +95,10 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 func (p *part) getKeys() []string {
 	var keys []string
 	for index := range p.locks.Steps {
-		keys = append(keys, p.locks.Steps[index].Key)
+		keys = append(keys, strings.Clone(p.locks.Steps[index].Key))
 	}
 	for _, read := range p.locks.Reads {
-		keys = append(keys, read.Key)
+		keys = append(keys, strings.Clone(read.Key))
 	}
 	if transactionID, found := strings.CutPrefix(p.locks.OutcomeKey, keyspace.OutcomePrefix); found {
 		keys = append(keys, "outcome of "+transactionID)

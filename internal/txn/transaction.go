@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/codec"
 	"github.com/puckett-rail/puckett/internal/keyspace"
@@ -11,20 +12,21 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// maxPooledStepCount keeps the buffers of large transactions out of the pools.
-const maxPooledStepCount = 64
+// maxPooledBytes keeps the buffers of large requests out of the pools.
+const maxPooledBytes = 1024
 
 // transaction is a commit or resolve request at its coordinator, until it is decided or refused.
 type transaction struct {
 	leader *leader
 	caller
-	owner                 wire.Owner
-	transactionID         string
+	owner wire.Owner
+	// payload is the memory of the keys and values.
+	payload               []byte
+	outcomeKey            string
 	operations            []kv.Operation
 	reads                 []wire.ReadStamp
 	isInteractive         bool
 	isPinned              bool
-	byteCount             int
 	arrivalTime, deadline time.Duration
 
 	// keyShards has the shard of each operation, and then of each read.
@@ -47,7 +49,6 @@ type attempt struct {
 	holdsOutcomeRow bool
 	// pendingVoteCount is the number of participants without a final vote.
 	pendingVoteCount int
-	prepareTime      time.Duration
 	// failure is the first failed guard, and failureTimestamp a moment at which it failed.
 	failure          kv.Failure
 	failureTimestamp uint64
@@ -75,29 +76,54 @@ func (p *participant) isPending() bool {
 	return p.state == participantAsked || p.state == participantBlocked
 }
 
-func (l *leader) newTransaction(c caller, request *wire.Request, byteCount int) *transaction {
+// setState keeps count of the votes that the transaction and the leader wait for.
+func (t *transaction) setState(p *participant, state participantState) {
+	wasPending := p.isPending()
+	p.state = state
+	if watch := &t.leader.peers[p.shard]; p.isPending() && !wasPending {
+		t.pendingVoteCount++
+		watch.beginWork(t.leader.now)
+	} else if wasPending && !p.isPending() {
+		t.pendingVoteCount--
+		watch.endWork()
+	}
+}
+
+// newTransaction exchanges buffers with request, which is the engine's current one.
+func (l *leader) newTransaction(c caller, request *wire.Request) *transaction {
 	t := l.transactionPool.Get()
-	t.leader, t.caller, t.owner, t.transactionID = l, c, request.Owner, request.TransactionID
-	t.isInteractive, t.isPinned, t.byteCount = request.IsInteractive, request.IsPinned, byteCount
+	t.leader, t.caller, t.owner = l, c, request.Owner
+	t.isInteractive, t.isPinned = request.IsInteractive, request.IsPinned
 	t.arrivalTime, t.deadline, t.attemptCount = l.now, l.now+request.Timeout, 0
+	t.payload = l.takePayload(t.payload)
+	keyStart := len(t.payload)
+	t.payload = append(append(t.payload, keyspace.OutcomePrefix...), request.TransactionID...)
+	t.outcomeKey = unsafe.String(&t.payload[keyStart], len(t.payload)-keyStart)
 	t.operations, t.reads = t.operations[:0], t.reads[:0]
 	if request.Method == wire.MethodCommit {
-		t.operations, t.reads = append(t.operations, request.Operations...), append(t.reads, request.Reads...)
+		t.operations, request.Operations = request.Operations, t.operations
+		t.reads, request.Reads = request.Reads, t.reads
 	}
 	return t
 }
 
 func (t *transaction) recycle() {
-	if cap(t.operations)+cap(t.reads) <= maxPooledStepCount {
+	if cap(t.payload) <= maxPooledBytes {
 		t.leader.transactionPool.Put(t)
 	}
+}
+
+// getLatestStart returns the time after which the transaction sends no prepare. With under a quarter
+// of its timeout left it would probably finish too late, and only delay others.
+func (t *transaction) getLatestStart() time.Duration {
+	return t.deadline - (t.deadline-t.arrivalTime)/4
 }
 
 // findParticipants assigns every key to its shard.
 func (t *transaction) findParticipants() {
 	shards := t.leader.shards
 	t.keyShards, t.participants = t.keyShards[:0], t.participants[:0]
-	t.outcomeShard = shards.GetTransactionShard(t.transactionID)
+	t.outcomeShard = shards.GetShard(t.outcomeKey)
 	t.addParticipant(t.outcomeShard)
 	for index := range t.operations {
 		t.keyShards = append(t.keyShards, shards.GetShard(t.operations[index].Key))
@@ -138,7 +164,7 @@ func (t *transaction) buildLocks() {
 	locks.Handler, locks.Owner, locks.Tiebreak = t, t.owner, [2]uint64{t.id.origin, t.id.sequence}
 	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !l.config.Options.DisableEarlyHandoff
 	if t.outcomeShard == l.shard {
-		locks.OutcomeKey = keyspace.OutcomePrefix + t.transactionID
+		locks.OutcomeKey = t.outcomeKey
 	}
 	for index, shard := range t.keyShards {
 		switch {
@@ -164,7 +190,7 @@ const (
 func (t *transaction) appendShare(buffer []byte, shard keyspace.ShardID) []byte {
 	buffer = codec.AppendFlags(wire.AppendOwner(buffer, t.owner), t.hasReads(), t.isPinned)
 	if shard == t.outcomeShard {
-		buffer = codec.AppendBytes(append(buffer, shareOutcomeRow), t.transactionID)
+		buffer = codec.AppendBytes(append(buffer, shareOutcomeRow), t.outcomeKey)
 	}
 	for index, keyShard := range t.keyShards {
 		switch {
@@ -191,7 +217,7 @@ func readShare(r *codec.Reader, locks *lock.Request) (isPinned bool) {
 		case shareRead:
 			locks.Reads = append(locks.Reads, wire.ReadStamp{Key: r.ReadString(), Token: wire.ReadReadToken(r)})
 		case shareOutcomeRow:
-			locks.OutcomeKey = keyspace.OutcomePrefix + r.ReadString()
+			locks.OutcomeKey = r.ReadString()
 		default:
 			r.Fail()
 		}
