@@ -20,7 +20,9 @@ func (r *Replica) publishLeader() {
 	if view == r.published {
 		return
 	}
-	if view.leader >= 0 && !view.isServing {
+	if view.isServing {
+		r.election.termCount = 0
+	} else if view.leader >= 0 {
 		r.logger.Info("leader elected", "term", view.term, "leader", view.leader)
 	}
 	r.published = view

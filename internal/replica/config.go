@@ -93,7 +93,8 @@ type Config struct {
 type Options struct {
 	// HeartbeatInterval defaults to 100 ms. An idle leader triples it.
 	HeartbeatInterval time.Duration `yaml:"heartbeat_interval"`
-	// ElectionTimeout is how long a follower waits for a silent leader. It defaults to 500 ms.
+	// ElectionTimeout, plus the usual commit latency, is how long a follower waits for a silent
+	// leader. It defaults to 500 ms.
 	ElectionTimeout time.Duration `yaml:"election_timeout"`
 	// MaxProposalsInFlight limits the entries that a leader has proposed and not applied. The
 	// default of 1 makes a batch of everything that arrives during one commit.

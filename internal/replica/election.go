@@ -9,10 +9,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/keyspace"
 )
 
-// maxElectionBackoff is the highest multiple of Options.ElectionTimeout that a replica waits for
-// an election to finish.
-const maxElectionBackoff = 4
-
 // electionTimer decides when a replica that does not lead campaigns and votes.
 type electionTimer struct {
 	deadline time.Duration
@@ -20,6 +16,8 @@ type electionTimer struct {
 	leaseExpiry time.Duration
 	// termCount counts the terms that began since the last contact with a leader.
 	termCount int
+	// termStartTime is when the latest of them began.
+	termStartTime time.Duration
 	// isExtended is true if deadline was postponed because this process did not run.
 	isExtended bool
 }
@@ -44,20 +42,16 @@ func (r *Replica) scheduleFirstElection() {
 	}
 }
 
-// resetElectionTimer gives a new term time to elect its leader, and more if earlier ones did not.
+// resetElectionTimer gives a new term time to elect its leader. The timeout and the separation of
+// the campaigns grow with each term that fails, until they exceed any network and disk latency.
 func (r *Replica) resetElectionTimer() {
-	if r.leader >= 0 {
-		r.election.termCount = 0
-	}
-	r.election.termCount = min(r.election.termCount+1, maxElectionBackoff)
-	r.election.deadline = r.now + time.Duration(r.election.termCount)*r.options.ElectionTimeout + r.drawCampaignDelay()
+	r.election.termCount++
+	r.election.termStartTime = r.now
+	r.election.deadline = r.now + time.Duration(r.election.termCount)*(r.options.ElectionTimeout+r.drawCampaignDelay())
 }
 
-func (r *Replica) recordLeaderContact(isIdle bool) {
-	timeout := r.options.ElectionTimeout
-	if isIdle {
-		timeout += (idleHeartbeatFactor - 1) * r.options.HeartbeatInterval
-	}
+func (r *Replica) recordLeaderContact(timeoutExtension time.Duration) {
+	timeout := r.options.ElectionTimeout + timeoutExtension
 	// The lease ends first, so that the other follower's campaign is not ignored.
 	r.election = electionTimer{
 		deadline:    r.now + timeout + r.drawCampaignDelay(),

@@ -24,7 +24,6 @@ type lazyAppends struct {
 	// uncommittedSince is when the leader began to wait for awaitedIndex to commit, or never.
 	uncommittedSince time.Duration
 	awaitedIndex     uint64
-	commitLatency    time.Duration
 }
 
 // sendAppend sends, holds or drops a MsgApp.
@@ -78,7 +77,7 @@ func (r *Replica) flushLazyAppends() (next time.Duration) {
 		return never
 	}
 	dueTime := lazy.heldSince + r.options.LazyAppendInterval
-	lateDelay := min(max(lateCommitFactor*lazy.commitLatency, minLateCommit), r.options.LazyAppendInterval)
+	lateDelay := min(max(lateCommitFactor*leadership.commitLatency, minLateCommit), r.options.LazyAppendInterval)
 	next = dueTime
 	if lazy.uncommittedSince != never {
 		next = min(next, lazy.uncommittedSince+lateDelay)
@@ -97,7 +96,9 @@ func (r *Replica) flushLazyAppends() (next time.Duration) {
 func (r *Replica) trackCommitLatency() {
 	lazy := &r.leadership.lazy
 	if lazy.uncommittedSince != never && r.state.commit >= lazy.awaitedIndex {
-		lazy.commitLatency += (min(r.now-lazy.uncommittedSince, r.options.ElectionTimeout) - lazy.commitLatency) / 8
+		// The limit keeps a pause or a clock jump from distorting the average for long.
+		deviation := min(r.now-lazy.uncommittedSince-r.leadership.commitLatency, r.options.ElectionTimeout)
+		r.leadership.commitLatency += deviation / 8
 		lazy.uncommittedSince = never
 	}
 	if lazy.uncommittedSince == never && r.state.commit < r.log.getLastIndex() {

@@ -51,7 +51,10 @@ func (f *follower) isSilent(now, timeout time.Duration) bool { return f.silentSi
 
 // leadership is the state of one term as leader.
 type leadership struct {
-	followers        [2]follower
+	followers [2]follower
+	// commitLatency is a moving average that starts from the duration of the election. It extends
+	// the timeouts of the group, because a slow network or disk also varies more.
+	commitLatency    time.Duration
 	lazy             lazyAppends
 	transfer         transfer
 	probe            reachabilityProbe
@@ -93,6 +96,8 @@ func (l *leadership) recordAcknowledgement(from int, response *raftpb.Message) {
 func (r *Replica) beginLeadership() {
 	r.counters.LeadershipCount++
 	r.leadership = &leadership{
+		// A longer wait would have ended the candidacy, unless the process did not run.
+		commitLatency:    min(r.now, r.election.deadline) - r.election.termStartTime,
 		lazy:             lazyAppends{replica: r.getPeers()[1], uncommittedSince: never},
 		transfer:         transfer{slowSince: never, fullSince: never},
 		heartbeatTime:    r.now + r.options.HeartbeatInterval,
@@ -129,8 +134,20 @@ func (r *Replica) advanceLeadership() (next time.Duration) {
 }
 
 func (r *Replica) hasLostQuorum() bool {
-	followers := &r.leadership.followers
-	return followers[0].isSilent(r.now, r.options.ElectionTimeout) && followers[1].isSilent(r.now, r.options.ElectionTimeout)
+	followers, timeout := &r.leadership.followers, r.options.ElectionTimeout+r.leadership.commitLatency
+	return followers[0].isSilent(r.now, timeout) && followers[1].isSilent(r.now, timeout)
+}
+
+// getTimeoutExtension returns what the followers add to their election timeout.
+func (r *Replica) getTimeoutExtension() time.Duration {
+	switch {
+	case r.leadership == nil:
+		return 0
+	case r.leadership.isIdle:
+		return r.leadership.commitLatency + (idleHeartbeatFactor-1)*r.options.HeartbeatInterval
+	default:
+		return r.leadership.commitLatency
+	}
 }
 
 // resign steps down and says so, for followers that can hear this replica but cannot reach it.

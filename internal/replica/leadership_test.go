@@ -109,6 +109,16 @@ func TestSlowDisksEverywhereStillElectOneLeader(t *testing.T) {
 	}
 }
 
+func TestRoundTripAboveElectionTimeoutStillCommits(t *testing.T) {
+	for _, latency := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		for seed := range uint64(10) {
+			g := newGroup(t, simcluster.Config{Seed: seed, NetworkLatency: latency})
+			g.startLoad(50 * time.Millisecond)
+			g.waitUntil("keys commit", 80*latency, func() bool { return len(g.acknowledged) >= 10 })
+		}
+	}
+}
+
 func TestIdleGroupSendsFewMessages(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.RunFor(2 * time.Second)

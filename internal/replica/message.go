@@ -35,23 +35,28 @@ type header struct {
 	syncLatency time.Duration
 	// canLead allows a leadership transfer to the sender, and prefersToLead one without urgency.
 	canLead, prefersToLead bool
-	// isIdle, from a leader, announces the longer heartbeat interval.
-	isIdle bool
+	// timeoutExtension, from a leader, is added to the receiver's election timeout.
+	timeoutExtension time.Duration
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.senderIncarnation), h.receiverIncarnation)
-	buffer = codec.AppendInt(codec.AppendUint(buffer, h.retainIndex), h.syncLatency.Milliseconds())
-	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.isIdle)
+	buffer = codec.AppendUint(buffer, h.retainIndex)
+	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
+	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead)
 }
 
 func readHeader(reader *codec.Reader) header {
 	h := header{
 		senderIncarnation: reader.ReadUint(), receiverIncarnation: reader.ReadUint(),
-		retainIndex: reader.ReadUint(), syncLatency: time.Duration(reader.ReadInt()) * time.Millisecond,
+		retainIndex: reader.ReadUint(), syncLatency: readMilliseconds(reader), timeoutExtension: readMilliseconds(reader),
 	}
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.isIdle)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead)
 	return h
+}
+
+func readMilliseconds(reader *codec.Reader) time.Duration {
+	return time.Duration(reader.ReadInt()) * time.Millisecond
 }
 
 func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {

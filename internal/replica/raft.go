@@ -104,7 +104,7 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() >= r.state.term {
 			r.retainIndex = header.retainIndex
-			r.recordLeaderContact(header.isIdle)
+			r.recordLeaderContact(header.timeoutExtension)
 		}
 		if message.GetType() == raftpb.MsgApp && r.isLogBacklogged() {
 			return

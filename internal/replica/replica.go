@@ -241,7 +241,7 @@ func (r *Replica) beginMessage(kind wire.Kind, to int) []byte {
 		syncLatency:         r.writer.getSyncLatency(r.now),
 		canLead:             canLead,
 		prefersToLead:       canLead && r.prefersToLead(),
-		isIdle:              r.leadership != nil && r.leadership.isIdle,
+		timeoutExtension:    r.getTimeoutExtension(),
 	}
 	return header.appendTo(append(r.buffer[:0], byte(kind)))
 }

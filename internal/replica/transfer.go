@@ -129,7 +129,7 @@ func (r *Replica) beginTransfer(target *follower, reason string) bool {
 	r.logger.Info("transferring leadership", "target", target.replica, "reason", reason)
 	r.counters.TransferCount++
 	transfer.target, transfer.hasSignalled = target, false
-	transfer.deadline = r.now + r.options.ElectionTimeout/2 + 2*target.report.syncLatency + 2*r.leadership.lazy.commitLatency
+	transfer.deadline = r.now + r.options.ElectionTimeout/2 + 2*(r.leadership.commitLatency+target.report.syncLatency)
 	return true
 }
 
