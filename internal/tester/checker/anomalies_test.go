@@ -100,6 +100,12 @@ var serializabilityAnomalies = []anomaly{
 		b.addTransfer()
 		b.addScan(2, 3, "wallet/", afterDebit, beforeCredit)
 	}},
+	{"scan shows no subset of the concurrent additions", []Property{PropertyScans}, "scanned row: 101", func(b *builder) {
+		b.addCommit(10, 50, "a", newCommitted(10), transfer...)
+		b.addCommit(10, 50, "b", newCommitted(11), transfer...)
+		b.addScan(20, 30, "wallet/0", kv.Entry{Key: "wallet/0", Row: newCounter(101, 0, 1)})
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(40, 0, 2)}, kv.Entry{Key: "wallet/1", Row: newCounter(160, 0, 2)})
+	}},
 	{"scan shows an uncommitted row", []Property{PropertyScans}, "phantom", func(b *builder) {
 		b.addScan(30, 40, "p", kv.Entry{Key: "phantom", Row: newBytes("1", 5)})
 	}},

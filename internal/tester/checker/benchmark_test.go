@@ -3,6 +3,7 @@ package checker
 import (
 	"flag"
 	"math/rand/v2"
+	"runtime/debug"
 	"strconv"
 	"testing"
 	"time"
@@ -32,6 +33,8 @@ func (r *counterRange) addDebit(index int) kv.Operation {
 // generatePurchases returns a history like that of the hot-key crush: 90% of the legs follow a Zipf
 // distribution over 3,000 rows.
 func generatePurchases(b *testing.B) *history.History {
+	// Frequent collections keep the generator's garbage out of the peak memory of the process.
+	defer debug.SetGCPercent(debug.SetGCPercent(5))
 	recorded := history.New(history.Config{})
 	recorder, finalRecorder := recorded.NewRecorder(), recorded.NewRecorder()
 	stock, wallets, routes := &counterRange{"s/", make([]uint32, *walletCount*4/15)}, &counterRange{"w/", make([]uint32, *walletCount)}, &counterRange{"r/", make([]uint32, 2000)}

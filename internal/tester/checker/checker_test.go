@@ -65,6 +65,15 @@ var validHistories = map[string]func(b *builder){
 		b.addScan(20, 30, "wallet/", afterDebit, beforeCredit)
 		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(69, 0, 2)}, kv.Entry{Key: "wallet/1", Row: newCounter(131, 0, 2)})
 	},
+	"scan among additions whose sum overflows": func(b *builder) {
+		b.addCommit(2, 3, "create", newCommitted(5), kv.PutCounter("wide", math.MinInt64, math.MinInt64, math.MaxInt64))
+		b.addCommit(10, 50, "a", newCommitted(10), kv.Add("wide", math.MaxInt64))
+		b.addCommit(10, 50, "b", newCommitted(11), kv.Add("wide", 7))
+		row := kv.Row{Kind: kv.RowCounter, Counter: -1, Min: math.MinInt64, Max: math.MaxInt64, Version: kv.Version{Timestamp: 5, DeltaCount: 1}}
+		b.addScan(20, 30, "wide", kv.Entry{Key: "wide", Row: row})
+		row.Counter, row.Version.DeltaCount = 6, 2
+		b.setFinalRows(kv.Entry{Key: "wide", Row: row})
+	},
 	"backups before and at a commit": func(b *builder) {
 		b.addBackup(5, 9, maps.Clone(b.finalRows))
 		b.addTransfer()

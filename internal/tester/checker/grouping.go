@@ -105,6 +105,7 @@ func (c *check) groupEvents(g grouping) {
 		p.stripeCounts[stripe] = counts
 	})
 	starts := p.getPartitionStarts()
+	c.reserveEvents(min(starts[p.partitionCount], c.maxEventCount))
 	for first := 0; first < p.partitionCount; {
 		end := first + 1
 		for end < p.partitionCount && starts[end+1]-starts[first] <= c.maxEventCount {
@@ -138,12 +139,16 @@ func (p *partitioning) getPartitionStarts() []int {
 	return starts
 }
 
+func (c *check) reserveEvents(eventCount int) {
+	if eventCount > len(c.events) {
+		c.events = history.Allocate[event](eventCount)
+	}
+}
+
 // runRound processes the partitions from first, whose boundaries are starts.
 func (c *check) runRound(p *partitioning, first int, starts []int) {
 	partitionCount := len(starts) - 1
-	if eventCount := starts[partitionCount] - starts[0]; eventCount > len(c.events) {
-		c.events = history.Allocate[event](eventCount)
-	}
+	c.reserveEvents(starts[partitionCount] - starts[0])
 	c.runTasks(len(p.stripeCounts), func(w *worker, stripe int) {
 		cursors := make([]int, partitionCount)
 		for index := range cursors {

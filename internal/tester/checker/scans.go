@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -90,9 +91,10 @@ type epoch struct {
 	isVisible bool
 	// required is the row with the additions that the scan must see.
 	required history.Row
-	// These sum up the additions that it may see.
-	optionalCount            uint64
-	negativeSum, positiveSum int64
+	// These sum up the additions that it may see. The signed sums are modulo 2^64, and magnitudeSum
+	// saturates.
+	optionalCount, magnitudeSum uint64
+	optionalSum, negativeSum    int64
 }
 
 func (e *epoch) includeAddition(change rowChange, isRequired bool) {
@@ -103,8 +105,12 @@ func (e *epoch) includeAddition(change rowChange, isRequired bool) {
 		return
 	}
 	e.optionalCount += deltaCount
-	e.negativeSum += min(delta, 0)
-	e.positiveSum += max(delta, 0)
+	e.optionalSum += delta
+	magnitude := uint64(delta)
+	if change.after.Counter < change.before.Counter {
+		e.negativeSum, magnitude = e.negativeSum+delta, -magnitude
+	}
+	e.magnitudeSum += min(magnitude, math.MaxUint64-e.magnitudeSum)
 }
 
 func (e *epoch) allowsRow(observed history.Row) bool {
@@ -113,8 +119,8 @@ func (e *epoch) allowsRow(observed history.Row) bool {
 	switch {
 	case extraCount == 0:
 	case extraCount == e.optionalCount:
-		expected.Counter += e.negativeSum + e.positiveSum
-	case extraCount < e.optionalCount && e.negativeSum <= difference && difference <= e.positiveSum:
+		expected.Counter += e.optionalSum
+	case extraCount < e.optionalCount && uint64(difference-e.negativeSum) <= e.magnitudeSum:
 		expected.Counter = observed.Counter
 	default:
 		return false

@@ -45,13 +45,13 @@ var bugs = []bug{
 	},
 	{
 		name: "snapshot-forgets-prepares", promise: 2, path: "internal/txn/state.go",
-		original:    "buffer = appendRecord(buffer, recordPrepare, id, s.prepares[id])",
-		replacement: "_ = id",
+		original:    "buffer = appendRecord(buffer, content.kind,",
+		replacement: "if content.kind == recordPrepare { content.kind = recordForget }; buffer = appendRecord(buffer, content.kind,",
 	},
 	{
 		name: "snapshot-forgets-decisions", promise: 2, path: "internal/txn/state.go",
-		original:    "buffer = appendRecord(buffer, recordDecision, id, s.decisions[id])",
-		replacement: "_ = id",
+		original:    "buffer = appendRecord(buffer, content.kind,",
+		replacement: "if content.kind == recordDecision { content.kind = recordForget }; buffer = appendRecord(buffer, content.kind,",
 	},
 
 	// Two-phase commit.
@@ -82,8 +82,8 @@ var bugs = []bug{
 	},
 	{
 		name: "new-leader-forgets-locks", promise: 2, path: "internal/txn/leader.go",
-		original:    "l.restorePart(id, e.state.prepares[id])",
-		replacement: "l.logRecord(recordForgetPrepare, id, nil)",
+		original:    "l.restorePart(recordSlot(slot), content.body)",
+		replacement: "l.log.open.data = appendRecord(l.log.open.data, recordForget, recordSlot(slot), nil); l.scheduleBatch(0)",
 	},
 	{
 		name: "deposed-coordinator-presumes-abort", promise: 2, path: "internal/txn/decision.go",
@@ -141,7 +141,7 @@ var bugs = []bug{
 	},
 	{
 		name: "absent-row-has-no-version", promise: 1, path: "internal/lock/table.go",
-		original:    "*t.getDeleteCount(entry.Key)++",
+		original:    "*t.getDeleteCount(entry)++",
 		replacement: "",
 	},
 	{

@@ -74,6 +74,19 @@ func TestCase08OppositeLockOrder(t *testing.T) {
 	}
 }
 
+// The same for commits. Each coordinator locks its own row and then needs the other's.
+func TestCase08OppositePrepareOrder(t *testing.T) {
+	runOnce(t, newConfig(2), func(f *fixture) {
+		rows := []string{f.NewKey("row/", 0), f.NewKey("row/", 1)}
+		var calls []*call
+		for index := range 1000 {
+			calls = append(calls, f.client.Commit(f.NewTransactionID(keyspace.ShardID(index%2)), kv.Put(rows[index%2], nil), kv.Put(rows[1-index%2], nil)))
+		}
+		committedCount := f.countStatus(calls, kv.StatusCommitted)
+		f.require(committedCount == len(calls), "%d of %d transactions committed", committedCount, len(calls))
+	})
+}
+
 // Clients with a short timeout retry at once. A surge must not leave the cluster overloaded.
 func TestCase09OverloadIsNotMetastable(t *testing.T) {
 	c := newConfig(2)

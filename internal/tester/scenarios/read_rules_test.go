@@ -148,3 +148,23 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 		t.Errorf("the highest timestamp is %d with min_timestamp and %d without, so the hint was not exercised", hintedTimestamp, plainTimestamp)
 	}
 }
+
+// Rule: a backup has every commit up to its timestamp, in whatever order additions are applied.
+//
+// An addition from before the timestamp is applied after one from beyond it.
+func TestRuleBackupIncludesLateAddition(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		seats, wallet := f.createStock(1, 10), f.createWallet(1)
+		lostDecisions := f.Drop(simcluster.MatchName("decision"))
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
+		cuts := f.Observe(simcluster.MatchName("backup-cut-request"), matchToShard(1))
+		backup := f.AddClient(0).Backup()
+		f.waitForMessage(cuts)
+		f.RunFor(10 * time.Millisecond)
+		later := f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, seats).start(f.client), kv.StatusCommitted)
+		lostDecisions.Remove()
+		f.Await(backup)
+		// The checker compares the backup's rows with the history.
+		f.require(backup.Err == nil && backup.Outcome.Timestamp < later.Timestamp, "the backup ended at timestamp %d with error %v, expected one below %d", backup.Outcome.Timestamp, backup.Err, later.Timestamp)
+	})
+}

@@ -130,7 +130,7 @@ func (w *workload) newValue() []byte {
 
 func (w *workload) drawMixedOperation() kv.Operation {
 	key := w.drawKey(mixedPrefix)
-	switch w.random.IntN(12) {
+	switch w.random.IntN(14) {
 	case 0:
 		return kv.Put(key, w.newValue())
 	case 1, 2:
@@ -143,6 +143,9 @@ func (w *workload) drawMixedOperation() kv.Operation {
 		return kv.Delete(key)
 	case 9:
 		return kv.CheckAbsent(key)
+	case 12, 13:
+		// Two of these additions overflow.
+		return kv.AddOrCreate(key, simcluster.DrawOne[int64](w.random, math.MinInt64, math.MaxInt64-2, math.MaxInt64), math.MinInt64, math.MaxInt64)
 	case 10:
 		if len(w.reads) > 0 {
 			if read := drawRecent(w.random, w.reads); len(read.call.Rows) > 0 && read.call.Rows[0].Exists() {
