@@ -118,7 +118,8 @@ type Options struct {
 	// RetainedLogBytes is how much of the log before the checkpoint stays on disk for a replica
 	// that still needs it. A replica further behind receives a snapshot. It defaults to 128 MiB.
 	RetainedLogBytes int `yaml:"retained_log_bytes"`
-	// CachedLogBytes bounds the synced entries that stay in memory. It defaults to 4 MiB.
+	// CachedLogBytes bounds the synced entries that a leader keeps in memory for a follower that
+	// lacks them. Older ones are read from the disk. A follower keeps a quarter. It defaults to 16 MiB.
 	CachedLogBytes int `yaml:"cached_log_bytes"`
 	// MessageBytes is the target size of a catch-up append or snapshot chunk. It defaults to 256 KiB.
 	MessageBytes int `yaml:"message_bytes"`
@@ -132,7 +133,7 @@ func (o Options) applyDefaults() Options {
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Minute)
 	o.CheckpointLogBytes = cmp.Or(o.CheckpointLogBytes, 64<<20)
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
-	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)
+	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 16<<20)
 	o.MessageBytes = cmp.Or(o.MessageBytes, 256<<10)
 	return o
 }

@@ -120,7 +120,7 @@ func (r *Replica) endLeadership() {
 
 func (r *Replica) advanceLeadership() (next time.Duration) {
 	leadership := r.leadership
-	r.retainIndex = min(leadership.followers[0].matchIndex, leadership.followers[1].matchIndex, r.state.commit)
+	r.retainIndex = min(leadership.followers[0].matchIndex, leadership.followers[1].matchIndex, r.writer.syncedIndex, r.state.commit)
 	if r.now >= leadership.heartbeatTime {
 		// If this process was not running, its followers have had no chance to respond.
 		if r.hasLostQuorum() && r.now < leadership.heartbeatTime+r.options.HeartbeatInterval {

@@ -44,7 +44,7 @@ func TestFaultOfLeaderStallsShardBriefly(t *testing.T) {
 				g.startLoad(4 * time.Millisecond)
 				g.RunFor(time.Second + time.Duration(seed)*7*time.Millisecond)
 				c.inject(g, g.nodes[0])
-				longest = max(longest, g.measureLongestStall(3*time.Second))
+				longest = max(longest, g.measureLongestStall(5*time.Second))
 				if leader := g.FindLeader(0); leader == nil || leader == g.nodes[0] {
 					t.Fatalf("seed %d: leadership has not moved", seed)
 				}

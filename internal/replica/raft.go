@@ -13,9 +13,10 @@ import (
 
 const (
 	// maxInflightMessages and inflightMessageFactor, a multiple of Options.MessageBytes, bound the
-	// appends that one follower has not acknowledged.
+	// appends that one follower has not acknowledged. The factor is small because a leader reads that
+	// much of its log at once, on its event loop, for a follower that catches up. See journal/log.md.
 	maxInflightMessages   = 1024
-	inflightMessageFactor = 16
+	inflightMessageFactor = 2
 )
 
 // raftLogger discards the library's log lines, and keeps its panics.
@@ -119,6 +120,11 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.leadership != nil && message.GetTerm() == r.state.term {
+			// This answers a message of an earlier term, and only reports the current one. Raft would
+			// conclude that the follower's log is empty, and send it a snapshot.
+			if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 {
+				return
+			}
 			r.leadership.recordAcknowledgement(from, message)
 		}
 	default:

@@ -148,3 +148,25 @@ func TestLostAcknowledgementDoesNotRepeatSnapshot(t *testing.T) {
 		t.Errorf("%d snapshots began, expected %d", actual, expected)
 	}
 }
+
+func TestResponseToEarlierTermCausesNoSnapshot(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5})
+	leader, node := g.nodes[0], g.nodes[2]
+	oldAppends := g.Observe(matchTo(node), matchAppend)
+	g.commitKeys(30)
+	g.RunFor(time.Second)
+	oldAppends.Remove()
+
+	// The follower learns the new term, and then gets an append of the old one before the first probe.
+	probes := g.Hold(matchTo(node), matchAppend)
+	leader.Crash()
+	leader.Start()
+	g.waitForLeader(leader, time.Second)
+	g.Deliver(oldAppends.Messages[0])
+	g.RunFor(20 * time.Millisecond)
+	probes.Release()
+	g.expectConvergence()
+	if count := leader.GetStatus().SnapshotSendCount; count > 0 {
+		t.Errorf("%d snapshots, expected none", count)
+	}
+}

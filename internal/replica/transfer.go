@@ -13,6 +13,9 @@ const (
 	slowSyncFactor  = 4
 	// transferDelay is how long a reason for a transfer must last, and the pause after a failed one.
 	transferDelay = time.Second
+	// slowDiskDelay replaces it for a slow disk. It outlasts a checkpoint or a
+	// burst on a busy machine, and costs little, because the two followers commit meanwhile.
+	slowDiskDelay = 4 * time.Second
 	// maxTransferLagBytes is how far the log or the store of a transfer's target may be behind.
 	maxTransferLagBytes = 2 << 20
 )
@@ -65,14 +68,14 @@ func (r *Replica) isFitToLead(follower *follower) bool {
 }
 
 // trackCondition sets since to when a condition became true, and reports whether it has lasted
-// for transferDelay.
-func (r *Replica) trackCondition(since *time.Duration, isTrue bool) bool {
+// for delay.
+func (r *Replica) trackCondition(since *time.Duration, isTrue bool, delay time.Duration) bool {
 	if !isTrue {
 		*since = never
 		return false
 	}
 	*since = min(*since, r.now)
-	return r.now-*since >= transferDelay
+	return r.now-*since >= delay
 }
 
 // findTransferTarget returns the best follower that is fit to lead, or nil.
@@ -103,10 +106,10 @@ func (r *Replica) isBetterLeader(follower, other *follower) bool {
 func (r *Replica) considerTransfer() {
 	transfer, ownLatency := &r.leadership.transfer, r.writer.getSyncLatency(r.now)
 	if target := r.findTransferTarget(); target != nil {
-		if r.trackCondition(&transfer.slowSince, isSlower(ownLatency, target.report.syncLatency)) {
+		if r.trackCondition(&transfer.slowSince, isSlower(ownLatency, target.report.syncLatency), slowDiskDelay) {
 			r.beginTransfer(target, "the log's disk is slow")
 		}
-		if r.trackCondition(&transfer.fullSince, r.store.IsFull()) {
+		if r.trackCondition(&transfer.fullSince, r.store.IsFull(), transferDelay) {
 			r.beginTransfer(target, "the store is full")
 		}
 	}
@@ -114,7 +117,7 @@ func (r *Replica) considerTransfer() {
 		preferred := r.leadership.getFollower(keyspace.GetPreferredLeader(r.address.GetShard()))
 		// The factor of 2 keeps a disk near the threshold from moving leadership back and forth.
 		isFit := r.isFitToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency)
-		if r.trackCondition(&preferred.fitSince, isFit) {
+		if r.trackCondition(&preferred.fitSince, isFit, transferDelay) {
 			r.beginTransfer(preferred, "the preferred leader has caught up")
 		}
 	}
