@@ -124,8 +124,20 @@ func testStatelessTransaction(t *testing.T, c *client.Client) {
 		if err != nil || outcome.Status != expected {
 			t.Fatalf("outcome %+v, error %v; expected %v", outcome, err, expected)
 		}
+		if expected == kv.StatusRefused {
+			requireRetryTokenIsInvalid(t, c, token)
+		}
 	}
 	clienttest.RequireCounter(t, c, "stateless", 6)
+}
+
+func requireRetryTokenIsInvalid(t *testing.T, c *client.Client, retryToken []byte) {
+	t.Helper()
+	_, _, commitErr := c.CommitFetched(t.Context(), retryToken, "stateless", kv.Delete("stateless"))
+	_, _, validateErr := c.Validate(t.Context(), retryToken, "stateless")
+	if !errors.Is(commitErr, kv.ErrInvalid) || !errors.Is(validateErr, kv.ErrInvalid) {
+		t.Fatalf("with a retry token, CommitFetched returned %v and Validate %v; expected ErrInvalid", commitErr, validateErr)
+	}
 }
 
 func testScan(t *testing.T, c *client.Client) {

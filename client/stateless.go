@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/driver"
@@ -32,6 +33,20 @@ func runStep[T any](ctx context.Context, c *Client, loop *driver.Loop, token []b
 	return result.value, result.token, err
 }
 
+var errRetryToken = fmt.Errorf("%w: token is a retry token without reads; pass it to Fetch, and use the token that Fetch returns", kv.ErrInvalid)
+
+// runFinalStep is runStep for a step that validates the reads. It refuses a retry token, with which
+// results of the previous attempt's stale rows would pass validation.
+func runFinalStep(ctx context.Context, c *Client, transactionID string, token []byte, step func(*session.Session, *session.ReadSet, func(kv.Outcome, error))) (kv.Outcome, []byte, error) {
+	return runStep(ctx, c, c.getTransactionLoop(transactionID), token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
+		if len(token) > 0 && !reads.HasReads() {
+			done(kv.Outcome{}, errRetryToken)
+			return
+		}
+		step(s, reads, done)
+	})
+}
+
 // Fetch reads keys in the transaction of token. The rows are provisional until CommitFetched or
 // Validate succeeds, and have a zero Version. After a *RefusedError, discard all rows of the attempt.
 func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows []kv.Row, nextToken []byte, err error) {
@@ -57,8 +72,7 @@ func (c *Client) CommitFetched(ctx context.Context, token []byte, transactionID 
 	if err := cmp.Or(kv.ValidateTransactionID(transactionID), kv.ValidateOperations(operations)); err != nil {
 		return kv.Outcome{}, nil, err
 	}
-	loop := c.getTransactionLoop(transactionID)
-	outcome, retryToken, err = runStep(ctx, c, loop, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
+	outcome, retryToken, err = runFinalStep(ctx, c, transactionID, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
 		s.CommitReadSet(c.getOptions(ctx), reads, transactionID, operations, done)
 	})
 	outcome, err = markCanceled(outcome, err)
@@ -73,8 +87,7 @@ func (c *Client) Validate(ctx context.Context, token []byte, transactionID strin
 	if err := kv.ValidateTransactionID(transactionID); err != nil {
 		return kv.Outcome{}, nil, err
 	}
-	loop := c.getTransactionLoop(transactionID)
-	return runStep(ctx, c, loop, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
+	return runFinalStep(ctx, c, transactionID, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
 		s.ValidateReadSet(c.getOptions(ctx), reads, transactionID, done)
 	})
 }

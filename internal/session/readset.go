@@ -36,6 +36,9 @@ func (r *ReadSet) restartAttempt() {
 	*r = ReadSet{owner: r.owner, abortCount: min(r.abortCount+1, math.MaxInt32), wasUnknown: r.wasUnknown}
 }
 
+// HasReads reports whether the current attempt has fetched a key.
+func (r *ReadSet) HasReads() bool { return len(r.stamps) > 0 }
+
 func (r *ReadSet) addLockedShard(shard keyspace.ShardID) {
 	if !slices.Contains(r.lockedShards, shard) {
 		r.lockedShards = append(r.lockedShards, shard)
