@@ -112,12 +112,20 @@ func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
 	return message
 }
 
-func encodeRows(keys []string, rows []kv.Row) []*puckettv1.Row {
+// maxResponseValueBytes limits the values of one Read or Fetch response. Without it, a small request
+// that repeats the key of one large row would allocate gigabytes.
+const maxResponseValueBytes = 16 << 20
+
+func encodeRows(keys []string, rows []kv.Row) ([]*puckettv1.Row, error) {
 	messages := make([]*puckettv1.Row, len(rows))
+	byteCount := 0
 	for index := range rows {
+		if byteCount += len(rows[index].Value); byteCount > maxResponseValueBytes {
+			return nil, fmt.Errorf("%w: the values of the first %d keys exceed the limit of %d bytes", kv.ErrInvalid, index+1, maxResponseValueBytes)
+		}
 		messages[index] = encodeRow(keys[index], &rows[index])
 	}
-	return messages
+	return messages, nil
 }
 
 func encodeRow(key string, row *kv.Row) *puckettv1.Row {

@@ -119,7 +119,11 @@ func (s *storeService) Commit(ctx context.Context, request *puckettv1.CommitRequ
 func (s *storeService) Read(ctx context.Context, request *puckettv1.ReadRequest) (*puckettv1.ReadResponse, error) {
 	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.ReadResponse, error) {
 		result, err := store.Read(ctx, request.Keys...)
-		return &puckettv1.ReadResponse{Rows: encodeRows(request.Keys, result.Rows), Timestamp: result.Timestamp}, err
+		if err != nil {
+			return nil, err
+		}
+		messages, err := encodeRows(request.Keys, result.Rows)
+		return &puckettv1.ReadResponse{Rows: messages, Timestamp: result.Timestamp}, err
 	})
 }
 
@@ -165,7 +169,11 @@ func (s *storeService) Fetch(ctx context.Context, request *puckettv1.FetchReques
 		if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 			return &puckettv1.FetchResponse{Token: token, Refusal: new(puckettv1.RefusalReason(refused.Reason))}, nil
 		}
-		return &puckettv1.FetchResponse{Rows: encodeRows(request.Keys, rows), Token: token}, err
+		if err != nil {
+			return nil, err
+		}
+		messages, err := encodeRows(request.Keys, rows)
+		return &puckettv1.FetchResponse{Rows: messages, Token: token}, err
 	})
 }
 

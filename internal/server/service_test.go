@@ -27,6 +27,7 @@ func TestAPI(t *testing.T) {
 		"outcomes":             testOutcomes,
 		"invalid requests":     testInvalidRequests,
 		"largest transaction":  testLargestTransaction,
+		"repeated large key":   testRepeatedLargeKey,
 		"validate":             testValidate,
 		"contended row":        testContendedRow,
 		"reflection":           testReflection,
@@ -117,6 +118,15 @@ func testLargestTransaction(t *testing.T, config *clusterfile.Config) {
 		operations = append(operations, `{"put":{"key":"`+key+`","value":"`+strings.Repeat(`\n`, kv.MaxValueBytes-len(key))+`"}}`)
 	}
 	newEndpoint(t, config).expectCommit("large", strings.Join(operations, ","), 200, `"committed"`)
+}
+
+func testRepeatedLargeKey(t *testing.T, config *clusterfile.Config) {
+	e := newEndpoint(t, config)
+	e.expectCommit("repeated", `{"put":{"key":"repeated","value":"`+strings.Repeat("v", kv.MaxValueBytes)+`"}}`, 200, `"committed"`)
+	for _, method := range []string{"Read", "Fetch"} {
+		e.expectCall(method, `{"keys":["repeated","repeated"]}`, 200, `"exists":true`)
+		e.expectCall(method, `{"keys":["repeated"`+strings.Repeat(`,"repeated"`, 64)+`]}`, 400, "first 65 keys exceed the limit of 16777216 bytes")
+	}
 }
 
 func newHTTP2Client(t *testing.T) *http.Client {
