@@ -268,6 +268,16 @@ func TestRollingRestartKeepsMajority(t *testing.T) {
 	}
 }
 
+func TestRollingRestartOfStoppedHostFailsAtOnce(t *testing.T) {
+	temporary := clustertest.Start(t, 1)
+	nodes := temporary.GetConfig().GetAllNodes()
+	requireNoError(t, temporary.Kill(nodes...))
+	options := cluster.RestartOptions{BatchSize: 1, Timeout: testTimeout, OnProgress: func(int) {}}
+	if err := temporary.RestartRolling(t.Context(), nodes, options); err == nil || !strings.Contains(err.Error(), "none of the 3 nodes is running") {
+		t.Errorf("error is %v, expected one that says that no node is running", err)
+	}
+}
+
 func TestReplacedHostCopiesDataAndLeads(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has all of 127.0.0.0/8 on the loopback interface")

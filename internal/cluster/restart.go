@@ -26,6 +26,9 @@ func (s *Supervisor) RestartRolling(ctx context.Context, nodes []wire.Address, o
 	if options.BatchSize < 1 {
 		return fmt.Errorf("batch size is %d, expected at least 1", options.BatchSize)
 	}
+	if len(s.FilterRunning(nodes, true)) == 0 {
+		return fmt.Errorf("none of the %d nodes is running under 'puckett cluster up'; use that command to start them", len(nodes))
+	}
 	restartedCount := 0
 	for zone := range keyspace.ReplicaCount {
 		zoneNodes := slices.DeleteFunc(slices.Clone(nodes), func(node wire.Address) bool { return node.GetReplica() != zone })
