@@ -26,6 +26,10 @@ func TestAIOWritesAreRecovered(t *testing.T) {
 		log.Append(index, 1, bytes.Repeat([]byte{byte(index)}, blockSize/2))
 		log.startSync()
 		waitForEvent(t, eventFD)
+		// The fault injector does not see these writes, so no power loss test would miss the flag.
+		if flags := log.writer.aio.block.rwFlags; flags&unix.RWF_DSYNC == 0 {
+			t.Fatalf("write flags %#x, expected RWF_DSYNC", flags)
+		}
 		onReady()
 		log.waitForSync()
 	}

@@ -13,6 +13,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -66,8 +67,10 @@ type Statistics struct {
 	BytesWritten uint64        `json:"bytes_written"`
 	// ExtendingSyncs counts the slow syncs, which grew a file because no spare segment was ready.
 	ExtendingSyncs uint64 `json:"extending_syncs"`
-	SegmentCount   int    `json:"segment_count"`
-	DiskBytes      int64  `json:"disk_bytes"`
+	// ReadTime is the time that ReadData spent on synced entries.
+	ReadTime     time.Duration `json:"read_time"`
+	SegmentCount int           `json:"segment_count"`
+	DiskBytes    int64         `json:"disk_bytes"`
 }
 
 // Log is an open log.
@@ -256,7 +259,8 @@ func (l *Log) readFrameEntries(frameNumber uint64) ([]byte, error) {
 	case l.inFlight.number:
 		return l.inFlight.data[frameHeaderSize:], nil
 	}
-	return l.reader.readEntries(l.segments.findSegment(frameNumber), frameNumber)
+	defer func(startTime time.Time) { l.statistics.ReadTime += time.Since(startTime) }(time.Now())
+	return l.reader.readEntries(l.segments.findSegment(frameNumber), frameNumber, cmp.Or(l.inFlight.number, l.pending.number))
 }
 
 // Close waits for the write in flight and closes the files. If none was in flight, it first writes

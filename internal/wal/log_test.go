@@ -246,7 +246,7 @@ func flipBit(t *testing.T, path string, offset int64) {
 
 func (l *testLog) locateFrame(number uint64) (path string, offset int64) {
 	owner := l.segments.findSegment(number)
-	return owner.path, owner.boundaries[number-owner.firstFrame]
+	return owner.path, owner.getFrameOffset(number)
 }
 
 func TestDamageIsCorruptionExceptInLastFrame(t *testing.T) {

@@ -53,6 +53,10 @@ func (s *segment) startAt(firstFrame uint64) {
 	s.firstFrame, s.boundaries = firstFrame, append(s.boundaries[:0], 0)
 }
 
+func (s *segment) getFrameOffset(frameNumber uint64) int64 {
+	return s.boundaries[frameNumber-s.firstFrame]
+}
+
 func (s *segment) getEndOffset() int64 { return s.boundaries[len(s.boundaries)-1] }
 
 // segmentSet assigns frames to segments. A background task, of which at most one runs, creates and
