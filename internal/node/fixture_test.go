@@ -55,6 +55,7 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func startFixtureWithLayout(t *testing.T, layout clusterfile.Layout) *fixture {
+	t.Parallel()
 	layout.ShardCount, layout.Tuning = shardCount, smallFiles
 	ctx, cancel := context.WithTimeout(t.Context(), 2*conditionTimeout)
 	t.Cleanup(cancel)

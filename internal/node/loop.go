@@ -75,6 +75,7 @@ func (l *eventLoop) catchFailure(action func() error) (err error) {
 func (l *eventLoop) iterate() {
 	wasWaitingForCommit, appliedIndex := l.replica.HasProposalsInFlight(), l.replica.GetAppliedIndex()
 	l.poll(l.deadline - l.getTime())
+	batchStart := l.getEventTime()
 	l.advance()
 	// A paced leader holds its output briefly for a commit, whose answers then share the packets.
 	for wasWaitingForCommit && l.replica.GetAppliedIndex() == appliedIndex && l.now < l.pacer.getCommitDeadline() {
@@ -83,10 +84,11 @@ func (l *eventLoop) iterate() {
 		l.transport.FlushUrgent()
 		l.transport.PollUrgent(timeout, l)
 		l.poll(0)
+		batchStart = l.getEventTime()
 		l.advance()
 	}
 	l.transport.Flush()
-	if nextStart := l.pacer.endIteration(l.now); nextStart > l.now {
+	if nextStart := l.pacer.endIteration(batchStart); nextStart > l.now {
 		sleep(nextStart - l.getTime())
 	}
 }

@@ -43,7 +43,7 @@ type pacer struct {
 	windowStart time.Duration
 	fanIn       int
 
-	pace, lastEnd               time.Duration
+	pace, lastStart             time.Duration
 	iterations, pacedIterations uint64
 }
 
@@ -65,9 +65,10 @@ func (p *pacer) recordMessage(from wire.Address, payload []byte) {
 }
 
 // getCommitDeadline returns the time until which the current iteration may wait for a commit.
-func (p *pacer) getCommitDeadline() time.Duration { return p.lastEnd + 2*p.pace }
+func (p *pacer) getCommitDeadline() time.Duration { return p.lastStart + 2*p.pace }
 
-// endIteration returns the earliest start of the next iteration.
+// endIteration returns the earliest start of the next iteration. now is the start of the last batch
+// of work, so a leader whose work takes longer than the pace never pauses.
 func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
 	if now-p.windowStart >= fanInWindow {
 		target := time.Duration(max(p.fanIn-unpacedShardCount, 0)) * p.options.PacePerShard
@@ -75,7 +76,7 @@ func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
 		p.pace = min(target, (p.pace+target+1)/2, p.options.MaxPace)
 		p.window, p.windowStart, p.fanIn = p.window+1, now, 0
 	}
-	p.iterations, p.lastEnd = p.iterations+1, now
+	p.iterations, p.lastStart = p.iterations+1, now
 	if p.pace > 0 {
 		p.pacedIterations++
 	}
