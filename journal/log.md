@@ -1,0 +1,118 @@
+# The log
+
+## Problem
+
+Every commit waits for log syncs, and 144 processes share one virtual disk that completes about 20,000
+small syncs a second. A sync therefore has to be one device write, and has to cost little CPU: at
+20,000 a second, each 50 us is a core. The loop must not wait for the disk, because it also sends the
+heartbeats. No library fitted: etcd's log does not recycle files or read by index, and Pebble's has
+internal types in its signatures.
+
+## How a sync is issued
+
+96 processes of a small C program, each writing 12 KiB with O_DIRECT into an already written 4 MiB
+file. 32 vCPUs, ext4 without a journal, 2 s a run. Other work ran on the machine, so latency is noisy.
+
+| method | process CPU us a sync, at 12,000 syncs/s | latency ms | syncs/s without pauses (one run) |
+|---|---|---|--:|
+| `pwrite`, `fdatasync` | 168, 167, 151 | 3.04, 1.55, 0.88 | 18,982 |
+| AIO with `RWF_DSYNC` and an eventfd | 86, 96, 104 | 0.95, 1.15, 0.89 | 13,656 (19,598 at 4 KiB; 18,308 at 32 KiB) |
+| io_uring with `RWF_DSYNC` and an eventfd | 98, 104, 113 | 1.30, 1.10, 1.96 | 17,246 |
+| `pwrite`, `fdatasync`, appending to a growing file | not run | not run | 13,922, at 206 us against 124 |
+
+The asynchronous methods move the flush to a kernel worker, whose time is not in the first column.
+The whole machine's CPU time was too noisy to compare. Submitting takes 35 to 47 us with either. The
+size of a write hardly matters up to 32 KiB: the disk limits the count.
+
+AIO and io_uring are equal within the noise. I chose AIO: it needs three system calls and no shared
+rings, and container runtimes commonly forbid io_uring. I expected io_uring to be cheaper, and it was not.
+
+In the real node a goroutine costs far more than the blocking call, because each sync wakes a second
+thread and the runtime's monitor, and its completion wakes the loop. 144 nodes at 40,000 purchases a
+second, `proposal_interval=8ms` so that both sync equally often, one 7 s run each:
+
+| writer | node CPU us a purchase | context switches a purchase | p50 ms | busy cores |
+|---|--:|--:|--:|--:|
+| AIO | 248 | 2.5 | 24.5 | 10.7 |
+| goroutine (`disable_aio=true`) | 373 | 7.5 | 30.6 | 15.5 |
+
+That is about 420 us for each sync. In an overloaded run at 180,000 a second, the goroutine variant
+committed 26,000 a second against 113,000. The likely cause is that the writer then waits for the one
+processor that it shares with checkpoints; I did not confirm it.
+
+The goroutine remains for what AIO would do synchronously or cannot do: a write that extends a file, a
+file system without O_DIRECT, other operating systems, an injected disk fault, and the repetition of a
+failed write. `io_submit` can still block if the kernel's request queue is full. The loop then stops
+sending heartbeats and the followers elect another leader, which is the right result for such a disk.
+
+## Format
+
+- **One frame for each sync, padded to 4 KiB.** Packing records would save 2 KiB a sync, but rewrites
+  the last block, so that a torn write could damage acknowledged data.
+- **The frame number orders everything.** The usual design renames a recycled file and syncs the
+  directory. Here file names mean nothing, and recycling is a write at offset 0. Each frame names the
+  oldest frame that is still needed, and a segment is reused only after a frame that excludes it is durable.
+- **Recovery has one rule.** It finds the newest intact frame, and requires every frame from the one
+  that it names. A gap is corruption. Damage to the last frame looks like a torn write, and no format
+  can tell them apart without a second sync. Safety does not depend on it: the restart marker is then
+  ahead of the log, and the replica takes the rejoin handshake.
+- **A random log ID starts each frame.** Recovery scans past damage, through old entry data that clients
+  chose. Without a secret, a stored value could imitate a frame.
+- **Every frame repeats the state record** (term, vote, incarnations). It usually fits in the padding,
+  and no segment has to be kept for it.
+
+## Preparing segments
+
+Writing 8 MiB ahead for each of 144 new nodes would take 1.2 GB before the first request. A log starts
+with an empty file instead, and prepares a spare segment in the background when the current one is half
+used: 1 MiB, then double the total, up to 8 MiB, in 256 KiB writes with pauses. If no spare is ready,
+the write extends the current file, so nothing ever waits for one. In a 24-node run at 12,000
+purchases a second, a leader made 14 such writes in 6,927, the load included. On 144 new nodes at 40,000
+and 120,000 a second, 21 sampled nodes made none between the second and the sixth second.
+
+`fallocate` alone would leave unwritten extents, whose first write changes metadata again. I did not
+measure it. This disk has no write-zeroes command.
+
+## Reading for a follower that catches up
+
+When a zone returned in `zone-failure.yaml`, p99 rose to 1.2 s for 4 s. Direct writes leave nothing in the
+page cache, so a leader reads the missed entries from disk, on its loop. On 24 nodes at 12,000 purchases
+a second, a 2 s outage caused no reads and no rise at the restart. After a 19 s outage (single runs, on a
+machine with a load average of 80 to 230):
+
+| variant | time in reads, ms a leader | worst p99 of a second, ms |
+|---|--:|--:|
+| one read a frame, with the kernel's 8 MiB read-ahead; 4 MiB in flight | 122 to 193 | 350 |
+| no read-ahead, 256 KiB reads; 4 MiB in flight | 164 to 208 | 268 |
+| 128 KiB reads, in recovery too; 512 KiB in flight | 345 to 390 | 301 |
+| the same again, with a trace of slow iterations | 233 to 273 | 146 |
+
+I expected read-ahead to be the cause, and it was not. The small reads cut one long stall into
+iterations of about 20 ms, but these follow each other until the follower has caught up, and a purchase
+needs several. They remain because they also bound what a recovering node puts into the disk queue ahead
+of other nodes' syncs.
+
+The remaining fix is to read in the background, and to withhold the follower's acknowledgement from Raft
+until the next entries are in memory. That is not built.
+
+## A full disk
+
+The first plan was to close the log and the store on ENOSPC and reopen them later. Pebble retries a
+failed flush without backoff and ends the process on a manifest error, so that needed a process restart,
+and a second recovery path. Instead a file system wrapper repeats the operation until it succeeds. A full
+disk is then a stalled disk, which the replica already handles. Only a failed sync stays fatal.
+
+Checked on a real 200 MB tmpfs that was filled under 8,000 purchases a second. The checkpoint blocked
+first, while the log went on in prepared segments. Leadership moved 4.7 s later, when the log needed
+space too. The node was killed and restarted while the disk was full, reported that as its reason for
+not being ready, and led again 1.7 s after space returned. All 319,981 purchases committed, and the
+checker passed.
+
+## Power loss in tests
+
+Holding unsynced writes in process memory would change the write path of every node that might lose
+power. The injector lets writes through and only records what is unsynced. `CutPower` blocks all syncs,
+lets writes continue for 50 ms, and then truncates, removes and tears what was not synced. A node without
+a scheduled fault thus runs the production path, AIO included. The price is that a paused node cannot
+be told to lose power, and that unsynced renames and removals always survive. The model test of the log,
+on Pebble's crashable memory file system, loses directory changes too.
