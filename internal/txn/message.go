@@ -9,8 +9,9 @@ import (
 // The messages between shards. All but ping and pong start with an attemptID. Any of them may be
 // lost, duplicated or delayed without harm to safety.
 const (
+	// kindPing has the sender's time.
 	kindPing = wire.FirstShardKind + iota
-	// kindPong has the sender's term, its shard's leader, and whether the sender serves.
+	// kindPong has the ping's time, the sender's term, its shard's leader, and whether the sender serves.
 	kindPong
 	// kindPrepare has the coordinator's clock and the participant's share of the transaction.
 	kindPrepare
@@ -111,7 +112,7 @@ func (e *Engine) handleShardMessage(from wire.Address, payload []byte) {
 	r := codec.NewReader(payload)
 	switch kind := wire.Kind(r.ReadUint8()); {
 	case kind == kindPing:
-		e.sendPong(from)
+		e.sendPong(from, r.ReadUint())
 	case kind == kindPong:
 		e.handlePong(from, &r)
 	case e.leader != nil:
@@ -119,7 +120,7 @@ func (e *Engine) handleShardMessage(from wire.Address, payload []byte) {
 	default:
 		if e.redirectedPeer != from {
 			e.redirectedPeer = from
-			e.sendPong(from)
+			e.sendPong(from, 0)
 		}
 		return
 	}

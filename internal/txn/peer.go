@@ -21,6 +21,8 @@ const (
 	// refusal is reported to the application.
 	unavailableSilence = 100 * time.Millisecond
 	unreachableSilence = 2 * time.Second
+	// maxRoundTrip bounds the effect of one slow answer on later failure detection.
+	maxRoundTrip = time.Second
 	// resendInterval is the period of retransmission to a shard that shows no sign of loss.
 	resendInterval = 500 * time.Millisecond
 )
@@ -31,6 +33,8 @@ type peer struct {
 	term   uint64
 	// lossTime is the last moment at which messages sent to the shard may have been lost.
 	lossTime time.Duration
+	// roundTrip is that of the last answered ping. It extends the silence that a distant shard is allowed.
+	roundTrip time.Duration
 	peerWatch
 }
 
@@ -85,7 +89,7 @@ func (e *Engine) noteLoss(p *peer) { p.lossTime, e.hasPeerChanged = e.now, true 
 
 // isResendDue reports whether a message sent at sendTime should be repeated.
 func (p *peer) isResendDue(now, sendTime time.Duration) bool {
-	return !p.isProbed && (now-sendTime >= resendInterval || p.lossTime >= sendTime && now > sendTime)
+	return !p.isProbed && (now-sendTime >= resendInterval+2*p.roundTrip || p.lossTime >= sendTime && now > sendTime)
 }
 
 // noteLeader records that leader leads its shard in term.
@@ -114,13 +118,14 @@ func (e *Engine) noteReply(from wire.Address) {
 	p.replyTime, p.isProbed, p.refusal = e.now, false, kv.RefusalNone
 }
 
-func (e *Engine) sendPong(to wire.Address) {
-	message := codec.AppendUint(append(e.scratch[:0], byte(kindPong)), e.term)
+// sendPong repeats pingTime, which is 0 if the pong answers no ping.
+func (e *Engine) sendPong(to wire.Address, pingTime uint64) {
+	message := codec.AppendUint(codec.AppendUint(append(e.scratch[:0], byte(kindPong)), pingTime), e.term)
 	e.sendMessage(to, codec.AppendFlags(codec.AppendCount(message, e.leaderReplica-wire.NoLeader), e.leader != nil))
 }
 
 func (e *Engine) handlePong(from wire.Address, r *codec.Reader) {
-	term, leaderReplica := r.ReadUint(), r.ReadBounded(keyspace.ReplicaCount)+wire.NoLeader
+	pingTime, term, leaderReplica := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadBounded(keyspace.ReplicaCount)+wire.NoLeader
 	var isServing bool
 	r.ReadFlags(&isServing)
 	if r.Finish() != nil {
@@ -129,6 +134,9 @@ func (e *Engine) handlePong(from wire.Address, r *codec.Reader) {
 	p := &e.peers[from.GetShard()]
 	if leaderReplica != wire.NoLeader {
 		e.noteLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
+	}
+	if isServing && pingTime > 0 {
+		p.roundTrip = min(max(e.now-pingTime, 0), maxRoundTrip)
 	}
 	if isServing {
 		e.noteReply(from)
@@ -144,13 +152,13 @@ func (l *leader) watchPeers() {
 	l.isProbing = false
 	for index := range l.peers {
 		p := &l.peers[index]
-		if !p.isProbed && p.workCount > 0 && l.now-p.replyTime >= overdueAge {
+		if !p.isProbed && p.workCount > 0 && l.now-p.replyTime >= overdueAge+2*p.roundTrip {
 			p.isProbed, p.probeStart, p.nextPingTime = true, l.now, l.now
 		}
 		if !p.isProbed {
 			continue
 		}
-		refusal := getSilenceRefusal(l.now - p.probeStart)
+		refusal := getSilenceRefusal(l.now - p.probeStart - 2*p.roundTrip)
 		l.isProbing, l.hasPeerChanged, p.refusal = true, l.hasPeerChanged || refusal != p.refusal, refusal
 		if l.now >= p.nextPingTime {
 			l.sendPings(p)
@@ -163,7 +171,7 @@ func (l *leader) sendPings(p *peer) {
 	if p.refusal == kv.RefusalUnreachable {
 		p.nextPingTime = l.now + slowProbeInterval
 	}
-	ping := append(l.scratch[:0], byte(kindPing))
+	ping := codec.AppendUint(append(l.scratch[:0], byte(kindPing)), uint64(l.now))
 	for replica := range keyspace.ReplicaCount {
 		// The first ping goes to the leader alone, which is usually only busy.
 		if to := wire.GetNodeAddress(p.leader.GetShard(), replica); to == p.leader || l.now > p.probeStart {
