@@ -36,20 +36,21 @@ func (t *Table) setNeedsUnits(c *claim, needsUnits bool) {
 	}
 }
 
-// isBehindUnitWaiter reports whether an older delta of the same direction waits for units.
-// Without this rule, wounded holders could take turns at the units that the older one needs.
-// A delta of the other direction passes until the waiter has wounded a holder. After that it could
-// be that holder's next attempt, and keep the waiter from ever being rejected.
+// isBehindUnitWaiter reports whether c would take the units that an older delta waits for, or is
+// stopped by a drain.
 func (c *claim) isBehindUnitWaiter() bool {
 	queue := c.entry.queue
-	if c.mode != ModeDelta || queue == nil || queue.unitWaiterCount == 0 {
+	if c.mode != ModeDelta || queue == nil {
 		return false
+	}
+	if isStopped := queue.isStoppedByDrain(c); isStopped || queue.unitWaiterCount == 0 {
+		return isStopped
 	}
 	for _, waiter := range queue.waiters[ModeDelta] {
 		if !waiter.request.isOlderThan(c.request) {
 			break
 		}
-		if waiter.needsUnits && (waiter.isDecrease == c.isDecrease || waiter.hasWounded) {
+		if waiter.needsUnits && waiter.isDecrease == c.isDecrease {
 			return true
 		}
 	}

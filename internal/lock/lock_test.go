@@ -112,10 +112,19 @@ func TestReservedUnitsCauseAWaitAndNoRejection(t *testing.T) {
 func TestFreedUnitsGoToTheOlderWaiter(t *testing.T) {
 	f := newFixture(2, math.MaxInt64)
 	holder, older := f.prepare(2, kv.Add("a", -1)), f.prepare(1, kv.Add("a", -2))
-	expectVerdict(t, Waiting, older, f.prepare(3, kv.Add("a", -1)))
-	expectVerdict(t, Granted, f.prepare(4, kv.Add("a", 1)))
+	buyer, earlyRefund := f.prepare(3, kv.Add("a", -1)), f.prepare(4, kv.Add("a", 1))
+	expectVerdict(t, Granted, earlyRefund)
+	f.abort(earlyRefund)
+	f.WoundHolders(drainDelay)
+	refund := f.prepare(5, kv.Add("a", 1))
+	expectVerdict(t, Waiting, older, buyer, refund)
 	f.abort(holder)
 	expectVerdict(t, Granted, older)
+	f.commit(older)
+	expectVerdict(t, Failed, buyer)
+	f.WoundHolders(drainDelay)
+	f.Dispatch()
+	expectVerdict(t, Granted, refund)
 }
 
 func TestPendingPutPreventsARejectionAndWidensBounds(t *testing.T) {

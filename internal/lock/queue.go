@@ -25,6 +25,7 @@ type waitQueue struct {
 	unitWaiterCount int
 	bypassCount     int
 	isChanged       bool
+	drain
 }
 
 func (q *waitQueue) findWaiter(c *claim) int {
@@ -63,6 +64,12 @@ func (q *waitQueue) hasOlderConflict(c *claim) bool {
 		}
 	}
 	return false
+}
+
+// mayResolveOutOfOrder reports whether a waiter behind a blocked one of its mode can get a verdict.
+// A delta needs no lock to be rejected, only a certain value.
+func (q *waitQueue) mayResolveOutOfOrder(mode Mode) bool {
+	return q.bypassCount > 0 || mode == ModeDelta && (q.unitWaiterCount > 0 || len(q.entry.holders) == 0)
 }
 
 func (t *Table) enqueue(r *Request) {
@@ -109,7 +116,7 @@ func (t *Table) raiseMode(c *claim) {
 		return
 	}
 	c.entry.queue.remove(c)
-	c.mode = ModeExclusive
+	c.mode, c.needsUnits = ModeExclusive, false
 	c.entry.queue.insert(c)
 }
 
@@ -145,7 +152,7 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode) {
 		r := c.request
 		verdict := t.evaluate(r)
 		if verdict == Waiting {
-			if c.mode == mode && c.isBlockedByOrder && queue.bypassCount == 0 {
+			if c.mode == mode && c.isBlockedByOrder && !queue.mayResolveOutOfOrder(mode) {
 				return
 			}
 			if c.mode == mode {
@@ -169,6 +176,7 @@ func (t *Table) HasWaiters() bool { return t.waiterCount > 0 }
 func (t *Table) WoundHolders(now time.Duration) {
 	t.scratch = t.scratch[:0]
 	for _, queue := range t.queues {
+		t.advanceDrain(queue, now)
 		for _, waiters := range queue.waiters {
 			if len(waiters) == 0 {
 				continue
@@ -190,14 +198,15 @@ func (t *Table) WoundHolders(now time.Duration) {
 }
 
 func (t *Table) collectVictims(waiter *claim, holders []*claim) {
-	if len(holders) == 0 || holders[0].mode.isCompatible(waiter.mode) && !waiter.needsUnits {
+	if len(holders) == 0 || holders[0].mode.isCompatible(waiter.mode) && !waiter.needsUnits && !waiter.entry.queue.isDraining {
 		return
 	}
 	for _, holder := range holders {
 		r := holder.request
 		isOwnAdvisoryLock := r.isAdvisory && r.Owner == waiter.request.Owner
-		if !r.isWounded && !isOwnAdvisoryLock && waiter.request.isOlderThan(r) {
-			r.isWounded, waiter.hasWounded = true, true
+		bringsUnits := waiter.needsUnits && holder.mode == ModeDelta && holder.isDecrease != waiter.isDecrease && !waiter.entry.queue.isDraining
+		if !r.isWounded && !bringsUnits && !isOwnAdvisoryLock && waiter.request.isOlderThan(r) {
+			r.isWounded = true
 			t.scratch = append(t.scratch, r.getReference())
 		}
 	}

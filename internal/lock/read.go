@@ -45,6 +45,18 @@ func (r *Request) HasLocks() bool {
 	return false
 }
 
+// StopsHotDeltas reports whether the request locks a hot key that has undecided deltas.
+func (r *Request) StopsHotDeltas() bool {
+	for index := range r.claims {
+		c := &r.claims[index]
+		hasDeltas := c.entry.getHolderMode() == ModeDelta || c.entry.queue != nil && len(c.entry.queue.waiters[ModeDelta]) > 0
+		if c.mode != ModeNone && c.entry.isHot && hasDeltas {
+			return true
+		}
+	}
+	return false
+}
+
 // Fetch reads one key of a granted advisory request, and returns its entry too.
 func (t *Table) Fetch(r *Request, key string) (wire.FetchedRow, *Entry) {
 	entry, _ := t.findEntry(key)

@@ -106,8 +106,6 @@ type claim struct {
 	checksVersion       bool
 	// needsUnits is true while the claim waits for escrow.
 	needsUnits bool
-	// hasWounded is true once the claim has wounded a holder of the key.
-	hasWounded bool
 	// isBlockedByOrder is true if every younger waiter of this mode is blocked as well.
 	isBlockedByOrder bool
 	// bypassesQueue is true if the owner held an advisory lock on the key when the claim was queued.
@@ -147,10 +145,11 @@ func (r *Request) HasPredecessor() bool {
 	return r.isInvalidated
 }
 
-// NeedsHotKey reports whether the request needs a shared or exclusive lock on a hot key.
+// NeedsHotKey reports whether the request needs a shared or exclusive lock on a hot key, or waits
+// for its units.
 func (r *Request) NeedsHotKey() bool {
 	for index := range r.claims {
-		if c := &r.claims[index]; c.entry.isHot && c.mode != ModeDelta {
+		if c := &r.claims[index]; c.entry.isHot && (c.mode != ModeDelta || c.needsUnits) {
 			return true
 		}
 	}

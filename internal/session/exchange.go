@@ -46,6 +46,8 @@ type dispatch struct {
 	scope
 	shard   keyspace.ShardID
 	handler responseHandler
+	// startTime, if it is in the future, delays the first send.
+	startTime time.Duration
 	// part is passed to handler.
 	part int32
 	// isContinuation marks a later round of a call that may hold advisory locks. It is exempt from
@@ -105,6 +107,8 @@ func (s *Session) startExchange(d dispatch, request *wire.Request) {
 		s.failExchange(e, kv.RefusalTimeout)
 	case !d.isContinuation && s.isFull(route):
 		s.failExchange(e, kv.RefusalOverloaded)
+	case now < d.startTime:
+		s.exchanges.setDueTime(e, d.startTime)
 	case route.canSendNow(e):
 		s.sendPayload(route, e, e.payload)
 	default:

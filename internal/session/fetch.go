@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/wire"
@@ -15,10 +16,16 @@ type RowsCallback func([]kv.Row, error)
 // fetchRound reads distinct keys from their shards in parallel.
 type fetchRound struct {
 	gather
+	session *Session
+	scope   scope
 	reads   *ReadSet
+	keys    []string
+	lock    wire.LockPolicy
 	groups  []keyGroup
 	fetched []wire.FetchedRow
-	done    func()
+	// groupInterval is the longest interval of a wire.CodeDefer, or 0.
+	groupInterval time.Duration
+	done          func()
 }
 
 // Fetch reads keys for a read-write transaction and adds them to reads. The rows are provisional
@@ -42,9 +49,8 @@ func (s *Session) fetchRows(scope scope, reads *ReadSet, keys []string, lock wir
 		reads.owner = s.newOwner()
 	}
 	distinctKeys, positions := deduplicateKeys(keys)
-	round := &fetchRound{reads: reads, fetched: make([]wire.FetchedRow, len(distinctKeys))}
+	round := &fetchRound{session: s, scope: scope, reads: reads, keys: distinctKeys, lock: lock, fetched: make([]wire.FetchedRow, len(distinctKeys))}
 	round.groups = s.groupKeys(nil, len(distinctKeys), func(index int) string { return distinctKeys[index] })
-	round.remainingCount = len(round.groups)
 	round.done = func() {
 		if round.err == nil {
 			round.err = reads.addStamps(distinctKeys, round.fetched)
@@ -61,15 +67,48 @@ func (s *Session) fetchRows(scope scope, reads *ReadSet, keys []string, lock wir
 		}
 		done(rows, nil)
 	}
-	d := dispatch{scope: scope, handler: round, isContinuation: len(reads.lockedShards) > 0}
-	request := wire.Request{Method: wire.MethodFetch, Owner: reads.owner, Lock: lock, AbortCount: reads.abortCount}
-	request.IsConfirmed = lock == wire.LockShared && len(round.groups) == 1
+	round.sendRequests(0, reads.abortCount == 0 && len(reads.stamps) == 0)
+}
+
+func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
+	f.gather, f.groupInterval = gather{remainingCount: len(f.groups)}, 0
+	d := dispatch{scope: f.scope, handler: f, startTime: startTime, isContinuation: len(f.reads.lockedShards) > 0}
+	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.lock, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
+	request.IsConfirmed = f.lock == wire.LockShared && len(f.groups) == 1
 	d.rerunsConflicts = !request.IsConfirmed
-	for part, group := range round.groups {
+	for part, group := range f.groups {
 		d.shard, d.part = group.shard, int32(part)
-		request.Keys = appendSelected(request.Keys[:0], distinctKeys, group.indexes)
-		s.startExchange(d, &request)
+		request.Keys = appendSelected(request.Keys[:0], f.keys, group.indexes)
+		f.session.startExchange(d, &request)
 	}
+}
+
+// deferRound ends the locks and waits of the round's other requests, which then answer soon.
+func (f *fetchRound) deferRound(interval time.Duration) {
+	if f.groupInterval == 0 {
+		for _, group := range f.groups {
+			f.reads.addLockedShard(group.shard)
+		}
+		f.session.Release(f.reads)
+	}
+	f.groupInterval = max(f.groupInterval, interval)
+	f.remainingCount--
+}
+
+// joinGroup repeats the round at the next multiple of groupInterval on the wall clock. In a group,
+// writers go before readers, so that each kind follows its own without a pause.
+func (f *fetchRound) joinGroup() {
+	s := f.session
+	s.Release(f.reads)
+	owner, interval := s.newOwner(), f.groupInterval.Microseconds()
+	delay := interval - owner.Priority%interval
+	// The requests leave within sweepInterval of the boundary.
+	owner.Priority += delay + (sweepInterval / 2).Microseconds()
+	if f.lock == wire.LockShared {
+		owner.Priority++
+	}
+	*f.reads = ReadSet{owner: owner, wasUnknown: f.reads.wasUnknown}
+	f.sendRequests(s.config.Clock()+time.Duration(delay)*time.Microsecond, false)
 }
 
 // deduplicateKeys returns the distinct keys in order, and the position of each among them.
@@ -86,7 +125,9 @@ func deduplicateKeys(keys []string) (distinctKeys []string, positions map[string
 
 func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
 	group := f.groups[part]
-	if f.acceptResponse(response, len(response.Fetched), len(group.indexes)) {
+	if response.Code == wire.CodeDefer && response.GroupInterval > 0 {
+		f.deferRound(response.GroupInterval)
+	} else if f.acceptResponse(response, len(response.Fetched), len(group.indexes)) {
 		f.reads.highestClock = max(f.reads.highestClock, response.Timestamp)
 		for position, index := range group.indexes {
 			f.fetched[index] = response.Fetched[position]
@@ -96,7 +137,11 @@ func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
 		// A fetch that timed out may still be queued.
 		f.reads.addLockedShard(group.shard)
 	}
-	if f.remainingCount == 0 {
+	switch {
+	case f.remainingCount > 0:
+	case f.groupInterval > 0 && (f.err == nil || isConflict(f.err)):
+		f.joinGroup()
+	default:
 		f.done()
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+// maxPrefetchCount limits the keys that a rerun fetches before its function asks for them.
+const maxPrefetchCount = 64
+
 // TransactCall holds the callbacks of an interactive transaction.
 type TransactCall struct {
 	// Run starts an attempt, and runs again after each conflict. It must lead to one Attempt.Finish.
@@ -35,6 +38,8 @@ type transaction struct {
 	transactionID string
 	reads         ReadSet
 	attemptCount  int
+	// previousReads are those of the last attempt that fetched anything.
+	previousReads []kv.Entry
 }
 
 // Attempt is one execution of an interactive transaction. It allows one Fetch at a time.
@@ -82,6 +87,13 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 		return
 	}
 	t := a.transaction
+	// A rerun fetches all the keys of the previous attempt in one round. It then enters all lock
+	// queues together, instead of holding one key while it waits for the next.
+	if len(a.record.Reads) == 0 && len(t.previousReads)+len(newKeys) <= maxPrefetchCount {
+		for _, read := range t.previousReads {
+			newKeys = append(newKeys, read.Key)
+		}
+	}
 	t.session.fetchRows(t.scope, &t.reads, newKeys, wire.LockExclusive, func(rows []kv.Row, err error) {
 		if a.isAbandoned {
 			t.session.Release(&t.reads)
@@ -92,6 +104,9 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 				a.readIndexes[key] = len(a.record.Reads)
 				a.record.Reads = append(a.record.Reads, kv.Entry{Key: key, Row: row})
 			}
+		}
+		if err == nil {
+			t.previousReads = a.record.Reads
 		}
 		done(a.getRows(keys))
 	})

@@ -61,6 +61,10 @@ type Options struct {
 	// read-then-write rate on one row. Turn it on if most such transactions are rejected
 	// (journal/hot-keys.md).
 	DisableEarlyHandoff bool `yaml:"disable_early_handoff"`
+	// DisableReadGroups lets every exact read of a row with pending deltas start at once. That saves
+	// the reader up to 400 ms, but a few dozen such reads a second then stall the deltas. Turn it on
+	// only if those reads matter more than the writes (journal/read-groups.md).
+	DisableReadGroups bool `yaml:"disable_read_groups"`
 }
 
 // Config identifies the replica.

@@ -34,6 +34,7 @@ type leader struct {
 
 	fetches      []*fetch
 	ownerFetches map[wire.Owner][]*fetch
+	grouper      readGrouper
 	waitingPages []*pageRequest
 	backup       *backup
 

@@ -55,13 +55,19 @@ func (l *leader) handlePrepare(from wire.Address, id attemptID, r *codec.Reader)
 	}
 	p.coordinator = from
 	l.advanceClock(coordinatorClock)
+	mayRedirect := !isPinned && l.config.Options.Concurrency != ConcurrencyOptimistic
 	switch {
 	case l.locks.GetWaiterCount() >= maxWaiterCount:
 		p.decline(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})
-	case !isPinned && l.config.Options.Concurrency != ConcurrencyOptimistic && p.locks.NeedsHotKey() && l.locks.AreReadsUsable(&p.locks):
+	case mayRedirect && p.locks.NeedsHotKey() && l.locks.AreReadsUsable(&p.locks):
 		p.decline(&vote{kind: voteRedirect})
 	default:
-		p.HandleVerdict(l.locks.Acquire(&p.locks, l.now))
+		// An attempt that waits for units at its coordinator holds nothing on other shards.
+		if verdict := l.locks.Acquire(&p.locks, l.now); verdict == lock.Waiting && mayRedirect && p.locks.NeedsHotKey() {
+			p.decline(&vote{kind: voteRedirect})
+		} else {
+			p.HandleVerdict(verdict)
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type fetch struct {
 	lease       time.Duration
 	// deadline ends the wait, and after the grant the lease.
 	deadline time.Duration
+	// pauseStart is when the fetch began to stop deltas on a hot key, or 0.
+	pauseStart time.Duration
 	// index is the position in leader.fetches.
 	index int
 	locks lock.Request
@@ -72,6 +74,14 @@ func (l *leader) handleFetch(c caller, request *wire.Request) {
 		mode = lock.ModeExclusive
 	}
 	l.locks.BuildFetch(&f.locks, f.keys, mode, l.getLockScope(request))
+	if f.locks.StopsHotDeltas() && !l.config.Options.DisableReadGroups {
+		if interval := l.grouper.getInterval(l.now, request.Timeout); interval > 0 && request.MayDefer {
+			l.sendResponse(c, &wire.Response{Code: wire.CodeDefer, Leader: wire.NoLeader, GroupInterval: interval})
+			f.remove()
+			return
+		}
+		f.pauseStart = l.now
+	}
 	if verdict := l.locks.Acquire(&f.locks, l.now); verdict != lock.Waiting {
 		f.HandleVerdict(verdict)
 	}
@@ -123,6 +133,9 @@ func (f *fetch) HandleWound() {
 
 func (f *fetch) remove() {
 	l, owner := f.leader, f.locks.Owner
+	if f.pauseStart != 0 {
+		l.grouper.recordPause(l.now - f.pauseStart)
+	}
 	l.locks.Release(&f.locks)
 	last := l.fetches[len(l.fetches)-1]
 	l.fetches[f.index], last.index = last, f.index

@@ -1,7 +1,7 @@
 // Package wire defines the addresses and messages that clients and nodes exchange, and their
 // binary encoding. The first byte of every message is its Kind.
 //
-// Delivery is at most once per Send and may be out of order across reconnections. Decoded strings
+// A message may be lost, and one between shards may also be duplicated or reordered. Decoded strings
 // and slices share the input buffer.
 package wire
 

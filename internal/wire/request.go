@@ -132,6 +132,8 @@ type Request struct {
 	Keys        []string
 	Lock        LockPolicy
 	IsConfirmed bool
+	// MayDefer allows CodeDefer. It is set in the first fetch of a call.
+	MayDefer bool
 	// AbortCount is the number of earlier attempts of this call that ended in a conflict.
 	AbortCount int
 
@@ -150,7 +152,7 @@ func (q *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, q.ID)
 	buffer = codec.AppendUint(buffer, uint64(min(max(q.Timeout, 0), MaxTimeout).Milliseconds()))
 	buffer = codec.AppendUint(buffer, q.MinTimestamp)
-	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive)
+	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer)
 	if q.Method == MethodBounds {
 		return codec.AppendList(buffer, q.Keys, appendKey)
 	}
@@ -182,7 +184,7 @@ func (q *Request) Decode(payload []byte) error {
 	q.Timeout = time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
 	q.MinTimestamp = r.ReadUint()
 	var isExclusive bool
-	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive)
+	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive, &q.MayDefer)
 	if isExclusive {
 		q.Lock = LockExclusive
 	}

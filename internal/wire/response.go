@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/puckett-rail/puckett/internal/codec"
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/kv"
@@ -29,6 +31,9 @@ const (
 	CodeInvalid
 	// CodeDenied means that the connection's role is too low for the method.
 	CodeDenied
+	// CodeDefer asks the caller to release the locks of its fetch, and to repeat it with a new priority
+	// at the next multiple of GroupInterval on its wall clock.
+	CodeDefer
 )
 
 // FetchedRow is the result of a fetch for one key.
@@ -59,10 +64,11 @@ type Response struct {
 	// ResumeAfter is the StartAfter of the next page of a backup scan.
 	ResumeAfter string
 
-	Leader  int
-	Term    uint64
-	Shard   keyspace.ShardID
-	Message string
+	Leader        int
+	Term          uint64
+	Shard         keyspace.ShardID
+	Message       string
+	GroupInterval time.Duration
 }
 
 func (p *Response) hasOutcome() bool {
@@ -79,7 +85,8 @@ func (p *Response) Append(buffer []byte) []byte {
 		return AppendOutcome(codec.AppendCount(buffer, p.Outcome.AttemptCount), &p.Outcome)
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
-		return codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
+		return codec.AppendUint(buffer, uint64(p.GroupInterval.Milliseconds()))
 	case p.Method == MethodBounds:
 		return codec.AppendList(buffer, p.Bounds, appendBounds)
 	}
@@ -107,6 +114,7 @@ func (p *Response) Decode(payload []byte) error {
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		p.Leader, p.Term = r.ReadBounded(keyspace.ReplicaCount)+NoLeader, r.ReadUint()
 		p.Shard, p.Message = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount-1)), r.ReadString()
+		p.GroupInterval = time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
 	case p.Method == MethodBounds:
 		p.Bounds = codec.Resize(p.Bounds, r.ReadBounded(kv.MaxOperationCount))
 		for index := range p.Bounds {

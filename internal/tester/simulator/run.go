@@ -82,6 +82,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 				txn.ConcurrencyAdaptive, txn.ConcurrencyAdaptive, txn.ConcurrencyAdaptive, txn.ConcurrencyOptimistic, txn.ConcurrencyLocking),
 			DisableInDoubtRefusal: random.IntN(8) == 0,
 			DisableEarlyHandoff:   random.IntN(4) == 0,
+			DisableReadGroups:     random.IntN(8) == 0,
 		},
 		History: history.Config{
 			Name: fmt.Sprint("simulation ", seed), OmitsMinTimestamp: random.IntN(6) == 0, ListPrefix: listPrefix, GetAssets: getAssets,

@@ -1,0 +1,39 @@
+# Read groups: exact reads of hot rows share one pause
+
+## Problem
+
+The streams of `chaos.yaml` without any fault, on 4 shards: 15% of the purchases timed out after 2 s, and
+the median exact read took 1.7 s. No row had more than about 30 readers and rewriters a second, and a commit
+took 20 to 25 ms, so no single row looked saturated.
+
+A reader stops new deltas on its row until the pending ones are decided. A stopped purchase still holds its
+other rows, whose readers therefore wait too. Multi-leg purchases and route counters connect all hot rows, so
+each read pauses all of them: 110 pauses a second of 30 ms each.
+
+## Options
+
+| option | result |
+|---|---|
+| Strict age order (the start) | 4,624 of 30,114 purchases refused, 3.3 attempts each |
+| Phase-fair queues: when one delta or reader is granted, all waiting ones of its mode go too | 4,006 refused, **7.7** attempts. Each key then has its own order, and the disagreements end in wounds. |
+| Round priorities up to an epoch on the server | Not built. A reader with a future priority is granted early on an idle key, and is then revoked by an "older" delta. |
+| Reads as of a timestamp, without locks | Not strictly serializable; see `commit-protocol.md`. |
+| **Ask the client to come back at the next multiple of an interval** | Chosen. The order stays global, because the priority is simply the time of the boundary. |
+
+The loaded development machine made real runs useless for this, so the rest was measured in simulated time
+(`TestMixedLoadOnHotRowsFormsNoConvoy`: 1,500 purchases a second on 40 rows, 22 ms per commit, 2 s timeout).
+Latencies are those of commits.
+
+| extra stream | strict order | with groups |
+|---|---|---|
+| 100 exact reads a second | p50 775 ms, 855 of 6,840 calls timed out | p50 27 ms, p99 54 ms |
+| 60 read-then-write buyers a second | p50 113 ms, p99 573 ms | p50 27 ms, p99 131 ms |
+
+## Details and wrong guesses
+
+- The interval was first four times the average prepare-to-decision time. That average is dominated by cold
+  rows and never noticed a backlog. It is now three times the time for which reads really stop deltas.
+- Intervals are 25 ms times a power of two, so shards that disagree still share boundaries.
+- A read is not deferred if no other has stopped deltas on that shard for 250 ms. A lone reader pays nothing.
+- Clients with skewed wall clocks form separate groups. That costs pauses, not correctness.
+- The price is reader latency: half an interval on average, 200 ms at worst.
