@@ -19,7 +19,9 @@ reads and read-then-write buyers. Each row adds to the one above, except the sec
 | A drain per key that stops restocks of any age (after 60 ms; after 150 ms) | 33; 0 with p99 610 ms | 1,972; 1,405 |
 | A prepare that needs units of a hot key moves its coordinator there (60 ms) | 0, p99 263 ms | 1,505 |
 | Evaluate the waiters behind a blocked one while any of them can be rejected (60 ms) | 0, p99 263 ms | 0, p99 567 ms |
-| The same with 120 ms (chosen) | 0, p99 157 ms | 0, p99 462 ms |
+| The same with 120 ms (chosen) | 0, p99 157 ms | 0, p99 462 ms; with other message timing 1, p99 1,311 ms |
+| A failed `Transact` holds only shared locks, which do not stop the next fetch | 0, p99 156 ms | 0, p99 643 ms with that other timing |
+| Wound blocked restocks at once, and give the waiters their verdicts before the retry starts | 0, p99 156 ms | 0, p99 194 ms |
 
 ## What was wrong on the way
 

@@ -118,11 +118,10 @@ func (e *Entry) removeHolder(c *claim) {
 	}
 }
 
-// reserveUnits adds amount to the escrow sum of c's direction. A request that has failed a guard
-// never commits, so it reserves nothing.
+// reserveUnits adds amount to the escrow sum of c's direction.
 func (e *Entry) reserveUnits(c *claim, amount int64) {
 	switch {
-	case c.mode != ModeDelta || c.request.HasFailed():
+	case c.mode != ModeDelta:
 	case c.isDecrease:
 		e.pendingDecrease += amount
 	default:

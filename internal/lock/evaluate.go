@@ -50,7 +50,7 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 	if t.evaluateGuards(c, joinsChain) == Failed {
 		return Failed
 	}
-	if !joinsChain && len(entry.holders) > 0 && !entry.getHolderMode().isCompatible(c.mode) {
+	if !joinsChain && c.conflictsWithHolders() {
 		return c.waitForHolders()
 	}
 	if c.isBehindOthers() {
@@ -64,6 +64,16 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 		return Waiting
 	}
 	return Granted
+}
+
+// conflictsWithHolders compares the claim with the prepared locks. Shared ones keep the row stable,
+// which is all that a fetch or a failed request needs.
+func (c *claim) conflictsWithHolders() bool {
+	mode := c.entry.getHolderMode()
+	if mode == ModeShared && (c.request.isAdvisory || c.request.HasFailed()) {
+		return false
+	}
+	return mode != ModeNone && !mode.isCompatible(c.mode)
 }
 
 // evaluateGuards runs the claim's steps if their result is already certain. Otherwise the claim

@@ -204,8 +204,7 @@ func (t *Table) collectVictims(waiter *claim, holders []*claim) {
 	for _, holder := range holders {
 		r := holder.request
 		isOwnAdvisoryLock := r.isAdvisory && r.Owner == waiter.request.Owner
-		bringsUnits := waiter.needsUnits && holder.mode == ModeDelta && holder.isDecrease != waiter.isDecrease && !waiter.entry.queue.isDraining
-		if !r.isWounded && !bringsUnits && !isOwnAdvisoryLock && waiter.request.isOlderThan(r) {
+		if !r.isWounded && !isOwnAdvisoryLock && waiter.request.isOlderThan(r) {
 			r.isWounded = true
 			t.scratch = append(t.scratch, r.getReference())
 		}

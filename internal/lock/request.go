@@ -67,7 +67,7 @@ type Request struct {
 	Steps      []Step
 	Reads      []wire.ReadStamp
 	// HoldsOnFailure is set if the transaction has reads on any shard. Its rejection is then valid
-	// only together with those reads, so a failed guard is locked like any other and the verdict is
+	// only together with those reads, so the key of a failed guard is locked too and the verdict is
 	// Granted. Otherwise a failed request keeps only OutcomeKey, and is Failed if it has none.
 	HoldsOnFailure bool
 	// AllowsHandoff lets the request read the result of an undecided exclusive holder, and pass on

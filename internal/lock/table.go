@@ -177,7 +177,7 @@ func (t *Table) Acquire(r *Request, now time.Duration) Verdict {
 func (t *Table) Restore(r *Request) {
 	for index := range r.claims {
 		c := &r.claims[index]
-		if c.mode == ModeDelta && (t.GetRow(c.entry).Kind != kv.RowCounter || c.entry.Key == r.Failure.Key) {
+		if c.mode == ModeDelta && t.GetRow(c.entry).Kind != kv.RowCounter {
 			c.mode = ModeExclusive
 		}
 	}
@@ -185,8 +185,8 @@ func (t *Table) Restore(r *Request) {
 }
 
 func (t *Table) grant(r *Request) {
-	if r.HasFailed() && !r.HoldsOnFailure {
-		t.dropClaims(r, 1)
+	if r.HasFailed() {
+		r.lowerModes()
 	}
 	r.state = stateHolding
 	for index := range r.claims {
@@ -196,11 +196,18 @@ func (t *Table) grant(r *Request) {
 	}
 }
 
-func (t *Table) dropClaims(r *Request, keptCount int) {
-	for index := keptCount; index < len(r.claims); index++ {
-		t.Unpin(r.claims[index].entry)
+// lowerModes reduces the locks of a failed request, which writes only its outcome row. Its reads and
+// its failed guard need only stay as they are until the decision.
+func (r *Request) lowerModes() {
+	for index := range r.claims {
+		switch c := &r.claims[index]; {
+		case index == 0 && r.OutcomeKey != "":
+		case !r.HoldsOnFailure || c.read == nil && c.entry.Key != r.Failure.Key:
+			c.mode = ModeNone
+		case c.entry.getHolderMode() != ModeExclusive:
+			c.mode = ModeShared
+		}
 	}
-	r.claims = r.claims[:keptCount]
 }
 
 // Write is the change that a committing request makes to one row.
@@ -259,8 +266,10 @@ func (t *Table) release(r *Request, hasCommitted bool) {
 			}
 		}
 	}
-	t.dropClaims(r, 0)
-	r.id, r.state = 0, stateIdle
+	for index := range r.claims {
+		t.Unpin(r.claims[index].entry)
+	}
+	r.id, r.state, r.claims = 0, stateIdle, r.claims[:0]
 }
 
 // SetDoubt marks a holder as in doubt: requests that need it to finish are refused with reason.
@@ -272,12 +281,13 @@ func (t *Table) SetDoubt(r *Request, reason kv.RefusalReason) {
 		return
 	}
 	for index := range r.claims {
-		entry := r.claims[index].entry
-		if isInDoubt {
-			entry.inDoubtCount++
-			t.markChanged(entry)
-		} else {
-			entry.inDoubtCount--
+		switch c := &r.claims[index]; {
+		case c.mode == ModeNone:
+		case isInDoubt:
+			c.entry.inDoubtCount++
+			t.markChanged(c.entry)
+		default:
+			c.entry.inDoubtCount--
 		}
 	}
 }

@@ -117,7 +117,8 @@ func (r *Replica) considerTransfer() {
 		preferred := r.leadership.getFollower(keyspace.GetPreferredLeader(r.address.GetShard()))
 		// The factor of 2 keeps a disk near the threshold from moving leadership back and forth.
 		isFit := r.isFitToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency)
-		if r.trackCondition(&preferred.fitSince, isFit, transferDelay) {
+		// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
+		if r.trackCondition(&preferred.fitSince, isFit, transferDelay) && len(r.engine.GetUnreachableShards(r.now)) == 0 {
 			r.beginTransfer(preferred, "the preferred leader has caught up")
 		}
 	}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
@@ -17,8 +18,8 @@ const (
 	// suspectRoundCount is the number of rounds that a leader may leave unanswered before new
 	// requests are parked. A parked commit can be refused, whereas a sent one becomes unknown.
 	suspectRoundCount = 6
-	// unreachableRoundCount is the number of rounds (about 2 s) without an answer from any replica
-	// after which calls are refused. Counting rounds, not time, discounts a pause of the client itself.
+	// unreachableRoundCount is the number of rounds (about 2 s) without an answer from the leader
+	// or from a majority, after which calls are refused. Counting rounds, not time, discounts a pause of the client itself.
 	unreachableRoundCount = 44
 	// idleTimeout is the time after its last use at which a shard without a leader is no longer probed.
 	idleTimeout = 5 * time.Second
@@ -45,8 +46,10 @@ type route struct {
 	dueTime       time.Duration
 	probeInterval time.Duration
 	// leaderSilentRounds and shardSilentRounds count the rounds since the last answer from the
-	// leader and from any replica.
+	// leader and from a majority.
 	leaderSilentRounds, shardSilentRounds int
+	// answeredReplicas has a bit for each replica that has answered in the last shardSilentRounds.
+	answeredReplicas uint8
 	// lastProbeIDs and lastAnsweredIDs hold each replica's consecutive probe IDs.
 	lastProbeIDs, lastAnsweredIDs [keyspace.ReplicaCount]uint64
 }
@@ -68,10 +71,13 @@ func (s *Session) expectAnswer(route *route, now time.Duration) {
 	}
 }
 
-// recordAnswer notes that replica is alive.
+// recordAnswer notes that replica is alive. One replica that does not lead cannot make its shard serve.
 func (s *Session) recordAnswer(route *route, replica int) {
-	route.shardSilentRounds, route.isUnreachable = 0, false
-	if route.isServing && replica == route.leader {
+	isLeader := route.isServing && replica == route.leader
+	if route.answeredReplicas |= 1 << replica; isLeader || bits.OnesCount8(route.answeredReplicas) > keyspace.ReplicaCount/2 {
+		route.shardSilentRounds, route.answeredReplicas, route.isUnreachable = 0, 0, false
+	}
+	if isLeader {
 		route.leaderSilentRounds, route.isAnswerDue = 0, false
 		s.scheduleRound(route, s.config.Clock()+silenceTimeout)
 	}

@@ -68,6 +68,8 @@ func (t *transaction) HandleWound() {
 	}
 	t.leader.counters.Wounds++
 	t.abortAttempt(false)
+	// The waiters get their verdicts first, or the next attempt could take the same lock again.
+	t.leader.locks.Dispatch()
 	t.beginAttempt()
 }
 

@@ -141,3 +141,34 @@ func TestRuleInDoubtHolderBlocksOnlyItsOwnUnits(t *testing.T) {
 		f.require(reader.Err != nil && f.GetTime()-startTime < 100*time.Millisecond, "the read ended with error %v after %v, expected a prompt refusal", reader.Err, f.GetTime()-startTime)
 	})
 }
+
+// The one live replica of a shard answers probes, but no request.
+func TestShardWithoutAMajorityIsRefusedPromptly(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		wallet, stock := f.createWallet(0), f.createStock(0, 10)
+		stopped := f.GetGroup(1)[:2]
+		for _, node := range stopped {
+			node.Crash()
+		}
+		f.RunFor(100 * time.Millisecond)
+		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, stock).start(f.client), kv.StatusRefused)
+		startTime := f.GetTime()
+		outcome := f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, stock).start(f.client), kv.StatusRefused)
+		f.require(outcome.Refusal == kv.RefusalUnreachable && f.GetTime()-startTime < 100*time.Millisecond,
+			"refusal %v after %v, expected a prompt unreachable", outcome.Refusal, f.GetTime()-startTime)
+		for _, node := range stopped {
+			node.Start()
+		}
+	})
+}
+
+// A round trip is longer than the silence after which a nearby shard counts as unavailable.
+func TestDistantShardsCommit(t *testing.T) {
+	c := newConfig(3)
+	c.Cluster.NetworkLatency = 100 * time.Millisecond
+	runScenario(t, c, func(f *fixture) {
+		wallet, stock := f.createWallet(1), f.createStock(2, 10)
+		outcome := f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stock).start(f.client), kv.StatusCommitted)
+		f.require(outcome.AttemptCount <= 3, "the purchase took %d attempts, expected at most one more per participant", outcome.AttemptCount)
+	})
+}
