@@ -9,18 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// acknowledgementTimeout is how long sent data may stay unacknowledged, or a receive window closed,
+// tcpUserTimeout is how long sent data may stay unacknowledged, or a receive window closed,
 // before the kernel closes the connection. Within it, TCP's retransmissions are under a second
 // apart; after it, dials take over. A healed path is therefore in use again within about a second.
-const acknowledgementTimeout = 2 * time.Second
+const tcpUserTimeout = 2 * time.Second
 
 func setSocketOptions(conn *net.TCPConn) error {
 	return controlDescriptor(conn, func(descriptor int) error {
-		if isSameHost(conn) && os.Getenv("PUCKETT_BBR") == "" {
+		if isSameHost(conn) {
 			// Loopback has no congestion, and a system default of BBR would pace packets with timers.
 			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 		}
-		milliseconds := int(acknowledgementTimeout.Milliseconds())
+		milliseconds := int(tcpUserTimeout.Milliseconds())
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds)
 	})
 }

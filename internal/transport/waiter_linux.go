@@ -10,8 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var experimentMode = os.Getenv("PUCKETT_WAIT")
-
 const (
 	// maxRawTimeout is the longest wait in a raw system call.
 	maxRawTimeout = 3 * time.Millisecond
@@ -79,19 +77,6 @@ func (w *waiter) wait(set int, events []unix.EpollEvent, timeout time.Duration) 
 	}
 	if timeout <= 0 {
 		return waitEpollRaw(set, events, 0)
-	}
-	switch experimentMode {
-	case "raw":
-		return waitEpollRaw(set, events, min(timeout, time.Second))
-	case "rawfirst":
-		if count := waitEpollRaw(set, events, min(timeout, 10*time.Millisecond)); count > 0 || readClock()-now < 10*time.Millisecond {
-			return count
-		}
-		return w.park(set, events, addTimeout(now, timeout))
-	case "syscall":
-		return waitEpollOrdinary(set, events, min(timeout, time.Second))
-	case "park":
-		return w.park(set, events, addTimeout(now, timeout))
 	}
 	if timeout <= maxRawTimeout && now-w.resumeTime < parkInterval {
 		return waitEpollRaw(set, events, timeout)

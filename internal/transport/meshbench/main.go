@@ -85,10 +85,9 @@ func runCluster() []report {
 	var addresses []string
 	var listeners []*os.File
 	for node := range *shardCount * keyspace.ReplicaCount {
-		host := node % *hostCount
-		if *hostCount > keyspace.ReplicaCount {
-			host = node%keyspace.ReplicaCount + keyspace.ReplicaCount*(node/9%(*hostCount/keyspace.ReplicaCount))
-		}
+		// Runs of three shards share three hosts, so that each host has leaders.
+		shardGroup := node / (keyspace.ReplicaCount * keyspace.ReplicaCount)
+		host := (shardGroup*keyspace.ReplicaCount + node%keyspace.ReplicaCount) % *hostCount
 		listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(1+host))}))
 		addresses, listeners = append(addresses, listener.Addr().String()), append(listeners, must(listener.File()))
 		check(listener.Close())
