@@ -21,6 +21,7 @@ type completion struct {
 // frontier has the completions of one generator that raised the highest timestamp, in order of time.
 type frontier []completion
 
+// newFrontier reuses the memory of completions.
 func newFrontier(completions []completion) frontier {
 	slices.SortFunc(completions, func(a, b completion) int {
 		if a.time != b.time {
@@ -28,7 +29,7 @@ func newFrontier(completions []completion) frontier {
 		}
 		return cmp.Or(cmp.Compare(b.timestamp, a.timestamp), cmp.Compare(a.position, b.position))
 	})
-	var raising frontier
+	raising := completions[:0]
 	for _, next := range completions {
 		if len(raising) == 0 || next.timestamp > raising[len(raising)-1].timestamp {
 			raising = append(raising, next)
@@ -95,13 +96,13 @@ func (c *check) buildFrontiers() []frontier {
 				generators[chunkIndex] = w.record.Generator
 			}
 		})
-		chunkFrontiers[chunkIndex], w.completionBuffer = newFrontier(completions), completions
+		chunkFrontiers[chunkIndex], w.completionBuffer = slices.Clone(newFrontier(completions)), completions
 	})
-	frontiers := make([]frontier, c.metadata.GeneratorCount)
+	parts, frontiers := make([][]frontier, c.metadata.GeneratorCount), make([]frontier, c.metadata.GeneratorCount)
 	for chunkIndex, generator := range generators {
-		frontiers[generator] = append(frontiers[generator], chunkFrontiers[chunkIndex]...)
+		parts[generator] = append(parts[generator], chunkFrontiers[chunkIndex])
 	}
-	c.runTasks(len(frontiers), func(_ *worker, generator int) { frontiers[generator] = newFrontier(frontiers[generator]) })
+	c.runTasks(len(frontiers), func(_ *worker, generator int) { frontiers[generator] = newFrontier(slices.Concat(parts[generator]...)) })
 	return frontiers
 }
 
