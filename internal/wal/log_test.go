@@ -356,3 +356,16 @@ func FuzzRecovery(f *testing.F) {
 		}
 	})
 }
+
+func TestStoredFormatVersion1IsReadable(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.CopyFS(directory, os.DirFS("testdata/format-1")); err != nil {
+		t.Fatal(err)
+	}
+	log := openTestLog(t, Config{Directory: directory})
+	defer log.mustClose()
+	expected := logContent{entries: []logEntry{{2, 1, []byte("kept")}, {3, 2, []byte("replacement")}}, state: "state"}
+	if actual := log.readContent(); !actual.isEqual(expected) || !log.IsInitialized() {
+		t.Errorf("content %+v (initialized: %v), expected %+v", actual, log.IsInitialized(), expected)
+	}
+}
