@@ -91,6 +91,7 @@ func New(config Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if !config.isClient() {
 		t.goroutines.Go(t.acceptConnections)
+		t.goroutines.Go(func() { growDescriptorTable(maxHandshakeCount + 2*len(config.NodeAddresses)) })
 	}
 	return t, nil
 }

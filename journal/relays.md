@@ -1,0 +1,68 @@
+# Relays for messages between shards
+
+## Problem
+
+48 leaders form 2,256 directed links. With the transport alone, at a 2 ms pace and the messages of 250,000
+purchases a second, they made 907,000 writes a second and took 21.5 cores. Between machines the limit is
+about 70,000 packets a second each. `journal/transport.md` describes the two benchmarks and their noise.
+
+## Design
+
+A leader sends all its frames for other shards to one relay on its host. The relay passes each to its
+destination, or to a relay on the destination's host, at most once per millisecond and next hop. Relays are
+followers, one per 24 leaders of a host, each with two substitutes in the other zones. A relay has its own
+goroutine, P, epoll set and connections.
+
+| question | chosen | not chosen, by reasoning |
+|---|---|---|
+| Who acknowledges? | The destination, in the header of its own next frame or after 10 ms. | The relay: it cannot see a partition at the destination, or its own next hop failing. |
+| Hops between hosts | Two, so that the packets of a host grow with the number of hosts. | One: 40 remote packets per cycle and host on 6 machines, instead of 5. |
+| Is the relay or the destination at fault? | The relay, only if it has delivered no later segment to anybody. | Always the relay: one paused leader would evict every relay. |
+| When is a route used? | After an empty probe is acknowledged over it. Until then data goes directly. | Trying it with data: a paused relay would delay messages by 50 ms every 2 s. |
+| Duplicates | Delivered; the commit protocol tolerates them. | Filtering: more state, for traffic that exists only after a failure. |
+| Low load | Direct below 2,000 frames a second per leader, and below 12 shards. | The thresholds are estimates, not tuned. |
+
+Unacknowledged segments go out directly as soon as the connection to the relay breaks, and otherwise after
+50 ms. Partitions are checked at the source, at each relay and at the destination. Injected latency is drawn
+once, at the source, and overlaps the time in the relays.
+
+## Results
+
+Mesh benchmark:
+
+| route | writes/s | cores | one-way p50, ms |
+|---|---|---|---|
+| direct (one run) | 907k | 21.5 | 1.7 |
+| two relays (four runs) | 130k to 179k | 10.0 to 14.5 | 2.4 to 4.0 |
+
+Crush, every run of two alternating series. Packets are the nodes' writes per committed purchase. A run
+marked * fell into retries, which inflates its costs.
+
+| route | rate | CPU us per purchase | packets | p50 ms | p99 ms |
+|---|---|---|---|---|---|
+| direct | 120,000/s | 169, 155 | 3.4, 3.7 | 32, 29 | 141, 106 |
+| two relays, 1 ms | 120,000/s | 154, 211* | 0.95, 1.3* | 34, 2,185* | 710, 5,452* |
+| two relays, 2 ms | 120,000/s | 131, 119 | 0.57, 0.76 | 311, 32 | 1,141, 270 |
+| direct | 160,000/s | 172* | 1.0* | 1,140* | 4,188* |
+| two relays, 1 ms | 160,000/s | 109, 148 | 0.65, 0.55 | 47, 697 | 588, 2,041 |
+| two relays, 2 ms | 160,000/s | 111 | 0.52 | 33 | 518 |
+| one relay, 1 ms | 160,000/s | 110 | 0.46 | 202 | 1,047 |
+
+Relays cut packets by three quarters or more, and the runs at 120,000/s that did not collapse cost 119 to
+154 us per purchase against 155 and 169. They are therefore the default, and
+`disable_relays=true` is the switch. **The latency comparison is open**: direct links had the better p99 in
+the first series. In a third series of 8 s runs both direct runs and two of four relayed runs collapsed, so
+other work on the machine decided the outcome; no relay was suspended in any of them. The interval stays at
+1 ms, because 2 ms adds up to a millisecond to each of a purchase's two hops for an uncertain gain. In a chaos run
+each relay's process used about 0.7 cores.
+
+## What failed
+
+The first timeout was a fixed 50 ms, and a source with no unsuspended relay went direct. In two runs on a
+starved machine the leaders sent 1.5 and 1.8 packets per commit instead of 0.2: the costliest mode, when CPU
+time was scarcest. The timeout is now twice the decaying peak delay (50 to 800 ms), and a source always
+probes some relay. Later collapsed runs with epoll sent 0.4 to 0.8.
+
+## Not measured
+
+Two-hop routes are tested for correctness on one machine only.
