@@ -19,7 +19,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).cutOneWay, (*faultInjector).splitNodes, (*faultInjector).splitShards,
 	(*faultInjector).holdMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
 	(*faultInjector).stallDisk, (*faultInjector).slowDisk, (*faultInjector).loseData, (*faultInjector).loseData,
-	(*faultInjector).loseDataDuringFailover,
+	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 }
 
 // faultInjector starts overlapping random faults within the fault model.
@@ -239,6 +239,26 @@ func (f *faultInjector) holdMessages() func() {
 		rule.Remove()
 		f.scheduleUndo(rule.Release)
 	}
+}
+
+// replayMessages delivers a copy of a whole exchange again, in order, after it has ended.
+func (f *faultInjector) replayMessages() func() {
+	rule := f.Observe(MatchTo(f.drawNode().Address), func(m *Message) bool { return !m.From.IsClient() })
+	return rule.Release
+}
+
+// deposeLeader leaves a leader serving clients and other shards after its group has replaced it.
+// The pause keeps it from noticing that its followers are silent.
+func (f *faultInjector) deposeLeader() func() {
+	node := f.drawNode()
+	group := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == node.Address.GetShard() })
+	cut := f.Drop(MatchBetween([]wire.Address{node.Address}, group))
+	node.Pause()
+	f.scheduleUndoAfter(time.Duration(600+f.random.IntN(400))*time.Millisecond, func() {
+		node.Resume()
+		f.scheduleUndo(cut.Remove)
+	})
+	return nil
 }
 
 func (f *faultInjector) dropMessageName() func() { return f.Drop(f.matchRandomStep()).Remove }

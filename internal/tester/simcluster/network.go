@@ -126,7 +126,7 @@ func (r *Rule) Remove() {
 	r.cluster.rules = slices.DeleteFunc(slices.Clone(r.cluster.rules), func(other *Rule) bool { return other == r })
 }
 
-// Release ends a rule from Hold, and delivers its messages in order.
+// Release ends the rule and delivers its Messages in order. After Observe they are duplicates.
 func (r *Rule) Release() {
 	r.Remove()
 	for _, message := range r.Messages {

@@ -40,7 +40,7 @@ type callKind func(*workload, *Client) *Call
 
 var (
 	writeKinds = []callKind{
-		(*workload).commitPurchase, (*workload).commitPurchase, (*workload).commitTransfer, (*workload).commitMixed,
+		(*workload).commitPurchase, (*workload).commitPurchase, (*workload).commitTransfer, (*workload).commitMixed, (*workload).commitToggle,
 		(*workload).transactTransfer, (*workload).transactStock, (*workload).transactAppend, (*workload).transactMixed,
 	}
 	otherKinds = []callKind{
@@ -208,6 +208,12 @@ func (w *workload) commitTransfer(client *Client) *Call {
 
 func (w *workload) commitMixed(client *Client) *Call {
 	return w.commit(client, w.drawMixedOperations()...)
+}
+
+// commitToggle creates or deletes a row, so that a reader often sees it absent before and after.
+func (w *workload) commitToggle(client *Client) *Call {
+	key := w.getKey(mixedPrefix, 0)
+	return w.commit(client, simcluster.DrawOne(w.random, kv.Put(key, w.newValue()), kv.Delete(key), kv.Delete(key)))
 }
 
 // transactTransfer overwrites both balances, so that a lost update changes the total.
