@@ -194,6 +194,20 @@ func TestLeaderThatCannotReachShardTransfers(t *testing.T) {
 	g.waitForLeader(leader, 3*time.Second)
 }
 
+func TestTwoLeadersCutOffFromOtherShardsTransfer(t *testing.T) {
+	g := startGroup(t, simcluster.Config{ShardCount: 2})
+	leader, otherLeader := g.nodes[0], g.FindLeader(1)
+	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
+	for replica := range keyspace.ReplicaCount {
+		g.Drop(matchFrom(leader), matchTo(g.GetGroup(1)[replica]))
+		g.Drop(matchFrom(otherLeader), matchTo(g.nodes[replica]))
+	}
+	g.RunFor(8 * time.Second)
+	if status := leader.GetStatus(); status.IsServing || status.LeadershipCount != 1 {
+		t.Fatalf("status is %+v, expected a follower that has led once", status)
+	}
+}
+
 func TestShardWithoutQuorumCausesNoTransfer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	g.GetGroup(1)[0].Crash()

@@ -15,6 +15,7 @@ import (
 const (
 	kindPing wire.Kind = wire.FirstGroupKind + iota
 	kindPong
+	kindFollowerPong
 	kindHandshake
 	kindRaft
 	kindResignation
@@ -201,7 +202,7 @@ func DescribeMessage(payload []byte) MessageInfo {
 }
 
 var kindNames = map[wire.Kind]string{
-	kindPing: "ping", kindPong: "pong", kindResignation: "resignation",
+	kindPing: "ping", kindPong: "pong", kindFollowerPong: "follower-pong", kindResignation: "resignation",
 	kindSnapshotChunk: "snapshot-chunk", kindSnapshotAck: "snapshot-ack",
 	kindProbeRequest: "probe-request", kindProbeSuccess: "probe-success",
 }

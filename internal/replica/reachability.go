@@ -26,10 +26,20 @@ type reachabilityProbe struct {
 	deadline time.Duration
 }
 
+// reachLevel is the best answer that a replica got from another shard. A follower's answer matters when
+// two leaders are both cut off: no replica reaches either, and only their followers reach each other.
+type reachLevel uint8
+
+const (
+	reachedNone reachLevel = iota
+	reachedFollower
+	reachedLeader
+)
+
 type probedShard struct {
-	shard     keyspace.ShardID
-	reachedBy [keyspace.ReplicaCount]bool
-	// failureCount counts the consecutive rounds in which a follower reached it and the leader did not.
+	shard  keyspace.ShardID
+	levels [keyspace.ReplicaCount]reachLevel
+	// failureCount counts the consecutive rounds in which a follower had a higher level than the leader.
 	failureCount int
 }
 
@@ -37,9 +47,9 @@ func (p *reachabilityProbe) findShard(shard keyspace.ShardID) int {
 	return slices.IndexFunc(p.shards, func(probed probedShard) bool { return probed.shard == shard })
 }
 
-func (p *reachabilityProbe) recordSuccess(shard keyspace.ShardID, replica int) {
+func (p *reachabilityProbe) recordSuccess(shard keyspace.ShardID, replica int, level reachLevel) {
 	if index := p.findShard(shard); index >= 0 {
-		p.shards[index].reachedBy[replica] = true
+		p.shards[index].levels[replica] = max(p.shards[index].levels[replica], level)
 	}
 }
 
@@ -64,25 +74,25 @@ func (r *Replica) advanceProbe() {
 	}
 }
 
-// finishProbeRound keeps the shards that only followers reached, and acts on them.
+// finishProbeRound keeps the shards that a follower reached better than the leader, and acts on them.
 func (r *Replica) finishProbeRound() {
 	probe := &r.leadership.probe
 	probe.shards = slices.DeleteFunc(probe.shards, func(probed probedShard) bool {
-		return probed.reachedBy[r.self] || !slices.Contains(probed.reachedBy[:], true)
+		return probed.levels[r.self] == slices.Max(probed.levels[:])
 	})
 	for index := range probe.shards {
 		probed := &probe.shards[index]
 		if probed.failureCount++; probed.failureCount >= probeRoundsForTransfer {
 			r.transferForShard(probed)
 		}
-		clear(probed.reachedBy[:])
+		clear(probed.levels[:])
 	}
 }
 
 func (r *Replica) transferForShard(probed *probedShard) {
 	for index := range r.leadership.followers {
 		follower := &r.leadership.followers[index]
-		if probed.reachedBy[follower.replica] && follower.report.prefersToLead && r.isFitToLead(follower) &&
+		if probed.levels[follower.replica] > probed.levels[r.self] && follower.report.prefersToLead && r.isFitToLead(follower) &&
 			r.beginTransfer(follower, "a follower reaches a shard that the leader cannot") &&
 			!slices.Contains(r.blockedShards, probed.shard) {
 			r.blockedShards = append(r.blockedShards, probed.shard)
@@ -107,19 +117,23 @@ func (r *Replica) pingBlockedShards() {
 	}
 }
 
-// handlePing answers on a serving leader only, so that a shard without one is unreachable for all.
+// handlePing answers only if the shard has a leader, so that a shard without one is unreachable for all.
 func (r *Replica) handlePing(from wire.Address) {
 	if r.published.isServing {
 		r.sender.Send(from, []byte{byte(kindPong)})
+	} else if r.leader >= 0 {
+		r.sender.Send(from, []byte{byte(kindFollowerPong)})
 	}
 }
 
-func (r *Replica) handlePong(shard keyspace.ShardID) {
-	r.blockedShards = slices.DeleteFunc(r.blockedShards, func(blocked keyspace.ShardID) bool { return blocked == shard })
+func (r *Replica) handlePong(shard keyspace.ShardID, level reachLevel) {
+	if level == reachedLeader {
+		r.blockedShards = slices.DeleteFunc(r.blockedShards, func(blocked keyspace.ShardID) bool { return blocked == shard })
+	}
 	if r.leadership != nil {
-		r.leadership.probe.recordSuccess(shard, r.self)
+		r.leadership.probe.recordSuccess(shard, r.self, level)
 	} else if r.leader >= 0 {
-		r.send(r.leader, codec.AppendCount(r.beginMessage(kindProbeSuccess, r.leader), int(shard)))
+		r.send(r.leader, codec.AppendCount(append(r.beginMessage(kindProbeSuccess, r.leader), byte(level)), int(shard)))
 	}
 }
 
@@ -135,7 +149,8 @@ func (r *Replica) handleProbeRequest(reader *codec.Reader) {
 }
 
 func (r *Replica) handleProbeSuccess(from int, reader *codec.Reader) {
+	level := reachLevel(reader.ReadBounded(int(reachedLeader)))
 	if shard, err := readShard(reader); err == nil && r.leadership != nil {
-		r.leadership.probe.recordSuccess(shard, from)
+		r.leadership.probe.recordSuccess(shard, from, level)
 	}
 }

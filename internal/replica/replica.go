@@ -139,7 +139,9 @@ func (r *Replica) HandleMessage(now time.Duration, from wire.Address, payload []
 	case kind == kindPing:
 		r.handlePing(from)
 	case kind == kindPong:
-		r.handlePong(from.GetShard())
+		r.handlePong(from.GetShard(), reachedLeader)
+	case kind == kindFollowerPong:
+		r.handlePong(from.GetShard(), reachedFollower)
 	case !r.isPeer(from):
 	case kind == kindHandshake:
 		r.handleHandshake(from.GetReplica(), &reader)
