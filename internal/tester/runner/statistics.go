@@ -1,9 +1,8 @@
 package runner
 
 import (
+	"fmt"
 	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/report"
@@ -187,6 +186,9 @@ func divide(dividend, divisor float64) float64 {
 	return dividend / divisor
 }
 
+// maxExpectedLag is the generator lag above which a run measures the generator as well as the store.
+const maxExpectedLag = time.Second
+
 func (r *run) reportStatistics(workers []*worker) {
 	total := newStatistics(r.plan)
 	for _, current := range workers {
@@ -198,47 +200,11 @@ func (r *run) reportStatistics(workers []*worker) {
 		r.report.Streams[stream.Name] = total.streams[index].summarize(stream)
 	}
 	r.report.MaxGeneratorLagMS = report.ToMilliseconds(total.maxLag)
+	if total.maxLag > maxExpectedLag {
+		r.addNote(fmt.Sprintf("the generator fell %v behind its schedule, which is part of the latencies; it lacked CPU time or workers",
+			total.maxLag.Round(time.Millisecond)))
+	}
 	longest := findLongestStall(total.shards, total.lastAnswerTime, r.nemesis.Timeline.IsReachable)
 	r.report.MaxShardStallMS = report.ToMilliseconds(longest.duration)
 	r.report.StalledShard, r.report.StallStartSeconds = int(longest.shard), longest.start.Seconds()
-}
-
-// The significant digits of a stream's histograms, and of those of one second.
-const (
-	totalDigitCount  = 3
-	secondDigitCount = 2
-)
-
-// latencyHistogram counts latencies in microseconds. The zero value is empty and uses no memory.
-type latencyHistogram struct{ counts *hdrhistogram.Histogram }
-
-func (h *latencyHistogram) addLatency(latency time.Duration, digitCount int) {
-	const maxLatency = 2 * time.Hour
-	if h.counts == nil {
-		h.counts = hdrhistogram.New(1, maxLatency.Microseconds(), digitCount)
-	}
-	_ = h.counts.RecordValue(min(latency, maxLatency).Microseconds()) // It fails only above the maximum.
-}
-
-// merge adds the latencies of other, which must not be used afterwards.
-func (h *latencyHistogram) merge(other latencyHistogram) {
-	if h.counts == nil {
-		h.counts = other.counts
-	} else if other.counts != nil {
-		h.counts.Merge(other.counts)
-	}
-}
-
-func (h *latencyHistogram) getCount() int64 {
-	if h.counts == nil {
-		return 0
-	}
-	return h.counts.TotalCount()
-}
-
-func (h *latencyHistogram) getPercentile(percentile float64) time.Duration {
-	if h.counts == nil {
-		return 0
-	}
-	return time.Duration(h.counts.ValueAtPercentile(percentile)) * time.Microsecond
 }

@@ -1,0 +1,47 @@
+package runner
+
+import (
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// The significant digits of a stream's histograms, and of those of one second.
+const (
+	totalDigitCount  = 3
+	secondDigitCount = 2
+)
+
+// latencyHistogram counts latencies in microseconds. The zero value is empty and uses no memory.
+type latencyHistogram struct{ counts *hdrhistogram.Histogram }
+
+func (h *latencyHistogram) addLatency(latency time.Duration, digitCount int) {
+	const maxLatency = 2 * time.Hour
+	if h.counts == nil {
+		h.counts = hdrhistogram.New(1, maxLatency.Microseconds(), digitCount)
+	}
+	_ = h.counts.RecordValue(min(latency, maxLatency).Microseconds()) // It fails only above the maximum.
+}
+
+// merge adds the latencies of other, which must not be used afterwards.
+func (h *latencyHistogram) merge(other latencyHistogram) {
+	if h.counts == nil {
+		h.counts = other.counts
+	} else if other.counts != nil {
+		h.counts.Merge(other.counts)
+	}
+}
+
+func (h *latencyHistogram) getCount() int64 {
+	if h.counts == nil {
+		return 0
+	}
+	return h.counts.TotalCount()
+}
+
+func (h *latencyHistogram) getPercentile(percentile float64) time.Duration {
+	if h.counts == nil {
+		return 0
+	}
+	return time.Duration(h.counts.ValueAtPercentile(percentile)) * time.Microsecond
+}
