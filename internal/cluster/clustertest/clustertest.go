@@ -7,6 +7,7 @@ package clustertest
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -17,11 +18,18 @@ import (
 	"github.com/puckett-rail/puckett/internal/clusterfile"
 )
 
-const startTimeout = 2 * time.Minute
+const (
+	startTimeout = 2 * time.Minute
+	// executableVariable names a binary to test instead, such as a release or a race-detector build.
+	executableVariable = "PUCKETT_TEST_EXECUTABLE"
+)
 
 // buildExecutable links the binary into the Go build cache, so that all test packages share one
 // copy and none has to delete it. go.mod lists cmd/puckett as a tool for this purpose.
 var buildExecutable = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(executableVariable); path != "" {
+		return path, nil
+	}
 	var diagnostics strings.Builder
 	command := exec.Command("go", "tool", "-n", "puckett")
 	command.Stderr = &diagnostics

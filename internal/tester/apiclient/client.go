@@ -53,9 +53,10 @@ func (p *Protocol) UnmarshalText(text []byte) error {
 const (
 	// maxCallCount limits the calls in progress. Further ones are refused as overloaded.
 	maxCallCount = 1 << 16
-	// maxNodeCallCount limits the calls that one node has at once. Further ones wait.
-	maxNodeCallCount = 1000
-	retryDelay       = 10 * time.Millisecond
+	// maxSentCallCount and maxNodeCallCount limit the calls that all nodes and one node have at
+	// once, as an application's connection pool does. Further ones wait.
+	maxSentCallCount, maxNodeCallCount = 4096, 1000
+	retryDelay                         = 10 * time.Millisecond
 )
 
 // errPermanent is wrapped by an error that a retry cannot change.
@@ -92,7 +93,7 @@ func (t target) connect(ctx context.Context, applicationProtocol string, wrapSoc
 	return secured, nil
 }
 
-// limitedEndpoint is an endpoint with at most maxNodeCallCount calls.
+// limitedEndpoint is an endpoint with a limit on its concurrent calls.
 type limitedEndpoint struct {
 	endpoint
 	slots *semaphore.Weighted
@@ -122,9 +123,11 @@ func New(config *clusterfile.Config, protocol Protocol, nodeCount int) (*Client,
 	if protocol == ProtocolGRPC {
 		c.encodeRequest, newEndpoint = encodeGRPCRequest, newGRPCEndpoint
 	}
-	for _, node := range selectNodes(config, nodeCount) {
+	nodes := selectNodes(config, nodeCount)
+	slotCount := int64(min(1+maxSentCallCount/len(nodes), maxNodeCallCount))
+	for _, node := range nodes {
 		endpoint := newEndpoint(target{config.Nodes[node].HTTPAddress, credentials})
-		c.endpoints = append(c.endpoints, limitedEndpoint{endpoint, semaphore.NewWeighted(maxNodeCallCount)})
+		c.endpoints = append(c.endpoints, limitedEndpoint{endpoint, semaphore.NewWeighted(slotCount)})
 	}
 	return c, nil
 }

@@ -139,7 +139,7 @@ func buildGRPCHeaders(node target) []hpack.HeaderField {
 }
 
 func (c *grpcConnection) sendRequest(ctx context.Context, request []byte) ([]byte, error) {
-	if err := c.sendWindow.Acquire(ctx, int64(len(request))); err != nil {
+	if err := c.acquireWindow(ctx, int64(len(request))); err != nil {
 		return nil, err
 	}
 	c.socket.BeginCall()
@@ -158,6 +158,17 @@ func (c *grpcConnection) sendRequest(ctx context.Context, request []byte) ([]byt
 		// The node ends the stream at the same deadline, and readFrames then removes it.
 		return nil, ctx.Err()
 	}
+}
+
+// acquireWindow waits for flow control, unless the connection fails first.
+func (c *grpcConnection) acquireWindow(ctx context.Context, byteCount int64) error {
+	if c.sendWindow.TryAcquire(byteCount) {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	return c.sendWindow.Acquire(ctx, byteCount)
 }
 
 func (c *grpcConnection) openStream(ctx context.Context, stream *grpcStream, request []byte) error {
