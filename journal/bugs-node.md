@@ -9,4 +9,4 @@ No run of the tester has found a safety bug in these packages so far. These are 
 | AIO writes bypass the injector, so no fault test would notice a missing `RWF_DSYNC`. | Review after the previous defect. | The flag is asserted. | `TestAIOWritesAreRecovered` |
 | A leader waited for the whole hand-over timeout when the entire cluster stopped. | `cluster down` took 1.7 s for 6 nodes. | The wait ends once neither peer is connected. | None; it only costs time. |
 | The node reset GOMAXPROCS every second, which removed the processor that the transport had added for a relay. | Work on the relays. | The node adds that processor itself. | None. |
-| A follower's catch-up blocks its leader's loop on disk reads. | p99 of 1.2 s for 4 s when a zone restarted in `zone-failure.yaml`. | Reduced, not removed: see `log.md`. | None. |
+| A follower's catch-up blocks its leader's loop on disk reads. | p99 of 1.2 s for 4 s when a zone restarted in `zone-failure.yaml`. | Avoided for outages that the log cache covers, and otherwise open: see `log.md`. | None. |

@@ -87,12 +87,17 @@ machine with a load average of 80 to 230):
 | 128 KiB reads, in recovery too; 512 KiB in flight | 345 to 390 | 301 |
 | the same again, with a trace of slow iterations | 233 to 273 | 146 |
 
-I expected read-ahead to be the cause, and it was not. The small reads cut one long stall into
-iterations of about 20 ms, but these follow each other until the follower has caught up, and a purchase
-needs several. They remain because they also bound what a recovering node puts into the disk queue ahead
-of other nodes' syncs.
+I expected read-ahead to be the cause, and it was not. Small reads cut one long stall into iterations of
+about 20 ms, but these follow each other until the follower has caught up, and a purchase needs several.
+On 144 nodes at 40,000 a second, after a 15 s power loss of one zone, the third variant was worse than the
+first: p99 of 713, 971 and 319 ms in three seconds, against 614 and 590 ms in two (one run each). On a busy
+disk every small read waits its turn in the queue. With 512 KiB in flight for both, read-ahead gave 121 and
+102 ms on 24 nodes, and small reads 137 and 124. So the small reads (commit 02cf997) were removed again,
+and only the smaller in-flight limit stays.
 
-The remaining fix is to read in the background, and to withhold the follower's acknowledgement from Raft
+What helped was not reading at all. With the larger `cached_log_bytes` of commit e754c61, the same 19 s
+outage caused no reads and no rise (29 ms, one run). A longer outage, or a higher rate, still blocks the
+leader. The full fix is to read in the background, and to withhold the follower's acknowledgement from Raft
 until the next entries are in memory. That is not built.
 
 ## A full disk

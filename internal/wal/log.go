@@ -13,7 +13,6 @@ package wal
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -260,7 +259,7 @@ func (l *Log) readFrameEntries(frameNumber uint64) ([]byte, error) {
 		return l.inFlight.data[frameHeaderSize:], nil
 	}
 	defer func(startTime time.Time) { l.statistics.ReadTime += time.Since(startTime) }(time.Now())
-	return l.reader.readEntries(l.segments.findSegment(frameNumber), frameNumber, cmp.Or(l.inFlight.number, l.pending.number))
+	return l.reader.readEntries(l.segments.findSegment(frameNumber), frameNumber)
 }
 
 // Close waits for the write in flight and closes the files. If none was in flight, it first writes
