@@ -1,0 +1,37 @@
+# Supervising node processes
+
+## Problem
+
+`cluster up` and `down` are separate commands, the tester kills and pauses single nodes, and many test packages start
+clusters at once. None of them may signal a wrong process, take another's ports, or leave anything behind.
+
+## Which process is the node?
+
+| Option | Verdict |
+|---|---|
+| A PID file | After a crash or reboot the PID can belong to another program. |
+| A PID and its start time from `/proc` | Linux only, and two commands can still start the same node. |
+| A supervisor daemon | One more process that can die, and systemd already does that job. |
+| A PID file whose `flock` the node inherits | Chosen. The kernel holds the lock exactly as long as the process lives, and the node needs no code for it. |
+
+A signal goes through a pidfd that is opened between two checks of the lock. Only the chosen option was built.
+
+## Leaving nothing behind
+
+Nodes have their own process group, so Ctrl-C reaches only the supervisor, which then cleans up in order. It ignores a
+second Ctrl-C for 10 s. If it is killed, the parent-death signal ends the nodes; Linux sends that signal when the
+forking *thread* ends, so each node's goroutine keeps its thread. The data and restart markers of a killed run stayed
+at first. A temporary cluster now has a locked owner file, and the next run removes those whose lock is free.
+
+## Ports
+
+Binding port 0 and closing it gives an ephemeral port, which an outgoing connection can take while the node is down.
+Temporary clusters use 16384 to 32767 instead. A UDP socket on the first port of each block of 32 reserves the block
+between processes, and ends with its owner.
+
+## Rolling restart
+
+Batches of 8 nodes within one zone, each only while both peers of every node serve. With 144 nodes under 40,000
+purchases a second, on a machine that ran other work too, one run took 16.8 s. All 1,398,515 purchases committed, with a
+p99 of 68 ms, a maximum of 162 ms and a longest shard stall of 65 ms over the 35 s of load; the verdict was `pass`.
+Other batch sizes were not tried.
