@@ -56,12 +56,8 @@ func (r *Replica) advanceCheckpoint() (next time.Duration) {
 func (r *Replica) trimLog(checkpointIndex uint64) {
 	log, syncedIndex := &r.log, r.writer.syncedIndex
 	log.evict(min(r.retainIndex, r.applied.index, syncedIndex))
-	cachedBytes := r.options.CachedLogBytes
-	if r.leadership == nil {
-		cachedBytes /= 4
-	}
-	if log.countBytesAfter(log.evictedIndex) > cachedBytes {
-		log.evict(min(log.findIndexWithin(cachedBytes), syncedIndex))
+	if log.countBytesAfter(log.evictedIndex) > r.options.CachedLogBytes {
+		log.evict(min(log.findIndexWithin(r.options.CachedLogBytes), syncedIndex))
 	}
 	if checkpointIndex <= log.baseIndex {
 		return

@@ -99,9 +99,9 @@ type Options struct {
 	// MaxProposalsInFlight limits the entries that a leader has proposed and not applied. The
 	// default of 1 makes a batch of everything that arrives during one commit.
 	MaxProposalsInFlight int `yaml:"max_proposals_in_flight"`
-	// ProposalInterval is the least time between two proposals. It is off by default, because it
-	// delays requests by up to its value. Set it to trade latency for fewer syncs on a disk that
-	// many replicas share. See journal/replication.md.
+	// ProposalInterval is the least time between two proposals. At 10 ms it halves the syncs of a
+	// busy cluster. It is off by default, because it delays requests by up to its value and saves no
+	// CPU. Set it where a disk that many replicas share limits syncs. See journal/replication.md.
 	ProposalInterval time.Duration `yaml:"proposal_interval"`
 	// LazyAppendInterval is how long appends to the lazy follower are coalesced. It defaults to 30 ms.
 	LazyAppendInterval time.Duration `yaml:"lazy_append_interval"`
@@ -118,8 +118,8 @@ type Options struct {
 	// RetainedLogBytes is how much of the log before the checkpoint stays on disk for a replica
 	// that still needs it. A replica further behind receives a snapshot. It defaults to 128 MiB.
 	RetainedLogBytes int `yaml:"retained_log_bytes"`
-	// CachedLogBytes bounds the synced entries that a leader keeps in memory for a follower that
-	// lacks them. Older ones are read from the disk. A follower keeps a quarter. It defaults to 16 MiB.
+	// CachedLogBytes bounds the synced entries that stay in memory for a replica that lacks them.
+	// Older ones are read from the disk. It defaults to 4 MiB.
 	CachedLogBytes int `yaml:"cached_log_bytes"`
 	// MessageBytes is the target size of a catch-up append or snapshot chunk. It defaults to 256 KiB.
 	MessageBytes int `yaml:"message_bytes"`
@@ -133,7 +133,7 @@ func (o Options) applyDefaults() Options {
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Minute)
 	o.CheckpointLogBytes = cmp.Or(o.CheckpointLogBytes, 64<<20)
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
-	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 16<<20)
+	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)
 	o.MessageBytes = cmp.Or(o.MessageBytes, 256<<10)
 	return o
 }
