@@ -2,18 +2,20 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/bulk"
+	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/rowfile"
 )
+
+// exportFileMode lets only the owner read an export, because it holds balances.
+const exportFileMode = 0o600
 
 type exportFlags struct {
 	clientFlags
@@ -54,7 +56,7 @@ func exportToFile(command *cobra.Command, c *client.Client, path string, flags *
 	}
 	advance, stop := startRowProgress(command.ErrOrStderr(), "Exporting", -1)
 	var rowCount int
-	err = writeCompleteFile(path, func(output io.Writer) (err error) {
+	err = fileutil.ReplaceFile(path, exportFileMode, func(output io.Writer) (err error) {
 		rowCount, err = bulk.Export(command.Context(), c, output, bulk.ExportOptions{Format: format, Prefix: flags.prefix, OnProgress: advance})
 		return err
 	})
@@ -66,20 +68,5 @@ func exportToFile(command *cobra.Command, c *client.Client, path string, flags *
 		return printJSON(command.OutOrStdout(), map[string]int{"rows": rowCount})
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Exported %d rows to %s.\n", rowCount, formatWord(path))
-	return nil
-}
-
-// writeCompleteFile creates or replaces path only once write has succeeded.
-func writeCompleteFile(path string, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
-	if err != nil {
-		return err
-	}
-	if err = errors.Join(write(file), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
 	return nil
 }

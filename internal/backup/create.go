@@ -10,6 +10,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/clusterfile"
 	"github.com/puckett-rail/puckett/internal/driver"
+	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/session"
 	"github.com/puckett-rail/puckett/internal/wire"
@@ -54,17 +55,16 @@ func Create(ctx context.Context, cluster *clusterfile.Config, directory string, 
 		return nil, err
 	}
 	defer pool.Close()
-	undo, err := claimDirectory(directory, directoryMode)
-	if err != nil {
-		return nil, err
-	}
 	c := &creation{pool: pool, directory: directory, options: options}
 	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID.String(), Shards: make([]ShardSummary, cluster.ShardCount)}
-	if err = c.runAttempts(ctx); err == nil {
-		err = writeManifest(directory, &c.manifest)
-	}
+	err = fileutil.FillDirectory(directory, directoryMode, func() error {
+		if err := c.runAttempts(ctx); err != nil {
+			return err
+		}
+		return writeManifest(directory, &c.manifest)
+	})
 	if err != nil {
-		return nil, errors.Join(err, undo())
+		return nil, err
 	}
 	return &c.manifest, nil
 }

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/keyspace"
 )
 
@@ -81,24 +82,7 @@ func writeManifest(directory string, manifest *Manifest) (err error) {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(directory, manifestName)
-	if err := os.WriteFile(path, append(content, '\n'), fileMode); err != nil {
-		return err
-	}
-	return syncPaths(path, directory, filepath.Dir(directory))
-}
-
-func syncPaths(paths ...string) error {
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), file.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return fileutil.WriteFile(filepath.Join(directory, manifestName), append(content, '\n'), fileMode)
 }
 
 func readManifest(directory string) (*Manifest, error) {
@@ -123,25 +107,4 @@ func readManifest(directory string) (*Manifest, error) {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, path)
 	}
 	return &manifest, nil
-}
-
-// claimDirectory checks that directory is empty, or creates it. The returned function undoes
-// everything that has been written to it.
-func claimDirectory(directory string, mode fs.FileMode) (undo func() error, err error) {
-	entries, err := os.ReadDir(directory)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return func() error { return os.RemoveAll(directory) }, os.MkdirAll(directory, mode)
-	case err != nil:
-		return nil, err
-	case len(entries) > 0:
-		return nil, fmt.Errorf("directory %s is not empty: it contains %q", directory, entries[0].Name())
-	}
-	return func() error {
-		entries, err := os.ReadDir(directory)
-		for _, entry := range entries {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-		}
-		return err
-	}, nil
 }

@@ -16,16 +16,14 @@ import (
 	"github.com/puckett-rail/puckett/internal/cluster"
 	"github.com/puckett-rail/puckett/internal/clusterfile"
 	"github.com/puckett-rail/puckett/internal/driver"
+	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/session"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-const (
-	restoreBatchRowCount = 2000
-	clusterDirectoryMode = 0o750
-)
+const restoreBatchRowCount = 2000
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -46,19 +44,19 @@ func (b *Backup) Restore(ctx context.Context, directory string, options RestoreO
 	if err != nil {
 		return nil, err
 	}
-	undo, err := claimDirectory(directory, clusterDirectoryMode)
+	err = fileutil.FillDirectory(directory, cluster.DirectoryMode, func() error {
+		if err := b.fillDataDirectories(ctx, config, options); err != nil {
+			return err
+		}
+		if config.IsSecure() {
+			if err := config.CreateCredentials(); err != nil {
+				return err
+			}
+		}
+		return config.Save()
+	})
 	if err != nil {
 		return nil, err
-	}
-	err = b.fillDataDirectories(ctx, config, options)
-	if err == nil && config.IsSecure() {
-		err = config.CreateCredentials()
-	}
-	if err == nil {
-		err = config.Save()
-	}
-	if err != nil {
-		return nil, errors.Join(err, undo())
 	}
 	return config, nil
 }
@@ -77,14 +75,14 @@ func (b *Backup) fillDataDirectories(ctx context.Context, config *clusterfile.Co
 		return err
 	}
 	for address, node := range config.Nodes {
-		if err := os.MkdirAll(filepath.Dir(node.DataDirectory), clusterDirectoryMode); err != nil {
+		if err := os.MkdirAll(filepath.Dir(node.DataDirectory), cluster.DirectoryMode); err != nil {
 			return err
 		}
 		if err := os.Rename(temporary.GetConfig().Nodes[address].DataDirectory, node.DataDirectory); err != nil {
 			return err
 		}
 	}
-	return syncPaths(filepath.Dir(config.Nodes[0].DataDirectory))
+	return fileutil.SyncDirectory(filepath.Dir(config.Nodes[0].DataDirectory))
 }
 
 func (b *Backup) writeRows(ctx context.Context, config *clusterfile.Config, onProgress func(rowCount int)) error {

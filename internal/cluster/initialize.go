@@ -6,25 +6,25 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/wire"
 )
+
+// DirectoryMode is the mode of a cluster directory.
+const DirectoryMode = 0o750
 
 // maxConcurrency limits the nodes on which one operation works at once.
 const maxConcurrency = 64
 
 // Initialize creates a cluster in directory, which must be empty or absent: the cluster file,
-// credentials if the cluster uses TLS, and the data directory of every node. After a failure the
-// directory is empty.
+// credentials if the cluster uses TLS, and the data directory of every node. After a failure
+// nothing is left.
 func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Config, error) {
 	if _, err := node.ParseTuning(layout.Tuning); err != nil {
 		return nil, err
@@ -33,18 +33,8 @@ func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Confi
 	if err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("read cluster directory: %w", err)
-	}
-	if len(entries) > 0 {
-		return nil, fmt.Errorf("directory %s is not empty: it contains %s", directory, entries[0].Name())
-	}
-	if err := os.MkdirAll(directory, 0o750); err != nil {
-		return nil, fmt.Errorf("create cluster directory: %w", err)
-	}
-	if err := writeClusterFiles(config); err != nil {
-		return nil, errors.Join(err, removeEntries(directory))
+	if err := fileutil.FillDirectory(directory, DirectoryMode, func() error { return writeClusterFiles(config) }); err != nil {
+		return nil, err
 	}
 	return config, nil
 }
@@ -63,14 +53,6 @@ func writeClusterFiles(config *clusterfile.Config) error {
 		return err
 	}
 	return config.Save()
-}
-
-func removeEntries(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
-	}
-	return err
 }
 
 // ReplaceHost moves the nodes of oldHost to newHost in the cluster file, and reissues the node

@@ -46,7 +46,7 @@ func (s *Supervisor) GetLogPath(node wire.Address) string {
 
 func (s *Supervisor) startProcess(node wire.Address) error {
 	pidPath, logPath := s.getPIDPath(node), s.GetLogPath(node)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(pidPath), 0o750), os.MkdirAll(filepath.Dir(logPath), 0o750)); err != nil {
+	if err := errors.Join(os.MkdirAll(filepath.Dir(pidPath), DirectoryMode), os.MkdirAll(filepath.Dir(logPath), DirectoryMode)); err != nil {
 		return err
 	}
 	pidFile, err := lockPIDFile(pidPath)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"go.yaml.in/yaml/v4"
+
+	"github.com/puckett-rail/puckett/internal/fileutil"
 )
 
 const formatVersion = 1
@@ -108,7 +110,7 @@ func (c *Config) Save() error {
 	if err := errors.Join(encoder.Encode(&root), encoder.Close()); err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
 	}
-	return writeFileAtomically(c.Path, content.Bytes(), publicFileMode)
+	return fileutil.WriteFile(c.Path, content.Bytes(), publicFileMode)
 }
 
 // setFlowStyle puts each node entry below element on one line.
@@ -125,18 +127,3 @@ const (
 	publicFileMode  = 0o644
 	privateFileMode = 0o600
 )
-
-func writeFileAtomically(path string, content []byte, mode os.FileMode) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(file.Name())))
-	}
-	return nil
-}

@@ -14,6 +14,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/fileutil"
 )
 
 const (
@@ -29,7 +31,7 @@ func (c *Config) CreateCredentials() error {
 		return fmt.Errorf("create credentials directory: %w", err)
 	}
 	for _, file := range tokenFiles {
-		if err := writeFileAtomically(c.getCredentialPath(file.name), []byte(rand.Text()+"\n"), privateFileMode); err != nil {
+		if err := fileutil.WriteFile(c.getCredentialPath(file.name), []byte(rand.Text()+"\n"), privateFileMode); err != nil {
 			return err
 		}
 	}
@@ -90,9 +92,9 @@ func (c *Config) writeCertificate(template *x509.Certificate, authority *tls.Cer
 		return fmt.Errorf("create %s: %w", certificateFile, err)
 	}
 	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})
-	if err := writeFileAtomically(c.getCredentialPath(keyFile), keyPEM, privateFileMode); err != nil {
+	if err := fileutil.WriteFile(c.getCredentialPath(keyFile), keyPEM, privateFileMode); err != nil {
 		return err
 	}
 	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})
-	return writeFileAtomically(c.getCredentialPath(certificateFile), certificatePEM, publicFileMode)
+	return fileutil.WriteFile(c.getCredentialPath(certificateFile), certificatePEM, publicFileMode)
 }

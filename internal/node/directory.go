@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/wal"
 	"github.com/puckett-rail/puckett/internal/wire"
 )
@@ -40,7 +41,7 @@ func InitializeDirectory(directory, clusterID string, self wire.Address) error {
 	if err := wal.Initialize(filepath.Join(directory, LogDirectoryName), formatIdentity(clusterID, self)); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", directory, err)
 	}
-	return syncDirectory(filepath.Dir(directory))
+	return fileutil.SyncDirectory(filepath.Dir(directory))
 }
 
 // dataDirectory is a data directory that this process has locked.
@@ -58,7 +59,7 @@ func lockDirectory(path string) (dataDirectory, error) {
 	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 		err = errors.New("another process is using it")
 	}
-	if err = errors.Join(err, syncDirectory(filepath.Dir(path))); err != nil {
+	if err = errors.Join(err, fileutil.SyncDirectory(filepath.Dir(path))); err != nil {
 		return dataDirectory{}, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), file.Close())
 	}
 	return dataDirectory{file}, nil
@@ -92,11 +93,3 @@ func (d dataDirectory) setAside() error {
 }
 
 func (d dataDirectory) close() error { return d.file.Close() }
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
