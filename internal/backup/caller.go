@@ -47,12 +47,3 @@ func forEachShard(ctx context.Context, shardCount int, action func(context.Conte
 	}
 	return group.Wait()
 }
-
-func sleepUntil(ctx context.Context, wakeTime time.Time) error {
-	select {
-	case <-time.After(time.Until(wakeTime)):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -12,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/driver"
 	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/session"
 	"github.com/puckett-rail/puckett/internal/wire"
 )
@@ -81,7 +82,7 @@ func (c *creation) runAttempts(ctx context.Context) error {
 		if c.options.OnRestart != nil {
 			c.options.OnRestart(err)
 		}
-		if err := sleepUntil(ctx, time.Now().Add(restartDelay)); err != nil {
+		if err := retry.Sleep(ctx, restartDelay); err != nil {
 			return err
 		}
 	}
@@ -142,7 +143,7 @@ func (c *creation) scanShard(ctx context.Context, shard keyspace.ShardID, writeP
 			return err
 		}
 		request.StartAfter = response.ResumeAfter
-		if err := sleepUntil(ctx, startTime.Add(rowInterval*time.Duration(len(response.StoredRows)))); err != nil {
+		if err := retry.Sleep(ctx, rowInterval*time.Duration(len(response.StoredRows))-time.Since(startTime)); err != nil {
 			return err
 		}
 	}

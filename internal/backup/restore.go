@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/driver"
 	"github.com/puckett-rail/puckett/internal/fileutil"
 	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/session"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -138,7 +138,7 @@ func (b *Backup) storeRows(ctx context.Context, pool *driver.Pool, shard keyspac
 		if _, isRefused := errors.AsType[*session.RefusedError](err); !isRefused || attemptCount == DefaultMaxAttemptCount {
 			return err
 		}
-		if err := sleepUntil(ctx, time.Now().Add(restartDelay)); err != nil {
+		if err := retry.Sleep(ctx, restartDelay); err != nil {
 			return err
 		}
 	}

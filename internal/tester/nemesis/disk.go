@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 
@@ -37,7 +38,7 @@ func (i *injection) copyDataDirectories(ctx context.Context) error {
 		status, _ := node.getStatus(ctx) // A node that does not answer counts as empty.
 		target.copiedIndex = status.LastIndex
 		err = node.attach(controlContext, pause, func() error {
-			_ = Sleep(controlContext, signalDelay) // controlContext is never canceled.
+			_ = retry.Sleep(controlContext, signalDelay) // controlContext is never canceled.
 			return copyDirectory(source, target.copyDirectory)
 		})
 		return errors.Join(err, node.detach(controlContext, pause))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/admin"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 
@@ -27,7 +28,7 @@ func (i *injection) collectEvidence(ctx context.Context, end time.Duration) erro
 	for isLastRound := false; !i.Kind.IsKill() && !i.hasEvidence.Load() && !isLastRound; {
 		isLastRound = n.getElapsed()+pollInterval >= end
 		// An instantaneous fault gets signalDelay to reach the node's event loop.
-		if err := Sleep(ctx, max(signalDelay, min(pollInterval, end-n.getElapsed()))); err != nil {
+		if err := retry.Sleep(ctx, max(signalDelay, min(pollInterval, end-n.getElapsed()))); err != nil {
 			return err
 		}
 		_ = runOnNodes(i.nodes, func(node *nodeController) error {
@@ -42,7 +43,7 @@ func (i *injection) collectEvidence(ctx context.Context, end time.Duration) erro
 // collectPauseEvidence sends each node that answered before the pause a status request, which it
 // must leave unanswered until end.
 func (i *injection) collectPauseEvidence(ctx context.Context, end time.Duration) error {
-	if err := Sleep(ctx, signalDelay); err != nil {
+	if err := retry.Sleep(ctx, signalDelay); err != nil {
 		return err
 	}
 	probeContext, cancel := context.WithTimeout(ctx, max(signalDelay, end-i.nemesis.getElapsed()))
@@ -78,7 +79,7 @@ func (i *injection) showsEffect(before, after *admin.Status) bool {
 
 // waitForRecovery waits until a replica that lost data has rejoined its group and caught up.
 func (i *injection) waitForRecovery(ctx context.Context, node *nodeController) error {
-	return RetryUntilSuccess(ctx, pollInterval, func() error {
+	return retry.RunUntilSuccess(ctx, pollInterval, func() error {
 		if i.Kind == workload.FaultCorruptDisk && node.isRunning() {
 			// Damage in a table shows only when its block is read. It must not outlast the recovery.
 			digestContext, cancel := context.WithTimeout(ctx, controlTimeout)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
@@ -128,36 +129,7 @@ func (n *Nemesis) runFault(ctx context.Context, faultIndex int) error {
 func (n *Nemesis) getElapsed() time.Duration { return time.Since(n.origin) }
 
 func (n *Nemesis) sleepUntil(ctx context.Context, elapsed time.Duration) error {
-	return Sleep(ctx, elapsed-n.getElapsed())
-}
-
-// Sleep waits for duration, or returns the cause of the cancellation of ctx.
-func Sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
-}
-
-// RetryUntilSuccess calls attempt at the given interval until it returns nil. If ctx ends first, the
-// result includes the last error of attempt.
-func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
-	var lastErr error
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		if err := Sleep(ctx, interval); err != nil {
-			return fmt.Errorf("%w: %w", err, lastErr)
-		}
-	}
+	return retry.Sleep(ctx, elapsed-n.getElapsed())
 }
 
 // runOnNodes calls action concurrently for all of nodes, and returns the first few errors.

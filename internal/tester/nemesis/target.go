@@ -10,6 +10,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 
@@ -25,7 +26,7 @@ func (n *Nemesis) drawTarget(ctx context.Context, target workload.Target, random
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
 	var nodes []*nodeController
-	_ = RetryUntilSuccess(ctx, pollInterval, func() error { // The caller reports an empty result.
+	_ = retry.RunUntilSuccess(ctx, pollInterval, func() error { // The caller reports an empty result.
 		if nodes = n.selectNodes(ctx, target, random); len(nodes) == 0 {
 			return errors.New("no node matches")
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/backup"
 	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/wire"
 )
@@ -35,10 +36,8 @@ func (r *run) runBackups(ctx context.Context, waitUntilAnswered func()) (err err
 	getDirectory := func(index int) string { return fmt.Sprintf("%s/%d", parentDirectory, index) }
 	invocationTimes := make([]time.Duration, len(r.BackupTimes))
 	for index, startTime := range r.BackupTimes {
-		select {
-		case <-time.After(startTime - r.clock.getElapsed()):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := retry.Sleep(ctx, startTime-r.clock.getElapsed()); err != nil {
+			return err
 		}
 		invocationTimes[index] = r.clock.getElapsed()
 		if err := r.createBackup(ctx, getDirectory(index)); err != nil {

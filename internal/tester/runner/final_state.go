@@ -14,8 +14,8 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/admin"
 	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/tester/history"
-	"github.com/puckett-rail/puckett/internal/tester/nemesis"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 	"github.com/puckett-rail/puckett/rail"
@@ -70,7 +70,7 @@ func (r *run) waitUntilIdle(ctx context.Context) (statuses []admin.Status, err e
 	readyContext, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	var readyTime time.Time
-	err = nemesis.RetryUntilSuccess(readyContext, idlePollInterval, func() error {
+	err = retry.RunUntilSuccess(readyContext, idlePollInterval, func() error {
 		if statuses, err = r.readStatuses(readyContext); err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func holdsTransactionState(status admin.Status) bool {
 func retryFinalRead(ctx context.Context, read func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, finalReadTimeout)
 	defer cancel()
-	return nemesis.RetryUntilSuccess(ctx, idlePollInterval, func() error { return read(ctx) })
+	return retry.RunUntilSuccess(ctx, idlePollInterval, func() error { return read(ctx) })
 }
 
 // recordIdleBounds reads the bounds of the hot rows and of evenly spaced other rows. They must be exact.

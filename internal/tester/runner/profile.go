@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/tester/nemesis"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/wire"
 )
 
@@ -30,7 +30,7 @@ func (r *run) saveProfiles(ctx context.Context) error {
 	}
 	seconds := min(maxProfileSeconds, max(1, int(r.plan.GetDuration().Seconds()/2)))
 	duration := time.Duration(seconds) * time.Second
-	if err := nemesis.Sleep(ctx, (r.plan.GetDuration()-duration)/2); err != nil {
+	if err := retry.Sleep(ctx, (r.plan.GetDuration()-duration)/2); err != nil {
 		return err
 	}
 	profileNode := func(shard keyspace.ShardID, replicaOffset int) func() ([]byte, error) {
@@ -65,7 +65,7 @@ func profileGenerator(ctx context.Context, duration time.Duration) ([]byte, erro
 	if err := pprof.StartCPUProfile(&content); err != nil {
 		return nil, err
 	}
-	err := nemesis.Sleep(ctx, duration)
+	err := retry.Sleep(ctx, duration)
 	pprof.StopCPUProfile()
 	return content.Bytes(), err
 }

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/tester/nemesis"
+	"github.com/puckett-rail/puckett/internal/retry"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -101,7 +101,7 @@ func (z *rendezvous) passBarrier(ctx context.Context, barrier string) error {
 	ctx, cancel := context.WithTimeout(ctx, rendezvousTimeout)
 	defer cancel()
 	token := []byte(rand.Text())
-	err := nemesis.RetryUntilSuccess(ctx, rendezvousPollInterval, func() error {
+	err := retry.RunUntilSuccess(ctx, rendezvousPollInterval, func() error {
 		if z.generator.Index == 0 {
 			return z.releaseGenerators(ctx, barrier)
 		}
@@ -156,7 +156,7 @@ func (z *rendezvous) commit(ctx context.Context, operations ...kv.Operation) err
 	defer cancel()
 	transactionID, caller := controlPrefix+rand.Text(), z.client.WithOptions(client.CallOptions{MinTimestamp: z.clock.highestTimestamp.Load()})
 	var callErr error
-	err := nemesis.RetryUntilSuccess(ctx, rendezvousPollInterval, func() error {
+	err := retry.RunUntilSuccess(ctx, rendezvousPollInterval, func() error {
 		var outcome kv.Outcome
 		if outcome, callErr = caller.Commit(ctx, transactionID, operations...); callErr == nil && outcome.Status != kv.StatusCommitted {
 			return fmt.Errorf("status is %v", outcome.Status)
