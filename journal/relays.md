@@ -28,12 +28,18 @@ once, at the source, and overlaps the time in the relays.
 
 ## Results
 
-Mesh benchmark:
+Mesh benchmark, alternating runs of 1.5 s:
 
-| route | writes/s | cores | one-way p50, ms |
-|---|---|---|---|
-| direct (one run) | 907k | 21.5 | 1.7 |
-| two relays (four runs) | 130k to 179k | 10.0 to 14.5 | 2.4 to 4.0 |
+| route | writes/s | cores | one-way p50, ms | p99, ms |
+|---|---|---|---|---|
+| direct (`-direct`) | 978k, 964k, 968k | 18.9, 19.8, 19.1 | 1.6, 1.7, 1.7 | 3.9, 4.4, 4.3 |
+| two relays | 177k, 177k, 181k | 12.1, 12.0, 12.4 | 2.5, 2.5, 2.5 | 4.7, 4.5, 4.1 |
+| two hops, six loopback hosts (`-hosts 6`, one run) | 171k | 12.8 | 2.8 | 5.0 |
+
+With 999 processes (`-shards 333 -rate 20000 -pace 20ms -duration 10s`, one run) the mesh took 13.5 cores and
+254k writes a second with no fallback. One-way p50 was 11 ms, but p99 was 1.6 s, probably because the run
+includes dialing 55,000 pairs; that was not isolated. Every pair of leaders still gets a direct connection,
+which carries its data until the probe succeeds, so start-up work grows with the square of the shard count.
 
 Crush, every run of two alternating series. Packets are the nodes' writes per committed purchase. A run
 marked * fell into retries, which inflates its costs.
@@ -48,21 +54,22 @@ marked * fell into retries, which inflates its costs.
 | two relays, 2 ms | 160,000/s | 111 | 0.52 | 33 | 518 |
 | one relay, 1 ms | 160,000/s | 110 | 0.46 | 202 | 1,047 |
 
-Relays cut packets by three quarters or more, and the runs at 120,000/s that did not collapse cost 119 to
+Relays cut packets by about three quarters, and the runs at 120,000/s that did not collapse cost 119 to
 154 us per purchase against 155 and 169. They are therefore the default, and
 `disable_relays=true` is the switch. **The latency comparison is open**: direct links had the better p99 in
 the first series. In a third series of 8 s runs both direct runs and two of four relayed runs collapsed, so
 other work on the machine decided the outcome; no relay was suspended in any of them. The interval stays at
-1 ms, because 2 ms adds up to a millisecond to each of a purchase's two hops for an uncertain gain. In a chaos run
-each relay's process used about 0.7 cores.
+1 ms, because 2 ms adds up to a millisecond to each of a purchase's two hops for an uncertain gain.
 
 ## What failed
 
 The first timeout was a fixed 50 ms, and a source with no unsuspended relay went direct. In two runs on a
 starved machine the leaders sent 1.5 and 1.8 packets per commit instead of 0.2: the costliest mode, when CPU
 time was scarcest. The timeout is now twice the decaying peak delay (50 to 800 ms), and a source always
-probes some relay. Later collapsed runs with epoll sent 0.4 to 0.8.
+probes some relay. Later collapsed runs with epoll sent 0.4 to 0.8. The comparison is not
+controlled: those two runs also tried other ways to block.
 
 ## Not measured
 
-Two-hop routes are tested for correctness on one machine only.
+Separate machines: two-hop routes have run only over loopback. The tests check that a killed, paused or
+partitioned relay loses no message, but the time to recover was not measured.

@@ -15,7 +15,8 @@ almost nothing.
 - **Crush**: `puckett run` of the crush stream for 4 or 5 s on 144 nodes, with 2,000 trains and
   1,000,000 wallets to shorten loading.
 
-All runs shared the machine with compilers and tests (load average 20 to 130). Counts of packets and
+All runs shared the machine with compilers and tests (load average 20 to 140), the later ones at
+`nice -n -10`. Counts of packets and
 context switches repeat well. CPU times vary by 30% or more, and latencies by far more.
 
 ## How to block
@@ -27,7 +28,7 @@ Commit 81bfb55 selects these with the variable `PUCKETT_WAIT`. Mesh, every run:
 | ordinary `epoll_pwait2` system call | 18.1, 18.7 | 456k, 474k | 2.22, 30,064 |
 | raw system call, keeping the P | 14.5, 12.6, 11.4, 14.0 | 145k, 122k, 196k, 187k | 2.88, 29,690 |
 | park in Go's network poller, with a timerfd | 13.2, 14.8, 13.3, 10.0 | 112k, 118k, 167k, 162k | 0.31, 2,199 |
-| **raw up to 3 ms, otherwise park** | 14.5, 14.3, 10.0, 14.4 | 119k, 121k, 167k, 157k | parks |
+| **raw up to 3 ms, otherwise park** | 14.5, 14.3, 10.0, 14.4 | 119k, 121k, 167k, 157k | 0.28, 2,323 |
 | goroutines per connection | 23.2 | 798k | not measured |
 
 In rows with four figures, the last two are from a later series that achieved more iterations. "Idle" is
@@ -55,7 +56,9 @@ not isolated, and the relay got its own P in the same change.
 
 ## Goroutine per connection
 
-`--tune use_goroutine_poller=true`. Besides the mesh row above, crush collapsed into retries in all three
+`--tune use_goroutine_poller=true`, or `-goroutines` for the mesh. In three alternating mesh runs it took 19.0,
+19.9 and 18.3 cores with a one-way p99 of 29 to 41 ms, against 12.1, 12.0 and 12.4 cores and 4.1 to 4.7 ms for
+epoll. Crush collapsed into retries in all three
 runs (120,000/s twice, 160,000/s once): p99 6.1 to 7.5 s, 338 to 572 us and 6 to 9 context switches per
 committed purchase, against 0.6 to 0.9 switches in the epoll runs that kept up. It remains for systems
 other than Linux.
