@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/lock"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -147,7 +148,7 @@ func (l *leader) handleRestore(c caller, request *wire.Request) {
 	for index, stored := range request.StoredRows {
 		var err error
 		if rows[index], err = l.decodeRestoredRow(stored); err != nil {
-			l.sendInvalid(c, fmt.Errorf("restored row %q: %w", stored.Key, err))
+			l.sendInvalid(c, fmt.Errorf("restored row %.*q: %w", kv.MaxKeyBytes, stored.Key, err))
 			return
 		}
 	}
@@ -169,8 +170,10 @@ func (l *leader) decodeRestoredRow(stored wire.StoredRow) (kv.Row, error) {
 	switch {
 	case err != nil:
 		return row, err
+	case len(row.Value) > kv.MaxValueBytes:
+		return row, fmt.Errorf("value has %d bytes, the limit is %d", len(row.Value), kv.MaxValueBytes)
 	case isOutcomeKey(stored.Key):
-		return row, l.validateOwnership(stored.Key)
+		return row, l.validateOwnTransactionID(strings.TrimPrefix(stored.Key, keyspace.OutcomePrefix))
 	case row.Version.Timestamp == 0 || row.Version.Timestamp > 2*maxHintTimestamp:
 		return row, fmt.Errorf("version timestamp %d is out of range", row.Version.Timestamp)
 	case row.Counter < row.Min || row.Counter > row.Max:

@@ -40,6 +40,8 @@ type batch struct {
 	dueTime time.Duration
 }
 
+func (b *batch) exceedsAnswerLimit() bool { return len(b.messages) > maxHeldAnswerBytes }
+
 // batchLog is the leader's sequence of unapplied batches.
 type batchLog struct {
 	open *batch

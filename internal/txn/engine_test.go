@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -23,13 +22,13 @@ func newStockedHarness(t *testing.T, seatCount int64) *harness {
 	return h
 }
 
-func (h *harness) sendPurchase(name string, coordinator keyspace.ShardID) uint64 {
-	return h.sendCommit(getKey(name, coordinator), kv.Add(walletKey, -10), kv.Add(stockKey, -1))
+func (h *harness) sendPurchase(name string) uint64 {
+	return h.sendCommit(getKey(name, 0), kv.Add(walletKey, -10), kv.Add(stockKey, -1))
 }
 
 func TestRepeatedIDReturnsTheRecordedOutcome(t *testing.T) {
 	h := newStockedHarness(t, 1)
-	firstID, copyID := h.sendPurchase("a", 0), h.sendPurchase("a", 0)
+	firstID, copyID := h.sendPurchase("a"), h.sendPurchase("a")
 	first, repeated := h.expectStatus(firstID, kv.StatusCommitted), h.expectStatus(copyID, kv.StatusCommitted)
 	if first.IsDuplicate || !repeated.IsDuplicate || first.Timestamp != repeated.Timestamp {
 		t.Errorf("outcomes %+v and %+v, expected the second to repeat the first", first, repeated)
@@ -38,7 +37,7 @@ func TestRepeatedIDReturnsTheRecordedOutcome(t *testing.T) {
 		t.Errorf("response %+v to other operations, expected a mismatch", response)
 	}
 	expected := kv.Failure{Reason: kv.FailureBelowMinimum, OperationIndex: 1, Key: stockKey}
-	if rejection := h.expectStatus(h.sendPurchase("b", 0), kv.StatusRejected); rejection.Failure != expected {
+	if rejection := h.expectStatus(h.sendPurchase("b"), kv.StatusRejected); rejection.Failure != expected {
 		t.Errorf("failure %+v, expected %+v", rejection.Failure, expected)
 	}
 	h.expectCounter(walletKey, 990)
@@ -61,7 +60,7 @@ func TestEveryLostMessageKindIsRecovered(t *testing.T) {
 		h := newStockedHarness(t, 5)
 		end := h.now + 50*time.Millisecond
 		h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kind && h.now < end }
-		h.expectStatus(h.sendPurchase("a", 0), kv.StatusCommitted)
+		h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
 		h.expectCounter(stockKey, 4)
 		h.expectIdle()
 	}
@@ -71,14 +70,14 @@ func TestSilentShardIsRefusedAndThenUsedAgain(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	h.isDropped = func(message envelope) bool { return message.to.GetShard() == 2 }
 	for _, expected := range []kv.RefusalReason{kv.RefusalUnavailable, kv.RefusalUnreachable} {
-		if outcome := h.expectStatus(h.sendPurchase("a", 0), kv.StatusRefused); outcome.Refusal != expected {
+		if outcome := h.expectStatus(h.sendPurchase("a"), kv.StatusRefused); outcome.Refusal != expected {
 			t.Errorf("refusal %v, expected %v", outcome.Refusal, expected)
 		}
 		h.run(unreachableSilence)
 	}
 	h.isDropped = func(envelope) bool { return false }
 	h.run(time.Second)
-	h.expectStatus(h.sendPurchase("a", 0), kv.StatusCommitted)
+	h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
 	h.expectCounter(stockKey, 4)
 	h.expectIdle()
 }
@@ -109,7 +108,7 @@ func TestLeaseOfASilentClientExpires(t *testing.T) {
 	if response := h.waitForResponse(h.send(1, fetch)); !response.Fetched[0].IsLocked {
 		t.Fatalf("response %+v, expected an advisory lock", response)
 	}
-	h.expectStatus(h.sendPurchase("a", 0), kv.StatusCommitted)
+	h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
 	if count := h.engines[1].GetStatus(h.now).Counters.ExpiredLeases; count != 1 {
 		t.Errorf("%d expired leases, expected 1", count)
 	}
@@ -125,7 +124,7 @@ func TestBackupHoldsExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 
 	// The decision of an included delta arrives after a later delta has committed.
 	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindDecision }
-	h.expectStatus(h.sendPurchase("before", 0), kv.StatusCommitted)
+	h.expectStatus(h.sendPurchase("before"), kv.StatusCommitted)
 	cutID := h.send(1, wire.Request{Method: wire.MethodBackupCut, BackupTimestamp: timestamp})
 	h.expectStatus(h.sendCommit(getKey("after", 1), kv.Add(stockKey, -2), kv.Delete(deletedKey), kv.Put(getKey("new", 1), nil)), kv.StatusCommitted)
 	h.isDropped = func(envelope) bool { return false }
@@ -165,7 +164,7 @@ func FuzzClientRequest(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		h := newStockedHarness(t, 1)
-		h.sendPurchase("a", 0)
+		h.sendPurchase("a")
 		for range 2 {
 			h.run(time.Millisecond)
 			h.engines[1].HandleMessage(h.now, wire.FirstClientAddress, payload)

@@ -112,6 +112,12 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 			return
 		}
 	}
+	if needsBatch && l.log.open.exceedsAnswerLimit() {
+		// One release can grant a whole queue. The session retries this refusal.
+		l.sendRefusal(f.caller, kv.RefusalUnavailable, 0)
+		f.remove()
+		return
+	}
 	if f.isConfirmed {
 		response.Timestamp = l.takeTimestamp()
 	}

@@ -46,6 +46,10 @@ func (e *Engine) sendInvalid(c caller, err error) {
 }
 
 func (e *Engine) handleRequest(from wire.Address, payload []byte) {
+	if cap(e.payload) > max(maxPooledBytes, 2*len(payload)) {
+		// A transaction takes these buffers, and admission counts only the length of its payload.
+		e.payload, e.request = nil, wire.Request{}
+	}
 	e.payload = append(e.payload[:0], payload...)
 	request := &e.request
 	err := request.Decode(e.payload)
@@ -65,7 +69,7 @@ func (e *Engine) handleRequest(from wire.Address, payload []byte) {
 
 func (l *leader) handleRequest(c caller, request *wire.Request) {
 	l.advanceClock(min(request.MinTimestamp, maxHintTimestamp))
-	if len(l.log.open.messages) > maxHeldAnswerBytes && request.Method != wire.MethodProbe && request.Method != wire.MethodRelease {
+	if l.log.open.exceedsAnswerLimit() && request.Method != wire.MethodProbe && request.Method != wire.MethodRelease {
 		l.sendRefusal(c, kv.RefusalOverloaded, 0)
 		return
 	}
@@ -116,10 +120,7 @@ func (e *Engine) validateRequest(request *wire.Request) error {
 		}
 		return validateReads(request.Reads, kv.ValidateKey)
 	case wire.MethodResolve, wire.MethodGetOutcome:
-		if err := kv.ValidateTransactionID(request.TransactionID); err != nil {
-			return err
-		}
-		return e.validateOwnership(keyspace.OutcomePrefix + request.TransactionID)
+		return e.validateOwnTransactionID(request.TransactionID)
 	case wire.MethodFetch, wire.MethodBounds:
 		for _, key := range request.Keys {
 			if err := e.validateOwnKey(key); err != nil {
@@ -151,6 +152,13 @@ func (e *Engine) validateOwnKey(key string) error {
 		return err
 	}
 	return e.validateOwnership(key)
+}
+
+func (e *Engine) validateOwnTransactionID(transactionID string) error {
+	if err := kv.ValidateTransactionID(transactionID); err != nil {
+		return err
+	}
+	return e.validateOwnership(keyspace.OutcomePrefix + transactionID)
 }
 
 func (e *Engine) validateOwnership(key string) error {
