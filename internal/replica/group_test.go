@@ -21,6 +21,7 @@ type keyEngine struct {
 	acknowledged      map[string]bool
 	isServing         bool
 	unreachableShards []keyspace.ShardID
+	metadata          []byte
 }
 
 func (e *keyEngine) Apply(_ time.Duration, data []byte) {
@@ -44,8 +45,13 @@ func (e *keyEngine) HasBatch() bool { return len(e.queue) > 0 }
 func (e *keyEngine) GetUnreachableShards(time.Duration) []keyspace.ShardID {
 	return e.unreachableShards
 }
-func (*keyEngine) Restore([]byte) error                              { return nil }
-func (*keyEngine) EncodeMetadata() []byte                            { return nil }
+
+func (e *keyEngine) Restore(metadata []byte) error {
+	e.metadata = metadata
+	return nil
+}
+
+func (e *keyEngine) EncodeMetadata() []byte                          { return e.metadata }
 func (*keyEngine) HandleMessage(time.Duration, wire.Address, []byte) {}
 func (*keyEngine) HandleDisconnect(time.Duration, wire.Address)      {}
 func (*keyEngine) Advance(time.Duration) time.Duration               { return math.MaxInt64 }

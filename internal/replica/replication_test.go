@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/replica"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/wire"
 )
 
 func TestCostPerEntry(t *testing.T) {
@@ -130,6 +132,22 @@ func TestCrashBetweenSnapshotInstallAndLogReset(t *testing.T) {
 	node.Start()
 	g.waitUntil("the snapshot is installed", time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
 	node.LosePower()
+	g.expectConvergence()
+}
+
+func TestSnapshotMetadataAboveTheMessageLimit(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
+	leader, node := g.nodes[0], g.nodes[2]
+	expected := bytes.Repeat([]byte("prepare"), wire.MaxMessageBytes/6)
+	getEngine(leader).metadata = expected
+	g.Drop(func(message *simcluster.Message) bool { return len(message.Payload) > wire.MaxMessageBytes })
+	node.Crash()
+	g.commitKeys(30)
+	node.Start()
+	g.waitUntil("the snapshot is installed", 5*time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
+	if actual := getEngine(node).metadata; !bytes.Equal(actual, expected) {
+		t.Errorf("restored %d bytes of metadata that differ from the leader's %d", len(actual), len(expected))
+	}
 	g.expectConvergence()
 }
 

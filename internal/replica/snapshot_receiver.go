@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,10 +14,12 @@ import (
 
 // incomingSnapshot stages the chunks of an outgoingSnapshot.
 type incomingSnapshot struct {
-	id         snapshotID
-	from       int
-	checkpoint storage.Checkpoint
-	writer     storage.SnapshotWriter
+	id            snapshotID
+	from          int
+	checkpoint    storage.Checkpoint
+	metadataBytes int
+	// writer is nil until checkpoint.Metadata has all metadataBytes and a chunk of rows has arrived.
+	writer storage.SnapshotWriter
 	// writtenCount is the number of chunks written and acknowledged. The queue holds the next ones
 	// while the disk is busy, and the sender's window bounds it.
 	writtenCount uint64
@@ -51,14 +54,13 @@ func (r *Replica) handleSnapshotChunk(from int, reader *codec.Reader) {
 
 func (r *Replica) startIncomingSnapshot(from int, id snapshotID, data []byte) {
 	reader := codec.NewReader(data)
-	at := readPosition(&reader)
-	checkpoint := storage.Checkpoint{Index: at.index, Term: at.term, Metadata: bytes.Clone(reader.ReadRest())}
+	at, metadataBytes := readPosition(&reader), reader.ReadBounded(math.MaxInt)
 	if reader.Finish() != nil {
 		return
 	}
 	r.abortIncomingSnapshot()
 	r.incomingSnapshot = &incomingSnapshot{
-		id: id, from: from, checkpoint: checkpoint, writer: r.store.StageSnapshot(checkpoint), writtenCount: 1,
+		id: id, from: from, checkpoint: storage.Checkpoint{Index: at.index, Term: at.term}, metadataBytes: metadataBytes, writtenCount: 1,
 	}
 }
 
@@ -79,7 +81,7 @@ func (r *Replica) advanceIncomingSnapshot() (next time.Duration) {
 		return never
 	}
 	previousCount := snapshot.writtenCount
-	if err := snapshot.writeQueuedChunks(); err != nil {
+	if err := snapshot.writeQueuedChunks(r.store); err != nil {
 		r.logger.Error("discarding snapshot", "index", snapshot.checkpoint.Index, "error", err)
 		r.abortIncomingSnapshot()
 		return never
@@ -94,10 +96,21 @@ func (r *Replica) advanceIncomingSnapshot() (next time.Duration) {
 	return snapshot.lastAckTime + r.options.ElectionTimeout
 }
 
-func (s *incomingSnapshot) writeQueuedChunks() error {
-	for len(s.queue) > 0 && s.writer.CanWrite() {
-		if err := s.writer.WriteChunk(s.queue[0], s.hasLastChunk && len(s.queue) == 1); err != nil {
-			return fmt.Errorf("write chunk %d: %w", s.writtenCount, err)
+func (s *incomingSnapshot) writeQueuedChunks(store storage.Store) error {
+	for len(s.queue) > 0 {
+		chunk, isLast := s.queue[0], s.hasLastChunk && len(s.queue) == 1
+		if len(s.checkpoint.Metadata) < s.metadataBytes {
+			s.checkpoint.Metadata = append(s.checkpoint.Metadata, chunk...)
+		} else {
+			if s.writer == nil {
+				s.writer = store.StageSnapshot(s.checkpoint)
+			}
+			if !s.writer.CanWrite() {
+				return nil
+			}
+			if err := s.writer.WriteChunk(chunk, isLast); err != nil {
+				return fmt.Errorf("write chunk %d: %w", s.writtenCount, err)
+			}
 		}
 		s.queue[0], s.queue = nil, s.queue[1:]
 		s.writtenCount++
@@ -136,8 +149,8 @@ func (r *Replica) installSnapshot() {
 }
 
 func (r *Replica) abortIncomingSnapshot() {
-	if r.incomingSnapshot != nil {
+	if r.incomingSnapshot != nil && r.incomingSnapshot.writer != nil {
 		r.incomingSnapshot.writer.Abort()
-		r.incomingSnapshot = nil
 	}
+	r.incomingSnapshot = nil
 }

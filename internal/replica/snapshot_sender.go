@@ -31,11 +31,12 @@ func readSnapshotID(reader *codec.Reader) snapshotID {
 
 // outgoingSnapshot streams a checkpoint to a follower, with go-back-N retransmission. A chunk is
 // the ID, a sequence, the last-chunk flag and data. The data of chunk 0 is the checkpoint's
-// position and metadata, and that of the others is rows. The follower ends the transfer with a
-// MsgAppResp.
+// position and the size of its metadata. The metadata follows in chunks of its own, because it can
+// exceed wire.MaxMessageBytes, and then the rows. The follower ends the transfer with a MsgAppResp.
 type outgoingSnapshot struct {
-	id    snapshotID
-	index uint64
+	id             snapshotID
+	index          uint64
+	unsentMetadata []byte
 	// reader is nil once the last chunk has been read.
 	reader storage.SnapshotReader
 	// window has the encoded chunks from ackedCount.
@@ -61,10 +62,11 @@ func (r *Replica) startOutgoingSnapshot(to int) {
 	r.logger.Info("sending snapshot", "follower", to, "index", checkpoint.Index)
 	snapshot := &outgoingSnapshot{
 		id: snapshotID{r.state.term, r.counters.SnapshotSendCount}, index: checkpoint.Index, reader: reader, lastAckTime: r.now,
+		unsentMetadata: checkpoint.Metadata,
 	}
 	follower.snapshot, follower.isCatchingUp = snapshot, true
 	chunk := position{checkpoint.Term, checkpoint.Index}.appendTo(snapshot.beginChunk())
-	snapshot.window = append(snapshot.window, append(chunk, checkpoint.Metadata...))
+	snapshot.window = append(snapshot.window, codec.AppendCount(chunk, len(checkpoint.Metadata)))
 	r.sendChunk(follower, snapshot.window[0])
 }
 
@@ -75,6 +77,17 @@ func (s *outgoingSnapshot) beginChunk() []byte {
 
 func (s *outgoingSnapshot) readChunk(targetBytes int) []byte {
 	chunk := s.beginChunk()
+	if size := min(len(s.unsentMetadata), targetBytes); size > 0 {
+		chunk, s.unsentMetadata = append(chunk, s.unsentMetadata[:size]...), s.unsentMetadata[size:]
+	} else {
+		chunk = s.appendRows(chunk, targetBytes)
+	}
+	s.window = append(s.window, chunk)
+	return chunk
+}
+
+// appendRows completes a result of beginChunk, and sets its flag if it is the last chunk.
+func (s *outgoingSnapshot) appendRows(chunk []byte, targetBytes int) []byte {
 	flagOffset := len(chunk) - 1
 	chunk, isLast := s.reader.AppendChunk(slices.Grow(chunk, targetBytes+targetBytes/8), targetBytes)
 	if isLast {
@@ -82,7 +95,6 @@ func (s *outgoingSnapshot) readChunk(targetBytes int) []byte {
 		s.reader.Close()
 		s.reader = nil
 	}
-	s.window = append(s.window, chunk)
 	return chunk
 }
 
