@@ -6,11 +6,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// Calls with at most maxPooledKeyCount keys are reused, up to maxPooledCallCount of them.
-const (
-	maxPooledKeyCount  = 16
-	maxPooledCallCount = 16384
-)
+// maxPooledKeyCount keeps the buffers of large calls out of the pool.
+const maxPooledKeyCount = 16
 
 // BoundsCallback receives the bounds of each key. The slice is valid only during the call.
 type BoundsCallback func([]kv.Bounds, error)
@@ -27,7 +24,8 @@ type boundsCall struct {
 
 // GetBounds returns the range of each counter without waiting for locks. It copies keys.
 func (s *Session) GetBounds(options Options, keys []string, done BoundsCallback) {
-	call := s.allocateBoundsCall()
+	call := s.boundsCallPool.Get()
+	call.session = s
 	call.groups = s.groupKeys(call.groups, len(keys), func(index int) string { return keys[index] })
 	// The extra count keeps call allocated until the loop below has ended.
 	call.gather = gather{remainingCount: len(call.groups) + 1}
@@ -41,16 +39,6 @@ func (s *Session) GetBounds(options Options, keys []string, done BoundsCallback)
 	}
 	call.remainingCount--
 	call.finishIfComplete()
-}
-
-func (s *Session) allocateBoundsCall() *boundsCall {
-	last := len(s.freeBoundsCalls) - 1
-	if last < 0 {
-		return &boundsCall{session: s}
-	}
-	call := s.freeBoundsCalls[last]
-	s.freeBoundsCalls = s.freeBoundsCalls[:last]
-	return call
 }
 
 func (c *boundsCall) handleResponse(part int, response *wire.Response, _ bool) {
@@ -73,7 +61,7 @@ func (c *boundsCall) finishIfComplete() {
 		c.done(c.bounds, nil)
 	}
 	c.done = nil
-	if s := c.session; len(c.bounds) <= maxPooledKeyCount && len(s.freeBoundsCalls) < maxPooledCallCount {
-		s.freeBoundsCalls = append(s.freeBoundsCalls, c)
+	if len(c.bounds) <= maxPooledKeyCount {
+		c.session.boundsCallPool.Put(c)
 	}
 }

@@ -52,9 +52,7 @@ func (r *ReadSet) Encode() []byte {
 	token = codec.AppendUint(codec.AppendUint(token, r.highestClock), r.heat)
 	token = appendShard(token, &r.hottestShard)
 	token = codec.AppendList(token, r.lockedShards, appendShard)
-	return codec.AppendList(token, r.stamps, func(token []byte, stamp *wire.ReadStamp) []byte {
-		return wire.AppendReadToken(codec.AppendBytes(token, stamp.Key), stamp.Token)
-	})
+	return codec.AppendList(token, r.stamps, wire.AppendReadStamp)
 }
 
 func appendShard(token []byte, shard *keyspace.ShardID) []byte {
@@ -76,7 +74,7 @@ func DecodeReadSet(token []byte, shardCount int) (*ReadSet, error) {
 		reads.addLockedShard(keyspace.ShardID(r.ReadBounded(shardCount - 1)))
 	}
 	for range r.ReadBounded(kv.MaxOperationCount) {
-		stamp := wire.ReadStamp{Key: r.ReadString(), Token: wire.ReadReadToken(&r)}
+		stamp := wire.ReadReadStamp(&r)
 		if kv.ValidateKey(stamp.Key) != nil {
 			r.Fail()
 			break

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/pool"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -83,10 +84,10 @@ type Session struct {
 	// queuedBytes is the sum of the sizes of all exchanges.
 	queuedBytes int
 
-	freeBoundsCalls []*boundsCall
-	request         wire.Request
-	response        wire.Response
-	buffer          []byte
+	boundsCallPool pool.Pool[boundsCall]
+	request        wire.Request
+	response       wire.Response
+	buffer         []byte
 }
 
 // New returns an idle Session.

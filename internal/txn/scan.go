@@ -88,11 +88,7 @@ func (l *leader) answerPage(page *pageRequest) {
 	rows, hasMore := l.readPage(page, false)
 	response := wire.Response{Entries: make([]kv.Entry, len(rows)), HasMore: hasMore}
 	for index, stored := range rows {
-		row, err := wire.DecodeRow(stored.Value)
-		if err != nil {
-			panic("stored value of key " + stored.Key + ": " + err.Error())
-		}
-		response.Entries[index] = kv.Entry{Key: stored.Key, Row: row}
+		response.Entries[index] = kv.Entry{Key: stored.Key, Row: mustDecodeStoredValue(stored.Key, stored.Value)}
 	}
 	l.sendResponse(page.caller, &response)
 }

@@ -198,8 +198,7 @@ func (t *transaction) appendShare(buffer []byte, shard keyspace.ShardID) []byte 
 		case index < len(t.operations):
 			buffer = wire.AppendOperation(codec.AppendCount(append(buffer, shareStep), index), &t.operations[index])
 		default:
-			read := &t.reads[index-len(t.operations)]
-			buffer = wire.AppendReadToken(codec.AppendBytes(append(buffer, shareRead), read.Key), read.Token)
+			buffer = wire.AppendReadStamp(append(buffer, shareRead), &t.reads[index-len(t.operations)])
 		}
 	}
 	return buffer
@@ -215,7 +214,7 @@ func readShare(r *codec.Reader, locks *lock.Request) (isPinned bool) {
 			locks.Steps = append(locks.Steps, lock.Step{Index: r.ReadBounded(kv.MaxOperationCount)})
 			wire.ReadOperation(r, &locks.Steps[len(locks.Steps)-1].Operation)
 		case shareRead:
-			locks.Reads = append(locks.Reads, wire.ReadStamp{Key: r.ReadString(), Token: wire.ReadReadToken(r)})
+			locks.Reads = append(locks.Reads, wire.ReadReadStamp(r))
 		case shareOutcomeRow:
 			locks.OutcomeKey = r.ReadString()
 		default:

@@ -159,7 +159,7 @@ func (q *Request) Append(buffer []byte) []byte {
 	buffer = AppendOwner(buffer, q.Owner)
 	buffer = codec.AppendBytes(buffer, q.TransactionID)
 	buffer = codec.AppendList(buffer, q.Operations, AppendOperation)
-	buffer = codec.AppendList(buffer, q.Reads, appendReadStamp)
+	buffer = codec.AppendList(buffer, q.Reads, AppendReadStamp)
 	if q.Method == MethodCommit {
 		return buffer
 	}
@@ -199,7 +199,7 @@ func (q *Request) Decode(payload []byte) error {
 	}
 	q.Reads = codec.Resize(q.Reads, r.ReadBounded(kv.MaxOperationCount))
 	for index := range q.Reads {
-		q.Reads[index] = ReadStamp{Key: r.ReadString(), Token: ReadReadToken(&r)}
+		q.Reads[index] = ReadReadStamp(&r)
 	}
 	if method == MethodCommit {
 		return r.Finish()
@@ -223,7 +223,7 @@ func (q *Request) decodeKeys(r *codec.Reader) {
 // for reuse.
 func HashRequest(scratch []byte, operations []kv.Operation, reads []ReadStamp) (uint64, []byte) {
 	scratch = codec.AppendList(scratch[:0], operations, AppendOperation)
-	scratch = codec.AppendList(scratch, reads, appendReadStamp)
+	scratch = codec.AppendList(scratch, reads, AppendReadStamp)
 	return xxhash.Sum64(scratch), scratch
 }
 
@@ -237,20 +237,24 @@ func ReadOwner(r *codec.Reader) Owner {
 	return Owner{Priority: int64(r.ReadFixed()), Nonce: r.ReadUint()}
 }
 
-// AppendReadToken appends token.
-func AppendReadToken(buffer []byte, token ReadToken) []byte {
+func appendReadToken(buffer []byte, token ReadToken) []byte {
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, token.Term), token.Timestamp), token.Count)
 }
 
-// ReadReadToken reads what AppendReadToken wrote.
-func ReadReadToken(r *codec.Reader) ReadToken {
+func readReadToken(r *codec.Reader) ReadToken {
 	return ReadToken{Term: r.ReadUint(), Timestamp: r.ReadUint(), Count: r.ReadUint()}
 }
 
 func appendKey(buffer []byte, key *string) []byte { return codec.AppendBytes(buffer, *key) }
 
-func appendReadStamp(buffer []byte, read *ReadStamp) []byte {
-	return AppendReadToken(codec.AppendBytes(buffer, read.Key), read.Token)
+// AppendReadStamp appends read.
+func AppendReadStamp(buffer []byte, read *ReadStamp) []byte {
+	return appendReadToken(codec.AppendBytes(buffer, read.Key), read.Token)
+}
+
+// ReadReadStamp reads what AppendReadStamp wrote.
+func ReadReadStamp(r *codec.Reader) ReadStamp {
+	return ReadStamp{Key: r.ReadString(), Token: readReadToken(r)}
 }
 
 func appendStoredRow(buffer []byte, row *StoredRow) []byte {

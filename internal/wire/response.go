@@ -135,7 +135,7 @@ func (p *Response) decodeRows(r *codec.Reader) {
 	for index := range p.Fetched {
 		fetched := &p.Fetched[index]
 		ReadRow(r, &fetched.Row)
-		fetched.Token, fetched.Heat = ReadReadToken(r), r.ReadUint()
+		fetched.Token, fetched.Heat = readReadToken(r), r.ReadUint()
 		r.ReadFlags(&fetched.IsLocked)
 	}
 	p.Entries = codec.Resize(p.Entries, r.ReadBounded(kv.MaxScanRowCount))
@@ -153,7 +153,7 @@ func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
 }
 
 func appendFetchedRow(buffer []byte, fetched *FetchedRow) []byte {
-	buffer = AppendReadToken(AppendRow(buffer, &fetched.Row), fetched.Token)
+	buffer = appendReadToken(AppendRow(buffer, &fetched.Row), fetched.Token)
 	return codec.AppendFlags(codec.AppendUint(buffer, fetched.Heat), fetched.IsLocked)
 }
 
