@@ -21,7 +21,7 @@ type Engine interface {
 	Advance(now time.Duration) (next time.Duration)
 	HasBatch() bool
 	TakeBatch() []byte
-	GetUnreachableShards(now time.Duration) []keyspace.ShardID
+	GetUnreachableShards() []keyspace.ShardID
 }
 
 // Log is the write-ahead log. Its operations take effect in call order, and a crash preserves a

@@ -42,7 +42,7 @@ func (e *keyEngine) TakeBatch() []byte {
 }
 
 func (e *keyEngine) HasBatch() bool { return len(e.queue) > 0 }
-func (e *keyEngine) GetUnreachableShards(time.Duration) []keyspace.ShardID {
+func (e *keyEngine) GetUnreachableShards() []keyspace.ShardID {
 	return e.unreachableShards
 }
 

@@ -212,6 +212,7 @@ func (r *Replica) proposeBatches() (next time.Duration) {
 		if allowedTime := leadership.lastProposalTime + r.options.ProposalInterval; r.now < allowedTime && !leadership.isLastBatchLarge {
 			return allowedTime
 		}
+		// The engine reuses batch once it is applied, so the log relies on Propose to copy it.
 		batch := r.engine.TakeBatch()
 		if err := r.raft.Propose(batch); err != nil {
 			panic(fmt.Sprintf("propose a batch of %d bytes in term %d: %v", len(batch), r.state.term, err))

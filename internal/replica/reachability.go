@@ -60,7 +60,7 @@ func (r *Replica) advanceProbe() {
 	}
 	probe.deadline = r.now + probeRoundHeartbeats*r.options.HeartbeatInterval
 	r.finishProbeRound()
-	unreachable := r.engine.GetUnreachableShards(r.now)
+	unreachable := r.engine.GetUnreachableShards()
 	for range min(len(unreachable), maxProbedShards-len(probe.shards)) {
 		if shard := unreachable[r.random.IntN(len(unreachable))]; probe.findShard(shard) < 0 {
 			probe.shards = append(probe.shards, probedShard{shard: shard})

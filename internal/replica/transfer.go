@@ -118,7 +118,7 @@ func (r *Replica) considerTransfer() {
 		// The factor of 2 keeps a disk near the threshold from moving leadership back and forth.
 		isFit := r.isFitToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency)
 		// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
-		if r.trackCondition(&preferred.fitSince, isFit, transferDelay) && len(r.engine.GetUnreachableShards(r.now)) == 0 {
+		if r.trackCondition(&preferred.fitSince, isFit, transferDelay) && len(r.engine.GetUnreachableShards()) == 0 {
 			r.beginTransfer(preferred, "the preferred leader has caught up")
 		}
 	}

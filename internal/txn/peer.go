@@ -61,7 +61,7 @@ func (w *peerWatch) beginWork(now time.Duration) {
 func (w *peerWatch) endWork() { w.workCount-- }
 
 // GetUnreachableShards returns the shards whose leader has stopped answering this leader.
-func (e *Engine) GetUnreachableShards(time.Duration) []keyspace.ShardID {
+func (e *Engine) GetUnreachableShards() []keyspace.ShardID {
 	if e.leader == nil || !e.leader.isProbing {
 		return nil
 	}

@@ -79,7 +79,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	if l == nil {
 		return status
 	}
-	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards(now)
+	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards()
 	status.ActiveCount, status.QueuedCount = l.transactions.Len(), len(l.admission.waiting)
 	inDoubt := l.parts.Select(func(p *part) bool { return p.locks.GetDoubt() != kv.RefusalNone })
 	slices.SortStableFunc(inDoubt, func(a, b *part) int { return cmp.Compare(a.startTime, b.startTime) })
