@@ -1,11 +1,8 @@
 package session
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -125,15 +122,16 @@ func deduplicateKeys(keys []string) (distinctKeys []string, positions map[string
 
 func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
 	group := f.groups[part]
-	if response.Code == wire.CodeDefer && response.GroupInterval > 0 {
+	switch {
+	case response.Code == wire.CodeDefer && response.GroupInterval > 0:
 		f.deferRound(response.GroupInterval)
-	} else if f.acceptResponse(response, len(response.Fetched), len(group.indexes)) {
+	case f.acceptResponse(response, len(response.Fetched), len(group.indexes)):
 		f.reads.highestClock = max(f.reads.highestClock, response.Timestamp)
 		for position, index := range group.indexes {
 			f.fetched[index] = response.Fetched[position]
 			f.reads.addContention(group.shard, &f.fetched[index])
 		}
-	} else {
+	default:
 		// A fetch that timed out may still be queued.
 		f.reads.addLockedShard(group.shard)
 	}
@@ -146,34 +144,6 @@ func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
 	}
 }
 
-func (r *ReadSet) addContention(shard keyspace.ShardID, fetched *wire.FetchedRow) {
-	if fetched.IsLocked {
-		r.addLockedShard(shard)
-	}
-	if fetched.Heat > r.heat {
-		r.hottestShard, r.heat = shard, fetched.Heat
-	}
-}
-
-// addStamps records the fetch of distinct keys. A key that has changed since an earlier fetch is a conflict.
-func (r *ReadSet) addStamps(keys []string, fetched []wire.FetchedRow) error {
-	earlierTokens := make(map[string]wire.ReadToken, len(r.stamps))
-	for _, stamp := range r.stamps {
-		earlierTokens[stamp.Key] = stamp.Token
-	}
-	for index, key := range keys {
-		if token, found := earlierTokens[key]; !found {
-			r.stamps = append(r.stamps, wire.ReadStamp{Key: key, Token: fetched[index].Token})
-		} else if token != fetched[index].Token {
-			return &RefusedError{Reason: kv.RefusalConflict}
-		}
-	}
-	if len(r.stamps) > kv.MaxOperationCount {
-		return fmt.Errorf("%w: transaction reads %d keys, the limit is %d", kv.ErrInvalid, len(r.stamps), kv.MaxOperationCount)
-	}
-	return nil
-}
-
 // Release gives up the advisory locks of reads. Delivery is not confirmed: the locks also expire.
 func (s *Session) Release(reads *ReadSet) {
 	for _, shard := range reads.lockedShards {
@@ -181,37 +151,4 @@ func (s *Session) Release(reads *ReadSet) {
 		s.sendRequest(wire.GetNodeAddress(shard, s.routes[shard].leader), &request)
 	}
 	reads.lockedShards = nil
-}
-
-// validateStamps confirms at every shard that reads is current, and returns the timestamp at
-// which it is serialized. After an error, reads is ready for another attempt.
-func (s *Session) validateStamps(scope scope, reads *ReadSet, done func(timestamp uint64, err error)) {
-	stamps := reads.stamps
-	if len(stamps) == 0 {
-		done(0, nil)
-		return
-	}
-	timestamp := reads.highestClock + 1
-	groups := s.groupKeys(nil, len(stamps), func(index int) string { return stamps[index].Key })
-	round := gather{remainingCount: len(groups)}
-	handler := handlerFunc(func(part int, response *wire.Response, _ bool) {
-		if round.acceptResponse(response, 0, 0) || response.Outcome.Refusal == kv.RefusalConflict {
-			reads.lockedShards = slices.DeleteFunc(reads.lockedShards, func(shard keyspace.ShardID) bool { return shard == groups[part].shard })
-		}
-		if round.remainingCount > 0 {
-			return
-		}
-		s.Release(reads)
-		if round.err != nil {
-			reads.restartAttempt()
-		}
-		done(timestamp, round.err)
-	})
-	d := dispatch{scope: scope, handler: handler, isContinuation: true, rerunsConflicts: true}
-	request := wire.Request{Method: wire.MethodValidate, Owner: reads.owner, MinTimestamp: timestamp}
-	for part, group := range groups {
-		d.shard, d.part = group.shard, int32(part)
-		request.Reads = appendSelected(request.Reads[:0], stamps, group.indexes)
-		s.startExchange(d, &request)
-	}
 }

@@ -45,6 +45,34 @@ func (r *ReadSet) addLockedShard(shard keyspace.ShardID) {
 	}
 }
 
+func (r *ReadSet) addContention(shard keyspace.ShardID, fetched *wire.FetchedRow) {
+	if fetched.IsLocked {
+		r.addLockedShard(shard)
+	}
+	if fetched.Heat > r.heat {
+		r.hottestShard, r.heat = shard, fetched.Heat
+	}
+}
+
+// addStamps records the fetch of distinct keys. A key that has changed since an earlier fetch is a conflict.
+func (r *ReadSet) addStamps(keys []string, fetched []wire.FetchedRow) error {
+	earlierTokens := make(map[string]wire.ReadToken, len(r.stamps))
+	for _, stamp := range r.stamps {
+		earlierTokens[stamp.Key] = stamp.Token
+	}
+	for index, key := range keys {
+		if token, found := earlierTokens[key]; !found {
+			r.stamps = append(r.stamps, wire.ReadStamp{Key: key, Token: fetched[index].Token})
+		} else if token != fetched[index].Token {
+			return &RefusedError{Reason: kv.RefusalConflict}
+		}
+	}
+	if len(r.stamps) > kv.MaxOperationCount {
+		return fmt.Errorf("%w: transaction reads %d keys, the limit is %d", kv.ErrInvalid, len(r.stamps), kv.MaxOperationCount)
+	}
+	return nil
+}
+
 // Encode returns the read set as an opaque token. A forged token can affect only fairness and the
 // transaction that uses it, so the token is not signed.
 func (r *ReadSet) Encode() []byte {

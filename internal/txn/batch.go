@@ -2,15 +2,12 @@ package txn
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/codec"
-	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/lock"
 	"github.com/puckett-rail/puckett/internal/pool"
 	"github.com/puckett-rail/puckett/internal/wire"
-	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -180,37 +177,4 @@ func (b *batch) visitMessages(visit func(to wire.Address, payload []byte)) {
 	for r := codec.NewReader(b.messages); r.HasMore(); {
 		visit(wire.Address(r.ReadUint()), r.ReadBytes())
 	}
-}
-
-// In the lock table an outcome row is a bytes row whose value is the encoded outcome.
-func isOutcomeKey(key string) bool { return strings.HasPrefix(key, keyspace.OutcomePrefix) }
-
-func appendStoredValue(buffer []byte, key string, row *kv.Row) []byte {
-	if isOutcomeKey(key) {
-		return append(buffer, row.Value...)
-	}
-	return wire.AppendRow(buffer, row)
-}
-
-// decodeStoredValue returns a row that shares the memory of value.
-func decodeStoredValue(key string, value []byte) (kv.Row, error) {
-	if isOutcomeKey(key) {
-		_, err := wire.DecodeOutcome(value)
-		return kv.Row{Kind: kv.RowBytes, Value: value}, err
-	}
-	return wire.DecodeRow(value)
-}
-
-func mustDecodeStoredValue(key string, value []byte) kv.Row {
-	row, err := decodeStoredValue(key, value)
-	if err != nil {
-		panic(fmt.Sprintf("stored value %x of key %q: %v", value, key, err))
-	}
-	return row
-}
-
-// getOutcome decodes an outcome row, which was validated when it was loaded or written.
-func getOutcome(row *kv.Row) kv.Outcome {
-	outcome, _ := wire.DecodeOutcome(row.Value)
-	return outcome
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/codec"
 	"github.com/puckett-rail/puckett/internal/lock"
 	"github.com/puckett-rail/puckett/internal/pool"
 	"github.com/puckett-rail/puckett/internal/wire"
@@ -169,51 +168,5 @@ func (l *leader) retractAnswer(to wire.Address, payload []byte, wasProposed bool
 		l.sendResponse(c, &wire.Response{Code: wire.CodeUnknown, Leader: l.leaderReplica, Term: l.term})
 	} else {
 		l.sendNotLeader(c)
-	}
-}
-
-// commitLocally applies the writes of a holder on this shard, and releases it.
-func (l *leader) commitLocally(request *lock.Request, timestamp uint64, isOwnDecision bool) {
-	for index := range request.Steps {
-		l.log.open.rowBytes += len(request.Steps[index].Value)
-	}
-	l.locks.Commit(request, timestamp, func(write lock.Write, timestamp uint64) {
-		entry := write.GetEntry()
-		if l.backup != nil {
-			l.preserveRow(entry, &write, timestamp)
-		}
-		if isOwnDecision {
-			entry.DecisionBatch = l.log.open.sequence
-		}
-		l.logRow(entry)
-	})
-}
-
-// writeRow replaces a row outside a transaction's steps.
-func (l *leader) writeRow(entry *lock.Entry, row kv.Row, timestamp uint64) {
-	if l.backup != nil {
-		l.preserveRow(entry, nil, timestamp)
-	}
-	l.locks.SetRow(entry, row)
-	l.log.open.rowBytes += len(row.Value)
-	l.logRow(entry)
-}
-
-// finishHolder applies a decision to the locks that an attempt holds on this shard.
-func (l *leader) finishHolder(request *lock.Request, ruling *ruling, isOwnDecision bool) {
-	l.advanceClock(ruling.timestamp)
-	if request.OutcomeKey != "" {
-		l.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: ruling.outcome}, ruling.timestamp)
-	}
-	if ruling.isCommitted {
-		l.commitLocally(request, ruling.timestamp, isOwnDecision)
-	} else {
-		l.locks.Release(request)
-	}
-}
-
-func mustFinish(r *codec.Reader, recordName string, id attemptID) {
-	if err := r.Finish(); err != nil {
-		panic(recordName + " record of attempt " + id.String() + ": " + err.Error())
 	}
 }

@@ -103,7 +103,7 @@ var bugs = []bug{
 
 	// Transaction IDs.
 	{
-		name: "record-only-commits", promise: 3, path: "internal/txn/leader.go",
+		name: "record-only-commits", promise: 3, path: "internal/txn/write.go",
 		original:    `if request.OutcomeKey != "" {`,
 		replacement: `if request.OutcomeKey != "" && ruling.isCommitted {`,
 	},
