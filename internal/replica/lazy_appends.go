@@ -119,7 +119,7 @@ func (r *Replica) resetReplication(follower *follower) {
 		r.swapFollowerRoles()
 	}
 	r.leadership.lazy.message = nil
-	follower.report, follower.fitSince = header{}, never
+	follower.report, follower.eligibleSince = header{}, never
 	r.abortOutgoingSnapshot(follower)
 	r.raft.ReportUnreachable(getRaftID(follower.replica))
 }

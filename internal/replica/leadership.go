@@ -29,8 +29,8 @@ type follower struct {
 	lastRequestTime, lastResponseTime time.Duration
 	// silentSince is the time of the first request after its latest message, or never.
 	silentSince time.Duration
-	// fitSince is the time since which it has been fit to lead at every heartbeat, or never.
-	fitSince time.Duration
+	// eligibleSince is the time since which it has been eligible to lead at every heartbeat, or never.
+	eligibleSince time.Duration
 	// needsProbe is true if the next append to it must be sent even if it is empty.
 	needsProbe bool
 	snapshot   *outgoingSnapshot
@@ -104,7 +104,7 @@ func (r *Replica) beginLeadership() {
 		lastProposalTime: r.now,
 	}
 	for index, peer := range r.getPeers() {
-		r.leadership.followers[index] = follower{replica: peer, silentSince: never, fitSince: never}
+		r.leadership.followers[index] = follower{replica: peer, silentSince: never, eligibleSince: never}
 	}
 }
 

@@ -92,7 +92,7 @@ func (r *Replica) finishProbeRound() {
 func (r *Replica) transferForShard(probed *probedShard) {
 	for index := range r.leadership.followers {
 		follower := &r.leadership.followers[index]
-		if probed.levels[follower.replica] > probed.levels[r.self] && follower.report.prefersToLead && r.isFitToLead(follower) &&
+		if probed.levels[follower.replica] > probed.levels[r.self] && follower.report.prefersToLead && r.isEligibleToLead(follower) &&
 			r.beginTransfer(follower, "a follower reaches a shard that the leader cannot") &&
 			!slices.Contains(r.blockedShards, probed.shard) {
 			r.blockedShards = append(r.blockedShards, probed.shard)

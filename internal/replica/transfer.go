@@ -60,8 +60,8 @@ func isSlower(latency, other time.Duration) bool {
 	return latency >= slowSyncLatency && latency >= slowSyncFactor*other
 }
 
-// isFitToLead reports whether follower can take over quickly.
-func (r *Replica) isFitToLead(follower *follower) bool {
+// isEligibleToLead reports whether follower can take over quickly.
+func (r *Replica) isEligibleToLead(follower *follower) bool {
 	return follower.report.canLead && follower.report.syncLatency < stalledSyncLatency &&
 		!follower.isSilent(r.now, 2*r.options.HeartbeatInterval) &&
 		follower.matchIndex > 0 && r.log.countBytesAfter(follower.matchIndex) <= maxTransferLagBytes
@@ -78,11 +78,11 @@ func (r *Replica) trackCondition(since *time.Duration, isTrue bool, delay time.D
 	return r.now-*since >= delay
 }
 
-// findTransferTarget returns the best follower that is fit to lead, or nil.
+// findTransferTarget returns the best follower that is eligible to lead, or nil.
 func (r *Replica) findTransferTarget() *follower {
 	var best *follower
 	for index := range r.leadership.followers {
-		if follower := &r.leadership.followers[index]; r.isFitToLead(follower) && (best == nil || r.isBetterLeader(follower, best)) {
+		if follower := &r.leadership.followers[index]; r.isEligibleToLead(follower) && (best == nil || r.isBetterLeader(follower, best)) {
 			best = follower
 		}
 	}
@@ -116,9 +116,9 @@ func (r *Replica) considerTransfer() {
 	if !r.isPreferredLeader() {
 		preferred := r.leadership.getFollower(keyspace.GetPreferredLeader(r.address.GetShard()))
 		// The factor of 2 keeps a disk near the threshold from moving leadership back and forth.
-		isFit := r.isFitToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency)
+		isEligible := r.isEligibleToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency)
 		// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
-		if r.trackCondition(&preferred.fitSince, isFit, transferDelay) && len(r.engine.GetUnreachableShards()) == 0 {
+		if r.trackCondition(&preferred.eligibleSince, isEligible, transferDelay) && len(r.engine.GetUnreachableShards()) == 0 {
 			r.beginTransfer(preferred, "the preferred leader has caught up")
 		}
 	}
@@ -151,7 +151,7 @@ func (r *Replica) advanceTransfer() (next time.Duration) {
 		r.logger.Warn("leadership transfer timed out", "target", transfer.target.replica)
 		// A transfer to the leader itself cancels the one in progress.
 		r.raft.TransferLeader(getRaftID(r.self))
-		transfer.target.fitSince = never
+		transfer.target.eligibleSince = never
 		transfer.target, transfer.retryTime = nil, r.now+2*transferDelay
 		return never
 	case !transfer.hasSignalled && (!r.HasProposalsInFlight() || r.store.IsFull()):

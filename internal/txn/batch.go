@@ -51,22 +51,22 @@ type batchLog struct {
 	slotCount recordSlot
 }
 
-func (g *batchLog) openBatch(sequence uint64) {
-	b := g.pool.Get()
+func (log *batchLog) openBatch(sequence uint64) {
+	b := log.pool.Get()
 	*b = batch{
 		sequence: sequence, dueTime: never,
 		data: appendBatchHeader(b.data[:0], 0, 0, 0), entries: b.entries[:0], messages: b.messages[:0], arrivalTimes: b.arrivalTimes[:0],
 	}
-	g.open = b
+	log.open = b
 }
 
-func (g *batchLog) isDue(now time.Duration) bool {
-	return len(g.sealed) > g.takenCount || g.open.dueTime <= now
+func (log *batchLog) isDue(now time.Duration) bool {
+	return len(log.sealed) > log.takenCount || log.open.dueTime <= now
 }
 
 // isApplied reports whether the batch with this sequence number has been applied.
-func (g *batchLog) isApplied(sequence uint64) bool {
-	return sequence < g.open.sequence-uint64(len(g.sealed))
+func (log *batchLog) isApplied(sequence uint64) bool {
+	return sequence < log.open.sequence-uint64(len(log.sealed))
 }
 
 func (l *leader) scheduleBatch(delay time.Duration) {
@@ -75,25 +75,25 @@ func (l *leader) scheduleBatch(delay time.Duration) {
 
 // logRecord adds a prepare or decision record to the open batch.
 func (l *leader) logRecord(kind recordKind, body []byte) recordSlot {
-	g := &l.log
-	slot := g.slotCount
-	if last := len(g.freeSlots) - 1; last >= 0 {
-		slot, g.freeSlots = g.freeSlots[last], g.freeSlots[:last]
+	log := &l.log
+	slot := log.slotCount
+	if last := len(log.freeSlots) - 1; last >= 0 {
+		slot, log.freeSlots = log.freeSlots[last], log.freeSlots[:last]
 	} else {
-		g.slotCount++
+		log.slotCount++
 	}
-	g.open.data = appendRecord(g.open.data, kind, slot, body)
+	log.open.data = appendRecord(log.open.data, kind, slot, body)
 	l.scheduleBatch(lazyFlushDelay)
 	return slot
 }
 
 func (l *leader) forgetRecord(slot recordSlot) {
-	g := &l.log
-	if g.freeSlots = append(g.freeSlots, slot); len(g.freeSlots) == int(g.slotCount) {
+	log := &l.log
+	if log.freeSlots = append(log.freeSlots, slot); len(log.freeSlots) == int(log.slotCount) {
 		// Starting again from 0 keeps the slots in use close together after a burst.
-		g.freeSlots, g.slotCount = g.freeSlots[:0], 0
+		log.freeSlots, log.slotCount = log.freeSlots[:0], 0
 	}
-	g.open.data = appendRecord(g.open.data, recordForget, slot, nil)
+	log.open.data = appendRecord(log.open.data, recordForget, slot, nil)
 	l.scheduleBatch(lazyFlushDelay)
 }
 

@@ -124,7 +124,7 @@ func (l *leader) handleVote(from wire.Address, id attemptID, r *codec.Reader) {
 	if v.read(r); r.Finish() != nil {
 		return
 	}
-	l.noteReply(from)
+	l.recordReply(from)
 	t := l.findTransaction(id)
 	if t == nil {
 		if v.kind == votePrepared {
@@ -209,11 +209,11 @@ func (t *transaction) decide() {
 		}
 	}
 	l.outcomeScratch = wire.AppendOutcome(l.outcomeScratch[:0], outcome)
-	ruling := ruling{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: l.outcomeScratch}
+	result := decisionResult{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: l.outcomeScratch}
 	l.respondAfterBatch(t.caller, &response)
 	l.log.open.arrivalTimes = append(l.log.open.arrivalTimes, t.arrivalTime)
-	l.recordDecision(t, &ruling)
-	l.finishHolder(&t.locks, &ruling, true)
+	l.recordDecision(t, &result)
+	l.finishHolder(&t.locks, &result, true)
 	l.transactions.Remove(t.id.getHash(), t)
 	t.finish()
 	l.sealIfFull()

@@ -10,29 +10,29 @@ import (
 	"github.com/puckett-rail/puckett/internal/wire"
 )
 
-// decision is a logged ruling that some participant has not acknowledged.
+// decision is a logged result that some participant has not acknowledged.
 type decision struct {
 	id     attemptID
 	slot   recordSlot
-	ruling ruling
+	result decisionResult
 	// pendingShards have not acknowledged.
 	pendingShards []keyspace.ShardID
-	// batch holds the decision record. The ruling is revealed only after it is applied.
+	// batch holds the decision record. The result is revealed only after it is applied.
 	batch    uint64
 	sendTime time.Duration
 }
 
-// recordDecision logs the ruling for the prepared participants of t, and sends it once it is durable.
-func (l *leader) recordDecision(t *transaction, g *ruling) {
+// recordDecision logs the result for the prepared participants of t, and sends it once it is durable.
+func (l *leader) recordDecision(t *transaction, result *decisionResult) {
 	d := l.decisionPool.Get()
 	*d = decision{
 		id: t.id, pendingShards: d.pendingShards[:0], batch: l.log.open.sequence, sendTime: l.now,
-		ruling: ruling{timestamp: g.timestamp, isCommitted: g.isCommitted},
+		result: decisionResult{timestamp: result.timestamp, isCommitted: result.isCommitted},
 	}
 	for _, p := range t.participants {
 		if p.state == participantPrepared {
 			d.pendingShards = append(d.pendingShards, p.shard)
-			l.scratch = g.append(l.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
+			l.scratch = result.append(l.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
 			l.sendAfterBatch(l.peers[p.shard].leader, l.scratch, 0)
 		}
 	}
@@ -41,9 +41,9 @@ func (l *leader) recordDecision(t *transaction, g *ruling) {
 		return
 	}
 	if t.outcomeShard != l.shard {
-		d.ruling.outcome = bytes.Clone(g.outcome)
+		d.result.outcome = bytes.Clone(result.outcome)
 	}
-	l.scratch = d.ruling.append(t.id.append(l.scratch[:0]), true)
+	l.scratch = d.result.append(t.id.append(l.scratch[:0]), true)
 	for _, shard := range d.pendingShards {
 		l.scratch = codec.AppendUint(l.scratch, uint64(shard))
 	}
@@ -61,19 +61,19 @@ func (l *leader) trackDecision(d *decision) {
 func (l *leader) restoreDecision(slot recordSlot, body []byte) {
 	r := codec.NewReader(body)
 	d := &decision{id: readAttemptID(&r), slot: slot, sendTime: l.now - resendInterval}
-	for d.ruling.read(&r); r.HasMore(); {
+	for d.result.read(&r); r.HasMore(); {
 		d.pendingShards = append(d.pendingShards, keyspace.ShardID(r.ReadBounded(len(l.peers)-1)))
 	}
-	mustFinish(&r, "decision", d.id)
+	mustFinishRecord(&r, "decision", d.id)
 	l.trackDecision(d)
 }
 
 func (l *leader) sendDecision(to wire.Address, d *decision) {
-	l.sendMessage(to, d.ruling.append(l.beginMessage(kindDecision, d.id), true))
+	l.sendMessage(to, d.result.append(l.beginMessage(kindDecision, d.id), true))
 }
 
 func (l *leader) handleAcknowledge(from wire.Address, id attemptID) {
-	l.noteReply(from)
+	l.recordReply(from)
 	d := l.findDecision(id)
 	if d == nil {
 		return

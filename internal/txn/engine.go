@@ -182,7 +182,7 @@ func (e *Engine) HandleDisconnect(now time.Duration, address wire.Address) {
 		e.leader.cancelFetches(func(f *fetch) bool { return f.client == address })
 		e.leader.locks.Dispatch()
 	} else if shard := address.GetShard(); int(shard) < len(e.peers) && e.peers[shard].leader == address {
-		e.noteLoss(&e.peers[shard])
+		e.recordLoss(&e.peers[shard])
 	}
 }
 

@@ -16,7 +16,7 @@ const (
 	// kindPrepare has the coordinator's clock and the participant's share of the transaction.
 	kindPrepare
 	kindVote
-	// kindDecision has a ruling, which is durable in the coordinator's group.
+	// kindDecision has a decisionResult, which is durable in the coordinator's group.
 	kindDecision
 	// kindAbort says that the attempt can never commit. It may name an owner whose advisory locks end.
 	kindAbort
@@ -74,8 +74,8 @@ func (v *vote) read(r *codec.Reader) {
 	}
 }
 
-// ruling is what a participant needs to know of a decision.
-type ruling struct {
+// decisionResult is what a participant needs to know of a decision.
+type decisionResult struct {
 	// timestamp is above that of every vote that the decision counted.
 	timestamp   uint64
 	isCommitted bool
@@ -83,18 +83,18 @@ type ruling struct {
 	outcome []byte
 }
 
-func (g *ruling) append(buffer []byte, includesOutcome bool) []byte {
-	buffer = codec.AppendFlags(codec.AppendUint(buffer, g.timestamp), g.isCommitted)
+func (d *decisionResult) append(buffer []byte, includesOutcome bool) []byte {
+	buffer = codec.AppendFlags(codec.AppendUint(buffer, d.timestamp), d.isCommitted)
 	if !includesOutcome {
 		return codec.AppendBytes(buffer, "")
 	}
-	return codec.AppendBytes(buffer, g.outcome)
+	return codec.AppendBytes(buffer, d.outcome)
 }
 
-func (g *ruling) read(r *codec.Reader) {
-	g.timestamp = r.ReadUint()
-	r.ReadFlags(&g.isCommitted)
-	g.outcome = r.ReadBytes()
+func (d *decisionResult) read(r *codec.Reader) {
+	d.timestamp = r.ReadUint()
+	r.ReadFlags(&d.isCommitted)
+	d.outcome = r.ReadBytes()
 }
 
 // beginMessage starts a message in the scratch buffer.

@@ -42,7 +42,7 @@ func (l *leader) newPart(id attemptID, share []byte) (p *part, isPinned bool, er
 
 func (l *leader) handlePrepare(from wire.Address, id attemptID, r *codec.Reader) {
 	coordinatorClock, share := r.ReadUint(), r.ReadRest()
-	l.noteLeader(from, id.getTerm())
+	l.recordLeader(from, id.getTerm())
 	if p := l.findPart(id); p != nil {
 		p.coordinator = from
 		p.repeatVote()
@@ -160,28 +160,28 @@ func (l *leader) restorePart(slot recordSlot, body []byte) {
 	if err != nil {
 		r.Fail()
 	}
-	mustFinish(&r, "prepare", id)
+	mustFinishRecord(&r, "prepare", id)
 	p.voteTimestamp, p.locks.Failure = voteTimestamp, failure
 	p.slot, p.queryTime = slot, l.now-resendInterval
 	l.locks.Restore(&p.locks)
 }
 
 func (l *leader) handleDecision(from wire.Address, id attemptID, r *codec.Reader) {
-	var ruling ruling
-	if ruling.read(r); r.Finish() != nil {
+	var result decisionResult
+	if result.read(r); r.Finish() != nil {
 		return
 	}
 	switch p := l.findPart(id); {
 	case p == nil:
-	case !p.locks.IsHolding() || p.voteTimestamp > ruling.timestamp:
+	case !p.locks.IsHolding() || p.voteTimestamp > result.timestamp:
 		// This is a late copy of the prepare. Applying the decision raised the clock to its
 		// timestamp, so only a vote that the decision did not count can be above that.
 		p.abort()
 	default:
 		// The coordinator has received this shard's vote.
-		l.noteReply(from)
+		l.recordReply(from)
 		l.forgetRecord(p.slot)
-		l.finishHolder(&p.locks, &ruling, false)
+		l.finishHolder(&p.locks, &result, false)
 		p.remove()
 	}
 	// Even for an unknown attempt the acknowledgement waits for a batch: this leader may have been

@@ -85,33 +85,33 @@ func getSilenceRefusal(silence time.Duration) kv.RefusalReason {
 	}
 }
 
-func (e *Engine) noteLoss(p *peer) { p.lossTime, e.hasPeerChanged = e.now, true }
+func (e *Engine) recordLoss(p *peer) { p.lossTime, e.hasPeerChanged = e.now, true }
 
 // isResendDue reports whether a message sent at sendTime should be repeated.
 func (p *peer) isResendDue(now, sendTime time.Duration) bool {
 	return !p.isProbed && (now-sendTime >= resendInterval+2*p.roundTrip || p.lossTime >= sendTime && now > sendTime)
 }
 
-// noteLeader records that leader leads its shard in term.
-func (e *Engine) noteLeader(leader wire.Address, term uint64) {
+// recordLeader records that leader leads its shard in term.
+func (e *Engine) recordLeader(leader wire.Address, term uint64) {
 	p := &e.peers[leader.GetShard()]
 	if term < p.term || term == p.term && leader == p.leader {
 		return
 	}
 	if p.term != 0 || leader != p.leader {
-		e.noteLoss(p)
+		e.recordLoss(p)
 	}
 	p.leader, p.term = leader, term
 }
 
-// noteReply records an answer from a serving leader.
-func (e *Engine) noteReply(from wire.Address) {
+// recordReply records an answer from a serving leader.
+func (e *Engine) recordReply(from wire.Address) {
 	p := &e.peers[from.GetShard()]
 	if from != p.leader {
 		return
 	}
 	if p.refusal != kv.RefusalNone {
-		e.noteLoss(p)
+		e.recordLoss(p)
 	}
 	// A retransmission may have been postponed by the probe.
 	e.hasPeerChanged = e.hasPeerChanged || p.isProbed && p.lossTime+resendInterval > e.now
@@ -133,16 +133,16 @@ func (e *Engine) handlePong(from wire.Address, r *codec.Reader) {
 	}
 	p := &e.peers[from.GetShard()]
 	if leaderReplica != wire.NoLeader {
-		e.noteLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
+		e.recordLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
 	}
 	if isServing && pingTime > 0 {
 		p.roundTrip = min(max(e.now-pingTime, 0), maxRoundTrip)
 	}
 	if isServing {
-		e.noteReply(from)
+		e.recordReply(from)
 	} else if from == p.leader {
 		// The replica has discarded what was sent to it.
-		e.noteLoss(p)
+		e.recordLoss(p)
 	}
 }
 

@@ -161,15 +161,15 @@ func (f *fetch) cancel(reason kv.RefusalReason) {
 	f.remove()
 }
 
-// visitBackward calls visit on each fetch. visit may remove the fetch that it is given.
-func visitBackward(fetches []*fetch, visit func(*fetch)) {
+// visitFetchesInReverse calls visit on each fetch. visit may remove the fetch that it is given.
+func visitFetchesInReverse(fetches []*fetch, visit func(*fetch)) {
 	for _, f := range slices.Backward(fetches) {
 		visit(f)
 	}
 }
 
 func (l *leader) releaseAdvisoryLocks(owner wire.Owner) {
-	visitBackward(l.ownerFetches[owner], func(f *fetch) {
+	visitFetchesInReverse(l.ownerFetches[owner], func(f *fetch) {
 		if f.locks.IsHolding() {
 			f.remove()
 		}
@@ -177,11 +177,11 @@ func (l *leader) releaseAdvisoryLocks(owner wire.Owner) {
 }
 
 func (l *leader) cancelOwnerFetches(owner wire.Owner) {
-	visitBackward(l.ownerFetches[owner], func(f *fetch) { f.cancel(kv.RefusalConflict) })
+	visitFetchesInReverse(l.ownerFetches[owner], func(f *fetch) { f.cancel(kv.RefusalConflict) })
 }
 
 func (l *leader) cancelFetches(isSelected func(*fetch) bool) {
-	visitBackward(l.fetches, func(f *fetch) {
+	visitFetchesInReverse(l.fetches, func(f *fetch) {
 		if isSelected(f) {
 			f.cancel(kv.RefusalUnavailable)
 		}
@@ -190,7 +190,7 @@ func (l *leader) cancelFetches(isSelected func(*fetch) bool) {
 
 func (l *leader) sweepFetches() {
 	var silentClients []wire.Address
-	visitBackward(l.fetches, func(f *fetch) {
+	visitFetchesInReverse(l.fetches, func(f *fetch) {
 		if l.now < f.deadline {
 			return
 		}

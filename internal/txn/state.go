@@ -107,7 +107,7 @@ func decodeReplicatedState(metadata []byte) (state replicatedState, err error) {
 	return state, err
 }
 
-func mustFinish(r *codec.Reader, recordName string, id attemptID) {
+func mustFinishRecord(r *codec.Reader, recordName string, id attemptID) {
 	if err := r.Finish(); err != nil {
 		panic(recordName + " record of attempt " + id.String() + ": " + err.Error())
 	}

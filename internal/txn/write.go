@@ -33,13 +33,13 @@ func (l *leader) writeRow(entry *lock.Entry, row kv.Row, timestamp uint64) {
 }
 
 // finishHolder applies a decision to the locks that an attempt holds on this shard.
-func (l *leader) finishHolder(request *lock.Request, ruling *ruling, isOwnDecision bool) {
-	l.advanceClock(ruling.timestamp)
+func (l *leader) finishHolder(request *lock.Request, result *decisionResult, isOwnDecision bool) {
+	l.advanceClock(result.timestamp)
 	if request.OutcomeKey != "" {
-		l.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: ruling.outcome}, ruling.timestamp)
+		l.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: result.outcome}, result.timestamp)
 	}
-	if ruling.isCommitted {
-		l.commitLocally(request, ruling.timestamp, isOwnDecision)
+	if result.isCommitted {
+		l.commitLocally(request, result.timestamp, isOwnDecision)
 	} else {
 		l.locks.Release(request)
 	}

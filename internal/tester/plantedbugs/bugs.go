@@ -92,7 +92,7 @@ var bugs = []bug{
 	},
 	{
 		name: "apply-repeated-prepare", promise: 4, path: "internal/txn/participant.go",
-		original:    " || p.voteTimestamp > ruling.timestamp",
+		original:    " || p.voteTimestamp > result.timestamp",
 		replacement: "",
 	},
 	{
@@ -105,7 +105,7 @@ var bugs = []bug{
 	{
 		name: "record-only-commits", promise: 3, path: "internal/txn/write.go",
 		original:    `if request.OutcomeKey != "" {`,
-		replacement: `if request.OutcomeKey != "" && ruling.isCommitted {`,
+		replacement: `if request.OutcomeKey != "" && result.isCommitted {`,
 	},
 	{
 		name: "ignore-recorded-outcome", promise: 4, path: "internal/lock/evaluate.go",
