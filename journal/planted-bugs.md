@@ -11,7 +11,7 @@ the shipped binary.
 | Patch files | Not built: they break when any nearby line changes. |
 | One text replacement each, through `go build -overlay` | Chosen. |
 
-The cost is that edits break anchors: one refactoring of the lock table broke 7 of 39. A unit test names
+The cost is that edits break anchors: one refactoring of the lock table changed 7 lines of the list. A unit test names
 them in 30 ms. Only a verdict counts as a detection. A build error, a timeout or an inconclusive run does
 not, and a control without a bug must pass.
 
