@@ -61,14 +61,22 @@ dedicated JSON parser for `Commit`, which could save at most that 17%.
 | gRPC | 6; 12; 12 | 503, 426, 412 us | 39,734; 38,773; 36,735 |
 | HTTP/JSON | 144 | 4,636 us | 2,527 |
 | gRPC | 144 | 3,321 us | 5,465 |
+| HTTP/JSON, at most 4,096 calls in flight | 12 | 524 us | 39,916, with all committed and a p99 of 369 ms |
+| HTTP/JSON, the same | 144 | 882 us | 28,823 |
+| gRPC, the same | 144 | 842 us | 28,502 |
+| HTTP/JSON, the same, 20,000 offered | 144 | 1,249 us | 17,878 |
 
-At 410 to 590 us, 40,000 a second need 17 to 24 cores. The runs got 14 to 20, and so queued.
+At 410 to 590 us, 40,000 a second need 17 to 24 cores. The runs got 14 to 21, and most of them queued.
 
-With all 144 nodes receiving calls, the starved cluster collapsed. Each node then has its own connection to each leader,
-nothing is batched, and shards became `unavailable`, probably because the goroutines of the calls delay the event loop of
-the same process. The generator made it worse with up to 1,000 connections to each node; it now has 4,096 in all. The
-HTTP/JSON run ended with 300,674 unknown outcomes and the verdict `fail`; its output was filtered, so the violated
-promise is not recorded. Until that case is measured again, send API traffic to a few followers.
+With all 144 nodes receiving calls, each has its own connection to each leader and nothing is batched. With up to 1,000
+calls in flight for each node, the starved cluster collapsed: shards became `unavailable`, probably because the
+goroutines of the calls delay the event loop of the same process. That HTTP/JSON run ended with 300,674 unknown outcomes
+and the verdict `fail`. Its output was filtered, so the violated promise is not recorded. It may be the 10 s limit on
+resolution, since the generator was 49 s behind, but two smaller runs did not reproduce it: one passed, and one was
+interrupted at its timeout.
+
+With 4,096 calls in flight in all, the same runs pass, at about 1.7 times the cost of 12 receiving nodes. That limit is
+in the generator. A node still admits 8,192 calls, so the collapse remains possible: send API traffic to a few followers.
 
 ## TLS
 
