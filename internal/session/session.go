@@ -145,9 +145,6 @@ func (s *Session) Advance() (next time.Duration) {
 	return min(s.exchanges.sweepTime, s.routesDueTime)
 }
 
-// GetPendingCount returns the number of unfinished requests.
-func (s *Session) GetPendingCount() int { return s.exchanges.getCount() }
-
 // Close ends every unfinished call as refused or unknown. Later calls are refused.
 func (s *Session) Close() {
 	s.isClosed = true
