@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"time"
 
@@ -68,6 +69,13 @@ func addLayoutFlags(command *cobra.Command, layout *clusterfile.Layout) {
 	flags.IntVar(&layout.BasePort, "base-port", clusterfile.DefaultBasePort, "first port on each host; a node uses two")
 	flags.BoolVar(&layout.ForceTLS, "tls", false, "use TLS and tokens even if all hosts are loopback")
 	flags.StringToStringVar(&layout.Tuning, "tune", nil, "tuning switch as name=value")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		// A Layout would take 0 for the default, where a user expects any free port.
+		if layout.BasePort < 1 || layout.BasePort > math.MaxUint16 {
+			return fmt.Errorf("--base-port is %d, expected 1 to %d", layout.BasePort, math.MaxUint16)
+		}
+		return nil
+	}
 }
 
 func printCreatedCluster(output io.Writer, config *clusterfile.Config, directory string) {
