@@ -25,7 +25,7 @@ const (
 
 var modeNames = []string{"delta", "read_then_delta", "read_modify_write"}
 
-// String returns the name that ParseMode accepts.
+// String returns the name that UnmarshalText accepts.
 func (m Mode) String() string {
 	if int(m) >= len(modeNames) {
 		return fmt.Sprintf("invalid(%d)", m)
@@ -33,13 +33,14 @@ func (m Mode) String() string {
 	return modeNames[m]
 }
 
-// ParseMode returns the mode with the given name.
-func ParseMode(name string) (Mode, error) {
-	index := slices.Index(modeNames, name)
+// UnmarshalText selects the mode with the given name, as from a flag or a configuration file.
+func (m *Mode) UnmarshalText(name []byte) error {
+	index := slices.Index(modeNames, string(name))
 	if index < 0 {
-		return 0, fmt.Errorf("mode is %q, expected one of %s", name, strings.Join(modeNames, ", "))
+		return fmt.Errorf("mode is %q, expected one of %s", name, strings.Join(modeNames, ", "))
 	}
-	return Mode(index), nil
+	*m = Mode(index)
+	return nil
 }
 
 func isStockOperation(operation kv.Operation) bool {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -12,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/puckett-rail/puckett/internal/fileutil"
+	"github.com/puckett-rail/puckett/internal/strictyaml"
 )
 
 const formatVersion = 1
@@ -79,16 +79,9 @@ func (c *Config) Reload() *Config {
 }
 
 func parseConfig(path string, content []byte) (*Config, error) {
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
 	var parsed document
-	if err := decoder.Decode(&parsed); errors.Is(err, io.EOF) {
-		return nil, errors.New("the file is empty")
-	} else if err != nil {
+	if err := strictyaml.Decode(content, &parsed); err != nil {
 		return nil, err
-	}
-	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
-		return nil, errors.New("the file has more than one YAML document")
 	}
 	config, err := buildConfig(path, &parsed)
 	if err == nil {

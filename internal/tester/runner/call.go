@@ -113,10 +113,7 @@ func planInteraction(request *workload.Request, operations []kv.Operation) (keys
 		}
 		return keys, func(rows []kv.Row) []kv.Operation { return workload.BuildListAppends(steps, rows) }
 	}
-	mode := rail.ModeReadThenDelta
-	if request.Stream.Mode == workload.ModeReadModifyWrite {
-		mode = rail.ModeReadModifyWrite
-	}
+	mode := request.Stream.Mode
 	return rail.AppendReadKeys(nil, operations, mode), func(rows []kv.Row) []kv.Operation { return rail.ApplyMode(operations, mode, rows) }
 }
 

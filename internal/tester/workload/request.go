@@ -37,7 +37,7 @@ type ListStep struct{ Key, Element string }
 
 // IsInteractive reports whether the request reads inside its transaction.
 func (r *Request) IsInteractive() bool {
-	return r.Stream.Kind == KindListAppend || r.Stream.Mode != ModeDelta
+	return r.Stream.Kind == KindListAppend || r.Stream.Mode != rail.ModeDelta
 }
 
 // GetInflow returns the seats and money that enter the store if the request commits.

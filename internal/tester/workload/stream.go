@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v4"
+
+	"github.com/puckett-rail/puckett/rail"
 )
 
 // StreamKind selects the requests of a stream.
@@ -31,19 +33,6 @@ func (k StreamKind) hasLegs() bool { return k == KindPurchase || k == KindRestoc
 // hasMode reports whether Stream.Mode applies to this kind.
 func (k StreamKind) hasMode() bool { return k == KindPurchase || k == KindTransfer || k == KindRestock }
 
-// Mode selects how a purchase, transfer or restock changes its counters.
-type Mode string
-
-// The modes.
-const (
-	// ModeDelta sends one request of guarded additions.
-	ModeDelta Mode = "delta"
-	// ModeReadThenDelta reads the contended rows in the transaction, then adds.
-	ModeReadThenDelta Mode = "read_then_delta"
-	// ModeReadModifyWrite reads stock rows and wallets, and puts their new values.
-	ModeReadModifyWrite Mode = "read_modify_write"
-)
-
 // The supported values of Stream.ShardCount, besides 0.
 const (
 	singleShardSpan = 1
@@ -62,8 +51,8 @@ type Stream struct {
 	// Rate is the mean number of Poisson arrivals per second.
 	Rate float64 `yaml:"rate"`
 	// Count is the number of arrivals, distributed uniformly over Duration.
-	Count int64 `yaml:"count"`
-	Mode  Mode  `yaml:"mode"`
+	Count int64     `yaml:"count"`
+	Mode  rail.Mode `yaml:"mode"`
 
 	HotFraction float64 `yaml:"hot_fraction"`
 	HotZipf     float64 `yaml:"hot_zipf"`
@@ -93,7 +82,7 @@ type HotWallets struct {
 // UnmarshalYAML decodes a stream over its defaults.
 func (s *Stream) UnmarshalYAML(node *yaml.Node) error {
 	type stream Stream
-	*s = Stream{Mode: ModeDelta, HotZipf: 1, Amount: Range{Min: 500, Max: 20_000}, ListCount: 100}
+	*s = Stream{HotZipf: 1, Amount: Range{Min: 500, Max: 20_000}, ListCount: 100}
 	if err := node.Load((*stream)(s), yaml.WithKnownFields()); err != nil {
 		return err
 	}
@@ -108,8 +97,8 @@ func (s *Stream) UnmarshalYAML(node *yaml.Node) error {
 	if s.Seats == nil {
 		s.Seats = Weights{1: 0.7, 2: 0.2, 4: 0.1}
 	}
-	if !s.Kind.hasMode() && (s.Mode == ModeReadThenDelta || s.Mode == ModeReadModifyWrite) {
-		s.Mode = ModeDelta
+	if !s.Kind.hasMode() {
+		s.Mode = rail.ModeDelta
 	}
 	return nil
 }

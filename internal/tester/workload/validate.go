@@ -119,7 +119,6 @@ func (s *Stream) validate(dataset *Dataset) error {
 	return cmp.Or(
 		checkChoice("kind", s.Kind, KindPurchase, KindRefund, KindTopUp, KindTransfer, KindRestock,
 			KindAvailability, KindStrictRead, KindListAppend),
-		checkChoice("mode", s.Mode, ModeDelta, ModeReadThenDelta, ModeReadModifyWrite),
 		s.validateArrivals(),
 		checkRange("hot_fraction", s.HotFraction, 0, 1),
 		checkRange("hot_zipf", s.HotZipf, 0, maxZipfExponent),

@@ -10,7 +10,7 @@ import (
 	"math"
 	"time"
 
-	"go.yaml.in/yaml/v4"
+	"github.com/puckett-rail/puckett/internal/strictyaml"
 )
 
 // Workload is the content of a workload file.
@@ -72,7 +72,7 @@ func Parse(text []byte) (*Workload, error) {
 		},
 		Clients: Clients{Timeout: 5 * time.Second, DuplicateDelay: time.Second},
 	}
-	if err := yaml.Load(text, workload, yaml.WithKnownFields()); err != nil {
+	if err := strictyaml.Decode(text, workload); err != nil {
 		return nil, err
 	}
 	// A small dataset need not restate the hot set: it is at most the whole dataset.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/rail"
 	"github.com/puckett-rail/puckett/workloads"
 )
 
@@ -51,7 +52,7 @@ streams:
   - {name: a, kind: purchase, duration: 1s, rate: 5}
   - {name: b, kind: purchase, count: 5, hot_zipf: 0, legs: {2: 1}}`)
 	expected := Stream{
-		Name: "a", Kind: KindPurchase, Duration: time.Second, Rate: 5, Mode: ModeDelta, HotZipf: 1, ListCount: 100,
+		Name: "a", Kind: KindPurchase, Duration: time.Second, Rate: 5, Mode: rail.ModeDelta, HotZipf: 1, ListCount: 100,
 		Legs: Weights{1: 0.6, 2: 0.3, 3: 0.1}, Seats: Weights{1: 0.7, 2: 0.2, 4: 0.1}, Amount: Range{Min: 500, Max: 20_000},
 	}
 	if !reflect.DeepEqual(parsed.Streams[0], expected) {
@@ -76,13 +77,18 @@ func TestInvalidWorkloadsNameTheirFields(t *testing.T) {
 		{withPurchases("hot_wallets: {cont: 1}"), "cont|3"},
 		{withPurchases("start: 5"), "3|time.Duration"},
 		{withFault("kind: kill, target: all, ofset: 1s"), "ofset|5"},
+		{"", "the file is empty"},
+		{"# a comment\n", "the file is empty"},
+		{header + "---\n" + header, "more than one YAML document"},
+		{header + header, "name|already defined"},
 		{"streams: []", "name is required"},
 		{header, "number of streams"},
 		{withStream("kind: buy, rate: 1"), `kind is "buy"`},
 		{withStream("kind: purchase"), "rate|count"},
 		{withPurchases("count: 3"), "rate|count"},
 		{withStream("kind: purchase, rate: .nan"), "rate is NaN"},
-		{withPurchases("mode: fast"), `mode is "fast"`},
+		{withPurchases("mode: fast"), `mode is "fast"|line 3`},
+		{withPurchases("mode: 7"), `mode is "7"`},
 		{withPurchases("hot_fraction: 1.5"), "hot_fraction is 1.5"},
 		{withPurchases("hot_fraction: 1, hot_row_limit: 2"), "legs|hot_row_limit is 2"},
 		{withPurchases("hot_fraction: 1, same_train: true, legs: {11: 1}"), "legs|hot_rows_per_train is 10"},
