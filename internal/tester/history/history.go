@@ -42,6 +42,9 @@ type Config struct {
 	GetAssets func(key string, row kv.Row) Assets
 }
 
+// ExternalFaultKind is the Fault.Kind of a period in which faults may have come from outside the run.
+const ExternalFaultKind = "external"
+
 // Fault is one injected fault.
 type Fault struct {
 	Kind string `json:"kind"`

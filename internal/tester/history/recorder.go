@@ -1,9 +1,11 @@
 package history
 
 import (
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -174,6 +176,18 @@ func (r *Recorder) RecordBackupRow(timestamp uint64, key string, row kv.Row) {
 // RecordBackupOutcome records an outcome row of the backup at timestamp.
 func (r *Recorder) RecordBackupOutcome(timestamp uint64, transactionID string, outcome *kv.Outcome) {
 	r.store(appendAnswer(codec.AppendUint(r.begin(KindBackupOutcome), timestamp), transactionID, outcome, false))
+}
+
+// RecordStoredBackupRow decodes a row or an outcome row of the backup at timestamp, and records it.
+func (r *Recorder) RecordStoredBackupRow(timestamp uint64, stored wire.StoredRow) error {
+	if transactionID, isOutcome := strings.CutPrefix(stored.Key, keyspace.OutcomePrefix); isOutcome {
+		outcome, err := wire.DecodeOutcome(stored.Value)
+		r.RecordBackupOutcome(timestamp, transactionID, &outcome)
+		return err
+	}
+	row, err := wire.DecodeRow(stored.Value)
+	r.RecordBackupRow(timestamp, stored.Key, row)
+	return err
 }
 
 func (r *Recorder) begin(kind Kind) []byte { return append(r.buffer[:0], byte(kind)) }

@@ -106,7 +106,7 @@ func (r *Report) SetCheckResult(recorded *history.History, result *checker.Resul
 	r.MaxResolveAfterHealMS = ToMilliseconds(result.MaxResolveAfterHeal)
 	r.FaultsInjected = 0
 	for _, fault := range r.Faults {
-		if fault.Error == "" {
+		if fault.Error == "" && fault.Kind != history.ExternalFaultKind {
 			r.FaultsInjected++
 		}
 	}

@@ -81,16 +81,10 @@ func (r *run) recordBackup(directory string, invoked time.Duration) error {
 		recorder := r.history.NewRecorder()
 		group.Go(func() error {
 			return opened.VisitShard(shard, func(stored wire.StoredRow) error {
-				if transactionID, isOutcome := strings.CutPrefix(stored.Key, keyspace.OutcomePrefix); isOutcome {
-					outcome, err := wire.DecodeOutcome(stored.Value)
-					recorder.RecordBackupOutcome(timestamp, transactionID, &outcome)
-					return err
+				if !strings.HasPrefix(stored.Key, keyspace.OutcomePrefix) && !isRecorded(stored.Key) {
+					return nil
 				}
-				row, err := wire.DecodeRow(stored.Value)
-				if isRecorded(stored.Key) {
-					recorder.RecordBackupRow(timestamp, stored.Key, row)
-				}
-				return err
+				return recorder.RecordStoredBackupRow(timestamp, stored)
 			})
 		})
 	}

@@ -157,9 +157,6 @@ func (r *run) checkHistory(runErr error) {
 	}
 	r.report.SetCheckResult(r.history, result, time.Since(start))
 	r.report.HotWriteFraction = computeHotWriteFraction(r.history, &r.plan.Dataset)
-	if r.HasExternalFaults && r.Generator.Index == 0 {
-		r.report.FaultsInjected--
-	}
 	if r.Generator.Count > 1 {
 		r.report.MarkInconclusive(fmt.Sprintf("this is one of %d generators: pass all their histories to `puckett check`", r.Generator.Count))
 	}

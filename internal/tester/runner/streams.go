@@ -32,8 +32,6 @@ const (
 	// resolutionTimeout is the time after the last fault and request for which unknown outcomes are
 	// still resolved. It is well above the promised limit, so that a late resolution is measured.
 	resolutionTimeout = 30 * time.Second
-	// externalFaultKind is the history.Fault.Kind that stands for Options.HasExternalFaults.
-	externalFaultKind = "external"
 )
 
 // committer sends one-request transactions. It copies its arguments before it returns.
@@ -150,7 +148,7 @@ func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) e
 		}
 		shared.answered.Wait()
 		if r.HasExternalFaults && r.Generator.Index == 0 {
-			r.history.AddFault(history.Fault{Kind: externalFaultKind, Target: "unknown", End: r.clock.getElapsed()})
+			r.history.AddFault(history.Fault{Kind: history.ExternalFaultKind, Target: "unknown", End: r.clock.getElapsed()})
 		}
 		abandonTimer.Reset(r.plan.Clients.DuplicateDelay + r.plan.Clients.Timeout + resolutionTimeout)
 		return nil

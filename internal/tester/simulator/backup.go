@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
 	"github.com/puckett-rail/puckett/internal/session"
@@ -75,20 +74,8 @@ func (b *backupCall) recordRows() {
 	}
 	s.history.AddBackup(history.Backup{Timestamp: b.timestamp, Invoked: b.call.interval.Invoked})
 	for _, stored := range b.rows {
-		if err := b.recordRow(stored); err != nil {
+		if err := s.recorder.RecordStoredBackupRow(b.timestamp, stored); err != nil {
 			s.Fail(fmt.Errorf("decode backup row %q: %w", stored.Key, err))
 		}
 	}
-}
-
-func (b *backupCall) recordRow(stored wire.StoredRow) error {
-	recorder := b.client.scenario.recorder
-	if transactionID, isOutcome := strings.CutPrefix(stored.Key, keyspace.OutcomePrefix); isOutcome {
-		outcome, err := wire.DecodeOutcome(stored.Value)
-		recorder.RecordBackupOutcome(b.timestamp, transactionID, &outcome)
-		return err
-	}
-	row, err := wire.DecodeRow(stored.Value)
-	recorder.RecordBackupRow(b.timestamp, stored.Key, row)
-	return err
 }
