@@ -132,8 +132,8 @@ func (c *nodeController) reconcile(ctx context.Context) error {
 	return c.sendFaults(ctx)
 }
 
-// stopProcess kills the node. Under fault injection a node holds unsynced writes in memory, so a
-// power loss needs no help from a node that is already paused or stopped.
+// stopProcess kills the node. Only a running node can discard its unsynced writes, so a power loss
+// leaves them on a node that is already paused or stopped, and only removes its restart marker.
 func (c *nodeController) stopProcess(ctx context.Context) error {
 	isPowerLoss := c.hasKind(workload.FaultPowerLoss)
 	if isPowerLoss && c.isRunning() {
