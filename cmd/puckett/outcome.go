@@ -28,7 +28,7 @@ func newOutcomeCommand() *cobra.Command {
 				return err
 			}
 			if outcome.Status == kv.StatusRefused || outcome.Status == kv.StatusUnknown {
-				return fmt.Errorf("the query got no answer, which says nothing about the transaction: %s", describeRefusal(outcome.Refusal))
+				return fmt.Errorf("the query received no answer, which says nothing about the transaction: %s", describeRefusal(outcome.Refusal))
 			}
 			return nil
 		})

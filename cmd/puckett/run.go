@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/runner"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/workloads"
@@ -158,10 +157,7 @@ func runWorkload(command *cobra.Command, specification *workload.Workload, optio
 	if err := outputs.saveFiles(command, result); err != nil {
 		return err
 	}
-	if verdict := result.Report.Verdict; verdict != checker.VerdictPass {
-		return fmt.Errorf("the verdict is %s", verdict)
-	}
-	return nil
+	return result.Report.Err()
 }
 
 // checkDirectories finds a mistyped output path before the run instead of after it.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -76,11 +77,11 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 	totals, failures := simulator.RunSeeds(command.Context(), batch)
 	_ = bar.Finish()
 
-	summary := ""
+	var summary strings.Builder
 	for _, failure := range failures {
-		summary += fmt.Sprintf("seed %d failed: %v\nrepeat with: puckett simulate --seed %d --trace\n\n", failure.Seed, failure.Err, failure.Seed)
+		fmt.Fprintf(&summary, "seed %d failed: %v\nrepeat with: puckett simulate --seed %d --trace\n\n", failure.Seed, failure.Err, failure.Seed)
 	}
-	summary += fmt.Sprintf("%d runs from seed %d in %v: %d calls, %d faults, %d events, %v of simulated time\n",
+	fmt.Fprintf(&summary, "%d runs from seed %d in %v: %d calls, %d faults, %d events, %v of simulated time\n",
 		totals.RunCount, batch.FirstSeed, time.Since(startTime).Round(100*time.Millisecond),
 		totals.CallCount, totals.FaultCount, totals.EventCount, totals.SimulatedTime.Round(time.Second))
 	verdict, err := "pass", error(nil)
@@ -89,7 +90,7 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 	} else if uint64(totals.RunCount) < batch.RunCount {
 		verdict, err = "inconclusive", fmt.Errorf("interrupted after %d of %d simulation runs", totals.RunCount, batch.RunCount)
 	}
-	if _, writeErr := fmt.Fprintf(command.OutOrStdout(), "%sverdict: %s\n", summary, verdict); writeErr != nil {
+	if _, writeErr := fmt.Fprintf(command.OutOrStdout(), "%sverdict: %s\n", &summary, verdict); writeErr != nil {
 		return fmt.Errorf("write summary: %w", writeErr)
 	}
 	return err

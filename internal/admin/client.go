@@ -27,12 +27,12 @@ var _ Node = Client{}
 
 // GetStatus implements Node.
 func (c Client) GetStatus(ctx context.Context) (Status, error) {
-	return query[Status](ctx, c, http.MethodGet, StatusPath)
+	return queryJSON[Status](ctx, c, http.MethodGet, StatusPath)
 }
 
 // GetDigest implements Node.
 func (c Client) GetDigest(ctx context.Context) (Digest, error) {
-	return query[Digest](ctx, c, http.MethodGet, digestPath)
+	return queryJSON[Digest](ctx, c, http.MethodGet, digestPath)
 }
 
 // ForceRejoin implements Node.
@@ -59,7 +59,7 @@ func (c Client) ResetConnections(ctx context.Context) error {
 
 // CutPower implements Node.
 func (c Client) CutPower(ctx context.Context) (diskfault.PowerLoss, error) {
-	return query[diskfault.PowerLoss](ctx, c, http.MethodPost, powerLossPath)
+	return queryJSON[diskfault.PowerLoss](ctx, c, http.MethodPost, powerLossPath)
 }
 
 // GetCPUProfile records the node's CPU profile for the given time, and returns it in pprof format.
@@ -67,7 +67,7 @@ func (c Client) GetCPUProfile(ctx context.Context, seconds int) ([]byte, error) 
 	return c.send(ctx, http.MethodGet, fmt.Sprintf("%sprofile?seconds=%d", profilePath, seconds), nil)
 }
 
-func query[T any](ctx context.Context, c Client, method, path string) (T, error) {
+func queryJSON[T any](ctx context.Context, c Client, method, path string) (T, error) {
 	var result T
 	body, err := c.send(ctx, method, path, nil)
 	if err != nil {

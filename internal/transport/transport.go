@@ -193,14 +193,6 @@ func (t *Transport) GetRole(client wire.Address) wire.Role {
 	return wire.RoleNone
 }
 
-// GetQueuedBytes returns the number of bytes for to that the kernel has not accepted yet.
-func (t *Transport) GetQueuedBytes(to wire.Address) int {
-	if l := t.getLink(to); l != nil {
-		return len(l.pending.data) + l.peer.getQueuedBytes()
-	}
-	return 0
-}
-
 // Close closes the listener and all connections, and waits for the transport's goroutines. It
 // discards unflushed messages. Further calls do nothing.
 func (t *Transport) Close() {

@@ -29,7 +29,7 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 				t.Errorf("message %d has %d bytes from %v, expected %d bytes from 0.0", index, len(message.payload), message.from, len(payloads[index]))
 			}
 		}
-		if queuedBytes := c.nodes[0].GetQueuedBytes(1); queuedBytes != 0 {
+		if queuedBytes := countQueuedBytes(c.nodes[0], 1); queuedBytes != 0 {
 			t.Errorf("%d bytes queued after delivery, expected 0", queuedBytes)
 		}
 	})
@@ -90,8 +90,8 @@ func TestRestartedNodeIsReconnected(t *testing.T) {
 		sender.disconnects = nil
 		sender.Send(1, makeMessage(wire.FirstGroupKind, 1))
 		c.waitForDisconnect(sender, 1)
-		if sender.GetQueuedBytes(1) != 0 || sender.GetRefusal(1) != nil {
-			t.Errorf("after a failed dial: %d bytes queued and refusal %v, expected none", sender.GetQueuedBytes(1), sender.GetRefusal(1))
+		if countQueuedBytes(sender, 1) != 0 || sender.GetRefusal(1) != nil {
+			t.Errorf("after a failed dial: %d bytes queued and refusal %v, expected none", countQueuedBytes(sender, 1), sender.GetRefusal(1))
 		}
 
 		restarted := c.startNode(1, openListener(t, c.config.NodeAddresses[1]))
@@ -171,7 +171,7 @@ func TestPausedPeerHasBoundedQueue(t *testing.T) {
 			for range 2 * maxQueuedBytes / len(payload) {
 				sender.Send(to, payload)
 				sender.Flush()
-				if queuedBytes := sender.GetQueuedBytes(to); queuedBytes > maxQueuedBytes+2*len(payload) {
+				if queuedBytes := countQueuedBytes(sender, to); queuedBytes > maxQueuedBytes+2*len(payload) {
 					t.Fatalf("%d bytes queued for %v, expected about %d at most", queuedBytes, to, maxQueuedBytes)
 				}
 			}
@@ -254,4 +254,12 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 			t.Errorf("%s: New succeeded, expected an error", name)
 		}
 	}
+}
+
+// countQueuedBytes returns the number of bytes for to that the kernel has not accepted yet.
+func countQueuedBytes(sender *testMember, to wire.Address) int {
+	if l := sender.getLink(to); l != nil {
+		return len(l.pending.data) + l.peer.getQueuedBytes()
+	}
+	return 0
 }

@@ -187,17 +187,17 @@ func (o *searchOperation) applyItem(item searchItem, row *history.Row) bool {
 // reportSearch names the operation at which the search stopped: the first to complete among those
 // that no state allowed, unless the search never got that far.
 func (w *worker) reportSearch(s *search) {
-	culprit := s.latestFailure
+	blockedOperation := s.latestFailure
 	for _, operation := range s.operations {
-		if culprit == nil || !operation.hasSucceeded && operation.getInterval().Completed < culprit.getInterval().Completed {
-			culprit = operation
+		if blockedOperation == nil || !operation.hasSucceeded && operation.getInterval().Completed < blockedOperation.getInterval().Completed {
+			blockedOperation = operation
 		}
 	}
-	summary := fmt.Sprintf("no strictly serializable order exists for the %d operations connected to key %q", len(s.operations), culprit.items[0].key)
-	w.report(PropertyHintFreeOrder, culprit.getInterval(), summary, func() []string {
-		if culprit.finalRow != nil {
-			return []string{"the search stops at the final row: " + describeRow(*culprit.finalRow)}
+	summary := fmt.Sprintf("no strictly serializable order exists for the %d operations connected to key %q", len(s.operations), blockedOperation.items[0].key)
+	w.report(PropertyHintFreeOrder, blockedOperation.getInterval(), summary, func() []string {
+		if blockedOperation.finalRow != nil {
+			return []string{"the search stops at the final row: " + describeRow(*blockedOperation.finalRow)}
 		}
-		return []string{"the search stops at: " + describeCall(culprit.step.Record)}
+		return []string{"the search stops at: " + describeCall(blockedOperation.step.Record)}
 	})
 }

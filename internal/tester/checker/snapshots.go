@@ -103,12 +103,12 @@ func (w *worker) compareNextSnapshot(events []event) {
 		if found == wrongBackupRow {
 			actual = fmt.Sprintf("row in the backup at timestamp %d: ", timestamp)
 		}
-		return append([]string{"expected row: " + describeRow(r.row), actual + describeRow(observed)}, w.describeSuspects(events, observed)...)
+		return append([]string{"expected row: " + describeRow(r.row), actual + describeRow(observed)}, w.describeCandidateCommits(events, observed)...)
 	})
 }
 
-// describeSuspects lists the commits whose loss or repetition would explain the observed counter.
-func (w *worker) describeSuspects(events []event, observed history.Row) []string {
+// describeCandidateCommits lists the commits whose loss or repetition would explain the observed counter.
+func (w *worker) describeCandidateCommits(events []event, observed history.Row) []string {
 	expected := w.replay.row
 	delta, label := observed.Counter-expected.Counter, "may have been applied twice: "
 	switch {

@@ -15,8 +15,8 @@ const MaxItemCount = 1<<15 - 1
 // createFlag is set in the kind byte of an addition that may create its counter.
 const createFlag = 0x80
 
-// resize returns length elements with unspecified contents, reusing those of elements.
-func resize[T any](elements []T, length int) []T {
+// resizeUncleared returns length elements with unspecified contents, reusing those of elements.
+func resizeUncleared[T any](elements []T, length int) []T {
 	if length <= cap(elements) {
 		return elements[:length]
 	}
@@ -114,7 +114,7 @@ func appendAttempt(buffer []byte, attempt *Attempt, answer *kv.Outcome) []byte {
 func (record *Record) readTransaction(r *codec.Reader) {
 	record.readAnswer(r)
 	record.Assets = readAssets(r)
-	record.Requests = resize(record.Requests, r.ReadCount())
+	record.Requests = resizeUncleared(record.Requests, r.ReadCount())
 	if record.Kind == KindCommit && len(record.Requests) != 1 {
 		r.Fail()
 	}
@@ -122,7 +122,7 @@ func (record *Record) readTransaction(r *codec.Reader) {
 		request := &record.Requests[index]
 		request.Hash = r.ReadUint() ^ record.Outcome.RequestHash
 		request.Reads = readEntries(r, request.Reads, readItemCount(r))
-		request.Operations = resize(request.Operations, readItemCount(r))
+		request.Operations = resizeUncleared(request.Operations, readItemCount(r))
 		for operationIndex := range request.Operations {
 			readOperation(r, &request.Operations[operationIndex])
 		}
@@ -185,7 +185,7 @@ func appendEntry(buffer []byte, key string, row *kv.Row) []byte {
 }
 
 func readEntries(r *codec.Reader, entries []Entry, entryCount int) []Entry {
-	entries = resize(entries, entryCount)
+	entries = resizeUncleared(entries, entryCount)
 	for index := range entries {
 		entries[index].Key = r.ReadString()
 		row := &entries[index].Row
@@ -210,7 +210,7 @@ func appendBounds(buffer []byte, key string, bounds *kv.Bounds) []byte {
 
 func (record *Record) readBounds(r *codec.Reader) {
 	r.ReadFlags(&record.IsIdle)
-	record.Bounds = resize(record.Bounds, readItemCount(r))
+	record.Bounds = resizeUncleared(record.Bounds, readItemCount(r))
 	for index := range record.Bounds {
 		bounds := &record.Bounds[index]
 		bounds.Key = r.ReadString()

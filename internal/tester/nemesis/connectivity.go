@@ -33,7 +33,7 @@ func computeConnectivity(shardCount int, injections []*injection) *connectivity 
 			if faults.Network.DropClientInbound || faults.Network.DropClientOutbound {
 				isCutFromClients[node.address] = true
 			}
-			c.cutLinksOf(node.address, slices.Concat(faults.Network.DropInbound, faults.Network.DropOutbound))
+			c.addCutLinks(node.address, slices.Concat(faults.Network.DropInbound, faults.Network.DropOutbound))
 		}
 	}
 	for node := range wire.Address(nodeCount) {
@@ -49,7 +49,7 @@ func computeConnectivity(shardCount int, injections []*injection) *connectivity 
 	return c
 }
 
-func (c *connectivity) cutLinksOf(node wire.Address, peers []wire.Address) {
+func (c *connectivity) addCutLinks(node wire.Address, peers []wire.Address) {
 	for _, peer := range peers {
 		if c.cutLinks[node] == nil {
 			c.cutLinks[node] = make([]bool, len(c.cutLinks))

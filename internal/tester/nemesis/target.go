@@ -47,13 +47,13 @@ func (n *Nemesis) selectNodes(ctx context.Context, target workload.Target, rando
 	case workload.TargetFollower:
 		leaders := findLeaders(ctx, replicas)
 		isFollower := func(node *nodeController) bool { return node.isRunning() && !slices.Contains(leaders, node) }
-		return drawSample(filter(replicas, isFollower), 1, random)
+		return drawSample(filterElements(replicas, isFollower), 1, random)
 	case workload.TargetZone:
-		return filter(n.nodes, func(node *nodeController) bool { return node.address.GetReplica() == target.Replica })
+		return filterElements(n.nodes, func(node *nodeController) bool { return node.address.GetReplica() == target.Replica })
 	case workload.TargetRandomNodes:
 		var candidates []*nodeController
 		for shardNodes := range slices.Chunk(n.nodes, keyspace.ReplicaCount) {
-			candidates = append(candidates, drawSample(filter(shardNodes, (*nodeController).isRunning), 1, random)...)
+			candidates = append(candidates, drawSample(filterElements(shardNodes, (*nodeController).isRunning), 1, random)...)
 		}
 		return drawSample(candidates, target.Count, random)
 	case workload.TargetRandomLeaders:
@@ -73,7 +73,7 @@ func (n *Nemesis) getReplicas(shard keyspace.ShardID) []*nodeController {
 // drawShards returns all replicas of up to count shards that the hottest row does not depend on.
 func (n *Nemesis) drawShards(count int, random *rand.Rand) []*nodeController {
 	stockShard, routeShard := n.Plan.GetHottestShards()
-	candidates := filter(slices.Collect(slices.Chunk(n.nodes, keyspace.ReplicaCount)), func(replicas []*nodeController) bool {
+	candidates := filterElements(slices.Collect(slices.Chunk(n.nodes, keyspace.ReplicaCount)), func(replicas []*nodeController) bool {
 		shard := replicas[0].address.GetShard()
 		return shard != stockShard && shard != routeShard && slices.ContainsFunc(replicas, (*nodeController).isRunning)
 	})
@@ -91,14 +91,14 @@ func findLeaders(ctx context.Context, nodes []*nodeController) []*nodeController
 		}
 		return nil
 	})
-	return filter(nodes, func(node *nodeController) bool {
+	return filterElements(nodes, func(node *nodeController) bool {
 		index := int(node.address - first)
 		shardTerms := leaderTerms[index-node.address.GetReplica():][:keyspace.ReplicaCount]
 		return leaderTerms[index] > 0 && leaderTerms[index] == slices.Max(shardTerms)
 	})
 }
 
-func filter[T any](elements []T, isKept func(T) bool) []T {
+func filterElements[T any](elements []T, isKept func(T) bool) []T {
 	return slices.DeleteFunc(slices.Clone(elements), func(element T) bool { return !isKept(element) })
 }
 

@@ -61,7 +61,7 @@ func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []
 		generatorCommitCount += current.statistics.commitCount
 	}
 	costs := &report.Costs{
-		GeneratorCPUMicroseconds: divide(float64(generatorCPUTime.Microseconds()), float64(generatorCommitCount)),
+		GeneratorCPUMicroseconds: computeRatio(float64(generatorCPUTime.Microseconds()), float64(generatorCommitCount)),
 		BusyCores:                (nodeCPUTime + generatorCPUTime).Seconds() / elapsed.Seconds(),
 	}
 	for index := range after.statuses {

@@ -42,7 +42,7 @@ func computeHotWriteFraction(recorded *history.History, dataset *workload.Datase
 		})
 	}
 	_ = group.Wait() // No function returns an error.
-	return divide(float64(sumHighestCounts(keyWriteCounts, max(1, len(keyWriteCounts)/keysPerHotKey))), float64(totalCount.Load()))
+	return computeRatio(float64(sumHighestCounts(keyWriteCounts, max(1, len(keyWriteCounts)/keysPerHotKey))), float64(totalCount.Load()))
 }
 
 // getCommittedOperations returns the operations of a call that committed, unless it is a duplicate.

@@ -158,10 +158,10 @@ func (s *streamStatistics) summarize(stream *workload.Stream) *report.Stream {
 		// An ID is aborted if the resolution of its duplicate overtook it. That request had no effect.
 		Refused:            s.statusCounts[kv.StatusRefused] + s.statusCounts[kv.StatusAborted],
 		Skipped:            s.skippedCount,
-		CommittedPerSecond: divide(float64(committed), max(stream.Duration, s.lastCommitTime-stream.Start).Seconds()),
+		CommittedPerSecond: computeRatio(float64(committed), max(stream.Duration, s.lastCommitTime-stream.Start).Seconds()),
 		P50MS:              getPercentile(s.latencies, 50), P99MS: getPercentile(s.latencies, 99), P999MS: getPercentile(s.latencies, 99.9), MaxMS: maxMS,
-		MeanAttempts: divide(float64(s.attemptSum), float64(offered)), MaxAttempts: s.maxAttempts,
-		MeanShards:       divide(float64(s.shardSum), float64(offered)),
+		MeanAttempts: computeRatio(float64(s.attemptSum), float64(offered)), MaxAttempts: s.maxAttempts,
+		MeanShards:       computeRatio(float64(s.shardSum), float64(offered)),
 		ReachableOffered: s.reachableLatencies.getCount(), ReachableCommitted: s.reachableCommitCount,
 		ReachableP99MS: getPercentile(s.reachableLatencies, 99),
 		Refusals:       map[string]int64{},
@@ -178,8 +178,8 @@ func (s *streamStatistics) summarize(stream *workload.Stream) *report.Stream {
 	return summary
 }
 
-// divide returns 0 for a divisor of 0, because JSON has no NaN.
-func divide(dividend, divisor float64) float64 {
+// computeRatio returns 0 for a divisor of 0, because JSON has no NaN.
+func computeRatio(dividend, divisor float64) float64 {
 	if divisor == 0 {
 		return 0
 	}

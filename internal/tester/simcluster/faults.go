@@ -314,19 +314,19 @@ func (f *faultInjector) loseDataDuringFailover() func() {
 	if leader == nil {
 		return nil
 	}
-	victim := f.GetGroup(shard)[(leader.Address.GetReplica()+1+f.random.IntN(2))%keyspace.ReplicaCount]
-	f.diskCopies[victim.Address] = victim.CopyDisk()
+	follower := f.GetGroup(shard)[(leader.Address.GetReplica()+1+f.random.IntN(2))%keyspace.ReplicaCount]
+	f.diskCopies[follower.Address] = follower.CopyDisk()
 	matchAppends := MatchName("MsgApp", "snapshot-chunk")
-	lag := f.Drop(func(m *Message) bool { return m.From == leader.Address && m.To != victim.Address }, matchAppends)
-	acknowledgements := f.Hold(MatchFrom(victim.Address), func(*Message) bool { return f.random.IntN(8) == 0 })
+	lag := f.Drop(func(m *Message) bool { return m.From == leader.Address && m.To != follower.Address }, matchAppends)
+	acknowledgements := f.Hold(MatchFrom(follower.Address), func(*Message) bool { return f.random.IntN(8) == 0 })
 	f.scheduleUndoAfter(time.Duration(f.random.IntN(200))*time.Millisecond, func() {
 		acknowledgements.Remove()
 		catchUp := f.Drop(MatchFrom(leader.Address), matchAppends)
-		f.replaceDisk(victim)
-		victim.Start()
+		f.replaceDisk(follower)
+		follower.Start()
 		f.scheduleUndoAfter(time.Duration(f.random.IntN(80))*time.Millisecond, func() {
 			acknowledgements.Release()
-			f.stopNodes([]wire.Address{leader.Address, victim.Address}[:1+f.random.IntN(2)]...)
+			f.stopNodes([]wire.Address{leader.Address, follower.Address}[:1+f.random.IntN(2)]...)
 			lag.Remove()
 			catchUp.Remove()
 		})
