@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 	go func() { serverResult <- httpServer.Serve(listener) }()
 	go func() { loopResult <- errors.Join(n.runReplica(loopContext), n.close()) }()
 	go n.maintain(loopContext)
+	go n.preconnectToLeaders(loopContext)
 
 	select {
 	case err := <-serverResult:
