@@ -1,0 +1,109 @@
+# Scale-out
+
+## Problem
+
+The design was tuned on one machine, with loopback, an injected 1 ms round trip and no TLS. Does it hold on separate
+machines, does it survive the loss of whole ones, and does capacity grow with their number?
+[docs/scale-out.md](../docs/scale-out.md) has the hardware, the method and the current figures.
+
+All runs use the purchases of `crush.yaml` and mutual TLS. Rates are in thousands a second. With several generators,
+a latency is that of the worst one. "Tuned" is `three_eager_syncs=true`, `max_proposals_in_flight=3`, `max_pace=2ms`.
+Every checked history passed. Of the runs with several generators, only the four sustained ones were merged and checked.
+
+## Steps of rising rate
+
+Full dataset, on a new cluster, 4 to 10 s a step. A cell is p50 / p99 in ms; * marks refusals or unknown outcomes.
+Each run begins with 2 to 8 s at 20,000/s. The first step that overloads the cluster also delays its predecessor's tail.
+
+| machines, shards | commit | 100 | 200 | 300 | 400 | 500 | 600 | 800 | other steps |
+|---|---|---|---|---|---|---|---|---|---|
+| 6, 48 | 0fdb681 | 43 / 84 | 53 / 109 | 65 / 139 | | | | | 150: 47 / 96; 250: 58 / 114; 350: 85 / 199 |
+| 6, 48 | ff12b9c | 40 / 66 | 51 / 115 | 56 / 102 | 109 / 956 | 1,407 / * | | | 250: 55 / 99 |
+| 12, 48 | ff12b9c | | 55 / 97 | 60 / 103 | 67 / 120 | 82 / 160 | 78 / 147 | | |
+| 12, 96 | ff12b9c | | 53 / 93 | 55 / 95 | 60 / 111 | 73 / 175 | 824 / * | | |
+| 12, 48, tuned (a) | ff12b9c | | | 42 / 76 | 51 / 539 | 59 / 1,035 | 211 / * | | 750: 1,309 / * |
+| 24, 96 (a) | ff12b9c | | | | 83 / 562 | 86 / 463 | 96 / 491 | 110 / 1,284 | 1,000: 452 / * |
+| 24, 48 | ff12b9c | | | 74 / 185 | 79 / 192 | 89 / 180 | 103 / 214 | 356 / 932 | |
+| 24, 96, tuned | ff12b9c | | | 75 / 138 | 86 / 152 | 91 / 163 | 87 / 194 | 91 / 184 | |
+| 24, 96, Reno (b) | 4dda4da | | | | 77 / 149 | | 86 / 163 | 100 / 185 | |
+| 24, 96 | 4dda4da | | | | 69 / 116 | | 87 / 141 | 105 / 371 | |
+| 24, 96, tuned | 4dda4da | | | | | | | | 1,000 for 10 s: 121 / 868 and rising, *; 1,200: 2,976 / * |
+
+(a) The hypervisor took 2 to 5 of one server's 8 vCPUs (steal time). I replaced that machine afterwards.
+(b) A build that uses Reno between hosts too, in place of the system's BBR. It gained nothing, and was not kept.
+
+## Sustained runs
+
+| machines, shards | commit | rate | seconds | p50 | p99 | max | |
+|---|---|--:|--:|--:|--:|--:|---|
+| 6, 48 | 0fdb681 | 40 | 60 | 30 | 60 | 752 | The maximum is the cold start, see below. |
+| 6, 48 | 4dda4da | 40 | 60 | 29 | 58 | 115 | |
+| 6, 48 | 4dda4da | 300 | 30 | 49 | 87 | 199 | |
+| 12, 48 | 4dda4da | 500 | 30 | 83 | 191 | 676 | Mean steal time 0.6 vCPUs a server. |
+| 12, 48 | 4dda4da | 600 | 30 | 72 | 127 | 322 | Mean steal time 0.3. |
+| 24, 96 | 4dda4da | 600 | 30 | 82 | 666 | 2,960 | The slow seconds are those in which one server lost 3 to 4 vCPUs. |
+| 24, 96, tuned | 4dda4da | 800 | 30 | 90 | 176 | 740 | |
+
+## Switches on 6 machines
+
+Commit 8f302d4, 2.8M rows, 7 s a step. The p99 at 40,000/s is omitted because it is the cold start. The generator
+machine was later found to lose 40% of its CPU time to the hypervisor, and was replaced. Two runs of the defaults differ
+more than most switches do, so this series shows only that relays help between hosts.
+
+| variant | p50 at 40 | p50 / p99 at 250 | CPU us a purchase |
+|---|--:|--:|--:|
+| defaults | 65 | 89 / 190 | 126 |
+| defaults, 10 s and 20 s, with profiling | 47 | 67 / 167 | 104 |
+| data on the root disk instead of the loop device | 43 | 78 / 244 | 128 |
+| `max_pace=1ms` | 49 | 92 / 315 | 132 |
+| `max_proposals_in_flight=2` | 52 | 93 / 187 | 137 |
+| `disable_relays=true` | 75 | 148 / 299 | 133 |
+| 24 shards | 46 | 80 / 183 | 96 |
+
+## Bottlenecks
+
+- **Not packets or bytes.** With relays a server sends 8,000 to 22,000 packets a second, and the count does not
+  grow with the rate. It sends at most 60 MB/s. The mean server never had more than 5.1 of its 8 vCPUs busy.
+- **Latency is mostly the environment's.** A TCP connect took 2 to 4 ms among the first six servers, and 5 to 11 ms
+  (p99 15 to 35 ms) among 24 under a load of 300,000/s, in a run that was started only for this measurement. A sync takes
+  1.7 to 3 ms. A purchase has four round trips and two syncs in sequence, and waits for the slowest of its shards.
+- **The slowest machine sets the p99.** A leader on a machine that is slow but alive stays there. Nothing moves leaders
+  by CPU load; that is the most useful next step.
+- **On 6 machines the limit is the busiest host.** The four busiest leaders share one host, which had 6.0 vCPUs busy at
+  400,000/s, against 4.5 to 5.7 for the others. Placement ignores load.
+- **On 24 machines the limit is probably the hottest shard.** It takes part in 16% of all purchases however many shards
+  there are, and has one event loop. At 800,000/s its leader used 28 s of CPU time in a 30 s run (load and scan
+  included), against 19 s for the median leader. I did not profile it at saturation.
+- **More shards are not free.** On 12 machines, 96 shards cost 123 us a purchase against 84 us for 48, and overloaded
+  sooner. On 24 machines, 48 shards saturated below 800,000/s. Four leaders a machine suited both sizes.
+- **Goodput falls under sustained overload.** At an offered 1,200,000/s, 531,000/s committed. Overloaded runs also
+  retransmitted up to 388,000 messages between shards. This is not fixed.
+
+## Cold start of the leader mesh
+
+Leaders connected on first use, and the dataset load uses no link between shards. The first purchases therefore started
+thousands of TLS handshakes at once. By my reading of the code, an answer that is 60 ms late then causes pings to all
+three replicas, and so more handshakes. On 96 shards, leaders were transferred for shards that were only slow to connect.
+
+Now a preferred leader dials the preferred leaders on other hosts when it starts, one every 20 ms
+(`internal/node/preconnect.go`). One host is unaffected. Maximum latency in ms at the start of a new cluster's first run:
+
+| machines, shards | before | after |
+|---|---|---|
+| 6, 48 | 752, 706, 453 | 115, 71 |
+| 12, 48 | 295, 271 | 122, 117 |
+| 12, 96 | 1,854 | not run |
+| 24, 96 | 3,374, 452 | 158, 116, 115, 138, 222 |
+
+A leader that is elected in another zone still connects on first use.
+
+## Machine faults
+
+Two runs on 6 machines at 40,000/s, with the faults listed in the manual page. The first (0fdb681, 135 s, 5.39M
+purchases) passed. Its worst p99 of one second was 807 ms for the isolated machine, 885 ms for its power loss, 1,049 ms
+for the zone and 758 ms for the one-way partition. After the power loss of all six, commits resumed about 6 s after the
+restart, although leaders were first elected within 2 s. In between, leadership changed repeatedly; 52 transfers gave a slow
+log disk as the reason. The run had 187,504 refusals and 61,462 unknown outcomes, all of which were resolved.
+
+The second run (4dda4da) is the one in the manual page. It had 14 such transfers, and commits resumed after about 5 s.
+A slow disk is no reason to move a leader when all disks are slow; I did not change that rule.
