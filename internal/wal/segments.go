@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,9 +18,11 @@ const (
 	// maxSpareCount bounds the disk space kept for reuse. It covers one checkpoint interval under
 	// full load, after which that many segments become free at once.
 	maxSpareCount = 16
-	// A new segment is written in chunks with pauses, so that it delays the syncs of others little.
-	fillChunkBytes = 256 << 10
-	fillPause      = 8 * time.Millisecond
+	// A new segment is written in chunks, in step with the use of the current one, and is complete
+	// when that is fillDuePercent used. Nodes under equal load need their segments at the same
+	// moment, so filling at any fixed speed would saturate a shared disk.
+	fillChunkBytes = 128 << 10
+	fillDuePercent = 85
 )
 
 // segment is one file. Its name has no meaning: the numbers of its frames give its order, so that
@@ -73,6 +74,10 @@ type segmentSet struct {
 	isTaskRunning bool
 	taskResults   chan *segment
 	closed        chan struct{}
+	// fillPermits has an element for each chunk that the task may write now, and unpermittedCount is
+	// the rest of its chunkCount.
+	fillPermits                  chan struct{}
+	chunkCount, unpermittedCount int64
 }
 
 // allocate returns the write of the next frame. If the frame does not fit and no spare segment is
@@ -90,8 +95,9 @@ func (s *segmentSet) allocate(frameNumber uint64, data []byte) writeRequest {
 	current.boundaries = append(current.boundaries, offset+size)
 	current.size = max(current.size, offset+size)
 	if !s.isTaskRunning {
-		s.startTask(current)
+		s.startTask()
 	}
+	s.permitFill(current)
 	return request
 }
 
@@ -114,19 +120,28 @@ func (s *segmentSet) getUsage() (segmentCount int, diskBytes int64) {
 	return segmentCount, diskBytes
 }
 
-// startTask prepares a spare segment once current is half used, or removes a useless one. A failed
+// startTask prepares a spare segment if there is none, or removes a useless one. A failed
 // task is harmless: the log extends its current file, and reports the errors of those writes.
-func (s *segmentSet) startTask(current *segment) {
+func (s *segmentSet) startTask() {
 	minimumBytes := s.segmentBytes / segmentGrowthRange
 	switch {
-	case len(s.spare) == 0 && current.getEndOffset() >= current.size/2:
+	case len(s.spare) == 0:
 		_, diskBytes := s.getUsage()
 		path, size := s.takeNextPath(), int64(alignUp(int(min(max(diskBytes, minimumBytes), s.segmentBytes))))
+		s.chunkCount = (size + fillChunkBytes - 1) / fillChunkBytes
+		s.unpermittedCount, s.fillPermits = s.chunkCount, make(chan struct{}, s.chunkCount)
 		s.runTask(func() *segment { return s.prepareSegment(path, size) })
 	case len(s.spare) > maxSpareCount || len(s.spare) > 0 && s.spare[0].size < minimumBytes:
 		useless := s.spare[0]
 		s.spare = s.spare[1:]
 		s.runTask(func() *segment { s.removeSegment(useless); return nil })
+	}
+}
+
+func (s *segmentSet) permitFill(current *segment) {
+	dueCount := s.chunkCount * current.getEndOffset() * 100 / (current.size * fillDuePercent)
+	for ; s.unpermittedCount > max(s.chunkCount-dueCount, 0); s.unpermittedCount-- {
+		s.fillPermits <- struct{}{}
 	}
 }
 
@@ -170,18 +185,19 @@ var errClosed = errors.New("log is closed")
 
 func (s *segmentSet) fillSegment(prepared *segment, size int64) error {
 	chunk := allocateAligned(fillChunkBytes)[:fillChunkBytes]
-	for {
-		length, err := prepared.file.WriteAt(chunk[:min(fillChunkBytes, size-prepared.size)], prepared.size)
-		prepared.size += int64(length)
-		if err != nil || prepared.size >= size {
-			return err
-		}
+	for prepared.size < size {
 		select {
 		case <-s.closed:
 			return errClosed
-		case <-time.After(fillPause):
+		case <-s.fillPermits:
+		}
+		length, err := prepared.file.WriteAt(chunk[:min(fillChunkBytes, size-prepared.size)], prepared.size)
+		prepared.size += int64(length)
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // removeSegment ignores errors: a file that remains is a spare segment after the next Open.
