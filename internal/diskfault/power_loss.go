@@ -57,7 +57,9 @@ type fileChanges struct {
 }
 
 func (c *fileChanges) recordOverwrite(data []byte, offset int64) {
-	if length := len(bytes.TrimRight(data, "\x00")); length > 0 {
+	// Count is vectorized and TrimRight is not, which matters for the zeros that fill a new segment.
+	if bytes.Count(data, []byte{0}) < len(data) {
+		length := len(bytes.TrimRight(data, "\x00"))
 		c.overwrites.Store(new(append(c.getOverwrites(), byteRange{offset, int64(length)})))
 	}
 }

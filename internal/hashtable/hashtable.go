@@ -3,6 +3,8 @@
 // per operation, shrinks after a burst, and iterates in an order that depends only on the calls made.
 package hashtable
 
+import "github.com/puckett-rail/puckett/internal/prefetch"
+
 const (
 	minSlotCount = 64
 	// The table doubles above one value per growthRatio slots, and halves below one per shrinkRatio.
@@ -36,6 +38,22 @@ func (t *Table[T]) Find(hash uint64, isMatch func(*T) bool) *T {
 			return s.value
 		}
 	}
+}
+
+// PrefetchSlot starts to load the first slot that a lookup of hash reads.
+func (t *Table[T]) PrefetchSlot(hash uint64) {
+	if len(t.slots) > 0 {
+		prefetch.Object(&t.slots[hash&t.getMask()])
+	}
+}
+
+// PrefetchValue starts to load a value with this hash and returns it, or returns nil.
+func (t *Table[T]) PrefetchValue(hash uint64) *T {
+	value := t.Find(hash, func(*T) bool { return true })
+	if value != nil {
+		prefetch.Object(value)
+	}
+	return value
 }
 
 // Insert adds a value that is not in the table.

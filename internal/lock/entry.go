@@ -50,6 +50,8 @@ type Entry struct {
 	// holders has the prepared locks, all of one mode. Several exclusive holders form a hand-off
 	// chain: each has read the result of the one before it, and is decided after it.
 	holders []*claim
+	// firstHolder is the memory of holders until a second one arrives.
+	firstHolder [1]*claim
 	// pendingDecrease (<= 0) and pendingIncrease (>= 0) sum the delta holders, modulo 2^64. Adding
 	// either to the counter gives a value within its bounds.
 	pendingDecrease, pendingIncrease int64
@@ -63,7 +65,8 @@ const maxPooledValueBytes = 512
 
 // reset prepares an unused entry for key, and keeps its buffers.
 func (e *Entry) reset(key string, hash uint64) {
-	*e = Entry{hash: hash, holders: e.holders, advisoryHolders: e.advisoryHolders, valueBuffer: e.valueBuffer}
+	*e = Entry{hash: hash, advisoryHolders: e.advisoryHolders, valueBuffer: e.valueBuffer}
+	e.holders = e.firstHolder[:0]
 	if len(key) <= len(e.shortKey) {
 		e.Key = unsafe.String(&e.shortKey[0], copy(e.shortKey[:], key))
 	} else {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/prefetch"
 	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -115,6 +116,19 @@ type claim struct {
 // Reset clears a released request and keeps its buffers.
 func (r *Request) Reset() {
 	*r = Request{Steps: r.Steps[:0], Reads: r.Reads[:0], claims: r.claims[:0]}
+}
+
+// PrefetchClaims starts to load the request's steps and claims.
+func (r *Request) PrefetchClaims() {
+	prefetch.Slice(r.Steps)
+	prefetch.Slice(r.claims)
+}
+
+// PrefetchEntries starts to load the entries of the request's keys.
+func (r *Request) PrefetchEntries() {
+	for index := range r.claims {
+		prefetch.Object(r.claims[index].entry)
+	}
 }
 
 // HasFailed reports whether a guard failed.

@@ -2,6 +2,8 @@
 // returns the most recently used object, which is the most likely to be in the CPU cache.
 package pool
 
+import "github.com/puckett-rail/puckett/internal/prefetch"
+
 // maxIdleCount bounds the memory that a burst leaves behind.
 const maxIdleCount = 1 << 13
 
@@ -15,6 +17,9 @@ func (p *Pool[T]) Get() *T {
 	}
 	object := p.idle[len(p.idle)-1]
 	p.idle = p.idle[:len(p.idle)-1]
+	if len(p.idle) > 0 {
+		prefetch.Object(p.idle[len(p.idle)-1])
+	}
 	return object
 }
 

@@ -3,6 +3,8 @@ package storage
 import (
 	"slices"
 	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/prefetch"
 )
 
 // recordLineCount is the number of cache lines that a merge prefetches of each record.
@@ -24,7 +26,7 @@ func (c *runCursor) skipSuperseded() bool {
 		if c.records.getValueLength(c.offsets[0]) != supersededLength {
 			c.key = c.records.getKey(c.offsets[0])
 			if len(c.offsets) > 1 {
-				prefetchLines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
+				prefetch.Lines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
 			}
 			return true
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/prefetch"
 )
 
 const (
@@ -122,7 +123,7 @@ func (c *rowCache) prefetchBucket(hash uint64, withRows bool) {
 	if withRows {
 		lineCount = typicalLineCount
 	}
-	prefetchLines(unsafe.Pointer(c.getBucket(hash)), lineCount)
+	prefetch.Lines(unsafe.Pointer(c.getBucket(hash)), lineCount)
 }
 
 func (c *rowCache) getValue(hash uint64, key string) (value []byte, found bool) {

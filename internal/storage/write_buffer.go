@@ -3,6 +3,8 @@ package storage
 import (
 	"slices"
 	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/prefetch"
 )
 
 const (
@@ -66,7 +68,7 @@ func (b *writeBuffer) getFillPercent() int {
 func getSlotOffset(slot uint64) uint32 { return uint32(slot) - 1 }
 
 func (b *writeBuffer) prefetchSlot(hash uint64) {
-	prefetchLines(unsafe.Pointer(&b.slots[scaleHash(hash, len(b.slots))]), 1)
+	prefetch.Lines(unsafe.Pointer(&b.slots[scaleHash(hash, len(b.slots))]), 1)
 }
 
 // findSlot returns the slot of key, or the empty slot where it belongs.

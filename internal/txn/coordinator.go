@@ -12,6 +12,7 @@ import (
 // start runs an admitted transaction.
 func (t *transaction) start() {
 	t.leader.admission.activeBytes += len(t.payload)
+	t.requestHash, t.leader.scratch = wire.HashRequest(t.leader.scratch, t.operations, t.reads)
 	t.findParticipants()
 	t.beginAttempt()
 }
@@ -175,12 +176,6 @@ func (t *transaction) decideIfReady() {
 	}
 }
 
-func (t *transaction) hashRequest() uint64 {
-	var hash uint64
-	hash, t.leader.scratch = wire.HashRequest(t.leader.scratch, t.operations, t.reads)
-	return hash
-}
-
 // decide logs the outcome together with the coordinator's own writes, and releases its locks.
 func (t *transaction) decide() {
 	l := t.leader
@@ -198,7 +193,7 @@ func (t *transaction) decide() {
 		l.counters.Rejected++
 	}
 	if t.method == wire.MethodCommit {
-		outcome.RequestHash, outcome.IsInteractive = t.hashRequest(), t.isInteractive
+		outcome.RequestHash, outcome.IsInteractive = t.requestHash, t.isInteractive
 	}
 	if t.isRejectedWithoutLocks() {
 		outcome.Timestamp = t.failureTimestamp
@@ -225,7 +220,7 @@ func (t *transaction) answerDuplicate(outcome kv.Outcome) {
 	outcome.IsDuplicate, outcome.AttemptCount = true, t.attemptCount
 	response := wire.Response{Outcome: outcome}
 	isRerun := t.isInteractive && outcome.IsInteractive
-	if t.method == wire.MethodCommit && outcome.Status != kv.StatusAborted && !isRerun && outcome.RequestHash != t.hashRequest() {
+	if t.method == wire.MethodCommit && outcome.Status != kv.StatusAborted && !isRerun && outcome.RequestHash != t.requestHash {
 		response.Code = wire.CodeMismatch
 	}
 	t.leader.respondAfterBatch(t.caller, &response)

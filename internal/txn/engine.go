@@ -163,12 +163,14 @@ func (e *Engine) HandleMessage(now time.Duration, from wire.Address, payload []b
 	case len(payload) == 0:
 		e.counters.MalformedMessages++
 	case wire.Kind(payload[0]) == wire.KindRequest:
-		e.handleRequest(from, payload)
-	case !from.IsClient() && int(from.GetShard()) < len(e.peers):
+		if e.handleRequest(from, payload); e.leader != nil {
+			e.leader.locks.Dispatch()
+		}
+	case from.IsClient() || int(from.GetShard()) >= len(e.peers):
+	case e.leader != nil:
+		e.leader.queueShardMessage(from, payload)
+	default:
 		e.handleShardMessage(from, payload)
-	}
-	if e.leader != nil {
-		e.leader.locks.Dispatch()
 	}
 }
 

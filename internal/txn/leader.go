@@ -27,6 +27,7 @@ type leader struct {
 	// clock is the shard's logical clock. Every batch records it.
 	clock uint64
 
+	inbox        inbox
 	admission    admissionQueue
 	lastSequence uint64
 	attemptTables
@@ -88,6 +89,7 @@ func (l *leader) takeTimestamp() uint64 {
 }
 
 func (l *leader) advance() time.Duration {
+	l.handleInbox()
 	if l.now >= l.nextTick {
 		l.nextTick = l.now + tickInterval
 		l.watchPeers()

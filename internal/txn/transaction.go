@@ -32,6 +32,7 @@ type transaction struct {
 	keyShards    []keyspace.ShardID
 	outcomeShard keyspace.ShardID
 	participants []participant
+	requestHash  uint64
 	attemptCount int
 
 	attempt
