@@ -114,6 +114,7 @@ func (l *eventLoop) advance() {
 		(<-l.tasks)()
 	}
 	l.checkWarmup()
+	l.replica.SetProposalInterval(l.pacer.getProposalInterval())
 	l.deadline = min(l.replica.Advance(l.now), l.nextWarmupCheck)
 	l.log.Submit()
 }

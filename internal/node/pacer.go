@@ -20,10 +20,13 @@ const (
 
 // LoopOptions are the switches of the event loop. A zero field selects the default.
 type LoopOptions struct {
-	// MaxPace limits the time for which a busy leader pauses between iterations. It defaults to 4 ms.
+	// MaxPace limits the time for which a busy leader pauses between iterations. It defaults to 2 ms.
 	MaxPace time.Duration `yaml:"max_pace"`
 	// PacePerShard is the pause for each shard of the fan-in beyond the first six. It defaults to 100 us.
 	PacePerShard time.Duration `yaml:"pace_per_shard"`
+	// PacesPerProposal is the least time between two log entries, as a multiple of the pause. It
+	// defaults to 3.
+	PacesPerProposal int `yaml:"paces_per_proposal"`
 	// DisablePacing makes a leader handle each message as it arrives. That saves up to MaxPace per
 	// message, but multiplies packets and wake-ups. Turn it on if every leader has a core of its
 	// own. See journal/event-loop.md.
@@ -48,8 +51,9 @@ type pacer struct {
 }
 
 func newPacer(options LoopOptions, shardCount int) pacer {
-	options.MaxPace = cmp.Or(options.MaxPace, 4*time.Millisecond)
+	options.MaxPace = cmp.Or(options.MaxPace, 2*time.Millisecond)
 	options.PacePerShard = cmp.Or(options.PacePerShard, 100*time.Microsecond)
+	options.PacesPerProposal = cmp.Or(options.PacesPerProposal, 3)
 	if options.DisablePacing {
 		options.MaxPace = 0
 	}
@@ -62,6 +66,10 @@ func (p *pacer) recordMessage(from wire.Address, payload []byte) {
 		p.lastWindow[shard] = p.window
 		p.fanIn++
 	}
+}
+
+func (p *pacer) getProposalInterval() time.Duration {
+	return time.Duration(p.options.PacesPerProposal) * p.pace
 }
 
 // getCommitDeadline returns the time until which the current iteration may wait for a commit.

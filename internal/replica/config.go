@@ -99,10 +99,6 @@ type Options struct {
 	// MaxProposalsInFlight limits the entries that a leader has proposed and not applied. The
 	// default of 1 makes a batch of everything that arrives during one commit.
 	MaxProposalsInFlight int `yaml:"max_proposals_in_flight"`
-	// ProposalInterval is the least time between two proposals. At 10 ms it halves the syncs of a
-	// busy cluster. It is off by default, because it delays requests by up to its value and saves no
-	// CPU. Set it where a disk that many replicas share limits syncs. See journal/replication.md.
-	ProposalInterval time.Duration `yaml:"proposal_interval"`
 	// LazyAppendInterval is how long appends to the lazy follower are coalesced. It defaults to 30 ms.
 	LazyAppendInterval time.Duration `yaml:"lazy_append_interval"`
 	// ThreeEagerSyncs sends every append to both followers at once, so that a commit waits for the

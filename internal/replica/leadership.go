@@ -209,7 +209,7 @@ func (r *Replica) canPropose() bool {
 func (r *Replica) proposeBatches() (next time.Duration) {
 	leadership := r.leadership
 	for r.canPropose() && r.engine.HasBatch() {
-		if allowedTime := leadership.lastProposalTime + r.options.ProposalInterval; r.now < allowedTime && !leadership.isLastBatchLarge {
+		if allowedTime := leadership.lastProposalTime + r.proposalInterval; r.now < allowedTime && !leadership.isLastBatchLarge {
 			return allowedTime
 		}
 		// The engine reuses batch once it is applied, so the log relies on Propose to copy it.
@@ -226,3 +226,7 @@ func (r *Replica) proposeBatches() (next time.Duration) {
 	}
 	return never
 }
+
+// SetProposalInterval sets the least time between two proposals, which is 0 at first. Leaders that
+// share a disk and propose as fast as they can only lengthen its queue.
+func (r *Replica) SetProposalInterval(interval time.Duration) { r.proposalInterval = interval }

@@ -70,6 +70,7 @@ type Replica struct {
 	blockedShards []keyspace.ShardID
 	nextPingTime  time.Duration
 
+	proposalInterval      time.Duration
 	isWarm, isHandingOver bool
 	counters              Counters
 }

@@ -70,6 +70,7 @@ func newLeader(e *Engine) *leader {
 			l.log.freeSlots = append(l.log.freeSlots, recordSlot(slot))
 		}
 	}
+	l.greetPeers()
 	return l
 }
 

@@ -39,6 +39,8 @@ type Config struct {
 	NetworkLatency, SyncLatency, CheckpointLatency time.Duration
 	// MaxStepDelay is the longest time for which a process collects input before it advances.
 	MaxStepDelay time.Duration
+	// ProposalInterval is the argument of replica.Replica.SetProposalInterval.
+	ProposalInterval time.Duration
 	// CheckpointWriteCount is the argument of storage.NewMemoryStore.
 	CheckpointWriteCount int
 	// NameMessage names the messages whose kind is at least wire.FirstShardKind.

@@ -21,9 +21,9 @@ func DrawConfig(seed uint64) Config {
 		CheckpointLatency:    DrawOne(random, time.Millisecond, 20*time.Millisecond, 100*time.Millisecond),
 		MaxStepDelay:         DrawOne(random, 0, 200*time.Microsecond, 3*time.Millisecond),
 		CheckpointWriteCount: DrawOne(random, 20, 100, 10_000),
+		ProposalInterval:     DrawOne(random, 0, 0, 5*time.Millisecond),
 		Options: replica.Options{
 			MaxProposalsInFlight: DrawOne(random, 1, 1, 2, 8),
-			ProposalInterval:     DrawOne(random, 0, 0, 5*time.Millisecond),
 			ThreeEagerSyncs:      random.IntN(4) == 0,
 			CheckpointInterval:   DrawOne(random, 0, 200*time.Millisecond, 2*time.Second),
 			RetainedLogBytes:     DrawOne(random, 0, 1, 2000),

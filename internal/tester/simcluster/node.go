@@ -76,6 +76,7 @@ func (n *Node) Start() {
 		cluster.Fail(fmt.Errorf("start node %v: %w", n.Address, err))
 		return
 	}
+	n.Replica.SetProposalInterval(cluster.config.ProposalInterval)
 	n.start(nodeHandler{n})
 }
 
