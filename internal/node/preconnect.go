@@ -9,17 +9,22 @@ import (
 	"github.com/puckett-rail/puckett/internal/wire"
 )
 
-// preconnectInterval spaces the dials, so that their TLS handshakes do not delay the event loop.
-const preconnectInterval = 20 * time.Millisecond
+const (
+	// preconnectInterval spaces the dials, so that their TLS handshakes do not delay the event loop.
+	preconnectInterval = 20 * time.Millisecond
+	// maxLocalMeshShardCount is the largest cluster whose leaders also dial those of their own host.
+	// The connections of a host grow with the square of its leaders.
+	maxLocalMeshShardCount = 128
+)
 
-// preconnectToLeaders dials each address of getRemoteLeaders once. Otherwise the first requests start
+// preconnectToLeaders dials each address of getMeshLeaders once. Otherwise the first requests start
 // all handshakes of the leader mesh together, which delays answers enough to trigger probes of the
 // followers, and thus more handshakes. A leader that is not listening yet dials this node when it
 // starts. See journal/scale-out.md.
 func (n *node) preconnectToLeaders(ctx context.Context) {
 	ticker := time.NewTicker(preconnectInterval)
 	defer ticker.Stop()
-	for remaining := getRemoteLeaders(n.Cluster, n.Self); len(remaining) > 0; {
+	for remaining := getMeshLeaders(n.Cluster, n.Self); len(remaining) > 0; {
 		select {
 		case <-ctx.Done():
 			return
@@ -33,16 +38,16 @@ func (n *node) preconnectToLeaders(ctx context.Context) {
 	}
 }
 
-// getRemoteLeaders returns the preferred leaders on other hosts, if self is a preferred leader. They
+// getMeshLeaders returns the preferred leaders to dial, if self is one. They
 // start after the shard of self, so that concurrent dials have different destinations.
-func getRemoteLeaders(cluster *clusterfile.Config, self wire.Address) (leaders []wire.Address) {
+func getMeshLeaders(cluster *clusterfile.Config, self wire.Address) (leaders []wire.Address) {
 	if self.GetReplica() != keyspace.GetPreferredLeader(self.GetShard()) {
 		return nil
 	}
 	for offset := 1; offset < cluster.ShardCount; offset++ {
 		shard := keyspace.ShardID((int(self.GetShard()) + offset) % cluster.ShardCount)
 		leader := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
-		if cluster.Nodes[leader].Host != cluster.Nodes[self].Host {
+		if cluster.ShardCount <= maxLocalMeshShardCount || cluster.Nodes[leader].Host != cluster.Nodes[self].Host {
 			leaders = append(leaders, leader)
 		}
 	}

@@ -70,7 +70,6 @@ func newLeader(e *Engine) *leader {
 			l.log.freeSlots = append(l.log.freeSlots, recordSlot(slot))
 		}
 	}
-	l.greetPeers()
 	return l
 }
 

@@ -19,9 +19,8 @@ const (
 	// unavailableSilence is the time without an answer to a probe after which work that needs the
 	// shard is refused for a retry. After unreachableSilence, which outlasts an election, the
 	// refusal is reported to the application.
-	unavailableSilence   = 100 * time.Millisecond
-	unreachableSilence   = 2 * time.Second
-	maxGreetedShardCount = 128
+	unavailableSilence = 100 * time.Millisecond
+	unreachableSilence = 2 * time.Second
 	// maxRoundTrip bounds the effect of one slow answer on later failure detection.
 	maxRoundTrip = time.Second
 	// resendInterval is the period of retransmission to a shard that shows no sign of loss.
@@ -167,30 +166,16 @@ func (l *leader) watchPeers() {
 	}
 }
 
-// greetPeers opens the connections to the other leaders before load arrives.
-// In a larger cluster most pairs of leaders never need a connection of their own.
-func (l *leader) greetPeers() {
-	for index := range l.peers {
-		if len(l.peers) <= maxGreetedShardCount && keyspace.ShardID(index) != l.shard {
-			l.sendPing(l.peers[index].leader, 0)
-		}
-	}
-}
-
-// sendPing measures no round trip if pingTime is 0.
-func (l *leader) sendPing(to wire.Address, pingTime time.Duration) {
-	l.sendMessage(to, codec.AppendUint(append(l.scratch[:0], byte(kindPing)), uint64(pingTime)))
-}
-
 func (l *leader) sendPings(p *peer) {
 	p.nextPingTime = l.now + probeInterval
 	if p.refusal == kv.RefusalUnreachable {
 		p.nextPingTime = l.now + slowProbeInterval
 	}
+	ping := codec.AppendUint(append(l.scratch[:0], byte(kindPing)), uint64(l.now))
 	for replica := range keyspace.ReplicaCount {
 		// The first ping goes to the leader alone, which is usually only busy.
 		if to := wire.GetNodeAddress(p.leader.GetShard(), replica); to == p.leader || l.now > p.probeStart {
-			l.sendPing(to, l.now)
+			l.sendMessage(to, ping)
 		}
 	}
 }
