@@ -81,7 +81,7 @@ func (l *testLog) waitForSync() {
 		}
 	}
 	// Waiting for the spare segment makes the layout of the files deterministic.
-	if l.segments.isTaskRunning {
+	if l.segments.isTaskRunning && l.segments.unpermittedCount == 0 {
 		l.segments.waitForTask()
 	}
 }
