@@ -25,7 +25,7 @@ func TestCase04PrepareAfterAbort(t *testing.T) {
 
 		successor := f.crashLeader(1)
 		f.deliverTo(delayed.Messages[0], successor)
-		f.require(simulator.GetEngineStatus(successor).LockCount == 1, "the late prepare took no lock, so the script tests nothing")
+		f.waitUntil("the late prepare takes a lock", func() bool { return simulator.GetEngineStatus(successor).LockCount == 1 })
 		f.waitUntil("the late prepare is aborted", func() bool { return simulator.GetEngineStatus(successor).LockCount == 0 })
 		for _, expected := range []kv.Status{kv.StatusCommitted, kv.StatusCommitted, kv.StatusRejected} {
 			f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), expected)
