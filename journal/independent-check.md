@@ -41,9 +41,14 @@ ones leave only a damaged replica and a lagging one running. A second run uses s
 | `ff12b9c` | small | 268,890 | 67,434 | 3,415 | 1.1 s | none |
 | `a02990d` | default | 302,046 | 72,759 | 3,002 | 0.8 s | none |
 | `a02990d` | small | 312,854 | 75,717 | 3,467 | 1.5 s | none |
+| `e80cb93` | default | 294,964 | 72,840 | 3,189 | 1.1 s | none |
+| `e80cb93` | small | 274,605 | 66,597 | 3,353 | 1.8 s | none |
 
 The first two runs had 21 faults and less load. No run lost data or gave a wrong answer. With about 60 dead clients a
 run, the hot row's longest gap without a fault was 1.2 s.
+
+The final runs, on `e80cb93`, used an otherwise idle 8-core AMD EPYC virtual machine. All 22 checks passed in both, and
+all 19 changed records were detected.
 
 ## Findings
 
@@ -75,3 +80,21 @@ The check of `GetBounds` was wrong twice, and was relaxed to what the API promis
   still counts the commit as undecided, so only `highest` includes it. The manual now says so.
 - It then read `highest` as a set of bits (3 alarms). In each case the excess was twice the delta of a transaction in
   flight, which fits two undecided attempts of one ID. That only widens the interval.
+
+## Second review of the `GetBounds` check
+
+A model that wrote neither change compared the check with `docs/guarantees.md`. Both relaxations are accepted: they
+removed conditions that the promise does not make. Let `low` be the bits acknowledged before the call, and `high` the
+bits of committed transactions that began before its end.
+
+- **A row that exists.** The check requires that `lowest` has only bits of `high`, and that `highest >= lowest | low`.
+  Then `lowest | low` is a possible value inside the interval, so the check is at least as strict as "contains the value".
+- **A row with `may_be_missing`.** If `low` is not 0, the check requires only that the interval overlaps `low..high`, so
+  it could accept an interval that holds no possible set of bits. A separate pass over the two final records required
+  such a value in all 40,000 bounds of these rows, 21 of them in this case, and found no violation.
+- **Exactness is barely checked.** Only one call must be exact. It reads the stock and account rows after the last power
+  loss, which would clear a reservation leaked in memory. During the run, an interval that is too wide passes. The
+  evidence for exactness is the tester's `lock_release` check, not this one.
+
+The first relaxation depends on "undecided" meaning that the row's shard has not heard the decision. `docs/api.md` says
+so, and `docs/guarantees.md` does not.
