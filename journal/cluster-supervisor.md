@@ -26,7 +26,7 @@ at first. A temporary cluster now has a locked owner file, and the next run remo
 ## Ports
 
 Binding port 0 and closing it gives an ephemeral port, which an outgoing connection can take while the node is down.
-Temporary clusters use 16384 to 32767 instead. A UDP socket on the first port of each block of 32 reserves the block
+Temporary clusters use the ports from 10240 up to the ephemeral range instead (a fixed 16384 to 32767 failed on machines whose range starts lower). A UDP socket on the first port of each block of 32 reserves the block
 between processes, and ends with its owner.
 
 ## Rolling restart

@@ -42,6 +42,8 @@ that shard.
   deletes under one tag would have starved every read of an absent row there.
 - **Acknowledgements and forget records do not start a sync.** They ride in the next batch, or wait
   20 ms, so a lone request never queues behind the clean-up of the previous one.
+- **Failure detection follows the measured round trip.** With a fixed 100 ms, a cluster with a 200 ms round trip refused 55% of
+  its purchases for ever: every probe timed out before its answer. Pings now carry their send time.
 
 ## A wrong guess: reads that never block writers
 

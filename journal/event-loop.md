@@ -68,6 +68,9 @@ proposals to lower latency by emptying that queue. It trades the queue for waiti
 The interval stays off. It halves the syncs at equal median latency, so it is worth another look where
 the disk has other work. The overall p99 of runs this short mostly reflects a single second.
 
+Later, on a quiet machine, the interval did lower the median at 250,000 a second. It now follows the pace (three paces,
+and the pace is at most 2 ms), so a lone request never waits for it. See `cache-misses.md`.
+
 ## Runtime settings
 
 - **GOMAXPROCS** is 2: the loop keeps one processor during short waits, and everything else shares the

@@ -70,6 +70,9 @@ the write extends the current file, so nothing ever waits for one. In a 24-node 
 purchases a second, a leader made 14 such writes in 6,927, the load included. On 144 new nodes at 40,000
 and 120,000 a second, 21 sampled nodes made none between the second and the sixth second.
 
+That fixed speed failed at 250,000 a second, where all nodes need a segment in the same second. The fill now keeps step
+with the use of the current segment. See `cache-misses.md`.
+
 `fallocate` alone would leave unwritten extents, whose first write changes metadata again. I did not
 measure it. This disk has no write-zeroes command.
 

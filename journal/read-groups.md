@@ -29,6 +29,9 @@ Latencies are those of commits.
 | 100 exact reads a second | p50 775 ms, 855 of 6,840 calls timed out | p50 27 ms, p99 54 ms |
 | 60 read-then-write buyers a second | p50 113 ms, p99 573 ms | p50 27 ms, p99 131 ms |
 
+On 144 real nodes, 8 s of `browse.yaml`, three alternating runs: the purchases' p99 fell from 4,008, 2,896 and 3,222 ms to 50, 55
+and 67 ms, and that of the exact reads from 4,041, 2,929 and 3,250 ms to 180, 194 and 230 ms.
+
 ## Details and wrong guesses
 
 - The interval was first four times the average prepare-to-decision time. That average is dominated by cold

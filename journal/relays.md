@@ -61,6 +61,9 @@ the first series. In a third series of 8 s runs both direct runs and two of four
 other work on the machine decided the outcome; no relay was suspended in any of them. The interval stays at
 1 ms, because 2 ms adds up to a millisecond to each of a purchase's two hops for an uncertain gain.
 
+On a quiet machine at 250,000 a second (one run each), direct links cost 96 us per purchase with a p50 of 37 ms, and
+relays 83 us and 30 ms. At 40,000 a second direct links had the lower p50, 21 against 25 ms, for 8% more CPU time.
+
 ## What failed
 
 The first timeout was a fixed 50 ms, and a source with no unsuspended relay went direct. In two runs on a
@@ -71,5 +74,5 @@ controlled: those two runs also tried other ways to block.
 
 ## Not measured
 
-Separate machines: two-hop routes have run only over loopback. The tests check that a killed, paused or
+The tests check that a killed, paused or
 partitioned relay loses no message, but the time to recover was not measured.

@@ -5,20 +5,32 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"syscall"
 
 	"github.com/puckett-rail/puckett/internal/clusterfile"
 )
 
-// Temporary clusters take their ports from blocks between the default ports and Linux's
-// ephemeral range, where no outgoing connection can occupy the port of a stopped node.
 const (
-	firstTemporaryPort  = 16384
-	lastTemporaryPort   = 32767
-	portsPerBlock       = 32
-	maxReservationTries = 200
+	// firstTemporaryPort leaves the default ports to a cluster of up to 1,400 nodes.
+	firstTemporaryPort        = 10240
+	defaultFirstEphemeralPort = 32768
+	minTemporaryPortCount     = 2048
+	portsPerBlock             = 32
+	maxReservationTries       = 200
 )
+
+// getLastTemporaryPort returns the last port below the ephemeral range, where no outgoing connection
+// can occupy the port of a stopped node. ephemeralRange is the text of Linux's ip_local_port_range.
+// If that leaves too few ports, the default range applies, and a collision is reported at the start.
+func getLastTemporaryPort(ephemeralRange string) int {
+	var firstEphemeralPort int
+	if _, err := fmt.Sscan(ephemeralRange, &firstEphemeralPort); err != nil || firstEphemeralPort < firstTemporaryPort+minTemporaryPortCount {
+		firstEphemeralPort = defaultFirstEphemeralPort
+	}
+	return firstEphemeralPort - 1
+}
 
 // PortReservation is a range of free TCP ports that no other PortReservation on this machine
 // overlaps. It holds a UDP socket on the first port of each block, which ends with the process.
@@ -29,7 +41,9 @@ type PortReservation struct {
 
 // ReservePorts finds portCount consecutive TCP ports that are free on all hosts, which must be local.
 func ReservePorts(hosts []string, portCount int) (*PortReservation, error) {
-	const totalBlockCount = (lastTemporaryPort + 1 - firstTemporaryPort) / portsPerBlock
+	ephemeralRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems have no such file.
+	lastTemporaryPort := getLastTemporaryPort(string(ephemeralRange))
+	totalBlockCount := (lastTemporaryPort + 1 - firstTemporaryPort) / portsPerBlock
 	startCount := totalBlockCount - (portCount+portsPerBlock-1)/portsPerBlock + 1
 	err := errors.New("the range is too small")
 	for try := 0; try < maxReservationTries && startCount > 0; try++ {

@@ -112,6 +112,27 @@ func TestReservedUnitsCauseAWaitAndNoRejection(t *testing.T) {
 func TestFreedUnitsGoToTheOlderWaiter(t *testing.T) {
 	f := newFixture(2, math.MaxInt64)
 	holder, older := f.prepare(2, kv.Add("a", -1)), f.prepare(1, kv.Add("a", -2))
+	expectVerdict(t, Waiting, older, f.prepare(3, kv.Add("a", -1)))
+	expectVerdict(t, Granted, f.prepare(4, kv.Add("a", 1)))
+	f.abort(holder)
+	expectVerdict(t, Granted, older)
+}
+
+func TestDrainEndsAtItsTimeLimit(t *testing.T) {
+	f := newFixture(1, math.MaxInt64)
+	f.prepare(1, kv.Add("a", -1))
+	buyer := f.prepare(2, kv.Add("a", -1))
+	f.WoundHolders(drainDelay)
+	refund := f.prepare(3, kv.Add("a", 1))
+	expectVerdict(t, Waiting, buyer, refund)
+	f.WoundHolders(drainDelay + maxDrainTime)
+	f.Dispatch()
+	expectVerdict(t, Granted, refund)
+}
+
+func TestDrainStopsRefundsUntilTheWaitersAreAnswered(t *testing.T) {
+	f := newFixture(2, math.MaxInt64)
+	holder, older := f.prepare(2, kv.Add("a", -1)), f.prepare(1, kv.Add("a", -2))
 	buyer, earlyRefund := f.prepare(3, kv.Add("a", -1)), f.prepare(4, kv.Add("a", 1))
 	expectVerdict(t, Granted, earlyRefund)
 	f.abort(earlyRefund)

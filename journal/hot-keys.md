@@ -1,0 +1,55 @@
+# Hot keys, hand-off and in-doubt holders
+
+## Problem
+
+With optimistic validation alone, 1,000 buyers who rewrite one row needed 704 attempts each and 17.8 s, and half of the
+six-shard group bookings never committed. `docs/contention.md` has all the pairs.
+
+## Detecting heat
+
+Heat is a sum of events that decays with a time constant of 1 s: 1 for a conflict, 0.5 for a read that found the key busy,
+and 0.125 for an addition that overlaps other work. A key is hot from 2, and cold again below 0.5. Busy reads count because
+conflicts stop once the queue works. The cap of 256 bounds cooling to 6 s. The numbers come from an estimate and were not
+tuned: at 16 additions a second and 20 ms per commit, a third of the optimistic reads would fail.
+
+A read also queues on a cold key that has a prepared writer, since it would almost surely fail. That alone makes adaptive
+as good as always locking in the sweep: 1.00 to 1.01 attempts everywhere, against 1.15 to 32 for optimistic.
+
+I expected always locking to cost throughput on cold keys. It did not at 2,000 a second, because an uncontended advisory
+lock is a map entry on a request that is sent anyway. Its real cost is that a slow client delays writers of cold keys.
+
+## How long the lock is held
+
+| the next reader starts when | 1,000 buyers on one row |
+|---|---|
+| the previous decision is durable (`disable_early_handoff=true`) | 15.6 s |
+| the previous commit request arrives (default) | 2.1 to 3.3 s in six runs at a 4 ms pace, and 4.8 s in one at the final settings on a slower host |
+
+With hand-off, a turn is one round trip to the client plus the hot leader's pause, and the disk is out of the chain. The
+same sweep reached 692 commits a second on one row with no bystanders, so the goal of 2 s is missed because bystanders make
+the leader pace itself. Waking a paced leader for the holder of a lock is untried.
+
+The chain lives on the deciding leader only: each holder read the result of the one before, and is decided after it. An
+abort invalidates the rest. A transaction that has aborted twice takes no hand-off, which bounds its attempts.
+
+The simulator found one bug here. A `Transact` that declined could validate a handed-off row after its writer had committed,
+and another shard before the writer's prepare arrived there, and so see half a transaction. Validation without locks now
+refuses handed-off rows.
+
+## Wounds
+
+Plain wound-wait aborts any younger holder. In a burst nearly every waiter has one, and nearly all of them are about to
+commit. A wound here takes effect only if its target is itself in a queue, which every member of a deadlock is. That allows a
+grace period of 2 ms. An advisory lock cannot report that it is waiting, so it is revoked after 8 ms regardless.
+
+Transactions that fetch two hot rows in opposite order, one round each, spent that 8 ms about three times per commit. A rerun now
+fetches all the keys of its previous attempt in one round. Its gain was not measured by itself.
+
+## In-doubt holders
+
+Without refusal, one auditor waiting for a stranded addition stopped the hot row for seconds at a time: the reachable p99 was
+4.9 s against 61 ms. Detection takes 60 ms of silence and 100 ms of unanswered pings. Only replies count as signs of life,
+because a shard behind a one-way partition keeps sending.
+
+Making the hot shard coordinate additions too would leave no in-doubt holders on the row, and let exact reads through during a
+partition. It would also put every purchase of that row through one coordinator. Not built.
