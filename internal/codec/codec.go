@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"unsafe"
 )
 
@@ -160,5 +161,7 @@ func AppendList[T any](buffer []byte, elements []T, appendElement func([]byte, *
 
 // Resize returns a slice of length zeroed elements that reuses the capacity of elements.
 func Resize[T any](elements []T, length int) []T {
-	return append(elements[:0], make([]T, length)...)
+	elements = slices.Grow(elements[:0], length)[:length]
+	clear(elements)
+	return elements
 }
