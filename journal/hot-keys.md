@@ -23,7 +23,7 @@ lock is a map entry on a request that is sent anyway. Its real cost is that a sl
 | the next reader starts when | 1,000 buyers on one row |
 |---|---|
 | the previous decision is durable (`disable_early_handoff=true`) | 15.6 s |
-| the previous commit request arrives (default) | 2.1 to 3.3 s in six runs at a 4 ms pace, and 4.8 s in one at the final settings on a slower host |
+| the previous commit request arrives (default) | 2.1 to 3.3 s in six runs at a 4 ms pace, and 4.8 and 5.6 s at the final settings on a slower host |
 
 With hand-off, a turn is one round trip to the client plus the hot leader's pause, and the disk is out of the chain. The
 same sweep reached 692 commits a second on one row with no bystanders, so the goal of 2 s is missed because bystanders make
