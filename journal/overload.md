@@ -7,7 +7,7 @@ buyers, which must be served, from sustained overload, which must be refused. Th
 zero and is queued whole. Arrivals are refused once it exceeds a third of their timeout, and a transaction with under a quarter of
 its timeout left sends no prepare.
 
-On 32 cores that held: a surge of 500,000 a second committed at 457,000, with flat memory. The limits were not tuned.
+On 32 cores that held: a surge of 500,000 a second committed at 457,000, with a peak of 18 GiB against 17 GiB in the crush. The limits were not tuned.
 
 ## What still fails
 
