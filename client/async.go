@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/kv"
 )
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/puckett-rail/puckett/internal/driver"
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/puckett-rail/puckett/internal/driver"
-	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
 )
 

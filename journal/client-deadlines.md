@@ -2,7 +2,7 @@
 
 **Problem.** Messages can vanish silently, yet a request may rightly wait seconds in a server's queue. A resend makes an
 overload worse, and turns a clean `refused` into `unknown`. These choices were made by reasoning and checked by the
-scripted tests of `internal/session`; the alternatives were not built.
+scripted tests of `internal/core/session`; the alternatives were not built.
 
 | Question | Choice | Rejected |
 |---|---|---|

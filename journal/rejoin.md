@@ -7,7 +7,7 @@ a term, or elect a leader that lacks a committed entry. etcd raft also never low
 `Match` within a term, so the next heartbeat panics that follower. Membership is fixed, so the
 upstream remedy, a new replica ID, is not available.
 
-The protocol is a handshake with both peers (`internal/replica/rejoin.go`). This page records the
+The protocol is a handshake with both peers (`internal/core/replica/rejoin.go`). This page records the
 choices that its outline left open.
 
 ## Choices
@@ -51,7 +51,7 @@ refused if no replica involved is initialized, because the result would be an em
 ## Evidence
 
 Each rule was removed in turn through a source overlay. The table gives the named test in
-`internal/replica` that failed, and the first failing seed of 2,500 simulator runs.
+`internal/core/replica` that failed, and the first failing seed of 2,500 simulator runs.
 
 | Removed rule | Named test | Simulator |
 |---|---|---|

@@ -8,7 +8,7 @@ At 250,000 purchases a second, the whole machine has 128 us of CPU for each purc
 
 ## Method
 
-`BenchmarkPurchase` in `internal/storage` runs one of 48 shards: three stores with 790,000 counters, log
+`BenchmarkPurchase` in `internal/disk/storage` runs one of 48 shards: three stores with 790,000 counters, log
 entries of 20 purchases, reads on the leader only. It reports process CPU time, so checkpoints and
 compactions count, and so does the generator. 312,000 purchases are one minute at 250,000 a second, and
 2,000,000 are 15 minutes at 100,000. It does not count compaction that is still owed at its end. The

@@ -10,7 +10,7 @@ almost nothing.
 
 ## Method
 
-- **Mesh**: `go run ./internal/transport/meshbench`. 144 processes exchange the messages of 250,000
+- **Mesh**: `go run ./internal/net/transport/meshbench`. 144 processes exchange the messages of 250,000
   purchases a second at a fixed 2 ms pace with a 1 ms injected round trip. No disk, no transactions.
 - **Crush**: `puckett run` of the crush stream for 4 or 5 s on 144 nodes, with 2,000 trains and
   1,000,000 wallets to shorten loading.

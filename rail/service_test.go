@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/puckett-rail/puckett/internal/clienttest"
-	"github.com/puckett-rail/puckett/internal/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
 	"github.com/puckett-rail/puckett/rail"
 )

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puckett-rail/puckett/internal/backup"
-	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/puckett-rail/puckett/internal/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 func TestClientCommands(t *testing.T) {

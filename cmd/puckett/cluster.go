@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puckett-rail/puckett/internal/cluster"
-	"github.com/puckett-rail/puckett/internal/clusterfile"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 func newClusterCommand() *cobra.Command {

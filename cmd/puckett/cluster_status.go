@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/puckett-rail/puckett/internal/clusterfile"
-	"github.com/puckett-rail/puckett/internal/monitor"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 func openMonitor(directory string) (*monitor.Monitor, error) {

@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/bulk"
-	"github.com/puckett-rail/puckett/internal/fileutil"
-	"github.com/puckett-rail/puckett/internal/rowfile"
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/ops/bulk"
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 )
 
 // exportFileMode lets only the owner read an export, because it holds balances.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/bulk"
-	"github.com/puckett-rail/puckett/internal/rowfile"
+	"github.com/puckett-rail/puckett/internal/ops/bulk"
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 )
 
 // bulkLoopCount is the number of client loops of an import or export.

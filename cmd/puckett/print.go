@@ -13,7 +13,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"github.com/puckett-rail/puckett/internal/rowfile"
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/kv"
 )
 

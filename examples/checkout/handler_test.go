@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/rail"
 )
 

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/admin"
-	"github.com/puckett-rail/puckett/internal/diskfault"
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/diskfault"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 // statusTimeout is how long GetStatus waits for the event loop.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/puckett-rail/puckett/internal/fileutil"
-	"github.com/puckett-rail/puckett/internal/wal"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
 )
 
 // The subdirectories of a data directory.

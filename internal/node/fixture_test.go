@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/admin"
-	"github.com/puckett-rail/puckett/internal/cluster"
-	"github.com/puckett-rail/puckett/internal/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/clusterfile"
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/kv"
 )
 

@@ -5,12 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/storage"
-	"github.com/puckett-rail/puckett/internal/transport"
-	"github.com/puckett-rail/puckett/internal/txn"
-	"github.com/puckett-rail/puckett/internal/wal"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
 const (

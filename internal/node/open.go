@@ -4,11 +4,11 @@ import (
 	"errors"
 	"math/rand/v2"
 
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/storage"
-	"github.com/puckett-rail/puckett/internal/transport"
-	"github.com/puckett-rail/puckett/internal/txn"
-	"github.com/puckett-rail/puckett/internal/wal"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
 // openLoop opens the binary port and the files, and recovers the replica from them.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // never is the deadline of a timer that is not armed.

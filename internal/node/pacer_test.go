@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 const testShardCount = 64

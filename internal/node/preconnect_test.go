@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/puckett-rail/puckett/internal/clusterfile"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 func TestGetMeshLeaders(t *testing.T) {

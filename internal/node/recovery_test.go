@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/admin"
-	"github.com/puckett-rail/puckett/internal/cluster"
-	"github.com/puckett-rail/puckett/internal/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/clusterfile"
-	"github.com/puckett-rail/puckett/internal/diskfault"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/diskfault"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 func TestKilledZoneAndKilledClusterLoseNothing(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/server"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/server"
 )
 
 // Each step of a shutdown is an optimization, and is abandoned at its timeout.

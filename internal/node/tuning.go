@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/storage"
-	"github.com/puckett-rail/puckett/internal/transport"
-	"github.com/puckett-rail/puckett/internal/txn"
-	"github.com/puckett-rail/puckett/internal/wal"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
 // Tuning has the options of every component of a node. The zero value selects the defaults. The

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/txn"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 )
 
 func TestParseTuningSetsEachKindOfSwitch(t *testing.T) {

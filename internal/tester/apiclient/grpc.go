@@ -20,7 +20,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
-	"github.com/puckett-rail/puckett/internal/batchconn"
+	"github.com/puckett-rail/puckett/internal/net/batchconn"
 )
 
 // The initial values of HTTP/2's settings.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/tester/history"
-	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -74,13 +74,13 @@ func newRejected(timestamp uint64, reason kv.FailureReason, index int, key strin
 // newRecorded returns outcome as a later call receives it, if operations decided it.
 func newRecorded(outcome kv.Outcome, operations ...kv.Operation) kv.Outcome {
 	outcome.IsDuplicate = true
-	outcome.RequestHash, _ = wire.HashRequest(nil, operations, nil)
+	outcome.RequestHash, _ = format.HashRequest(nil, operations, nil)
 	return outcome
 }
 
 func (b *builder) addCommit(invoked, completed int, transactionID string, outcome kv.Outcome, operations ...kv.Operation) {
 	if !outcome.IsDuplicate {
-		outcome.RequestHash, _ = wire.HashRequest(nil, operations, nil)
+		outcome.RequestHash, _ = format.HashRequest(nil, operations, nil)
 	}
 	b.recorder.RecordCommit(&history.Commit{Interval: newInterval(invoked, completed), TransactionID: transactionID, Operations: operations, Outcome: outcome})
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/base/codec"
 )
 
 const (

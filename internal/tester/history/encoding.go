@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/codec"
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/kv"
 )
 

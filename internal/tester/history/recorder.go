@@ -4,9 +4,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/codec"
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -103,7 +104,7 @@ func (h *History) NewRecorder() *Recorder { return &Recorder{history: h} }
 func (r *Recorder) RecordCommit(call *Commit) {
 	attempt := Attempt{Hash: call.Outcome.RequestHash, Operations: call.Operations}
 	if !call.Outcome.Status.IsFinal() || call.IsMismatch {
-		attempt.Hash, r.hashScratch = wire.HashRequest(r.hashScratch, call.Operations, nil)
+		attempt.Hash, r.hashScratch = format.HashRequest(r.hashScratch, call.Operations, nil)
 	}
 	buffer := appendAnswer(r.beginCall(KindCommit, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
 	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), 1)
@@ -181,11 +182,11 @@ func (r *Recorder) RecordBackupOutcome(timestamp uint64, transactionID string, o
 // RecordStoredBackupRow decodes a row or an outcome row of the backup at timestamp, and records it.
 func (r *Recorder) RecordStoredBackupRow(timestamp uint64, stored wire.StoredRow) error {
 	if transactionID, isOutcome := strings.CutPrefix(stored.Key, keyspace.OutcomePrefix); isOutcome {
-		outcome, err := wire.DecodeOutcome(stored.Value)
+		outcome, err := format.DecodeOutcome(stored.Value)
 		r.RecordBackupOutcome(timestamp, transactionID, &outcome)
 		return err
 	}
-	row, err := wire.DecodeRow(stored.Value)
+	row, err := format.DecodeRow(stored.Value)
 	r.RecordBackupRow(timestamp, stored.Key, row)
 	return err
 }

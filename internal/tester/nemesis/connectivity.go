@@ -3,10 +3,10 @@ package nemesis
 import (
 	"slices"
 
-	"github.com/puckett-rail/puckett/internal/admin"
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
-	"github.com/puckett-rail/puckett/internal/wire"
 )
 
 // connectivity is what a set of injections leaves of the cluster. It is immutable. A link counts

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/admin"
-	"github.com/puckett-rail/puckett/internal/retry"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/retry"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/admin"
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
-	"github.com/puckett-rail/puckett/internal/wire"
 )
 
 const testShardCount = 4

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/backup"
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/retry"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/tester/history"
-	"github.com/puckett-rail/puckett/internal/wire"
 )
 
 // backupTimeout is the time after the end of the streams by which a backup must be complete.

@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/admin"
-	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/report"
 )
 

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/retry"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 const maxProfileSeconds = 20

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/retry"
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/kv"
 )

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/history"

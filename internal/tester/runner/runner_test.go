@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/cluster/clustertest"
-	"github.com/puckett-rail/puckett/internal/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/nemesis"
 	"github.com/puckett-rail/puckett/internal/tester/workload"

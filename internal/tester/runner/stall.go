@@ -3,7 +3,7 @@ package runner
 import (
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 const bitsPerWord = 64

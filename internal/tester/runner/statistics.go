@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/report"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/kv"

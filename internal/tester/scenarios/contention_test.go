@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
-	"github.com/puckett-rail/puckett/internal/txn"
 	"github.com/puckett-rail/puckett/kv"
 )
 

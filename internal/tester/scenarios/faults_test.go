@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
-	"github.com/puckett-rail/puckett/internal/wire"
 )
 
 // newDualLeaderConfig has an election timeout long enough for a script to run while a leader that

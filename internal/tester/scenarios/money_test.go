@@ -5,9 +5,9 @@ import (
 	"math"
 	"testing"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
-	"github.com/puckett-rail/puckett/internal/txn"
 	"github.com/puckett-rail/puckett/kv"
 	"github.com/puckett-rail/puckett/rail"
 )

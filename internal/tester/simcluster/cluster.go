@@ -15,10 +15,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/storage"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // Engine is the state machine of a simulated node.
@@ -32,7 +32,7 @@ type Engine interface {
 type Config struct {
 	Seed       uint64
 	ShardCount int
-	NewEngine  func(self wire.Address, store storage.Store, sender wire.Sender) Engine
+	NewEngine  func(self wire.Address, store rowstore.Store, sender wire.Sender) Engine
 	Options    replica.Options
 	// NetworkLatency, SyncLatency and CheckpointLatency are typical durations. Each actual one is
 	// between half and twice as long.

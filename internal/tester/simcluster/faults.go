@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // faultKind injects one fault, and returns the function that undoes it, or nil.

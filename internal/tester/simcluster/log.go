@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/replica"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 )
 
 // segmentEntryCount is the granularity of truncation.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // entryID identifies the content of a log entry.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/codec"
-	"github.com/puckett-rail/puckett/internal/replica"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // Message is a message on the simulated network.

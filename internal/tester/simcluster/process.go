@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // minStepInterval separates two steps of a process that asks to be advanced at once.

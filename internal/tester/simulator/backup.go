@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/session"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/history"
-	"github.com/puckett-rail/puckett/internal/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strconv"
 
-	"github.com/puckett-rail/puckett/internal/session"
-	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
@@ -129,7 +129,7 @@ func (s *Scenario) expectAnswers(calls ...*Call) bool {
 func (s *Scenario) recordAudits() {
 	for _, node := range s.GetNodes() {
 		status := GetEngineStatus(node)
-		node.Store.BeginDigest(node.Replica.GetAppliedIndex(), func(digest storage.Digest) {
+		node.Store.BeginDigest(node.Replica.GetAppliedIndex(), func(digest rowstore.Digest) {
 			s.history.AddAudit(history.Audit{
 				Shard: int(node.Address.GetShard()), Replica: node.Address.GetReplica(),
 				AppliedIndex: digest.AppliedIndex, Digest: strconv.FormatUint(digest.Hash, 16),

@@ -1,8 +1,8 @@
 package simulator
 
 import (
-	"github.com/puckett-rail/puckett/internal/txn"
-	"github.com/puckett-rail/puckett/internal/wire"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 var methodNames = map[wire.Method]string{

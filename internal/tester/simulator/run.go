@@ -7,9 +7,9 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
-	"github.com/puckett-rail/puckett/internal/txn"
 	"github.com/puckett-rail/puckett/kv"
 )
 

@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
-	"github.com/puckett-rail/puckett/internal/storage"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
-	"github.com/puckett-rail/puckett/internal/txn"
-	"github.com/puckett-rail/puckett/internal/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -49,7 +49,7 @@ type Scenario struct {
 func NewScenario(config Config) *Scenario {
 	config.Cluster.ShardCount = max(config.Cluster.ShardCount, 1)
 	config.Cluster.NameMessage = getMessageName
-	config.Cluster.NewEngine = func(self wire.Address, store storage.Store, sender wire.Sender) simcluster.Engine {
+	config.Cluster.NewEngine = func(self wire.Address, store rowstore.Store, sender wire.Sender) simcluster.Engine {
 		return txn.NewEngine(txn.Config{Self: self, ShardCount: config.Cluster.ShardCount, Options: config.Transaction}, store, sender)
 	}
 	recorded := history.New(config.History)

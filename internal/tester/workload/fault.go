@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 // FaultKind selects the effect of a fault.

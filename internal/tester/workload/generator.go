@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 const (

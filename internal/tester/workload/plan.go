@@ -3,7 +3,7 @@ package workload
 import (
 	"fmt"
 
-	"github.com/puckett-rail/puckett/internal/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/rail"
 )
 

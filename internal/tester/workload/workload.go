@@ -10,7 +10,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/strictyaml"
+	"github.com/puckett-rail/puckett/internal/base/strictyaml"
 )
 
 // Workload is the content of a workload file.

@@ -1,0 +1,161 @@
+// Package format defines the stored encodings of the data model: rows, outcomes, and the operations
+// and reads in prepare records. Data directories and backups contain them, so they may be extended
+// but never changed. Package wire embeds them in its messages, and is otherwise free to change.
+package format
+
+import (
+	"math"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// flagBit is set in a leading kind or status byte to carry one boolean.
+const flagBit = 0x80
+
+func appendTag(buffer []byte, tag uint8, flag bool) []byte {
+	if flag {
+		tag |= flagBit
+	}
+	return append(buffer, tag)
+}
+
+func readTag(r *codec.Reader) (tag uint8, flag bool) {
+	value := r.ReadUint8()
+	return value &^ flagBit, value&flagBit != 0
+}
+
+// appendLimits stores maximum as its distance from MaxInt64, so that the default takes one byte.
+func appendLimits(buffer []byte, minimum, maximum int64) []byte {
+	return codec.AppendUint(codec.AppendInt(buffer, minimum), uint64(math.MaxInt64-maximum))
+}
+
+func readLimits(r *codec.Reader) (minimum, maximum int64) {
+	return r.ReadInt(), math.MaxInt64 - int64(r.ReadUint())
+}
+
+func appendVersion(buffer []byte, version kv.Version) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, version.Timestamp), version.DeltaCount)
+}
+
+func readVersion(r *codec.Reader) kv.Version {
+	return kv.Version{Timestamp: r.ReadUint(), DeltaCount: r.ReadUint()}
+}
+
+// AppendOperation appends the fields that the kind of operation uses.
+func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
+	buffer = codec.AppendBytes(appendTag(buffer, uint8(operation.Kind), operation.Create), operation.Key)
+	switch operation.Kind {
+	case kv.OperationPut:
+		return codec.AppendBytes(buffer, operation.Value)
+	case kv.OperationPutCounter, kv.OperationAdd:
+		buffer = codec.AppendInt(buffer, operation.Number)
+		if operation.Kind == kv.OperationPutCounter || operation.Create {
+			return appendLimits(buffer, operation.Min, operation.Max)
+		}
+	case kv.OperationCheckVersion:
+		return appendVersion(buffer, operation.Version)
+	default:
+	}
+	return buffer
+}
+
+// ReadOperation reads what AppendOperation wrote into a zeroed operation.
+func ReadOperation(r *codec.Reader, operation *kv.Operation) {
+	kind, create := readTag(r)
+	operation.Kind, operation.Create, operation.Key = kv.OperationKind(kind), create, r.ReadString()
+	switch operation.Kind {
+	case kv.OperationPut:
+		operation.Value = r.ReadBytes()
+	case kv.OperationPutCounter, kv.OperationAdd:
+		operation.Number = r.ReadInt()
+		if operation.Kind == kv.OperationPutCounter || create {
+			operation.Min, operation.Max = readLimits(r)
+		}
+	case kv.OperationCheckVersion:
+		operation.Version = readVersion(r)
+	default:
+	}
+}
+
+// AppendRow appends row.
+func AppendRow(buffer []byte, row *kv.Row) []byte {
+	buffer = append(buffer, byte(row.Kind))
+	switch row.Kind {
+	case kv.RowBytes:
+		return codec.AppendBytes(codec.AppendUint(buffer, row.Version.Timestamp), row.Value)
+	case kv.RowCounter:
+		return appendLimits(codec.AppendInt(appendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
+	default:
+		return buffer
+	}
+}
+
+// ReadRow overwrites row with what AppendRow wrote.
+func ReadRow(r *codec.Reader, row *kv.Row) {
+	*row = kv.Row{Kind: kv.RowKind(r.ReadUint8())}
+	switch row.Kind {
+	case kv.RowAbsent:
+	case kv.RowBytes:
+		row.Version.Timestamp, row.Value = r.ReadUint(), r.ReadBytes()
+	case kv.RowCounter:
+		row.Version, row.Counter = readVersion(r), r.ReadInt()
+		row.Min, row.Max = readLimits(r)
+	default:
+		r.Fail()
+	}
+}
+
+// DecodeRow decodes the stored value of a client key.
+func DecodeRow(value []byte) (kv.Row, error) {
+	var row kv.Row
+	r := codec.NewReader(value)
+	ReadRow(&r, &row)
+	return row, r.Finish()
+}
+
+// AppendOutcome appends the recorded fields of outcome.
+func AppendOutcome(buffer []byte, outcome *kv.Outcome) []byte {
+	buffer = codec.AppendUint(appendTag(buffer, uint8(outcome.Status), outcome.IsInteractive), outcome.Timestamp)
+	buffer = codec.AppendFixed(buffer, outcome.RequestHash)
+	if outcome.Status != kv.StatusRejected {
+		return buffer
+	}
+	return AppendFailure(buffer, &outcome.Failure)
+}
+
+// ReadOutcome reads what AppendOutcome wrote, and leaves the other fields of outcome unchanged.
+func ReadOutcome(r *codec.Reader, outcome *kv.Outcome) {
+	status, isInteractive := readTag(r)
+	outcome.Status, outcome.IsInteractive = kv.Status(status), isInteractive
+	outcome.Timestamp, outcome.RequestHash = r.ReadUint(), r.ReadFixed()
+	if outcome.Status == kv.StatusRejected {
+		outcome.Failure = ReadFailure(r)
+	}
+}
+
+// DecodeOutcome decodes the stored value of an outcome row.
+func DecodeOutcome(value []byte) (kv.Outcome, error) {
+	var outcome kv.Outcome
+	r := codec.NewReader(value)
+	ReadOutcome(&r, &outcome)
+	return outcome, r.Finish()
+}
+
+// AppendFailure appends failure, in one byte if there is none.
+func AppendFailure(buffer []byte, failure *kv.Failure) []byte {
+	buffer = append(buffer, byte(failure.Reason))
+	if failure.Reason == kv.FailureNone {
+		return buffer
+	}
+	return codec.AppendBytes(codec.AppendCount(buffer, failure.OperationIndex), failure.Key)
+}
+
+// ReadFailure reads what AppendFailure wrote.
+func ReadFailure(r *codec.Reader) kv.Failure {
+	reason := kv.FailureReason(r.ReadUint8())
+	if reason == kv.FailureNone {
+		return kv.Failure{}
+	}
+	return kv.Failure{Reason: reason, OperationIndex: r.ReadBounded(kv.MaxOperationCount), Key: r.ReadString()}
+}

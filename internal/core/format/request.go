@@ -1,0 +1,47 @@
+package format
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// HashRequest returns the kv.Outcome.RequestHash of a commit. It overwrites scratch and returns it
+// for reuse.
+func HashRequest(scratch []byte, operations []kv.Operation, reads []lock.ReadStamp) (uint64, []byte) {
+	scratch = codec.AppendList(scratch[:0], operations, AppendOperation)
+	scratch = codec.AppendList(scratch, reads, AppendReadStamp)
+	return xxhash.Sum64(scratch), scratch
+}
+
+// AppendOwner appends owner.
+func AppendOwner(buffer []byte, owner lock.Owner) []byte {
+	return codec.AppendUint(codec.AppendFixed(buffer, uint64(owner.Priority)), owner.Nonce)
+}
+
+// ReadOwner reads what AppendOwner wrote.
+func ReadOwner(r *codec.Reader) lock.Owner {
+	return lock.Owner{Priority: int64(r.ReadFixed()), Nonce: r.ReadUint()}
+}
+
+// AppendReadToken appends token.
+func AppendReadToken(buffer []byte, token lock.ReadToken) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, token.Term), token.Timestamp), token.Count)
+}
+
+// ReadReadToken reads what AppendReadToken wrote.
+func ReadReadToken(r *codec.Reader) lock.ReadToken {
+	return lock.ReadToken{Term: r.ReadUint(), Timestamp: r.ReadUint(), Count: r.ReadUint()}
+}
+
+// AppendReadStamp appends read.
+func AppendReadStamp(buffer []byte, read *lock.ReadStamp) []byte {
+	return AppendReadToken(codec.AppendBytes(buffer, read.Key), read.Token)
+}
+
+// ReadReadStamp reads what AppendReadStamp wrote.
+func ReadReadStamp(r *codec.Reader) lock.ReadStamp {
+	return lock.ReadStamp{Key: r.ReadString(), Token: ReadReadToken(r)}
+}

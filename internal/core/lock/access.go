@@ -1,0 +1,32 @@
+package lock
+
+import "github.com/puckett-rail/puckett/kv"
+
+// Owner identifies one client call through all its attempts, and orders it among waiters.
+type Owner struct {
+	// Priority is the client's wall clock at the first attempt, in Unix microseconds. Lower goes first.
+	Priority int64
+	// Nonce distinguishes calls with equal priority.
+	Nonce uint64
+}
+
+// ReadToken is the opaque state of a row at a fetch. It is valid only under the same leader term.
+type ReadToken struct{ Term, Timestamp, Count uint64 }
+
+// ReadStamp is a fetched key with its token.
+type ReadStamp struct {
+	Key   string
+	Token ReadToken
+}
+
+// FetchedRow is the result of a fetch for one key.
+type FetchedRow struct {
+	Row   kv.Row
+	Token ReadToken
+	// Heat is 0 for a key in optimistic mode. A transaction pins its commit to the shard of the
+	// fetched key with the highest nonzero value.
+	Heat uint64
+	// IsLocked is true if the caller now holds an advisory lock. A caller that neither commits nor
+	// validates on that shard must release it.
+	IsLocked bool
+}

@@ -1,0 +1,70 @@
+package lock
+
+import (
+	"slices"
+)
+
+// Early hand-off lets the next read-then-write transaction on a row start from the result of the
+// previous one before that is decided. This leader decides both, in chain order, and aborts the
+// later one if the earlier one does not commit. See journal/hot-keys.md.
+
+// maxChainLength bounds the transactions that one abort can invalidate on a row.
+const maxChainLength = 32
+
+// A token with Timestamp 0 describes no committed row. Its Count is even for an absent row, and
+// odd for the result of a holder.
+func getHandoffToken(term, requestID uint64) ReadToken {
+	return ReadToken{Term: term, Count: requestID<<1 | 1}
+}
+
+// isHandoffToken reports whether token describes the result of the entry's last exclusive holder.
+func (e *Entry) isHandoffToken(token ReadToken, term uint64) bool {
+	return e.getHolderMode() == ModeExclusive && token == getHandoffToken(term, e.getLastHolder().request.id)
+}
+
+// canJoinChain reports whether c may follow the entry's exclusive holders without waiting for them.
+// A claim with a read gets here only if it read the last holder's result.
+func (c *claim) canJoinChain() bool {
+	r, entry := c.request, c.entry
+	if !r.AllowsHandoff || entry.getHolderMode() != ModeExclusive {
+		return false
+	}
+	// The follower must be younger, so that its wait for the decision obeys the order of all waits.
+	last := entry.getLastHolder().request
+	if !last.AllowsHandoff || last.HasFailed() || last.isInvalidated || !last.isOlderThan(r) {
+		return false
+	}
+	if r.isAdvisory {
+		return len(entry.holders) < maxChainLength
+	}
+	return c.read != nil && !c.checksVersion
+}
+
+// notifySuccessors schedules a verdict for the holders that follow c, which is being released.
+func (t *Table) notifySuccessors(c *claim, hasCommitted bool) {
+	holders := c.entry.holders
+	if c.mode != ModeExclusive || c.request.isAdvisory || len(holders) == 1 {
+		return
+	}
+	for _, successor := range holders[slices.Index(holders, c)+1:] {
+		t.successors = append(t.successors, successor.request.getReference())
+		if hasCommitted {
+			return
+		}
+		successor.request.isInvalidated = true
+	}
+}
+
+func (t *Table) dispatchSuccessors() {
+	for len(t.successors) > 0 {
+		successor := t.successors[len(t.successors)-1]
+		t.successors = t.successors[:len(t.successors)-1]
+		switch r := successor.request; {
+		case !successor.isInState(stateHolding):
+		case r.isInvalidated:
+			r.Handler.HandleVerdict(Conflict)
+		case !r.HasPredecessor():
+			r.Handler.HandleVerdict(Granted)
+		}
+	}
+}

@@ -1,0 +1,345 @@
+package lock
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// fixture is a table over the counters "a" and "b", whose entries stay pinned as unapplied writes would.
+type fixture struct {
+	*Table
+	clock uint64
+}
+
+func newFixture(value, maximum int64) *fixture {
+	table := NewTable(1, func(key string) kv.Row {
+		if key != "a" && key != "b" {
+			return kv.Row{}
+		}
+		return kv.Row{Kind: kv.RowCounter, Counter: value, Max: maximum, Version: kv.Version{Timestamp: 1}}
+	})
+	return &fixture{Table: table, clock: 1}
+}
+
+type testRequest struct {
+	Request
+	verdict    Verdict
+	woundCount int
+}
+
+func (r *testRequest) HandleVerdict(verdict Verdict) { r.verdict = verdict }
+
+func (r *testRequest) HandleWound() { r.woundCount++ }
+
+func newTestRequest(priority int64, operations ...kv.Operation) *testRequest {
+	r := &testRequest{}
+	r.Handler, r.Owner, r.AllowsHandoff = r, Owner{Priority: priority}, true
+	for index, operation := range operations {
+		r.Steps = append(r.Steps, Step{Operation: operation, Index: index})
+	}
+	return r
+}
+
+func (f *fixture) submit(r *testRequest) *testRequest {
+	f.Build(&r.Request)
+	r.verdict = f.Acquire(&r.Request, 0)
+	return r
+}
+
+func (f *fixture) prepare(priority int64, operations ...kv.Operation) *testRequest {
+	return f.submit(newTestRequest(priority, operations...))
+}
+
+func (f *fixture) fetch(priority int64, scope Scope) *testRequest {
+	r := newTestRequest(priority)
+	f.BuildFetch(&r.Request, []string{"a"}, ModeExclusive, scope)
+	r.verdict = f.Acquire(&r.Request, 0)
+	return r
+}
+
+// decrement rewrites "a" from the value that a granted fetch read.
+func (f *fixture) decrement(fetch *testRequest) *testRequest {
+	fetched, _ := f.Fetch(&fetch.Request, "a")
+	r := newTestRequest(fetch.Owner.Priority, kv.PutCounter("a", fetched.Row.Counter-1, 0, math.MaxInt64))
+	r.Reads, r.HoldsOnFailure = []ReadStamp{{Key: "a", Token: fetched.Token}}, true
+	f.submit(r)
+	f.abort(fetch)
+	return r
+}
+
+func (f *fixture) commit(r *testRequest) {
+	f.clock++
+	f.Commit(&r.Request, f.clock, func(write Write, _ uint64) { f.Pin(write.GetEntry()) })
+	f.Dispatch()
+}
+
+func (f *fixture) abort(r *testRequest) {
+	f.Release(&r.Request)
+	f.Dispatch()
+}
+
+func expectVerdict(t *testing.T, expected Verdict, requests ...*testRequest) {
+	t.Helper()
+	for _, r := range requests {
+		if r.verdict != expected {
+			t.Fatalf("request of priority %d has verdict %d, expected %d", r.Owner.Priority, r.verdict, expected)
+		}
+	}
+}
+
+func TestReservedUnitsCauseAWaitAndNoRejection(t *testing.T) {
+	f := newFixture(3, math.MaxInt64)
+	first, second := f.prepare(1, kv.Add("a", -2)), f.prepare(2, kv.Add("a", -1))
+	third, fourth := f.prepare(3, kv.Add("a", -2)), f.prepare(4, kv.Add("a", -1))
+	expectVerdict(t, Granted, first, second)
+	expectVerdict(t, Waiting, third, fourth)
+	expectVerdict(t, Failed, f.prepare(5, kv.Add("a", -4)))
+	f.abort(first)
+	expectVerdict(t, Granted, third)
+	f.commit(second)
+	expectVerdict(t, Waiting, fourth)
+	f.commit(third)
+	expectVerdict(t, Failed, fourth)
+}
+
+func TestFreedUnitsGoToTheOlderWaiter(t *testing.T) {
+	f := newFixture(2, math.MaxInt64)
+	holder, older := f.prepare(2, kv.Add("a", -1)), f.prepare(1, kv.Add("a", -2))
+	expectVerdict(t, Waiting, older, f.prepare(3, kv.Add("a", -1)))
+	expectVerdict(t, Granted, f.prepare(4, kv.Add("a", 1)))
+	f.abort(holder)
+	expectVerdict(t, Granted, older)
+}
+
+func TestDrainEndsAtItsTimeLimit(t *testing.T) {
+	f := newFixture(1, math.MaxInt64)
+	f.prepare(1, kv.Add("a", -1))
+	buyer := f.prepare(2, kv.Add("a", -1))
+	f.WoundHolders(drainDelay)
+	refund := f.prepare(3, kv.Add("a", 1))
+	expectVerdict(t, Waiting, buyer, refund)
+	f.WoundHolders(drainDelay + maxDrainTime)
+	f.Dispatch()
+	expectVerdict(t, Granted, refund)
+}
+
+func TestDrainStopsRefundsUntilTheWaitersAreAnswered(t *testing.T) {
+	f := newFixture(2, math.MaxInt64)
+	holder, older := f.prepare(2, kv.Add("a", -1)), f.prepare(1, kv.Add("a", -2))
+	buyer, earlyRefund := f.prepare(3, kv.Add("a", -1)), f.prepare(4, kv.Add("a", 1))
+	expectVerdict(t, Granted, earlyRefund)
+	f.abort(earlyRefund)
+	f.WoundHolders(drainDelay)
+	refund := f.prepare(5, kv.Add("a", 1))
+	expectVerdict(t, Waiting, older, buyer, refund)
+	f.abort(holder)
+	expectVerdict(t, Granted, older)
+	f.commit(older)
+	expectVerdict(t, Failed, buyer)
+	f.WoundHolders(drainDelay)
+	f.Dispatch()
+	expectVerdict(t, Granted, refund)
+}
+
+func TestPendingPutPreventsARejectionAndWidensBounds(t *testing.T) {
+	f := newFixture(0, math.MaxInt64)
+	put, buyer := f.prepare(1, kv.PutCounter("a", 9, 0, 9)), f.prepare(2, kv.Add("a", -1))
+	expectVerdict(t, Waiting, buyer)
+	if bounds := f.GetBounds("a"); bounds != (kv.Bounds{MayBeCounter: true, Highest: 9}) {
+		t.Errorf("bounds %+v, expected 0 to 9", bounds)
+	}
+	f.commit(put)
+	expectVerdict(t, Granted, buyer)
+}
+
+func TestDeltasQueueBehindAnOlderWaiterThatWoundsYoungerHolders(t *testing.T) {
+	f := newFixture(9, math.MaxInt64)
+	older, younger := f.prepare(1, kv.Add("a", -1)), f.prepare(3, kv.Add("a", -1))
+	waiter, latecomer := f.prepare(2, kv.CheckExists("a")), f.prepare(4, kv.Add("a", -1))
+	expectVerdict(t, Waiting, waiter, latecomer)
+	f.WoundHolders(WoundGrace)
+	f.WoundHolders(time.Second)
+	if older.woundCount != 0 || younger.woundCount != 1 {
+		t.Errorf("wound counts %d and %d, expected 0 and 1", older.woundCount, younger.woundCount)
+	}
+	f.commit(older)
+	f.abort(younger)
+	expectVerdict(t, Granted, waiter)
+	expectVerdict(t, Waiting, latecomer)
+}
+
+func TestInDoubtDeltaBlocksOnlyItsOwnUnits(t *testing.T) {
+	f := newFixture(3, math.MaxInt64)
+	stranded, reader := f.prepare(1, kv.Add("a", -2)), f.fetch(2, ScopeAll)
+	buyer := f.prepare(3, kv.Add("a", -1))
+	f.SetDoubt(&stranded.Request, kv.RefusalInDoubt)
+	f.Dispatch()
+	expectVerdict(t, InDoubt, reader)
+	expectVerdict(t, Granted, buyer)
+	f.commit(buyer)
+	expectVerdict(t, InDoubt, f.prepare(4, kv.Add("a", -1)))
+}
+
+func TestHandoffChainCommitsInOrderAndAbortsTogether(t *testing.T) {
+	f := newFixture(9, math.MaxInt64)
+	var chain []*testRequest
+	for priority := range int64(4) {
+		chain = append(chain, f.decrement(f.fetch(priority, ScopeAll)))
+	}
+	expectVerdict(t, Granted, chain...)
+	f.commit(chain[0])
+	if chain[1].HasPredecessor() || !chain[2].HasPredecessor() {
+		t.Error("expected only the second request to be free to commit")
+	}
+	f.commit(chain[1])
+	f.abort(chain[2])
+	expectVerdict(t, Conflict, chain[3])
+	if row, _ := f.PeekRow("a"); row.Counter != 7 {
+		t.Errorf("counter is %d, expected 7", row.Counter)
+	}
+}
+
+func TestAbsentReadDetectsInsertAndDelete(t *testing.T) {
+	f := newFixture(0, 0)
+	reads := []ReadStamp{{Key: "new", Token: f.getToken(f.PinKey("new"))}}
+	if !f.ValidateReads(reads) {
+		t.Fatal("a fresh read is not current")
+	}
+	f.commit(f.prepare(1, kv.Put("new", nil)))
+	f.commit(f.prepare(2, kv.Delete("new")))
+	if f.ValidateReads(reads) {
+		t.Error("the read is current after an insert and a delete")
+	}
+}
+
+func TestKeyHeatsUpAndCoolsDown(t *testing.T) {
+	f := newFixture(9, math.MaxInt64)
+	for range hotThreshold {
+		f.ValidateReads([]ReadStamp{{Key: "a"}})
+	}
+	locked := f.fetch(1, ScopeContended)
+	if !locked.HasLocks() {
+		t.Fatal("a fetch of a hot key took no lock")
+	}
+	f.abort(locked)
+	for now := time.Duration(0); now < 5*time.Second; now += CoolingInterval {
+		f.Cool(now)
+	}
+	if f.entries.Len() != 0 || f.fetch(2, ScopeContended).HasLocks() {
+		t.Error("the key did not return to optimistic mode")
+	}
+}
+
+// modelTest compares the table with a brute-force model that tries every subset of the holders.
+type modelTest struct {
+	*fixture
+	rows             map[string]kv.Row
+	holders, waiters []*testRequest
+}
+
+// applyRequest runs those operations of r that name key, and returns the first failure.
+func applyRequest(r *testRequest, key string, row *kv.Row) kv.Failure {
+	for _, step := range r.Steps {
+		if step.Key != key {
+			continue
+		}
+		if reason := row.Apply(&step.Operation, 1); reason != kv.FailureNone {
+			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: key}
+		}
+	}
+	return kv.Failure{}
+}
+
+func (m *modelTest) visitOutcomes(t *rapid.T, key string, visit func(kv.Row)) {
+	for subset := range 1 << len(m.holders) {
+		row := m.rows[key]
+		for index, holder := range m.holders {
+			if subset>>index&1 == 1 && applyRequest(holder, key, &row).Reason != kv.FailureNone {
+				t.Fatalf("holder %d fails on key %q in outcome %b", index, key, subset)
+			}
+		}
+		visit(row)
+	}
+}
+
+func (m *modelTest) checkState(t *rapid.T) {
+	var settled []*testRequest
+	m.waiters = slices.DeleteFunc(m.waiters, func(r *testRequest) bool {
+		if r.verdict == Failed {
+			m.visitOutcomes(t, r.Failure.Key, func(row kv.Row) {
+				if failure := applyRequest(r, r.Failure.Key, &row); failure != r.Failure {
+					t.Fatalf("rejected with %+v, but one outcome gives %+v", r.Failure, failure)
+				}
+			})
+		}
+		if r.verdict != Waiting {
+			settled = append(settled, r)
+		}
+		return r.verdict != Waiting
+	})
+	for _, r := range settled {
+		if r.verdict == Granted {
+			m.holders = append(m.holders, r)
+		} else {
+			m.abort(r)
+		}
+	}
+	for key := range m.rows {
+		var expected kv.Bounds
+		m.visitOutcomes(t, key, func(row kv.Row) { includeRow(&expected, row) })
+		if actual := m.GetBounds(key); actual != expected {
+			t.Fatalf("bounds of %q are %+v, expected %+v", key, actual, expected)
+		}
+	}
+	if err := m.CheckInvariants(); err != nil || len(m.holders) == 0 && len(m.waiters) > 0 {
+		t.Fatalf("%d waiters behind %d holders, invariant error %v", len(m.waiters), len(m.holders), err)
+	}
+}
+
+func drawOperation(t *rapid.T) kv.Operation {
+	key, number := rapid.SampledFrom([]string{"a", "b"}).Draw(t, "key"), rapid.Int64Range(-4, 4).Draw(t, "number")
+	return rapid.SampledFrom([]kv.Operation{
+		kv.Add(key, number), kv.Add(key, number), kv.Add(key, -1), kv.AddOrCreate(key, number, 0, 8),
+		kv.PutCounter(key, number, 0, 8), kv.Delete(key), kv.CheckExists(key), kv.Put(key, nil),
+	}).Draw(t, "operation")
+}
+
+func TestTableMatchesBruteForceModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := &modelTest{fixture: newFixture(5, 8)}
+		m.rows = map[string]kv.Row{"a": m.loadRow("a"), "b": m.loadRow("b")}
+		t.Repeat(map[string]func(*rapid.T){
+			"": m.checkState,
+			"prepare": func(t *rapid.T) {
+				if len(m.holders)+len(m.waiters) == 7 {
+					t.Skip("the model is exponential in the number of holders")
+				}
+				operations := rapid.SliceOfN(rapid.Custom(drawOperation), 1, 3).Draw(t, "operations")
+				m.waiters = append(m.waiters, m.prepare(rapid.Int64Range(0, 9).Draw(t, "priority"), operations...))
+			},
+			"decide": func(t *rapid.T) {
+				if len(m.holders) == 0 {
+					t.Skip("no holder")
+				}
+				index := rapid.IntRange(0, len(m.holders)-1).Draw(t, "holder")
+				holder := m.holders[index]
+				m.holders = slices.Delete(m.holders, index, index+1)
+				if rapid.Bool().Draw(t, "aborts") {
+					m.abort(holder)
+					return
+				}
+				for key, row := range m.rows {
+					applyRequest(holder, key, &row)
+					m.rows[key] = row
+				}
+				m.commit(holder)
+			},
+		})
+	})
+}

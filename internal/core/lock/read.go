@@ -1,0 +1,134 @@
+package lock
+
+import (
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Scope selects the keys of a fetch that take advisory locks.
+type Scope uint8
+
+// The scopes.
+const (
+	ScopeNone Scope = iota
+	// ScopeContended locks the keys that are hot, or on which an optimistic read is about to go stale.
+	ScopeContended
+	ScopeAll
+)
+
+// BuildFetch derives the claims of an advisory request, in mode, on those keys that scope selects.
+func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
+	t.assignID(r)
+	r.isAdvisory = true
+	for _, key := range keys {
+		c := t.getClaim(r, key)
+		entry := c.entry
+		isContended := entry.hasWriter() || entry.queue != nil ||
+			len(entry.advisoryHolders) > 0 && !entry.advisoryHolders[0].mode.isCompatible(mode)
+		if isContended {
+			t.addHeat(entry, waitHeat)
+		}
+		c.mode = ModeNone
+		if scope == ScopeAll || scope == ScopeContended && (isContended || entry.isHot) {
+			c.mode = mode
+		}
+	}
+}
+
+// HasLocks reports whether any key of the request is locked or will be.
+func (r *Request) HasLocks() bool {
+	for index := range r.claims {
+		if r.claims[index].mode != ModeNone {
+			return true
+		}
+	}
+	return false
+}
+
+// StopsHotDeltas reports whether the request locks a hot key that has undecided deltas.
+func (r *Request) StopsHotDeltas() bool {
+	for index := range r.claims {
+		c := &r.claims[index]
+		hasDeltas := c.entry.getHolderMode() == ModeDelta || c.entry.queue != nil && len(c.entry.queue.waiters[ModeDelta]) > 0
+		if c.mode != ModeNone && c.entry.isHot && hasDeltas {
+			return true
+		}
+	}
+	return false
+}
+
+// Fetch reads one key of a granted advisory request, and returns its entry too.
+func (t *Table) Fetch(r *Request, key string) (FetchedRow, *Entry) {
+	entry, _ := t.findEntry(key)
+	fetched := FetchedRow{Row: *t.GetRow(entry), Token: t.getToken(entry)}
+	for _, holder := range entry.advisoryHolders {
+		fetched.IsLocked = fetched.IsLocked || holder.request == r
+	}
+	if entry.isHot {
+		fetched.Heat = uint64(entry.heat) + 1
+	}
+	if fetched.IsLocked && entry.hasWriter() {
+		fetched.Row, fetched.Token = entry.getProjectedRow(), getHandoffToken(t.term, entry.getLastHolder().request.id)
+		fetched.Row.Version = kv.Version{}
+		// The reader can join the chain only if this shard coordinates its commit.
+		fetched.Heat += maxHeat
+	}
+	return fetched, entry
+}
+
+func (t *Table) getToken(entry *Entry) ReadToken {
+	row := t.GetRow(entry)
+	if !row.Exists() {
+		return ReadToken{Term: t.term, Count: uint64(*t.getDeleteCount(entry)) << 1}
+	}
+	return ReadToken{Term: t.term, Timestamp: row.Version.Timestamp, Count: row.Version.DeltaCount}
+}
+
+// isReadCurrent reports whether token describes the entry's row, and no writer is prepared.
+func (t *Table) isReadCurrent(entry *Entry, token ReadToken) bool {
+	if entry.hasWriter() {
+		return false
+	}
+	return token == t.getToken(entry) || entry.lastWriterID != 0 && token == getHandoffToken(t.term, entry.lastWriterID)
+}
+
+// ValidateReads reports whether all reads are current and have no prepared writer.
+//
+// It takes no lock, so it needs every row to have been committed when it was fetched, and rejects a
+// handed-off one. Otherwise a reader could see writer W's result here, validate another shard
+// before W's prepare arrives there, and validate this shard after W has committed.
+func (t *Table) ValidateReads(reads []ReadStamp) bool {
+	areCurrent := true
+	for _, read := range reads {
+		entry := t.PinKey(read.Key)
+		if entry.hasWriter() || read.Token != t.getToken(entry) {
+			t.addHeat(entry, conflictHeat)
+			areCurrent = false
+		}
+		t.Unpin(entry)
+	}
+	return areCurrent
+}
+
+// PeekRow returns the row of key after all decided writes, and whether a writer is prepared. The
+// row's value is valid until the next call.
+func (t *Table) PeekRow(key string) (row kv.Row, hasWriter bool) {
+	entry := t.PinKey(key)
+	defer t.Unpin(entry)
+	return *t.GetRow(entry), entry.hasWriter()
+}
+
+// AreReadsUsable reports whether the reads of a built request can still pass validation.
+func (t *Table) AreReadsUsable(r *Request) bool {
+	for index := range r.claims {
+		if !t.isReadUsable(&r.claims[index]) {
+			return false
+		}
+	}
+	return true
+}
+
+// isReadUsable reports whether the claim has no read, a current one, or one handed off by the
+// entry's last holder.
+func (t *Table) isReadUsable(c *claim) bool {
+	return c.read == nil || t.isReadCurrent(c.entry, *c.read) || c.entry.isHandoffToken(*c.read, t.term)
+}

@@ -1,0 +1,225 @@
+package lock
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Verdict is the result of evaluating a request.
+type Verdict uint8
+
+// The verdicts. A request holds locks only after Granted.
+const (
+	// Granted means that the request holds all its locks. Its guards hold unless Failure is set.
+	Granted Verdict = iota
+	// Waiting means that the request is queued, and that its Handler receives a later verdict.
+	Waiting
+	// InDoubt means that the request needs an in-doubt holder to finish. It sets Refusal.
+	InDoubt
+	// Conflict means that a read is no longer current.
+	Conflict
+	// Failed means that a guard fails in every outcome of the undecided transactions. It sets Failure.
+	Failed
+	// Duplicate means that the outcome row exists.
+	Duplicate
+)
+
+// Handler receives the events of a request. Its methods may call the table.
+type Handler interface {
+	// HandleVerdict ends a wait. A holder with a predecessor receives one more verdict: Granted when
+	// its last predecessor has committed, or Conflict when one has not.
+	HandleVerdict(verdict Verdict)
+	// HandleWound reports, once, that an older request is waiting for this holder.
+	HandleWound()
+}
+
+// Step is an operation with its index in the whole transaction.
+type Step struct {
+	kv.Operation
+	Index int
+	// next is the following step on the same key, or noStep.
+	next int32
+}
+
+const noStep = -1
+
+type requestState uint8
+
+const (
+	stateIdle requestState = iota
+	stateWaiting
+	stateHolding
+)
+
+// Request is the set of locks that one transaction attempt or read needs on this shard. It gets
+// all of them at once or none. It must not be copied or changed between Build and Release.
+type Request struct {
+	Handler Handler
+	// Owner, and then Tiebreak, order all waits in the same way on every shard.
+	Owner    Owner
+	Tiebreak [2]uint64
+
+	// OutcomeKey, if not empty, is locked exclusively and must be absent.
+	OutcomeKey string
+	Steps      []Step
+	Reads      []ReadStamp
+	// HoldsOnFailure is set if the transaction has reads on any shard. Its rejection is then valid
+	// only together with those reads, so the key of a failed guard is locked too and the verdict is
+	// Granted. Otherwise a failed request keeps only OutcomeKey, and is Failed if it has none.
+	HoldsOnFailure bool
+	// AllowsHandoff lets the request read the result of an undecided exclusive holder, and pass on
+	// its own. Only requests that this leader decides may set it.
+	AllowsHandoff bool
+
+	Failure kv.Failure
+	Refusal kv.RefusalReason
+
+	// id is unique within the table, and 0 after Release.
+	id           uint64
+	claims       []claim
+	state        requestState
+	waitingSince time.Duration
+	isAdvisory   bool
+	isWounded    bool
+	// isInvalidated is true if a predecessor in a hand-off chain did not commit.
+	isInvalidated bool
+	// doubt is the refusal that this holder causes, or RefusalNone if it is not in doubt.
+	doubt kv.RefusalReason
+}
+
+// claim is the part of a request that concerns one key.
+type claim struct {
+	request *Request
+	entry   *Entry
+	// read is nil if the transaction did not read the key.
+	read *ReadToken
+	// delta sums the additions of a delta claim, modulo 2^64.
+	delta               int64
+	firstStep, lastStep int32
+	holderIndex         int32
+	mode                Mode
+	isDecrease          bool
+	hasWrite            bool
+	checksVersion       bool
+	// needsUnits is true while the claim waits for escrow.
+	needsUnits bool
+	// isBlockedByOrder is true if every younger waiter of this mode is blocked as well.
+	isBlockedByOrder bool
+	// bypassesQueue is true if the owner held an advisory lock on the key when the claim was queued.
+	bypassesQueue bool
+}
+
+// Reset clears a released request and keeps its buffers.
+func (r *Request) Reset() {
+	*r = Request{Steps: r.Steps[:0], Reads: r.Reads[:0], claims: r.claims[:0]}
+}
+
+// PrefetchClaims starts to load the request's steps and claims.
+func (r *Request) PrefetchClaims() {
+	prefetch.Slice(r.Steps)
+	prefetch.Slice(r.claims)
+}
+
+// PrefetchEntries starts to load the entries of the request's keys.
+func (r *Request) PrefetchEntries() {
+	for index := range r.claims {
+		prefetch.Object(r.claims[index].entry)
+	}
+}
+
+// HasFailed reports whether a guard failed.
+func (r *Request) HasFailed() bool { return r.Failure.Reason != kv.FailureNone }
+
+// IsHolding reports whether the request holds its locks.
+func (r *Request) IsHolding() bool { return r.state == stateHolding }
+
+// IsWaiting reports whether the request is queued.
+func (r *Request) IsWaiting() bool { return r.state == stateWaiting }
+
+// IsWounded reports whether an older request has waited for this one.
+func (r *Request) IsWounded() bool { return r.isWounded }
+
+// GetDoubt returns the value of the last Table.SetDoubt.
+func (r *Request) GetDoubt() kv.RefusalReason { return r.doubt }
+
+// HasPredecessor reports whether the holder has read the result of a request that has not committed.
+func (r *Request) HasPredecessor() bool {
+	if !r.AllowsHandoff || len(r.Reads) == 0 {
+		return false
+	}
+	for index := range r.claims {
+		if c := &r.claims[index]; c.mode == ModeExclusive && c.entry.holders[0] != c {
+			return true
+		}
+	}
+	return r.isInvalidated
+}
+
+// NeedsHotKey reports whether the request needs a shared or exclusive lock on a hot key, or waits
+// for its units.
+func (r *Request) NeedsHotKey() bool {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.entry.isHot && (c.mode != ModeDelta || c.needsUnits) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetOutcomeEntry returns the entry of OutcomeKey.
+func (r *Request) GetOutcomeEntry() *Entry { return r.claims[0].entry }
+
+func compareAge(a, b *Request) int {
+	return cmp.Or(cmp.Compare(a.Owner.Priority, b.Owner.Priority), cmp.Compare(a.Owner.Nonce, b.Owner.Nonce),
+		cmp.Compare(a.Tiebreak[0], b.Tiebreak[0]), cmp.Compare(a.Tiebreak[1], b.Tiebreak[1]), cmp.Compare(a.id, b.id))
+}
+
+func (r *Request) isOlderThan(other *Request) bool { return compareAge(r, other) < 0 }
+
+// addStep appends a step to the claim and raises the claim's mode to cover it.
+func (c *claim) addStep(stepIndex int32) {
+	step := &c.request.Steps[stepIndex]
+	step.next = noStep
+	isFirst := c.firstStep == noStep
+	if isFirst {
+		c.firstStep = stepIndex
+	} else {
+		c.request.Steps[c.lastStep].next = stepIndex
+	}
+	c.lastStep = stepIndex
+	c.hasWrite = c.hasWrite || step.Kind.IsWrite()
+	c.checksVersion = c.checksVersion || step.Kind == kv.OperationCheckVersion
+
+	isDecrease := step.Number < 0
+	switch {
+	case step.Kind == kv.OperationAdd && c.read == nil && (isFirst || c.mode == ModeDelta && c.isDecrease == isDecrease):
+		c.mode, c.isDecrease = ModeDelta, isDecrease
+		c.delta += step.Number
+	case c.hasWrite:
+		c.mode = ModeExclusive
+	}
+}
+
+// isBlind reports whether the result of the claim's steps is independent of the existing row.
+func (c *claim) isBlind() bool {
+	if c.firstStep == noStep {
+		return false
+	}
+	kind := c.request.Steps[c.firstStep].Kind
+	return kind.IsWrite() && kind != kv.OperationAdd
+}
+
+// applySteps runs the claim's steps on row, up to the first that fails.
+func (c *claim) applySteps(row *kv.Row, timestamp uint64) kv.Failure {
+	for index := c.firstStep; index != noStep; {
+		step := &c.request.Steps[index]
+		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
+			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: step.Key}
+		}
+		index = step.next
+	}
+	return kv.Failure{}
+}

@@ -1,0 +1,293 @@
+// Package lock is the lock table of one shard leader: prepared locks with escrow, advisory locks,
+// wait queues and hot-key detection. It is deterministic, does no I/O, and lives for one term.
+//
+// Safety comes only from read validation and prepared locks. Advisory locks, queues, heat and
+// priorities decide who goes next.
+//
+// Waits are ordered by request age. A request waits behind every older conflicting waiter, and
+// the oldest waiter of a key wounds the younger holders in its way, so the oldest request always
+// makes progress.
+package lock
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/base/hashtable"
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// deleteBucketCount is the number of delete counters that version absent rows.
+const deleteBucketCount = 4096
+
+// Table holds the entries of all keys in use.
+type Table struct {
+	term    uint64
+	loadRow func(key string) kv.Row
+	entries hashtable.Table[Entry]
+	pool    pool.Pool[Entry]
+	lastID  uint64
+	// deleteCounts, indexed by key hash, makes a read of an absent row detect an insert that was
+	// followed by a delete.
+	deleteCounts [deleteBucketCount]uint32
+
+	queues        []*waitQueue
+	changedQueues []*waitQueue
+	// successors are the holders whose predecessor in a hand-off chain has finished.
+	successors  []requestReference
+	scratch     []requestReference
+	waiterCount int
+	warmEntries []*Entry
+	lastCooling time.Duration
+}
+
+// requestReference refers to a request that its user may release and reuse in the meantime.
+type requestReference struct {
+	request *Request
+	id      uint64
+}
+
+func (r *Request) getReference() requestReference { return requestReference{r, r.id} }
+
+func (f requestReference) isInState(state requestState) bool {
+	return f.request.id == f.id && f.request.state == state
+}
+
+// NewTable returns an empty table for a leader of term. The table copies the value that loadRow returns.
+func NewTable(term uint64, loadRow func(key string) kv.Row) *Table {
+	return &Table{term: term, loadRow: loadRow}
+}
+
+func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
+	hash = xxhash.Sum64String(key)
+	return t.entries.Find(hash, func(entry *Entry) bool { return entry.Key == key }), hash
+}
+
+// PinKey returns the entry of key, and keeps it in the table until Unpin.
+func (t *Table) PinKey(key string) *Entry {
+	entry, hash := t.findEntry(key)
+	if entry == nil {
+		entry = t.pool.Get()
+		entry.reset(key, hash)
+		t.entries.Insert(hash, entry)
+	}
+	entry.referenceCount++
+	return entry
+}
+
+// Pin keeps entry in the table until Unpin.
+func (t *Table) Pin(entry *Entry) { entry.referenceCount++ }
+
+// Unpin undoes one Pin or PinKey.
+func (t *Table) Unpin(entry *Entry) {
+	if entry.referenceCount--; entry.referenceCount == 0 {
+		t.entries.Remove(entry.hash, entry)
+		if cap(entry.valueBuffer) <= maxPooledValueBytes {
+			t.pool.Put(entry)
+		}
+	}
+}
+
+// GetRow returns the row of entry after all decided writes.
+func (t *Table) GetRow(entry *Entry) *kv.Row {
+	if !entry.isLoaded {
+		entry.row, entry.isLoaded = t.loadRow(entry.Key), true
+		entry.copyValue()
+	}
+	return &entry.row
+}
+
+// SetRow replaces the row of an entry that has no holder but the caller.
+func (t *Table) SetRow(entry *Entry, row kv.Row) {
+	entry.row, entry.isLoaded, entry.lastWriterID = row, true, 0
+	entry.copyValue()
+}
+
+// IsAbsentAndUnlocked reports whether entry has neither a row nor a prepared lock.
+func (t *Table) IsAbsentAndUnlocked(entry *Entry) bool {
+	return len(entry.holders) == 0 && !t.GetRow(entry).Exists()
+}
+
+func (t *Table) getDeleteCount(entry *Entry) *uint32 {
+	return &t.deleteCounts[entry.hash%deleteBucketCount]
+}
+
+// Build derives the claims of a transaction's request from its exported fields.
+func (t *Table) Build(r *Request) {
+	t.assignID(r)
+	if r.OutcomeKey != "" {
+		t.getClaim(r, r.OutcomeKey).mode = ModeExclusive
+	}
+	for index := range r.Reads {
+		read := &r.Reads[index]
+		c := t.getClaim(r, read.Key)
+		if c.read != nil && *c.read != read.Token {
+			// Two different reads of one key cannot both be current.
+			r.isInvalidated = true
+		}
+		c.read = &read.Token
+	}
+	for index := range r.Steps {
+		t.getClaim(r, r.Steps[index].Key).addStep(int32(index))
+	}
+	for index := range r.claims {
+		// Another reference means that this delta overlaps with other work on the key.
+		if c := &r.claims[index]; c.mode == ModeDelta && c.entry.referenceCount > 1 {
+			t.addHeat(c.entry, deltaHeat)
+		}
+	}
+}
+
+func (t *Table) assignID(r *Request) {
+	t.lastID++
+	r.id = t.lastID
+}
+
+// getClaim returns the claim of r on key, adding a shared one if there is none. The pointer is
+// valid until the next call.
+func (t *Table) getClaim(r *Request, key string) *claim {
+	entry := t.PinKey(key)
+	if entry.builderID == r.id {
+		entry.referenceCount--
+	} else {
+		entry.builderID, entry.builderIndex = r.id, len(r.claims)
+		r.claims = append(r.claims, claim{request: r, entry: entry, firstStep: noStep})
+	}
+	return &r.claims[entry.builderIndex]
+}
+
+// Acquire evaluates a built request for the first time.
+func (t *Table) Acquire(r *Request, now time.Duration) Verdict {
+	verdict := t.evaluate(r)
+	switch verdict {
+	case Granted:
+		t.grant(r)
+	case Waiting:
+		r.waitingSince = now
+		t.enqueue(r)
+	default:
+	}
+	return verdict
+}
+
+// Restore gives a built request the locks that it held under an earlier leader. Its Failure must
+// be that of the original grant.
+func (t *Table) Restore(r *Request) {
+	for index := range r.claims {
+		c := &r.claims[index]
+		if c.mode == ModeDelta && t.GetRow(c.entry).Kind != kv.RowCounter {
+			c.mode = ModeExclusive
+		}
+	}
+	t.grant(r)
+}
+
+func (t *Table) grant(r *Request) {
+	if r.HasFailed() {
+		r.lowerModes()
+	}
+	r.state = stateHolding
+	for index := range r.claims {
+		if c := &r.claims[index]; c.mode != ModeNone {
+			c.entry.addHolder(c)
+		}
+	}
+}
+
+// lowerModes reduces the locks of a failed request, which writes only its outcome row. Its reads and
+// its failed guard need only stay as they are until the decision.
+func (r *Request) lowerModes() {
+	for index := range r.claims {
+		switch c := &r.claims[index]; {
+		case index == 0 && r.OutcomeKey != "":
+		case !r.HoldsOnFailure || c.read == nil && c.entry.Key != r.Failure.Key:
+			c.mode = ModeNone
+		case c.entry.getHolderMode() != ModeExclusive:
+			c.mode = ModeShared
+		}
+	}
+}
+
+// Write is the change that a committing request makes to one row.
+type Write struct{ claim *claim }
+
+// GetEntry returns the entry of the row.
+func (w Write) GetEntry() *Entry { return w.claim.entry }
+
+// ApplyTo makes the change to row, which is the entry's row or an earlier state of it that differs
+// only by deltas.
+func (w Write) ApplyTo(row *kv.Row, timestamp uint64) {
+	if failure := w.claim.applySteps(row, timestamp); failure.Reason != kv.FailureNone {
+		panic("commit: operation on locked key " + failure.Key + " failed with " + failure.Reason.String())
+	}
+}
+
+// Commit applies the steps of a holder at timestamp and releases it. It calls beforeWrite for each
+// row that it is about to change.
+func (t *Table) Commit(r *Request, timestamp uint64, beforeWrite func(Write, uint64)) {
+	for index := range r.claims {
+		c := &r.claims[index]
+		entry := c.entry
+		if c.mode != ModeShared {
+			entry.lastWriterID = r.id
+		}
+		if !c.hasWrite {
+			continue
+		}
+		beforeWrite(Write{c}, timestamp)
+		if c.isBlind() {
+			entry.isLoaded = true
+		}
+		Write{c}.ApplyTo(t.GetRow(entry), timestamp)
+		entry.copyValue()
+		if !entry.row.Exists() {
+			*t.getDeleteCount(entry)++
+		}
+	}
+	t.release(r, true)
+}
+
+// Release ends a built request in any state, without writing.
+func (t *Table) Release(r *Request) { t.release(r, false) }
+
+func (t *Table) release(r *Request, hasCommitted bool) {
+	if r.state == stateWaiting {
+		t.dequeue(r)
+	}
+	if r.state == stateHolding {
+		t.SetDoubt(r, kv.RefusalNone)
+		for index := range r.claims {
+			if c := &r.claims[index]; c.mode != ModeNone {
+				t.notifySuccessors(c, hasCommitted)
+				c.entry.removeHolder(c)
+				t.markChanged(c.entry)
+			}
+		}
+	}
+	for index := range r.claims {
+		t.Unpin(r.claims[index].entry)
+	}
+	r.id, r.state, r.claims = 0, stateIdle, r.claims[:0]
+}
+
+// SetDoubt marks a holder as in doubt: requests that need it to finish are refused with reason.
+// RefusalNone removes the mark.
+func (t *Table) SetDoubt(r *Request, reason kv.RefusalReason) {
+	wasInDoubt, isInDoubt := r.doubt != kv.RefusalNone, reason != kv.RefusalNone
+	r.doubt = reason
+	if wasInDoubt == isInDoubt {
+		return
+	}
+	for index := range r.claims {
+		switch c := &r.claims[index]; {
+		case c.mode == ModeNone:
+		case isInDoubt:
+			c.entry.inDoubtCount++
+			t.markChanged(c.entry)
+		default:
+			c.entry.inDoubtCount--
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// Engine is the replicated state machine. txn.Engine implements it and documents the methods.
+type Engine interface {
+	Restore(metadata []byte) error
+	EncodeMetadata() []byte
+	Apply(now time.Duration, data []byte)
+	SetLeader(now time.Duration, term uint64, leader int, isServing bool)
+	HandleMessage(now time.Duration, from wire.Address, payload []byte)
+	HandleDisconnect(now time.Duration, peer wire.Address)
+	Advance(now time.Duration) (next time.Duration)
+	HasBatch() bool
+	TakeBatch() []byte
+	GetUnreachableShards() []keyspace.ShardID
+}
+
+// Log is the write-ahead log. Its operations take effect in call order, and a crash preserves a
+// prefix of them that includes everything before the last completed Sync. No method reports an
+// error: a log that cannot write never completes the Sync.
+type Log interface {
+	// Append adds an entry and discards the entries at and above index. The index is at most one
+	// above the last, unless the log is empty. The log may retain data, which never changes.
+	Append(index, term uint64, data []byte)
+	// SaveState replaces the state record, which survives Reset and Truncate. It copies state,
+	// which is shorter than 256 bytes.
+	SaveState(state []byte)
+	// Reset discards all entries.
+	Reset()
+	// Sync starts to make all earlier operations, and all that was recovered, durable. The owner
+	// calls Replica.HandleSynced with this or a later sequence once they are. Sequences increase.
+	Sync(sequence uint64)
+	// Truncate allows the log to discard the entries at and below index.
+	Truncate(index uint64)
+	// Read returns the data of an entry that was recovered or synced. The caller retains it.
+	Read(index uint64) []byte
+}
+
+// Marker is a record outside the data directory that survives the process but not a reboot.
+type Marker interface {
+	// Store replaces the record with a copy of data, which is shorter than 64 bytes. It is called
+	// after every sync. The data has a checksum, so the write need not be atomic.
+	Store(data []byte)
+}
+
+// EntryHeader describes an entry of a recovered log.
+type EntryHeader struct {
+	Term uint64
+	// Size is the length of the entry's data.
+	Size int
+}
+
+// Recovered is what a starting replica found. The zero value is an empty data directory.
+type Recovered struct {
+	// IsInitialized is true if the files were created by cluster initialization. It is false for
+	// files that a node created for itself, on an empty disk or after setting corrupt files aside.
+	IsInitialized bool
+	// State is the argument of the last Log.SaveState, or empty.
+	State []byte
+	// Entries describes the consecutive entries of the log, from FirstIndex.
+	Entries    []EntryHeader
+	FirstIndex uint64
+	// Marker is the argument of the last Marker.Store, or empty.
+	Marker []byte
+}
+
+// Config connects a Replica to its environment.
+type Config struct {
+	Self    wire.Address
+	Options Options
+	// Seed drives election jitter and handshake nonces. It must differ at every start.
+	Seed      uint64
+	Recovered Recovered
+	Log       Log
+	Marker    Marker
+	Store     rowstore.Store
+	Engine    Engine
+	Sender    wire.Sender
+	// Logger receives role changes, rejoin progress and snapshots. Nil discards them.
+	Logger *slog.Logger
+}
+
+// Options are the tunable settings of a Replica. A zero field selects the default.
+type Options struct {
+	// HeartbeatInterval defaults to 100 ms. An idle leader triples it.
+	HeartbeatInterval time.Duration `yaml:"heartbeat_interval"`
+	// ElectionTimeout, plus the usual commit latency, is how long a follower waits for a silent
+	// leader. It defaults to 500 ms.
+	ElectionTimeout time.Duration `yaml:"election_timeout"`
+	// MaxProposalsInFlight limits the entries that a leader has proposed and not applied. The
+	// default of 1 makes a batch of everything that arrives during one commit.
+	MaxProposalsInFlight int `yaml:"max_proposals_in_flight"`
+	// LazyAppendInterval is how long appends to the lazy follower are coalesced. It defaults to 30 ms.
+	LazyAppendInterval time.Duration `yaml:"lazy_append_interval"`
+	// ThreeEagerSyncs sends every append to both followers at once, so that a commit waits for the
+	// faster of them. It is off because it adds up to half as many syncs and wake-ups again. Turn
+	// it on where each replica has its own disk and spare cores. See journal/replication.md.
+	ThreeEagerSyncs bool `yaml:"three_eager_syncs"`
+	// CheckpointInterval is the longest time for which applied entries stay without a checkpoint.
+	// Each interval is drawn between a third of it and all of it. It defaults to 5 minutes,
+	// because every checkpoint adds compaction work. Under load the store asks for one sooner.
+	CheckpointInterval time.Duration `yaml:"checkpoint_interval"`
+	// CheckpointLogBytes bounds the log that a restart applies again. It defaults to 64 MiB.
+	CheckpointLogBytes int `yaml:"checkpoint_log_bytes"`
+	// RetainedLogBytes is how much of the log before the checkpoint stays on disk for a replica
+	// that still needs it. A replica further behind receives a snapshot. It defaults to 128 MiB.
+	RetainedLogBytes int `yaml:"retained_log_bytes"`
+	// CachedLogBytes bounds the synced entries that stay in memory for a replica that lacks them.
+	// Older ones are read from the disk. It defaults to 4 MiB.
+	CachedLogBytes int `yaml:"cached_log_bytes"`
+	// MessageBytes is the target size of a catch-up append or snapshot chunk. It defaults to 256 KiB.
+	MessageBytes int `yaml:"message_bytes"`
+}
+
+func (o Options) applyDefaults() Options {
+	o.HeartbeatInterval = cmp.Or(o.HeartbeatInterval, 100*time.Millisecond)
+	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, 500*time.Millisecond)
+	o.MaxProposalsInFlight = cmp.Or(o.MaxProposalsInFlight, 1)
+	o.LazyAppendInterval = cmp.Or(o.LazyAppendInterval, 30*time.Millisecond)
+	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Minute)
+	o.CheckpointLogBytes = cmp.Or(o.CheckpointLogBytes, 64<<20)
+	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
+	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)
+	o.MessageBytes = cmp.Or(o.MessageBytes, 256<<10)
+	return o
+}

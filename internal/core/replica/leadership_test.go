@@ -1,0 +1,220 @@
+package replica_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+// All durations in this package's tests are simulated, and so exact for a seed.
+
+func TestColdStartElectsPreferredLeaders(t *testing.T) {
+	g := newGroup(t, simcluster.Config{ShardCount: 6})
+	g.RunFor(150 * time.Millisecond)
+	for shard := range keyspace.ShardID(6) {
+		if expected := g.GetGroup(shard)[keyspace.GetPreferredLeader(shard)]; g.FindLeader(shard) != expected {
+			t.Errorf("node %v has status %+v, expected to serve", expected.Address, expected.GetStatus())
+		}
+	}
+}
+
+func TestFaultOfLeaderStallsShardBriefly(t *testing.T) {
+	cases := []struct {
+		name     string
+		inject   func(g *group, leader *simcluster.Node)
+		maxStall time.Duration
+	}{
+		{"crash", func(_ *group, leader *simcluster.Node) { leader.Crash() }, 200 * time.Millisecond},
+		{"power loss", func(_ *group, leader *simcluster.Node) { leader.LosePower() }, 700 * time.Millisecond},
+		{"pause", func(_ *group, leader *simcluster.Node) { leader.Pause() }, 700 * time.Millisecond},
+		{"cannot receive", func(g *group, leader *simcluster.Node) { g.Drop(matchTo(leader)) }, 800 * time.Millisecond},
+		{"cannot send", func(g *group, leader *simcluster.Node) { g.Drop(matchFrom(leader)) }, 700 * time.Millisecond},
+		{"stalled disk", func(_ *group, leader *simcluster.Node) { leader.SetDiskStalled(true) }, 50 * time.Millisecond},
+		{"slow disk", func(_ *group, leader *simcluster.Node) { leader.SetSyncDelay(200 * time.Millisecond) }, 50 * time.Millisecond},
+		{"hand-over", func(_ *group, leader *simcluster.Node) { leader.Replica.BeginHandOver() }, 25 * time.Millisecond},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			var longest time.Duration
+			for seed := range uint64(20) {
+				g := startGroup(t, simcluster.Config{Seed: seed})
+				g.startLoad(4 * time.Millisecond)
+				g.RunFor(time.Second + time.Duration(seed)*7*time.Millisecond)
+				c.inject(g, g.nodes[0])
+				longest = max(longest, g.measureLongestStall(5*time.Second))
+				if leader := g.FindLeader(0); leader == nil || leader == g.nodes[0] {
+					t.Fatalf("seed %d: leadership has not moved", seed)
+				}
+				g.nodes[0].Crash()
+				g.expectConvergence()
+				g.waitForLeader(g.nodes[0], 8*time.Second)
+			}
+			t.Logf("longest stall: %v", longest)
+			if longest > c.maxStall {
+				t.Errorf("longest stall is %v, expected at most %v", longest, c.maxStall)
+			}
+		})
+	}
+}
+
+func TestShortPausesCauseNoElection(t *testing.T) {
+	for name, loadInterval := range map[string]time.Duration{"loaded": 4 * time.Millisecond, "idle": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			g.startLoad(loadInterval)
+			term, random := g.nodes[0].GetStatus().Term, rand.New(rand.NewPCG(1, 1))
+			for range 300 {
+				for _, node := range g.nodes {
+					if random.IntN(2) == 0 {
+						node.Pause()
+						g.Schedule(time.Duration(100+random.IntN(100))*time.Millisecond, node.Resume)
+					}
+				}
+				g.RunFor(time.Duration(210+random.IntN(100)) * time.Millisecond)
+			}
+			if actual := g.nodes[0].GetStatus().Term; actual != term {
+				t.Errorf("term is %d, expected %d", actual, term)
+			}
+		})
+	}
+}
+
+func TestFollowerThatCannotReceiveDoesNotDisruptLeader(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.startLoad(4 * time.Millisecond)
+	term := g.nodes[0].GetStatus().Term
+	g.Drop(matchTo(g.nodes[1]))
+	g.RunFor(5 * time.Second)
+	g.expectConvergence()
+	if actual := g.nodes[0].GetStatus().Term; actual != term {
+		t.Errorf("term is %d, expected %d", actual, term)
+	}
+}
+
+func TestSlowDisksEverywhereStillElectOneLeader(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	for _, node := range g.nodes {
+		node.SetSyncDelay(700 * time.Millisecond)
+	}
+	g.nodes[0].Crash()
+	g.waitUntil("a node leads", 10*time.Second, func() bool { return g.FindLeader(0) != nil })
+	leader := g.FindLeader(0)
+	g.startLoad(4 * time.Millisecond)
+	g.RunFor(10 * time.Second)
+	if g.FindLeader(0) != leader || leader.GetStatus().LeadershipCount != 1 {
+		t.Errorf("node %v has status %+v, expected to keep its first term", leader.Address, leader.GetStatus())
+	}
+}
+
+func TestRoundTripAboveElectionTimeoutStillCommits(t *testing.T) {
+	for _, latency := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		for seed := range uint64(10) {
+			g := newGroup(t, simcluster.Config{Seed: seed, NetworkLatency: latency})
+			g.startLoad(50 * time.Millisecond)
+			g.waitUntil("keys commit", 80*latency, func() bool { return len(g.acknowledged) >= 10 })
+		}
+	}
+}
+
+func TestIdleGroupSendsFewMessages(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.RunFor(2 * time.Second)
+	syncCount, messages := g.nodes[0].GetStatus().SyncCount, g.Observe()
+	g.RunFor(30 * time.Second)
+	// Each of 100 heartbeats goes to two followers and is answered.
+	if count := len(messages.Messages); count > 400 {
+		t.Errorf("%d messages in 30 s, expected at most 400", count)
+	}
+	if actual := g.nodes[0].GetStatus().SyncCount; actual != syncCount {
+		t.Errorf("sync count is %d, expected %d", actual, syncCount)
+	}
+}
+
+func TestLeadershipReturnsOnlyToWarmReplica(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	preferred := g.nodes[0]
+	preferred.Crash()
+	interim := g.waitForAnyLeader()
+	preferred.Start()
+	preferred.Replica.SetWarm(false)
+	g.RunFor(5 * time.Second)
+	if g.FindLeader(0) != interim {
+		t.Fatalf("node %v no longer leads", interim.Address)
+	}
+	preferred.Replica.SetWarm(true)
+	g.waitForLeader(preferred, 3*time.Second)
+}
+
+func TestHandOverAnswersLoggedEntriesFirst(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	leader := g.nodes[0]
+	key := g.proposeKey(leader)
+	g.waitUntil("the entry is proposed", time.Second, leader.Replica.HasProposalsInFlight)
+	leader.Replica.BeginHandOver()
+	g.waitUntil("leadership is handed over", time.Second, leader.Replica.IsHandedOver)
+	if !g.acknowledged[key] {
+		t.Errorf("%s was not acknowledged", key)
+	}
+	leader.Replica.RequestCheckpoint()
+	leader.Wake()
+	g.waitUntil("the checkpoint is durable", time.Second, leader.Replica.IsCheckpointed)
+	if _, found := leader.Store.CloneDurable().Get(key); !found {
+		t.Errorf("the checkpoint lacks %s", key)
+	}
+}
+
+// The timeout of a transfer grows with the measured commit latency, which a clock jump distorts.
+func TestFailedTransferResumesProposalsAfterClockJump(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	leader := g.nodes[0]
+	g.Drop(simcluster.MatchName("MsgTimeoutNow"))
+	g.startLoad(4 * time.Millisecond)
+	g.waitUntil("an entry is proposed", time.Second, leader.Replica.HasProposalsInFlight)
+	leader.JumpClock(8 * time.Hour)
+	g.RunFor(20 * time.Millisecond)
+	leader.Replica.BeginHandOver()
+	if stall := g.measureLongestStall(5 * time.Second); stall > 400*time.Millisecond || leader.GetStatus().TransferCount == 0 {
+		t.Errorf("longest stall is %v with status %+v, expected a transfer and at most 400ms", stall, leader.GetStatus())
+	}
+}
+
+func TestLeaderThatCannotReachShardTransfers(t *testing.T) {
+	g := startGroup(t, simcluster.Config{ShardCount: 2})
+	leader := g.nodes[0]
+	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
+	cut := g.Drop(matchFrom(leader), matchTo(g.FindLeader(1)))
+	g.RunFor(8 * time.Second)
+	if status := leader.GetStatus(); status.IsServing || status.LeadershipCount != 1 {
+		t.Fatalf("status is %+v, expected a follower that has led once", status)
+	}
+	cut.Remove()
+	g.waitForLeader(leader, 3*time.Second)
+}
+
+func TestTwoLeadersCutOffFromOtherShardsTransfer(t *testing.T) {
+	g := startGroup(t, simcluster.Config{ShardCount: 2})
+	leader, otherLeader := g.nodes[0], g.FindLeader(1)
+	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
+	for replica := range keyspace.ReplicaCount {
+		g.Drop(matchFrom(leader), matchTo(g.GetGroup(1)[replica]))
+		g.Drop(matchFrom(otherLeader), matchTo(g.nodes[replica]))
+	}
+	g.RunFor(8 * time.Second)
+	if status := leader.GetStatus(); status.IsServing || status.LeadershipCount != 1 {
+		t.Fatalf("status is %+v, expected a follower that has led once", status)
+	}
+}
+
+func TestShardWithoutQuorumCausesNoTransfer(t *testing.T) {
+	g := startGroup(t, simcluster.Config{ShardCount: 2})
+	g.GetGroup(1)[0].Crash()
+	g.GetGroup(1)[1].Crash()
+	getEngine(g.nodes[0]).unreachableShards = []keyspace.ShardID{1}
+	g.RunFor(8 * time.Second)
+	if count := g.nodes[0].GetStatus().TransferCount; count > 0 {
+		t.Errorf("%d transfers, expected none", count)
+	}
+}

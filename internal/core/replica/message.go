@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// The kinds of message. Those from kindRaft start with a header.
+const (
+	kindPing wire.Kind = wire.FirstGroupKind + iota
+	kindPong
+	kindFollowerPong
+	kindHandshake
+	kindRaft
+	kindResignation
+	kindSnapshotChunk
+	kindSnapshotAck
+	kindProbeRequest
+	kindProbeSuccess
+)
+
+// transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.
+const transferContext = "CampaignTransfer"
+
+// header fences a message between two replicas of a shard, and describes the sender.
+type header struct {
+	senderIncarnation, receiverIncarnation uint64
+	// retainIndex, from a leader, is the highest index that all replicas have.
+	retainIndex uint64
+	syncLatency time.Duration
+	// canLead allows a leadership transfer to the sender, and prefersToLead one without urgency.
+	canLead, prefersToLead bool
+	// timeoutExtension, from a leader, is added to the receiver's election timeout.
+	timeoutExtension time.Duration
+}
+
+func (h *header) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.senderIncarnation), h.receiverIncarnation)
+	buffer = codec.AppendUint(buffer, h.retainIndex)
+	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
+	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead)
+}
+
+func readHeader(reader *codec.Reader) header {
+	h := header{
+		senderIncarnation: reader.ReadUint(), receiverIncarnation: reader.ReadUint(),
+		retainIndex: reader.ReadUint(), syncLatency: readMilliseconds(reader), timeoutExtension: readMilliseconds(reader),
+	}
+	reader.ReadFlags(&h.canLead, &h.prefersToLead)
+	return h
+}
+
+func readMilliseconds(reader *codec.Reader) time.Duration {
+	return time.Duration(reader.ReadInt()) * time.Millisecond
+}
+
+func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
+	buffer = append(buffer, byte(message.GetType()))
+	buffer = codec.AppendFlags(buffer, message.GetReject(), string(message.GetContext()) == transferContext)
+	for _, value := range [...]uint64{
+		message.GetTerm(), message.GetLogTerm(), message.GetIndex(), message.GetCommit(), message.GetRejectHint(),
+	} {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	buffer = codec.AppendCount(buffer, len(message.GetEntries()))
+	for _, entry := range message.GetEntries() {
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, entry.GetTerm()), entry.GetData())
+	}
+	return buffer
+}
+
+// messageFields holds a Raft message and the targets of its pointers in one allocation.
+type messageFields struct {
+	message                                            raftpb.Message
+	from, to, term, logTerm, index, commit, rejectHint uint64
+	messageType                                        raftpb.MessageType
+	reject                                             bool
+}
+
+// entryFields is the same for an entry.
+type entryFields struct {
+	entry       raftpb.Entry
+	term, index uint64
+}
+
+// decodeRaftMessage returns a message that does not share data.
+func decodeRaftMessage(data []byte, from, to int) (*raftpb.Message, error) {
+	reader := codec.NewReader(data)
+	fields := &messageFields{from: getRaftID(from), to: getRaftID(to), messageType: raftpb.MessageType(reader.ReadUint8())}
+	var isTransfer bool
+	reader.ReadFlags(&fields.reject, &isTransfer)
+	fields.term, fields.logTerm, fields.index = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	fields.commit, fields.rejectHint = reader.ReadUint(), reader.ReadUint()
+
+	message := &fields.message
+	message.Type, message.From, message.To, message.Term = &fields.messageType, &fields.from, &fields.to, &fields.term
+	message.LogTerm, message.Index, message.Commit = &fields.logTerm, &fields.index, &fields.commit
+	message.Reject, message.RejectHint = &fields.reject, &fields.rejectHint
+	if isTransfer {
+		message.Context = []byte(transferContext)
+	}
+	if count := reader.ReadCount(); count > 0 {
+		reader = codec.NewReader(bytes.Clone(reader.ReadRest()))
+		message.Entries = readEntries(&reader, fields.index+1, count)
+	}
+	// Raft treats a message without a term as local.
+	if fields.term == 0 || !isPeerMessageType(fields.messageType) {
+		reader.Fail()
+	}
+	return message, reader.Finish()
+}
+
+func readEntries(reader *codec.Reader, firstIndex uint64, count int) []*raftpb.Entry {
+	entries, allFields := make([]*raftpb.Entry, count), make([]entryFields, count)
+	for offset := range entries {
+		fields := &allFields[offset]
+		fields.term, fields.index = reader.ReadUint(), firstIndex+uint64(offset)
+		fields.entry.Term, fields.entry.Index, fields.entry.Data = &fields.term, &fields.index, reader.ReadBytes()
+		entries[offset] = &fields.entry
+	}
+	return entries
+}
+
+func isPeerMessageType(messageType raftpb.MessageType) bool {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		return true
+	default:
+		return false
+	}
+}
+
+// handshakeMessage is a request, a reply, or neither: a notice of the sender's incarnations.
+type handshakeMessage struct {
+	isRequest, isReply bool
+	isInitialized      bool
+	incarnations       [keyspace.ReplicaCount]incarnation
+	term               uint64
+	last               position
+}
+
+func (m *handshakeMessage) encode() []byte {
+	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply, m.isInitialized)
+	for _, incarnation := range m.incarnations {
+		buffer = incarnation.appendTo(buffer)
+	}
+	return m.last.appendTo(codec.AppendUint(buffer, m.term))
+}
+
+func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
+	var message handshakeMessage
+	reader.ReadFlags(&message.isRequest, &message.isReply, &message.isInitialized)
+	for replica := range message.incarnations {
+		message.incarnations[replica] = readIncarnation(reader)
+	}
+	message.term, message.last = reader.ReadUint(), readPosition(reader)
+	return message, reader.Finish()
+}

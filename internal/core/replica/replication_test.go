@@ -1,0 +1,190 @@
+package replica_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+func TestCostPerEntry(t *testing.T) {
+	cases := []struct {
+		name                  string
+		options               replica.Options
+		maxSyncs, maxMessages float64
+	}{
+		{"two eager syncs", replica.Options{}, 2.15, 2.35},
+		{"three eager syncs", replica.Options{ThreeEagerSyncs: true}, 3.01, 4.05},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{Options: c.options})
+			countSyncs := func() (count uint64) {
+				for _, node := range g.nodes {
+					count += node.GetStatus().SyncCount
+				}
+				return count
+			}
+			initialSyncCount, messages := countSyncs(), g.Observe()
+			g.startLoad(4 * time.Millisecond)
+			g.RunFor(10 * time.Second)
+			entryCount := float64(len(g.acknowledged))
+			syncs, messageCount := float64(countSyncs()-initialSyncCount)/entryCount, float64(len(messages.Messages))/entryCount
+			t.Logf("%.0f entries, each with %.2f syncs and %.2f messages", entryCount, syncs, messageCount)
+			if syncs > c.maxSyncs || messageCount > c.maxMessages {
+				t.Errorf("expected at most %.2f syncs and %.2f messages", c.maxSyncs, c.maxMessages)
+			}
+			g.expectConvergence()
+		})
+	}
+}
+
+func TestLateEagerFollowerBecomesLazy(t *testing.T) {
+	faults := map[string]func(*simcluster.Node){
+		"crash":      (*simcluster.Node).Crash,
+		"power loss": (*simcluster.Node).LosePower,
+		"slow disk":  func(node *simcluster.Node) { node.SetSyncDelay(100 * time.Millisecond) },
+	}
+	for name, inject := range faults {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			g.startLoad(4 * time.Millisecond)
+			g.RunFor(time.Second)
+			inject(g.nodes[1])
+			if stall := g.measureLongestStall(100 * time.Millisecond); stall > 20*time.Millisecond {
+				t.Errorf("longest stall at the fault is %v, expected at most 20ms", stall)
+			}
+			if stall := g.measureLongestStall(time.Second); stall > 7*time.Millisecond {
+				t.Errorf("longest stall afterwards is %v, expected at most 7ms", stall)
+			}
+			g.expectConvergence()
+		})
+	}
+}
+
+func TestLostLastAppendIsRepeated(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	loss := g.Drop(matchTo(g.nodes[2]), matchAppend)
+	g.commitKeys(1)
+	g.RunFor(50 * time.Millisecond)
+	loss.Remove()
+	g.expectConvergence()
+}
+
+// With a full window, every probe carries a new commit index, and must be sent nevertheless.
+func TestFollowerWithFullWindowCatchesUpUnderLoad(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{MessageBytes: 200}})
+	g.startLoad(4 * time.Millisecond)
+	loss := g.Drop(matchTo(g.nodes[2]), matchAppend)
+	g.RunFor(3 * time.Second)
+	loss.Remove()
+	index := g.nodes[0].GetStatus().LastIndex
+	g.waitUntil("the follower catches up", 3*time.Second, func() bool { return g.nodes[2].GetStatus().LastIndex >= index })
+}
+
+func TestFollowerCatchesUpFromLogOrSnapshot(t *testing.T) {
+	cases := []struct {
+		name                  string
+		retainedBytes         int
+		expectedSnapshotCount uint64
+	}{{"retained log", 1 << 20, 0}, {"truncated log", 20_000, 1}}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			options := replica.Options{RetainedLogBytes: c.retainedBytes, CachedLogBytes: 1000, MessageBytes: 400}
+			// The snapshot takes longer than the ordinary retention covers.
+			g := startGroup(t, simcluster.Config{CheckpointWriteCount: 50, NetworkLatency: 10 * time.Millisecond, Options: options})
+			leader, node := g.nodes[0], g.nodes[2]
+			g.startLoad(4 * time.Millisecond)
+			node.Crash()
+			g.RunFor(120 * time.Second)
+			if status := leader.GetStatus(); status.CachedLogBytes > 1000 || status.LogBytes > c.retainedBytes+20_000 {
+				t.Errorf("the leader's log exceeds its limits: %+v", status)
+			}
+			lossCount := 0
+			g.Drop(simcluster.MatchName("snapshot-chunk", "snapshot-ack"), func(*simcluster.Message) bool {
+				lossCount++
+				return lossCount%20 == 0
+			})
+			node.Start()
+			g.waitUntil("the follower catches up", 60*time.Second, func() bool {
+				return node.Replica.GetAppliedIndex()+5 >= leader.Replica.GetAppliedIndex()
+			})
+			if actual := node.GetStatus().SnapshotInstallCount; actual != c.expectedSnapshotCount {
+				t.Errorf("%d snapshots, expected %d", actual, c.expectedSnapshotCount)
+			}
+			g.RunFor(time.Second)
+			if status := leader.GetStatus(); status.LogBytes > 20_000 {
+				t.Errorf("the leader retains entries that no replica needs: %+v", status)
+			}
+			g.expectConvergence()
+		})
+	}
+}
+
+func TestCrashBetweenSnapshotInstallAndLogReset(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
+	node := g.nodes[2]
+	node.Crash()
+	g.commitKeys(30)
+	node.Start()
+	g.waitUntil("the snapshot is installed", time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
+	node.LosePower()
+	g.expectConvergence()
+}
+
+func TestSnapshotMetadataAboveTheMessageLimit(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
+	leader, node := g.nodes[0], g.nodes[2]
+	expected := bytes.Repeat([]byte("prepare"), wire.MaxMessageBytes/6)
+	getEngine(leader).metadata = expected
+	g.Drop(func(message *simcluster.Message) bool { return len(message.Payload) > wire.MaxMessageBytes })
+	node.Crash()
+	g.commitKeys(30)
+	node.Start()
+	g.waitUntil("the snapshot is installed", 5*time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
+	if actual := getEngine(node).metadata; !bytes.Equal(actual, expected) {
+		t.Errorf("restored %d bytes of metadata that differ from the leader's %d", len(actual), len(expected))
+	}
+	g.expectConvergence()
+}
+
+func TestLostAcknowledgementDoesNotRepeatSnapshot(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 500}})
+	node := g.nodes[2]
+	node.Crash()
+	g.commitKeys(30)
+	node.Start()
+	g.waitUntil("the snapshot is installed", time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
+	expected := g.nodes[0].GetStatus().SnapshotSendCount
+	g.Trigger(func(*simcluster.Message) bool { return false }, matchFrom(node), simcluster.MatchName("MsgAppResp"))
+	g.RunFor(100 * time.Millisecond)
+	g.expectConvergence()
+	if actual := g.nodes[0].GetStatus().SnapshotSendCount; actual != expected {
+		t.Errorf("%d snapshots began, expected %d", actual, expected)
+	}
+}
+
+func TestResponseToEarlierTermCausesNoSnapshot(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5})
+	leader, node := g.nodes[0], g.nodes[2]
+	oldAppends := g.Observe(matchTo(node), matchAppend)
+	g.commitKeys(30)
+	g.RunFor(time.Second)
+	oldAppends.Remove()
+
+	// The follower learns the new term, and then gets an append of the old one before the first probe.
+	probes := g.Hold(matchTo(node), matchAppend)
+	leader.Crash()
+	leader.Start()
+	g.waitForLeader(leader, time.Second)
+	g.Deliver(oldAppends.Messages[0])
+	g.RunFor(20 * time.Millisecond)
+	probes.Release()
+	g.expectConvergence()
+	if count := leader.GetStatus().SnapshotSendCount; count > 0 {
+		t.Errorf("%d snapshots, expected none", count)
+	}
+}

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+// position identifies a log entry. Raft orders logs by the position of their last entry.
+type position struct{ term, index uint64 }
+
+func (p position) isBefore(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+func (p position) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, p.term), p.index)
+}
+
+func readPosition(reader *codec.Reader) position {
+	return position{term: reader.ReadUint(), index: reader.ReadUint()}
+}
+
+// incarnation names the period between two handshakes of a replica, in which it loses no synced
+// data. The nonce tells a repeated proposal of a number from another process's proposal of it.
+type incarnation struct{ number, nonce uint64 }
+
+func (i incarnation) appendTo(buffer []byte) []byte {
+	return codec.AppendFixed(codec.AppendUint(buffer, i.number), i.nonce)
+}
+
+func readIncarnation(reader *codec.Reader) incarnation {
+	return incarnation{number: reader.ReadUint(), nonce: reader.ReadFixed()}
+}
+
+// floor is the last position that an incarnation of a peer reported in a handshake.
+type floor struct {
+	incarnationNumber uint64
+	position          position
+}
+
+// durableState is the state record that ends every log write.
+type durableState struct {
+	// sequence numbers the writes of one incarnation.
+	sequence           uint64
+	term, vote, commit uint64
+	// isInitialized is true once the replica has held the shard's data.
+	isInitialized bool
+	// incarnations has the highest known of each peer, and the replica's last completed one.
+	incarnations [keyspace.ReplicaCount]incarnation
+	// floors has those that the log has not reached. The others are zero.
+	floors [keyspace.ReplicaCount]floor
+}
+
+func (s *durableState) appendTo(buffer []byte) []byte {
+	for _, value := range [...]uint64{s.sequence, s.term, s.vote, s.commit} {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	buffer = codec.AppendFlags(buffer, s.isInitialized)
+	for replica := range keyspace.ReplicaCount {
+		buffer = s.incarnations[replica].appendTo(buffer)
+		buffer = codec.AppendUint(buffer, s.floors[replica].incarnationNumber)
+		buffer = s.floors[replica].position.appendTo(buffer)
+	}
+	return buffer
+}
+
+func decodeState(data []byte) (durableState, error) {
+	if len(data) == 0 {
+		return durableState{}, nil
+	}
+	reader := codec.NewReader(data)
+	state := durableState{
+		sequence: reader.ReadUint(), term: reader.ReadUint(), vote: reader.ReadUint(), commit: reader.ReadUint(),
+	}
+	reader.ReadFlags(&state.isInitialized)
+	for replica := range keyspace.ReplicaCount {
+		state.incarnations[replica] = readIncarnation(&reader)
+		state.floors[replica] = floor{incarnationNumber: reader.ReadUint(), position: readPosition(&reader)}
+	}
+	if err := reader.Finish(); err != nil {
+		return durableState{}, fmt.Errorf("decode state record of %d bytes: %w", len(data), err)
+	}
+	return state, nil
+}
+
+// raiseTerm moves to term, if it is not lower than the current one, and gives up the vote in it.
+// A vote for the replica itself has that effect, because a candidate always starts a new term.
+func (s *durableState) raiseTerm(term uint64, self int) {
+	if term >= s.term {
+		s.term, s.vote = term, getRaftID(self)
+	}
+}
+
+// sequenceBitsPerStart is the width of the range of write sequences that each process owns.
+const sequenceBitsPerStart = 40
+
+// restartMarker names the last write that the replica may have acknowledged. The zero value
+// proves nothing.
+type restartMarker struct {
+	incarnation incarnation
+	sequence    uint64
+	// startCount selects the range of sequences of the running process. Without it, a disk copy
+	// with an unacknowledged write could pass for one with a later process's acknowledged write.
+	startCount uint64
+}
+
+// isSatisfiedBy reports whether a log with the given state record holds the marker's write.
+func (m restartMarker) isSatisfiedBy(state *durableState, self int) bool {
+	return m.incarnation.number > 0 && m.incarnation == state.incarnations[self] && m.sequence <= state.sequence
+}
+
+func (m restartMarker) appendTo(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = codec.AppendUint(codec.AppendUint(m.incarnation.appendTo(buffer), m.sequence), m.startCount)
+	return codec.AppendFixed(buffer, xxhash.Sum64(buffer[start:]))
+}
+
+// decodeMarker returns the zero marker if data is missing or torn.
+func decodeMarker(data []byte) restartMarker {
+	length := len(data) - 8
+	if length < 0 || xxhash.Sum64(data[:length]) != binary.LittleEndian.Uint64(data[length:]) {
+		return restartMarker{}
+	}
+	reader := codec.NewReader(data[:length])
+	marker := restartMarker{
+		incarnation: readIncarnation(&reader), sequence: reader.ReadUint(), startCount: reader.ReadUint(),
+	}
+	if reader.Finish() != nil {
+		return restartMarker{}
+	}
+	return marker
+}

@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// Role is the part that a replica plays in its group.
+type Role string
+
+// The roles.
+const (
+	// RoleJoining is that of a replica whose handshake is not complete.
+	RoleJoining   Role = "joining"
+	RoleFollower  Role = "follower"
+	RoleCandidate Role = "candidate"
+	RoleLeader    Role = "leader"
+)
+
+// Counters count events since New.
+type Counters struct {
+	ProposalCount uint64 `json:"proposal_count"`
+	ProposalBytes uint64 `json:"proposal_bytes"`
+	// SyncCount counts calls of Log.Sync.
+	SyncCount uint64 `json:"sync_count"`
+	// CampaignCount counts pre-vote rounds, and LeadershipCount the terms won.
+	CampaignCount   uint64 `json:"campaign_count"`
+	LeadershipCount uint64 `json:"leadership_count"`
+	TransferCount   uint64 `json:"transfer_count"`
+	// EarlyLazyAppendCount counts the appends that a late commit sent to the lazy follower, and
+	// FollowerSwapCount the times that it became the eager one.
+	EarlyLazyAppendCount uint64 `json:"early_lazy_append_count"`
+	FollowerSwapCount    uint64 `json:"follower_swap_count"`
+	SnapshotSendCount    uint64 `json:"snapshot_send_count"`
+	SnapshotInstallCount uint64 `json:"snapshot_install_count"`
+}
+
+// Status describes a replica.
+type Status struct {
+	Role Role   `json:"role"`
+	Term uint64 `json:"term"`
+	// Leader is a replica number, or wire.NoLeader.
+	Leader int `json:"leader"`
+	// IsServing is true on a leader that answers clients.
+	IsServing bool `json:"is_serving"`
+	// IsReady is true on a serving leader, and on a follower that has caught up with one.
+	// Otherwise Reason says what the replica is waiting for.
+	IsReady bool   `json:"is_ready"`
+	Reason  string `json:"reason,omitempty"`
+	// HasRejoined is true once the replica has synced all that it may ever have acknowledged.
+	HasRejoined     bool    `json:"has_rejoined"`
+	Incarnation     uint64  `json:"incarnation"`
+	FirstIndex      uint64  `json:"first_index"`
+	LastIndex       uint64  `json:"last_index"`
+	CommitIndex     uint64  `json:"commit_index"`
+	AppliedIndex    uint64  `json:"applied_index"`
+	CheckpointIndex uint64  `json:"checkpoint_index"`
+	LogBytes        int     `json:"log_bytes"`
+	CachedLogBytes  int     `json:"cached_log_bytes"`
+	SyncLatencyMS   float64 `json:"sync_latency_ms"`
+	Counters
+}
+
+// GetStatus describes the replica.
+func (r *Replica) GetStatus(now time.Duration) Status {
+	r.now = now
+	reason := r.explainWait()
+	return Status{
+		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.published.isServing,
+		IsReady: reason == "", Reason: reason,
+		HasRejoined: r.raft != nil && r.hasReachedFloors() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.floorSequence,
+		Incarnation: r.state.incarnations[r.self].number,
+		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,
+		AppliedIndex: r.applied.index, CheckpointIndex: r.store.GetCheckpoint().Index,
+		LogBytes: r.log.countBytesAfter(0), CachedLogBytes: r.log.countBytesAfter(r.log.evictedIndex),
+		SyncLatencyMS: float64(r.writer.getSyncLatency(now)) / float64(time.Millisecond),
+		Counters:      r.counters,
+	}
+}
+
+// GetAppliedIndex returns the index of the last entry that the store reflects.
+func (r *Replica) GetAppliedIndex() uint64 { return r.applied.index }
+
+func (r *Replica) getRole() Role {
+	switch {
+	case r.handshake != nil:
+		return RoleJoining
+	case r.role == raft.StateLeader:
+		return RoleLeader
+	case r.role == raft.StateFollower:
+		return RoleFollower
+	default:
+		return RoleCandidate
+	}
+}
+
+// explainWait returns why the replica is not ready, or "".
+func (r *Replica) explainWait() string {
+	switch {
+	case r.published.isServing:
+		return ""
+	case r.writer.getPendingAge(r.now) >= stalledSyncLatency:
+		return fmt.Sprintf("a log sync has not completed after %v", r.writer.getPendingAge(r.now).Round(time.Second))
+	case r.handshake != nil:
+		return r.explainHandshake()
+	case r.incomingSnapshot != nil:
+		return fmt.Sprintf("receiving a snapshot at index %d", r.incomingSnapshot.checkpoint.Index)
+	case !r.hasReachedFloors():
+		floor, last := r.getFloor(), r.log.getLastPosition()
+		return fmt.Sprintf("catching up: the log ends at term %d index %d, and a peer reported term %d index %d",
+			last.term, last.index, floor.term, floor.index)
+	case r.leader == wire.NoLeader:
+		return "no leader is elected"
+	case r.log.getPosition(r.state.commit).term != r.state.term:
+		return fmt.Sprintf("no entry of term %d is known to be committed", r.state.term)
+	case r.applied.term != r.state.term || r.log.countBytesAfter(r.applied.index)-r.log.countBytesAfter(r.state.commit) > maxTransferLagBytes:
+		return fmt.Sprintf("applying the log: at index %d of %d", r.applied.index, r.state.commit)
+	default:
+		return ""
+	}
+}
+
+func (r *Replica) explainHandshake() string {
+	var missing []string
+	for _, peer := range r.getPeers() {
+		if r.handshake.replies[peer] == nil {
+			missing = append(missing, wire.GetNodeAddress(r.address.GetShard(), peer).String())
+		}
+	}
+	if len(missing) == 0 {
+		return "no replica of this shard has an initialized data directory"
+	}
+	return "no restart marker proves that the disk is current, and a handshake reply is missing from " + strings.Join(missing, " and ")
+}
+
+// CheckInvariants returns an error if the indexes or roles of the replica are inconsistent.
+func (r *Replica) CheckInvariants() error {
+	indexes := [...]uint64{r.log.baseIndex, r.store.GetCheckpoint().Index, r.applied.index, r.state.commit, r.log.getLastIndex()}
+	for i := 1; i < len(indexes); i++ {
+		if indexes[i-1] > indexes[i] {
+			return fmt.Errorf("base, checkpoint, applied, commit and last index %v are not in order", indexes)
+		}
+	}
+	switch {
+	case r.log.evictedIndex > max(r.writer.syncedIndex, r.log.baseIndex):
+		return fmt.Errorf("evicted index %d is above synced index %d", r.log.evictedIndex, r.writer.syncedIndex)
+	case r.log.getPosition(r.applied.index) != r.applied:
+		return fmt.Errorf("applied position %v differs from the log's %v", r.applied, r.log.getPosition(r.applied.index))
+	case r.leadership != nil && !r.hasReachedFloors():
+		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.getFloor())
+	}
+	return nil
+}

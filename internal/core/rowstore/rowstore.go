@@ -1,0 +1,101 @@
+// Package rowstore is the contract between a replica and the store of its applied rows.
+//
+// A Store has no write-ahead log of its own: the Raft log is that. Writes stay in memory until a
+// checkpoint makes all of them durable at once, together with the log position that they reflect.
+// After a crash a Store holds exactly one checkpoint, and the replica applies the log from there.
+//
+// One goroutine calls all methods of a Store and of its snapshot readers and writers.
+package rowstore
+
+import "errors"
+
+// KeyLimit is the exclusive upper bound of row keys. Client keys and outcome keys sort below it,
+// because the byte 0xff does not occur in UTF-8.
+const KeyLimit = "\xff\xff"
+
+// ErrMalformedChunk is wrapped by errors that report an invalid snapshot chunk.
+var ErrMalformedChunk = errors.New("malformed snapshot chunk")
+
+// Checkpoint identifies a durable state of the rows. The zero value belongs to a new store.
+type Checkpoint struct {
+	// Index and Term are those of the last applied log entry.
+	Index, Term uint64
+	// Metadata is opaque state as of Index. The store retains it, so it must not be modified.
+	Metadata []byte
+}
+
+// Store is an ordered map with atomic asynchronous checkpoints. No method returns an I/O error:
+// after one, the store stops its owner.
+type Store interface {
+	// Get returns the value of key. The value is valid until the next call on the store.
+	Get(key string) (value []byte, found bool)
+	// Put copies key and value into the store. The key must be below KeyLimit.
+	Put(key string, value []byte)
+	// Delete removes key if it exists.
+	Delete(key string)
+	// Scan visits rows in ascending order from startKey, inclusive, until visit returns false.
+	// The arguments of visit are valid during the visit only. It must not write to the store.
+	Scan(startKey string, visit func(key string, value []byte) bool)
+
+	// GetCheckpoint returns the latest checkpoint that is known to be durable.
+	GetCheckpoint() Checkpoint
+	// BeginCheckpoint starts to make the current rows durable as checkpoint, and returns at once.
+	// IsCheckpointing must be false. Later writes belong to the next checkpoint.
+	BeginCheckpoint(checkpoint Checkpoint)
+	// IsCheckpointing reports whether a checkpoint has begun and is not yet known to be durable.
+	IsCheckpointing() bool
+	// NeedsCheckpoint reports whether enough writes are buffered to call BeginCheckpoint now.
+	// It is false while IsCheckpointing is true.
+	NeedsCheckpoint() bool
+	// IsFull reports whether the buffered writes have reached their memory bound. Writes still
+	// succeed, but the caller should apply no more entries until it is false.
+	IsFull() bool
+
+	// OpenSnapshot returns a reader of the latest durable checkpoint, which is GetCheckpoint or a
+	// later one. Later writes and checkpoints do not affect it.
+	OpenSnapshot() SnapshotReader
+	// StageSnapshot returns a writer that receives the rows of another store's checkpoint. The
+	// store is unaffected until SnapshotWriter.Install.
+	StageSnapshot(checkpoint Checkpoint) SnapshotWriter
+
+	// BeginDigest starts to hash the current rows, and labels the result with appliedIndex.
+	// onDone may be called on any goroutine, or before BeginDigest returns, and must not block.
+	// It is not called if the store closes or fails first.
+	BeginDigest(appliedIndex uint64, onDone func(Digest))
+}
+
+// SnapshotReader exports one checkpoint as a sequence of chunks. It must be closed before the
+// store is.
+type SnapshotReader interface {
+	// GetCheckpoint returns the checkpoint that the chunks belong to.
+	GetCheckpoint() Checkpoint
+	// AppendChunk appends the next chunk to buffer. A chunk ends with the row that takes it to
+	// targetBytes or beyond. The last chunk may have no rows. 256 KiB take about 2 ms.
+	AppendChunk(buffer []byte, targetBytes int) (extended []byte, isLast bool)
+	// Close releases the reader.
+	Close()
+}
+
+// SnapshotWriter stages the chunks of a SnapshotReader. Exactly one of Install and Abort ends it,
+// before the store is closed. A crash before Install discards the staged rows.
+type SnapshotWriter interface {
+	// CanWrite reports whether WriteChunk would return without waiting for the disk.
+	CanWrite() bool
+	// WriteChunk copies the next chunk. After an error, which wraps ErrMalformedChunk, or a chunk
+	// with isLast, no chunk may follow.
+	WriteChunk(chunk []byte, isLast bool) error
+	// IsStaged reports whether the last chunk has been written and synced.
+	IsStaged() bool
+	// Install atomically replaces all rows and the checkpoint, and returns once that is durable,
+	// which takes a few syncs. IsStaged must be true. A checkpoint in progress is superseded.
+	Install()
+	// Abort discards the staged rows.
+	Abort()
+}
+
+// Digest summarizes all rows at one log index. Replicas agree if their digests are equal.
+type Digest struct {
+	AppliedIndex uint64 `json:"applied_index"`
+	RowCount     uint64 `json:"row_count"`
+	Hash         uint64 `json:"hash"`
+}

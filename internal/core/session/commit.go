@@ -1,0 +1,77 @@
+package session
+
+import (
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// OutcomeCallback receives the result of a call that returns a kv.Outcome. Refusal and an unknown
+// result are statuses. An error is ErrDenied or a *MismatchError, or wraps kv.ErrInvalid.
+type OutcomeCallback func(kv.Outcome, error)
+
+func (done OutcomeCallback) handleResponse(_ int, response *wire.Response, wasUnknown bool) {
+	done(getOutcome(response, wasUnknown))
+}
+
+func getOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome, err error) {
+	switch response.Code {
+	case wire.CodeOK:
+		outcome = response.Outcome
+	case wire.CodeRefused:
+		outcome = NewRefusedOutcome(response.Outcome.Refusal, wasUnknown)
+	case wire.CodeMismatch:
+		return kv.Outcome{}, getError(response)
+	default:
+		outcome, err = getFailedOutcome(getError(response), wasUnknown)
+	}
+	outcome.AttemptCount = max(response.Outcome.AttemptCount, 1)
+	return outcome, err
+}
+
+// getFailedOutcome returns the result of a call that ended with err before it learned an outcome.
+func getFailedOutcome(err error, wasUnknown bool) (kv.Outcome, error) {
+	if reason := getRefusal(err); reason != kv.RefusalNone {
+		return NewRefusedOutcome(reason, wasUnknown), nil
+	}
+	if wasUnknown {
+		return kv.Outcome{Status: kv.StatusUnknown}, err
+	}
+	return kv.Outcome{}, err
+}
+
+// Commit applies operations atomically, at most once for transactionID. It copies its arguments.
+func (s *Session) Commit(options Options, transactionID string, operations []kv.Operation, done OutcomeCallback) {
+	request := wire.Request{Method: wire.MethodCommit, Owner: s.newOwner(), TransactionID: transactionID, Operations: operations}
+	s.callTransactionShard(options, &request, done)
+}
+
+// GetOutcome returns the recorded outcome of transactionID, kv.StatusNotFound or kv.StatusPending.
+func (s *Session) GetOutcome(options Options, transactionID string, done OutcomeCallback) {
+	s.callTransactionShard(options, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID}, done)
+}
+
+// ResolveOutcome returns the final outcome of transactionID, and aborts the ID if it has none.
+func (s *Session) ResolveOutcome(options Options, transactionID string, done OutcomeCallback) {
+	request := wire.Request{Method: wire.MethodResolve, Owner: s.newOwner(), TransactionID: transactionID}
+	s.callTransactionShard(options, &request, done)
+}
+
+func (s *Session) callTransactionShard(options Options, request *wire.Request, done OutcomeCallback) {
+	shard := s.shardMap.GetTransactionShard(request.TransactionID)
+	s.startExchange(dispatch{scope: s.newScope(options), shard: shard, handler: done}, request)
+}
+
+// handlerFunc adapts a function to responseHandler.
+type handlerFunc func(part int, response *wire.Response, wasUnknown bool)
+
+func (f handlerFunc) handleResponse(part int, response *wire.Response, wasUnknown bool) {
+	f(part, response, wasUnknown)
+}
+
+// CallShard sends request to the leader of shard, with the usual retries. It serves the backup
+// methods. The slices of the response are valid during the callback, and their elements afterwards.
+func (s *Session) CallShard(options Options, shard keyspace.ShardID, request wire.Request, done func(*wire.Response, error)) {
+	handler := handlerFunc(func(_ int, response *wire.Response, _ bool) { done(response, getError(response)) })
+	s.startExchange(dispatch{scope: s.newScope(options), shard: shard, handler: handler, rerunsConflicts: true}, &request)
+}

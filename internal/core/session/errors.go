@@ -1,0 +1,69 @@
+package session
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// ErrDenied reports that the nodes do not accept the client's credentials or cluster ID, or that
+// its token does not permit the call.
+var ErrDenied = errors.New("access denied")
+
+var (
+	errResultCount = errors.New("response does not have one result for each requested key")
+	errEmptyPage   = errors.New("scan response has no rows but reports more")
+)
+
+// RefusedError reports that a call without a kv.Outcome had no result. The call can be retried.
+type RefusedError struct{ Reason kv.RefusalReason }
+
+// Error names the reason.
+func (e *RefusedError) Error() string { return "request refused: " + e.Reason.String() }
+
+// MismatchError reports that a transaction ID has an outcome for other operations.
+type MismatchError struct{ Outcome kv.Outcome }
+
+// Error names the recorded status.
+func (e *MismatchError) Error() string {
+	return fmt.Sprintf("transaction ID was already used with other operations (recorded status: %v)", e.Outcome.Status)
+}
+
+// getError returns the error that response stands for, or nil for wire.CodeOK.
+func getError(response *wire.Response) error {
+	switch response.Code {
+	case wire.CodeOK:
+		return nil
+	case wire.CodeRefused, wire.CodeUnknown:
+		return &RefusedError{Reason: response.Outcome.Refusal}
+	case wire.CodeMismatch:
+		return &MismatchError{Outcome: response.Outcome}
+	case wire.CodeDenied:
+		return fmt.Errorf("%w: %s", ErrDenied, cmp.Or(response.Message, "the token's role is too low for this method"))
+	case wire.CodeInvalid:
+		return fmt.Errorf("%w: %s", kv.ErrInvalid, strings.Replace(response.Message, kv.ErrInvalid.Error()+": ", "", 1))
+	default:
+		return fmt.Errorf("response has the unexpected code %d", response.Code)
+	}
+}
+
+// getRefusal returns the reason if err is a RefusedError, and otherwise kv.RefusalNone.
+func getRefusal(err error) kv.RefusalReason {
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		return refused.Reason
+	}
+	return kv.RefusalNone
+}
+
+// NewRefusedOutcome returns the outcome of a call whose last request was refused for reason.
+// wasUnknown says whether an earlier request may still commit.
+func NewRefusedOutcome(reason kv.RefusalReason, wasUnknown bool) kv.Outcome {
+	if wasUnknown {
+		return kv.Outcome{Status: kv.StatusUnknown}
+	}
+	return kv.Outcome{Status: kv.StatusRefused, Refusal: reason}
+}

@@ -1,0 +1,292 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// maxInFlightBytes limits the unanswered requests of one shard, so that they fit in the send
+	// queue of its connection. Further requests are parked.
+	maxInFlightBytes = 8 << 20
+	// maxResponseAllowance limits the part of a timeout that is reserved for the response, so that
+	// the server's refusal of an expired commit arrives before the client must report it as unknown.
+	maxResponseAllowance = 100 * time.Millisecond
+	minBackoff           = 8 * time.Millisecond
+	maxBackoffDoublings  = 5
+)
+
+type exchangeState uint8
+
+const (
+	stateFree exchangeState = iota
+	// stateParked waits in route.parked for a leader or for room in the in-flight window.
+	stateParked
+	// stateInFlight waits in route.inFlight for a response.
+	stateInFlight
+	// stateBackoff waits for its due time, and is in no list.
+	stateBackoff
+)
+
+// responseHandler receives the last response of an exchange, which is valid during the call. A
+// failure without a response has wire.CodeRefused. For a commit or resolve, wasUnknown says that a
+// copy of the request may have had an effect that response does not report.
+type responseHandler interface {
+	handleResponse(part int, response *wire.Response, wasUnknown bool)
+}
+
+// dispatch describes an exchange to start.
+type dispatch struct {
+	scope
+	shard   keyspace.ShardID
+	handler responseHandler
+	// startTime, if it is in the future, delays the first send.
+	startTime time.Duration
+	// part is passed to handler.
+	part int32
+	// isContinuation marks a later round of a call that may hold advisory locks. It is exempt from
+	// the memory limit and the in-flight window, which may be full of requests waiting for those locks.
+	isContinuation bool
+	// rerunsConflicts makes kv.RefusalConflict end the exchange, because the call must read again.
+	rerunsConflicts bool
+	// awaitsDecision repeats a wire.MethodGetOutcome while it returns kv.StatusPending.
+	awaitsDecision bool
+}
+
+// exchange is one request to a shard's leader, through all its resends, retries and redirects.
+type exchange struct {
+	dispatch
+	previous, next *exchange
+	generation     uint64
+	// payload is the encoded request. It can be sent unchanged only in startExchange.
+	payload   []byte
+	slotIndex int32
+	// size is the memory that the exchange counts against limits.
+	size int32
+	// attemptCount is the sum of the executions that servers have reported.
+	attemptCount int32
+	// unansweredSends has bit n set while the copy with send number n may have an effect.
+	unansweredSends uint16
+	// sendNumber belongs to the latest copy.
+	sendNumber              uint8
+	resendCount, retryCount uint8
+	state                   exchangeState
+	method                  wire.Method
+	lastRefusal             kv.RefusalReason
+	isRedirected            bool
+}
+
+// isUnknown reports whether the exchange writes and cannot be reported as refused.
+func (e *exchange) isUnknown() bool {
+	isWrite := e.method == wire.MethodCommit || e.method == wire.MethodResolve
+	return isWrite && (e.wasUnknown || e.unansweredSends != 0)
+}
+
+// startExchange copies request, after setting its ID, Timeout and MinTimestamp.
+func (s *Session) startExchange(d dispatch, request *wire.Request) {
+	now, route := s.config.Clock(), &s.routes[d.shard]
+	e := s.exchanges.allocateExchange()
+	e.dispatch, e.method, e.state = d, request.Method, stateBackoff
+	request.ID, request.Timeout = e.getRequestID(0), getServerTimeout(d.deadline-now)
+	request.MinTimestamp = max(request.MinTimestamp, d.minTimestamp)
+	s.buffer = request.Append(s.buffer[:0])
+	e.payload = append(e.payload, s.buffer...)
+	e.size = int32(len(e.payload)) + int32(unsafe.Sizeof(*e))
+	s.queuedBytes += int(e.size)
+	route.lastUseTime = now
+	switch {
+	case s.isClosed:
+		s.failExchange(e, kv.RefusalUnavailable)
+	case now >= d.deadline:
+		s.failExchange(e, kv.RefusalTimeout)
+	case !d.isContinuation && s.isFull(route):
+		s.failExchange(e, kv.RefusalOverloaded)
+	case now < d.startTime:
+		s.exchanges.setDueTime(e, d.startTime)
+	case route.canSendNow(e):
+		s.sendPayload(route, e, e.payload)
+	default:
+		s.parkExchange(route, e)
+	}
+}
+
+// isFull reports whether new calls exceed the memory limit. A shard without a leader gets half of
+// it, so that it cannot cause the refusal of calls to other shards.
+func (s *Session) isFull(route *route) bool {
+	return s.queuedBytes > s.config.MaxQueuedBytes || !route.isServing && route.parked.byteCount > s.config.MaxQueuedBytes/2
+}
+
+func getServerTimeout(remaining time.Duration) time.Duration {
+	return max(remaining-min(remaining/8, maxResponseAllowance), time.Millisecond)
+}
+
+func (r *route) canSendNow(e *exchange) bool {
+	return r.isServing && (e.isContinuation || r.parked.first == nil && r.inFlight.byteCount < maxInFlightBytes)
+}
+
+// detachExchange removes e from its list.
+func (s *Session) detachExchange(e *exchange) {
+	switch e.state {
+	case stateParked:
+		s.routes[e.shard].parked.removeExchange(e)
+	case stateInFlight:
+		s.routes[e.shard].inFlight.removeExchange(e)
+	default:
+	}
+	e.state = stateBackoff
+}
+
+func (s *Session) parkExchange(route *route, e *exchange) {
+	if !route.isServing {
+		s.startDiscovery(route)
+	}
+	if route.isUnreachable && !e.isUnknown() {
+		s.failExchange(e, kv.RefusalUnreachable)
+		return
+	}
+	e.state = stateParked
+	route.parked.pushExchange(e)
+	s.exchanges.setDueTime(e, Never)
+}
+
+// requeueExchange sends e again as soon as its shard has a leader.
+func (s *Session) requeueExchange(e *exchange) {
+	s.detachExchange(e)
+	if route := &s.routes[e.shard]; route.canSendNow(e) {
+		s.resendExchange(route, e)
+	} else {
+		s.parkExchange(route, e)
+	}
+}
+
+func (s *Session) sendParked(route *route) {
+	for route.isServing && route.parked.first != nil && route.inFlight.byteCount < maxInFlightBytes {
+		e := route.parked.first
+		s.detachExchange(e)
+		s.resendExchange(route, e)
+	}
+}
+
+// resendExchange sends a detached exchange with a new send number and its remaining timeout.
+func (s *Session) resendExchange(route *route, e *exchange) {
+	remaining := e.deadline - s.config.Clock()
+	if remaining <= 0 {
+		s.expireExchange(e)
+		return
+	}
+	if err := s.request.Decode(e.payload); err != nil {
+		s.finishExchange(e, &wire.Response{Code: wire.CodeInvalid, Message: fmt.Sprintf("request exceeds a protocol limit: %v", err)})
+		return
+	}
+	e.sendNumber = (e.sendNumber + 1) % sendNumberCount
+	if e.unansweredSends&(1<<e.sendNumber) != 0 {
+		// The answers to two copies with one send number cannot be told apart.
+		e.wasUnknown = true
+	}
+	s.request.ID, s.request.Timeout = e.getRequestID(e.sendNumber), getServerTimeout(remaining)
+	s.request.IsPinned = s.request.IsPinned || e.isRedirected
+	s.buffer = s.request.Append(s.buffer[:0])
+	s.sendPayload(route, e, s.buffer)
+}
+
+func (s *Session) sendPayload(route *route, e *exchange, payload []byte) {
+	now := s.config.Clock()
+	e.state = stateInFlight
+	e.unansweredSends |= 1 << e.sendNumber
+	route.inFlight.pushExchange(e)
+	s.exchanges.setDueTime(e, now+s.config.ResendDelay<<e.resendCount)
+	s.expectAnswer(route, now)
+	s.config.Sender.Send(wire.GetNodeAddress(route.shard, route.leader), payload)
+}
+
+func (s *Session) handleDueExchange(e *exchange) {
+	route := &s.routes[e.shard]
+	if s.config.Clock() >= e.deadline {
+		s.expireExchange(e)
+	} else {
+		if e.state == stateInFlight {
+			e.resendCount = min(e.resendCount+1, maxBackoffDoublings)
+		}
+		s.requeueExchange(e)
+	}
+	s.sendParked(route)
+}
+
+func (s *Session) handleResponse(route *route, replica int, response *wire.Response) {
+	e, sendNumber := s.exchanges.findExchange(response.ID)
+	if e == nil || e.method != response.Method {
+		return
+	}
+	e.attemptCount += int32(response.Outcome.AttemptCount)
+	if response.Code != wire.CodeUnknown {
+		e.unansweredSends &^= 1 << sendNumber
+	}
+	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
+	isPending := e.awaitsDecision && response.Outcome.Status == kv.StatusPending
+	switch {
+	case response.Code == wire.CodeMismatch, response.Code == wire.CodeOK && !isPending:
+		s.finishExchange(e, response)
+	case !isLatestCopy:
+	case response.Code == wire.CodeNotLeader, response.Code == wire.CodeUnknown:
+		s.handleLeaderLoss(route, replica)
+		s.requeueExchange(e)
+	case response.Code == wire.CodeRedirect && int(response.Shard) < len(s.routes):
+		s.redirectExchange(e, response.Shard)
+	case isPending, response.Code == wire.CodeRefused && e.isRetriable(response.Outcome.Refusal):
+		e.lastRefusal = response.Outcome.Refusal
+		s.delayExchange(e)
+	default:
+		s.finishExchange(e, response)
+	}
+}
+
+// isRetriable reports whether the same request should be sent again after a refusal. A write that
+// is already unknown retries until its deadline, since only a final outcome improves its result.
+func (e *exchange) isRetriable(reason kv.RefusalReason) bool {
+	if reason == kv.RefusalConflict {
+		return !e.rerunsConflicts
+	}
+	return reason == kv.RefusalUnavailable || e.isUnknown()
+}
+
+func (s *Session) redirectExchange(e *exchange, shard keyspace.ShardID) {
+	s.detachExchange(e)
+	e.shard, e.isRedirected = shard, true
+	s.routes[shard].lastUseTime = s.config.Clock()
+	s.requeueExchange(e)
+}
+
+// delayExchange retries e after an exponential backoff with jitter.
+func (s *Session) delayExchange(e *exchange) {
+	s.detachExchange(e)
+	backoff := minBackoff << e.retryCount
+	e.retryCount = min(e.retryCount+1, maxBackoffDoublings)
+	s.exchanges.setDueTime(e, s.config.Clock()+backoff/2+time.Duration(s.random.Int64N(int64(backoff/2))))
+}
+
+func (s *Session) expireExchange(e *exchange) {
+	if s.routes[e.shard].isServing {
+		s.failExchange(e, cmp.Or(e.lastRefusal, kv.RefusalTimeout))
+	} else {
+		s.failExchange(e, kv.RefusalUnavailable)
+	}
+}
+
+func (s *Session) failExchange(e *exchange, reason kv.RefusalReason) {
+	s.finishExchange(e, &wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: reason}})
+}
+
+func (s *Session) finishExchange(e *exchange, response *wire.Response) {
+	s.detachExchange(e)
+	s.queuedBytes -= int(e.size)
+	response.Outcome.AttemptCount = int(e.attemptCount)
+	handler, part, wasUnknown := e.handler, int(e.part), e.isUnknown()
+	s.exchanges.freeExchange(e)
+	handler.handleResponse(part, response, wasUnknown)
+}

@@ -1,0 +1,155 @@
+package session
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// RowsCallback receives one row for each requested key, in the same order.
+type RowsCallback func([]kv.Row, error)
+
+// fetchRound reads distinct keys from their shards in parallel.
+type fetchRound struct {
+	gather
+	session *Session
+	scope   scope
+	reads   *ReadSet
+	keys    []string
+	policy  wire.LockPolicy
+	groups  []keyGroup
+	fetched []lock.FetchedRow
+	// groupInterval is the longest interval of a wire.CodeDefer, or 0.
+	groupInterval time.Duration
+	done          func()
+}
+
+// Fetch reads keys for a read-write transaction and adds them to reads. The rows are provisional
+// until CommitReadSet or ValidateReadSet confirms them. After an error, reads holds no locks and
+// is ready for another attempt. The caller must not modify keys before done runs.
+func (s *Session) Fetch(options Options, reads *ReadSet, keys []string, done RowsCallback) {
+	s.fetchRows(s.newScope(options), reads, keys, wire.LockExclusive, func(rows []kv.Row, err error) { done(clearVersions(rows), err) })
+}
+
+// clearVersions hides the versions of provisional rows. A row that a lock queue hands on before its
+// writer has committed has none yet, and validation makes a version check unnecessary.
+func clearVersions(rows []kv.Row) []kv.Row {
+	for index := range rows {
+		rows[index].Version = kv.Version{}
+	}
+	return rows
+}
+
+func (s *Session) fetchRows(scope scope, reads *ReadSet, keys []string, policy wire.LockPolicy, done RowsCallback) {
+	if reads.owner == (lock.Owner{}) {
+		reads.owner = s.newOwner()
+	}
+	distinctKeys, positions := deduplicateKeys(keys)
+	round := &fetchRound{session: s, scope: scope, reads: reads, keys: distinctKeys, policy: policy, fetched: make([]lock.FetchedRow, len(distinctKeys))}
+	round.groups = s.groupKeys(nil, len(distinctKeys), func(index int) string { return distinctKeys[index] })
+	round.done = func() {
+		if round.err == nil {
+			round.err = reads.addStamps(distinctKeys, round.fetched)
+		}
+		if round.err != nil {
+			s.Release(reads)
+			reads.restartAttempt()
+			done(nil, round.err)
+			return
+		}
+		rows := make([]kv.Row, len(keys))
+		for index, key := range keys {
+			rows[index] = round.fetched[positions[key]].Row
+		}
+		done(rows, nil)
+	}
+	round.sendRequests(0, reads.abortCount == 0 && len(reads.stamps) == 0)
+}
+
+func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
+	f.gather, f.groupInterval = gather{remainingCount: len(f.groups)}, 0
+	d := dispatch{scope: f.scope, handler: f, startTime: startTime, isContinuation: len(f.reads.lockedShards) > 0}
+	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
+	request.IsConfirmed = f.policy == wire.LockShared && len(f.groups) == 1
+	d.rerunsConflicts = !request.IsConfirmed
+	for part, group := range f.groups {
+		d.shard, d.part = group.shard, int32(part)
+		request.Keys = appendSelected(request.Keys[:0], f.keys, group.indexes)
+		f.session.startExchange(d, &request)
+	}
+}
+
+// deferRound ends the locks and waits of the round's other requests, which then answer soon.
+func (f *fetchRound) deferRound(interval time.Duration) {
+	if f.groupInterval == 0 {
+		for _, group := range f.groups {
+			f.reads.addLockedShard(group.shard)
+		}
+		f.session.Release(f.reads)
+	}
+	f.groupInterval = max(f.groupInterval, interval)
+	f.remainingCount--
+}
+
+// joinGroup repeats the round at the next multiple of groupInterval on the wall clock. In a group,
+// writers go before readers, so that each kind follows its own without a pause.
+func (f *fetchRound) joinGroup() {
+	s := f.session
+	s.Release(f.reads)
+	owner, interval := s.newOwner(), f.groupInterval.Microseconds()
+	delay := interval - owner.Priority%interval
+	// The requests leave within sweepInterval of the boundary.
+	owner.Priority += delay + (sweepInterval / 2).Microseconds()
+	if f.policy == wire.LockShared {
+		owner.Priority++
+	}
+	*f.reads = ReadSet{owner: owner, wasUnknown: f.reads.wasUnknown}
+	f.sendRequests(s.config.Clock()+time.Duration(delay)*time.Microsecond, false)
+}
+
+// deduplicateKeys returns the distinct keys in order, and the position of each among them.
+func deduplicateKeys(keys []string) (distinctKeys []string, positions map[string]int) {
+	distinctKeys, positions = make([]string, 0, len(keys)), make(map[string]int, len(keys))
+	for _, key := range keys {
+		if _, found := positions[key]; !found {
+			positions[key] = len(distinctKeys)
+			distinctKeys = append(distinctKeys, key)
+		}
+	}
+	return distinctKeys, positions
+}
+
+func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
+	group := f.groups[part]
+	switch {
+	case response.Code == wire.CodeDefer && response.GroupInterval > 0:
+		f.deferRound(response.GroupInterval)
+	case f.acceptResponse(response, len(response.Fetched), len(group.indexes)):
+		f.reads.highestClock = max(f.reads.highestClock, response.Timestamp)
+		for position, index := range group.indexes {
+			f.fetched[index] = response.Fetched[position]
+			f.reads.addContention(group.shard, &f.fetched[index])
+		}
+	default:
+		// A fetch that timed out may still be queued.
+		f.reads.addLockedShard(group.shard)
+	}
+	switch {
+	case f.remainingCount > 0:
+	case f.groupInterval > 0 && (f.err == nil || isConflict(f.err)):
+		f.joinGroup()
+	default:
+		f.done()
+	}
+}
+
+// Release gives up the advisory locks of reads. Delivery is not confirmed: the locks also expire.
+func (s *Session) Release(reads *ReadSet) {
+	for _, shard := range reads.lockedShards {
+		request := wire.Request{Method: wire.MethodRelease, Owner: reads.owner}
+		s.sendRequest(wire.GetNodeAddress(shard, s.routes[shard].leader), &request)
+	}
+	reads.lockedShards = nil
+}

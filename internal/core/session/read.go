@@ -1,0 +1,65 @@
+package session
+
+import (
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// ReadResult is a strictly serializable snapshot of some keys.
+type ReadResult struct {
+	// Rows has one element for each requested key, in the same order.
+	Rows []kv.Row
+	// Timestamp is the position of the read in the serial order.
+	Timestamp uint64
+	// AttemptCount is set even if the read fails.
+	AttemptCount int
+}
+
+// ReadCallback receives the result of Read.
+type ReadCallback func(ReadResult, error)
+
+type readCall struct {
+	session       *Session
+	scope         scope
+	keys          []string
+	isSingleShard bool
+	reads         ReadSet
+	result        ReadResult
+	done          ReadCallback
+}
+
+// Read reads one or more keys at one point of the serial order. Keys on one shard take one round.
+// Otherwise it fetches, validates, and repeats both after a conflict. The caller must not modify
+// keys before done runs.
+func (s *Session) Read(options Options, keys []string, done ReadCallback) {
+	firstShard := s.shardMap.GetShard(keys[0])
+	isSingleShard := !slices.ContainsFunc(keys[1:], func(key string) bool { return s.shardMap.GetShard(key) != firstShard })
+	call := &readCall{session: s, scope: s.newScope(options), keys: keys, isSingleShard: isSingleShard, done: done}
+	call.startAttempt()
+}
+
+func (c *readCall) startAttempt() {
+	c.result.AttemptCount++
+	c.session.fetchRows(c.scope, &c.reads, c.keys, wire.LockShared, func(rows []kv.Row, err error) {
+		c.result.Rows = rows
+		if err != nil || c.isSingleShard {
+			c.finishAttempt(c.reads.highestClock, err)
+		} else {
+			c.session.validateStamps(c.scope, &c.reads, c.finishAttempt)
+		}
+	})
+}
+
+func (c *readCall) finishAttempt(timestamp uint64, err error) {
+	switch {
+	case isConflict(err):
+		c.startAttempt()
+	case err != nil:
+		c.done(ReadResult{AttemptCount: c.result.AttemptCount}, err)
+	default:
+		c.result.Timestamp = timestamp
+		c.done(c.result, nil)
+	}
+}

@@ -1,0 +1,65 @@
+package txn
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/hashtable"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+// attemptID names one execution of a transaction: its coordinator shard, that leader's term, and
+// a sequence number.
+type attemptID struct{ origin, sequence uint64 }
+
+const shardBits = 12
+
+func newAttemptID(shard keyspace.ShardID, term, sequence uint64) attemptID {
+	return attemptID{origin: term<<shardBits | uint64(shard), sequence: sequence}
+}
+
+func (id attemptID) getShard() keyspace.ShardID {
+	return keyspace.ShardID(id.origin % (1 << shardBits))
+}
+
+func (id attemptID) getTerm() uint64 { return id.origin >> shardBits }
+
+func (id attemptID) String() string {
+	return fmt.Sprintf("%d/%d/%d", id.getShard(), id.getTerm(), id.sequence)
+}
+
+func (id attemptID) append(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, id.origin), id.sequence)
+}
+
+func readAttemptID(r *codec.Reader) attemptID {
+	return attemptID{origin: r.ReadUint(), sequence: r.ReadUint()}
+}
+
+// getHash is Fibonacci hashing, with the well-mixed high bits moved to where the table reads them.
+func (id attemptID) getHash() uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return bits.ReverseBytes64((id.origin*goldenRatio + id.sequence) * goldenRatio)
+}
+
+func (l *leader) findTransaction(id attemptID) *transaction {
+	return l.transactions.Find(id.getHash(), func(t *transaction) bool { return t.id == id })
+}
+
+func (l *leader) findDecision(id attemptID) *decision {
+	return l.decisions.Find(id.getHash(), func(d *decision) bool { return d.id == id })
+}
+
+func (l *leader) findPart(id attemptID) *part {
+	return l.parts.Find(id.getHash(), func(p *part) bool { return p.id == id })
+}
+
+// attemptTables index the unfinished work of a leader by attemptID.
+type attemptTables struct {
+	// transactions, by their current attempt, are the undecided transactions coordinated here.
+	transactions hashtable.Table[transaction]
+	decisions    hashtable.Table[decision]
+	// parts are the waiting and prepared attempts of other coordinators.
+	parts hashtable.Table[part]
+}

@@ -1,0 +1,192 @@
+package txn
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+var stockKey, walletKey = getKey("stock", 1), getKey("wallet", 2)
+
+func newStockedHarness(t *testing.T, seatCount int64) *harness {
+	t.Helper()
+	h := newHarness(t)
+	h.expectStatus(h.sendCommit("load", kv.PutCounter(stockKey, seatCount, 0, math.MaxInt64),
+		kv.PutCounter(walletKey, 1000, 0, math.MaxInt64)), kv.StatusCommitted)
+	h.run(time.Second)
+	return h
+}
+
+func (h *harness) sendPurchase(name string) uint64 {
+	return h.sendCommit(getKey(name, 0), kv.Add(walletKey, -10), kv.Add(stockKey, -1))
+}
+
+func TestRepeatedIDReturnsTheRecordedOutcome(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	firstID, copyID := h.sendPurchase("a"), h.sendPurchase("a")
+	first, repeated := h.expectStatus(firstID, kv.StatusCommitted), h.expectStatus(copyID, kv.StatusCommitted)
+	if first.IsDuplicate || !repeated.IsDuplicate || first.Timestamp != repeated.Timestamp {
+		t.Errorf("outcomes %+v and %+v, expected the second to repeat the first", first, repeated)
+	}
+	if response := h.waitForResponse(h.sendCommit(getKey("a", 0), kv.Delete(stockKey))); response.Code != wire.CodeMismatch {
+		t.Errorf("response %+v to other operations, expected a mismatch", response)
+	}
+	expected := kv.Failure{Reason: kv.FailureBelowMinimum, OperationIndex: 1, Key: stockKey}
+	if rejection := h.expectStatus(h.sendPurchase("b"), kv.StatusRejected); rejection.Failure != expected {
+		t.Errorf("failure %+v, expected %+v", rejection.Failure, expected)
+	}
+	h.expectCounter(walletKey, 990)
+	h.expectIdle()
+}
+
+func TestDeadlockIsBrokenByAWound(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	puts := []kv.Operation{kv.PutCounter(stockKey, 1, 0, 9), kv.PutCounter(walletKey, 1, 0, 9)}
+	olderID, youngerID := h.sendCommit(getKey("a", 1), puts...), h.sendCommit(getKey("b", 2), puts...)
+	older, younger := h.expectStatus(olderID, kv.StatusCommitted), h.expectStatus(youngerID, kv.StatusCommitted)
+	if older.AttemptCount != 1 || younger.AttemptCount != 2 {
+		t.Errorf("attempt counts %d and %d, expected 1 and 2", older.AttemptCount, younger.AttemptCount)
+	}
+	h.expectIdle()
+}
+
+func TestEveryLostMessageKindIsRecovered(t *testing.T) {
+	for _, kind := range []wire.Kind{kindPrepare, kindVote, kindDecision, kindAcknowledge} {
+		h := newStockedHarness(t, 5)
+		end := h.now + 50*time.Millisecond
+		h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kind && h.now < end }
+		h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
+		h.expectCounter(stockKey, 4)
+		h.expectIdle()
+	}
+}
+
+func TestSilentShardIsRefusedAndThenUsedAgain(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	h.isDropped = func(message envelope) bool { return message.to.GetShard() == 2 }
+	for _, expected := range []kv.RefusalReason{kv.RefusalUnavailable, kv.RefusalUnreachable} {
+		if outcome := h.expectStatus(h.sendPurchase("a"), kv.StatusRefused); outcome.Refusal != expected {
+			t.Errorf("refusal %v, expected %v", outcome.Refusal, expected)
+		}
+		h.run(unreachableSilence)
+	}
+	h.isDropped = func(envelope) bool { return false }
+	h.run(time.Second)
+	h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
+	h.expectCounter(stockKey, 4)
+	h.expectIdle()
+}
+
+func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
+	h := newStockedHarness(t, 4*maxActiveCount)
+	var ids []uint64
+	for index := range 3 * maxActiveCount {
+		ids = append(ids, h.sendCommit(getKey(strconv.Itoa(index)+"-", 0), kv.Add(stockKey, -1)))
+	}
+	expiredID := h.send(0, wire.Request{
+		Method: wire.MethodCommit, TransactionID: getKey("late", 0), Timeout: time.Millisecond, Operations: []kv.Operation{kv.Add(stockKey, -1)},
+	})
+	if status := h.engines[0].GetStatus(h.now); status.ActiveCount != maxActiveCount {
+		t.Errorf("%d active transactions, expected %d", status.ActiveCount, maxActiveCount)
+	}
+	for _, id := range ids {
+		h.expectStatus(id, kv.StatusCommitted)
+	}
+	h.expectStatus(expiredID, kv.StatusRefused)
+	h.expectCounter(stockKey, maxActiveCount)
+	h.expectIdle()
+}
+
+func TestLeaseOfASilentClientExpires(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	fetch := wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: lockAllAbortCount}
+	if response := h.waitForResponse(h.send(1, fetch)); !response.Fetched[0].IsLocked {
+		t.Fatalf("response %+v, expected an advisory lock", response)
+	}
+	h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
+	if count := h.engines[1].GetStatus(h.now).Counters.ExpiredLeases; count != 1 {
+		t.Errorf("%d expired leases, expected 1", count)
+	}
+	h.expectIdle()
+}
+
+func TestBackupHoldsExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
+	const timestamp = 1 << 32
+	h := newStockedHarness(t, 5)
+	deletedKey := getKey("deleted", 1)
+	h.expectStatus(h.sendCommit(getKey("put", 0), kv.Put(deletedKey, nil)), kv.StatusCommitted)
+	h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodBackupArm, BackupTimestamp: timestamp}))
+
+	// The decision of an included delta arrives after a later delta has committed.
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindDecision }
+	h.expectStatus(h.sendPurchase("before"), kv.StatusCommitted)
+	cutID := h.send(1, wire.Request{Method: wire.MethodBackupCut, BackupTimestamp: timestamp})
+	h.expectStatus(h.sendCommit(getKey("after", 1), kv.Add(stockKey, -2), kv.Delete(deletedKey), kv.Put(getKey("new", 1), nil)), kv.StatusCommitted)
+	h.isDropped = func(envelope) bool { return false }
+	h.waitForResponse(cutID)
+
+	rows := map[string]int64{}
+	for page := (wire.Response{HasMore: true}); page.HasMore; {
+		page = h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodBackupScan, BackupTimestamp: timestamp, Limit: 1, StartAfter: page.ResumeAfter}))
+		for _, stored := range page.StoredRows {
+			if !isOutcomeKey(stored.Key) {
+				rows[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value).Counter
+			}
+		}
+	}
+	if _, hasDeletedKey := rows[deletedKey]; len(rows) != 2 || !hasDeletedKey || rows[stockKey] != 4 {
+		t.Errorf("backup has %v, expected %q and %q = 4", rows, deletedKey, stockKey)
+	}
+}
+
+func TestKeyOfAnotherShardIsInvalid(t *testing.T) {
+	h := newHarness(t)
+	response := h.waitForResponse(h.send(0, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}))
+	if response.Code != wire.CodeInvalid || !strings.Contains(response.Message, "belongs to shard 1") {
+		t.Errorf("response %+v, expected an error that names the owner", response)
+	}
+}
+
+// FuzzClientRequest verifies that no request can crash a leader or leave a lock behind.
+func FuzzClientRequest(f *testing.F) {
+	operations := []kv.Operation{kv.Add(stockKey, -1), kv.AddOrCreate("k", 1, 0, 1), kv.Put(walletKey, nil), kv.CheckVersion(walletKey, kv.Version{})}
+	for method := wire.MethodProbe; method <= wire.MethodRestore; method++ {
+		request := wire.Request{
+			Method: method, Timeout: time.Second, TransactionID: getKey("id", 1), Operations: operations, Keys: []string{stockKey}, Limit: 2,
+			Reads: []lock.ReadStamp{{Key: stockKey}}, StoredRows: []wire.StoredRow{{Key: getKey("row", 1), Value: []byte{1, 1, 0}}},
+		}
+		f.Add(request.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		h := newStockedHarness(t, 1)
+		h.sendPurchase("a")
+		for range 2 {
+			h.run(time.Millisecond)
+			h.engines[1].HandleMessage(h.now, wire.FirstClientAddress, payload)
+		}
+		h.now += time.Millisecond
+		h.run(time.Second)
+		h.now += wire.MaxTimeout
+		h.expectIdle()
+	})
+}
+
+// FuzzRestoreMetadata verifies that metadata either fails to decode or survives a round trip.
+func FuzzRestoreMetadata(f *testing.F) {
+	f.Add(appendRecord(appendRecord(appendBatchHeader(nil, 0, 0, 7), recordPrepare, 0, []byte("p")), recordDecision, 1, nil))
+	f.Fuzz(func(t *testing.T, metadata []byte) {
+		first, err := decodeReplicatedState(metadata)
+		if err != nil {
+			return
+		}
+		if second, err := decodeReplicatedState(first.encode()); err != nil || string(second.encode()) != string(first.encode()) {
+			t.Errorf("state %+v became %+v with error %v", first, second, err)
+		}
+	})
+}

@@ -1,0 +1,157 @@
+package txn
+
+import (
+	"bytes"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const testShardCount = 3
+
+var testShards = keyspace.Map{ShardCount: testShardCount}
+
+type envelope struct {
+	from, to wire.Address
+	payload  []byte
+}
+
+// harness connects one leader per shard, each with a log that commits at once. Failover and message
+// reordering are the simulator's subject.
+type harness struct {
+	t         *testing.T
+	now       time.Duration
+	engines   []*Engine
+	inFlight  []envelope
+	responses map[uint64]wire.Response
+	lastID    uint64
+	// isDropped selects the messages between shards that are lost.
+	isDropped func(envelope) bool
+}
+
+type harnessSender struct {
+	*harness
+	from wire.Address
+}
+
+func (s harnessSender) Send(to wire.Address, payload []byte) {
+	s.inFlight = append(s.inFlight, envelope{s.from, to, bytes.Clone(payload)})
+}
+
+func newHarness(t *testing.T) *harness {
+	t.Helper()
+	h := &harness{t: t, now: time.Second, responses: map[uint64]wire.Response{}, isDropped: func(envelope) bool { return false }}
+	for shard := range keyspace.ShardID(testShardCount) {
+		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
+		engine := NewEngine(Config{Self: self, ShardCount: testShardCount}, storage.NewMemoryStore(1<<20), harnessSender{h, self})
+		engine.SetLeader(h.now, 1, self.GetReplica(), true)
+		h.engines = append(h.engines, engine)
+	}
+	return h
+}
+
+// getKey returns a key or transaction ID on shard that starts with prefix.
+func getKey(prefix string, shard keyspace.ShardID) string {
+	for index := 0; ; index++ {
+		if key := prefix + strconv.Itoa(index); testShards.GetShard(key) == shard {
+			return key
+		}
+	}
+}
+
+// send delivers request to shard, and returns the ID of its response.
+func (h *harness) send(shard keyspace.ShardID, request wire.Request) uint64 {
+	h.lastID++
+	request.ID = h.lastID
+	if request.Timeout == 0 {
+		request.Timeout = time.Minute
+	}
+	if request.Owner == (lock.Owner{}) {
+		request.Owner.Priority = int64(h.lastID)
+	}
+	h.engines[shard].HandleMessage(h.now, wire.FirstClientAddress, request.Append(nil))
+	return h.lastID
+}
+
+func (h *harness) sendCommit(transactionID string, operations ...kv.Operation) uint64 {
+	request := wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations}
+	return h.send(testShards.GetTransactionShard(transactionID), request)
+}
+
+// run advances time by duration, in steps of one message delay.
+func (h *harness) run(duration time.Duration) {
+	for end := h.now + duration; h.now < end; h.now += time.Millisecond {
+		messages := h.inFlight
+		h.inFlight = nil
+		for _, message := range messages {
+			h.deliver(message)
+		}
+		for _, engine := range h.engines {
+			for engine.Advance(h.now); engine.HasBatch(); {
+				engine.Apply(h.now, bytes.Clone(engine.TakeBatch()))
+			}
+			if err := engine.CheckInvariants(); err != nil {
+				h.t.Fatal(err)
+			}
+		}
+	}
+}
+
+func (h *harness) deliver(message envelope) {
+	if message.to.IsClient() {
+		var response wire.Response
+		if err := response.Decode(message.payload); err != nil {
+			h.t.Fatal(err)
+		}
+		h.responses[response.ID] = response
+	} else if engine := h.engines[message.to.GetShard()]; engine.config.Self == message.to && !h.isDropped(message) {
+		engine.HandleMessage(h.now, message.from, message.payload)
+	}
+}
+
+func (h *harness) waitForResponse(id uint64) wire.Response {
+	h.t.Helper()
+	for end := h.now + 10*time.Second; h.now < end; h.run(time.Millisecond) {
+		if response, found := h.responses[id]; found {
+			return response
+		}
+	}
+	h.t.Fatalf("request %d has no response after 10 s", id)
+	return wire.Response{}
+}
+
+func (h *harness) expectStatus(id uint64, expected kv.Status) kv.Outcome {
+	h.t.Helper()
+	response := h.waitForResponse(id)
+	if response.Outcome.Status != expected {
+		h.t.Fatalf("response %+v, expected status %v", response, expected)
+	}
+	return response.Outcome
+}
+
+func (h *harness) expectCounter(key string, expected int64) {
+	h.t.Helper()
+	request := wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}
+	response := h.waitForResponse(h.send(testShards.GetShard(key), request))
+	if len(response.Fetched) != 1 || response.Fetched[0].Row.Counter != expected {
+		h.t.Fatalf("read of %q: %+v, expected %d", key, response, expected)
+	}
+}
+
+// expectIdle verifies that nothing stays locked, recorded or scheduled.
+func (h *harness) expectIdle() {
+	h.t.Helper()
+	h.run(10 * time.Second)
+	for _, engine := range h.engines {
+		s := engine.GetStatus(h.now)
+		if s.LockCount+s.WaiterCount+s.PreparedCount+s.DecisionCount+s.ActiveCount+s.QueuedCount > 0 || engine.Advance(h.now) != never {
+			h.t.Fatalf("shard %d is not idle: %+v", engine.shard, s)
+		}
+	}
+}

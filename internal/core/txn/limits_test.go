@@ -1,0 +1,65 @@
+package txn
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func TestReadsGrantedTogetherRespectTheHeldAnswerLimit(t *testing.T) {
+	const readCount = 2 * maxHeldAnswerBytes / kv.MaxValueBytes
+	h := newHarness(t)
+	key := getKey("large", 1)
+	commitID := h.sendCommit(getKey("put", 1), kv.Put(key, make([]byte, kv.MaxValueBytes)), kv.Put(walletKey, nil))
+	var readIDs []uint64
+	for range readCount {
+		readIDs = append(readIDs, h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}))
+	}
+	h.expectStatus(commitID, kv.StatusCommitted)
+	answeredBytes := 0
+	for _, id := range readIDs {
+		if response := h.waitForResponse(id); response.Code == wire.CodeOK {
+			answeredBytes += len(response.Fetched[0].Row.Value)
+		} else if response.Outcome.Refusal != kv.RefusalUnavailable {
+			t.Fatalf("response %+v, expected a row or a refusal that the session retries", response)
+		}
+	}
+	if answeredBytes < maxHeldAnswerBytes/2 || answeredBytes > maxHeldAnswerBytes+kv.MaxValueBytes {
+		t.Errorf("one batch held %d bytes of values, expected about %d", answeredBytes, maxHeldAnswerBytes)
+	}
+	h.expectIdle()
+}
+
+func TestSmallTransactionDoesNotRetainTheBuffersOfALargeRequest(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	operations := make([]kv.Operation, kv.MaxOperationCount)
+	for index := range operations {
+		operations[index] = kv.Delete("key" + strconv.Itoa(index))
+	}
+	h.send(0, wire.Request{Method: wire.MethodCommit, Operations: operations})
+	h.sendPurchase("a")
+	purchase := h.engines[0].leader.transactions.Select(nil)[0]
+	if cap(purchase.payload) > maxPooledBytes || cap(purchase.operations) >= len(operations) {
+		t.Errorf("a purchase retains %d payload bytes and capacity for %d operations", cap(purchase.payload), cap(purchase.operations))
+	}
+}
+
+func TestRestoreRejectsOversizedRows(t *testing.T) {
+	largeRow := kv.Row{Kind: kv.RowBytes, Value: make([]byte, kv.MaxValueBytes+1), Version: kv.Version{Timestamp: 1}}
+	longID := getKey(strings.Repeat("x", kv.MaxTransactionIDBytes), 1)
+	for name, stored := range map[string]wire.StoredRow{
+		"value":          {Key: stockKey, Value: format.AppendRow(nil, &largeRow)},
+		"transaction ID": {Key: keyspace.OutcomePrefix + longID, Value: format.AppendOutcome(nil, &kv.Outcome{Status: kv.StatusCommitted})},
+	} {
+		h := newHarness(t)
+		response := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodRestore, StoredRows: []wire.StoredRow{stored}}))
+		if response.Code != wire.CodeInvalid || !strings.Contains(response.Message, "the limit is") {
+			t.Errorf("oversized %s: code %d and message %q, expected an error that names the limit", name, response.Code, response.Message)
+		}
+	}
+}

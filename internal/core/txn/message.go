@@ -1,0 +1,160 @@
+package txn
+
+import (
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The messages between shards. All but ping and pong start with an attemptID. Any of them may be
+// lost, duplicated or delayed without harm to safety.
+const (
+	// kindPing has the sender's time.
+	kindPing = wire.FirstShardKind + iota
+	// kindPong has the ping's time, the sender's term, its shard's leader, and whether the sender serves.
+	kindPong
+	// kindPrepare has the coordinator's clock and the participant's share of the transaction.
+	kindPrepare
+	kindVote
+	// kindDecision has a decisionResult, which is durable in the coordinator's group.
+	kindDecision
+	// kindAbort says that the attempt can never commit. It may name an owner whose advisory locks end.
+	kindAbort
+	// kindAcknowledge says that the participant has durably applied the decision.
+	kindAcknowledge
+	// kindQuery asks for the fate of an attempt, and kindWound also says that an older request waits for it.
+	kindQuery
+	kindWound
+)
+
+type voteKind uint8
+
+const (
+	// votePrepared is durable. With a failure, the participant holds locks for a rejection.
+	votePrepared voteKind = iota
+	// voteFailed reports a failed guard at the vote's timestamp. The participant holds nothing.
+	voteFailed
+	// voteDuplicate carries the recorded outcome.
+	voteDuplicate
+	voteRefused
+	// voteRedirect asks to coordinate, because the attempt needs a hot key.
+	voteRedirect
+	// voteBlocked is not final: the prepare is in a wait queue.
+	voteBlocked
+)
+
+type vote struct {
+	kind      voteKind
+	timestamp uint64
+	failure   kv.Failure
+	refusal   kv.RefusalReason
+	outcome   kv.Outcome
+}
+
+func (v *vote) append(buffer []byte) []byte {
+	buffer = append(buffer, byte(v.kind))
+	switch v.kind {
+	case votePrepared, voteFailed:
+		return format.AppendFailure(codec.AppendUint(buffer, v.timestamp), &v.failure)
+	case voteDuplicate:
+		return format.AppendOutcome(buffer, &v.outcome)
+	default:
+		return append(buffer, byte(v.refusal))
+	}
+}
+
+func (v *vote) read(r *codec.Reader) {
+	switch v.kind = voteKind(r.ReadBounded(int(voteBlocked))); v.kind {
+	case votePrepared, voteFailed:
+		v.timestamp, v.failure = r.ReadUint(), format.ReadFailure(r)
+	case voteDuplicate:
+		format.ReadOutcome(r, &v.outcome)
+	default:
+		v.refusal = kv.RefusalReason(r.ReadUint8())
+	}
+}
+
+// decisionResult is what a participant needs to know of a decision.
+type decisionResult struct {
+	// timestamp is above that of every vote that the decision counted.
+	timestamp   uint64
+	isCommitted bool
+	// outcome is the value of the outcome row. Only the shard of that row needs it.
+	outcome []byte
+}
+
+func (d *decisionResult) append(buffer []byte, includesOutcome bool) []byte {
+	buffer = codec.AppendFlags(codec.AppendUint(buffer, d.timestamp), d.isCommitted)
+	if !includesOutcome {
+		return codec.AppendBytes(buffer, "")
+	}
+	return codec.AppendBytes(buffer, d.outcome)
+}
+
+func (d *decisionResult) read(r *codec.Reader) {
+	d.timestamp = r.ReadUint()
+	r.ReadFlags(&d.isCommitted)
+	d.outcome = r.ReadBytes()
+}
+
+// beginMessage starts a message in the scratch buffer.
+func (e *Engine) beginMessage(kind wire.Kind, id attemptID) []byte {
+	return id.append(append(e.scratch[:0], byte(kind)))
+}
+
+// sendMessage sends a message that beginMessage started.
+func (e *Engine) sendMessage(to wire.Address, message []byte) {
+	e.scratch = message
+	e.sender.Send(to, message)
+}
+
+func (e *Engine) handleShardMessage(from wire.Address, payload []byte) {
+	r := codec.NewReader(payload)
+	switch kind := wire.Kind(r.ReadUint8()); {
+	case kind == kindPing:
+		e.sendPong(from, r.ReadUint())
+	case kind == kindPong:
+		e.handlePong(from, &r)
+	case e.leader != nil:
+		e.leader.handleAttemptMessage(from, kind, &r)
+	default:
+		if e.redirectedPeer != from {
+			e.redirectedPeer = from
+			e.sendPong(from, 0)
+		}
+		return
+	}
+	if r.Finish() != nil {
+		e.counters.MalformedMessages++
+	}
+}
+
+// handleAttemptMessage leaves a decoding error in r. Handlers act only on a complete message.
+func (l *leader) handleAttemptMessage(from wire.Address, kind wire.Kind, r *codec.Reader) {
+	id := readAttemptID(r)
+	coordinator := l.shard
+	if kind == kindPrepare || kind == kindDecision || kind == kindAbort {
+		coordinator = from.GetShard()
+	}
+	if id.getShard() != coordinator {
+		r.Fail()
+		return
+	}
+	switch kind {
+	case kindPrepare:
+		l.handlePrepare(from, id, r)
+	case kindVote:
+		l.handleVote(from, id, r)
+	case kindDecision:
+		l.handleDecision(from, id, r)
+	case kindAbort:
+		l.handleAbort(id, r)
+	case kindAcknowledge:
+		l.handleAcknowledge(from, id)
+	case kindQuery, kindWound:
+		l.handleQuery(from, id, kind == kindWound)
+	default:
+		r.Fail()
+	}
+}

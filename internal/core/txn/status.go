@@ -1,0 +1,109 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/histogram"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// statusListLimit bounds each list in a Status.
+const statusListLimit = 10
+
+// Counters are totals since the process started.
+type Counters struct {
+	// Committed, Rejected and Duplicates count the transactions coordinated here.
+	Committed  uint64 `json:"committed"`
+	Rejected   uint64 `json:"rejected"`
+	Duplicates uint64 `json:"duplicates"`
+	// Refused counts refusals of every method, and Conflicts those caused by a stale read.
+	Refused   uint64 `json:"refused"`
+	Conflicts uint64 `json:"conflicts"`
+	// Wounds counts attempts that were aborted for an older request and run again.
+	Wounds uint64 `json:"wounds"`
+	// Redirects counts transactions that moved to the shard of a hot key.
+	Redirects uint64 `json:"redirects"`
+	Prepares  uint64 `json:"prepares"`
+	Reads     uint64 `json:"reads"`
+	Batches   uint64 `json:"batches"`
+	// Revocations and ExpiredLeases count advisory locks that were taken from their owner.
+	Revocations   uint64 `json:"revocations"`
+	ExpiredLeases uint64 `json:"expired_leases"`
+	// Resends counts repeated prepares and decisions.
+	Resends           uint64 `json:"resends"`
+	MalformedMessages uint64 `json:"malformed_messages"`
+}
+
+// InDoubtAttempt is a prepared attempt whose coordinator does not answer.
+type InDoubtAttempt struct {
+	// Attempt is SHARD/TERM/SEQUENCE.
+	Attempt     string           `json:"attempt"`
+	Coordinator keyspace.ShardID `json:"coordinator"`
+	AgeMillis   int64            `json:"age_ms"`
+	// Keys are the rows that it blocks.
+	Keys []string `json:"keys"`
+}
+
+// Status describes an engine. Only Counters, Clock, CommitLatency, PreparedCount and DecisionCount
+// are set on a replica that does not serve.
+type Status struct {
+	lock.Status
+	Counters Counters `json:"counters"`
+	Clock    uint64   `json:"clock"`
+	// CommitLatency is the time from the arrival of a transaction to its durable decision.
+	CommitLatency histogram.Latency `json:"commit_latency"`
+	// PreparedCount and DecisionCount are the applied records that have not been forgotten.
+	PreparedCount int `json:"prepared_count"`
+	DecisionCount int `json:"decision_count"`
+	// ActiveCount and QueuedCount are the transactions that this leader runs and has yet to admit.
+	ActiveCount  int `json:"active_count"`
+	QueuedCount  int `json:"queued_count"`
+	InDoubtCount int `json:"in_doubt_count"`
+	// InDoubt lists the oldest in-doubt attempts.
+	InDoubt           []InDoubtAttempt   `json:"in_doubt"`
+	UnreachableShards []keyspace.ShardID `json:"unreachable_shards"`
+}
+
+// GetStatus returns a description that shares no memory with the engine.
+func (e *Engine) GetStatus(now time.Duration) Status {
+	status := Status{
+		Counters: e.counters, Clock: e.state.clock, PreparedCount: e.state.countRecords(recordPrepare), DecisionCount: e.state.countRecords(recordDecision),
+		CommitLatency: e.commitLatency,
+	}
+	l := e.leader
+	if l == nil {
+		return status
+	}
+	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards()
+	status.ActiveCount, status.QueuedCount = l.transactions.Len(), len(l.admission.waiting)
+	inDoubt := l.parts.Select(func(p *part) bool { return p.locks.GetDoubt() != kv.RefusalNone })
+	slices.SortStableFunc(inDoubt, func(a, b *part) int { return cmp.Compare(a.startTime, b.startTime) })
+	status.InDoubtCount = len(inDoubt)
+	for _, p := range inDoubt[:min(len(inDoubt), statusListLimit)] {
+		status.InDoubt = append(status.InDoubt, InDoubtAttempt{
+			Attempt: p.id.String(), Coordinator: p.id.getShard(), AgeMillis: (now - p.startTime).Milliseconds(), Keys: p.getKeys(),
+		})
+	}
+	return status
+}
+
+func (p *part) getKeys() []string {
+	var keys []string
+	for index := range p.locks.Steps {
+		keys = append(keys, strings.Clone(p.locks.Steps[index].Key))
+	}
+	for _, read := range p.locks.Reads {
+		keys = append(keys, strings.Clone(read.Key))
+	}
+	if transactionID, found := strings.CutPrefix(p.locks.OutcomeKey, keyspace.OutcomePrefix); found {
+		keys = append(keys, "outcome of "+transactionID)
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), statusListLimit)]
+}

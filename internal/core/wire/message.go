@@ -1,0 +1,76 @@
+// Package wire defines the addresses and messages that clients and nodes exchange, and their
+// binary encoding. The first byte of every message is its Kind.
+//
+// A message may be lost, and one between shards may also be duplicated or reordered. Decoded strings
+// and slices share the input buffer.
+package wire
+
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+// MaxMessageBytes is the size limit of one message.
+const MaxMessageBytes = 16 << 20
+
+// Address names a node, or a client connection of the local node.
+type Address uint32
+
+// FirstClientAddress is the lowest address of a client connection. Lower addresses are nodes.
+const FirstClientAddress Address = 1 << 31
+
+// GetNodeAddress returns the address of a replica of shard.
+func GetNodeAddress(shard keyspace.ShardID, replica int) Address {
+	return Address(int(shard)*keyspace.ReplicaCount + replica)
+}
+
+// IsClient reports whether the address is a client connection.
+func (a Address) IsClient() bool { return a >= FirstClientAddress }
+
+// GetShard returns the shard of a node address.
+func (a Address) GetShard() keyspace.ShardID { return keyspace.ShardID(a / keyspace.ReplicaCount) }
+
+// GetReplica returns the replica number, which is also the zone, of a node address.
+func (a Address) GetReplica() int { return int(a % keyspace.ReplicaCount) }
+
+// String returns SHARD.REPLICA for a node.
+func (a Address) String() string {
+	if a.IsClient() {
+		return fmt.Sprintf("client-%d", a-FirstClientAddress)
+	}
+	return fmt.Sprintf("%d.%d", a.GetShard(), a.GetReplica())
+}
+
+// Sender queues messages for delivery. Send copies payload, never blocks, and may drop the message.
+type Sender interface {
+	Send(to Address, payload []byte)
+}
+
+// Kind is the first byte of a message.
+type Kind uint8
+
+const (
+	// FirstGroupKind starts the kinds that package replica defines for the replicas of one shard.
+	FirstGroupKind Kind = 1
+	// FirstShardKind starts the kinds that package txn defines for messages between shards.
+	FirstShardKind Kind = 32
+	// KindRequest is a Request from a client.
+	KindRequest Kind = 64
+	// KindResponse is a Response to a client.
+	KindResponse Kind = 65
+)
+
+// NoLeader is the replica number that stands for an unknown leader.
+const NoLeader = -1
+
+// Role is a level of client authorization. Each role includes the lower ones.
+type Role uint8
+
+// The roles.
+const (
+	RoleNone Role = iota
+	RoleRead
+	RoleWrite
+	RoleAdmin
+)

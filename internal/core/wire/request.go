@@ -1,0 +1,217 @@
+package wire
+
+import (
+	"math"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Method selects what a Request does. Each method lists the fields that it uses and returns.
+type Method uint8
+
+// The methods. All but MethodProbe go to a shard's leader, and name only keys of that shard,
+// except MethodCommit.
+const (
+	// MethodProbe asks any replica for its shard's leader. The answer is CodeOK from the serving
+	// leader and CodeNotLeader from the others; both set Leader and Term.
+	MethodProbe Method = iota + 1
+	// MethodFetch reads Keys for a transaction of Owner, under Lock, and returns Fetched and the
+	// shard's clock in Timestamp. The rows are provisional until validated by MethodValidate or
+	// MethodCommit. With IsConfirmed the shard instead waits for the writers of all Keys, takes no
+	// lasting lock, and returns a strictly serializable read at Timestamp.
+	MethodFetch
+	// MethodValidate confirms that Reads are current and have no prepared writer, advances the
+	// shard's clock to MinTimestamp, and releases Owner's advisory locks on the shard. The answer is
+	// CodeOK or a refusal. A read is serialized at one above the highest clock of its fetches, and
+	// passes that value as MinTimestamp.
+	MethodValidate
+	// MethodRelease releases Owner's advisory locks and queued fetches on the shard. It has no answer.
+	MethodRelease
+	// MethodBounds returns the Bounds of Keys.
+	MethodBounds
+	// MethodScan returns up to Limit Entries with Prefix and a key above StartAfter, in key order,
+	// and HasMore. A page may be shorter than Limit.
+	MethodScan
+	// MethodGetOutcome returns the Outcome of TransactionID from the ID's shard.
+	MethodGetOutcome
+	// MethodCommit coordinates TransactionID with Operations, provided that Reads are current, and
+	// returns its Outcome. It goes to the ID's shard, or with IsPinned to the shard of a hot key. It
+	// releases Owner's advisory locks on all its shards, whatever the result.
+	MethodCommit
+	// MethodResolve returns the final Outcome of TransactionID from the ID's shard.
+	MethodResolve
+	// MethodBackupArm makes the leader preserve the state as of BackupTimestamp, and returns its
+	// clock in Timestamp. With BackupTimestamp 0 it only returns the clock. A backup first reads
+	// every clock, then arms every shard with one value far above them all (add 1<<32), and only then
+	// sends MethodBackupCut to any shard. RefusalConflict from a backup method means that the leader
+	// changed or the backup expired, and the backup must start again.
+	MethodBackupArm
+	// MethodBackupCut advances the clock to BackupTimestamp, and answers once every transaction that
+	// can commit at or below it has been applied. RefusalUnavailable means retry.
+	MethodBackupCut
+	// MethodBackupScan returns up to Limit StoredRows as of BackupTimestamp with a key above
+	// StartAfter, outcome rows included, and HasMore. The next page starts after ResumeAfter.
+	MethodBackupScan
+	// MethodBackupEnd discards the state preserved for BackupTimestamp. An unused backup also
+	// expires after 30 seconds.
+	MethodBackupEnd
+	// MethodRestore writes those StoredRows whose keys are absent, and advances the clock to
+	// MinTimestamp. It is idempotent.
+	MethodRestore
+)
+
+// GetRequiredRole returns the lowest role that may call the method.
+func (m Method) GetRequiredRole() Role {
+	switch {
+	case m <= MethodGetOutcome:
+		return RoleRead
+	case m <= MethodResolve:
+		return RoleWrite
+	}
+	return RoleAdmin
+}
+
+// LockPolicy says when a fetch takes advisory locks.
+type LockPolicy uint8
+
+// The lock policies. The shard locks only contended keys, until Request.AbortCount reaches 2.
+const (
+	// LockShared is for read-only transactions.
+	LockShared LockPolicy = iota
+	// LockExclusive is for read-write transactions.
+	LockExclusive
+)
+
+// StoredRow is a key and value in the stored format. format.DecodeRow decodes the value of a client key,
+// and format.DecodeOutcome that of a key with keyspace.OutcomePrefix.
+type StoredRow struct {
+	Key   string
+	Value []byte
+}
+
+// Request is a call from a client to one node. Method says which fields apply.
+type Request struct {
+	Method Method
+	// ID is repeated in the Response.
+	ID uint64
+	// Timeout is the time left until the caller's deadline. It has millisecond resolution.
+	Timeout time.Duration
+	// MinTimestamp advances the shard's clock before the request runs. It never affects execution.
+	MinTimestamp uint64
+	Owner        lock.Owner
+
+	TransactionID string
+	Operations    []kv.Operation
+	Reads         []lock.ReadStamp
+	// IsInteractive marks a commit from Transact, whose reruns may have other operations.
+	IsInteractive bool
+	// IsPinned makes the receiver the coordinator, and prevents CodeRedirect.
+	IsPinned bool
+
+	Keys        []string
+	Lock        LockPolicy
+	IsConfirmed bool
+	// MayDefer allows CodeDefer. It is set in the first fetch of a call.
+	MayDefer bool
+	// AbortCount is the number of earlier attempts of this call that ended in a conflict.
+	AbortCount int
+
+	Prefix, StartAfter string
+	Limit              int
+	BackupTimestamp    uint64
+	StoredRows         []StoredRow
+}
+
+// MaxTimeout is the longest time for which a node keeps a request.
+const MaxTimeout = time.Hour
+
+// Append appends the encoded request to buffer.
+func (q *Request) Append(buffer []byte) []byte {
+	buffer = append(buffer, byte(KindRequest), byte(q.Method))
+	buffer = codec.AppendUint(buffer, q.ID)
+	buffer = codec.AppendUint(buffer, uint64(min(max(q.Timeout, 0), MaxTimeout).Milliseconds()))
+	buffer = codec.AppendUint(buffer, q.MinTimestamp)
+	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer)
+	if q.Method == MethodBounds {
+		return codec.AppendList(buffer, q.Keys, appendKey)
+	}
+	buffer = format.AppendOwner(buffer, q.Owner)
+	buffer = codec.AppendBytes(buffer, q.TransactionID)
+	buffer = codec.AppendList(buffer, q.Operations, format.AppendOperation)
+	buffer = codec.AppendList(buffer, q.Reads, format.AppendReadStamp)
+	if q.Method == MethodCommit {
+		return buffer
+	}
+	buffer = codec.AppendList(buffer, q.Keys, appendKey)
+	buffer = codec.AppendCount(buffer, q.AbortCount)
+	buffer = codec.AppendBytes(buffer, q.Prefix)
+	buffer = codec.AppendBytes(buffer, q.StartAfter)
+	buffer = codec.AppendCount(buffer, q.Limit)
+	buffer = codec.AppendUint(buffer, q.BackupTimestamp)
+	return codec.AppendList(buffer, q.StoredRows, appendStoredRow)
+}
+
+// Decode overwrites the request with payload, reusing the capacity of its slices.
+func (q *Request) Decode(payload []byte) error {
+	*q = Request{Operations: q.Operations[:0], Reads: q.Reads[:0], Keys: q.Keys[:0], StoredRows: q.StoredRows[:0]}
+	r := codec.NewReader(payload)
+	kind, method := Kind(r.ReadUint8()), Method(r.ReadUint8())
+	q.Method, q.ID = method, r.ReadUint()
+	if kind != KindRequest || method < MethodProbe || method > MethodRestore {
+		r.Fail()
+	}
+	q.Timeout = time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
+	q.MinTimestamp = r.ReadUint()
+	var isExclusive bool
+	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive, &q.MayDefer)
+	if isExclusive {
+		q.Lock = LockExclusive
+	}
+	if method == MethodBounds {
+		q.decodeKeys(&r)
+		return r.Finish()
+	}
+	q.Owner, q.TransactionID = format.ReadOwner(&r), r.ReadString()
+	q.Operations = codec.Resize(q.Operations, r.ReadBounded(kv.MaxOperationCount))
+	for index := range q.Operations {
+		format.ReadOperation(&r, &q.Operations[index])
+	}
+	q.Reads = codec.Resize(q.Reads, r.ReadBounded(kv.MaxOperationCount))
+	for index := range q.Reads {
+		q.Reads[index] = format.ReadReadStamp(&r)
+	}
+	if method == MethodCommit {
+		return r.Finish()
+	}
+	q.decodeKeys(&r)
+	q.AbortCount = r.ReadBounded(math.MaxInt32)
+	q.Prefix, q.StartAfter = r.ReadString(), r.ReadString()
+	q.Limit, q.BackupTimestamp = r.ReadBounded(math.MaxInt32), r.ReadUint()
+	q.StoredRows = readStoredRows(&r, q.StoredRows)
+	return r.Finish()
+}
+
+func (q *Request) decodeKeys(r *codec.Reader) {
+	q.Keys = codec.Resize(q.Keys, r.ReadBounded(kv.MaxOperationCount))
+	for index := range q.Keys {
+		q.Keys[index] = r.ReadString()
+	}
+}
+
+func appendStoredRow(buffer []byte, row *StoredRow) []byte {
+	return codec.AppendBytes(codec.AppendBytes(buffer, row.Key), row.Value)
+}
+
+func readStoredRows(r *codec.Reader, rows []StoredRow) []StoredRow {
+	rows = codec.Resize(rows, r.ReadBounded(kv.MaxScanRowCount))
+	for index := range rows {
+		rows[index] = StoredRow{Key: r.ReadString(), Value: r.ReadBytes()}
+	}
+	return rows
+}
+
+func appendKey(buffer []byte, key *string) []byte { return codec.AppendBytes(buffer, *key) }

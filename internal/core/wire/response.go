@@ -1,0 +1,152 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Code classifies a Response.
+type Code uint8
+
+// The codes. A request answered with any code but CodeOK and CodeUnknown had no effect.
+const (
+	// CodeOK carries the method's results.
+	CodeOK Code = iota
+	// CodeRefused sets Outcome.Refusal, and for a commit Outcome.AttemptCount. The caller reruns a
+	// read or Transact after RefusalConflict, retries with backoff after RefusalUnavailable, and
+	// reports the other reasons.
+	CodeRefused
+	// CodeUnknown means that the leader stepped down after it proposed a decision.
+	CodeUnknown
+	// CodeMismatch carries the Outcome that the ID recorded for other operations.
+	CodeMismatch
+	// CodeNotLeader sets Leader, which may be NoLeader, and Term.
+	CodeNotLeader
+	// CodeRedirect asks the caller to resend the commit to Shard with IsPinned.
+	CodeRedirect
+	// CodeInvalid sets Message.
+	CodeInvalid
+	// CodeDenied means that the connection's role is too low for the method.
+	CodeDenied
+	// CodeDefer asks the caller to release the locks of its fetch, and to repeat it with a new priority
+	// at the next multiple of GroupInterval on its wall clock.
+	CodeDefer
+)
+
+// Response answers the Request with the same ID. Fetched and Bounds follow the order of Request.Keys.
+type Response struct {
+	Method Method
+	Code   Code
+	ID     uint64
+
+	Outcome    kv.Outcome
+	Timestamp  uint64
+	Fetched    []lock.FetchedRow
+	Bounds     []kv.Bounds
+	Entries    []kv.Entry
+	StoredRows []StoredRow
+	HasMore    bool
+	// ResumeAfter is the StartAfter of the next page of a backup scan.
+	ResumeAfter string
+
+	Leader        int
+	Term          uint64
+	Shard         keyspace.ShardID
+	Message       string
+	GroupInterval time.Duration
+}
+
+func (p *Response) hasOutcome() bool {
+	isOutcomeMethod := p.Method >= MethodGetOutcome && p.Method <= MethodResolve
+	return p.Code == CodeRefused || p.Code == CodeMismatch || p.Code == CodeOK && isOutcomeMethod
+}
+
+// Append appends the encoded response to buffer.
+func (p *Response) Append(buffer []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, byte(KindResponse), byte(p.Method), byte(p.Code)), p.ID)
+	switch {
+	case p.hasOutcome():
+		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate)
+		return format.AppendOutcome(codec.AppendCount(buffer, p.Outcome.AttemptCount), &p.Outcome)
+	case p.Code != CodeOK || p.Method == MethodProbe:
+		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
+		return codec.AppendUint(buffer, uint64(p.GroupInterval.Milliseconds()))
+	case p.Method == MethodBounds:
+		return codec.AppendList(buffer, p.Bounds, appendBounds)
+	}
+	buffer = codec.AppendFlags(codec.AppendUint(buffer, p.Timestamp), p.HasMore)
+	buffer = codec.AppendList(buffer, p.Fetched, appendFetchedRow)
+	buffer = codec.AppendList(buffer, p.Entries, appendEntry)
+	buffer = codec.AppendList(buffer, p.StoredRows, appendStoredRow)
+	return codec.AppendBytes(buffer, p.ResumeAfter)
+}
+
+// Decode overwrites the response with payload, reusing the capacity of its slices.
+func (p *Response) Decode(payload []byte) error {
+	*p = Response{Fetched: p.Fetched[:0], Bounds: p.Bounds[:0], Entries: p.Entries[:0], StoredRows: p.StoredRows[:0]}
+	r := codec.NewReader(payload)
+	if Kind(r.ReadUint8()) != KindResponse {
+		r.Fail()
+	}
+	p.Method, p.Code, p.ID = Method(r.ReadUint8()), Code(r.ReadUint8()), r.ReadUint()
+	switch {
+	case p.hasOutcome():
+		p.Outcome.Refusal = kv.RefusalReason(r.ReadUint8())
+		r.ReadFlags(&p.Outcome.IsDuplicate)
+		p.Outcome.AttemptCount = int(r.ReadUint())
+		format.ReadOutcome(&r, &p.Outcome)
+	case p.Code != CodeOK || p.Method == MethodProbe:
+		p.Leader, p.Term = r.ReadBounded(keyspace.ReplicaCount)+NoLeader, r.ReadUint()
+		p.Shard, p.Message = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount-1)), r.ReadString()
+		p.GroupInterval = time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
+	case p.Method == MethodBounds:
+		p.Bounds = codec.Resize(p.Bounds, r.ReadBounded(kv.MaxOperationCount))
+		for index := range p.Bounds {
+			bounds := &p.Bounds[index]
+			r.ReadFlags(&bounds.MayBeCounter, &bounds.MayBeMissing)
+			bounds.Lowest, bounds.Highest, bounds.Timestamp = r.ReadInt(), r.ReadInt(), r.ReadUint()
+		}
+	default:
+		p.decodeRows(&r)
+	}
+	return r.Finish()
+}
+
+func (p *Response) decodeRows(r *codec.Reader) {
+	p.Timestamp = r.ReadUint()
+	r.ReadFlags(&p.HasMore)
+	p.Fetched = codec.Resize(p.Fetched, r.ReadBounded(kv.MaxOperationCount))
+	for index := range p.Fetched {
+		fetched := &p.Fetched[index]
+		format.ReadRow(r, &fetched.Row)
+		fetched.Token, fetched.Heat = format.ReadReadToken(r), r.ReadUint()
+		r.ReadFlags(&fetched.IsLocked)
+	}
+	p.Entries = codec.Resize(p.Entries, r.ReadBounded(kv.MaxScanRowCount))
+	for index := range p.Entries {
+		p.Entries[index].Key = r.ReadString()
+		format.ReadRow(r, &p.Entries[index].Row)
+	}
+	p.StoredRows = readStoredRows(r, p.StoredRows)
+	p.ResumeAfter = r.ReadString()
+}
+
+func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
+	buffer = codec.AppendFlags(buffer, bounds.MayBeCounter, bounds.MayBeMissing)
+	return codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, bounds.Lowest), bounds.Highest), bounds.Timestamp)
+}
+
+func appendFetchedRow(buffer []byte, fetched *lock.FetchedRow) []byte {
+	buffer = format.AppendReadToken(format.AppendRow(buffer, &fetched.Row), fetched.Token)
+	return codec.AppendFlags(codec.AppendUint(buffer, fetched.Heat), fetched.IsLocked)
+}
+
+func appendEntry(buffer []byte, entry *kv.Entry) []byte {
+	return format.AppendRow(codec.AppendBytes(buffer, entry.Key), &entry.Row)
+}

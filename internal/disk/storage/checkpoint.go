@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+const (
+	// A checkpoint is needed at a random fill of the write buffer in this range, so that replicas
+	// under the same load do not write at the same time.
+	minCheckpointPercent = 70
+	maxCheckpointPercent = 90
+	// unpacedFillPercent is the fill of the next buffer from which a checkpoint no longer pauses.
+	unpacedFillPercent = 60
+)
+
+func drawCheckpointPercent() int {
+	return minCheckpointPercent + rand.IntN(maxCheckpointPercent-minCheckpointPercent+1)
+}
+
+// GetCheckpoint implements Store.
+func (s *DiskStore) GetCheckpoint() rowstore.Checkpoint { return s.checkpoint }
+
+// IsCheckpointing implements Store.
+func (s *DiskStore) IsCheckpointing() bool { return s.checkpointJob != nil }
+
+// NeedsCheckpoint implements Store.
+func (s *DiskStore) NeedsCheckpoint() bool {
+	return s.checkpointJob == nil && s.active.getFillPercent() >= s.checkpointPercent
+}
+
+// IsFull implements Store.
+func (s *DiskStore) IsFull() bool { return s.active.getFillPercent() >= 100 }
+
+// BeginCheckpoint implements Store. It exchanges the two write buffers, and a background job writes
+// the frozen one as a table.
+func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
+	checkCanBeginCheckpoint(s, checkpoint)
+	s.drainWrites()
+	s.active, s.frozen = s.frozen, s.active
+	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
+	s.checkpointUrgency.Store(0)
+	records := s.frozen.getSortedRecords()
+	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
+		tables := s.newTableWriter(writePacer{ctx: ctx, getUrgency: func() int { return int(s.checkpointUrgency.Load()) }})
+		if err := s.ingestRecords(ctx, tables, records, checkpoint); err != nil {
+			return errors.Join(err, tables.discardTables())
+		}
+		return nil
+	})
+}
+
+func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, records sortedRecords, checkpoint rowstore.Checkpoint) error {
+	for iterator := newRecordIterator("", records); iterator.isValid(); iterator.advanceKey() {
+		value, isDeleted := iterator.getValue()
+		if err := tables.writeRow(iterator.getKey(), value, isDeleted); err != nil {
+			return err
+		}
+	}
+	if err := tables.finishTables(encodeCheckpointRecord(s.config.Identity, checkpoint)); err != nil {
+		return err
+	}
+	// Pebble does not stall ingestions, so this wait is what bounds the read amplification.
+	for s.getSublevelCount() >= maxSublevelCount {
+		if err := waitForDelay(ctx, maxWriteDelay); err != nil {
+			return err
+		}
+	}
+	return s.database.Ingest(ctx, tables.paths)
+}
+
+// pollCheckpoint completes the checkpoint in progress if it is durable. Until then the frozen
+// buffer answers for its keys, whether or not Pebble has them yet.
+func (s *DiskStore) pollCheckpoint() {
+	if !s.checkpointJob.hasSucceeded.Load() {
+		s.checkpointUrgency.Store(int64(s.active.getFillPercent() * 100 / unpacedFillPercent))
+		return
+	}
+	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil
+	s.frozen.removeAllRecords()
+	s.counts.CheckpointCount++
+}

@@ -1,0 +1,232 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+// modelState is the expected content of a store.
+type modelState struct {
+	rows       map[string]string
+	checkpoint rowstore.Checkpoint
+}
+
+func (m modelState) clone() modelState { return modelState{maps.Clone(m.rows), m.checkpoint} }
+
+// contractRun applies random operations to a store and to a model, and compares them.
+type contractRun struct {
+	t                *testing.T
+	random           *rand.Rand
+	subject          testSubject
+	current, durable modelState
+	// pending is the checkpoint in progress, if the store has one.
+	pending modelState
+	index   uint64
+}
+
+func TestStoreMatchesModel(t *testing.T) {
+	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
+		for seed := range uint64(6) {
+			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+				t.Parallel()
+				empty := modelState{rows: map[string]string{}}
+				run := &contractRun{t: t, random: rand.New(rand.NewPCG(seed, 1)), subject: newSubject(t), current: empty.clone(), durable: empty}
+				for range 120 {
+					run.runStep()
+				}
+				run.checkScan("", len(run.current.rows)+1)
+			})
+		}
+	})
+}
+
+func (r *contractRun) runStep() {
+	// Some steps exceed a sorted run, and the bounds of the write buffer.
+	r.writeRows([]int{1, 30, 300, 300, 6000}[r.random.IntN(5)])
+	r.checkScan(r.drawKey(), r.random.IntN(300)+1)
+	switch store := r.subject.getStore(); r.random.IntN(12) {
+	case 0, 1, 2, 3:
+		if !store.IsCheckpointing() {
+			r.pending = modelState{maps.Clone(r.current.rows), r.drawCheckpoint()}
+			store.BeginCheckpoint(r.pending.checkpoint)
+		}
+	case 4, 5, 6, 7:
+		r.subject.completeCheckpoint()
+		r.observeCheckpoint()
+	case 8:
+		r.subject.crashStore()
+		r.observeCheckpoint()
+		r.current = r.durable.clone()
+	case 9:
+		r.installSnapshot()
+	case 10:
+		if actual, expected := computeDigest(store, 7), computeDigest(newFilledStore(r.current), 7); actual != expected {
+			r.t.Fatalf("digest is %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+func (r *contractRun) drawKey() string {
+	prefix := []string{"\x00", "wallet/", "order/{a-long-common-prefix}/", keyspace.OutcomePrefix}[r.random.IntN(4)]
+	return fmt.Sprint(prefix, r.random.IntN(1<<r.random.IntN(14)))
+}
+
+func (r *contractRun) drawCheckpoint() rowstore.Checkpoint {
+	r.index++
+	return rowstore.Checkpoint{Index: r.index, Term: r.index / 3, Metadata: fmt.Append(nil, "metadata", r.index)}
+}
+
+func (r *contractRun) writeRows(count int) {
+	store := r.subject.getStore()
+	for range count {
+		key := r.drawKey()
+		if r.random.IntN(5) == 0 {
+			store.Delete(key)
+			delete(r.current.rows, key)
+		} else {
+			value := strings.Repeat(string(rune('a'+r.random.IntN(26))), r.random.IntN(1<<r.random.IntN(9)))
+			store.Put(key, []byte(value))
+			r.current.rows[key] = value
+		}
+		key = r.drawKey()
+		expected, isExpected := r.current.rows[key]
+		if actual, found := store.Get(key); found != isExpected || string(actual) != expected {
+			r.t.Fatalf("Get(%q) = %q, %t, expected %q, %t", key, actual, found, expected, isExpected)
+		}
+	}
+}
+
+func (r *contractRun) checkScan(startKey string, limit int) {
+	var expected, actual []string
+	for _, key := range slices.Sorted(maps.Keys(r.current.rows)) {
+		if key >= startKey && len(expected) < limit {
+			expected = append(expected, key+"="+r.current.rows[key])
+		}
+	}
+	r.subject.getStore().Scan(startKey, func(key string, value []byte) bool {
+		actual = append(actual, key+"="+string(value))
+		return len(actual) < limit
+	})
+	if !slices.Equal(actual, expected) {
+		r.t.Fatalf("Scan(%q) = %q, expected %q", startKey, actual, expected)
+	}
+}
+
+// observeCheckpoint accepts the last durable checkpoint or the pending one.
+func (r *contractRun) observeCheckpoint() {
+	actual := r.subject.getStore().GetCheckpoint()
+	if r.pending.rows != nil && actual.Index == r.pending.checkpoint.Index {
+		r.durable = r.pending
+	}
+	r.pending = modelState{}
+	if !reflect.DeepEqual(actual, r.durable.checkpoint) {
+		r.t.Fatalf("checkpoint is %+v, expected %+v", actual, r.durable.checkpoint)
+	}
+}
+
+func (r *contractRun) installSnapshot() {
+	source := modelState{rows: map[string]string{}, checkpoint: r.drawCheckpoint()}
+	for range r.random.IntN(2) * 2000 {
+		source.rows[r.drawKey()] = fmt.Sprint("snapshot", r.index)
+	}
+	writer := stageSnapshot(r.t, newFilledStore(source).OpenSnapshot(), r.subject.getStore())
+	if r.random.IntN(3) == 0 {
+		writer.Abort()
+		return
+	}
+	writer.Install()
+	r.current, r.durable = source.clone(), source
+	r.observeCheckpoint()
+}
+
+func newFilledStore(state modelState) *MemoryStore {
+	store := NewMemoryStore(1)
+	for key, value := range state.rows {
+		store.Put(key, []byte(value))
+	}
+	store.BeginCheckpoint(state.checkpoint)
+	store.CompleteCheckpoint()
+	return store
+}
+
+func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
+	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
+		source, target := newSubject(t), newSubject(t)
+		putRows(source.getStore(), 3000, "first")
+		expectedDigest := computeDigest(source.getStore(), 1)
+		expectedCheckpoint := writeCheckpoint(source, 1)
+		reader := source.getStore().OpenSnapshot()
+		putRows(source.getStore(), 4000, "second")
+		writeCheckpoint(source, 2)
+
+		stageSnapshot(t, reader, target.getStore()).Install()
+		target.crashStore()
+		if actual := target.getStore().GetCheckpoint(); !reflect.DeepEqual(actual, expectedCheckpoint) {
+			t.Errorf("checkpoint is %+v, expected %+v", actual, expectedCheckpoint)
+		}
+		if actual := computeDigest(target.getStore(), 1); actual != expectedDigest {
+			t.Errorf("digest is %+v, expected %+v", actual, expectedDigest)
+		}
+	})
+}
+
+func TestBufferedWritesRaiseSignals(t *testing.T) {
+	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
+		subject := newSubject(t)
+		store := subject.getStore()
+		checkSignals := func(state string, expectedNeedsCheckpoint, expectedIsFull bool) {
+			t.Helper()
+			if store.NeedsCheckpoint() != expectedNeedsCheckpoint || store.IsFull() != expectedIsFull {
+				t.Fatalf("%s: NeedsCheckpoint %t and IsFull %t, expected %t and %t",
+					state, store.NeedsCheckpoint(), store.IsFull(), expectedNeedsCheckpoint, expectedIsFull)
+			}
+		}
+		checkSignals("empty", false, false)
+		putRows(store, 5000, "first")
+		checkSignals("filled", true, true)
+		store.BeginCheckpoint(rowstore.Checkpoint{Index: 1})
+		checkSignals("checkpointing", false, false)
+		putRows(store, 5000, "second")
+		checkSignals("filled while checkpointing", false, true)
+		subject.completeCheckpoint()
+		checkSignals("completed", true, true)
+	})
+}
+
+func TestMalformedChunkIsRefused(t *testing.T) {
+	validChunk := appendRow(nil, "m", []byte("value"))
+	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
+		for name, chunk := range map[string][]byte{
+			"truncated":    appendRow(nil, "n", []byte("value"))[:5],
+			"repeated key": validChunk,
+			"reserved key": appendRow(nil, checkpointKey, nil),
+		} {
+			writer := newSubject(t).getStore().StageSnapshot(rowstore.Checkpoint{Index: 1})
+			requireNoError(t, writer.WriteChunk(validChunk, false))
+			if err := writer.WriteChunk(chunk, true); !errors.Is(err, rowstore.ErrMalformedChunk) || writer.IsStaged() {
+				t.Errorf("%s: error is %v, expected rowstore.ErrMalformedChunk and no staged snapshot", name, err)
+			}
+			writer.Abort()
+		}
+	})
+}
+
+func TestDigestDistinguishesRows(t *testing.T) {
+	hashes := map[uint64]bool{}
+	states := []map[string]string{{}, {"a": ""}, {"a": "b"}, {"ab": ""}, {"a": "1", "b": "2"}, {"a": "2", "b": "1"}}
+	for _, rows := range states {
+		hashes[computeDigest(newFilledStore(modelState{rows: rows}), 1).Hash] = true
+	}
+	if len(hashes) != len(states) {
+		t.Errorf("%d distinct hashes, expected %d", len(hashes), len(states))
+	}
+}

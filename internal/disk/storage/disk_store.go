@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+// populateThresholdBytes is the size of the active buffer at which both buffers are made resident.
+// A store with few writes stays small.
+const populateThresholdBytes = 512 << 10
+
+// DiskStore is the production Store. Pebble holds the latest checkpoint and is written only by
+// ingesting tables. The current value of a key is in the first of the active buffer, the frozen
+// buffer and Pebble that has the key. The row cache and the key filter only shorten that search.
+type DiskStore struct {
+	queue  rowBatch
+	active *writeBuffer
+	// frozen has the writes of the checkpoint in progress, and is empty if there is none.
+	frozen              *writeBuffer
+	areBuffersPopulated bool
+	cache               *rowCache
+	// filter has every key written since the last warm-up began. If isFilterComplete is true, it
+	// has every other key of the store too.
+	filter           *keyFilter
+	isFilterComplete bool
+	// warmup is nil unless one is in progress.
+	warmup *warmup
+	// storedValue backs the result of a Get from Pebble.
+	storedValue []byte
+	// counts has the fields of Statistics that the store increments itself.
+	counts Statistics
+
+	checkpoint rowstore.Checkpoint
+	// checkpointJob writes pendingCheckpoint. It is nil unless a checkpoint is in progress.
+	checkpointJob     *job
+	pendingCheckpoint rowstore.Checkpoint
+	// checkpointPercent is the fill of the active buffer at which a checkpoint is needed.
+	checkpointPercent int
+
+	// Background jobs use only the fields below.
+	config            Config
+	memory            memoryBudget
+	database          *pebble.DB
+	openedDatabase    atomic.Pointer[pebble.DB]
+	tableOptions      sstable.WriterOptions
+	tableWriterCount  atomic.Uint64
+	checkpointUrgency atomic.Int64
+	// ctx is canceled by Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+	jobs   sync.WaitGroup
+}
+
+var _ rowstore.Store = (*DiskStore)(nil)
+
+// Open opens or creates a store. It reads only the checkpoint record, and loads the row cache in
+// the background. Its error may wrap ErrCorrupt or ErrIncompatible.
+func Open(config Config) (*DiskStore, error) {
+	memory, err := config.Options.getMemoryBudget()
+	if err != nil {
+		return nil, err
+	}
+	store := &DiskStore{config: config.applyDefaults(), memory: memory, checkpointPercent: drawCheckpointPercent()}
+	store.ctx, store.cancel = context.WithCancel(context.Background())
+	if err := store.openDatabase(); err != nil {
+		store.cancel()
+		return nil, store.describeError("open", err)
+	}
+	store.active, store.frozen = newWriteBuffer(memory.bufferBytes), newWriteBuffer(memory.bufferBytes)
+	store.cache, store.filter = newRowCache(memory.cacheBytes), newKeyFilter(memory.filterBytes)
+	store.beginWarmup()
+	return store, nil
+}
+
+// Close cancels background work and releases the store. Like a crash, it loses the writes that no
+// completed checkpoint holds.
+func (s *DiskStore) Close() error {
+	s.cancel()
+	s.jobs.Wait()
+	s.endWarmup()
+	s.active.release()
+	s.frozen.release()
+	s.cache.release()
+	s.filter.release()
+	if err := s.database.Close(); err != nil {
+		return s.describeError("close", err)
+	}
+	return nil
+}
+
+// Poll takes the results of background work: a checkpoint completes only here. The event loop calls
+// it in every iteration. It does not block.
+func (s *DiskStore) Poll() {
+	if !s.areBuffersPopulated && len(s.active.records) >= populateThresholdBytes {
+		s.areBuffersPopulated = true
+		s.active.beginPopulate()
+		s.frozen.beginPopulate()
+	}
+	if s.checkpointJob != nil {
+		s.pollCheckpoint()
+	}
+	if s.warmup != nil {
+		s.pollWarmup()
+	}
+}
+
+// Get implements Store.
+func (s *DiskStore) Get(key string) (value []byte, found bool) {
+	s.drainWrites()
+	s.counts.GetCount++
+	hash := xxhash.Sum64String(key)
+	if isCacheableKey(key) {
+		s.cache.prefetchBucket(hash, true)
+		if value, found = s.cache.getValue(hash, key); found {
+			return value, true
+		}
+	}
+	if s.isFilterComplete && !s.filter.mayContain(hash) || key >= rowstore.KeyLimit {
+		return nil, false
+	}
+	for _, buffer := range [...]*writeBuffer{s.active, s.frozen} {
+		if offset, isBuffered := buffer.findRecord(hash, key); isBuffered {
+			value, isDeleted := buffer.records.getValue(offset)
+			return value, !isDeleted
+		}
+	}
+	if value, found = s.getStoredValue(key); found {
+		s.cache.putRow(hash, key, value)
+	}
+	return value, found
+}
+
+func (s *DiskStore) getStoredValue(key string) (value []byte, found bool) {
+	s.counts.DiskGetCount++
+	if s.warmup != nil {
+		s.warmup.isUrgent.Store(true)
+	}
+	value, closer, err := s.database.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false
+	}
+	s.requireSuccess("read row", err)
+	s.storedValue = append(s.storedValue[:0], value...)
+	s.requireSuccess("read row", closer.Close())
+	return s.storedValue, true
+}
+
+// GetStatistics returns the current statistics. It takes some tens of microseconds.
+func (s *DiskStore) GetStatistics() Statistics {
+	metrics := s.database.Metrics()
+	total := metrics.Total()
+	statistics := s.counts
+	statistics.CheckpointIndex = s.checkpoint.Index
+	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.frozen.records))
+	statistics.CachedRowCount, statistics.EvictionCount = s.cache.rowCount, s.cache.evictionCount
+	statistics.IsWarm = s.warmup == nil
+	statistics.DiskBytes = uint64(total.TablesSize)
+	statistics.CheckpointBytes, statistics.CompactionBytes = total.TableBytesIngested, total.TableBytesCompacted
+	statistics.ReadAmplification = uint64(metrics.ReadAmp())
+	return statistics
+}

@@ -1,0 +1,188 @@
+package storage
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/google/btree"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+const memoryTreeDegree = 8
+
+type memoryRow struct {
+	key   string
+	value []byte
+}
+
+type memoryTree = btree.BTreeG[memoryRow]
+
+func newMemoryTree() *memoryTree {
+	return btree.NewG(memoryTreeDegree, func(left, right memoryRow) bool { return left.key < right.key })
+}
+
+// memoryState is an immutable set of rows with its checkpoint.
+type memoryState struct {
+	rows       *memoryTree
+	checkpoint rowstore.Checkpoint
+}
+
+// MemoryStore is a deterministic Store without I/O or goroutines. A checkpoint becomes durable
+// when its owner calls CompleteCheckpoint. Checkpoints, snapshots and crashes take constant time,
+// because they share copy-on-write trees.
+type MemoryStore struct {
+	rows    *memoryTree
+	durable memoryState
+	// pending is the checkpoint in progress, or nil.
+	pending *memoryState
+	// writeCount is the number of writes since the last checkpoint began.
+	writeCount           int
+	checkpointWriteCount int
+}
+
+var _ rowstore.Store = (*MemoryStore)(nil)
+
+// NewMemoryStore returns an empty store that needs a checkpoint after checkpointWriteCount writes,
+// and is full after twice as many.
+func NewMemoryStore(checkpointWriteCount int) *MemoryStore {
+	return &MemoryStore{
+		rows:                 newMemoryTree(),
+		durable:              memoryState{rows: newMemoryTree()},
+		checkpointWriteCount: max(checkpointWriteCount, 1),
+	}
+}
+
+// CloneDurable returns the store that a restart would find now: the last completed checkpoint and
+// nothing else. It simulates a crash, or a copy of the disk. The receiver is unaffected.
+func (s *MemoryStore) CloneDurable() *MemoryStore {
+	return &MemoryStore{rows: s.durable.rows.Clone(), durable: s.durable, checkpointWriteCount: s.checkpointWriteCount}
+}
+
+// CompleteCheckpoint makes the checkpoint in progress durable, if there is one.
+func (s *MemoryStore) CompleteCheckpoint() {
+	if s.pending != nil {
+		s.durable, s.pending = *s.pending, nil
+	}
+}
+
+// Get implements Store.
+func (s *MemoryStore) Get(key string) (value []byte, found bool) {
+	row, found := s.rows.Get(memoryRow{key: key})
+	return row.value, found
+}
+
+// Put implements Store.
+func (s *MemoryStore) Put(key string, value []byte) {
+	checkKey(key)
+	s.rows.ReplaceOrInsert(copyMemoryRow(key, value))
+	s.writeCount++
+}
+
+func copyMemoryRow(key string, value []byte) memoryRow {
+	return memoryRow{key: strings.Clone(key), value: bytes.Clone(value)}
+}
+
+// Delete implements Store.
+func (s *MemoryStore) Delete(key string) {
+	checkKey(key)
+	s.rows.Delete(memoryRow{key: key})
+	s.writeCount++
+}
+
+// Scan implements Store.
+func (s *MemoryStore) Scan(startKey string, visit func(key string, value []byte) bool) {
+	s.rows.AscendGreaterOrEqual(memoryRow{key: startKey}, func(row memoryRow) bool { return visit(row.key, row.value) })
+}
+
+// GetCheckpoint implements Store.
+func (s *MemoryStore) GetCheckpoint() rowstore.Checkpoint { return s.durable.checkpoint }
+
+// BeginCheckpoint implements Store.
+func (s *MemoryStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
+	checkCanBeginCheckpoint(s, checkpoint)
+	s.pending = &memoryState{rows: s.rows.Clone(), checkpoint: checkpoint}
+	s.writeCount = 0
+}
+
+// IsCheckpointing implements Store.
+func (s *MemoryStore) IsCheckpointing() bool { return s.pending != nil }
+
+// NeedsCheckpoint implements Store.
+func (s *MemoryStore) NeedsCheckpoint() bool {
+	return s.pending == nil && s.writeCount >= s.checkpointWriteCount
+}
+
+// IsFull implements Store.
+func (s *MemoryStore) IsFull() bool { return s.writeCount/2 >= s.checkpointWriteCount }
+
+// BeginDigest implements Store. It calls onDone before it returns.
+func (s *MemoryStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {
+	digest := rowstore.Digest{AppliedIndex: appliedIndex}
+	s.Scan("", func(key string, value []byte) bool {
+		addRowToDigest(&digest, key, value)
+		return true
+	})
+	onDone(digest)
+}
+
+// OpenSnapshot implements Store.
+func (s *MemoryStore) OpenSnapshot() rowstore.SnapshotReader {
+	return &memorySnapshotReader{state: s.durable}
+}
+
+// StageSnapshot implements Store.
+func (s *MemoryStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.SnapshotWriter {
+	return &memorySnapshotWriter{store: s, state: memoryState{rows: newMemoryTree(), checkpoint: checkpoint}}
+}
+
+type memorySnapshotReader struct {
+	state   memoryState
+	nextKey string
+}
+
+func (r *memorySnapshotReader) GetCheckpoint() rowstore.Checkpoint { return r.state.checkpoint }
+
+func (r *memorySnapshotReader) AppendChunk(buffer []byte, targetBytes int) (extended []byte, isLast bool) {
+	targetLength := len(buffer) + targetBytes
+	isLast = true
+	r.state.rows.AscendGreaterOrEqual(memoryRow{key: r.nextKey}, func(row memoryRow) bool {
+		buffer = appendRow(buffer, row.key, row.value)
+		r.nextKey = row.key + "\x00"
+		isLast = len(buffer) < targetLength
+		return isLast
+	})
+	return buffer, isLast
+}
+
+func (r *memorySnapshotReader) Close() {}
+
+type memorySnapshotWriter struct {
+	store     *MemoryStore
+	state     memoryState
+	validator chunkValidator
+	isStaged  bool
+}
+
+func (w *memorySnapshotWriter) CanWrite() bool { return true }
+
+func (w *memorySnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
+	if err := w.validator.validateChunk(chunk); err != nil {
+		return err
+	}
+	w.isStaged = isLast
+	return visitRows(chunk, func(key string, value []byte) bool {
+		w.state.rows.ReplaceOrInsert(copyMemoryRow(key, value))
+		return true
+	})
+}
+
+func (w *memorySnapshotWriter) IsStaged() bool { return w.isStaged }
+
+func (w *memorySnapshotWriter) Install() {
+	checkCanInstall(w, w.state.checkpoint)
+	w.store.durable = w.state
+	*w.store = *w.store.CloneDurable()
+}
+
+func (w *memorySnapshotWriter) Abort() { w.isStaged = false }

@@ -1,0 +1,97 @@
+package storage
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
+)
+
+// recordLineCount is the number of cache lines that a merge prefetches of each record.
+const recordLineCount = 3
+
+// runCursor is a position in one sorted run.
+type runCursor struct {
+	// key belongs to offsets[0].
+	key     string
+	offsets []uint32
+	records recordArena
+	// age is the index of the run's buffer, 0 for the newest.
+	age int
+}
+
+// skipSuperseded moves to the first current record, and returns false at the end of the run.
+func (c *runCursor) skipSuperseded() bool {
+	for ; len(c.offsets) > 0; c.offsets = c.offsets[1:] {
+		if c.records.getValueLength(c.offsets[0]) != supersededLength {
+			c.key = c.records.getKey(c.offsets[0])
+			if len(c.offsets) > 1 {
+				prefetch.Lines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func (c *runCursor) isBefore(other *runCursor) bool {
+	return c.key < other.key || c.age < other.age && c.key == other.key
+}
+
+// recordIterator merges the runs of write buffers. It yields the newest record of each key in
+// ascending order, tombstones included.
+type recordIterator struct {
+	// heap is a binary min-heap. It is written out because container/heap doubles the merge time.
+	heap []*runCursor
+}
+
+// newRecordIterator starts at the first key that is not below startKey. buffers is newest first.
+func newRecordIterator(startKey string, buffers ...sortedRecords) *recordIterator {
+	iterator := &recordIterator{}
+	for age, buffer := range buffers {
+		for run := range slices.Chunk(buffer.offsets, runLength) {
+			cursor := &runCursor{offsets: run[searchOffsets(buffer.records, run, startKey):], records: buffer.records, age: age}
+			if cursor.skipSuperseded() {
+				iterator.heap = append(iterator.heap, cursor)
+			}
+		}
+	}
+	for index := len(iterator.heap)/2 - 1; index >= 0; index-- {
+		iterator.siftDown(index)
+	}
+	return iterator
+}
+
+func (i *recordIterator) isValid() bool { return len(i.heap) > 0 }
+
+func (i *recordIterator) getKey() string { return i.heap[0].key }
+
+func (i *recordIterator) getValue() (value []byte, isDeleted bool) {
+	return i.heap[0].records.getValue(i.heap[0].offsets[0])
+}
+
+// advanceKey moves past every record of the current key.
+func (i *recordIterator) advanceKey() {
+	for key := i.getKey(); i.isValid() && i.getKey() == key; {
+		cursor := i.heap[0]
+		cursor.offsets = cursor.offsets[1:]
+		if !cursor.skipSuperseded() {
+			last := len(i.heap) - 1
+			i.heap[0], i.heap = i.heap[last], i.heap[:last]
+		}
+		i.siftDown(0)
+	}
+}
+
+func (i *recordIterator) siftDown(index int) {
+	heap := i.heap
+	for child := 2*index + 1; child < len(heap); index, child = child, 2*child+1 {
+		if child+1 < len(heap) && heap[child+1].isBefore(heap[child]) {
+			child++
+		}
+		if !heap[child].isBefore(heap[index]) {
+			return
+		}
+		heap[index], heap[child] = heap[child], heap[index]
+	}
+}

@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+// stagingQueueLength is the number of chunks that may wait for the staging job.
+const stagingQueueLength = 8
+
+// OpenSnapshot implements Store. The reader keeps the tables of its checkpoint on disk.
+func (s *DiskStore) OpenSnapshot() rowstore.SnapshotReader {
+	iterator, err := s.database.NewIter(nil)
+	s.requireSuccess("open snapshot", err)
+	checkpoint, err := readCheckpoint(iterator, s.config.Identity)
+	s.requireSuccess("read snapshot checkpoint", err)
+	iterator.SetBounds(nil, []byte(rowstore.KeyLimit))
+	iterator.First()
+	return &diskSnapshotReader{store: s, iterator: iterator, checkpoint: checkpoint}
+}
+
+type diskSnapshotReader struct {
+	store      *DiskStore
+	iterator   *pebble.Iterator
+	checkpoint rowstore.Checkpoint
+}
+
+func (r *diskSnapshotReader) GetCheckpoint() rowstore.Checkpoint { return r.checkpoint }
+
+func (r *diskSnapshotReader) AppendChunk(buffer []byte, targetBytes int) (extended []byte, isLast bool) {
+	targetLength := len(buffer) + max(targetBytes, 1)
+	for ; r.iterator.Valid() && len(buffer) < targetLength; r.iterator.Next() {
+		value, err := r.iterator.ValueAndErr()
+		r.store.requireSuccess("read snapshot", err)
+		buffer = appendRow(buffer, viewString(r.iterator.Key()), value)
+	}
+	r.store.requireSuccess("read snapshot", r.iterator.Error())
+	return buffer, !r.iterator.Valid()
+}
+
+func (r *diskSnapshotReader) Close() { r.store.requireSuccess("close snapshot", r.iterator.Close()) }
+
+// StageSnapshot implements Store. A background job writes the chunks to tables.
+func (s *DiskStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.SnapshotWriter {
+	writer := &diskSnapshotWriter{store: s, checkpoint: checkpoint, chunks: make(chan []byte, stagingQueueLength)}
+	writer.job = s.startJob("stage snapshot", func(ctx context.Context) error {
+		// The sender sets the pace, and a replica that catches up is urgent.
+		writer.tables = s.newTableWriter(writePacer{ctx: ctx, getUrgency: func() int { return 100 }})
+		return writer.stageChunks(ctx)
+	})
+	return writer
+}
+
+type diskSnapshotWriter struct {
+	store      *DiskStore
+	checkpoint rowstore.Checkpoint
+	validator  chunkValidator
+	// chunks is closed after the last one.
+	chunks chan []byte
+	job    *job
+	// The job owns tables until it ends.
+	tables *tableWriter
+}
+
+func (w *diskSnapshotWriter) stageChunks(ctx context.Context) error {
+	for {
+		select {
+		case chunk, isOpen := <-w.chunks:
+			if !isOpen {
+				return w.tables.finishTables(encodeCheckpointRecord(w.store.config.Identity, w.checkpoint))
+			}
+			w.store.config.Wake()
+			if err := w.stageChunk(chunk); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (w *diskSnapshotWriter) stageChunk(chunk []byte) error {
+	var writeError error
+	err := visitRows(chunk, func(key string, value []byte) bool {
+		writeError = w.tables.writeRow(key, value, false)
+		return writeError == nil
+	})
+	return errors.Join(err, writeError)
+}
+
+func (w *diskSnapshotWriter) CanWrite() bool { return len(w.chunks) < cap(w.chunks) }
+
+func (w *diskSnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
+	if err := w.validator.validateChunk(chunk); err != nil {
+		return err
+	}
+	select {
+	case w.chunks <- bytes.Clone(chunk):
+	case <-w.job.done: // The job has reported its error, and the snapshot is never staged.
+	}
+	if isLast {
+		close(w.chunks)
+	}
+	return nil
+}
+
+func (w *diskSnapshotWriter) IsStaged() bool { return w.job.hasSucceeded.Load() }
+
+func (w *diskSnapshotWriter) Install() {
+	checkCanInstall(w, w.checkpoint)
+	w.store.installTables(w.tables.paths, w.checkpoint)
+}
+
+func (w *diskSnapshotWriter) Abort() {
+	w.job.stopJob()
+	w.store.requireSuccess("discard snapshot", w.tables.discardTables())
+}
+
+// installTables replaces the database with the staged tables, and discards all state in memory.
+func (s *DiskStore) installTables(paths []string, checkpoint rowstore.Checkpoint) {
+	// An older checkpoint that was ingested after the snapshot would overwrite its rows.
+	if s.checkpointJob != nil {
+		s.checkpointJob.stopJob()
+	}
+	s.endWarmup()
+	allKeys := pebble.KeyRange{Start: []byte(minKey), End: []byte(databaseKeyLimit)}
+	_, err := s.database.IngestAndExcise(s.ctx, paths, nil, nil, allKeys)
+	s.requireSuccess("install snapshot", err)
+
+	s.checkpoint, s.checkpointJob = checkpoint, nil
+	s.drainWrites()
+	s.active.removeAllRecords()
+	s.frozen.removeAllRecords()
+	s.cache.removeAllRows()
+	clear(s.filter.elements)
+	s.beginWarmup()
+}

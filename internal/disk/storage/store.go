@@ -1,0 +1,43 @@
+// Package storage implements rowstore.Store.
+//
+// DiskStore is the production implementation, and MemoryStore is the deterministic one for the
+// simulator.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+const maxKeyBytes = math.MaxUint16
+
+var (
+	// ErrCorrupt is wrapped by every error that reports damaged or missing files.
+	ErrCorrupt = errors.New("store is corrupt")
+	// ErrIncompatible is wrapped by errors that report another identity or format version.
+	ErrIncompatible = errors.New("store is incompatible")
+)
+
+// checkKey panics if key is outside the range of row keys.
+func checkKey(key string) {
+	if key == "" || len(key) > maxKeyBytes || strings.HasPrefix(key, rowstore.KeyLimit) {
+		// The copy keeps key from escaping to the heap in every caller.
+		panic(fmt.Sprintf("storage: key %q, expected 1 to %d bytes below %q", strings.Clone(key), maxKeyBytes, rowstore.KeyLimit))
+	}
+}
+
+func checkCanBeginCheckpoint(store rowstore.Store, checkpoint rowstore.Checkpoint) {
+	if store.IsCheckpointing() {
+		panic(fmt.Sprintf("storage: begin checkpoint at index %d while another is in progress", checkpoint.Index))
+	}
+}
+
+func checkCanInstall(writer rowstore.SnapshotWriter, checkpoint rowstore.Checkpoint) {
+	if !writer.IsStaged() {
+		panic(fmt.Sprintf("storage: install snapshot at index %d before it is staged", checkpoint.Index))
+	}
+}

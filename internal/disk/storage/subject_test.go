@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+// testSubject is a Store with the controls that differ between its implementations.
+type testSubject interface {
+	getStore() rowstore.Store
+	// completeCheckpoint returns once no checkpoint is in progress.
+	completeCheckpoint()
+	// crashStore replaces the store with the one that a restart after a power loss opens.
+	crashStore()
+}
+
+func forEachSubject(t *testing.T, test func(t *testing.T, newSubject func(*testing.T) testSubject)) {
+	t.Run("memory", func(t *testing.T) {
+		test(t, func(*testing.T) testSubject { return &memorySubject{NewMemoryStore(1000)} })
+	})
+	t.Run("disk", func(t *testing.T) {
+		test(t, func(t *testing.T) testSubject { return newDiskSubject(t) })
+	})
+}
+
+type memorySubject struct{ store *MemoryStore }
+
+func (s *memorySubject) getStore() rowstore.Store { return s.store }
+func (s *memorySubject) completeCheckpoint()      { s.store.CompleteCheckpoint() }
+func (s *memorySubject) crashStore()              { s.store = s.store.CloneDurable() }
+
+// diskSubject has the least memory that a store accepts, so that most rows are on disk only.
+type diskSubject struct {
+	t     *testing.T
+	fs    *vfs.MemFS
+	store *DiskStore
+}
+
+func getTestConfig(fs vfs.FS) Config {
+	return Config{FS: fs, Directory: "store", Identity: "test 0.0", Options: Options{MemoryBytes: MinMemoryBytes}}
+}
+
+func newDiskSubject(t *testing.T) *diskSubject {
+	subject := &diskSubject{t: t, fs: vfs.NewCrashableMem()}
+	subject.store = openStore(t, getTestConfig(subject.fs))
+	t.Cleanup(func() { requireNoError(t, subject.store.Close()) })
+	return subject
+}
+
+func (s *diskSubject) getStore() rowstore.Store { return s.store }
+
+func (s *diskSubject) completeCheckpoint() { waitForCheckpoint(s.t, s.store) }
+
+func (s *diskSubject) crashStore() {
+	s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{})
+	requireNoError(s.t, s.store.Close())
+	s.store = openStore(s.t, getTestConfig(s.fs))
+}
+
+func openStore(tb testing.TB, config Config) *DiskStore {
+	tb.Helper()
+	store, err := Open(config)
+	requireNoError(tb, err)
+	return store
+}
+
+func requireNoError(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func waitUntil(tb testing.TB, description string, isDone func() bool) {
+	tb.Helper()
+	const timeout = time.Minute
+	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			tb.Fatalf("timeout of %v waiting for %s", timeout, description)
+		}
+	}
+}
+
+func waitForCheckpoint(tb testing.TB, store *DiskStore) {
+	tb.Helper()
+	waitUntil(tb, "the checkpoint", func() bool {
+		store.Poll()
+		return !store.IsCheckpointing()
+	})
+}
+
+func waitForWarmup(tb testing.TB, store *DiskStore) {
+	tb.Helper()
+	waitUntil(tb, "the warm-up", func() bool {
+		store.Poll()
+		return store.warmup == nil
+	})
+}
+
+func getTestKey(index int) string { return fmt.Sprintf("row/%06d", index) }
+
+func putRows(store rowstore.Store, count int, value string) {
+	for index := range count {
+		store.Put(getTestKey(index), []byte(value))
+	}
+}
+
+func writeCheckpoint(subject testSubject, index uint64) rowstore.Checkpoint {
+	checkpoint := rowstore.Checkpoint{Index: index, Term: 1, Metadata: []byte("metadata")}
+	subject.getStore().BeginCheckpoint(checkpoint)
+	subject.completeCheckpoint()
+	return checkpoint
+}
+
+func computeDigest(store rowstore.Store, appliedIndex uint64) rowstore.Digest {
+	result := make(chan rowstore.Digest, 1)
+	store.BeginDigest(appliedIndex, func(digest rowstore.Digest) { result <- digest })
+	return <-result
+}
+
+// stageSnapshot copies reader to a staged snapshot of target, and closes it.
+func stageSnapshot(tb testing.TB, reader rowstore.SnapshotReader, target rowstore.Store) rowstore.SnapshotWriter {
+	defer reader.Close()
+	writer := target.StageSnapshot(reader.GetCheckpoint())
+	var chunk []byte
+	for isLast := false; !isLast; {
+		chunk, isLast = reader.AppendChunk(chunk[:0], 4<<10)
+		requireNoError(tb, writer.WriteChunk(chunk, isLast))
+	}
+	waitUntil(tb, "the staged snapshot", writer.IsStaged)
+	return writer
+}

@@ -1,0 +1,137 @@
+package storage
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
+)
+
+const (
+	// bufferBytesPerSlot sizes the index for rows that average 43 bytes or more.
+	bufferBytesPerSlot = 32
+	// bufferSlackBytes is address space for the log entry that takes a buffer past its bound.
+	bufferSlackBytes = 8 << 20
+	slotOffsetMask   = 1<<32 - 1
+)
+
+// writeBuffer holds the latest write to each key since a checkpoint began. It has a hash index
+// for lookups and sorted runs for ordered iteration.
+type writeBuffer struct {
+	records recordArena
+	// slots is a linear-probing table. A used slot has the high 32 bits of the key hash above the
+	// record offset plus 1.
+	slots    []uint64
+	keyCount int
+	order    sortedRuns
+
+	capacityBytes int
+	// records and slots start in these regions, and move to the Go heap if they outgrow them.
+	recordRegion region[byte]
+	slotRegion   region[uint64]
+}
+
+func newWriteBuffer(capacityBytes int) *writeBuffer {
+	buffer := &writeBuffer{
+		capacityBytes: capacityBytes,
+		recordRegion:  allocateRegion[byte](capacityBytes + bufferSlackBytes),
+		slotRegion:    allocateRegion[uint64](capacityBytes / bufferBytesPerSlot),
+	}
+	buffer.removeAllRecords()
+	return buffer
+}
+
+func (b *writeBuffer) beginPopulate() {
+	b.slotRegion.beginPopulate(len(b.slotRegion.mapping))
+	b.recordRegion.beginPopulate(b.capacityBytes)
+}
+
+func (b *writeBuffer) release() {
+	b.recordRegion.release()
+	b.slotRegion.release()
+}
+
+func (b *writeBuffer) removeAllRecords() {
+	if b.keyCount > 0 {
+		clear(b.slotRegion.elements)
+	}
+	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements, 0
+	b.order.removeAllOffsets()
+}
+
+// getFillPercent returns how close the records or the index are to their bound. It may exceed 100.
+func (b *writeBuffer) getFillPercent() int {
+	keyCapacity := len(b.slotRegion.elements) * 3 / 4
+	return max(len(b.records)*100/b.capacityBytes, b.keyCount*100/keyCapacity)
+}
+
+func getSlotOffset(slot uint64) uint32 { return uint32(slot) - 1 }
+
+func (b *writeBuffer) prefetchSlot(hash uint64) {
+	prefetch.Lines(unsafe.Pointer(&b.slots[scaleHash(hash, len(b.slots))]), 1)
+}
+
+// findSlot returns the slot of key, or the empty slot where it belongs.
+func (b *writeBuffer) findSlot(hash uint64, key string) *uint64 {
+	for index := scaleHash(hash, len(b.slots)); ; index++ {
+		if index == len(b.slots) {
+			index = 0
+		}
+		slot := &b.slots[index]
+		if *slot == 0 || (*slot^hash)&^slotOffsetMask == 0 && b.records.getKey(getSlotOffset(*slot)) == key {
+			return slot
+		}
+	}
+}
+
+// findRecord returns the offset of the latest record of key.
+func (b *writeBuffer) findRecord(hash uint64, key string) (offset uint32, found bool) {
+	if b.keyCount == 0 {
+		return 0, false
+	}
+	slot := *b.findSlot(hash, key)
+	return getSlotOffset(slot), slot != 0
+}
+
+// putRecord records a row, or a tombstone with a nil value.
+func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, isDeleted bool) {
+	if b.keyCount >= len(b.slots)*7/8 {
+		b.growIndex()
+	}
+	slot := b.findSlot(hash, key)
+	if *slot == 0 {
+		b.keyCount++
+	} else if b.records.replaceValue(getSlotOffset(*slot), value, isDeleted) {
+		return
+	}
+	offset := b.records.appendRecord(key, value, isDeleted)
+	*slot = hash&^slotOffsetMask | uint64(offset+1)
+	b.order.addOffset(b.records, offset)
+}
+
+func (b *writeBuffer) growIndex() {
+	previous := b.slots
+	b.slots = make([]uint64, 2*len(previous))
+	for _, slot := range previous {
+		if slot != 0 {
+			*b.findSlot(slot, b.records.getKey(getSlotOffset(slot))) = slot
+		}
+	}
+}
+
+// getSortedRecords returns a view that is valid until the next write. If no write follows, any
+// goroutine may read it.
+func (b *writeBuffer) getSortedRecords() sortedRecords {
+	return sortedRecords{records: b.records, offsets: b.order.getSortedOffsets(b.records)}
+}
+
+// sortedRecords is the content of a writeBuffer. Each runLength offsets are sorted by key.
+type sortedRecords struct {
+	records recordArena
+	offsets []uint32
+}
+
+// clone returns a copy that does not depend on the buffer.
+func (s sortedRecords) clone() sortedRecords {
+	return sortedRecords{records: slices.Clone(s.records), offsets: slices.Clone(s.offsets)}
+}

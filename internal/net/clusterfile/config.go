@@ -1,0 +1,136 @@
+// Package clusterfile reads and writes cluster.yaml, which names every node of a cluster, and the
+// credentials next to it. Nodes and clients read the same file.
+//
+// A loaded Config is valid: every replica appears once, no two listeners share an address, the
+// replicas of a shard are on different hosts unless there is only one, and a cluster with a host
+// other than loopback has credentials.
+package clusterfile
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// FileName is the name of the cluster file in a cluster directory.
+	FileName = "cluster.yaml"
+	// PathVariable is the environment variable that names the cluster file for client commands.
+	PathVariable = "PUCKETT_CLUSTER"
+)
+
+// ID identifies a cluster. It is random and never zero.
+type ID uint64
+
+// String returns 16 hexadecimal digits.
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Config is a validated cluster file. Its paths are absolute. It must not be modified.
+type Config struct {
+	Path       string
+	ClusterID  ID
+	ShardCount int
+	// Nodes is indexed by wire.Address.
+	Nodes []Node
+	// Tuning holds named switches, which package node parses.
+	Tuning map[string]string
+	// CredentialsDirectory is empty for a loopback cluster without TLS.
+	CredentialsDirectory string
+
+	document    document
+	contentHash uint64
+}
+
+// Node is the location of one replica.
+type Node struct {
+	Address wire.Address
+	Host    string
+	// BinaryAddress is the HOST:PORT for peers and the Go SDK.
+	BinaryAddress string
+	// HTTPAddress is the HOST:PORT of the public API, administration, metrics and the dashboard.
+	HTTPAddress string
+	// BinaryListenAddress and HTTPListenAddress are the addresses that the node binds.
+	BinaryListenAddress, HTTPListenAddress string
+	DataDirectory                          string
+}
+
+// IsSecure reports whether the cluster uses TLS and tokens.
+func (c *Config) IsSecure() bool { return c.CredentialsDirectory != "" }
+
+// GetDirectory returns the directory of the cluster file.
+func (c *Config) GetDirectory() string { return filepath.Dir(c.Path) }
+
+// GetKeyspace returns the map from keys to shards.
+func (c *Config) GetKeyspace() keyspace.Map { return keyspace.Map{ShardCount: c.ShardCount} }
+
+// GetBinaryAddresses returns the BinaryAddress of every node, indexed by wire.Address.
+func (c *Config) GetBinaryAddresses() []string {
+	addresses := make([]string, len(c.Nodes))
+	for index := range c.Nodes {
+		addresses[index] = c.Nodes[index].BinaryAddress
+	}
+	return addresses
+}
+
+// GetURL returns the base URL of a node's HTTP listener, without a trailing slash.
+func (c *Config) GetURL(node wire.Address) string {
+	if c.IsSecure() {
+		return "https://" + c.Nodes[node].HTTPAddress
+	}
+	return "http://" + c.Nodes[node].HTTPAddress
+}
+
+// GetHosts returns the host addresses in the order of the file.
+func (c *Config) GetHosts() []string {
+	hosts := make([]string, len(c.document.Hosts))
+	for index, host := range c.document.Hosts {
+		hosts[index] = host.Address
+	}
+	return hosts
+}
+
+// GetAllNodes returns the address of every node in ascending order.
+func (c *Config) GetAllNodes() []wire.Address {
+	nodes := make([]wire.Address, len(c.Nodes))
+	for index := range c.Nodes {
+		nodes[index] = c.Nodes[index].Address
+	}
+	return nodes
+}
+
+// GetHostNodes returns the nodes of host in ascending order.
+func (c *Config) GetHostNodes(host string) ([]wire.Address, error) {
+	nodes := slices.DeleteFunc(c.GetAllNodes(), func(node wire.Address) bool { return c.Nodes[node].Host != host })
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("host %q is not in %s, which lists %s", host, c.Path, strings.Join(c.GetHosts(), ", "))
+	}
+	return nodes, nil
+}
+
+// ParseNodeID converts SHARD.REPLICA to the address of a node of this cluster.
+func (c *Config) ParseNodeID(text string) (wire.Address, error) {
+	shardText, replicaText, _ := strings.Cut(text, ".")
+	shard, shardErr := strconv.ParseUint(shardText, 10, 16)
+	replica, replicaErr := strconv.ParseUint(replicaText, 10, 8)
+	if shardErr != nil || replicaErr != nil || int(shard) >= c.ShardCount || replica >= keyspace.ReplicaCount {
+		return 0, fmt.Errorf("node ID %q: expected SHARD.REPLICA with SHARD from 0 to %d and REPLICA from 0 to %d",
+			text, c.ShardCount-1, keyspace.ReplicaCount-1)
+	}
+	return wire.GetNodeAddress(keyspace.ShardID(shard), int(replica)), nil
+}
+
+// IsLoopback reports whether host, a name or IP address without a port, is on the loopback
+// interface. It does not resolve names: of those, only localhost qualifies.
+func IsLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
+}
+
+func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -1,0 +1,122 @@
+package clusterfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cespare/xxhash/v2"
+	"go.yaml.in/yaml/v4"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/base/strictyaml"
+)
+
+const formatVersion = 1
+
+// document is the YAML form of a cluster file. Relative paths start at the file's directory.
+type document struct {
+	FormatVersion        int               `yaml:"format_version"`
+	ClusterID            string            `yaml:"cluster_id"`
+	ShardCount           int               `yaml:"shard_count"`
+	DataDirectory        string            `yaml:"data_directory"`
+	CredentialsDirectory string            `yaml:"credentials_directory,omitempty"`
+	Tuning               map[string]string `yaml:"tuning,omitempty"`
+	Hosts                []hostEntry       `yaml:"hosts"`
+}
+
+type hostEntry struct {
+	Address string `yaml:"address"`
+	// Zone is the replica number of all nodes of the host. A single host has none.
+	Zone *int `yaml:"zone,omitempty"`
+	// ListenAddress is the IP address to bind if it differs from Address, as behind NAT.
+	ListenAddress string      `yaml:"listen_address,omitempty"`
+	Nodes         []nodeEntry `yaml:"nodes"`
+}
+
+type nodeEntry struct {
+	ID         string `yaml:"id"`
+	HTTPPort   int    `yaml:"http_port"`
+	BinaryPort int    `yaml:"binary_port"`
+	// DataDirectory overrides the default, which is ID inside the cluster's data directory.
+	DataDirectory string `yaml:"data_directory,omitempty"`
+}
+
+// Load reads and validates a cluster file. path is the file or its directory.
+func Load(path string) (*Config, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, fmt.Errorf("resolve cluster file path: %w", err)
+	}
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, FileName)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	config, err := parseConfig(path, content)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Reload returns the current content of the cluster file, in which hosts may have been replaced.
+// It returns c itself if the file is unchanged, is invalid, or describes another cluster.
+func (c *Config) Reload() *Config {
+	content, err := os.ReadFile(c.Path)
+	if err != nil || xxhash.Sum64(content) == c.contentHash {
+		return c
+	}
+	config, err := parseConfig(c.Path, content)
+	if err != nil || config.ClusterID != c.ClusterID || config.ShardCount != c.ShardCount {
+		return c
+	}
+	return config
+}
+
+func parseConfig(path string, content []byte) (*Config, error) {
+	var parsed document
+	if err := strictyaml.Decode(content, &parsed); err != nil {
+		return nil, err
+	}
+	config, err := buildConfig(path, &parsed)
+	if err == nil {
+		config.contentHash = xxhash.Sum64(content)
+	}
+	return config, err
+}
+
+// Save writes the cluster file to c.Path, replacing an existing one atomically.
+func (c *Config) Save() error {
+	var root yaml.Node
+	if err := root.Encode(c.document); err != nil {
+		return fmt.Errorf("encode cluster file: %w", err)
+	}
+	setFlowStyle(&root)
+	var content bytes.Buffer
+	encoder := yaml.NewEncoder(&content)
+	encoder.SetIndent(2)
+	if err := errors.Join(encoder.Encode(&root), encoder.Close()); err != nil {
+		return fmt.Errorf("encode cluster file: %w", err)
+	}
+	return fileutil.WriteFile(c.Path, content.Bytes(), publicFileMode)
+}
+
+// setFlowStyle puts each node entry below element on one line.
+func setFlowStyle(element *yaml.Node) {
+	if element.Kind == yaml.MappingNode && len(element.Content) > 0 && element.Content[0].Value == "id" {
+		element.Style = yaml.FlowStyle
+	}
+	for _, child := range element.Content {
+		setFlowStyle(child)
+	}
+}
+
+const (
+	publicFileMode  = 0o644
+	privateFileMode = 0o600
+)

@@ -1,0 +1,126 @@
+package clusterfile
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// DefaultHost is the host of a cluster for which none is given.
+	DefaultHost = "127.0.0.1"
+	// DefaultBasePort keeps the ports of 1,000 nodes on one host below every common ephemeral range.
+	DefaultBasePort = 7400
+	// PortsPerNode is the number of consecutive ports of a node: HTTP, then binary.
+	PortsPerNode = 2
+
+	defaultDataDirectory        = "data"
+	defaultCredentialsDirectory = "credentials"
+)
+
+// Layout describes a new cluster.
+type Layout struct {
+	// ClusterID is random if it is 0. A restore sets it, to keep the data directories that it filled.
+	ClusterID  ID
+	ShardCount int
+	// Hosts is one host or a multiple of three; host i is in zone i mod 3. The default is DefaultHost.
+	Hosts []string
+	// BasePort is the first port on each host. The default is DefaultBasePort.
+	BasePort int
+	// ForceTLS gives a loopback cluster credentials too. Other clusters always have them.
+	ForceTLS bool
+	Tuning   map[string]string
+}
+
+// New returns the configuration of a new cluster with a random ID in directory. It writes nothing.
+func New(directory string, layout Layout) (*Config, error) {
+	path, err := filepath.Abs(filepath.Join(directory, FileName))
+	if err != nil {
+		return nil, fmt.Errorf("resolve cluster file path: %w", err)
+	}
+	if len(layout.Hosts) == 0 {
+		layout.Hosts = []string{DefaultHost}
+	}
+	if err := layout.validateCounts(); err != nil {
+		return nil, err
+	}
+	source := document{
+		FormatVersion: formatVersion,
+		ClusterID:     cmp.Or(layout.ClusterID, ID(1+rand.Uint64N(math.MaxUint64))).String(),
+		ShardCount:    layout.ShardCount,
+		DataDirectory: defaultDataDirectory,
+		Tuning:        layout.Tuning,
+		Hosts:         layout.assignNodes(),
+	}
+	if layout.ForceTLS || slices.ContainsFunc(layout.Hosts, func(host string) bool { return !IsLoopback(host) }) {
+		source.CredentialsDirectory = defaultCredentialsDirectory
+	}
+	return buildConfig(path, &source)
+}
+
+func (l *Layout) validateCounts() error {
+	hostCount := len(l.Hosts)
+	if err := validateShardCount(l.ShardCount); err != nil {
+		return err
+	}
+	if hostCount != 1 && hostCount%keyspace.ReplicaCount != 0 {
+		return fmt.Errorf("%d hosts, expected 1 or a multiple of %d, so that each zone has as many", hostCount, keyspace.ReplicaCount)
+	}
+	if nodeCount := l.ShardCount * keyspace.ReplicaCount; hostCount > nodeCount {
+		return fmt.Errorf("%d hosts, but %d shards have only %d nodes", hostCount, l.ShardCount, nodeCount)
+	}
+	return nil
+}
+
+// assignNodes distributes the replicas of each zone round-robin over the zone's hosts, preferred
+// leaders first, so that both the node counts and the leader counts differ by at most one.
+func (l *Layout) assignNodes() []hostEntry {
+	hosts := make([]hostEntry, len(l.Hosts))
+	hostsPerZone := max(1, len(hosts)/keyspace.ReplicaCount)
+	hostIndexes := make([]int, l.ShardCount*keyspace.ReplicaCount)
+	var assignedCounts [keyspace.ReplicaCount]int
+	for _, assignsLeaders := range []bool{true, false} {
+		for node := range wire.Address(len(hostIndexes)) {
+			zone := node.GetReplica()
+			if isLeader := keyspace.GetPreferredLeader(node.GetShard()) == zone; isLeader == assignsLeaders {
+				hostIndexes[node] = (assignedCounts[zone]%hostsPerZone*keyspace.ReplicaCount + zone) % len(hosts)
+				assignedCounts[zone]++
+			}
+		}
+	}
+	for node, hostIndex := range hostIndexes {
+		host := &hosts[hostIndex]
+		port := cmp.Or(l.BasePort, DefaultBasePort) + PortsPerNode*len(host.Nodes)
+		host.Nodes = append(host.Nodes, nodeEntry{ID: wire.Address(node).String(), HTTPPort: port, BinaryPort: port + 1})
+	}
+	for index := range hosts {
+		hosts[index].Address = l.Hosts[index]
+		if len(hosts) > 1 {
+			hosts[index].Zone = new(index % keyspace.ReplicaCount)
+		}
+	}
+	return hosts
+}
+
+// ReplaceHost returns a copy of the configuration in which newHost has the nodes of oldHost. It
+// writes nothing.
+func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
+	nodes, err := c.GetHostNodes(oldHost)
+	if err != nil {
+		return nil, err
+	}
+	if len(nodes) == len(c.Nodes) {
+		return nil, fmt.Errorf("host %q has every replica, so a replacement has no peers to copy from", oldHost)
+	}
+	source := c.document
+	source.Hosts = slices.Clone(source.Hosts)
+	host := &source.Hosts[slices.Index(c.GetHosts(), oldHost)]
+	host.Address, host.ListenAddress = newHost, ""
+	return buildConfig(c.Path, &source)
+}

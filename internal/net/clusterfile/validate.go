@@ -1,0 +1,163 @@
+package clusterfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"path/filepath"
+	"regexp"
+	"strconv"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9])?$`)
+
+// configBuilder validates a document while it derives the Config.
+type configBuilder struct {
+	config *Config
+	// owners maps each host, listen address and data directory to the entry that uses it.
+	owners map[string]string
+}
+
+func buildConfig(path string, source *document) (*Config, error) {
+	clusterID, err := validateHeader(source)
+	if err != nil {
+		return nil, err
+	}
+	config := &Config{
+		Path:       path,
+		ClusterID:  clusterID,
+		ShardCount: source.ShardCount,
+		Nodes:      make([]Node, source.ShardCount*keyspace.ReplicaCount),
+		Tuning:     source.Tuning,
+		document:   *source,
+	}
+	if source.CredentialsDirectory != "" {
+		config.CredentialsDirectory = config.resolvePath(source.CredentialsDirectory)
+	}
+	builder := configBuilder{config: config, owners: map[string]string{}}
+	for index := range source.Hosts {
+		if err := builder.addHost(&source.Hosts[index]); err != nil {
+			return nil, fmt.Errorf("host %q: %w", source.Hosts[index].Address, err)
+		}
+	}
+	for index := range config.Nodes {
+		if config.Nodes[index].Host == "" {
+			return nil, fmt.Errorf("node %v is on no host", wire.Address(index))
+		}
+	}
+	return config, nil
+}
+
+func validateHeader(source *document) (ID, error) {
+	if source.FormatVersion != formatVersion {
+		return 0, fmt.Errorf("format_version is %d, expected %d", source.FormatVersion, formatVersion)
+	}
+	clusterID, err := strconv.ParseUint(source.ClusterID, 16, 64)
+	if err != nil || clusterID == 0 || len(source.ClusterID) != len(ID(0).String()) {
+		return 0, fmt.Errorf("cluster_id is %q, expected 16 hexadecimal digits, not all zero", source.ClusterID)
+	}
+	if source.DataDirectory == "" {
+		return 0, errors.New("data_directory is empty")
+	}
+	return ID(clusterID), validateShardCount(source.ShardCount)
+}
+
+func validateShardCount(shardCount int) error {
+	if shardCount < 1 || shardCount > keyspace.SlotCount {
+		return fmt.Errorf("shard count is %d, expected 1 to %d", shardCount, keyspace.SlotCount)
+	}
+	return nil
+}
+
+func (b *configBuilder) addHost(host *hostEntry) error {
+	if err := b.validateHost(host); err != nil {
+		return err
+	}
+	for _, entry := range host.Nodes {
+		if err := b.addNode(host, entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *configBuilder) validateHost(host *hostEntry) error {
+	address, addressErr := netip.ParseAddr(host.Address)
+	_, listenErr := netip.ParseAddr(host.ListenAddress)
+	switch {
+	case addressErr != nil && !hostNamePattern.MatchString(host.Address):
+		return errors.New("address is neither an IP address nor a host name; it must not include a port")
+	case address.IsUnspecified():
+		return errors.New("address must be one that peers can connect to; set listen_address to bind all interfaces")
+	case host.ListenAddress != "" && listenErr != nil:
+		return fmt.Errorf("listen_address %q is not an IP address", host.ListenAddress)
+	case !b.config.IsSecure() && (!IsLoopback(host.Address) || !IsLoopback(host.getListenHost())):
+		return errors.New("a host other than loopback requires credentials_directory")
+	case host.Zone == nil && len(b.config.document.Hosts) > 1:
+		return errors.New("zone is required in a cluster of several hosts")
+	case len(host.Nodes) == 0:
+		return errors.New("the host has no nodes")
+	}
+	return b.reserveResource("address "+host.Address, "another host")
+}
+
+// getListenHost returns the address to bind. A host name binds all interfaces, because a machine
+// often resolves its own name to a loopback address.
+func (h *hostEntry) getListenHost() string {
+	if _, err := netip.ParseAddr(h.Address); err == nil || IsLoopback(h.Address) {
+		return cmp.Or(h.ListenAddress, h.Address)
+	}
+	return h.ListenAddress
+}
+
+func (b *configBuilder) addNode(host *hostEntry, entry nodeEntry) error {
+	address, err := b.config.ParseNodeID(entry.ID)
+	if err != nil {
+		return err
+	}
+	owner := "node " + address.String()
+	switch {
+	case b.config.Nodes[address].Host != "":
+		return fmt.Errorf("%s is listed twice", owner)
+	case host.Zone != nil && *host.Zone != address.GetReplica():
+		return fmt.Errorf("%s belongs in zone %d, but the host is in zone %d", owner, address.GetReplica(), *host.Zone)
+	case min(entry.HTTPPort, entry.BinaryPort) < 1 || max(entry.HTTPPort, entry.BinaryPort) > math.MaxUint16:
+		return fmt.Errorf("%s has http_port %d and binary_port %d, expected 1 to %d", owner, entry.HTTPPort, entry.BinaryPort, math.MaxUint16)
+	}
+	dataDirectory := cmp.Or(entry.DataDirectory, filepath.Join(b.config.document.DataDirectory, address.String()))
+	node := Node{
+		Address:             address,
+		Host:                host.Address,
+		BinaryAddress:       joinHostPort(host.Address, entry.BinaryPort),
+		HTTPAddress:         joinHostPort(host.Address, entry.HTTPPort),
+		BinaryListenAddress: joinHostPort(host.getListenHost(), entry.BinaryPort),
+		HTTPListenAddress:   joinHostPort(host.getListenHost(), entry.HTTPPort),
+		DataDirectory:       b.config.resolvePath(dataDirectory),
+	}
+	b.config.Nodes[address] = node
+	return errors.Join(
+		b.reserveResource("address "+node.HTTPAddress, owner),
+		b.reserveResource("address "+node.BinaryAddress, owner),
+		b.reserveResource("data directory "+host.Address+":"+node.DataDirectory, owner),
+	)
+}
+
+func (b *configBuilder) reserveResource(resource, owner string) error {
+	if previousOwner, isUsed := b.owners[resource]; isUsed {
+		return fmt.Errorf("%s is already used by %s", resource, previousOwner)
+	}
+	b.owners[resource] = owner
+	return nil
+}
+
+func (c *Config) resolvePath(path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(c.GetDirectory(), path)
+}

@@ -1,0 +1,149 @@
+package driver
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/transport"
+)
+
+const (
+	// flushCallCount is the number of calls of one batch after which the loop flushes early.
+	flushCallCount = 4096
+	// reloadInterval is the minimum time between two checks of the cluster file.
+	reloadInterval = time.Second
+)
+
+// Loop is a goroutine that owns a session and a transport. Its exported methods are safe for
+// concurrent use, and callbacks may call them.
+type Loop struct {
+	network        *transport.Transport
+	maxQueuedBytes int
+	stopped        chan struct{}
+
+	mutex   sync.Mutex
+	pending batch
+	// isWaiting is true if the loop may be blocked in Poll and has not been woken.
+	isWaiting bool
+	isClosed  bool
+
+	// The remaining fields belong to the loop's goroutine.
+	session   *session.Session
+	running   batch
+	request   wire.Request
+	pacer     pacer
+	startTime time.Time
+	now       time.Duration
+	// isClockStale is true from the start of Poll, which may block, until its first event.
+	isClockStale bool
+
+	cluster        *clusterfile.Config
+	nextReloadTime time.Duration
+}
+
+func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQueuedBytes int) *Loop {
+	l := &Loop{cluster: cluster, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
+	l.session = session.New(session.Config{
+		ShardCount:      cluster.ShardCount,
+		Sender:          network,
+		Clock:           l.getTime,
+		WallClockOrigin: l.startTime.UnixMicro(),
+		Seed:            rand.Uint64(),
+		MaxQueuedBytes:  maxQueuedBytes,
+	})
+	go l.run()
+	return l
+}
+
+func (l *Loop) getTime() time.Duration {
+	if l.isClockStale {
+		l.updateClock()
+	}
+	return l.now
+}
+
+func (l *Loop) updateClock() { l.now, l.isClockStale = time.Since(l.startTime), false }
+
+func (l *Loop) run() {
+	defer close(l.stopped)
+	for !l.startSubmissions() {
+		dueTime := l.session.Advance()
+		l.network.Flush()
+		timeout := session.Never
+		if pause := l.pacer.getPause(l.now, time.Since(l.startTime)); pause > 0 {
+			time.Sleep(pause)
+		}
+		if !l.prepareToWait() {
+			timeout = 0
+		} else if dueTime != session.Never {
+			timeout = dueTime - time.Since(l.startTime)
+		}
+		l.isClockStale = true
+		l.network.Poll(timeout, (*eventHandler)(l))
+	}
+	l.session.Close()
+	l.network.Flush()
+	l.network.Close()
+}
+
+// prepareToWait reports whether the loop may block. If so, the next submission wakes it.
+func (l *Loop) prepareToWait() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isWaiting = len(l.pending.submissions) == 0 && !l.isClosed
+	return l.isWaiting
+}
+
+func (l *Loop) close() {
+	l.mutex.Lock()
+	l.isClosed = true
+	l.mutex.Unlock()
+	l.network.Wake()
+	<-l.stopped
+}
+
+// eventHandler is the transport.Handler of a Loop.
+type eventHandler Loop
+
+func (h *eventHandler) HandleMessage(from wire.Address, payload []byte) {
+	h.pacer.eventCount++
+	h.session.HandleMessage(from, payload)
+}
+
+func (h *eventHandler) HandleDisconnect(peer wire.Address) {
+	h.session.HandleDisconnect(peer)
+	if err := h.getShardRefusal(peer.GetShard()); err != nil {
+		h.session.HandleDenial(peer.GetShard(), err.Error())
+	}
+	(*Loop)(h).reloadAddresses()
+}
+
+// getShardRefusal returns why a majority of the shard's replicas refuse this client, or nil. One
+// refusal proves nothing: another program may have taken the port of a stopped replica.
+func (h *eventHandler) getShardRefusal(shard keyspace.ShardID) error {
+	refusalCount := 0
+	for replica := range keyspace.ReplicaCount {
+		if err := h.network.GetRefusal(wire.GetNodeAddress(shard, replica)); err != nil {
+			if refusalCount++; refusalCount > keyspace.ReplicaCount/2 {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// reloadAddresses follows a replaced machine to its new address in the cluster file.
+func (l *Loop) reloadAddresses() {
+	if l.getTime() < l.nextReloadTime {
+		return
+	}
+	l.nextReloadTime = l.now + reloadInterval
+	if cluster := l.cluster.Reload(); cluster != l.cluster && l.network.SetNodeAddresses(cluster.GetBinaryAddresses()) == nil {
+		l.cluster = cluster
+	}
+}

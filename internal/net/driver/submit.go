@@ -1,0 +1,121 @@
+package driver
+
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// submissionBytes is the memory that a submission counts against the limit, besides its request.
+	submissionBytes = 64
+	// maxRetainedBatchBytes limits the memory that an emptied batch keeps after a burst.
+	maxRetainedBatchBytes = 4 << 20
+)
+
+// errOverloaded is the refusal of a call that does not fit in the loop's queue.
+var errOverloaded = &session.RefusedError{Reason: kv.RefusalOverloaded}
+
+// submission is a call on its way to the loop. Exactly one of its functions is set. Commits and
+// bounds reads are copied by encoding them, which needs no allocation.
+type submission struct {
+	run       func(*session.Session)
+	onOutcome session.OutcomeCallback
+	onBounds  session.BoundsCallback
+	options   session.Options
+	// requestEnd is the offset in batch.requests after this submission's request.
+	requestEnd int
+}
+
+type batch struct {
+	submissions []submission
+	requests    []byte
+}
+
+func (b *batch) getByteCount() int { return len(b.requests) + len(b.submissions)*submissionBytes }
+
+func (b *batch) reset() {
+	if b.getByteCount() > maxRetainedBatchBytes {
+		*b = batch{}
+	}
+	clear(b.submissions)
+	b.submissions, b.requests = b.submissions[:0], b.requests[:0]
+}
+
+// Post runs run on the loop's goroutine, unless it returns ErrClosed. run must not block.
+func (l *Loop) Post(run func(*session.Session)) error {
+	return l.submit(submission{run: run}, nil)
+}
+
+// Commit submits session.Session.Commit with valid arguments, which it copies. If it returns
+// ErrClosed or a *session.RefusedError, done is not called.
+func (l *Loop) Commit(options session.Options, transactionID string, operations []kv.Operation, done session.OutcomeCallback) error {
+	request := wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations}
+	return l.submit(submission{onOutcome: done, options: options}, &request)
+}
+
+// GetBounds submits session.Session.GetBounds, in the way of Commit.
+func (l *Loop) GetBounds(options session.Options, keys []string, done session.BoundsCallback) error {
+	return l.submit(submission{onBounds: done, options: options}, &wire.Request{Method: wire.MethodBounds, Keys: keys})
+}
+
+func (l *Loop) submit(call submission, request *wire.Request) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.isClosed:
+		return ErrClosed
+	case request == nil:
+	case l.pending.getByteCount() > l.maxQueuedBytes/2:
+		return errOverloaded
+	default:
+		l.pending.requests = request.Append(l.pending.requests)
+	}
+	call.requestEnd = len(l.pending.requests)
+	l.pending.submissions = append(l.pending.submissions, call)
+	if l.isWaiting {
+		l.isWaiting = false
+		l.network.Wake()
+	}
+	return nil
+}
+
+// startSubmissions starts the calls submitted so far, and reports whether the loop is closed.
+func (l *Loop) startSubmissions() (isClosed bool) {
+	l.mutex.Lock()
+	l.pending, l.running = l.running, l.pending
+	l.isWaiting, isClosed = false, l.isClosed
+	l.mutex.Unlock()
+
+	l.updateClock()
+	requestStart := 0
+	for index := range l.running.submissions {
+		call := &l.running.submissions[index]
+		l.startSubmission(call, l.running.requests[requestStart:call.requestEnd])
+		requestStart = call.requestEnd
+		// Servers start on a burst while the rest of it is being sent.
+		if (index+1)%flushCallCount == 0 {
+			l.network.Flush()
+		}
+	}
+	l.pacer.eventCount += len(l.running.submissions)
+	l.running.reset()
+	return isClosed
+}
+
+func (l *Loop) startSubmission(call *submission, payload []byte) {
+	if call.run != nil {
+		call.run(l.session)
+		return
+	}
+	if err := l.request.Decode(payload); err != nil {
+		panic(fmt.Sprintf("decode submitted request of %d bytes: %v", len(payload), err))
+	}
+	if call.onOutcome != nil {
+		l.session.Commit(call.options, l.request.TransactionID, l.request.Operations, call.onOutcome)
+	} else {
+		l.session.GetBounds(call.options, l.request.Keys, call.onBounds)
+	}
+}

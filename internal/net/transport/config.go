@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// Errors that a node reports when it refuses a connection. GetRefusal wraps them.
+var (
+	// ErrWrongCluster means that the address belongs to another cluster or another node.
+	ErrWrongCluster = errors.New("wrong cluster")
+	// ErrUnauthenticated means that a token or a certificate was not accepted.
+	ErrUnauthenticated = errors.New("unauthenticated")
+	// ErrWrongProtocol means that the peer does not speak this version of the protocol.
+	ErrWrongProtocol = errors.New("wrong protocol")
+)
+
+// Handler receives the events of Poll. Its methods may call Send and Flush.
+type Handler interface {
+	// HandleMessage receives one non-empty message. payload is valid only during the call.
+	HandleMessage(from wire.Address, payload []byte)
+	// HandleDisconnect reports that a connection broke or a dial failed, so that messages to and
+	// from peer may have been lost. The address of a client is not used again.
+	HandleDisconnect(peer wire.Address)
+}
+
+// Config describes one endpoint: a node if Listener is set, otherwise a client.
+type Config struct {
+	// ClusterID must be equal at both ends of a connection.
+	ClusterID string
+	// NodeAddresses has the host:port of every node's binary port, indexed by wire.Address.
+	NodeAddresses []string
+	// Self is the address of this node. A client ignores it.
+	Self wire.Address
+	// Listener accepts peers and clients. It must yield *net.TCPConn. Close closes it.
+	Listener net.Listener
+	// DialTLS, if set, secures outgoing connections. A node's has its certificate. An empty
+	// ServerName stands for the host of the dialled address.
+	DialTLS *tls.Config
+	// ListenTLS, if set, secures incoming connections. A peer that claims to be a node must then
+	// present a certificate that ClientCAs verifies.
+	ListenTLS *tls.Config
+	// Token is the credential that a client presents.
+	Token string
+	// Authorize returns the role of a client's token. wire.RoleNone refuses the connection. If it
+	// is nil, every client has wire.RoleAdmin. It is called from any goroutine.
+	Authorize func(token string) wire.Role
+	// EnableFaultInjection permits SetFaults and ResetConnections on a node.
+	EnableFaultInjection bool
+	// Logger receives refused connections and corrupt frames. Nil discards them.
+	Logger *slog.Logger
+	// Options are the tuning switches.
+	Options Options
+}
+
+// Options are tuning switches. The zero value selects the defaults.
+type Options struct {
+	// UseGoroutinePoller serves each connection with goroutines instead of one epoll set, as on
+	// systems other than Linux. It is off because it costs more CPU time. Turn it on only to compare
+	// the two, or where a sandbox lacks epoll. See journal/transport.md.
+	UseGoroutinePoller bool `yaml:"use_goroutine_poller"`
+	// DisableRelays sends all messages between shards directly, which saves a hop of about a
+	// millisecond under load. It is off because the packets grow with the square of the shard count.
+	// Turn it on if cores and network are plentiful. See journal/relays.md.
+	DisableRelays bool `yaml:"disable_relays"`
+	// RelayCount is the number of relays on each host. Zero derives it from the cluster's layout.
+	RelayCount int `yaml:"relay_count"`
+	// RelayInterval is the least time between two writes of a relay to one peer. Zero means 1 ms.
+	RelayInterval time.Duration `yaml:"relay_interval"`
+}
+
+func (c *Config) isClient() bool { return c.Listener == nil }
+
+func (c *Config) check() error {
+	if !c.isClient() && uint64(c.Self) >= uint64(len(c.NodeAddresses)) {
+		return fmt.Errorf("node %v is outside a cluster of %d nodes", c.Self, len(c.NodeAddresses))
+	}
+	if c.Options.RelayCount < 0 || c.Options.RelayInterval < 0 || c.Options.RelayInterval > acknowledgementDelay {
+		return fmt.Errorf("relay count %d and relay interval %v: expected at least 0, and 0s to %v",
+			c.Options.RelayCount, c.Options.RelayInterval, acknowledgementDelay)
+	}
+	return checkNodeAddresses(c.NodeAddresses)
+}
+
+func checkNodeAddresses(nodeAddresses []string) error {
+	if len(nodeAddresses) == 0 || len(nodeAddresses) > int(relayFlag) {
+		return fmt.Errorf("%d node addresses, expected 1 to %d", len(nodeAddresses), int(relayFlag))
+	}
+	for node, hostPort := range nodeAddresses {
+		if _, _, err := net.SplitHostPort(hostPort); err != nil {
+			return fmt.Errorf("node %v: %w", wire.Address(node), err)
+		}
+	}
+	return nil
+}

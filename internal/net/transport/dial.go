@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// dialTimeout ends an attempt before TCP's retransmissions of the SYN back off.
+	dialTimeout = time.Second
+	// The interval between the starts of two attempts doubles from minDialInterval to maxDialInterval.
+	minDialInterval = 5 * time.Millisecond
+	maxDialInterval = 200 * time.Millisecond
+)
+
+var errDialUnneeded = errors.New("the peer connected first")
+
+// dialState is the part of a peer that schedules connection attempts.
+type dialState struct {
+	isDialing    bool
+	dialInterval time.Duration
+	nextDialTime time.Duration
+	refusal      error
+	// isConnected tells a dial goroutine, after its backoff, that the peer has connected first.
+	isConnected atomic.Bool
+}
+
+func (d *dialState) recordConnection() { d.dialInterval, d.refusal = 0, nil }
+
+// startDial starts a connection attempt, after the backoff, unless one is in progress.
+func (e *endpoint) startDial(p *peer) {
+	if p.isDialing || e.ctx.Err() != nil {
+		return
+	}
+	now := readClock()
+	backoff := max(p.nextDialTime-now, 0)
+	p.isDialing = true
+	p.dialInterval = min(max(2*p.dialInterval, minDialInterval), maxDialInterval)
+	p.nextDialTime = now + backoff + p.dialInterval
+	e.goroutines.Go(func() {
+		var h *handshake
+		err := errDialUnneeded
+		if e.sleep(backoff); !p.isConnected.Load() {
+			h, err = e.dial(p.address)
+		}
+		e.post(func() { e.finishDial(p, h, err) })
+	})
+}
+
+// dial blocks until the handshake with remote has completed.
+func (e *endpoint) dial(remote wire.Address) (*handshake, error) {
+	hostPort := (*e.nodeAddresses.Load())[getNode(remote)]
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	conn, err := dialer.DialContext(e.ctx, "tcp", hostPort)
+	if err != nil {
+		return nil, err
+	}
+	h := &handshake{config: &e.config, conn: conn.(*net.TCPConn), local: e.self, remote: remote, isOutgoing: true}
+	if conn.LocalAddr().String() == conn.RemoteAddr().String() {
+		// With no listener, the kernel can pick the dialed port as the source port. A reset frees
+		// it at once for the node that owns it.
+		return nil, errors.Join(fmt.Errorf("dial %s: connected to itself", hostPort), h.conn.SetLinger(0), conn.Close())
+	}
+	if err := runHandshake(e.ctx, h, func() error { return h.initiate(getHost(hostPort)) }); err != nil {
+		return nil, fmt.Errorf("connect to node %v at %s: %w", getNode(remote), hostPort, err)
+	}
+	return h, nil
+}
+
+func (e *endpoint) finishDial(p *peer, h *handshake, err error) {
+	p.isDialing = false
+	switch {
+	case err == nil:
+		e.adoptConnection(h)
+	case p.current != nil:
+	case isRefusal(err):
+		if p.refusal == nil {
+			e.config.Logger.Warn("connection refused", "error", err)
+		}
+		p.refusal = err
+		e.disconnect(p)
+	default:
+		p.refusal = nil
+		e.disconnect(p)
+	}
+}

@@ -1,0 +1,282 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// maxQueuedBytes limits the output for one peer. It is exceeded by at most one frame.
+	maxQueuedBytes = 32 << 20
+	// Above maxTotalUnsentBytes for all peers, the limit for each is reducedQueuedBytes.
+	maxTotalUnsentBytes = 128 << 20
+	reducedQueuedBytes  = 64 << 10
+	// maxDialQueuedBytes limits the output that waits for a connection.
+	maxDialQueuedBytes = 4 << 20
+	maxClientCount     = 16_384
+)
+
+// endpointOwner receives an endpoint's events during wait.
+type endpointOwner interface {
+	// handleFrame returns an error to close the connection. header and body are valid during the call.
+	handleFrame(now time.Duration, from *connection, header *frameHeader, body []byte) error
+	handleDisconnect(address wire.Address)
+}
+
+// endpoint keeps one connection to each peer, and exchanges frames over them. One goroutine drives
+// it. A Transport has one, and so has a relay.
+type endpoint struct {
+	*shared
+	self   wire.Address
+	owner  endpointOwner
+	poller poller
+
+	peers             map[wire.Address]*peer
+	unflushed         []*peer
+	disconnected      []wire.Address // not yet reported to the owner
+	unsentBytes       int            // of all connections
+	lastClientAddress wire.Address
+	inputHeader       frameHeader // a field, so that passing it to the owner does not allocate
+
+	hasTasks  atomic.Bool
+	taskMutex sync.Mutex
+	tasks     []func()
+}
+
+// peer is a node, a relay or a client.
+type peer struct {
+	address wire.Address
+	role    wire.Role
+	output  buffer // frames that wait for a flush or a connection
+	// current carries the output. retired is the redundant one of two simultaneous dials.
+	current, retired *connection
+	isUnflushed      bool
+	dialState
+}
+
+func newEndpoint(state *shared, self wire.Address, owner endpointOwner) (*endpoint, error) {
+	poller, err := newPoller(state.config.Options)
+	if err != nil {
+		return nil, err
+	}
+	return &endpoint{shared: state, self: self, owner: owner, poller: poller, peers: map[wire.Address]*peer{}}, nil
+}
+
+// getPeer returns the peer for a node or relay, and creates it on first use.
+func (e *endpoint) getPeer(address wire.Address) *peer {
+	p := e.peers[address]
+	if p == nil {
+		p = &peer{address: address}
+		e.peers[address] = p
+	}
+	return p
+}
+
+// getScope returns the lowest scope that includes the messages from address.
+func (e *endpoint) getScope(address wire.Address) scope {
+	if max(address, e.self) < relayFlag && address.GetShard() == e.self.GetShard() {
+		return scopeUrgent
+	}
+	return scopeAll
+}
+
+func (p *peer) getQueuedBytes() int {
+	if p.current == nil {
+		return len(p.output.data)
+	}
+	return len(p.output.data) + len(p.current.unsent.data)
+}
+
+func (e *endpoint) isFull(p *peer) bool {
+	if p.current == nil {
+		return len(p.output.data) >= maxDialQueuedBytes
+	}
+	isOverTotal := e.unsentBytes >= maxTotalUnsentBytes && len(p.current.unsent.data) >= reducedQueuedBytes
+	return isOverTotal || p.getQueuedBytes() >= maxQueuedBytes
+}
+
+// sendFrame queues a frame. If the queue is full it drops the frame, and disconnects a client,
+// which would otherwise wait for the lost responses.
+func (e *endpoint) sendFrame(p *peer, header *frameHeader, body []byte) {
+	if e.isFull(p) {
+		e.counters.overflowDrops.Add(1)
+		if p.address.IsClient() && p.current != nil {
+			e.disconnect(p)
+		}
+		return
+	}
+	appendFrame(&p.output, header, body)
+	e.markUnflushed(p)
+}
+
+func (e *endpoint) markUnflushed(p *peer) {
+	if !p.isUnflushed {
+		p.isUnflushed = true
+		e.unflushed = append(e.unflushed, p)
+	}
+}
+
+// flush writes the queued frames, with one write for each peer.
+func (e *endpoint) flush() {
+	for _, p := range e.unflushed {
+		p.isUnflushed = false
+		switch {
+		case len(p.output.data) == 0:
+		case p.current == nil && !p.address.IsClient():
+			e.startDial(p)
+		default:
+			output := p.output
+			p.output = buffer{}
+			if p.current != nil {
+				p.current.write(output.data)
+			}
+			output.release()
+		}
+	}
+	clear(e.unflushed)
+	e.unflushed = e.unflushed[:0]
+}
+
+// wait flushes, and then is poller.wait that also runs posted tasks and reports disconnections.
+func (e *endpoint) wait(timeout time.Duration, waitScope scope) (isWoken bool) {
+	e.flush()
+	if len(e.disconnected) > 0 {
+		timeout = 0
+	}
+	if timeout > 0 {
+		e.counters.waits.Add(1)
+	}
+	isWoken = e.poller.wait(timeout, waitScope)
+	e.runTasks()
+	for len(e.disconnected) > 0 { // the owner may cause more
+		address := e.disconnected[0]
+		e.disconnected = e.disconnected[1:]
+		e.owner.handleDisconnect(address)
+	}
+	return isWoken
+}
+
+// post makes the endpoint's goroutine run task. Any goroutine may call it.
+func (e *endpoint) post(task func()) {
+	e.taskMutex.Lock()
+	e.tasks = append(e.tasks, task)
+	e.hasTasks.Store(true)
+	e.taskMutex.Unlock()
+	e.poller.wake()
+}
+
+func (e *endpoint) runTasks() {
+	if !e.hasTasks.Load() {
+		return
+	}
+	e.taskMutex.Lock()
+	tasks := e.tasks
+	e.tasks = nil
+	e.hasTasks.Store(false)
+	e.taskMutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+}
+
+// adoptConnection takes over the connection of a completed handshake.
+func (e *endpoint) adoptConnection(h *handshake) {
+	if e.ctx.Err() != nil || h.remote.IsClient() && e.counters.clientCount.Load() >= maxClientCount {
+		e.counters.refusedConnections.Add(1)
+		h.abort()
+		return
+	}
+	if h.remote.IsClient() {
+		h.remote = e.allocateClientAddress()
+	}
+	p := e.getPeer(h.remote)
+	c := &connection{endpoint: e, peer: p, tls: h.tls, startTime: readClock(), isOutgoing: h.isOutgoing, sharesClock: h.sharesClock}
+	var err error
+	if c.socket, err = e.poller.addSocket(h.conn, e.getScope(p.address), c); err != nil {
+		e.config.Logger.Warn("cannot register connection", "peer", getNode(p.address).String(), "error", err)
+		e.disconnect(p)
+		return
+	}
+	e.counters.connectionCount.Add(1)
+	p.role = h.role
+	p.recordConnection()
+	e.installConnection(p, c)
+	e.markUnflushed(p)
+	if c.tls != nil {
+		c.handleData(nil) // the TLS session may have read frames along with the handshake
+	}
+}
+
+func (e *endpoint) allocateClientAddress() wire.Address {
+	e.counters.clientCount.Add(1)
+	for {
+		e.lastClientAddress = (e.lastClientAddress + 1) | wire.FirstClientAddress
+		if e.peers[e.lastClientAddress] == nil {
+			return e.lastClientAddress
+		}
+	}
+}
+
+// installConnection adds c to p. If both ends dialed at the same time, both keep the connection
+// that the lower address dialed. Any other new connection means that the peer gave up the old one.
+func (e *endpoint) installConnection(p *peer, c *connection) {
+	old := p.current
+	switch {
+	case old == nil:
+		p.current = c
+	case old.isOutgoing == c.isOutgoing || p.retired != nil || c.startTime-old.startTime > dialTimeout+handshakeTimeout:
+		e.disconnect(p)
+		p.current = c
+	case c.isOutgoing == (e.self < p.address):
+		p.current, p.retired = c, old
+		old.retire()
+	default:
+		p.retired = c
+		c.retire()
+	}
+	p.isConnected.Store(p.current != nil)
+}
+
+// disconnect closes the connections to p, drops its output, and queues the report to the owner.
+func (e *endpoint) disconnect(p *peer) {
+	for _, c := range []*connection{p.current, p.retired} {
+		if c != nil {
+			c.isBroken = true
+			c.close()
+			e.counters.disconnects.Add(1)
+		}
+	}
+	p.current, p.retired = nil, nil
+	p.isConnected.Store(false)
+	p.output.release()
+	if p.address.IsClient() {
+		delete(e.peers, p.address)
+		e.counters.clientCount.Add(-1)
+	}
+	e.disconnected = append(e.disconnected, p.address)
+}
+
+// disconnectIf disconnects the connected peers whose address matches, and returns their number.
+func (e *endpoint) disconnectIf(matches func(wire.Address) bool) (peerCount uint64) {
+	for address, p := range e.peers {
+		if p.current != nil && matches(address) {
+			e.disconnect(p)
+			peerCount++
+		}
+	}
+	return peerCount
+}
+
+func (e *endpoint) disconnectAll() (peerCount uint64) {
+	return e.disconnectIf(func(wire.Address) bool { return true })
+}
+
+// close frees the endpoint. Its context must have ended, and all handshake goroutines exited.
+func (e *endpoint) close() {
+	e.runTasks()
+	e.disconnectAll()
+	e.poller.close()
+}

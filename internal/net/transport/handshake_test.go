@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+func newSecureCluster(t *testing.T) *testCluster {
+	tlsConfig := makeTLSConfig(t)
+	roles := map[string]wire.Role{"read-token": wire.RoleRead, "write-token": wire.RoleWrite}
+	return newTestCluster(t, 3, Config{
+		DialTLS: tlsConfig, ListenTLS: tlsConfig, Token: "read-token",
+		Authorize: func(token string) wire.Role { return roles[token] },
+	})
+}
+
+func TestTokenDeterminesRole(t *testing.T) {
+	c := newSecureCluster(t)
+	for token, expected := range map[string]wire.Role{"read-token": wire.RoleRead, "write-token": wire.RoleWrite} {
+		client := c.startMember(func(config *Config) {
+			config.Token, config.DialTLS = token, &tls.Config{RootCAs: config.DialTLS.RootCAs}
+		})
+		if role := c.nodes[0].GetRole(c.connect(client, 0)); role != expected {
+			t.Errorf("token %q has role %d, expected %d", token, role, expected)
+		}
+	}
+}
+
+func TestRefusalNamesItsCause(t *testing.T) {
+	otherTLS := makeTLSConfig(t)
+	cases := []struct {
+		name         string
+		isNode       bool
+		modify       func(*Config)
+		expected     error
+		expectedText string
+	}{
+		{"client of another cluster", false, func(c *Config) { c.ClusterID = "other" }, ErrWrongCluster, `"test-cluster", expected "other"`},
+		{"node of another cluster", true, func(c *Config) { c.ClusterID, c.DialTLS = "other", otherTLS }, ErrWrongCluster, `"test-cluster"`},
+		{"swapped addresses", true, func(c *Config) {
+			c.NodeAddresses = []string{c.NodeAddresses[1], c.NodeAddresses[0], c.NodeAddresses[2]}
+		}, ErrWrongCluster, "reached node 0.1, expected node 0.0"},
+		{"node outside the cluster", true, func(c *Config) {
+			c.NodeAddresses, c.Self = slices.Repeat(c.NodeAddresses, 2), 5
+		}, ErrWrongCluster, "node 1.2 is outside"},
+		{"wrong token", false, func(c *Config) { c.Token = "wrong" }, ErrUnauthenticated, "token"},
+		{"client without TLS", false, func(c *Config) { c.DialTLS = nil }, ErrUnauthenticated, "TLS"},
+		{"untrusted server", false, func(c *Config) { c.DialTLS = otherTLS }, ErrUnauthenticated, "certificate"},
+		{"node without certificate", true, func(c *Config) {
+			c.DialTLS = &tls.Config{RootCAs: c.DialTLS.RootCAs}
+		}, ErrUnauthenticated, "no certificate"},
+		{"node with untrusted certificate", true, func(c *Config) {
+			c.DialTLS = &tls.Config{RootCAs: c.DialTLS.RootCAs, Certificates: otherTLS.Certificates}
+		}, ErrUnauthenticated, "certificate"},
+	}
+	for _, testCase := range cases {
+		t.Run(testCase.name, func(t *testing.T) {
+			c := newSecureCluster(t)
+			member := c.startMember(func(config *Config) {
+				if testCase.isNode {
+					config.Self, config.Listener = 2, openListener(t, "127.0.0.1:0")
+				}
+				testCase.modify(config)
+			})
+			member.Send(0, makeMessage(wire.KindRequest, 1))
+			c.waitForDisconnect(member, 0)
+			if err := member.GetRefusal(0); !errors.Is(err, testCase.expected) || !strings.Contains(err.Error(), testCase.expectedText) {
+				t.Errorf("refusal %v, expected %v with %q", err, testCase.expected, testCase.expectedText)
+			}
+			c.waitUntil("the node counts the refusal", func() bool {
+				return c.nodes[0].GetStatistics().RefusedConnections+c.nodes[1].GetStatistics().RefusedConnections == 1
+			})
+			requireNumbers(t, c.nodes[0])
+			requireNumbers(t, c.nodes[1])
+		})
+	}
+}
+
+func TestOtherProtocolsAreRefused(t *testing.T) {
+	c := newTestCluster(t, 3, Config{})
+	for index, greeting := range []string{"GET / HTTP/1.1\r\n\r\n", protocolMagic + "\x02"} {
+		conn, err := net.Dial("tcp", c.config.NodeAddresses[0])
+		requireNoError(t, err)
+		_, err = io.WriteString(conn, greeting)
+		requireNoError(t, err)
+		c.waitUntil("the node counts the refusal", func() bool { return c.nodes[0].GetStatistics().RefusedConnections == uint64(index+1) })
+		requireNoError(t, conn.Close())
+	}
+	if connectionCount := c.nodes[0].GetStatistics().ConnectionCount; connectionCount != 0 {
+		t.Errorf("%d connections, expected 0", connectionCount)
+	}
+}
+
+func FuzzDecodeHandshake(f *testing.F) {
+	f.Add(encodeHello(hello{from: 1, to: 2 | relayFlag, token: "token", clockID: "clock"}))
+	f.Add(encodeWelcome(welcome{codeUnauthenticated, "reason", "clock"}))
+	f.Fuzz(func(t *testing.T, block []byte) {
+		if expected, err := decodeHello(block); err == nil {
+			if actual, err := decodeHello(encodeHello(expected)); err != nil || actual != expected {
+				t.Errorf("hello %+v (%v) after a round trip, expected %+v", actual, err, expected)
+			}
+		}
+		if message, err := decodeWelcome(block); err == nil && int(message.code) >= len(refusalErrors) {
+			t.Errorf("accepted a welcome with code %d", message.code)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// link is the end-to-end state for one node or client, whichever route its frames take.
+type link struct {
+	address wire.Address
+	peer    *peer
+	// pending has the messages since the last frame. isRelayable means that a relay may carry all.
+	pending     buffer
+	isRelayable bool
+	isUnflushed bool
+
+	// lastDueTime and heldCount keep the order of frames in a holdQueue.
+	lastDueTime time.Duration
+	heldCount   int
+
+	outbound sendWindow
+	inbound  receiveWindow
+}
+
+// sendWindow has the segments that the destination has not acknowledged.
+type sendWindow struct {
+	route route
+	// isVerified means that the destination has acknowledged a segment over route.
+	isVerified    bool
+	nextProbeTime time.Duration
+	// firstSequence is the sequence number of segments[0], or else of the next segment.
+	firstSequence uint32
+	segments      []sentSegment
+	bodies        buffer // concatenated, and so itself a valid body
+}
+
+type sentSegment struct {
+	sendTime   time.Duration
+	bodyLength int
+}
+
+// add retains a segment, and sets its header's sequence fields.
+func (w *sendWindow) add(now time.Duration, header *frameHeader, body []byte) {
+	if len(w.segments) == 0 {
+		header.flags |= flagOldest
+	}
+	header.sequence = w.firstSequence + uint32(len(w.segments))
+	w.segments = append(w.segments, sentSegment{now, len(body)})
+	w.bodies.append(body)
+}
+
+// acknowledge drops the segments up to sequence, and returns the send time of the last of them.
+func (w *sendWindow) acknowledge(sequence uint32) (sendTime time.Duration, isNew bool) {
+	lastIndex := sequence - w.firstSequence
+	if lastIndex >= uint32(len(w.segments)) {
+		return 0, false
+	}
+	sendTime = w.segments[lastIndex].sendTime
+	for _, segment := range w.segments[:lastIndex+1] {
+		w.bodies.consume(segment.bodyLength)
+	}
+	w.segments = slices.Delete(w.segments, 0, int(lastIndex+1))
+	w.firstSequence, w.isVerified = sequence+1, true
+	return sendTime, true
+}
+
+// reset drops all segments. The numbering restarts at random, so that acknowledgements for an
+// earlier route or an earlier process fall outside the window.
+func (w *sendWindow) reset(newRoute route) {
+	w.bodies.release()
+	*w = sendWindow{route: newRoute, firstSequence: rand.Uint32(), segments: w.segments[:0]}
+}
+
+// receiveWindow tracks what to acknowledge. It does not filter duplicates.
+type receiveWindow struct {
+	// lastSequence ends a run of segments without a gap.
+	lastSequence uint32
+	// firstArrivalTime is when the oldest unacknowledged segment arrived, and 0 if there is none.
+	firstArrivalTime time.Duration
+}
+
+func (w *receiveWindow) add(now time.Duration, header *frameHeader) {
+	if header.flags&flagOldest == 0 && header.sequence != w.lastSequence+1 {
+		return
+	}
+	w.lastSequence = header.sequence
+	if w.firstArrivalTime == 0 {
+		w.firstArrivalTime = now
+	}
+}
+
+// attachAcknowledgement puts an owed acknowledgement in the header of an outgoing frame.
+func (w *receiveWindow) attachAcknowledgement(header *frameHeader) {
+	if w.firstArrivalTime != 0 {
+		header.flags |= flagAcknowledgement
+		header.acknowledged, w.firstArrivalTime = w.lastSequence, 0
+	}
+}

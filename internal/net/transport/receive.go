@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// Poll waits at most timeout for any event, delivers all that is ready, and returns. It may return
+// early without an event. A timeout of 0 or less does not block; math.MaxInt64 waits without limit.
+func (t *Transport) Poll(timeout time.Duration, handler Handler) { t.poll(timeout, scopeAll, handler) }
+
+// PollUrgent is Poll restricted to urgent sources: the replicas of this node's shard, watched
+// descriptors and Wake. Other sockets accumulate, without waking the process, until the next Poll.
+func (t *Transport) PollUrgent(timeout time.Duration, handler Handler) {
+	t.poll(timeout, scopeUrgent, handler)
+}
+
+func (t *Transport) poll(timeout time.Duration, pollScope scope, handler Handler) {
+	t.handler, t.hasDelivered = handler, false
+	now := readClock()
+	deadline := addTimeout(now, timeout)
+	for hasRead := false; ; hasRead = true {
+		readTime, waitScope := now, pollScope
+		waitTimeout := min(deadline, t.getNextDeadline(pollScope)) - now
+		if hasRead && waitTimeout <= t.faults.Load().getMinLatency() {
+			// Nothing that is sent from now on can be due before the timeout, so no socket need wake
+			// the process.
+			waitScope = scopeLocal
+		}
+		isWoken := t.endpoint.wait(waitTimeout, waitScope)
+		now = readClock()
+		for index := range pollScope + 1 {
+			t.held[index].release(now, t.deliverHeldFrame)
+		}
+		if pollScope == scopeAll {
+			t.router.scanLinks(readTime, now)
+		}
+		if isWoken || t.hasDelivered || now >= deadline {
+			return
+		}
+	}
+}
+
+// getNextDeadline returns when a poll of pollScope has work without a new event.
+func (t *Transport) getNextDeadline(pollScope scope) time.Duration {
+	deadline := t.held[scopeUrgent].getNextDueTime()
+	if pollScope == scopeAll {
+		deadline = min(deadline, t.held[scopeAll].getNextDueTime(), t.router.nextScanTime)
+	}
+	return deadline
+}
+
+func (t *Transport) handleFrame(now time.Duration, from *connection, header *frameHeader, body []byte) error {
+	source := from.peer.address
+	if isRelay(source) {
+		if source = header.source; !t.isNode(source) || header.destination != t.config.Self {
+			return fmt.Errorf("%w: segment from %v to %v", errCorruptFrame, source, header.destination)
+		}
+	}
+	faults := t.faults.Load()
+	if faults.dropsInbound(source) || faults.dropsInbound(from.peer.address) {
+		return nil
+	}
+	l := t.getLink(source)
+	if !source.IsClient() {
+		t.router.handleHeader(now, l, header)
+	}
+	if len(body) == 0 {
+		return nil
+	}
+	delay := t.drawInboundDelay(faults, source, header)
+	if delay > 0 && from.sharesClock {
+		delay -= header.sendTime.getAge(now)
+	}
+	if delay <= 0 && l.heldCount == 0 {
+		return t.deliver(source, body)
+	}
+	if !t.held[t.endpoint.getScope(source)].add(now+delay, l, from, body) {
+		t.counters.overflowDrops.Add(1)
+	}
+	return nil
+}
+
+// drawInboundDelay returns the injected time from a frame's sending to its delivery. A node draws
+// the latency of both directions for its clients, so they need no configuration.
+func (t *Transport) drawInboundDelay(faults *faultInjector, source wire.Address, header *frameHeader) time.Duration {
+	switch {
+	case source.IsClient():
+		return faults.drawLatency() + faults.drawDelay()
+	case t.config.EnableFaultInjection || t.config.isClient():
+		return header.delay + faults.drawDelay()
+	default:
+		return 0
+	}
+}
+
+func (t *Transport) deliver(source wire.Address, body []byte) error {
+	t.hasDelivered = true
+	messageCount, err := deliverMessages(body, source, t.handler)
+	t.counters.messagesReceived.Add(messageCount)
+	return err
+}
+
+// deliverHeldFrame delivers a segment even if its relay has failed, because it is acknowledged.
+func (t *Transport) deliverHeldFrame(frame *heldFrame) {
+	if frame.connection.isBroken && !isRelay(frame.connection.peer.address) {
+		return
+	}
+	if err := t.deliver(frame.source.address, frame.body.data); err != nil {
+		frame.connection.handleError(err)
+	}
+}
+
+func (t *Transport) handleDisconnect(address wire.Address) {
+	if address.IsClient() {
+		delete(t.clientLinks, address)
+	} else {
+		t.router.handleDisconnect(readClock(), address)
+	}
+	if !isRelay(address) {
+		t.hasDelivered = true
+		t.handler.HandleDisconnect(address)
+	}
+}

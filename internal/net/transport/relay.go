@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// defaultRelayInterval is the default of Options.RelayInterval.
+const defaultRelayInterval = time.Millisecond
+
+// relay forwards segments without parsing their messages, and merges all those for one next hop
+// into one write. It keeps no state that must survive: sources detect loss end to end. It has its
+// own goroutine and connections, so that its node's loop and disk cannot delay it.
+type relay struct {
+	endpoint       *endpoint
+	forwardedCount uint64 // since the start of the cycle
+	isStopping     atomic.Bool
+	stopped        chan struct{}
+}
+
+// startRelay returns the node's relay, which starts when the first source connects to it.
+func (t *Transport) startRelay() (*relay, error) {
+	t.relayMutex.Lock()
+	defer t.relayMutex.Unlock()
+	if t.relay != nil {
+		return t.relay, nil
+	}
+	r := &relay{stopped: make(chan struct{})}
+	var err error
+	if r.endpoint, err = newEndpoint(t.shared, t.config.Self|relayFlag, r); err != nil {
+		return nil, err
+	}
+	t.relay = r
+	go r.run()
+	return r, nil
+}
+
+// HasRelay reports whether this process runs a relay. A busy relay occupies one P, so the process
+// needs a higher GOMAXPROCS. Any goroutine may call it.
+func (t *Transport) HasRelay() bool { return t.getRelay() != nil }
+
+func (t *Transport) getRelay() *relay {
+	t.relayMutex.Lock()
+	defer t.relayMutex.Unlock()
+	return t.relay
+}
+
+func (r *relay) run() {
+	defer close(r.stopped)
+	e := r.endpoint
+	interval := cmp.Or(e.config.Options.RelayInterval, defaultRelayInterval)
+	for !r.isStopping.Load() {
+		e.wait(interval, scopeAll)
+		for r.forwardedCount == 0 && !r.isStopping.Load() {
+			e.wait(never, scopeAll)
+		}
+		nextCycleTime := readClock() + interval
+		e.flush()
+		e.counters.forwardedSegments.Add(r.forwardedCount)
+		r.forwardedCount = 0
+		e.wait(nextCycleTime-readClock(), scopeLocal)
+	}
+}
+
+// stop waits until the relay's goroutine has exited.
+func (r *relay) stop() {
+	r.isStopping.Store(true)
+	r.endpoint.poller.wake()
+	<-r.stopped
+}
+
+func (r *relay) handleFrame(now time.Duration, from *connection, header *frameHeader, body []byte) error {
+	e := r.endpoint
+	if header.flags&flagRelayed == 0 || !e.isNode(header.destination) || !isRelay(header.exit) || !e.isNode(getNode(header.exit)) {
+		return fmt.Errorf("%w: no route to %v through %v", errCorruptFrame, header.destination, getNode(header.exit))
+	}
+	nextHop := header.exit
+	if nextHop == e.self {
+		nextHop = header.destination
+	}
+	faults := e.faults.Load()
+	if faults.dropsInbound(from.peer.address) || faults.dropsOutbound(nextHop) {
+		return nil
+	}
+	header.delay += faults.drawDelay() + faults.drawDelay() // the segment enters and leaves this node
+	if !from.sharesClock {
+		header.sendTime = makeTimestamp(now)
+	}
+	e.sendFrame(e.getPeer(nextHop), header, body)
+	r.forwardedCount++
+	return nil
+}
+
+func (r *relay) handleDisconnect(wire.Address) {}

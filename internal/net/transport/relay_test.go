@@ -1,0 +1,259 @@
+package transport
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// relayTest sends numbered messages from node 0.0 to the preferred leaders of all other shards.
+type relayTest struct {
+	*testCluster
+	source       *testMember
+	destinations []wire.Address
+	sendTimes    []time.Time // by message number
+}
+
+func newRelayTest(t *testing.T, config Config, hosts ...string) *relayTest {
+	config.EnableFaultInjection, config.Options.RelayCount = true, 1
+	r := &relayTest{testCluster: newTestCluster(t, 5*keyspace.ReplicaCount, config, hosts...)}
+	r.source = r.nodes[0]
+	r.source.router.startRate = 0
+	for node := range wire.Address(len(r.nodes)) {
+		if node > 0 && isPreferredLeader(node) {
+			r.destinations = append(r.destinations, node)
+		}
+	}
+	r.sendUntil("all links are relayed", r.isRelayed)
+	return r
+}
+
+func (r *relayTest) sendRound() {
+	r.sendTimes = append(r.sendTimes, time.Now())
+	for _, destination := range r.destinations {
+		r.source.Send(destination, makeMessage(wire.FirstShardKind, len(r.sendTimes)-1))
+	}
+}
+
+func (r *relayTest) sendUntil(description string, condition func() bool) {
+	r.t.Helper()
+	r.waitUntil(description, func() bool {
+		r.sendRound()
+		return condition()
+	})
+}
+
+func (r *relayTest) getWindow(destination wire.Address) *sendWindow {
+	return &r.source.getLink(destination).outbound
+}
+
+func (r *relayTest) isRelayed() bool {
+	return !slices.ContainsFunc(r.destinations, func(destination wire.Address) bool { return !r.getWindow(destination).isVerified })
+}
+
+// waitForAllMessages ignores order and duplicates.
+func (r *relayTest) waitForAllMessages() {
+	r.t.Helper()
+	for _, destination := range r.destinations {
+		r.waitUntil(fmt.Sprintf("node %v has every message", destination), func() bool {
+			return len(slices.Compact(slices.Sorted(slices.Values(r.nodes[destination].getNumbers())))) == len(r.sendTimes)
+		})
+	}
+}
+
+func TestRelayMergesFramesIntoOneWrite(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		r := newRelayTest(t, config)
+		r.source.Flush()
+		r.waitUntil("a round takes one write", func() bool {
+			before := r.source.GetStatistics()
+			r.sendRound()
+			r.source.Flush()
+			after := r.source.GetStatistics()
+			return after.Writes == before.Writes+1 && after.RelayedSegments == before.RelayedSegments+uint64(len(r.destinations))
+		})
+		r.waitForAllMessages()
+		for _, message := range r.nodes[r.destinations[0]].messages {
+			if message.from != 0 {
+				t.Fatalf("message from %v, expected 0.0", message.from)
+			}
+		}
+		r.waitUntil("all segments are acknowledged", func() bool { return r.source.router.nextScanTime == never })
+	})
+}
+
+func TestRelayFailureLosesNoMessage(t *testing.T) {
+	allNodes := make([]wire.Address, 5*keyspace.ReplicaCount)
+	for node := range allNodes {
+		allNodes[node] = wire.Address(node)
+	}
+	failures := map[string]func(*relayTest, *testMember){
+		"kill": func(r *relayTest, node *testMember) { r.stopMember(node) },
+		"pause": func(r *relayTest, node *testMember) {
+			node.getRelay().endpoint.post(func() { <-r.t.Context().Done() })
+		},
+		"inbound partition": func(r *relayTest, node *testMember) {
+			requireNoError(r.t, node.SetFaults(Faults{DropInbound: allNodes}))
+		},
+		"outbound partition": func(r *relayTest, node *testMember) {
+			requireNoError(r.t, node.SetFaults(Faults{DropOutbound: allNodes}))
+		},
+	}
+	for name, fail := range failures {
+		for _, position := range []string{"only", "entry", "exit"} {
+			t.Run(name+" of "+position+" relay", func(t *testing.T) {
+				hosts := []string{"127.0.0.1", "localhost", "localhost"}
+				if position == "only" {
+					hosts = hosts[:1]
+				}
+				r := newRelayTest(t, Config{}, hosts...)
+				window := r.getWindow(r.destinations[0])
+				failed := window.route.entry
+				if position == "exit" {
+					failed = window.route.exit
+				}
+				if isTwoHop := window.route.entry != window.route.exit; isTwoHop != (position != "only") {
+					t.Fatalf("route from %v to %v with hosts %v", window.route.entry.address, window.route.exit.address, hosts)
+				}
+				fail(r, r.nodes[getNode(failed.address)])
+				r.sendUntil("a substitute relay is in use", func() bool {
+					return r.isRelayed() && window.route.entry != failed && window.route.exit != failed
+				})
+				r.waitForAllMessages()
+			})
+		}
+	}
+}
+
+func TestPausedDestinationDoesNotSuspendRelay(t *testing.T) {
+	r := newRelayTest(t, Config{})
+	paused, healthy := r.destinations[0], r.destinations[1]
+	r.nodes[paused].isPaused = true
+	r.sendUntil("only the paused destination is direct", func() bool {
+		return !r.getWindow(paused).isVerified && r.getWindow(healthy).isVerified
+	})
+	r.nodes[paused].isPaused = false
+	r.sendUntil("all links are relayed again", r.isRelayed)
+	r.waitForAllMessages()
+}
+
+func TestRelayDoesNotCrossPartition(t *testing.T) {
+	for _, isSetAtSource := range []bool{true, false} {
+		t.Run(fmt.Sprintf("set at source %t", isSetAtSource), func(t *testing.T) {
+			r := newRelayTest(t, Config{})
+			address := r.destinations[0]
+			target, faults := r.nodes[address], Faults{DropInbound: []wire.Address{0}}
+			if isSetAtSource {
+				target, faults = r.source, Faults{DropOutbound: []wire.Address{address}}
+			}
+			requireNoError(t, target.SetFaults(faults))
+			firstBlocked := len(r.sendTimes)
+			r.sendUntil("the link falls back", func() bool {
+				return !r.getWindow(address).isVerified && target.GetStatistics().FaultDrops > 100
+			})
+			if last := slices.Max(r.nodes[address].getNumbers()); last >= firstBlocked {
+				t.Errorf("message %d arrived, expected none from %d on", last, firstBlocked)
+			}
+		})
+	}
+}
+
+func TestRelayedFramesHaveInjectedLatencyOnce(t *testing.T) {
+	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
+	r.waitForAllMessages()
+	const roundTrip = 4 * minSegmentTimeout
+	for _, node := range r.nodes {
+		requireNoError(t, node.SetFaults(Faults{RoundTrip: roundTrip}))
+	}
+	firstDelayed, initialCount := len(r.sendTimes), r.source.GetStatistics().RelayedSegments
+	r.sendUntil("segments are relayed", func() bool { return r.source.GetStatistics().RelayedSegments > initialCount+100 })
+	r.waitForAllMessages()
+	receiver := r.nodes[r.destinations[0]]
+	for index, number := range receiver.getNumbers() {
+		if latency := receiver.messages[index].receiveTime.Sub(r.sendTimes[number]); number >= firstDelayed && latency < roundTrip/2 {
+			t.Errorf("message %d took %v, expected at least %v", number, latency, roundTrip/2)
+		}
+	}
+	exit := r.nodes[getNode(r.source.router.routes.hosts[1].candidates[0].address)].GetStatistics()
+	if exit.ForwardedSegments == 0 || exit.LatencyDelays != 0 {
+		t.Errorf("the exit relay forwarded %d segments and delayed %d, expected some and 0", exit.ForwardedSegments, exit.LatencyDelays)
+	}
+}
+
+func TestLowRateIsNotRelayed(t *testing.T) {
+	c := newTestCluster(t, 6, Config{Options: Options{RelayCount: 1}})
+	for number := range 10 {
+		c.nodes[0].Send(4, makeMessage(wire.FirstShardKind, number))
+		c.waitForMessages(c.nodes[4], number+1)
+		time.Sleep(rateInterval / 4)
+	}
+	if segmentCount := c.nodes[0].GetStatistics().RelayedSegments; segmentCount != 0 {
+		t.Errorf("RelayedSegments %d, expected 0", segmentCount)
+	}
+}
+
+func TestTopologyChoosesFollowersInAllZones(t *testing.T) {
+	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
+	sourceCounts := map[wire.Address]int{}
+	for shard := range keyspace.ShardID(48) {
+		relays := newTopology(addresses, wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard)), 0).relaysByHost[0]
+		sourceCounts[getNode(relays[0])]++
+		zones := map[int]bool{}
+		for _, relay := range relays {
+			zones[getNode(relay).GetReplica()] = !isPreferredLeader(getNode(relay))
+		}
+		if !zones[0] || !zones[1] || !zones[2] {
+			t.Errorf("shard %d has relays %d, expected a follower in each zone", shard, relays)
+		}
+	}
+	for relay, sourceCount := range sourceCounts {
+		if sourceCount != leadersPerRelay {
+			t.Errorf("relay %v has %d sources, expected %d", relay, sourceCount, leadersPerRelay)
+		}
+	}
+	if small := newTopology(addresses[:8*keyspace.ReplicaCount], 0, 0); small.relaysByHost != nil {
+		t.Errorf("8 shards have relays %d, expected none", small.relaysByHost)
+	}
+}
+
+func TestAcknowledgementStopsAtGap(t *testing.T) {
+	var sender sendWindow
+	var receiver receiveWindow
+	sender.firstSequence = 1<<32 - 2
+	for index := range 5 {
+		var header frameHeader
+		if sender.add(1, &header, []byte{byte(index)}); index != 3 {
+			receiver.add(1, &header)
+		}
+	}
+	var reply frameHeader
+	receiver.attachAcknowledgement(&reply)
+	for _, expected := range []bool{true, false} {
+		if _, isNew := sender.acknowledge(reply.acknowledged); isNew != expected || !slices.Equal(sender.bodies.data, []byte{3, 4}) {
+			t.Errorf("isNew %t and retained %v, expected %t and [3 4]", isNew, sender.bodies.data, expected)
+		}
+	}
+}
+
+func TestSegmentTimeoutFollowsDelays(t *testing.T) {
+	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
+	table := newRouteTable(newTopology(addresses, 0, 0), 0)
+	host := table.getHost(4)
+	for _, step := range []struct{ delay, expected time.Duration }{
+		{time.Millisecond, minSegmentTimeout}, {minSegmentTimeout, 2 * minSegmentTimeout}, {time.Hour, maxSegmentTimeout},
+	} {
+		if host.recordDelay(step.delay); host.getTimeout() != step.expected {
+			t.Errorf("timeout %v after a delay of %v, expected %v", host.getTimeout(), step.delay, step.expected)
+		}
+	}
+	for range 3 * time.Second / rateInterval {
+		table.decayDelays()
+	}
+	if host.getTimeout() != minSegmentTimeout {
+		t.Errorf("timeout %v after 3 s without delays, expected %v", host.getTimeout(), minSegmentTimeout)
+	}
+}

@@ -1,0 +1,245 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// Relays are used from startRelayRate frames a second to other shards, until the rate is below
+	// half of that. At lower rates they save little CPU time and would delay a lone request.
+	startRelayRate = 2000
+	rateInterval   = 50 * time.Millisecond
+	// maxSegmentBytes is the size above which a frame fills its own packets, and goes directly.
+	maxSegmentBytes = 16 << 10
+	// maxWindowBytes limits a sendWindow. Further frames go directly.
+	maxWindowBytes = targetBodyBytes
+	// acknowledgementDelay is how long an acknowledgement waits for a frame to carry it.
+	acknowledgementDelay = 10 * time.Millisecond
+	// scanInterval is the resolution of acknowledgementDelay and of segment timeouts.
+	scanInterval = 5 * time.Millisecond
+	// probeInterval is how long a link stays direct after a timeout.
+	probeInterval = 100 * time.Millisecond
+)
+
+// router sends each frame directly or through relays, and recovers from a relay's failure.
+//
+// A link uses a route only after an empty segment, a probe, has been acknowledged over it, so a
+// route that is already broken delays no message. If a route breaks later, its unacknowledged
+// segments are sent again directly, which can duplicate and reorder messages.
+type router struct {
+	endpoint *endpoint
+	links    []*link // by node address; nil until used
+	routes   routeTable
+
+	isRelaying    bool
+	startRate     float64
+	rateStartTime time.Duration
+	frameCount    int // relayable frames since rateStartTime
+	nextScanTime  time.Duration
+}
+
+func newRouter(e *endpoint) *router {
+	r := &router{endpoint: e, links: make([]*link, len(e.config.NodeAddresses)), startRate: startRelayRate, nextScanTime: never}
+	r.updateTopology()
+	return r
+}
+
+func (r *router) updateTopology() {
+	e := r.endpoint
+	if !e.self.IsClient() && !e.config.Options.DisableRelays {
+		r.fallBackIf(readClock(), func(route) bool { return true })
+		r.routes = newRouteTable(newTopology(*e.nodeAddresses.Load(), e.self, e.config.Options.RelayCount), e.self)
+	}
+}
+
+func (r *router) getLink(node wire.Address) *link {
+	if r.links[node] == nil {
+		r.links[node] = &link{address: node, peer: r.endpoint.getPeer(node)}
+	}
+	return r.links[node]
+}
+
+// sendPending sends the pending messages of l as one frame.
+func (r *router) sendPending(now time.Duration, l *link) {
+	body := l.pending.data
+	if l.isRelayable && len(body) <= maxSegmentBytes && r.prepareRoute(now, l) {
+		r.sendSegment(now, l, body)
+	} else {
+		r.sendDirectly(now, l, body)
+	}
+	l.pending.release()
+}
+
+// prepareRoute reports whether the next frame of l can be relayed, and probes its route if needed.
+func (r *router) prepareRoute(now time.Duration, l *link) bool {
+	if len(r.routes.hosts) == 0 {
+		return false
+	}
+	r.measureRate(now)
+	if !r.isRelaying {
+		return false
+	}
+	window := &l.outbound
+	if currentRoute := r.routes.getHost(l.address).route; window.route != currentRoute {
+		if len(window.segments) > 0 {
+			return false // they are acknowledged or time out on the old route first
+		}
+		window.reset(currentRoute)
+	}
+	if !window.isVerified && len(window.segments) == 0 && now >= window.nextProbeTime {
+		r.sendSegment(now, l, nil)
+	}
+	return window.isVerified && len(window.bodies.data)+maxSegmentBytes <= maxWindowBytes
+}
+
+// measureRate counts a relayable frame. Once per rateInterval it decides whether to use relays.
+func (r *router) measureRate(now time.Duration) {
+	r.frameCount++
+	elapsed := now - r.rateStartTime
+	if elapsed < rateInterval {
+		return
+	}
+	rate := float64(r.frameCount) / elapsed.Seconds()
+	r.isRelaying = rate >= r.startRate || r.isRelaying && rate >= r.startRate/2
+	r.rateStartTime, r.frameCount = now, 0
+	r.routes.decayDelays()
+	r.routes.chooseRoutes(now)
+}
+
+func (r *router) sendDirectly(now time.Duration, l *link, body []byte) {
+	r.sendFrame(now, l, l.peer, &frameHeader{}, body)
+}
+
+func (r *router) sendSegment(now time.Duration, l *link, body []byte) {
+	header := r.makeSegmentHeader(l)
+	header.flags |= flagSequenced
+	l.outbound.add(now, &header, body)
+	r.sendFrame(now, l, r.endpoint.getPeer(l.outbound.route.entry.address), &header, body)
+	r.endpoint.counters.relayedSegments.Add(1)
+	r.scheduleScan(now)
+}
+
+func (r *router) makeSegmentHeader(l *link) frameHeader {
+	return frameHeader{flags: flagRelayed, source: r.endpoint.self, destination: l.address, exit: l.outbound.route.exit.address}
+}
+
+// sendFrame completes header and applies the outbound faults, once for the whole route.
+func (r *router) sendFrame(now time.Duration, l *link, firstHop *peer, header *frameHeader, body []byte) {
+	l.inbound.attachAcknowledgement(header)
+	faults := r.endpoint.faults.Load()
+	if faults.dropsOutbound(l.address) || faults.dropsOutbound(firstHop.address) {
+		return
+	}
+	header.sendTime, header.delay = makeTimestamp(now), faults.drawLatency()+faults.drawDelay()
+	r.endpoint.sendFrame(firstHop, header, body)
+}
+
+// handleHeader processes the sequence fields of a frame from l. It runs on arrival, so injected
+// latency does not count against a segment's timeout.
+func (r *router) handleHeader(now time.Duration, l *link, header *frameHeader) {
+	if header.flags&flagSequenced != 0 {
+		l.inbound.add(now, header)
+		r.scheduleScan(now)
+	}
+	if header.flags&flagAcknowledgement == 0 {
+		return
+	}
+	if sendTime, isNew := l.outbound.acknowledge(header.acknowledged); isNew {
+		l.outbound.route.confirm(sendTime)
+		r.routes.getHost(l.address).recordDelay(now - sendTime)
+	}
+}
+
+func (r *router) scheduleScan(now time.Duration) {
+	r.nextScanTime = min(r.nextScanTime, now+scanInterval)
+}
+
+// scanLinks sends overdue acknowledgements and segments. All sockets must have been read since
+// readTime, so that a stall of this process is not taken for a relay's.
+func (r *router) scanLinks(readTime, now time.Duration) {
+	if now < r.nextScanTime {
+		return
+	}
+	r.nextScanTime = never
+	for _, l := range r.links {
+		if l == nil {
+			continue
+		}
+		if segments := l.outbound.segments; len(segments) > 0 && readTime-segments[0].sendTime >= r.routes.getHost(l.address).getTimeout() {
+			r.handleTimeout(now, l)
+		}
+		if l.inbound.firstArrivalTime != 0 && now-l.inbound.firstArrivalTime >= acknowledgementDelay {
+			r.sendAcknowledgement(now, l)
+		}
+		if len(l.outbound.segments) > 0 || l.inbound.firstArrivalTime != 0 {
+			r.scheduleScan(now)
+		}
+	}
+}
+
+// sendAcknowledgement uses the relay only while it is known to work, since nothing repeats a lost
+// acknowledgement.
+func (r *router) sendAcknowledgement(now time.Duration, l *link) {
+	window := &l.outbound
+	if !window.isVerified || now-window.route.entry.confirmedTime > minSegmentTimeout {
+		r.sendDirectly(now, l, nil)
+		return
+	}
+	header := r.makeSegmentHeader(l)
+	r.sendFrame(now, l, r.endpoint.getPeer(window.route.entry.address), &header, nil)
+}
+
+// handleTimeout suspends the first relay of the route that has delivered no later segment to any
+// destination. If there is none, the destination itself is slow or cut off.
+func (r *router) handleTimeout(now time.Duration, l *link) {
+	window := &l.outbound
+	for _, relay := range []*relayState{window.route.entry, window.route.exit} {
+		if relay.confirmedTime < window.segments[0].sendTime {
+			host := r.routes.getHost(l.address)
+			host.recordDelay(host.getTimeout())
+			r.suspendRelay(now, relay)
+			return
+		}
+	}
+	r.fallBack(now, l)
+}
+
+// handleDisconnect reacts to a broken connection to a node or a relay.
+func (r *router) handleDisconnect(now time.Duration, address wire.Address) {
+	if relay := r.routes.relays[address]; relay != nil {
+		r.suspendRelay(now, relay)
+	} else if !isRelay(address) && r.links[address] != nil {
+		r.fallBack(now, r.links[address])
+	}
+}
+
+func (r *router) suspendRelay(now time.Duration, relay *relayState) {
+	if relay.confirmedTime > relay.resumeTime { // otherwise it has not worked since its last suspension
+		r.endpoint.config.Logger.Info("suspending relay", "relay", getNode(relay.address).String())
+	}
+	relay.resumeTime = now + suspensionInterval
+	r.routes.chooseRoutes(now)
+	r.fallBackIf(now, func(linkRoute route) bool { return linkRoute.entry == relay || linkRoute.exit == relay })
+}
+
+func (r *router) fallBackIf(now time.Duration, matches func(route) bool) {
+	for _, l := range r.links {
+		if l != nil && matches(l.outbound.route) {
+			r.fallBack(now, l)
+		}
+	}
+}
+
+// fallBack sends the unacknowledged messages of l directly. The link then stays direct until a
+// probe succeeds: at once over another route, or after probeInterval over the same.
+func (r *router) fallBack(now time.Duration, l *link) {
+	window := &l.outbound
+	if len(window.bodies.data) > 0 {
+		r.endpoint.counters.relayFallbacks.Add(uint64(len(window.segments)))
+		r.sendDirectly(now, l, window.bodies.data)
+	}
+	window.reset(window.route)
+	window.nextProbeTime = now + probeInterval
+}

@@ -1,0 +1,250 @@
+// Package transport carries messages between nodes, and between clients and nodes, over framed TCP.
+//
+// One goroutine, the loop, sends and receives for all connections and never blocks on one of them.
+// Dials and handshakes run in short-lived goroutines. Every queue is bounded.
+//
+// Messages to one destination arrive in order and at most once, with three exceptions. They can be
+// lost when a connection breaks, a queue overflows or a fault is injected. They can be reordered
+// when one connection replaces another. Messages between shards, which relays aggregate under load,
+// can also be reordered and duplicated when their route changes.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// shared is the state that the loop, the relay and the handshake goroutines all use.
+type shared struct {
+	config        Config
+	ctx           context.Context // ends at Close
+	goroutines    sync.WaitGroup  // the listener, dials and handshakes
+	nodeAddresses atomic.Pointer[[]string]
+	faults        atomic.Pointer[faultInjector]
+	counters      counters
+}
+
+func (s *shared) isNode(address wire.Address) bool {
+	return uint64(address) < uint64(len(s.config.NodeAddresses))
+}
+
+// sleep returns early at Close.
+func (s *shared) sleep(duration time.Duration) {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// Transport is a node's or a client's access to the cluster. One goroutine, the loop, calls its
+// methods, except where noted.
+type Transport struct {
+	*shared
+	cancel   context.CancelFunc
+	endpoint *endpoint
+	router   *router
+
+	clientLinks  map[wire.Address]*link
+	unflushed    [scopeCount][]*link
+	messageCount uint64 // sent since the last Flush
+
+	held [scopeCount]holdQueue
+	// handler and hasDelivered belong to the current Poll.
+	handler      Handler
+	hasDelivered bool
+
+	relayMutex         sync.Mutex
+	relay              *relay
+	nextRefusalLogTime atomic.Int64
+}
+
+// New starts a transport. It dials nothing until Send or IsConnected needs a connection.
+func New(config Config) (*Transport, error) {
+	if err := config.check(); err != nil {
+		return nil, fmt.Errorf("configure transport: %w", err)
+	}
+	if config.isClient() {
+		config.Self = wire.FirstClientAddress
+	}
+	config.NodeAddresses = slices.Clone(config.NodeAddresses)
+	config.DialTLS, config.ListenTLS = cloneTLSConfig(config.DialTLS), cloneTLSConfig(config.ListenTLS)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+
+	t := &Transport{shared: &shared{config: config}, clientLinks: map[wire.Address]*link{}}
+	t.nodeAddresses.Store(&config.NodeAddresses)
+	t.faults.Store(&faultInjector{})
+	var err error
+	if t.endpoint, err = newEndpoint(t.shared, config.Self, t); err != nil {
+		return nil, err
+	}
+	t.router = newRouter(t.endpoint)
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	if !config.isClient() {
+		t.goroutines.Go(t.acceptConnections)
+		t.goroutines.Go(func() { growDescriptorTable(maxHandshakeCount + 2*len(config.NodeAddresses)) })
+	}
+	return t, nil
+}
+
+// getLink returns nil if address is neither a node nor a connected client.
+func (t *Transport) getLink(address wire.Address) *link {
+	if t.isNode(address) {
+		return t.router.getLink(address)
+	}
+	l := t.clientLinks[address]
+	if l == nil && address.IsClient() && t.endpoint.peers[address] != nil {
+		l = &link{address: address, peer: t.endpoint.peers[address]}
+		t.clientLinks[address] = l
+	}
+	return l
+}
+
+// Send queues a copy of payload, which must have 1 to wire.MaxMessageBytes bytes. It never blocks.
+// It drops the message if to is unknown or its queue is full.
+func (t *Transport) Send(to wire.Address, payload []byte) {
+	l := t.getLink(to)
+	if l == nil {
+		return
+	}
+	if len(payload) == 0 || len(payload) > wire.MaxMessageBytes {
+		t.config.Logger.Error("dropping message of invalid size", "peer", to.String(), "bytes", len(payload))
+		return
+	}
+	kind := wire.Kind(payload[0])
+	isRelayable := kind >= wire.FirstShardKind && kind < wire.KindRequest && !to.IsClient()
+	l.isRelayable = isRelayable && (l.isRelayable || len(l.pending.data) == 0)
+	appendMessage(&l.pending, payload)
+	t.messageCount++
+	if !l.isUnflushed {
+		l.isUnflushed = true
+		linkScope := t.endpoint.getScope(to)
+		t.unflushed[linkScope] = append(t.unflushed[linkScope], l)
+	}
+	if len(l.pending.data) >= targetBodyBytes {
+		t.router.sendPending(readClock(), l)
+	}
+}
+
+// Flush writes what Send has queued, with one write for each first hop.
+func (t *Transport) Flush() { t.flush(scopeAll) }
+
+// FlushUrgent is Flush restricted to the replicas of this node's shard.
+func (t *Transport) FlushUrgent() { t.flush(scopeUrgent) }
+
+func (t *Transport) flush(flushScope scope) {
+	for index, links := range t.unflushed[:flushScope+1] {
+		if len(links) == 0 {
+			continue
+		}
+		now := readClock()
+		for _, l := range links {
+			if l.isUnflushed = false; len(l.pending.data) > 0 {
+				t.router.sendPending(now, l)
+			}
+		}
+		clear(links)
+		t.unflushed[index] = links[:0]
+	}
+	t.counters.messagesSent.Add(t.messageCount)
+	t.messageCount = 0
+	t.endpoint.flush()
+}
+
+// WatchDescriptor makes an eventfd an urgent source: when it has been written to, Poll and
+// PollUrgent reset it and call onReady. It makes the descriptor non-blocking, and does not close it.
+// It returns errors.ErrUnsupported with the goroutine poller.
+func (t *Transport) WatchDescriptor(descriptor int, onReady func()) error {
+	return t.endpoint.poller.watchDescriptor(descriptor, onReady)
+}
+
+// IsConnected reports whether a connection to node is established, and starts a dial if none is.
+func (t *Transport) IsConnected(node wire.Address) bool {
+	l := t.getLink(node)
+	if l != nil && l.peer.current == nil && !node.IsClient() {
+		t.endpoint.startDial(l.peer)
+	}
+	return l != nil && l.peer.current != nil
+}
+
+// GetRefusal returns why the last dial to node was refused (ErrWrongCluster, ErrUnauthenticated or
+// ErrWrongProtocol, wrapped with the details), or nil. Check it in HandleDisconnect.
+func (t *Transport) GetRefusal(node wire.Address) error {
+	if l := t.getLink(node); l != nil {
+		return l.peer.refusal
+	}
+	return nil
+}
+
+// GetRole returns the role of a connected client, and wire.RoleNone for any other address.
+func (t *Transport) GetRole(client wire.Address) wire.Role {
+	if l := t.getLink(client); l != nil {
+		return l.peer.role
+	}
+	return wire.RoleNone
+}
+
+// Close closes the listener and all connections, and waits for the transport's goroutines. It
+// discards unflushed messages. Further calls do nothing.
+func (t *Transport) Close() {
+	if t.ctx.Err() != nil {
+		return
+	}
+	t.cancel()
+	if !t.config.isClient() {
+		_ = t.config.Listener.Close() // fails only if it is already closed
+	}
+	// A running relay can start a dial, and a running handshake can start the relay.
+	if r := t.getRelay(); r != nil {
+		r.stop()
+	}
+	t.goroutines.Wait()
+	if r := t.getRelay(); r != nil {
+		r.stop()
+		r.endpoint.close()
+	}
+	t.endpoint.close()
+}
+
+// Wake makes the current or next Poll or PollUrgent return. Any goroutine may call it, also after Close.
+func (t *Transport) Wake() { t.endpoint.poller.wake() }
+
+// SetNodeAddresses replaces Config.NodeAddresses with a list of the same length, and closes the
+// connections to nodes that moved. Any goroutine may call it.
+func (t *Transport) SetNodeAddresses(nodeAddresses []string) error {
+	if len(nodeAddresses) != len(t.config.NodeAddresses) {
+		return fmt.Errorf("set node addresses: %d addresses, expected %d", len(nodeAddresses), len(t.config.NodeAddresses))
+	}
+	if err := checkNodeAddresses(nodeAddresses); err != nil {
+		return fmt.Errorf("set node addresses: %w", err)
+	}
+	current := slices.Clone(nodeAddresses)
+	previous := *t.nodeAddresses.Swap(&current)
+	if slices.Equal(previous, current) {
+		return nil
+	}
+	t.endpoint.post(t.router.updateTopology)
+	t.postToEndpoints(func(e *endpoint) {
+		e.disconnectIf(func(address wire.Address) bool {
+			return !address.IsClient() && previous[getNode(address)] != current[getNode(address)]
+		})
+	})
+	return nil
+}
+
+// postToEndpoints runs task on the loop, and on the relay's goroutine if there is one.
+func (t *Transport) postToEndpoints(task func(*endpoint)) {
+	t.endpoint.post(func() { task(t.endpoint) })
+	if r := t.getRelay(); r != nil {
+		r.endpoint.post(func() { task(r.endpoint) })
+	}
+}

@@ -1,0 +1,120 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/puckett-rail/puckett/internal/disk/diskfault"
+)
+
+// The paths of the handler. All but HealthPath and ReadyPath start with PathPrefix.
+const (
+	PathPrefix = "/admin/"
+	// HealthPath answers 200 while the process runs, even if its disk is stalled: a restart would not help.
+	HealthPath = "/healthz"
+	// ReadyPath answers 200 if Status.IsReady, and otherwise 503 with the reason.
+	ReadyPath = "/readyz"
+	// StatusPath answers a Status. It is the only path below PathPrefix that a reader may need.
+	StatusPath = PathPrefix + "status"
+
+	digestPath           = PathPrefix + "digest"
+	forceRejoinPath      = PathPrefix + "force-rejoin"
+	faultsPath           = PathPrefix + "faults"
+	resetConnectionsPath = PathPrefix + "faults/reset-connections"
+	powerLossPath        = PathPrefix + "faults/power-loss"
+	profilePath          = PathPrefix + "debug/pprof/"
+)
+
+const maxRequestBytes = 1 << 20
+
+// Node is the administrative interface of one node. Client implements it over HTTP.
+type Node interface {
+	// GetStatus returns the node's current state.
+	GetStatus(ctx context.Context) (Status, error)
+	// GetDigest reads the whole applied state of the replica.
+	GetDigest(ctx context.Context) (Digest, error)
+	// ForceRejoin makes a replica that waits for an absent peer trust its own disk. If the disk
+	// lost acknowledged entries, committed transactions can be lost.
+	ForceRejoin(ctx context.Context) error
+	// SetFaults replaces all injected faults.
+	SetFaults(ctx context.Context, faults Faults) error
+	// ResetConnections closes all connections of the binary port.
+	ResetConnections(ctx context.Context) error
+	// CutPower discards all unsynced writes, tears the next log write, and blocks all further disk
+	// access. The caller then kills the process and removes its restart marker.
+	CutPower(ctx context.Context) (diskfault.PowerLoss, error)
+}
+
+// NewHandler returns the handler for PathPrefix, HealthPath and ReadyPath. Profiles are below
+// /admin/debug/pprof/.
+func NewHandler(node Node) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+StatusPath, serveQuery(node.GetStatus))
+	mux.Handle("GET "+digestPath, serveQuery(node.GetDigest))
+	mux.Handle("POST "+forceRejoinPath, serveCommand(node.ForceRejoin))
+	mux.Handle("PUT "+faultsPath, serveSetFaults(node))
+	mux.Handle("POST "+resetConnectionsPath, serveCommand(node.ResetConnections))
+	mux.Handle("POST "+powerLossPath, serveQuery(node.CutPower))
+	mux.Handle("GET "+HealthPath, serveCommand(func(ctx context.Context) error {
+		_, err := node.GetStatus(ctx)
+		return err
+	}))
+	mux.Handle("GET "+ReadyPath, serveCommand(func(ctx context.Context) error {
+		status, err := node.GetStatus(ctx)
+		if err == nil && !status.IsReady {
+			return fmt.Errorf("node %s is not ready: %s", status.Address, status.Reason)
+		}
+		return err
+	}))
+	mux.Handle("GET "+profilePath, http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)))
+	mux.HandleFunc("GET "+profilePath+"profile", pprof.Profile)
+	mux.HandleFunc("GET "+profilePath+"trace", pprof.Trace)
+	return mux
+}
+
+func serveQuery[T any](query func(context.Context) (T, error)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		result, err := query(request.Context())
+		if err != nil {
+			writeError(writer, err)
+			return
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(writer).Encode(result) // Fails only if the caller has disconnected.
+	}
+}
+
+func serveCommand(command func(context.Context) error) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if err := command(request.Context()); err != nil {
+			writeError(writer, err)
+			return
+		}
+		_, _ = fmt.Fprintln(writer, "ok") // Fails only if the caller has disconnected.
+	}
+}
+
+func serveSetFaults(node Node) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+		decoder.DisallowUnknownFields()
+		var faults Faults
+		if err := decoder.Decode(&faults); err != nil {
+			http.Error(writer, "decode faults: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		serveCommand(func(ctx context.Context) error { return node.SetFaults(ctx, faults) })(writer, request)
+	}
+}
+
+func writeError(writer http.ResponseWriter, err error) {
+	statusCode := http.StatusServiceUnavailable
+	if errors.Is(err, ErrFaultInjectionDisabled) {
+		statusCode = http.StatusNotImplemented
+	}
+	http.Error(writer, err.Error(), statusCode)
+}

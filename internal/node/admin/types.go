@@ -1,0 +1,93 @@
+// Package admin defines a node's administrative HTTP interface: its JSON types, the handler and a
+// client. The handler does no authentication; package server wraps it.
+package admin
+
+import (
+	"errors"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/diskfault"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/transport"
+)
+
+// ErrFaultInjectionDisabled is the result of a fault call to a node that was started without
+// --enable-fault-injection.
+var ErrFaultInjectionDisabled = errors.New("fault injection is disabled: the node was started without --enable-fault-injection")
+
+// Status is the state of one node. Counters start at zero with each process. Those outside Process
+// and FaultEvidence also do when a running node sets corrupt files aside.
+type Status struct {
+	ClusterID string       `json:"cluster_id"`
+	Address   wire.Address `json:"address"`
+	// Status has the role, the indexes and the readiness. While the node opens its files, or its
+	// event loop waits for the disk, only Role, Leader and Reason are set.
+	replica.Status
+
+	Txn       txn.Status           `json:"txn"`
+	Storage   storage.Statistics   `json:"storage"`
+	Log       wal.Statistics       `json:"log"`
+	Transport transport.Statistics `json:"transport"`
+	Loop      Loop                 `json:"loop"`
+	Process   Process              `json:"process"`
+
+	// Faults is what SetFaults last set. The evidence of network faults is in Transport.
+	Faults        Faults        `json:"faults"`
+	FaultEvidence FaultEvidence `json:"fault_evidence"`
+}
+
+// Loop describes the event loop.
+type Loop struct {
+	// Iterations counts the flushes of the transport, and PacedIterations those followed by a pause.
+	Iterations      uint64 `json:"iterations"`
+	PacedIterations uint64 `json:"paced_iterations"`
+	// Pace is the current least time between two iterations.
+	Pace time.Duration `json:"pace"`
+}
+
+// Process describes the operating system process of a node. Its counters last as long as the process.
+type Process struct {
+	PID    int           `json:"pid"`
+	Uptime time.Duration `json:"uptime"`
+	// WallClock is the node's wall clock, Faults.ClockOffset included.
+	WallClock       time.Time     `json:"wall_clock"`
+	UserTime        time.Duration `json:"user_time"`
+	SystemTime      time.Duration `json:"system_time"`
+	ContextSwitches uint64        `json:"context_switches"`
+	PeakMemoryBytes uint64        `json:"peak_memory_bytes"`
+	HeapBytes       uint64        `json:"heap_bytes"`
+	GCCycles        uint64        `json:"gc_cycles"`
+	// StartedEmpty is true if the process found no data, and so had to copy it from a peer.
+	StartedEmpty bool `json:"started_empty"`
+	// Corruptions counts the times that the node set corrupt files aside.
+	Corruptions uint64 `json:"corruptions"`
+	// IsDiskFull is true while a write waits for free space.
+	IsDiskFull bool `json:"is_disk_full"`
+	// ProcessorCount is the current GOMAXPROCS.
+	ProcessorCount int `json:"processor_count"`
+}
+
+// Faults is the complete set of injected faults of one node. The zero value is none. Faults do not
+// survive a restart.
+type Faults struct {
+	Network transport.Faults `json:"network"`
+	Disk    diskfault.Faults `json:"disk"`
+	// ClockOffset shifts the node's wall clock.
+	ClockOffset time.Duration `json:"clock_offset,omitempty"`
+}
+
+// FaultEvidence shows that disk and clock faults took effect in this process.
+type FaultEvidence struct {
+	Disk diskfault.Evidence `json:"disk"`
+	// SkewedClockReads counts the readings of the wall clock that had an offset.
+	SkewedClockReads uint64 `json:"skewed_clock_reads"`
+}
+
+// Digest summarizes the applied rows of a replica. The replicas of a shard have equal digests at
+// equal applied indexes.
+type Digest = rowstore.Digest

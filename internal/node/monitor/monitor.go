@@ -1,0 +1,85 @@
+// Package monitor observes all nodes of a cluster through their administrative interfaces, and
+// summarizes their statuses for the dashboard and the command line.
+package monitor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+const statusTimeout = 2 * time.Second
+
+// Monitor reaches the administrative interface of every node of a cluster, local or remote.
+type Monitor struct {
+	config     atomic.Pointer[clusterfile.Config]
+	token      string
+	httpClient *http.Client
+}
+
+// New returns a monitor that authenticates with credentials. It connects on demand.
+func New(config *clusterfile.Config, credentials *clusterfile.Credentials) *Monitor {
+	transport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: time.Minute}
+	monitor := &Monitor{token: credentials.Token, httpClient: &http.Client{Transport: transport}}
+	monitor.config.Store(config)
+	return monitor
+}
+
+// GetConfig returns the cluster's configuration.
+func (m *Monitor) GetConfig() *clusterfile.Config { return m.config.Load() }
+
+// reloadConfig follows replaced hosts to their new addresses.
+func (m *Monitor) reloadConfig() { m.config.Store(m.GetConfig().Reload()) }
+
+// GetClient returns the administrative client of node.
+func (m *Monitor) GetClient(node wire.Address) admin.Client {
+	return admin.Client{BaseURL: m.GetConfig().GetURL(node), Token: m.token, HTTPClient: m.httpClient}
+}
+
+// GetStatus returns the status of node. It fails if another cluster or node answers at its address.
+func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status, err := m.GetClient(node).GetStatus(ctx)
+	if err == nil && (status.ClusterID != m.GetConfig().ClusterID.String() || status.Address != node) {
+		return admin.Status{}, fmt.Errorf("%s is node %v of cluster %s, expected node %v of cluster %v",
+			m.GetConfig().GetURL(node), status.Address, status.ClusterID, node, m.GetConfig().ClusterID)
+	}
+	return status, err
+}
+
+// CloseConnections closes the idle connections to the nodes.
+func (m *Monitor) CloseConnections() { m.httpClient.CloseIdleConnections() }
+
+// CheckListening fails unless node answers on its HTTP port, ready or not.
+func (m *Monitor) CheckListening(ctx context.Context, node wire.Address) error {
+	_, err := m.GetStatus(ctx, node)
+	return err
+}
+
+// CheckServing fails with the reason unless node is ready and its shard has a serving leader.
+func (m *Monitor) CheckServing(ctx context.Context, node wire.Address) error {
+	status, err := m.GetStatus(ctx, node)
+	switch {
+	case err != nil:
+		return err
+	case !status.IsReady:
+		return errors.New(status.Reason)
+	case status.IsServing:
+		return nil
+	case status.Leader == wire.NoLeader:
+		return errors.New("the shard has no leader")
+	}
+	leader := wire.GetNodeAddress(node.GetShard(), status.Leader)
+	if status, err = m.GetStatus(ctx, leader); err == nil && !status.IsServing {
+		return fmt.Errorf("leader %v does not serve yet", leader)
+	}
+	return err
+}

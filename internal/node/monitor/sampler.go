@@ -1,0 +1,69 @@
+package monitor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+const (
+	// minSampleInterval limits the load on the nodes, however many dashboards are open.
+	minSampleInterval = 800 * time.Millisecond
+	// maxSampleInterval is the longest period over which a rate is averaged.
+	maxSampleInterval = 5 * time.Second
+	// sampleTimeout is the time after which a silent node counts as down.
+	sampleTimeout = 1500 * time.Millisecond
+)
+
+// nodeSample is the status of one node, or the reason why there is none.
+type nodeSample struct {
+	status admin.Status
+	err    error
+}
+
+// Sampler derives overviews from successive statuses of all nodes. It is safe for concurrent use.
+type Sampler struct {
+	monitor *Monitor
+
+	mutex      sync.Mutex
+	samples    []nodeSample
+	sampleTime time.Time
+	overview   *Overview
+}
+
+// NewSampler returns a sampler that is idle between calls.
+func NewSampler(monitor *Monitor) *Sampler { return &Sampler{monitor: monitor} }
+
+// GetOverview returns a recent overview, which the caller must not modify. Rates need two samples,
+// so a call after a long pause takes about a second.
+func (s *Sampler) GetOverview() *Overview {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch age := time.Since(s.sampleTime); {
+	case age < minSampleInterval:
+		return s.overview
+	case age > maxSampleInterval:
+		s.takeSamples()
+		time.Sleep(minSampleInterval - time.Since(s.sampleTime))
+	}
+	previous := s.samples
+	s.takeSamples()
+	s.overview = buildOverview(s.monitor.GetConfig(), previous, s.samples)
+	return s.overview
+}
+
+func (s *Sampler) takeSamples() {
+	// The result is shared, so one caller's cancellation must not end the requests.
+	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
+	defer cancel()
+	s.monitor.reloadConfig()
+	s.samples, s.sampleTime = make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
+	var group sync.WaitGroup
+	for index := range s.samples {
+		group.Go(func() { s.samples[index].status, s.samples[index].err = s.monitor.GetStatus(ctx, wire.Address(index)) })
+	}
+	group.Wait()
+}

@@ -1,0 +1,160 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/internal/base/histogram"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+const (
+	metricPrefix  = "puckett_"
+	scrapeTimeout = 5 * time.Second
+)
+
+// metrics is a Prometheus collector that reads the node's status once per scrape, so the event
+// loop only increments plain integers.
+type metrics struct {
+	node         admin.Node
+	callDuration *prometheus.HistogramVec
+}
+
+func newMetrics(node admin.Node) *metrics {
+	return &metrics{node: node, callDuration: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    metricPrefix + "api_call_duration_seconds",
+		Help:    "Duration of gRPC and HTTP/JSON calls, by method and by status or error code.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
+	}, []string{"method", "result"})}
+}
+
+func (m *metrics) newHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m, m.callDuration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+}
+
+func (m *metrics) observeCalls(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		startTime := time.Now()
+		response, err := next(ctx, request)
+		result := "ok"
+		if err != nil {
+			result = connect.CodeOf(err).String()
+		} else if outcome, isOutcome := response.Any().(*puckettv1.Outcome); isOutcome {
+			result = outcome.Status.String()
+		}
+		m.callDuration.WithLabelValues(path.Base(request.Spec().Procedure), result).Observe(time.Since(startTime).Seconds())
+		return response, err
+	}
+}
+
+// Describe sends nothing, which registers the collector without querying the node.
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (m *metrics) Collect(channel chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	status, err := m.node.GetStatus(ctx)
+	if err != nil {
+		channel <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	sink := metricSink{channel, prometheus.Labels{"node": status.Address.String()}}
+	sink.addReplicaMetrics(&status)
+	sink.addTransactionMetrics(&status)
+	sink.addResourceMetrics(&status)
+}
+
+type metricSink struct {
+	channel chan<- prometheus.Metric
+	labels  prometheus.Labels
+}
+
+func (s metricSink) addReplicaMetrics(status *admin.Status) {
+	s.addFlag("ready", status.IsReady, "1 if the replica has caught up and knows a leader.")
+	s.addFlag("serving", status.IsServing, "1 if the replica leads its shard and answers clients.")
+	s.addGauge("raft_term", status.Term, "Current Raft term.")
+	s.addGauge("raft_commit_index", status.CommitIndex, "Highest committed log index.")
+	s.addGauge("raft_applied_index", status.AppliedIndex, "Highest applied log index.")
+	s.addCounter("raft_leaderships", status.LeadershipCount, "Terms that this replica has won.")
+	s.addCounter("snapshots_sent", status.SnapshotSendCount, "Snapshots sent to peers.")
+	s.addCounter("snapshots_installed", status.SnapshotInstallCount, "Snapshots received from peers.")
+}
+
+func (s metricSink) addTransactionMetrics(status *admin.Status) {
+	engine, counters := &status.Txn, &status.Txn.Counters
+	s.addCounter("transactions_committed", counters.Committed, "Transactions committed with this node as coordinator.")
+	s.addCounter("transactions_rejected", counters.Rejected, "Transactions rejected by a bound or check.")
+	s.addCounter("transactions_duplicate", counters.Duplicates, "Requests answered with a recorded outcome.")
+	s.addCounter("requests_refused", counters.Refused, "Requests refused, of any method.")
+	s.addCounter("conflicts", counters.Conflicts, "Attempts refused because of a stale read.")
+	s.addCounter("wounds", counters.Wounds, "Attempts aborted in favor of an older request.")
+	s.addCounter("prepares", counters.Prepares, "Prepares handled as a participant.")
+	s.addCounter("reads", counters.Reads, "Read requests.")
+	s.addGauge("transactions_active", uint64(engine.ActiveCount), "Transactions in progress at this coordinator.")
+	s.addGauge("transactions_queued", uint64(engine.QueuedCount), "Transactions that wait for admission.")
+	s.addGauge("transactions_in_doubt", uint64(engine.InDoubtCount), "Prepared attempts whose coordinator does not answer.")
+	s.addGauge("locks", uint64(engine.LockCount), "Prepared and advisory locks.")
+	s.addGauge("lock_waiters", uint64(engine.WaiterCount), "Requests in lock queues.")
+	s.addGauge("hot_keys", uint64(engine.HotKeyCount), "Keys in lock-queue mode.")
+	s.addGauge("unreachable_shards", uint64(len(engine.UnreachableShards)), "Shards that do not answer this leader.")
+	s.addHistogram("commit_duration_seconds", &engine.CommitLatency, "Latency of transactions inside their coordinator.")
+}
+
+func (s metricSink) addResourceMetrics(status *admin.Status) {
+	s.addCounter("log_syncs", status.Log.Syncs, "Syncs of the Raft log.")
+	s.addValue("log_sync_seconds_total", prometheus.CounterValue, status.Log.SyncTime.Seconds(), "Time spent in syncs of the Raft log.")
+	s.addCounter("log_written_bytes", status.Log.BytesWritten, "Bytes written to the Raft log.")
+	s.addGauge("log_disk_bytes", uint64(status.Log.DiskBytes), "Size of the Raft log's files.")
+	s.addGauge("store_disk_bytes", status.Storage.DiskBytes, "Size of the row store's files.")
+	s.addCounter("store_lookups", status.Storage.GetCount, "Row lookups.")
+	s.addCounter("store_disk_lookups", status.Storage.DiskGetCount, "Row lookups that memory could not answer.")
+	s.addFlag("disk_full", status.Process.IsDiskFull, "1 while a write waits for free space.")
+	s.addCounter("disk_corruptions", status.Process.Corruptions, "Times that the node set corrupt files aside.")
+	s.addGauge("connections", status.Transport.ConnectionCount, "Connections of the binary protocol.")
+	s.addCounter("connections_refused", status.Transport.RefusedConnections, "Handshakes of the binary protocol that were refused.")
+	s.addCounter("network_sent_bytes", status.Transport.BytesSent, "Bytes sent in the binary protocol.")
+	s.addCounter("network_received_bytes", status.Transport.BytesReceived, "Bytes received in the binary protocol.")
+	s.addCounter("network_dropped_messages", status.Transport.OverflowDrops, "Messages dropped because a send queue was full.")
+}
+
+func (s metricSink) addValue(name string, valueType prometheus.ValueType, value float64, help string) {
+	s.channel <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, s.labels), valueType, value)
+}
+
+func (s metricSink) addCounter(name string, value uint64, help string) {
+	s.addValue(name+"_total", prometheus.CounterValue, float64(value), help)
+}
+
+func (s metricSink) addGauge(name string, value uint64, help string) {
+	s.addValue(name, prometheus.GaugeValue, float64(value), help)
+}
+
+func (s metricSink) addFlag(name string, isSet bool, help string) {
+	if isSet {
+		s.addGauge(name, 1, help)
+	} else {
+		s.addGauge(name, 0, help)
+	}
+}
+
+func (s metricSink) addHistogram(name string, latency *histogram.Latency, help string) {
+	cumulativeCounts := map[float64]uint64{}
+	var count uint64
+	for bucket := range histogram.BucketCount - 1 {
+		count += latency.Counts[bucket]
+		cumulativeCounts[histogram.GetUpperBound(bucket).Seconds()] = count
+	}
+	description := prometheus.NewDesc(metricPrefix+name, help, nil, s.labels)
+	s.channel <- prometheus.MustNewConstHistogram(description, latency.GetCount(), latency.Sum.Seconds(), cumulativeCounts)
+}

@@ -1,0 +1,92 @@
+// Package server is the HTTP listener of a node: the public API as gRPC and HTTP/JSON, the
+// administrative interface, metrics and the dashboard, all behind one access check.
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+)
+
+const (
+	readTimeout    = 30 * time.Second
+	idleTimeout    = 2 * time.Minute
+	maxHeaderBytes = 32 << 10
+	// maxStreamCount limits the concurrent calls of one HTTP/2 connection.
+	maxStreamCount = 1024
+)
+
+// Config describes the server of one node.
+type Config struct {
+	Cluster *clusterfile.Config
+	// Credentials are the node's.
+	Credentials *clusterfile.Credentials
+	Self        wire.Address
+	Node        admin.Node
+	Logger      *slog.Logger
+}
+
+// Server serves the HTTP port of one node.
+type Server struct {
+	config     Config
+	service    *storeService
+	monitor    *monitor.Monitor
+	httpServer *http.Server
+}
+
+// New returns a server. It opens no connection until a request needs one.
+func New(config Config) *Server {
+	s := &Server{
+		config:  config,
+		service: &storeService{clusterPath: config.Cluster.Path, token: config.Credentials.Token},
+		monitor: monitor.New(config.Cluster, config.Credentials),
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(!config.Cluster.IsSecure())
+	s.httpServer = &http.Server{
+		Handler:        s.newHandler(),
+		TLSConfig:      config.Credentials.ListenTLS.Clone(),
+		Protocols:      &protocols,
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		ReadTimeout:    readTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		ConnContext:    attachConnection,
+		ConnState:      new(connectionCounter).handleStateChange,
+		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	return s
+}
+
+// Serve accepts connections from a plain TCP listener until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	listener = batchingListener{listener}
+	var err error
+	if s.config.Cluster.IsSecure() {
+		err = s.httpServer.ServeTLS(listener, "", "")
+	} else {
+		err = s.httpServer.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown closes the listener, waits for the requests in progress until ctx ends, and closes all
+// connections. The node should keep running meanwhile.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.monitor.CloseConnections()
+	defer s.service.closeClient()
+	return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close())
+}

@@ -1,0 +1,170 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	walletCount    = 3000
+	initialBalance = 1000
+)
+
+func getWalletKeys() (keys []string) {
+	for index := range walletCount {
+		keys = append(keys, fmt.Sprint("w/", index))
+	}
+	return keys
+}
+
+// runTransfers moves money, and counts the transfers in a row, until ctx ends.
+func runTransfers(ctx context.Context, c *client.Client, seed uint64) {
+	random, keys := rand.New(rand.NewPCG(seed, 0)), getWalletKeys()
+	for number := 0; ctx.Err() == nil; number++ {
+		source, destination := keys[random.IntN(walletCount)], keys[random.IntN(walletCount)]
+		// Any outcome keeps the invariants.
+		_, _ = c.Commit(ctx, fmt.Sprint(seed, "-", number), kv.Add(source, -1), kv.Add(destination, 1), kv.Add("transfers", 1))
+	}
+}
+
+// createUnderLoad returns the directory of a backup taken during transfers and a leader crash.
+func createUnderLoad(t *testing.T) string {
+	source := clustertest.Start(t, 3)
+	c := clienttest.Open(t, source.GetConfig().Path)
+	puts := []kv.Operation{kv.PutCounter("transfers", 0, 0, math.MaxInt64)}
+	for _, key := range getWalletKeys() {
+		puts = append(puts, kv.PutCounter(key, initialBalance, 0, math.MaxInt64))
+	}
+	if outcome, err := c.Commit(t.Context(), "setup", puts...); outcome.Status != kv.StatusCommitted {
+		t.Fatalf("outcome %+v, error %v", outcome, err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer cancel()
+	for seed := range uint64(16) {
+		workers.Go(func() { runTransfers(ctx, c, seed) })
+	}
+	directory, restartCount := filepath.Join(t.TempDir(), "backup"), 0
+	killLeader := sync.OnceValue(func() error { return source.Kill(0) })
+	options := backup.Options{MaxRowsPerSecond: 2700, OnProgress: func(int) { _ = killLeader() }, OnRestart: func(error) { restartCount++ }}
+	if _, err := backup.Create(t.Context(), source.GetConfig(), directory, options); err != nil || killLeader() != nil {
+		t.Fatalf("backup error %v, kill error %v", err, killLeader())
+	}
+	t.Logf("%d restarts", restartCount)
+	return directory
+}
+
+func TestBackup(t *testing.T) {
+	directory := createUnderLoad(t)
+	opened, err := backup.Open(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Run("restore with another shard count", func(t *testing.T) { testRestore(t, opened) })
+	t.Run("failed restore leaves nothing", func(t *testing.T) { testFailedRestore(t, opened) })
+	t.Run("damage is refused", func(t *testing.T) { testDamage(t, directory) })
+}
+
+func startRestored(t *testing.T, opened *backup.Backup, shardCount int) *client.Client {
+	ports, err := cluster.ReservePorts([]string{clusterfile.DefaultHost}, shardCount*3*clusterfile.PortsPerNode)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ports.Release)
+	options := backup.RestoreOptions{Layout: clusterfile.Layout{ShardCount: shardCount, BasePort: ports.BasePort, ForceTLS: true}, Executable: clustertest.GetExecutable(t)}
+	config, err := opened.Restore(t.Context(), t.TempDir(), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: options.Executable})
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes := config.GetAllNodes()
+	t.Cleanup(func() {
+		if err := errors.Join(supervisor.Kill(nodes...), supervisor.RemoveMarkers(nodes...)); err != nil {
+			t.Error(err)
+		}
+	})
+	if _, err := supervisor.Up(t.Context(), nodes); err != nil {
+		t.Fatal(err)
+	}
+	return clienttest.Open(t, config.Path)
+}
+
+func testRestore(t *testing.T, opened *backup.Backup) {
+	c := startRestored(t, opened, 2)
+	result, err := c.Read(t.Context(), getWalletKeys()...)
+	var money int64
+	for _, row := range result.Rows {
+		money += row.Counter
+	}
+	if err != nil || money != walletCount*initialBalance || result.Timestamp <= opened.Manifest.Timestamp {
+		t.Errorf("money %d at timestamp %d, error %v; expected %d after %d", money, result.Timestamp, err, walletCount*initialBalance, opened.Manifest.Timestamp)
+	}
+	// Every outcome but that of the setup is one transfer.
+	clienttest.RequireCounter(t, c, "transfers", int64(opened.Manifest.GetTotals().OutcomeCount-1))
+	if outcome, err := c.GetOutcome(t.Context(), "setup"); outcome.Status != kv.StatusCommitted {
+		t.Errorf("outcome of the setup is %+v with error %v, expected committed", outcome, err)
+	}
+}
+
+func testFailedRestore(t *testing.T, opened *backup.Backup) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	directory := filepath.Join(t.TempDir(), "cluster")
+	options := backup.RestoreOptions{Layout: clusterfile.Layout{ShardCount: 1}, Executable: clustertest.GetExecutable(t), OnProgress: func(int) { cancel() }}
+	_, err := opened.Restore(ctx, directory, options)
+	if _, statErr := os.Stat(directory); !errors.Is(err, context.Canceled) || !errors.Is(statErr, os.ErrNotExist) {
+		t.Fatalf("restore error %v and stat error %v, expected a canceled restore and no directory", err, statErr)
+	}
+}
+
+func testDamage(t *testing.T, directory string) {
+	changes := map[string]func([]byte) []byte{
+		"removed":   func([]byte) []byte { return nil },
+		"truncated": func(content []byte) []byte { return content[:len(content)-2] },
+		"altered": func(content []byte) []byte {
+			if strings.Contains(string(content), `"timestamp": `) {
+				return []byte(strings.Replace(string(content), `"timestamp": `, `"timestamp": 1`, 1))
+			}
+			content[len(content)/2] ^= 1
+			return content
+		},
+	}
+	for _, name := range []string{"manifest.json", "shard-0001.rows.zst"} {
+		for changeName, change := range changes {
+			copied := t.TempDir()
+			path := filepath.Join(copied, name)
+			copyErr := os.CopyFS(copied, os.DirFS(directory))
+			content, readErr := os.ReadFile(path)
+			err := errors.Join(copyErr, readErr, os.Remove(path))
+			if content = change(content); content != nil && err == nil {
+				err = os.WriteFile(path, content, 0o600)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := backup.Open(copied); !errors.Is(err, backup.ErrDamaged) || !strings.Contains(err.Error(), name) {
+				t.Errorf("%s %s: error %v, expected ErrDamaged naming the file", changeName, name, err)
+			}
+		}
+	}
+}

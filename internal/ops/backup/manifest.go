@@ -1,0 +1,110 @@
+// Package backup takes a transactionally consistent copy of a running cluster, reads it, and builds
+// a new cluster from it.
+//
+// A backup is a directory with one file per shard and a manifest. The manifest is written last and
+// holds the SHA-256 of every file and of itself, so a partial or damaged backup is detected.
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+const (
+	formatVersion = 1
+	manifestName  = "manifest.json"
+	// A backup holds balances, so only its owner can read it.
+	directoryMode = 0o700
+	fileMode      = 0o600
+)
+
+// ErrDamaged is wrapped by every error that reports a partial or altered backup.
+var ErrDamaged = errors.New("backup is incomplete or damaged")
+
+// Manifest describes a backup.
+type Manifest struct {
+	FormatVersion int       `json:"format_version"`
+	ClusterID     string    `json:"cluster_id"`
+	CreatedAt     time.Time `json:"created_at"`
+	// Timestamp is the cut: the backup holds exactly the transactions at or below it.
+	Timestamp uint64 `json:"timestamp"`
+	// Shards has one element for each shard of the source cluster.
+	Shards []ShardSummary `json:"shards"`
+	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum.
+	Checksum string `json:"checksum"`
+}
+
+// ShardSummary describes the file of one shard.
+type ShardSummary struct {
+	RowCount     int    `json:"row_count"`
+	OutcomeCount int    `json:"outcome_count"`
+	ByteCount    int64  `json:"byte_count"`
+	SHA256       string `json:"sha256"`
+}
+
+// GetTotals returns the sums of the shards' counts.
+func (m *Manifest) GetTotals() (totals ShardSummary) {
+	for _, shard := range m.Shards {
+		totals.RowCount += shard.RowCount
+		totals.OutcomeCount += shard.OutcomeCount
+		totals.ByteCount += shard.ByteCount
+	}
+	return totals
+}
+
+func getShardPath(directory string, shard keyspace.ShardID) string {
+	return filepath.Join(directory, fmt.Sprintf("shard-%04d.rows.zst", shard))
+}
+
+func computeChecksum(manifest Manifest) (string, error) {
+	manifest.Checksum = ""
+	content, err := json.Marshal(manifest)
+	digest := sha256.Sum256(content)
+	return hex.EncodeToString(digest[:]), err
+}
+
+// writeManifest makes the backup complete and durable. The shard files must be synced.
+func writeManifest(directory string, manifest *Manifest) (err error) {
+	if manifest.Checksum, err = computeChecksum(*manifest); err != nil {
+		return err
+	}
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	return fileutil.WriteFile(filepath.Join(directory, manifestName), append(content, '\n'), fileMode)
+}
+
+func readManifest(directory string) (*Manifest, error) {
+	if _, err := os.Stat(directory); err != nil {
+		return nil, fmt.Errorf("open backup: %w", err)
+	}
+	path := filepath.Join(directory, manifestName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, path)
+	} else if err != nil {
+		return nil, err
+	}
+	var manifest Manifest
+	if err := json.Unmarshal(content, &manifest); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
+	}
+	if manifest.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected %d", path, manifest.FormatVersion, formatVersion)
+	}
+	if checksum, err := computeChecksum(manifest); err != nil || checksum != manifest.Checksum {
+		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, path)
+	}
+	return &manifest, nil
+}

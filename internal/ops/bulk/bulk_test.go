@@ -1,0 +1,120 @@
+package bulk_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/ops/bulk"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const rowCount = 5000
+
+// formatFile returns what Export writes for rowCount counters of value.
+func formatFile(prefix string, value int) string {
+	var text strings.Builder
+	text.WriteString(rowfile.FormatCSV.GetHeader())
+	for index := range rowCount {
+		fmt.Fprintf(&text, "%s%04d,%d,0,,,,\n", prefix, index, value)
+	}
+	return text.String()
+}
+
+func inspectText(text string) (*bulk.Source, error) {
+	return bulk.Inspect(context.Background(), strings.NewReader(text), rowfile.Options{Format: rowfile.FormatCSV, ChunkBytes: 1000})
+}
+
+func requireExport(t *testing.T, c *client.Client, prefix, expected string) {
+	t.Helper()
+	var output strings.Builder
+	if _, err := bulk.Export(t.Context(), c, &output, bulk.ExportOptions{Format: rowfile.FormatCSV, Prefix: prefix}); err != nil || output.String() != expected {
+		t.Fatalf("export has %d bytes with error %v, and differs from the expected %d bytes", output.Len(), err, len(expected))
+	}
+}
+
+func TestBulk(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 3).GetConfig().Path)
+	t.Run("load", func(t *testing.T) { testLoad(t, c) })
+	t.Run("import keeps existing rows", func(t *testing.T) { testImportKeepsRows(t, c) })
+	t.Run("resumed overwrite applies no batch twice", func(t *testing.T) { testResumedOverwrite(t, c) })
+}
+
+func testLoad(t *testing.T, c *client.Client) {
+	timestamp, err := bulk.Load(t.Context(), c, bulk.Options{ProducerCount: 2, BatchRowCount: 100}, func(producer int, w *bulk.Writer) (err error) {
+		for index := producer; index < rowCount && err == nil; index += 2 {
+			err = w.Write(kv.PutCounter(fmt.Sprintf("load/%04d", index), 7, 0, 1<<63-1))
+		}
+		return err
+	})
+	if err != nil || timestamp == 0 {
+		t.Fatalf("timestamp %d, error %v", timestamp, err)
+	}
+	requireExport(t, c, "load/", formatFile("load/", 7))
+	_, err = bulk.Load(t.Context(), c, bulk.Options{}, func(_ int, w *bulk.Writer) error { return w.Write(kv.Add("load/absent", 1)) })
+	if err == nil || !strings.Contains(err.Error(), "row_absent") {
+		t.Fatalf("error %v, expected the rejection", err)
+	}
+}
+
+func testImportKeepsRows(t *testing.T, c *client.Client) {
+	text := formatFile("keep/", 100)
+	source, err := inspectText(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	clienttest.Commit(t, c, kv.PutCounter("keep/0042", 3, 0, 1<<63-1))
+	for _, expected := range []bulk.ImportResult{{WrittenCount: rowCount - 1, KeptCount: 1}, {KeptCount: rowCount}} {
+		if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{}); err != nil || result != expected {
+			t.Fatalf("result %+v, error %v; expected %+v", result, err, expected)
+		}
+	}
+	requireExport(t, c, "keep/", strings.Replace(text, "keep/0042,100", "keep/0042,3", 1))
+}
+
+func testResumedOverwrite(t *testing.T, c *client.Client) {
+	text := formatFile("resume/", 100)
+	source, err := inspectText(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if _, err := bulk.Import(ctx, c, source, bulk.ImportOptions{Overwrite: true, OnProgress: func(int) { cancel() }}); !errors.Is(err, context.Canceled) {
+		t.Fatalf("error %v, expected the cancellation", err)
+	}
+	page, err := c.Scan(t.Context(), client.ScanRequest{Prefix: "resume/", Limit: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	liveKey := page.Entries[0].Key
+	clienttest.Commit(t, c, kv.Add(liveKey, -1))
+	result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true})
+	if err != nil || result.ResumedCount == 0 || result.ResumedCount+result.WrittenCount != rowCount {
+		t.Fatalf("result %+v, error %v; expected %d rows, some of them resumed", result, err, rowCount)
+	}
+	requireExport(t, c, "resume/", strings.Replace(text, liveKey+",100", liveKey+",99", 1))
+
+	if _, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil {
+		t.Fatal(err)
+	}
+	requireExport(t, c, "resume/", text)
+}
+
+func TestInspectReportsFirstBadLine(t *testing.T) {
+	text := formatFile("k/", 1)
+	for changed, expected := range map[string]string{
+		text + "k/0007,2\n":                        `line 5002: key "k/0007" repeats line 9`,
+		strings.ReplaceAll(text, "99,1,", "99,x,"): `line 101: counter "x"`,
+	} {
+		if _, err := inspectText(changed); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v, expected %q", err, expected)
+		}
+	}
+}

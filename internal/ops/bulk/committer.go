@@ -1,0 +1,55 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// batchTimeout limits the retries of one batch.
+	batchTimeout = time.Minute
+	retryDelay   = 100 * time.Millisecond
+)
+
+// committer commits batches as single-shard transactions. It is safe for concurrent use.
+type committer struct {
+	client *client.Client
+	// tags holds, for each shard, the start of transaction IDs that the shard owns.
+	tags []string
+}
+
+func newCommitter(c *client.Client) *committer {
+	shardMap, tags := keyspace.Map{ShardCount: c.GetShardCount()}, make([]string, c.GetShardCount())
+	// The text of an ID up to its first '}' selects its shard.
+	for number, missingCount := 0, len(tags); missingCount > 0; number++ {
+		tag := fmt.Sprintf("{bulk%d}", number)
+		if shard := shardMap.GetTransactionShard(tag); tags[shard] == "" {
+			tags[shard] = tag
+			missingCount--
+		}
+	}
+	return &committer{client: c, tags: tags}
+}
+
+// commitBatch commits operations at most once for shard and batchName, and retries until they are
+// committed or rejected.
+func (c *committer) commitBatch(ctx context.Context, shard keyspace.ShardID, batchName string, operations []kv.Operation) (kv.Outcome, error) {
+	transactionID := c.tags[shard] + batchName
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	for {
+		outcome, err := c.client.Commit(ctx, transactionID, operations...)
+		if err != nil || outcome.Status == kv.StatusCommitted || outcome.Status == kv.StatusRejected {
+			return outcome, err
+		}
+		if deadline, _ := ctx.Deadline(); time.Until(deadline) < 2*retryDelay || outcome.Status == kv.StatusAborted {
+			return outcome, fmt.Errorf("batch %q for shard %d ended %v (refusal: %v)", transactionID, shard, outcome.Status, outcome.Refusal)
+		}
+		time.Sleep(retryDelay)
+	}
+}

@@ -1,0 +1,151 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// chunkWorkerCount is the number of chunks that are processed at once.
+const chunkWorkerCount = 8
+
+// Source is an import file whose every record is valid and has a distinct key.
+type Source struct {
+	input   io.ReadSeeker
+	options rowfile.Options
+	// digest identifies the content and the options.
+	digest string
+	// chunkHashes detect a change of the file after the inspection.
+	chunkHashes map[int]uint64
+	// RowCount is the number of records, of which CounterCount are counters.
+	RowCount, CounterCount int
+}
+
+// visitChunks reads the file from its start, and calls visit concurrently. Of several errors in the
+// input, it returns the one with the lowest line.
+func (s *Source) visitChunks(ctx context.Context, workerCount int, visit func(context.Context, *rowfile.Reader, rowfile.Chunk) error) error {
+	if _, err := s.input.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	reader, err := rowfile.NewReader(s.input, s.options)
+	if err != nil {
+		return err
+	}
+	workers, workerContext := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	var lineErrors lineErrorSet
+	for workerContext.Err() == nil && err == nil {
+		var chunk rowfile.Chunk
+		if chunk, err = reader.ReadChunk(); err == nil {
+			workers.Go(func() error { return lineErrors.addError(visit(workerContext, reader, chunk)) })
+		}
+	}
+	workerErr := workers.Wait()
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if lineErrors.first != nil {
+		return lineErrors.first
+	}
+	return cmp.Or(workerErr, err, ctx.Err())
+}
+
+type lineErrorSet struct {
+	mutex sync.Mutex
+	first *rowfile.LineError
+}
+
+// addError records err if it is a *rowfile.LineError, and returns it.
+func (l *lineErrorSet) addError(err error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if lineErr, isLineErr := errors.AsType[*rowfile.LineError](err); isLineErr && (l.first == nil || lineErr.Line < l.first.Line) {
+		l.first = lineErr
+	}
+	return err
+}
+
+// Inspect checks a whole file, so that an import with a bad record changes nothing. It needs 8 bytes
+// of memory per row.
+func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) (*Source, error) {
+	s := &Source{input: input, options: options, chunkHashes: map[int]uint64{}}
+	var mutex sync.Mutex
+	// Key hashes are partitioned by their top byte, so that they can be sorted in parallel.
+	var partitions [256][]uint64
+	err := s.visitChunks(ctx, chunkWorkerCount, func(_ context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
+		var hashes []uint64
+		counterCount := 0
+		err := reader.ParseChunk(chunk, func(_ int, operation kv.Operation) error {
+			hashes = append(hashes, xxhash.Sum64String(operation.Key))
+			if operation.Kind == kv.OperationPutCounter {
+				counterCount++
+			}
+			return nil
+		})
+		chunkHash := xxhash.Sum64(chunk.GetText())
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, hash := range hashes {
+			partitions[hash>>56] = append(partitions[hash>>56], hash)
+		}
+		s.RowCount, s.CounterCount, s.chunkHashes[chunk.Index] = s.RowCount+len(hashes), s.CounterCount+counterCount, chunkHash
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkDistinctKeys(ctx, findRepeatedHashes(partitions[:])); err != nil {
+		return nil, err
+	}
+	digest := sha256.Sum256(fmt.Append(nil, options, s.chunkHashes))
+	s.digest = hex.EncodeToString(digest[:12])
+	return s, nil
+}
+
+func findRepeatedHashes(partitions [][]uint64) map[uint64]bool {
+	var sorters sync.WaitGroup
+	for _, hashes := range partitions {
+		sorters.Go(func() { slices.Sort(hashes) })
+	}
+	sorters.Wait()
+	repeated := map[uint64]bool{}
+	for _, hashes := range partitions {
+		for index := 1; index < len(hashes); index++ {
+			if hashes[index] == hashes[index-1] {
+				repeated[hashes[index]] = true
+			}
+		}
+	}
+	return repeated
+}
+
+// checkDistinctKeys compares the keys that have one of repeatedHashes, in the order of the file.
+func (s *Source) checkDistinctKeys(ctx context.Context, repeatedHashes map[uint64]bool) error {
+	if len(repeatedHashes) == 0 {
+		return nil
+	}
+	firstLines := map[string]int{}
+	return s.visitChunks(ctx, 1, func(_ context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
+		return reader.ParseChunk(chunk, func(line int, operation kv.Operation) error {
+			if firstLine, found := firstLines[operation.Key]; found {
+				return fmt.Errorf("key %q repeats line %d", operation.Key, firstLine)
+			}
+			if repeatedHashes[xxhash.Sum64String(operation.Key)] {
+				firstLines[operation.Key] = line
+			}
+			return nil
+		})
+	})
+}

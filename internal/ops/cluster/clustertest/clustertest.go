@@ -1,0 +1,81 @@
+// Package clustertest starts small clusters of real node processes for tests.
+//
+//	testCluster := clustertest.Start(t, 2)
+//	config := testCluster.GetConfig() // config.Path is the cluster file.
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	// executableVariable names a binary to test instead, such as a release or a race-detector build.
+	executableVariable = "PUCKETT_TEST_EXECUTABLE"
+)
+
+// buildExecutable links the binary into the Go build cache, so that all test packages share one
+// copy and none has to delete it. go.mod lists cmd/puckett as a tool for this purpose.
+var buildExecutable = sync.OnceValues(func() (string, error) {
+	if path := os.Getenv(executableVariable); path != "" {
+		return path, nil
+	}
+	var diagnostics strings.Builder
+	command := exec.Command("go", "tool", "-n", "puckett")
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("build the puckett binary: %w\n%s", err, &diagnostics)
+	}
+	return strings.TrimSpace(string(output)), nil
+})
+
+// GetExecutable returns the path of a puckett binary that is built from the current sources.
+func GetExecutable(tb testing.TB) string {
+	tb.Helper()
+	path, err := buildExecutable()
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return path
+}
+
+// Start returns a serving loopback cluster of shardCount shards with fault injection enabled. It
+// ends with the test.
+func Start(tb testing.TB, shardCount int) *cluster.Temporary {
+	tb.Helper()
+	return StartLayout(tb, clusterfile.Layout{ShardCount: shardCount})
+}
+
+// StartLayout is Start for a cluster with tuning, TLS or several loopback hosts.
+func StartLayout(tb testing.TB, layout clusterfile.Layout) *cluster.Temporary {
+	tb.Helper()
+	options := cluster.Options{Executable: GetExecutable(tb), EnableFaultInjection: true}
+	ctx, cancel := context.WithTimeout(tb.Context(), startTimeout)
+	defer cancel()
+	temporary, err := cluster.StartTemporary(ctx, tb.TempDir(), layout, options)
+	if err != nil {
+		tb.Fatalf("start a cluster of %d shards: %v", layout.ShardCount, err)
+	}
+	tb.Cleanup(func() {
+		if tb.Failed() {
+			for _, node := range temporary.FilterRunning(temporary.GetConfig().GetAllNodes(), false) {
+				tb.Log(temporary.DescribeExit(node))
+			}
+		}
+		if err := temporary.Close(); err != nil {
+			tb.Errorf("close the cluster: %v", err)
+		}
+	})
+	return temporary
+}

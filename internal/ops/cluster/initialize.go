@@ -1,0 +1,87 @@
+// Package cluster creates cluster directories, and starts, signals and stops the node processes of
+// the local machine.
+//
+// Each node process inherits an exclusive lock on its PID file, so the lock is held exactly as long
+// as the process lives. A PID is signalled only while its file is locked, never after its reuse.
+package cluster
+
+import (
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
+)
+
+// DirectoryMode is the mode of a cluster directory.
+const DirectoryMode = 0o750
+
+// maxConcurrency limits the nodes on which one operation works at once.
+const maxConcurrency = 64
+
+// Initialize creates a cluster in directory, which must be empty or absent: the cluster file,
+// credentials if the cluster uses TLS, and the data directory of every node. After a failure
+// nothing is left.
+func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Config, error) {
+	if _, err := node.ParseTuning(layout.Tuning); err != nil {
+		return nil, err
+	}
+	config, err := clusterfile.New(directory, layout)
+	if err != nil {
+		return nil, err
+	}
+	if err := fileutil.FillDirectory(directory, DirectoryMode, func() error { return writeClusterFiles(config) }); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// writeClusterFiles writes the cluster file last, so that its presence implies all the rest.
+func writeClusterFiles(config *clusterfile.Config) error {
+	if config.IsSecure() {
+		if err := config.CreateCredentials(); err != nil {
+			return err
+		}
+	}
+	err := forEachNode(config.GetAllNodes(), func(address wire.Address) error {
+		return node.InitializeDirectory(config.Nodes[address].DataDirectory, config.ClusterID.String(), address)
+	})
+	if err != nil {
+		return err
+	}
+	return config.Save()
+}
+
+// ReplaceHost moves the nodes of oldHost to newHost in the cluster file, and reissues the node
+// certificate if there is one. It initializes no data directory: the nodes on newHost start empty
+// and copy their data from their peers.
+func ReplaceHost(config *clusterfile.Config, oldHost, newHost string) (*clusterfile.Config, error) {
+	replaced, err := config.ReplaceHost(oldHost, newHost)
+	if err != nil {
+		return nil, err
+	}
+	if replaced.IsSecure() {
+		if err := replaced.IssueNodeCertificate(); err != nil {
+			return nil, err
+		}
+	}
+	return replaced, replaced.Save()
+}
+
+// forEachNode calls action concurrently for all nodes, even if some fail, and returns the first error.
+func forEachNode(nodes []wire.Address, action func(wire.Address) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrency)
+	for _, address := range nodes {
+		group.Go(func() error {
+			if err := action(address); err != nil {
+				return fmt.Errorf("node %v: %w", address, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// nodeEnvironment has the default runtime settings of a node. The supervisor's environment
+// overrides them. The runtime sizes its threads before main runs, so a node cannot set them as well itself.
+var nodeEnvironment = []string{"GOMAXPROCS=2"}
+
+// child is a node process that this supervisor started.
+type child struct {
+	pid int
+	// exited is closed once the process is reaped. state is valid from then on.
+	exited chan struct{}
+	state  *os.ProcessState
+}
+
+func (c *child) hasExited() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Supervisor) getPIDPath(node wire.Address) string {
+	return filepath.Join(s.config.GetDirectory(), "run", node.String()+".pid")
+}
+
+// GetLogPath returns the file that receives the output of node.
+func (s *Supervisor) GetLogPath(node wire.Address) string {
+	return filepath.Join(s.config.GetDirectory(), "logs", node.String()+".log")
+}
+
+func (s *Supervisor) startProcess(node wire.Address) error {
+	pidPath, logPath := s.getPIDPath(node), s.GetLogPath(node)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(pidPath), DirectoryMode), os.MkdirAll(filepath.Dir(logPath), DirectoryMode)); err != nil {
+		return err
+	}
+	pidFile, err := lockPIDFile(pidPath)
+	if err != nil {
+		return err
+	}
+	defer pidFile.Close()
+	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return fmt.Errorf("open log file: %w", err)
+	}
+	defer logFile.Close()
+
+	command := exec.Command(s.options.Executable, "node", "--cluster", s.config.Path, "--id", node.String())
+	if s.options.EnableFaultInjection {
+		command.Args = append(command.Args, "--enable-fault-injection")
+	}
+	command.Env = append(append([]string(nil), nodeEnvironment...), os.Environ()...)
+	command.Dir = s.config.GetDirectory()
+	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
+	command.SysProcAttr = newProcessAttributes(s.options.IsDetached)
+	started := make(chan error)
+	go s.runProcess(node, command, started)
+	if err := <-started; err != nil {
+		return fmt.Errorf("start process: %w", err)
+	}
+	if _, err := fmt.Fprintln(pidFile, command.Process.Pid); err != nil {
+		return errors.Join(fmt.Errorf("write PID file: %w", err), command.Process.Kill())
+	}
+	return nil
+}
+
+// runProcess starts command, reports that to started, and reaps the process.
+func (s *Supervisor) runProcess(node wire.Address, command *exec.Cmd, started chan<- error) {
+	// Linux sends the parent-death signal when the forking thread ends, so that thread is kept.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := command.Start(); err != nil {
+		started <- err
+		return
+	}
+	process := &child{pid: command.Process.Pid, exited: make(chan struct{})}
+	s.mutex.Lock()
+	s.children[node] = process
+	s.mutex.Unlock()
+	started <- nil
+
+	_ = command.Wait() // The exit status is in ProcessState.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	process.state = command.ProcessState
+	s.exitedCPUTime += process.state.UserTime() + process.state.SystemTime()
+	close(process.exited)
+}
+
+func (s *Supervisor) getChild(node wire.Address) *child {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.children[node]
+}
+
+// DescribeExit returns an error with the exit status and the last output of a node that is not running.
+func (s *Supervisor) DescribeExit(node wire.Address) error {
+	status := "not running"
+	if process := s.getChild(node); process != nil && process.hasExited() {
+		status = process.state.String()
+	}
+	path := s.GetLogPath(node)
+	return fmt.Errorf("node %v: %s; %s ends with:\n%s", node, status, path, readLogTail(path))
+}
+
+// readLogTail returns the end of a log file, or the start of its last panic.
+func readLogTail(path string) []byte {
+	const searchBytes, tailBytes = 256 << 10, 2 << 10
+	file, err := os.Open(path)
+	if err != nil {
+		return []byte(err.Error())
+	}
+	defer file.Close()
+	_, _ = file.Seek(-searchBytes, io.SeekEnd) // It fails for a shorter file, which is then read whole.
+	content, _ := io.ReadAll(file)             // After an error, the partial content is still useful.
+	start := max(bytes.LastIndex(content, []byte("panic: ")), bytes.LastIndex(content, []byte("fatal error: ")))
+	if start < 0 {
+		start = max(0, len(content)-tailBytes)
+	}
+	return bytes.TrimSpace(content[start:min(len(content), start+tailBytes)])
+}
+
+// Usage is the resource use of a supervisor's nodes.
+type Usage struct {
+	// CPUTime is the user and system time of all its processes, including those that have ended.
+	CPUTime time.Duration
+	// MemoryBytes is the resident memory of the running processes, without shared file pages.
+	MemoryBytes uint64
+}
+
+// GetUsage measures the processes that this supervisor started. On systems other than Linux it
+// counts only those that have ended.
+func (s *Supervisor) GetUsage() Usage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	total := Usage{CPUTime: s.exitedCPUTime}
+	for _, process := range s.children {
+		if process != nil && !process.hasExited() {
+			usage := readProcessUsage(process.pid)
+			total.CPUTime += usage.CPUTime
+			total.MemoryBytes += usage.MemoryBytes
+		}
+	}
+	return total
+}

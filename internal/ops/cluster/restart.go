@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// RestartOptions configure RestartRolling.
+type RestartOptions struct {
+	// BatchSize is the highest number of nodes that are down at once.
+	BatchSize int
+	// Timeout limits each wait for the replicas of a batch's shards.
+	Timeout time.Duration
+	// OnProgress is called after each batch.
+	OnProgress func(restartedCount int)
+}
+
+// RestartRolling restarts nodes in batches, each within one zone. It stops a node only while both
+// of its peers serve, so every shard keeps a majority. Even if ctx ends, it leaves no node stopped.
+func (s *Supervisor) RestartRolling(ctx context.Context, nodes []wire.Address, options RestartOptions) error {
+	if options.BatchSize < 1 {
+		return fmt.Errorf("batch size is %d, expected at least 1", options.BatchSize)
+	}
+	if len(s.FilterRunning(nodes, true)) == 0 {
+		return fmt.Errorf("none of the %d nodes is running under 'puckett cluster up'; use that command to start them", len(nodes))
+	}
+	restartedCount := 0
+	for zone := range keyspace.ReplicaCount {
+		zoneNodes := slices.DeleteFunc(slices.Clone(nodes), func(node wire.Address) bool { return node.GetReplica() != zone })
+		for batch := range slices.Chunk(zoneNodes, options.BatchSize) {
+			if err := s.restartBatch(ctx, batch, options.Timeout); err != nil {
+				return fmt.Errorf("rolling restart ended after %d of %d nodes: %w", restartedCount, len(nodes), err)
+			}
+			restartedCount += len(batch)
+			options.OnProgress(restartedCount)
+		}
+	}
+	return nil
+}
+
+func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, timeout time.Duration) error {
+	waitUntilServing := func(nodes []wire.Address) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return s.WaitUntilServing(ctx, nodes...)
+	}
+	var peers []wire.Address
+	for _, node := range batch {
+		peers = append(peers, getPeers(node)...)
+	}
+	if err := waitUntilServing(peers); err != nil {
+		return fmt.Errorf("a peer of the next batch does not serve: %w", err)
+	}
+	if err := s.Stop(batch...); err != nil {
+		return err
+	}
+	if err := s.Start(batch...); err != nil {
+		return err
+	}
+	return waitUntilServing(batch)
+}
+
+// getPeers returns the other replicas of node's shard.
+func getPeers(node wire.Address) []wire.Address {
+	var peers []wire.Address
+	for replica := range keyspace.ReplicaCount {
+		if replica != node.GetReplica() {
+			peers = append(peers, wire.GetNodeAddress(node.GetShard(), replica))
+		}
+	}
+	return peers
+}

@@ -1,0 +1,145 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+)
+
+const (
+	// stopTimeout is the time from SIGTERM to SIGKILL.
+	stopTimeout = 15 * time.Second
+	// killTimeout bounds the wait for a process that is blocked in the kernel after SIGKILL.
+	killTimeout      = time.Minute
+	exitPollInterval = 10 * time.Millisecond
+)
+
+// Options configure a Supervisor.
+type Options struct {
+	// Executable is the puckett binary. The default is the running program.
+	Executable string
+	// EnableFaultInjection starts the nodes with --enable-fault-injection.
+	EnableFaultInjection bool
+	// IsDetached lets the nodes outlive the supervisor's process.
+	IsDetached bool
+}
+
+// Supervisor controls the local node processes of one cluster, including those that another
+// supervisor started. It never restarts a node by itself. Its methods are safe for concurrent use
+// on different nodes.
+type Supervisor struct {
+	*monitor.Monitor
+	config  *clusterfile.Config
+	options Options
+
+	mutex sync.Mutex
+	// children has the last process started for each node, or nil.
+	children      []*child
+	exitedCPUTime time.Duration
+}
+
+// NewSupervisor returns a supervisor for config. It starts nothing.
+func NewSupervisor(config *clusterfile.Config, options Options) (*Supervisor, error) {
+	credentials, err := config.LoadClientCredentials()
+	if err != nil {
+		return nil, err
+	}
+	if options.Executable == "" {
+		if options.Executable, err = os.Executable(); err != nil {
+			return nil, fmt.Errorf("locate the puckett binary: %w", err)
+		}
+	}
+	return &Supervisor{
+		Monitor:  monitor.New(config, credentials),
+		config:   config,
+		options:  options,
+		children: make([]*child, len(config.Nodes)),
+	}, nil
+}
+
+// IsRunning reports whether node has a live process on this machine. A paused node has one.
+func (s *Supervisor) IsRunning(node wire.Address) bool {
+	if process := s.getChild(node); process != nil && !process.hasExited() {
+		return true
+	}
+	pid, err := readLivePID(s.getPIDPath(node))
+	return pid != 0 || err != nil
+}
+
+// FilterRunning returns those of nodes for which IsRunning equals isRunning.
+func (s *Supervisor) FilterRunning(nodes []wire.Address, isRunning bool) []wire.Address {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.Address) bool { return s.IsRunning(node) != isRunning })
+}
+
+// Start launches those of nodes that are not running, and does not wait for them. If one cannot
+// start, it kills the others that it launched.
+func (s *Supervisor) Start(nodes ...wire.Address) error {
+	nodes = s.FilterRunning(nodes, false)
+	for _, address := range nodes {
+		location := &s.config.Nodes[address]
+		for _, listenAddress := range []string{location.HTTPListenAddress, location.BinaryListenAddress} {
+			if err := checkPortIsFree(listenAddress); err != nil {
+				return fmt.Errorf("node %v: %w", address, err)
+			}
+		}
+	}
+	if err := forEachNode(nodes, s.startProcess); err != nil {
+		launched := slices.DeleteFunc(nodes, func(node wire.Address) bool { return s.getChild(node) == nil })
+		return errors.Join(err, s.Kill(launched...))
+	}
+	return nil
+}
+
+// Pause sends SIGSTOP to nodes.
+func (s *Supervisor) Pause(nodes ...wire.Address) error { return s.sendSignal(nodes, syscall.SIGSTOP) }
+
+// Resume sends SIGCONT to nodes.
+func (s *Supervisor) Resume(nodes ...wire.Address) error { return s.sendSignal(nodes, syscall.SIGCONT) }
+
+// Kill sends SIGKILL to nodes and waits until they have ended.
+func (s *Supervisor) Kill(nodes ...wire.Address) error {
+	err := s.sendSignal(nodes, syscall.SIGKILL)
+	if running := s.waitForExit(nodes, killTimeout); len(running) > 0 {
+		return errors.Join(err, fmt.Errorf("nodes %v still run %v after SIGKILL", running, killTimeout))
+	}
+	return err
+}
+
+// Stop sends SIGTERM to nodes, which hand over leadership and exit, and waits until they have
+// ended. It kills those that outlast stopTimeout.
+func (s *Supervisor) Stop(nodes ...wire.Address) error {
+	err := errors.Join(s.sendSignal(nodes, syscall.SIGTERM), s.Resume(nodes...))
+	return errors.Join(err, s.Kill(s.waitForExit(nodes, stopTimeout)...))
+}
+
+// RemoveMarkers deletes the restart markers of stopped nodes, as a reboot does. Each of them then
+// needs both of its peers to start.
+func (s *Supervisor) RemoveMarkers(nodes ...wire.Address) error {
+	return forEachNode(nodes, func(address wire.Address) error {
+		return node.RemoveMarker(s.config.ClusterID.String(), address)
+	})
+}
+
+func (s *Supervisor) sendSignal(nodes []wire.Address, signal syscall.Signal) error {
+	return forEachNode(nodes, func(node wire.Address) error { return signalLiveProcess(s.getPIDPath(node), signal) })
+}
+
+// waitForExit returns those of nodes that still run after timeout.
+func (s *Supervisor) waitForExit(nodes []wire.Address, timeout time.Duration) []wire.Address {
+	deadline := time.Now().Add(timeout)
+	for {
+		if nodes = s.FilterRunning(nodes, true); len(nodes) == 0 || time.Now().After(deadline) {
+			return nodes
+		}
+		time.Sleep(exitPollInterval)
+	}
+}

@@ -1,0 +1,48 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const statusPollInterval = 25 * time.Millisecond
+
+// WaitUntilServing waits until all of nodes are ready and each of their shards has a serving
+// leader. It fails as soon as one of them that this supervisor started has exited.
+func (s *Supervisor) WaitUntilServing(ctx context.Context, nodes ...wire.Address) error {
+	return s.waitForNodes(ctx, nodes, s.CheckServing)
+}
+
+// WaitUntilListening is WaitUntilServing for nodes that only have to answer on their HTTP ports.
+func (s *Supervisor) WaitUntilListening(ctx context.Context, nodes ...wire.Address) error {
+	return s.waitForNodes(ctx, nodes, s.CheckListening)
+}
+
+// waitForNodes polls one node at a time until checkNode has passed for each.
+func (s *Supervisor) waitForNodes(ctx context.Context, nodes []wire.Address, checkNode func(context.Context, wire.Address) error) error {
+	var reason error
+	for len(nodes) > 0 {
+		err := checkNode(ctx, nodes[0])
+		if err == nil {
+			nodes, reason = nodes[1:], nil
+			continue
+		}
+		if reason == nil || ctx.Err() == nil {
+			reason = err
+		}
+		for _, node := range nodes {
+			if process := s.getChild(node); process != nil && !s.IsRunning(node) {
+				return s.DescribeExit(node)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for node %v: %w: %w", nodes[0], ctx.Err(), reason)
+		case <-time.After(statusPollInterval):
+		}
+	}
+	return nil
+}

@@ -1,0 +1,16 @@
+package main
+
+import "slices"
+
+// mutation is one deliberate defect: a replacement of text that occurs exactly once in a source file.
+type mutation struct {
+	name string
+	// promise is the number of the promise that the mutation breaks.
+	promise int
+	// path is relative to the module root.
+	path, original, replacement string
+	// needsProcesses is true if the file is not part of the simulator.
+	needsProcesses bool
+}
+
+var bugs = slices.Concat(replicationMutations, storageMutations, transactionMutations, lockMutations, sessionMutations)

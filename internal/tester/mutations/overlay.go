@@ -1,0 +1,88 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+// findModuleRoot returns the directory of the go.mod that governs the working directory.
+func findModuleRoot(ctx context.Context) (string, error) {
+	output, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the module root; run this command inside the source tree: %w", err)
+	}
+	return strings.TrimSpace(string(output)), nil
+}
+
+// plant returns the source file of the bug, with the bug in it.
+func (b *mutation) plant(moduleRoot string) ([]byte, error) {
+	source, err := os.ReadFile(filepath.Join(moduleRoot, b.path))
+	if err != nil {
+		return nil, fmt.Errorf("plant %s: %w", b.name, err)
+	}
+	if count := bytes.Count(source, []byte(b.original)); count != 1 {
+		return nil, fmt.Errorf("plant %s: %q occurs %d times in %s, expected once; update bugs.go", b.name, b.original, count, b.path)
+	}
+	return bytes.Replace(source, []byte(b.original), []byte(b.replacement), 1), nil
+}
+
+// variant is the source tree with one bug, or with none. The tree itself is never modified: the go
+// command substitutes the one file through -overlay.
+type variant struct {
+	moduleRoot string
+	// directory is temporary, and holds the overlay and the binaries.
+	directory string
+}
+
+func newVariant(moduleRoot string, planted *mutation) (*variant, error) {
+	directory, err := os.MkdirTemp("", "puckett-planted-")
+	if err != nil {
+		return nil, err
+	}
+	v := &variant{moduleRoot: moduleRoot, directory: directory}
+	if err := v.writeOverlay(planted); err != nil {
+		return nil, errors.Join(err, v.remove())
+	}
+	return v, nil
+}
+
+func (v *variant) getPath(name string) string { return filepath.Join(v.directory, name) }
+
+func (v *variant) remove() error { return os.RemoveAll(v.directory) }
+
+func (v *variant) writeOverlay(planted *mutation) error {
+	replacements := map[string]string{}
+	if planted != nil {
+		source, err := planted.plant(v.moduleRoot)
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(v.getPath("planted.go"), source, 0o600); err != nil {
+			return err
+		}
+		replacements[filepath.Join(v.moduleRoot, planted.path)] = v.getPath("planted.go")
+	}
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(v.getPath("overlay.json"), overlay, 0o600)
+}
+
+// buildBinary runs the go command with arguments on a package, and returns the path of its output.
+func (v *variant) buildBinary(ctx context.Context, packagePath string, arguments ...string) (string, error) {
+	binaryPath := v.getPath(filepath.Base(packagePath))
+	command := exec.CommandContext(ctx, "go", append(arguments, "-overlay", v.getPath("overlay.json"), "-ldflags", "-s -w", "-o", binaryPath, packagePath)...)
+	command.Dir = v.moduleRoot
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", packagePath, err, output)
+	}
+	return binaryPath, nil
+}
