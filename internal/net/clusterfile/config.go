@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -43,6 +44,9 @@ type Config struct {
 	Tuning map[string]string
 	// CredentialsDirectory is empty for a loopback cluster without TLS.
 	CredentialsDirectory string
+	// RestorePoint is zero unless the cluster was restored from a backup. The cluster has every
+	// commit that its source acknowledged before that time; later ones are unknown to it.
+	RestorePoint time.Time
 
 	document    document
 	contentHash uint64

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.yaml.in/yaml/v4"
@@ -21,6 +22,7 @@ type document struct {
 	FormatVersion        int               `yaml:"format_version"`
 	ClusterID            string            `yaml:"cluster_id"`
 	ShardCount           int               `yaml:"shard_count"`
+	RestorePoint         time.Time         `yaml:"restore_point,omitempty"`
 	DataDirectory        string            `yaml:"data_directory"`
 	CredentialsDirectory string            `yaml:"credentials_directory,omitempty"`
 	Tuning               map[string]string `yaml:"tuning,omitempty"`

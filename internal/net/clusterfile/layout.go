@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -36,6 +37,8 @@ type Layout struct {
 	// ForceTLS gives a loopback cluster credentials too. Other clusters always have them.
 	ForceTLS bool
 	Tuning   map[string]string
+	// RestorePoint is set by a restore; see Config.RestorePoint.
+	RestorePoint time.Time
 }
 
 // New returns the configuration of a new cluster with a random ID in directory. It writes nothing.
@@ -54,6 +57,7 @@ func New(directory string, layout Layout) (*Config, error) {
 		FormatVersion: formatVersion,
 		ClusterID:     cmp.Or(layout.ClusterID, ID(1+rand.Uint64N(math.MaxUint64))).String(),
 		ShardCount:    layout.ShardCount,
+		RestorePoint:  layout.RestorePoint.UTC(),
 		DataDirectory: defaultDataDirectory,
 		Tuning:        layout.Tuning,
 		Hosts:         layout.assignNodes(),

@@ -29,12 +29,13 @@ func buildConfig(path string, source *document) (*Config, error) {
 		return nil, err
 	}
 	config := &Config{
-		Path:       path,
-		ClusterID:  clusterID,
-		ShardCount: source.ShardCount,
-		Nodes:      make([]Node, source.ShardCount*keyspace.ReplicaCount),
-		Tuning:     source.Tuning,
-		document:   *source,
+		Path:         path,
+		ClusterID:    clusterID,
+		ShardCount:   source.ShardCount,
+		Nodes:        make([]Node, source.ShardCount*keyspace.ReplicaCount),
+		Tuning:       source.Tuning,
+		RestorePoint: source.RestorePoint,
+		document:     *source,
 	}
 	if source.CredentialsDirectory != "" {
 		config.CredentialsDirectory = config.resolvePath(source.CredentialsDirectory)
