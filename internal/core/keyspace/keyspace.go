@@ -13,10 +13,38 @@ const (
 	SlotCount = 4096
 	// ReplicaCount is the number of replicas of each shard.
 	ReplicaCount = 3
-	// OutcomePrefix starts the stored key of every outcome row. It is not valid UTF-8, so no
-	// client can name such a key, and it sorts after all client keys.
+)
+
+// The prefixes of the keys that are not client keys. They do not occur in UTF-8, so no client can
+// name such a key, and they sort after all client keys.
+const (
+	// SystemPrefix starts the keys of a shard's own state. They belong to no slot, and are in no backup.
+	SystemPrefix = "\xfe"
+	// OutcomePrefix, followed by a transaction ID, is the key of an outcome row.
 	OutcomePrefix = "\xff"
 )
+
+// KeyClass is a range of stored keys, and decides the encoding of their values.
+type KeyClass uint8
+
+// The key classes, in key order.
+const (
+	ClientKey KeyClass = iota
+	SystemKey
+	OutcomeKey
+)
+
+// GetKeyClass returns the class of a stored key.
+func GetKeyClass(key string) KeyClass {
+	switch {
+	case strings.HasPrefix(key, OutcomePrefix):
+		return OutcomeKey
+	case strings.HasPrefix(key, SystemPrefix):
+		return SystemKey
+	default:
+		return ClientKey
+	}
+}
 
 // ShardID is a shard number, from 0.
 type ShardID uint16

@@ -23,9 +23,9 @@ type ReadStamp struct {
 type FetchedRow struct {
 	Row   kv.Row
 	Token ReadToken
-	// Heat is 0 for a key in optimistic mode. A transaction pins its commit to the shard of the
+	// ContentionScore is 0 for a key in optimistic mode. A transaction pins its commit to the shard of the
 	// fetched key with the highest nonzero value.
-	Heat uint64
+	ContentionScore uint64
 	// IsLocked is true if the caller now holds an advisory lock. A caller that neither commits nor
 	// validates on that shard must release it.
 	IsLocked bool

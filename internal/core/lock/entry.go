@@ -21,7 +21,7 @@ const (
 
 func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExclusive }
 
-// Entry is the leader's state of one key. It exists while a claim, an unapplied write or its heat
+// Entry is the leader's state of one key. It exists while a claim, an unapplied write or its contention score
 // refers to it, and its row then overrides the store's.
 type Entry struct {
 	// Key may share the entry's memory, which is reused after the last Unpin. So does a row's value.
@@ -32,13 +32,13 @@ type Entry struct {
 
 	hash uint64
 	// shortKey stores Key if it fits, and valueBuffer stores the row's value.
-	shortKey    [32]byte
-	valueBuffer []byte
-	row         kv.Row
-	isLoaded    bool
-	isHot       bool
-	heat        float32
-	// referenceCount counts claims, pins and nonzero heat.
+	shortKey        [32]byte
+	valueBuffer     []byte
+	row             kv.Row
+	isLoaded        bool
+	isHot           bool
+	contentionScore float32
+	// referenceCount counts claims, pins and nonzero contention score.
 	referenceCount int32
 	inDoubtCount   int32
 	// lastWriterID is the request that last committed with a delta or exclusive lock.

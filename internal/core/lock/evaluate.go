@@ -39,7 +39,7 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 	}
 	entry := c.entry
 	if !t.isReadUsable(c) {
-		t.addHeat(entry, conflictHeat)
+		t.addContention(entry, conflictWeight)
 		return Conflict
 	}
 	joinsChain := c.canJoinChain()
@@ -131,7 +131,7 @@ func (c *claim) waitForHolders() Verdict {
 }
 
 // isBehindOthers reports whether an advisory holder or an older waiter goes before c. The owner
-// of an advisory lock has already had its turn in the queue.
+// of an advisory lock has already waited in the queue.
 func (c *claim) isBehindOthers() bool {
 	for _, holder := range c.entry.advisoryHolders {
 		if holder.request.Owner != c.request.Owner && !holder.mode.isCompatible(c.mode) {

@@ -218,7 +218,7 @@ func TestAbsentReadDetectsInsertAndDelete(t *testing.T) {
 	}
 }
 
-func TestKeyHeatsUpAndCoolsDown(t *testing.T) {
+func TestKeySwitchesToItsLockQueueAndBack(t *testing.T) {
 	f := newFixture(9, math.MaxInt64)
 	for range hotThreshold {
 		f.ValidateReads([]ReadStamp{{Key: "a"}})
@@ -228,8 +228,8 @@ func TestKeyHeatsUpAndCoolsDown(t *testing.T) {
 		t.Fatal("a fetch of a hot key took no lock")
 	}
 	f.abort(locked)
-	for now := time.Duration(0); now < 5*time.Second; now += CoolingInterval {
-		f.Cool(now)
+	for now := time.Duration(0); now < 5*time.Second; now += DecayInterval {
+		f.DecayContention(now)
 	}
 	if f.entries.Len() != 0 || f.fetch(2, ScopeContended).HasLocks() {
 		t.Error("the key did not return to optimistic mode")

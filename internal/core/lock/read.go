@@ -25,7 +25,7 @@ func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 		isContended := entry.hasWriter() || entry.queue != nil ||
 			len(entry.advisoryHolders) > 0 && !entry.advisoryHolders[0].mode.isCompatible(mode)
 		if isContended {
-			t.addHeat(entry, waitHeat)
+			t.addContention(entry, waitWeight)
 		}
 		c.mode = ModeNone
 		if scope == ScopeAll || scope == ScopeContended && (isContended || entry.isHot) {
@@ -64,13 +64,13 @@ func (t *Table) Fetch(r *Request, key string) (FetchedRow, *Entry) {
 		fetched.IsLocked = fetched.IsLocked || holder.request == r
 	}
 	if entry.isHot {
-		fetched.Heat = uint64(entry.heat) + 1
+		fetched.ContentionScore = uint64(entry.contentionScore) + 1
 	}
 	if fetched.IsLocked && entry.hasWriter() {
 		fetched.Row, fetched.Token = entry.getProjectedRow(), getHandoffToken(t.term, entry.getLastHolder().request.id)
 		fetched.Row.Version = kv.Version{}
 		// The reader can join the chain only if this shard coordinates its commit.
-		fetched.Heat += maxHeat
+		fetched.ContentionScore += maxContentionScore
 	}
 	return fetched, entry
 }
@@ -101,7 +101,7 @@ func (t *Table) ValidateReads(reads []ReadStamp) bool {
 	for _, read := range reads {
 		entry := t.PinKey(read.Key)
 		if entry.hasWriter() || read.Token != t.getToken(entry) {
-			t.addHeat(entry, conflictHeat)
+			t.addContention(entry, conflictWeight)
 			areCurrent = false
 		}
 		t.Unpin(entry)

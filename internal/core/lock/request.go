@@ -90,7 +90,7 @@ type Request struct {
 	doubt kv.RefusalReason
 }
 
-// claim is the part of a request that concerns one key.
+// claim is what a request needs of one key.
 type claim struct {
 	request *Request
 	entry   *Entry

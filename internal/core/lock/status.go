@@ -11,11 +11,11 @@ import (
 type KeyStatus struct {
 	Key string `json:"key"`
 	// Mode is "lock_queue" or "optimistic".
-	Mode         string  `json:"mode"`
-	Heat         float32 `json:"heat"`
-	QueueDepth   int     `json:"queue_depth"`
-	HolderCount  int     `json:"holder_count"`
-	InDoubtCount int     `json:"in_doubt_count"`
+	Mode            string  `json:"mode"`
+	ContentionScore float32 `json:"contention_score"`
+	QueueDepth      int     `json:"queue_depth"`
+	HolderCount     int     `json:"holder_count"`
+	InDoubtCount    int     `json:"in_doubt_count"`
 }
 
 // Status summarizes a table.
@@ -24,7 +24,7 @@ type Status struct {
 	LockCount   int `json:"lock_count"`
 	WaiterCount int `json:"waiter_count"`
 	HotKeyCount int `json:"hot_key_count"`
-	// HotKeys lists the keys with the most heat, hottest first.
+	// HotKeys lists the keys with the highest contention scores, highest first.
 	HotKeys []KeyStatus `json:"hot_keys"`
 }
 
@@ -40,12 +40,12 @@ func (t *Table) GetStatus(keyLimit int) Status {
 			status.HotKeyCount++
 		}
 	}
-	hottest := slices.SortedFunc(slices.Values(t.warmEntries), func(a, b *Entry) int {
-		return cmp.Or(cmp.Compare(b.heat, a.heat), cmp.Compare(len(b.holders), len(a.holders)), cmp.Compare(a.Key, b.Key))
+	hottest := slices.SortedFunc(slices.Values(t.contendedEntries), func(a, b *Entry) int {
+		return cmp.Or(cmp.Compare(b.contentionScore, a.contentionScore), cmp.Compare(len(b.holders), len(a.holders)), cmp.Compare(a.Key, b.Key))
 	})
 	for _, entry := range hottest[:min(keyLimit, len(hottest))] {
 		key := KeyStatus{
-			Key: strings.Clone(entry.Key), Mode: "optimistic", Heat: entry.heat,
+			Key: strings.Clone(entry.Key), Mode: "optimistic", ContentionScore: entry.contentionScore,
 			HolderCount: len(entry.holders) + len(entry.advisoryHolders), InDoubtCount: int(entry.inDoubtCount),
 		}
 		if entry.isHot {

@@ -1,7 +1,7 @@
 // Package lock is the lock table of one shard leader: prepared locks with escrow, advisory locks,
 // wait queues and hot-key detection. It is deterministic, does no I/O, and lives for one term.
 //
-// Safety comes only from read validation and prepared locks. Advisory locks, queues, heat and
+// Safety comes only from read validation and prepared locks. Advisory locks, queues, contention score and
 // priorities decide who goes next.
 //
 // Waits are ordered by request age. A request waits behind every older conflicting waiter, and
@@ -36,11 +36,11 @@ type Table struct {
 	queues        []*waitQueue
 	changedQueues []*waitQueue
 	// successors are the holders whose predecessor in a hand-off chain has finished.
-	successors  []requestReference
-	scratch     []requestReference
-	waiterCount int
-	warmEntries []*Entry
-	lastCooling time.Duration
+	successors       []requestReference
+	scratch          []requestReference
+	waiterCount      int
+	contendedEntries []*Entry
+	lastDecayTime    time.Duration
 }
 
 // requestReference refers to a request that its user may release and reuse in the meantime.
@@ -135,7 +135,7 @@ func (t *Table) Build(r *Request) {
 	for index := range r.claims {
 		// Another reference means that this delta overlaps with other work on the key.
 		if c := &r.claims[index]; c.mode == ModeDelta && c.entry.referenceCount > 1 {
-			t.addHeat(c.entry, deltaHeat)
+			t.addContention(c.entry, deltaWeight)
 		}
 	}
 }

@@ -164,7 +164,7 @@ func newRefusalResponse(reason kv.RefusalReason) wire.Response {
 // newFetchResponse returns one counter, fetched at clock.
 func newFetchResponse(counter int64, clock, heat uint64) wire.Response {
 	row := kv.Row{Kind: kv.RowCounter, Counter: counter, Max: 100, Version: kv.Version{Timestamp: 1}}
-	fetched := lock.FetchedRow{Row: row, Token: lock.ReadToken{Count: uint64(counter)}, Heat: heat, IsLocked: heat > 0}
+	fetched := lock.FetchedRow{Row: row, Token: lock.ReadToken{Count: uint64(counter)}, ContentionScore: heat, IsLocked: heat > 0}
 	return wire.Response{Timestamp: clock, Fetched: []lock.FetchedRow{fetched}}
 }
 

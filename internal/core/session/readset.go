@@ -50,8 +50,8 @@ func (r *ReadSet) addContention(shard keyspace.ShardID, fetched *lock.FetchedRow
 	if fetched.IsLocked {
 		r.addLockedShard(shard)
 	}
-	if fetched.Heat > r.heat {
-		r.hottestShard, r.heat = shard, fetched.Heat
+	if fetched.ContentionScore > r.heat {
+		r.hottestShard, r.heat = shard, fetched.ContentionScore
 	}
 }
 

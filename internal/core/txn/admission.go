@@ -31,23 +31,23 @@ type admissionQueue struct {
 	queuedBytes, activeBytes int
 }
 
-func (l *leader) hasCapacity(headroom int) bool {
-	return l.transactions.Len() < headroom*maxActiveCount && l.admission.activeBytes < headroom*maxActiveBytes &&
-		len(l.log.sealed) < headroom*maxSealedCount
+func (c *coordinator) hasCapacity(headroom int) bool {
+	return c.transactions.Len() < headroom*maxActiveCount && c.admission.activeBytes < headroom*maxActiveBytes &&
+		len(c.log.sealed) < headroom*maxSealedCount
 }
 
-func (l *leader) submitTransaction(c caller, request *wire.Request) {
-	queue := &l.admission
+func (c *coordinator) submitTransaction(request *clientRequest) {
+	queue := &c.admission
 	// A transaction with reads may hold advisory locks, and a resolution ends an earlier request.
 	// Both are work in progress.
 	isInProgress := len(request.Reads) > 0 || request.Method == wire.MethodResolve
 	switch {
-	case len(queue.waiting) == 0 && l.hasCapacity(1) || isInProgress && l.hasCapacity(priorityHeadroom):
-		l.newTransaction(c, request).start()
-	case len(queue.waiting) >= maxQueuedCount || queue.queuedBytes >= maxQueuedBytes || l.getQueueDelay() > request.Timeout/3:
-		l.sendRefusal(c, kv.RefusalOverloaded, 0)
+	case len(queue.waiting) == 0 && c.hasCapacity(1) || isInProgress && c.hasCapacity(priorityHeadroom):
+		c.newTransaction(request).startExecution()
+	case len(queue.waiting) >= maxQueuedCount || queue.queuedBytes >= maxQueuedBytes || c.getQueueDelay() > request.Timeout/3:
+		c.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 	default:
-		t := l.newTransaction(c, request)
+		t := c.newTransaction(request)
 		queue.waiting = append(queue.waiting, t)
 		queue.queuedBytes += len(t.payload)
 	}
@@ -55,29 +55,29 @@ func (l *leader) submitTransaction(c caller, request *wire.Request) {
 
 // getQueueDelay returns the age of the oldest queued transaction. A burst finds it low and is
 // queued whole, while sustained overload raises it until arrivals are refused.
-func (l *leader) getQueueDelay() time.Duration {
-	if len(l.admission.waiting) == 0 {
+func (c *coordinator) getQueueDelay() time.Duration {
+	if len(c.admission.waiting) == 0 {
 		return 0
 	}
-	return l.now - l.admission.waiting[0].arrivalTime
+	return c.now - c.admission.waiting[0].arrivalTime
 }
 
-func (l *leader) admitTransactions() {
-	queue := &l.admission
+func (c *coordinator) admitTransactions() {
+	queue := &c.admission
 	for len(queue.waiting) > 0 {
 		t := queue.waiting[0]
-		isExpired := l.now > t.getLatestStart()
-		if !isExpired && !l.hasCapacity(1) {
+		isExpired := c.now > t.getLatestStart()
+		if !isExpired && !c.hasCapacity(1) {
 			return
 		}
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 		queue.queuedBytes -= len(t.payload)
 		if isExpired {
-			l.sendRefusal(t.caller, kv.RefusalOverloaded, 0)
-			t.recycle()
+			c.sendRefusal(t.replyTo, kv.RefusalOverloaded, 0)
+			t.returnToPool()
 		} else {
-			t.start()
-			l.locks.Dispatch()
+			t.startExecution()
+			c.locks.Dispatch()
 		}
 	}
 }

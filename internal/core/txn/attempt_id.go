@@ -5,7 +5,6 @@ import (
 	"math/bits"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
-	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
@@ -41,25 +40,4 @@ func readAttemptID(r *codec.Reader) attemptID {
 func (id attemptID) getHash() uint64 {
 	const goldenRatio = 0x9e3779b97f4a7c15
 	return bits.ReverseBytes64((id.origin*goldenRatio + id.sequence) * goldenRatio)
-}
-
-func (l *leader) findTransaction(id attemptID) *transaction {
-	return l.transactions.Find(id.getHash(), func(t *transaction) bool { return t.id == id })
-}
-
-func (l *leader) findDecision(id attemptID) *decision {
-	return l.decisions.Find(id.getHash(), func(d *decision) bool { return d.id == id })
-}
-
-func (l *leader) findPart(id attemptID) *part {
-	return l.parts.Find(id.getHash(), func(p *part) bool { return p.id == id })
-}
-
-// attemptTables index the unfinished work of a leader by attemptID.
-type attemptTables struct {
-	// transactions, by their current attempt, are the undecided transactions coordinated here.
-	transactions hashtable.Table[transaction]
-	decisions    hashtable.Table[decision]
-	// parts are the waiting and prepared attempts of other coordinators.
-	parts hashtable.Table[part]
 }

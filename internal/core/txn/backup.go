@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -20,6 +19,19 @@ const (
 	// preservedRowOverheadBytes approximates the map entry of a preserved row.
 	preservedRowOverheadBytes = 64
 )
+
+// backupServer runs this shard's side of at most one backup.
+type backupServer struct {
+	*environment
+	locks   *lock.Table
+	log     *batchLog
+	writer  *rowWriter
+	scanner *scanner
+
+	backup *backup
+}
+
+func (s *backupServer) endBackup() { s.backup, s.writer.observer = nil, nil }
 
 // backup keeps the shard readable as of one timestamp, by saving each row before the first write
 // with a later timestamp. Timestamps order all conflicting transactions, so the rows of all shards
@@ -35,20 +47,20 @@ type backup struct {
 	existingKeys []string
 }
 
-// preserveRow is called before a row changes at timestamp. write is nil if the row is replaced.
-func (l *leader) preserveRow(entry *lock.Entry, write *lock.Write, timestamp uint64) {
-	b := l.backup
+// observeWrite preserves a row that changes after the backup's timestamp.
+func (s *backupServer) observeWrite(entry *lock.Entry, write lock.Write, timestamp uint64) {
+	b := s.backup
 	value, isPreserved := b.preserved[entry.Key]
 	switch {
 	case timestamp > b.timestamp && !isPreserved:
 		key := strings.Clone(entry.Key)
-		if row := l.locks.GetRow(entry); row.Exists() {
+		if row := s.locks.GetRow(entry); row.Exists() {
 			value = appendStoredValue(nil, key, row)
 			b.existingKeys = append(b.existingKeys, key)
 		}
 		b.preserved[key] = value
 		b.preservedBytes += len(key) + len(value) + preservedRowOverheadBytes
-	case timestamp <= b.timestamp && isPreserved && write != nil:
+	case timestamp <= b.timestamp && isPreserved && write != (lock.Write{}):
 		// Deltas commute, so this one was decided after a delta with a later timestamp.
 		row := mustDecodeStoredValue(entry.Key, value)
 		write.ApplyTo(&row, timestamp)
@@ -56,59 +68,60 @@ func (l *leader) preserveRow(entry *lock.Entry, write *lock.Write, timestamp uin
 	}
 }
 
-func (l *leader) sweepBackup() {
-	if b := l.backup; b != nil && (l.now >= b.deadline || b.preservedBytes > maxPreservedBytes) {
-		l.backup = nil
+func (s *backupServer) sweepBackup() {
+	if b := s.backup; b != nil && (s.now >= b.deadline || b.preservedBytes > maxPreservedBytes) {
+		s.endBackup()
 	}
 }
 
-func (l *leader) hasBackup(timestamp uint64) bool {
-	return l.backup != nil && l.backup.timestamp == timestamp
+func (s *backupServer) hasBackup(timestamp uint64) bool {
+	return s.backup != nil && s.backup.timestamp == timestamp
 }
 
-func (l *leader) handleBackupArm(c caller, request *wire.Request) {
+func (s *backupServer) handleBackupArm(request *clientRequest) {
 	switch timestamp := request.BackupTimestamp; {
-	case timestamp == 0 || l.hasBackup(timestamp):
-	case timestamp <= l.clock:
-		l.sendRefusal(c, kv.RefusalConflict, 0)
+	case timestamp == 0 || s.hasBackup(timestamp):
+	case timestamp <= s.log.clock:
+		s.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 		return
 	case timestamp > maxHintTimestamp+maxHintTimestamp/2:
-		l.sendInvalid(c, fmt.Errorf("backup timestamp %d would overflow the shard's clock", timestamp))
+		s.sendInvalid(request.replyTo, fmt.Errorf("backup timestamp %d would overflow the shard's clock", timestamp))
 		return
 	default:
-		l.backup = &backup{timestamp: timestamp, deadline: l.now + backupIdleTimeout, preserved: map[string][]byte{}}
+		s.backup = &backup{timestamp: timestamp, deadline: s.now + backupIdleTimeout, preserved: map[string][]byte{}}
+		s.writer.observer = s
 	}
-	l.respondAfterBatch(c, &wire.Response{Timestamp: l.clock})
+	s.log.respondAfterBatch(request.replyTo, &wire.Response{Timestamp: s.log.clock})
 }
 
-func (l *leader) handleBackupStep(c caller, request *wire.Request) {
+func (s *backupServer) handleBackupStep(request *clientRequest) {
 	timestamp := request.BackupTimestamp
 	switch {
 	case request.Method == wire.MethodBackupEnd:
-		if l.hasBackup(timestamp) {
-			l.backup = nil
+		if s.hasBackup(timestamp) {
+			s.endBackup()
 		}
-		l.sendResponse(c, &wire.Response{})
-	case !l.hasBackup(timestamp) || request.Method == wire.MethodBackupScan && !l.backup.isCut:
-		l.sendRefusal(c, kv.RefusalConflict, 0)
+		s.sendResponse(request.replyTo, &wire.Response{})
+	case !s.hasBackup(timestamp) || request.Method == wire.MethodBackupScan && !s.backup.isCut:
+		s.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 	default:
-		l.backup.deadline = l.now + backupIdleTimeout
-		l.advanceClock(timestamp)
-		l.submitPage(c, request, func(p *part) bool { return p.voteTimestamp <= timestamp })
+		s.backup.deadline = s.now + backupIdleTimeout
+		s.log.advanceClock(timestamp)
+		s.scanner.submitPage(request, s.answerBackupPage, func(b *branch) bool { return b.voteTimestamp <= timestamp })
 	}
 }
 
-func (l *leader) answerBackupPage(page *pageRequest) {
+func (s *backupServer) answerBackupPage(page *pageRequest) {
 	switch {
-	case !l.hasBackup(page.backupTimestamp):
-		l.sendRefusal(page.caller, kv.RefusalConflict, 0)
-	case page.method == wire.MethodBackupCut:
-		l.backup.isCut = true
-		l.sendResponse(page.caller, &wire.Response{Timestamp: l.clock})
+	case !s.hasBackup(page.backupTimestamp):
+		s.sendRefusal(page.replyTo, kv.RefusalConflict, 0)
+	case page.replyTo.method == wire.MethodBackupCut:
+		s.backup.isCut = true
+		s.sendResponse(page.replyTo, &wire.Response{Timestamp: s.log.clock})
 	default:
 		page.prefix = ""
-		rows, hasMore := l.readPage(page, true)
-		l.sendResponse(page.caller, l.backup.rewindPage(page, rows, hasMore))
+		rows, hasMore := s.scanner.readPage(page, true)
+		s.sendResponse(page.replyTo, s.backup.rewindPage(page, rows, hasMore))
 	}
 }
 
@@ -138,47 +151,4 @@ func (b *backup) rewindPage(page *pageRequest, rows []wire.StoredRow, hasMore bo
 	}
 	response.StoredRows = rows
 	return response
-}
-
-func (l *leader) handleRestore(c caller, request *wire.Request) {
-	if !l.hasCapacity(priorityHeadroom) {
-		l.sendRefusal(c, kv.RefusalUnavailable, 0)
-		return
-	}
-	rows := make([]kv.Row, len(request.StoredRows))
-	for index, stored := range request.StoredRows {
-		var err error
-		if rows[index], err = l.decodeRestoredRow(stored); err != nil {
-			l.sendInvalid(c, fmt.Errorf("restored row %.*q: %w", kv.MaxKeyBytes, stored.Key, err))
-			return
-		}
-	}
-	for index, stored := range request.StoredRows {
-		// A later put must get a version that the restored row does not have.
-		l.advanceClock(rows[index].Version.Timestamp)
-		entry := l.locks.PinKey(stored.Key)
-		if l.locks.IsAbsentAndUnlocked(entry) {
-			l.writeRow(entry, rows[index], l.takeTimestamp())
-		}
-		l.locks.Unpin(entry)
-		l.sealIfFull()
-	}
-	l.respondAfterBatch(c, &wire.Response{Timestamp: l.clock})
-}
-
-func (l *leader) decodeRestoredRow(stored wire.StoredRow) (kv.Row, error) {
-	row, err := decodeStoredValue(stored.Key, stored.Value)
-	switch {
-	case err != nil:
-		return row, err
-	case len(row.Value) > kv.MaxValueBytes:
-		return row, fmt.Errorf("value has %d bytes, the limit is %d", len(row.Value), kv.MaxValueBytes)
-	case isOutcomeKey(stored.Key):
-		return row, l.validateOwnTransactionID(strings.TrimPrefix(stored.Key, keyspace.OutcomePrefix))
-	case row.Version.Timestamp == 0 || row.Version.Timestamp > 2*maxHintTimestamp:
-		return row, fmt.Errorf("version timestamp %d is out of range", row.Version.Timestamp)
-	case row.Counter < row.Min || row.Counter > row.Max:
-		return row, fmt.Errorf("counter %d is outside its bounds [%d, %d]", row.Counter, row.Min, row.Max)
-	}
-	return row, l.validateOwnKey(stored.Key)
 }

@@ -39,16 +39,33 @@ type batch struct {
 
 func (b *batch) exceedsAnswerLimit() bool { return len(b.messages) > maxHeldAnswerBytes }
 
-// batchLog is the leader's sequence of unapplied batches.
+// batchLog is the leader's sequence of unapplied batches, and its logical clock.
+//
+// An applied batch proves that this replica still led after everything in the batch was evaluated,
+// and that all earlier batches of the term are durable. A message that waits for the open batch
+// therefore reveals nothing that a later leader could lack or contradict.
 type batchLog struct {
-	open *batch
+	*environment
+	locks *lock.Table
+
+	// clock is at least every timestamp that this leader has taken or heard. Every batch records it.
+	clock uint64
+	open  *batch
 	// sealed is in order, and its first takenCount batches have been proposed.
 	sealed     []*batch
 	takenCount int
 	pool       pool.Pool[batch]
-	// freeSlots are the empty slots below slotCount, once all batches are applied.
-	freeSlots []recordSlot
-	slotCount recordSlot
+	// freeIndexes are the unused record indexes below indexCount, once all batches are applied.
+	freeIndexes []recordIndex
+	indexCount  recordIndex
+	rowScratch  []byte
+}
+
+func (log *batchLog) advanceClock(timestamp uint64) { log.clock = max(log.clock, timestamp) }
+
+func (log *batchLog) takeTimestamp() uint64 {
+	log.clock++
+	return log.clock
 }
 
 func (log *batchLog) openBatch(sequence uint64) {
@@ -60,8 +77,8 @@ func (log *batchLog) openBatch(sequence uint64) {
 	log.open = b
 }
 
-func (log *batchLog) isDue(now time.Duration) bool {
-	return len(log.sealed) > log.takenCount || log.open.dueTime <= now
+func (log *batchLog) isDue() bool {
+	return len(log.sealed) > log.takenCount || log.open.dueTime <= log.now
 }
 
 // isApplied reports whether the batch with this sequence number has been applied.
@@ -69,112 +86,150 @@ func (log *batchLog) isApplied(sequence uint64) bool {
 	return sequence < log.open.sequence-uint64(len(log.sealed))
 }
 
-func (l *leader) scheduleBatch(delay time.Duration) {
-	l.log.open.dueTime = min(l.log.open.dueTime, l.now+delay)
+func (log *batchLog) scheduleBatch(delay time.Duration) {
+	log.open.dueTime = min(log.open.dueTime, log.now+delay)
 }
 
-// logRecord adds a prepare or decision record to the open batch.
-func (l *leader) logRecord(kind recordKind, body []byte) recordSlot {
-	log := &l.log
-	slot := log.slotCount
-	if last := len(log.freeSlots) - 1; last >= 0 {
-		slot, log.freeSlots = log.freeSlots[last], log.freeSlots[:last]
+// addRecord adds a prepare or decision record to the open batch.
+func (log *batchLog) addRecord(kind recordKind, body []byte) recordIndex {
+	index := log.indexCount
+	if last := len(log.freeIndexes) - 1; last >= 0 {
+		index, log.freeIndexes = log.freeIndexes[last], log.freeIndexes[:last]
 	} else {
-		log.slotCount++
+		log.indexCount++
 	}
-	log.open.data = appendRecord(log.open.data, kind, slot, body)
-	l.scheduleBatch(lazyFlushDelay)
-	return slot
+	log.open.data = appendRecord(log.open.data, kind, index, body)
+	log.scheduleBatch(lazyFlushDelay)
+	return index
 }
 
-func (l *leader) forgetRecord(slot recordSlot) {
-	log := &l.log
-	if log.freeSlots = append(log.freeSlots, slot); len(log.freeSlots) == int(log.slotCount) {
-		// Starting again from 0 keeps the slots in use close together after a burst.
-		log.freeSlots, log.slotCount = log.freeSlots[:0], 0
+func (log *batchLog) forgetRecord(index recordIndex) {
+	if log.freeIndexes = append(log.freeIndexes, index); len(log.freeIndexes) == int(log.indexCount) {
+		// Starting again from 0 keeps the indexes in use close together after a burst.
+		log.freeIndexes, log.indexCount = log.freeIndexes[:0], 0
 	}
-	log.open.data = appendRecord(log.open.data, recordForget, slot, nil)
-	l.scheduleBatch(lazyFlushDelay)
+	log.open.data = appendRecord(log.open.data, recordForget, index, nil)
+	log.scheduleBatch(lazyFlushDelay)
 }
 
-// logRow adds the entry's row to the open batch. All writes of a batch to one row become one record.
-func (l *leader) logRow(entry *lock.Entry) {
-	open := l.log.open
+// addRow adds the entry's row to the open batch. All writes of a batch to one row become one record.
+func (log *batchLog) addRow(entry *lock.Entry) {
+	open := log.open
 	if entry.WriteBatch != open.sequence {
 		entry.WriteBatch = open.sequence
-		l.locks.Pin(entry)
+		log.locks.Pin(entry)
 		open.entries = append(open.entries, entry)
 		open.rowBytes += len(entry.Key) + estimatedRowOverheadBytes
 	}
-	l.scheduleBatch(lazyFlushDelay)
+	log.scheduleBatch(lazyFlushDelay)
 }
 
 // sendAfterBatch sends payload once the open batch is applied, and proposes that within delay.
-func (l *leader) sendAfterBatch(to wire.Address, payload []byte, delay time.Duration) {
-	open := l.log.open
+func (log *batchLog) sendAfterBatch(to wire.Address, payload []byte, delay time.Duration) {
+	open := log.open
 	open.messages = codec.AppendBytes(codec.AppendUint(open.messages, uint64(to)), payload)
-	l.scheduleBatch(delay)
+	log.scheduleBatch(delay)
+}
+
+// respondAfterBatch answers once the open batch is applied.
+func (log *batchLog) respondAfterBatch(to replyAddress, response *wire.Response) {
+	log.sendAfterBatch(to.client, log.encodeResponse(to, response), 0)
+}
+
+// answerPageAfterBatch answers page once the open batch is applied.
+func (log *batchLog) answerPageAfterBatch(page *pageRequest) {
+	log.open.pages = append(log.open.pages, page)
+	log.scheduleBatch(0)
+}
+
+// measureLatency records the time from arrivalTime until the open batch is applied.
+func (log *batchLog) measureLatency(arrivalTime time.Duration) {
+	log.open.arrivalTimes = append(log.open.arrivalTimes, arrivalTime)
 }
 
 // sealIfFull closes a large open batch. It is called only between transactions, because the rows
 // and records of one transaction must be in one entry.
-func (l *leader) sealIfFull() {
-	if open := l.log.open; len(open.data)+open.rowBytes >= sealBytes {
-		l.sealBatch()
+func (log *batchLog) sealIfFull() {
+	if open := log.open; len(open.data)+open.rowBytes >= sealBytes {
+		log.sealBatch()
 	}
 }
 
-func (l *leader) sealBatch() {
-	b := l.log.open
+func (log *batchLog) sealBatch() {
+	b := log.open
 	for _, entry := range b.entries {
-		row := l.locks.GetRow(entry)
+		row := log.locks.GetRow(entry)
 		if !row.Exists() {
 			b.data = codec.AppendBytes(append(b.data, byte(recordDeleteRow)), entry.Key)
 			continue
 		}
-		l.rowScratch = appendStoredValue(l.rowScratch[:0], entry.Key, row)
-		b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(recordPutRow)), entry.Key), l.rowScratch)
+		log.rowScratch = appendStoredValue(log.rowScratch[:0], entry.Key, row)
+		b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(recordPutRow)), entry.Key), log.rowScratch)
 	}
-	appendBatchHeader(b.data[:0], l.term, b.sequence, l.clock)
-	l.log.sealed = append(l.log.sealed, b)
-	l.log.openBatch(b.sequence + 1)
+	appendBatchHeader(b.data[:0], log.term, b.sequence, log.clock)
+	log.sealed = append(log.sealed, b)
+	log.openBatch(b.sequence + 1)
 }
 
-func (l *leader) takeBatch() []byte {
-	if len(l.log.sealed) == l.log.takenCount {
-		l.sealBatch()
+func (log *batchLog) takeBatch() []byte {
+	if len(log.sealed) == log.takenCount {
+		log.sealBatch()
 	}
-	b := l.log.sealed[l.log.takenCount]
-	l.log.takenCount++
-	l.counters.Batches++
+	b := log.sealed[log.takenCount]
+	log.takenCount++
+	log.counters.Batches++
 	return b.data
 }
 
 // finishBatch releases what waited for the oldest batch, which has just been applied.
-func (l *leader) finishBatch(term, sequence uint64) {
-	if term != l.term || l.log.takenCount == 0 || l.log.sealed[0].sequence != sequence {
-		panic(fmt.Sprintf("leader of term %d with %d proposed batches applied batch %d of term %d", l.term, l.log.takenCount, sequence, term))
+func (log *batchLog) finishBatch(term, sequence uint64) {
+	if term != log.term || log.takenCount == 0 || log.sealed[0].sequence != sequence {
+		panic(fmt.Sprintf("leader of term %d with %d proposed batches applied batch %d of term %d", log.term, log.takenCount, sequence, term))
 	}
-	b := l.log.sealed[0]
-	l.log.sealed = append(l.log.sealed[:0], l.log.sealed[1:]...)
-	l.log.takenCount--
-	b.visitMessages(l.sender.Send)
+	b := log.sealed[0]
+	log.sealed = append(log.sealed[:0], log.sealed[1:]...)
+	log.takenCount--
+	b.visitMessages(log.sender.Send)
 	for _, arrivalTime := range b.arrivalTimes {
-		l.commitLatency.Record(l.now - arrivalTime)
+		log.commitLatency.Record(log.now - arrivalTime)
 	}
 	for _, entry := range b.entries {
-		l.locks.Unpin(entry)
+		log.locks.Unpin(entry)
 	}
 	for _, page := range b.pages {
-		l.answerPage(page)
+		page.answer(page)
 	}
 	if cap(b.data)+cap(b.messages) < sealBytes {
-		l.log.pool.Put(b)
+		log.pool.Put(b)
 	}
 }
 
 func (b *batch) visitMessages(visit func(to wire.Address, payload []byte)) {
 	for r := codec.NewReader(b.messages); r.HasMore(); {
 		visit(wire.Address(r.ReadUint()), r.ReadBytes())
+	}
+}
+
+// stepDown replaces the answers that wait for a batch.
+func (log *batchLog) stepDown() {
+	for index, b := range append(log.sealed, log.open) {
+		b.visitMessages(func(to wire.Address, payload []byte) { log.retractAnswer(to, payload, index < log.takenCount) })
+		for _, page := range b.pages {
+			log.sendNotLeader(page.replyTo)
+		}
+	}
+}
+
+// retractAnswer replaces an answer whose batch is not applied. A proposed one may still commit.
+func (log *batchLog) retractAnswer(client wire.Address, payload []byte, wasProposed bool) {
+	var response wire.Response
+	if response.Decode(payload) != nil {
+		return
+	}
+	to := replyAddress{client: client, requestID: response.ID, method: response.Method}
+	if wasProposed && (to.method == wire.MethodCommit || to.method == wire.MethodResolve) {
+		log.sendResponse(to, &wire.Response{Code: wire.CodeUnknown, Leader: log.leaderReplica, Term: log.term})
+	} else {
+		log.sendNotLeader(to)
 	}
 }

@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/hashtable"
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // decision is a logged result that some participant has not acknowledged.
 type decision struct {
-	id     attemptID
-	slot   recordSlot
-	result decisionResult
+	id          attemptID
+	recordIndex recordIndex
+	result      decisionResult
 	// pendingShards have not acknowledged.
 	pendingShards []keyspace.ShardID
 	// batch holds the decision record. The result is revealed only after it is applied.
@@ -22,102 +24,99 @@ type decision struct {
 	sendTime time.Duration
 }
 
-// recordDecision logs the result for the prepared participants of t, and sends it once it is durable.
-func (l *leader) recordDecision(t *transaction, result *decisionResult) {
-	d := l.decisionPool.Get()
+// decisionTable delivers logged decisions until every prepared participant has acknowledged them.
+//
+// A record is forgotten only after that, so a participant that still holds the attempt's locks
+// always finds it, under this leader or a later one.
+type decisionTable struct {
+	*environment
+	peers *peerTable
+	log   *batchLog
+
+	// unacknowledged has one value for each decision record that is not forgotten.
+	unacknowledged hashtable.Table[decision]
+	pool           pool.Pool[decision]
+}
+
+func (table *decisionTable) findDecision(id attemptID) *decision {
+	return table.unacknowledged.Find(id.getHash(), func(d *decision) bool { return d.id == id })
+}
+
+// addDecision logs the result for the prepared participants of t, and sends it once it is durable.
+func (table *decisionTable) addDecision(t *transaction, result *decisionResult) {
+	d := table.pool.Get()
 	*d = decision{
-		id: t.id, pendingShards: d.pendingShards[:0], batch: l.log.open.sequence, sendTime: l.now,
+		id: t.id, pendingShards: d.pendingShards[:0], batch: table.log.open.sequence, sendTime: table.now,
 		result: decisionResult{timestamp: result.timestamp, isCommitted: result.isCommitted},
 	}
-	for _, p := range t.participants {
-		if p.state == participantPrepared {
+	for _, p := range t.voters {
+		if p.state == voterPrepared {
 			d.pendingShards = append(d.pendingShards, p.shard)
-			l.scratch = result.append(l.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
-			l.sendAfterBatch(l.peers[p.shard].leader, l.scratch, 0)
+			table.scratch = result.append(table.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
+			table.log.sendAfterBatch(table.peers.getPeer(p.shard).leader, table.scratch, 0)
 		}
 	}
 	if len(d.pendingShards) == 0 {
-		l.decisionPool.Put(d)
+		table.pool.Put(d)
 		return
 	}
-	if t.outcomeShard != l.shard {
+	if t.outcomeShard != table.shard {
 		d.result.outcome = bytes.Clone(result.outcome)
 	}
-	l.scratch = d.result.append(t.id.append(l.scratch[:0]), true)
+	table.scratch = d.result.append(t.id.append(table.scratch[:0]), true)
 	for _, shard := range d.pendingShards {
-		l.scratch = codec.AppendUint(l.scratch, uint64(shard))
+		table.scratch = codec.AppendUint(table.scratch, uint64(shard))
 	}
-	d.slot = l.logRecord(recordDecision, l.scratch)
-	l.trackDecision(d)
+	d.recordIndex = table.log.addRecord(recordDecision, table.scratch)
+	table.trackDecision(d)
 }
 
-func (l *leader) trackDecision(d *decision) {
-	l.decisions.Insert(d.id.getHash(), d)
+func (table *decisionTable) trackDecision(d *decision) {
+	table.unacknowledged.Insert(d.id.getHash(), d)
 	for _, shard := range d.pendingShards {
-		l.peers[shard].beginWork(l.now)
+		table.peers.getPeer(shard).beginWork(table.now)
 	}
 }
 
-func (l *leader) restoreDecision(slot recordSlot, body []byte) {
+func (table *decisionTable) restoreDecision(index recordIndex, body []byte) {
 	r := codec.NewReader(body)
-	d := &decision{id: readAttemptID(&r), slot: slot, sendTime: l.now - resendInterval}
+	d := &decision{id: readAttemptID(&r), recordIndex: index, sendTime: table.now - resendInterval}
 	for d.result.read(&r); r.HasMore(); {
-		d.pendingShards = append(d.pendingShards, keyspace.ShardID(r.ReadBounded(len(l.peers)-1)))
+		d.pendingShards = append(d.pendingShards, keyspace.ShardID(r.ReadBounded(table.shards.ShardCount-1)))
 	}
 	mustFinishRecord(&r, "decision", d.id)
-	l.trackDecision(d)
+	table.trackDecision(d)
 }
 
-func (l *leader) sendDecision(to wire.Address, d *decision) {
-	l.sendMessage(to, d.result.append(l.beginMessage(kindDecision, d.id), true))
+func (table *decisionTable) sendDecision(to wire.Address, d *decision) {
+	table.sendMessage(to, d.result.append(table.beginMessage(kindDecision, d.id), true))
 }
 
-func (l *leader) handleAcknowledge(from wire.Address, id attemptID) {
-	l.recordReply(from)
-	d := l.findDecision(id)
+func (table *decisionTable) handleAcknowledge(from wire.Address, id attemptID) {
+	table.peers.recordReply(from)
+	d := table.findDecision(id)
 	if d == nil {
 		return
 	}
 	if index := slices.Index(d.pendingShards, from.GetShard()); index >= 0 {
 		d.pendingShards = slices.Delete(d.pendingShards, index, index+1)
-		l.peers[from.GetShard()].endWork()
+		table.peers.getPeer(from.GetShard()).endWork()
 	}
 	if len(d.pendingShards) == 0 {
-		l.forgetRecord(d.slot)
-		l.decisions.Remove(id.getHash(), d)
-		l.decisionPool.Put(d)
+		table.log.forgetRecord(d.recordIndex)
+		table.unacknowledged.Remove(id.getHash(), d)
+		table.pool.Put(d)
 	}
 }
 
-// handleQuery tells a participant the fate of an attempt, if it has one.
-//
-// An attempt of this or an earlier term that is neither running nor recorded can never commit.
-// This leader has applied an entry of its own term, so no other record of an earlier term can
-// commit, and a record is forgotten only after every participant has durably applied it. That
-// holds even if this leader has been deposed. An attempt of a later term is not known here.
-func (l *leader) handleQuery(from wire.Address, id attemptID, isWound bool) {
-	t, d := l.findTransaction(id), l.findDecision(id)
-	switch {
-	case id.getTerm() > l.term:
-	case t != nil:
-		if isWound {
-			t.HandleWound()
-		}
-	case d == nil:
-		l.sendMessage(from, l.beginMessage(kindAbort, id))
-	case l.log.isApplied(d.batch):
-		l.sendDecision(from, d)
-	}
-}
-
-func (l *leader) sweepDecisions() {
-	for _, d := range l.decisions.Select(func(d *decision) bool { return l.log.isApplied(d.batch) }) {
+func (table *decisionTable) sweepDecisions() {
+	for _, d := range table.unacknowledged.Select(func(d *decision) bool { return table.log.isApplied(d.batch) }) {
 		sendTime := d.sendTime
 		for _, shard := range d.pendingShards {
-			if l.peers[shard].isResendDue(l.now, sendTime) {
-				l.counters.Resends++
-				l.sendDecision(l.peers[shard].leader, d)
-				d.sendTime = l.now
+			if table.peers.getPeer(shard).isResendDue(table.now, sendTime) {
+				table.counters.Resends++
+				table.sendDecision(table.peers.getPeer(shard).leader, d)
+				d.sendTime = table.now
 			}
 		}
 	}

@@ -8,6 +8,9 @@
 // term are durable. The leader can therefore release its own locks when it proposes a decision.
 // When it steps down, all its memory is discarded.
 //
+// A serving leader has a coordinator, a participant, a reader and a scanner. They have a lock table
+// and a batch log in common.
+//
 // Followers copy rows into the store and keep the records without parsing them.
 package txn
 
@@ -16,7 +19,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/histogram"
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -34,39 +37,6 @@ type RowStore interface {
 	Scan(startKey string, visit func(key string, value []byte) bool)
 }
 
-// ConcurrencyMode selects when the reads of a read-write transaction take advisory locks.
-type ConcurrencyMode string
-
-// The concurrency modes. The empty string means ConcurrencyAdaptive.
-const (
-	// ConcurrencyAdaptive locks contended keys, and all keys of a transaction that aborted twice.
-	ConcurrencyAdaptive ConcurrencyMode = "adaptive"
-	// ConcurrencyOptimistic never locks. It gains nothing measurable without contention, and hot
-	// keys then cause abort storms and starvation. Use it to reproduce those (journal/hot-keys.md).
-	ConcurrencyOptimistic ConcurrencyMode = "optimistic"
-	// ConcurrencyLocking always locks. It saves the first abort on a key that is becoming hot, but
-	// a slow client then delays writers of cold keys too. Use it for comparison (journal/hot-keys.md).
-	ConcurrencyLocking ConcurrencyMode = "locking"
-)
-
-// Options are the switches of the transaction layer. The zero value selects the defaults.
-type Options struct {
-	Concurrency ConcurrencyMode `yaml:"concurrency"`
-	// DisableInDoubtRefusal makes requests wait for in-doubt holders. They then survive a short
-	// partition without a retry, but one waiting reader stalls all deltas on its row. Turn it on
-	// only to reproduce that stall (journal/hot-keys.md).
-	DisableInDoubtRefusal bool `yaml:"disable_in_doubt_refusal"`
-	// DisableEarlyHandoff makes each reader in a lock queue wait for the durable decision of the
-	// previous writer. It avoids cascading aborts and reads of undecided values, at a fraction of the
-	// read-then-write rate on one row. Turn it on if most such transactions are rejected
-	// (journal/hot-keys.md).
-	DisableEarlyHandoff bool `yaml:"disable_early_handoff"`
-	// DisableReadGroups lets every exact read of a row with pending deltas start at once. That saves
-	// the reader up to 400 ms, but a few dozen such reads a second then stall the deltas. Turn it on
-	// only if those reads matter more than the writes (journal/read-groups.md).
-	DisableReadGroups bool `yaml:"disable_read_groups"`
-}
-
 // Config identifies the replica.
 type Config struct {
 	Self       wire.Address
@@ -76,44 +46,25 @@ type Config struct {
 
 // Engine is the transaction layer of a replica in any role. All calls come from one goroutine.
 type Engine struct {
-	config Config
-	shard  keyspace.ShardID
-	shards keyspace.Map
-	rows   RowStore
-	sender wire.Sender
-	now    time.Duration
-
+	environment
+	rows  RowStore
 	state replicatedState
-	peers []peer
-	// hasPeerChanged is true if the unfinished work must be checked against the state of the peers.
-	hasPeerChanged bool
-	term           uint64
-	// leaderReplica is the leader of this shard, or wire.NoLeader.
-	leaderReplica int
+	peers *peerTable
 	// leader is nil unless this replica serves.
-	leader        *leader
-	counters      Counters
-	commitLatency histogram.Latency
+	leader *leader
 
-	// request shares the memory of payload.
-	request wire.Request
-	payload []byte
-	scratch []byte
+	request clientRequest
 	// redirectedPeer has already been told the leader since the last Advance.
 	redirectedPeer wire.Address
 }
 
 // NewEngine returns the engine of an empty shard.
 func NewEngine(config Config, rows RowStore, sender wire.Sender) *Engine {
-	e := &Engine{
-		config: config, shard: config.Self.GetShard(), shards: keyspace.Map{ShardCount: config.ShardCount},
-		rows: rows, sender: sender, leaderReplica: wire.NoLeader,
-		peers: make([]peer, config.ShardCount), redirectedPeer: config.Self,
-	}
-	for index := range e.peers {
-		shard := keyspace.ShardID(index)
-		e.peers[index].leader = wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
-	}
+	e := &Engine{rows: rows, redirectedPeer: config.Self, environment: environment{
+		self: config.Self, shard: config.Self.GetShard(), shards: keyspace.Map{ShardCount: config.ShardCount},
+		options: config.Options, sender: sender, leaderReplica: wire.NoLeader,
+	}}
+	e.peers = newPeerTable(&e.environment)
 	return e
 }
 
@@ -138,7 +89,7 @@ func (e *Engine) Apply(now time.Duration, data []byte) {
 		panic(fmt.Sprintf("apply batch %d of term %d: %v", sequence, term, err))
 	}
 	if e.leader != nil {
-		e.leader.finishBatch(term, sequence)
+		e.leader.log.finishBatch(term, sequence)
 	}
 }
 
@@ -146,13 +97,14 @@ func (e *Engine) Apply(now time.Duration, data []byte) {
 // applied an entry of term. It becomes true at most once per term.
 func (e *Engine) SetLeader(now time.Duration, term uint64, leaderReplica int, isServing bool) {
 	hasSteppedDown := e.leader != nil && (!isServing || term != e.term)
-	e.now, e.term, e.leaderReplica = now, term, leaderReplica
+	e.now, e.term, e.leaderReplica, e.isServing = now, term, leaderReplica, isServing
 	if hasSteppedDown {
 		e.leader.stepDown()
 		e.leader = nil
+		e.peers.resetWatches()
 	}
 	if isServing && e.leader == nil {
-		e.leader = newLeader(e)
+		e.leader = newLeader(&e.environment, e.peers, e.rows, &e.state)
 	}
 }
 
@@ -163,16 +115,48 @@ func (e *Engine) HandleMessage(now time.Duration, from wire.Address, payload []b
 	case len(payload) == 0:
 		e.counters.MalformedMessages++
 	case wire.Kind(payload[0]) == wire.KindRequest:
-		if e.handleRequest(from, payload); e.leader != nil {
-			e.leader.locks.Dispatch()
-		}
-	case from.IsClient() || int(from.GetShard()) >= len(e.peers):
+		e.handleRequest(from, payload)
+	case from.IsClient() || int(from.GetShard()) >= e.shards.ShardCount:
 	case e.leader != nil:
 		e.leader.queueShardMessage(from, payload)
 	default:
-		e.handleShardMessage(from, payload)
+		e.redirectPeer(from, payload)
 	}
 }
+
+func (e *Engine) handleRequest(from wire.Address, payload []byte) {
+	request := &e.request
+	err := request.decodePayload(from, payload)
+	if err == nil {
+		err = e.validateRequest(&request.Request)
+	}
+	switch {
+	case err != nil:
+		e.sendInvalid(request.replyTo, err)
+	case e.leader != nil:
+		e.leader.handleRequest(request)
+		e.leader.locks.Dispatch()
+	case request.Method != wire.MethodRelease:
+		e.sendNotLeader(request.replyTo)
+	}
+}
+
+// redirectPeer handles a message from another shard on a replica that does not serve.
+func (e *Engine) redirectPeer(from wire.Address, payload []byte) {
+	r := codec.NewReader(payload)
+	switch kind := wire.Kind(r.ReadUint8()); {
+	case kind == kindPing:
+		e.peers.sendPong(from, r.ReadUint())
+	case kind == kindPong:
+		e.peers.handlePong(from, &r)
+	case e.redirectedPeer != from:
+		e.redirectedPeer = from
+		e.peers.sendPong(from, 0)
+	}
+}
+
+// GetUnreachableShards returns the shards whose leader has stopped answering this leader.
+func (e *Engine) GetUnreachableShards() []keyspace.ShardID { return e.peers.getUnreachableShards() }
 
 // HandleDisconnect reports that messages to and from address may have been lost.
 func (e *Engine) HandleDisconnect(now time.Duration, address wire.Address) {
@@ -181,36 +165,36 @@ func (e *Engine) HandleDisconnect(now time.Duration, address wire.Address) {
 		return
 	}
 	if address.IsClient() {
-		e.leader.cancelFetches(func(f *fetch) bool { return f.client == address })
+		e.leader.reader.cancelFetches(func(f *fetch) bool { return f.replyTo.client == address })
 		e.leader.locks.Dispatch()
-	} else if shard := address.GetShard(); int(shard) < len(e.peers) && e.peers[shard].leader == address {
-		e.recordLoss(&e.peers[shard])
+	} else {
+		e.peers.handleDisconnect(address)
 	}
 }
 
 // Advance runs due timers and admits queued requests. It returns the time of the next required call.
 func (e *Engine) Advance(now time.Duration) time.Duration {
-	e.now, e.redirectedPeer = now, e.config.Self
+	e.now, e.redirectedPeer = now, e.self
 	if e.leader == nil {
 		return never
 	}
-	return e.leader.advance()
+	return e.leader.advanceTime()
 }
 
 // HasBatch reports whether TakeBatch has a batch that is due.
-func (e *Engine) HasBatch() bool { return e.leader != nil && e.leader.log.isDue(e.now) }
+func (e *Engine) HasBatch() bool { return e.leader != nil && e.leader.log.isDue() }
 
 // TakeBatch returns the next log entry. The caller appends every batch, in order, in the serving term.
 // The result is valid until the batch is applied.
-func (e *Engine) TakeBatch() []byte { return e.leader.takeBatch() }
+func (e *Engine) TakeBatch() []byte { return e.leader.log.takeBatch() }
 
 // CheckInvariants verifies the leader's lock table.
 func (e *Engine) CheckInvariants() error {
 	if e.leader == nil {
 		return nil
 	}
-	if e.leader.clock < e.state.clock {
-		return fmt.Errorf("leader clock %d is below the applied clock %d", e.leader.clock, e.state.clock)
+	if e.leader.log.clock < e.state.clock {
+		return fmt.Errorf("leader clock %d is below the applied clock %d", e.leader.log.clock, e.state.clock)
 	}
 	return e.leader.locks.CheckInvariants()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -135,7 +136,7 @@ func TestBackupHoldsExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 	for page := (wire.Response{HasMore: true}); page.HasMore; {
 		page = h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodBackupScan, BackupTimestamp: timestamp, Limit: 1, StartAfter: page.ResumeAfter}))
 		for _, stored := range page.StoredRows {
-			if !isOutcomeKey(stored.Key) {
+			if keyspace.GetKeyClass(stored.Key) == keyspace.ClientKey {
 				rows[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value).Counter
 			}
 		}
@@ -156,7 +157,7 @@ func TestKeyOfAnotherShardIsInvalid(t *testing.T) {
 // FuzzClientRequest verifies that no request can crash a leader or leave a lock behind.
 func FuzzClientRequest(f *testing.F) {
 	operations := []kv.Operation{kv.Add(stockKey, -1), kv.AddOrCreate("k", 1, 0, 1), kv.Put(walletKey, nil), kv.CheckVersion(walletKey, kv.Version{})}
-	for method := wire.MethodProbe; method <= wire.MethodRestore; method++ {
+	for method := wire.MethodProbe; method <= wire.LastMethod; method++ {
 		request := wire.Request{
 			Method: method, Timeout: time.Second, TransactionID: getKey("id", 1), Operations: operations, Keys: []string{stockKey}, Limit: 2,
 			Reads: []lock.ReadStamp{{Key: stockKey}}, StoredRows: []wire.StoredRow{{Key: getKey("row", 1), Value: []byte{1, 1, 0}}},
@@ -189,4 +190,24 @@ func FuzzRestoreMetadata(f *testing.F) {
 			t.Errorf("state %+v became %+v with error %v", first, second, err)
 		}
 	})
+}
+
+func TestPrepareOfAnotherShardsKeyTakesNoLock(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	// The coordinator sends the wallet's key to shard 1, which does not own it.
+	h.engines[0].shards.ShardCount = testShardCount - 1
+	h.sendCommit(getKey("a", 0), kv.Put(walletKey, nil))
+	h.run(10 * time.Millisecond)
+	if status := h.engines[1].GetStatus(h.now); status.Counters.MalformedMessages != 1 || status.LockCount != 0 {
+		t.Errorf("status %+v, expected one malformed message and no lock", status)
+	}
+}
+
+func TestScanOmitsSystemKeys(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	h.engines[1].rows.Put(keyspace.SystemPrefix+"state", []byte{0xff})
+	response := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodScan, Limit: 10}))
+	if len(response.Entries) != 1 || response.Entries[0].Key != stockKey {
+		t.Errorf("entries %+v, expected only %q", response.Entries, stockKey)
+	}
 }

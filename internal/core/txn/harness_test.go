@@ -110,7 +110,7 @@ func (h *harness) deliver(message envelope) {
 			h.t.Fatal(err)
 		}
 		h.responses[response.ID] = response
-	} else if engine := h.engines[message.to.GetShard()]; engine.config.Self == message.to && !h.isDropped(message) {
+	} else if engine := h.engines[message.to.GetShard()]; engine.self == message.to && !h.isDropped(message) {
 		engine.HandleMessage(h.now, message.from, message.payload)
 	}
 }

@@ -29,7 +29,7 @@ type inboxMessage struct {
 	// At most one of these is set. They are hints, which may be stale when the message is handled.
 	transaction *transaction
 	decision    *decision
-	part        *part
+	branch      *branch
 }
 
 func (l *leader) queueShardMessage(from wire.Address, payload []byte) {
@@ -38,11 +38,11 @@ func (l *leader) queueShardMessage(from wire.Address, payload []byte) {
 	m := inboxMessage{from: from, kind: wire.Kind(r.ReadUint8()), end: len(l.inbox.payloads), hash: readAttemptID(&r).getHash()}
 	switch m.kind {
 	case kindVote:
-		l.transactions.PrefetchSlot(m.hash)
+		l.coordinator.transactions.PrefetchSlot(m.hash)
 	case kindAcknowledge:
-		l.decisions.PrefetchSlot(m.hash)
+		l.coordinator.decisions.unacknowledged.PrefetchSlot(m.hash)
 	default:
-		l.parts.PrefetchSlot(m.hash)
+		l.participant.branches.PrefetchSlot(m.hash)
 	}
 	if l.inbox.messages = append(l.inbox.messages, m); len(l.inbox.messages) == maxInboxCount || m.end >= maxInboxBytes {
 		l.handleInbox()
@@ -70,31 +70,31 @@ func (l *leader) prefetchInbox() {
 	for index := range messages {
 		switch m := &messages[index]; m.kind {
 		case kindVote:
-			m.transaction = l.transactions.PrefetchValue(m.hash)
+			m.transaction = l.coordinator.transactions.PrefetchValue(m.hash)
 		case kindAcknowledge:
-			m.decision = l.decisions.PrefetchValue(m.hash)
+			m.decision = l.coordinator.decisions.unacknowledged.PrefetchValue(m.hash)
 		case kindDecision:
-			m.part = l.parts.PrefetchValue(m.hash)
+			m.branch = l.participant.branches.PrefetchValue(m.hash)
 		default:
 		}
 	}
 	for index := range messages {
 		switch m := &messages[index]; {
 		case m.transaction != nil:
-			prefetch.Slice(m.transaction.participants)
+			prefetch.Slice(m.transaction.voters)
 			m.transaction.locks.PrefetchClaims()
 		case m.decision != nil:
 			prefetch.Slice(m.decision.pendingShards)
-		case m.part != nil:
-			m.part.locks.PrefetchClaims()
+		case m.branch != nil:
+			m.branch.locks.PrefetchClaims()
 		}
 	}
 	for index := range messages {
 		switch m := &messages[index]; {
 		case m.transaction != nil:
 			m.transaction.locks.PrefetchEntries()
-		case m.part != nil:
-			m.part.locks.PrefetchEntries()
+		case m.branch != nil:
+			m.branch.locks.PrefetchEntries()
 		}
 	}
 }

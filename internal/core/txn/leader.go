@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -19,103 +19,164 @@ const (
 	maxHintTimestamp = 1 << 62
 )
 
-// leader is the state of a serving leader. None of it survives the term.
+// leader connects the components of a serving leader, and gives each its messages and timers. None
+// of them survives the term.
 type leader struct {
-	*Engine
+	*environment
+	peers *peerTable
 	locks *lock.Table
-	log   batchLog
-	// clock is the shard's logical clock. Every batch records it.
-	clock uint64
 
-	inbox        inbox
-	admission    admissionQueue
-	lastSequence uint64
-	attemptTables
+	log         batchLog
+	writer      rowWriter
+	reader      reader
+	coordinator coordinator
+	participant participant
+	scanner     scanner
+	backups     backupServer
+	inbox       inbox
 
-	fetches      []*fetch
-	ownerFetches map[lock.Owner][]*fetch
-	grouper      readGrouper
-	waitingPages []*pageRequest
-	backup       *backup
-
-	nextTick, nextWound time.Duration
-	// nextSweep is no later than the expiry of any active transaction.
-	nextSweep time.Duration
-	// isProbing is true while some shard has not answered a probe.
-	isProbing bool
-
-	transactionPool            pool.Pool[transaction]
-	decisionPool               pool.Pool[decision]
-	partPool                   pool.Pool[part]
-	response                   wire.Response
-	rowScratch, outcomeScratch []byte
+	nextTick, nextWound, nextSweep time.Duration
 }
 
-// newLeader restores the prepared locks and the unacknowledged decisions of earlier terms.
-func newLeader(e *Engine) *leader {
-	l := &leader{Engine: e, clock: e.state.clock, ownerFetches: map[lock.Owner][]*fetch{}}
-	l.locks = lock.NewTable(e.term, l.loadRow)
-	l.log.openBatch(1)
-	for index := range e.peers {
-		e.peers[index].peerWatch = peerWatch{}
+func newLeader(env *environment, peers *peerTable, rows RowStore, state *replicatedState) *leader {
+	locks := lock.NewTable(env.term, func(key string) kv.Row { return loadRow(rows, key) })
+	l := &leader{environment: env, peers: peers, locks: locks}
+	log, writer := &l.log, &l.writer
+	l.log = batchLog{environment: env, locks: locks, clock: state.clock, indexCount: recordIndex(len(state.records))}
+	l.writer = rowWriter{locks: locks, log: log}
+	l.reader = reader{environment: env, locks: locks, log: log, ownerFetches: map[lock.Owner][]*fetch{}}
+	l.coordinator = coordinator{
+		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader,
+		decisions: decisionTable{environment: env, peers: peers, log: log},
 	}
-	l.log.slotCount = recordSlot(len(e.state.records))
-	for slot, content := range slices.Backward(e.state.records) {
-		switch content.kind {
-		case recordPrepare:
-			l.restorePart(recordSlot(slot), content.body)
-		case recordDecision:
-			l.restoreDecision(recordSlot(slot), content.body)
-		default:
-			l.log.freeSlots = append(l.log.freeSlots, recordSlot(slot))
-		}
-	}
+	l.participant = participant{environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader}
+	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
+	l.backups = backupServer{environment: env, locks: locks, log: log, writer: writer, scanner: &l.scanner}
+	log.openBatch(1)
+	l.restoreRecords(state.records)
 	return l
 }
 
-func (l *leader) loadRow(key string) kv.Row {
-	value, found := l.rows.Get(key)
-	if !found {
-		return kv.Row{}
+// restoreRecords restores the prepared locks and the unacknowledged decisions of earlier terms.
+func (l *leader) restoreRecords(records []record) {
+	for index, content := range slices.Backward(records) {
+		switch content.kind {
+		case recordPrepare:
+			l.participant.restoreBranch(recordIndex(index), content.body)
+		case recordDecision:
+			l.coordinator.decisions.restoreDecision(recordIndex(index), content.body)
+		default:
+			l.log.freeIndexes = append(l.log.freeIndexes, recordIndex(index))
+		}
 	}
-	return mustDecodeStoredValue(key, value)
 }
 
-func (l *leader) advanceClock(timestamp uint64) { l.clock = max(l.clock, timestamp) }
-
-func (l *leader) takeTimestamp() uint64 {
-	l.clock++
-	return l.clock
+func (l *leader) handleRequest(request *clientRequest) {
+	l.log.advanceClock(min(request.MinTimestamp, maxHintTimestamp))
+	if l.log.open.exceedsAnswerLimit() && request.Method != wire.MethodProbe && request.Method != wire.MethodRelease {
+		l.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
+		return
+	}
+	//exhaustive:enforce
+	switch request.Method {
+	case wire.MethodProbe:
+		l.sendResponse(request.replyTo, &wire.Response{Leader: l.leaderReplica, Term: l.term})
+	case wire.MethodCommit, wire.MethodResolve:
+		l.coordinator.submitTransaction(request)
+	case wire.MethodFetch:
+		l.reader.handleFetch(request)
+	case wire.MethodValidate:
+		l.reader.handleValidate(request)
+	case wire.MethodRelease:
+		l.reader.cancelOwnerFetches(request.Owner)
+	case wire.MethodBounds:
+		l.reader.handleBounds(request)
+	case wire.MethodGetOutcome:
+		l.reader.handleGetOutcome(request)
+	case wire.MethodScan:
+		l.scanner.handleScan(request)
+	case wire.MethodBackupArm:
+		l.backups.handleBackupArm(request)
+	case wire.MethodBackupCut, wire.MethodBackupScan, wire.MethodBackupEnd:
+		l.backups.handleBackupStep(request)
+	case wire.MethodRestore:
+		l.handleRestore(request)
+	}
 }
 
-func (l *leader) advance() time.Duration {
+func (l *leader) handleShardMessage(from wire.Address, payload []byte) {
+	r := codec.NewReader(payload)
+	switch kind := wire.Kind(r.ReadUint8()); kind {
+	case kindPing:
+		l.peers.sendPong(from, r.ReadUint())
+	case kindPong:
+		l.peers.handlePong(from, &r)
+	default:
+		l.handleAttemptMessage(from, kind, &r)
+	}
+	if r.Finish() != nil {
+		l.counters.MalformedMessages++
+	}
+}
+
+// handleAttemptMessage leaves a decoding error in r. Handlers act only on a complete message.
+func (l *leader) handleAttemptMessage(from wire.Address, kind wire.Kind, r *codec.Reader) {
+	id := readAttemptID(r)
+	coordinatorShard := l.shard
+	if kind == kindPrepare || kind == kindDecision || kind == kindAbort {
+		coordinatorShard = from.GetShard()
+	}
+	if id.getShard() != coordinatorShard {
+		r.Fail()
+		return
+	}
+	switch kind {
+	case kindPrepare:
+		l.participant.handlePrepare(from, id, r)
+	case kindVote:
+		l.coordinator.handleVote(from, id, r)
+	case kindDecision:
+		l.participant.handleDecision(from, id, r)
+	case kindAbort:
+		l.participant.handleAbort(id, r)
+	case kindAcknowledge:
+		l.coordinator.decisions.handleAcknowledge(from, id)
+	case kindQuery, kindWound:
+		l.coordinator.handleQuery(from, id, kind == kindWound)
+	default:
+		r.Fail()
+	}
+}
+
+// advanceTime runs the due timers, and returns the time of the next one.
+func (l *leader) advanceTime() time.Duration {
 	l.handleInbox()
 	if l.now >= l.nextTick {
 		l.nextTick = l.now + tickInterval
-		l.watchPeers()
+		l.peers.watchPeers()
 		l.sweepAttempts()
-		l.sweepFetches()
-		l.sweepBackup()
+		l.reader.sweepFetches()
+		l.backups.sweepBackup()
 	}
 	if l.locks.HasWaiters() && l.now >= l.nextWound {
 		l.nextWound = l.now + lock.WoundGrace
 		l.locks.WoundHolders(l.now)
 	}
 	l.locks.Dispatch()
-	l.locks.Cool(l.now)
-	l.advancePages()
-	l.admitTransactions()
+	l.locks.DecayContention(l.now)
+	l.scanner.advancePages()
+	l.coordinator.admitTransactions()
 	return l.getNextDeadline()
 }
 
 func (l *leader) sweepAttempts() {
-	if l.now < l.nextSweep && !l.hasPeerChanged {
+	if l.now < min(l.nextSweep, l.coordinator.nextExpiry) && !l.peers.hasChanged {
 		return
 	}
-	l.nextSweep, l.hasPeerChanged = l.now+sweepInterval, false
-	l.sweepTransactions()
-	l.sweepDecisions()
-	l.sweepParts()
+	l.nextSweep, l.peers.hasChanged = l.now+sweepInterval, false
+	l.coordinator.sweepTransactions()
+	l.coordinator.decisions.sweepDecisions()
+	l.participant.sweepBranches()
 }
 
 func (l *leader) getNextDeadline() time.Duration {
@@ -123,10 +184,10 @@ func (l *leader) getNextDeadline() time.Duration {
 	switch {
 	case l.locks.HasWaiters():
 		next = min(l.nextWound, l.nextTick)
-	case l.transactions.Len()+l.decisions.Len()+l.parts.Len()+len(l.fetches)+len(l.admission.waiting) > 0 || l.isProbing:
+	case l.coordinator.hasWork() || l.participant.branches.Len()+len(l.reader.fetches) > 0 || l.peers.isProbing:
 		next = l.nextTick
-	case l.locks.HasHeat() || l.backup != nil:
-		next = l.now + lock.CoolingInterval
+	case l.locks.HasContention() || l.backups.backup != nil:
+		next = l.now + lock.DecayInterval
 	}
 	// A batch that is already due waits for the log, whose progress causes the next call.
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
@@ -135,40 +196,10 @@ func (l *leader) getNextDeadline() time.Duration {
 	return next
 }
 
-// stepDown answers every waiting client. The engine already has the new term and leader.
+// stepDown answers every waiting client. The environment already has the new term and leader.
 func (l *leader) stepDown() {
-	for _, t := range l.admission.waiting {
-		l.sendNotLeader(t.caller)
-	}
-	for _, t := range l.transactions.Select(nil) {
-		t.abortParticipants(true)
-		l.sendNotLeader(t.caller)
-	}
-	for _, f := range l.fetches {
-		if f.locks.IsWaiting() {
-			l.sendNotLeader(f.caller)
-		}
-	}
-	pages := l.waitingPages
-	for index, b := range append(l.log.sealed, l.log.open) {
-		b.visitMessages(func(to wire.Address, payload []byte) { l.retractAnswer(to, payload, index < l.log.takenCount) })
-		pages = append(pages, b.pages...)
-	}
-	for _, page := range pages {
-		l.sendNotLeader(page.caller)
-	}
-}
-
-// retractAnswer replaces an answer whose batch is not applied. A proposed one may still commit.
-func (l *leader) retractAnswer(to wire.Address, payload []byte, wasProposed bool) {
-	var response wire.Response
-	if response.Decode(payload) != nil {
-		return
-	}
-	c := caller{client: to, requestID: response.ID, method: response.Method}
-	if wasProposed && (c.method == wire.MethodCommit || c.method == wire.MethodResolve) {
-		l.sendResponse(c, &wire.Response{Code: wire.CodeUnknown, Leader: l.leaderReplica, Term: l.term})
-	} else {
-		l.sendNotLeader(c)
-	}
+	l.coordinator.stepDown()
+	l.reader.stepDown()
+	l.scanner.stepDown()
+	l.log.stepDown()
 }

@@ -43,7 +43,7 @@ func TestSmallTransactionDoesNotRetainTheBuffersOfALargeRequest(t *testing.T) {
 	}
 	h.send(0, wire.Request{Method: wire.MethodCommit, Operations: operations})
 	h.sendPurchase("a")
-	purchase := h.engines[0].leader.transactions.Select(nil)[0]
+	purchase := h.engines[0].leader.coordinator.transactions.Select(nil)[0]
 	if cap(purchase.payload) > maxPooledBytes || cap(purchase.operations) >= len(operations) {
 		t.Errorf("a purchase retains %d payload bytes and capacity for %d operations", cap(purchase.payload), cap(purchase.operations))
 	}

@@ -14,7 +14,7 @@ const (
 	kindPing = wire.FirstShardKind + iota
 	// kindPong has the ping's time, the sender's term, its shard's leader, and whether the sender serves.
 	kindPong
-	// kindPrepare has the coordinator's clock and the participant's share of the transaction.
+	// kindPrepare has the coordinator's clock and a branch request.
 	kindPrepare
 	kindVote
 	// kindDecision has a decisionResult, which is durable in the coordinator's group.
@@ -23,7 +23,7 @@ const (
 	kindAbort
 	// kindAcknowledge says that the participant has durably applied the decision.
 	kindAcknowledge
-	// kindQuery asks for the fate of an attempt, and kindWound also says that an older request waits for it.
+	// kindQuery asks for the result of an attempt, and kindWound also says that an older request waits for it.
 	kindQuery
 	kindWound
 )
@@ -43,6 +43,11 @@ const (
 	// voteBlocked is not final: the prepare is in a wait queue.
 	voteBlocked
 )
+
+// canDecideOutcome reports whether a final outcome can follow from a vote of this kind.
+func (k voteKind) canDecideOutcome() bool {
+	return k == votePrepared || k == voteFailed || k == voteDuplicate
+}
 
 type vote struct {
 	kind      voteKind
@@ -96,65 +101,4 @@ func (d *decisionResult) read(r *codec.Reader) {
 	d.timestamp = r.ReadUint()
 	r.ReadFlags(&d.isCommitted)
 	d.outcome = r.ReadBytes()
-}
-
-// beginMessage starts a message in the scratch buffer.
-func (e *Engine) beginMessage(kind wire.Kind, id attemptID) []byte {
-	return id.append(append(e.scratch[:0], byte(kind)))
-}
-
-// sendMessage sends a message that beginMessage started.
-func (e *Engine) sendMessage(to wire.Address, message []byte) {
-	e.scratch = message
-	e.sender.Send(to, message)
-}
-
-func (e *Engine) handleShardMessage(from wire.Address, payload []byte) {
-	r := codec.NewReader(payload)
-	switch kind := wire.Kind(r.ReadUint8()); {
-	case kind == kindPing:
-		e.sendPong(from, r.ReadUint())
-	case kind == kindPong:
-		e.handlePong(from, &r)
-	case e.leader != nil:
-		e.leader.handleAttemptMessage(from, kind, &r)
-	default:
-		if e.redirectedPeer != from {
-			e.redirectedPeer = from
-			e.sendPong(from, 0)
-		}
-		return
-	}
-	if r.Finish() != nil {
-		e.counters.MalformedMessages++
-	}
-}
-
-// handleAttemptMessage leaves a decoding error in r. Handlers act only on a complete message.
-func (l *leader) handleAttemptMessage(from wire.Address, kind wire.Kind, r *codec.Reader) {
-	id := readAttemptID(r)
-	coordinator := l.shard
-	if kind == kindPrepare || kind == kindDecision || kind == kindAbort {
-		coordinator = from.GetShard()
-	}
-	if id.getShard() != coordinator {
-		r.Fail()
-		return
-	}
-	switch kind {
-	case kindPrepare:
-		l.handlePrepare(from, id, r)
-	case kindVote:
-		l.handleVote(from, id, r)
-	case kindDecision:
-		l.handleDecision(from, id, r)
-	case kindAbort:
-		l.handleAbort(id, r)
-	case kindAcknowledge:
-		l.handleAcknowledge(from, id)
-	case kindQuery, kindWound:
-		l.handleQuery(from, id, kind == kindWound)
-	default:
-		r.Fail()
-	}
 }

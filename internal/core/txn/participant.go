@@ -4,225 +4,250 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/hashtable"
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// part is this shard's share of another coordinator's attempt. Once prepared it ends only on that
-// coordinator group's word, never on a timeout.
-type part struct {
-	leader *leader
-	id     attemptID
-	// share is the encoded request, which the prepare record repeats.
-	share []byte
+// participant executes this shard's branches of the attempts of other coordinators.
+//
+// A vote that can lead to a final outcome is sent only after its batch is applied, so every later
+// leader restores the locks that the vote promised. A prepared branch ends only on a message from
+// the coordinator's group, never on a timeout: the attempt may have committed elsewhere.
+type participant struct {
+	*environment
+	peers  *peerTable
+	locks  *lock.Table
+	log    *batchLog
+	writer *rowWriter
+	reader *reader
+
+	// branches are waiting or prepared. One that holds its locks has a prepare record.
+	branches hashtable.Table[branch]
+	pool     pool.Pool[branch]
+}
+
+func (p *participant) findBranch(id attemptID) *branch {
+	return p.branches.Find(id.getHash(), func(b *branch) bool { return b.id == id })
+}
+
+// branch is what one attempt of another coordinator does on this shard.
+type branch struct {
+	participant *participant
+	id          attemptID
+	// request is the encoded branch request, which the prepare record repeats.
+	request []byte
 	// coordinator sent the prepare, and is the only node that can count the vote.
 	coordinator          wire.Address
 	voteTimestamp        uint64
-	slot                 recordSlot
+	recordIndex          recordIndex
 	startTime, queryTime time.Duration
 	locks                lock.Request
 }
 
-func (l *leader) newPart(id attemptID, share []byte) (p *part, isPinned bool, err error) {
-	p = l.partPool.Get()
-	p.leader, p.id, p.share, p.startTime, p.queryTime = l, id, append(p.share[:0], share...), l.now, l.now
-	p.locks.Reset()
-	p.locks.Handler, p.locks.Tiebreak = p, [2]uint64{id.origin, id.sequence}
-	r := codec.NewReader(p.share)
-	isPinned = readShare(&r, &p.locks)
-	if err := r.Finish(); err != nil {
-		return nil, false, err
-	}
-	l.locks.Build(&p.locks)
-	l.parts.Insert(id.getHash(), p)
-	l.peers[id.getShard()].beginWork(l.now)
-	return p, isPinned, nil
+func (p *participant) newBranch(id attemptID, request []byte) (b *branch, isPinned bool, err error) {
+	b = p.pool.Get()
+	b.participant, b.id, b.request, b.startTime, b.queryTime = p, id, append(b.request[:0], request...), p.now, p.now
+	b.locks.Reset()
+	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.origin, id.sequence}
+	r := codec.NewReader(b.request)
+	isPinned = readBranchRequest(&r, &b.locks)
+	return b, isPinned, r.Finish()
 }
 
-func (l *leader) handlePrepare(from wire.Address, id attemptID, r *codec.Reader) {
-	coordinatorClock, share := r.ReadUint(), r.ReadRest()
-	l.recordLeader(from, id.getTerm())
-	if p := l.findPart(id); p != nil {
-		p.coordinator = from
-		p.repeatVote()
+func (p *participant) addBranch(b *branch) {
+	p.locks.Build(&b.locks)
+	p.branches.Insert(b.id.getHash(), b)
+	p.peers.getPeer(b.id.getShard()).beginWork(p.now)
+}
+
+func (p *participant) handlePrepare(from wire.Address, id attemptID, r *codec.Reader) {
+	coordinatorClock, request := r.ReadUint(), r.ReadRest()
+	p.peers.recordLeader(from, id.getTerm())
+	if b := p.findBranch(id); b != nil {
+		b.coordinator = from
+		b.repeatVote()
 		return
 	}
-	p, isPinned, err := l.newPart(id, share)
-	if err != nil {
+	b, isPinned, err := p.newBranch(id, request)
+	if err != nil || p.validateBranchOwnership(&b.locks) != nil {
 		r.Fail()
 		return
 	}
-	p.coordinator = from
-	l.advanceClock(coordinatorClock)
-	mayRedirect := !isPinned && l.config.Options.Concurrency != ConcurrencyOptimistic
+	b.coordinator = from
+	p.addBranch(b)
+	p.log.advanceClock(coordinatorClock)
+	mayRedirect := !isPinned && p.options.Concurrency != ConcurrencyOptimistic
 	switch {
-	case l.locks.GetWaiterCount() >= maxWaiterCount:
-		p.decline(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})
-	case mayRedirect && p.locks.NeedsHotKey() && l.locks.AreReadsUsable(&p.locks):
-		p.decline(&vote{kind: voteRedirect})
+	case p.locks.GetWaiterCount() >= maxWaiterCount:
+		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})
+	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
+		b.declineAttempt(&vote{kind: voteRedirect})
 	default:
 		// An attempt that waits for units at its coordinator holds nothing on other shards.
-		if verdict := l.locks.Acquire(&p.locks, l.now); verdict == lock.Waiting && mayRedirect && p.locks.NeedsHotKey() {
-			p.decline(&vote{kind: voteRedirect})
+		if verdict := p.locks.Acquire(&b.locks, p.now); verdict == lock.Waiting && mayRedirect && b.locks.NeedsHotKey() {
+			b.declineAttempt(&vote{kind: voteRedirect})
 		} else {
-			p.HandleVerdict(verdict)
+			b.HandleVerdict(verdict)
 		}
 	}
 }
 
 // HandleVerdict votes.
-func (p *part) HandleVerdict(verdict lock.Verdict) {
-	l := p.leader
-	if verdict != lock.Waiting && len(p.locks.Reads) > 0 {
-		l.releaseAdvisoryLocks(p.locks.Owner)
+func (b *branch) HandleVerdict(verdict lock.Verdict) {
+	p := b.participant
+	if verdict != lock.Waiting && len(b.locks.Reads) > 0 {
+		p.reader.releaseAdvisoryLocks(b.locks.Owner)
 	}
 	switch verdict {
 	case lock.Granted:
-		p.voteTimestamp = l.takeTimestamp()
-		l.scratch = format.AppendFailure(codec.AppendUint(p.id.append(l.scratch[:0]), p.voteTimestamp), &p.locks.Failure)
-		l.scratch = append(l.scratch, p.share...)
-		p.slot = l.logRecord(recordPrepare, l.scratch)
-		l.counters.Prepares++
-		p.repeatVote()
-		l.sealIfFull()
+		b.voteTimestamp = p.log.takeTimestamp()
+		p.scratch = format.AppendFailure(codec.AppendUint(b.id.append(p.scratch[:0]), b.voteTimestamp), &b.locks.Failure)
+		p.scratch = append(p.scratch, b.request...)
+		b.recordIndex = p.log.addRecord(recordPrepare, p.scratch)
+		p.counters.Prepares++
+		b.repeatVote()
+		p.log.sealIfFull()
 	case lock.Waiting:
-		p.repeatVote()
+		b.repeatVote()
 	case lock.Failed:
-		p.decline(&vote{kind: voteFailed, timestamp: l.takeTimestamp(), failure: p.locks.Failure})
+		b.declineAttempt(&vote{kind: voteFailed, timestamp: p.log.takeTimestamp(), failure: b.locks.Failure})
 	case lock.Duplicate:
-		p.decline(&vote{kind: voteDuplicate, outcome: getOutcome(l.locks.GetRow(p.locks.GetOutcomeEntry()))})
+		b.declineAttempt(&vote{kind: voteDuplicate, outcome: getOutcome(p.locks.GetRow(b.locks.GetOutcomeEntry()))})
 	case lock.Conflict:
-		p.decline(&vote{kind: voteRefused, refusal: kv.RefusalConflict})
+		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalConflict})
 	case lock.InDoubt:
-		p.decline(&vote{kind: voteRefused, refusal: p.locks.Refusal})
+		b.declineAttempt(&vote{kind: voteRefused, refusal: b.locks.Refusal})
 	}
 }
 
 // HandleWound asks the coordinator to abort the attempt.
-func (p *part) HandleWound() { p.sendQuery() }
+func (b *branch) HandleWound() { b.sendQuery() }
 
-func (p *part) sendQuery() {
-	l, kind := p.leader, kindQuery
-	if p.locks.IsWounded() {
+func (b *branch) sendQuery() {
+	p, kind := b.participant, kindQuery
+	if b.locks.IsWounded() {
 		kind = kindWound
 	}
-	p.queryTime = l.now
-	l.sendMessage(l.peers[p.id.getShard()].leader, l.beginMessage(kind, p.id))
+	b.queryTime = p.now
+	p.sendMessage(p.peers.getPeer(b.id.getShard()).leader, p.beginMessage(kind, b.id))
 }
 
-// repeatVote reports the state of a part that is prepared or waiting.
-func (p *part) repeatVote() {
-	if p.locks.IsHolding() {
-		p.sendVote(&vote{kind: votePrepared, timestamp: p.voteTimestamp, failure: p.locks.Failure})
+// repeatVote reports the state of a branch that is prepared or waiting.
+func (b *branch) repeatVote() {
+	if b.locks.IsHolding() {
+		b.sendVote(&vote{kind: votePrepared, timestamp: b.voteTimestamp, failure: b.locks.Failure})
 	} else {
-		p.sendVote(&vote{kind: voteBlocked})
+		b.sendVote(&vote{kind: voteBlocked})
 	}
 }
 
 // sendVote holds back a vote that can lead to a final outcome until the open batch is applied.
-func (p *part) sendVote(v *vote) {
-	l := p.leader
-	l.scratch = v.append(l.beginMessage(kindVote, p.id))
-	if v.kind <= voteDuplicate {
-		l.sendAfterBatch(p.coordinator, l.scratch, 0)
+func (b *branch) sendVote(v *vote) {
+	p := b.participant
+	p.scratch = v.append(p.beginMessage(kindVote, b.id))
+	if v.kind.canDecideOutcome() {
+		p.log.sendAfterBatch(b.coordinator, p.scratch, 0)
 	} else {
-		l.sender.Send(p.coordinator, l.scratch)
+		p.sender.Send(b.coordinator, p.scratch)
 	}
 }
 
-// decline votes, and ends a part that holds nothing.
-func (p *part) decline(v *vote) {
-	p.sendVote(v)
-	p.abort()
+// declineAttempt votes, and ends a branch that holds nothing.
+func (b *branch) declineAttempt(v *vote) {
+	b.sendVote(v)
+	b.abortBranch()
 }
 
-func (p *part) abort() {
-	if p.locks.IsHolding() {
-		p.leader.forgetRecord(p.slot)
+func (b *branch) abortBranch() {
+	if b.locks.IsHolding() {
+		b.participant.log.forgetRecord(b.recordIndex)
 	}
-	p.leader.locks.Release(&p.locks)
-	p.remove()
+	b.participant.locks.Release(&b.locks)
+	b.removeBranch()
 }
 
-func (p *part) remove() {
-	p.leader.parts.Remove(p.id.getHash(), p)
-	p.leader.peers[p.id.getShard()].endWork()
-	if cap(p.share) <= maxPooledBytes {
-		p.leader.partPool.Put(p)
+func (b *branch) removeBranch() {
+	b.participant.branches.Remove(b.id.getHash(), b)
+	b.participant.peers.getPeer(b.id.getShard()).endWork()
+	if cap(b.request) <= maxPooledBytes {
+		b.participant.pool.Put(b)
 	}
 }
 
-func (l *leader) restorePart(slot recordSlot, body []byte) {
+func (p *participant) restoreBranch(index recordIndex, body []byte) {
 	r := codec.NewReader(body)
 	id, voteTimestamp, failure := readAttemptID(&r), r.ReadUint(), format.ReadFailure(&r)
-	p, _, err := l.newPart(id, r.ReadRest())
+	b, _, err := p.newBranch(id, r.ReadRest())
 	if err != nil {
 		r.Fail()
 	}
 	mustFinishRecord(&r, "prepare", id)
-	p.voteTimestamp, p.locks.Failure = voteTimestamp, failure
-	p.slot, p.queryTime = slot, l.now-resendInterval
-	l.locks.Restore(&p.locks)
+	b.voteTimestamp, b.locks.Failure = voteTimestamp, failure
+	b.recordIndex, b.queryTime = index, p.now-resendInterval
+	p.addBranch(b)
+	p.locks.Restore(&b.locks)
 }
 
-func (l *leader) handleDecision(from wire.Address, id attemptID, r *codec.Reader) {
+func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.Reader) {
 	var result decisionResult
 	if result.read(r); r.Finish() != nil {
 		return
 	}
-	switch p := l.findPart(id); {
-	case p == nil:
-	case !p.locks.IsHolding() || p.voteTimestamp > result.timestamp:
+	switch b := p.findBranch(id); {
+	case b == nil:
+	case !b.locks.IsHolding() || b.voteTimestamp > result.timestamp:
 		// This is a late copy of the prepare. Applying the decision raised the clock to its
 		// timestamp, so only a vote that the decision did not count can be above that.
-		p.abort()
+		b.abortBranch()
 	default:
 		// The coordinator has received this shard's vote.
-		l.recordReply(from)
-		l.forgetRecord(p.slot)
-		l.finishHolder(&p.locks, &result, false)
-		p.remove()
+		p.peers.recordReply(from)
+		p.log.forgetRecord(b.recordIndex)
+		p.writer.applyDecision(&b.locks, &result, false)
+		b.removeBranch()
 	}
 	// Even for an unknown attempt the acknowledgement waits for a batch: this leader may have been
 	// deposed, or may have applied the decision only in memory.
-	l.scratch = l.beginMessage(kindAcknowledge, id)
-	l.sendAfterBatch(from, l.scratch, lazyFlushDelay)
-	l.sealIfFull()
+	p.scratch = p.beginMessage(kindAcknowledge, id)
+	p.log.sendAfterBatch(from, p.scratch, lazyFlushDelay)
+	p.log.sealIfFull()
 }
 
-func (l *leader) handleAbort(id attemptID, r *codec.Reader) {
+func (p *participant) handleAbort(id attemptID, r *codec.Reader) {
 	if r.HasMore() {
-		l.releaseAdvisoryLocks(format.ReadOwner(r))
+		p.reader.releaseAdvisoryLocks(format.ReadOwner(r))
 	}
-	if p := l.findPart(id); p != nil && r.Finish() == nil {
-		p.abort()
+	if b := p.findBranch(id); b != nil && r.Finish() == nil {
+		b.abortBranch()
 	}
 }
 
-// sweepParts asks the coordinators of old parts for their fate, and marks the holders whose
+// sweepBranches asks the coordinators of old branches for their result, and marks the holders whose
 // coordinator is silent as in doubt.
-func (l *leader) sweepParts() {
-	for _, p := range l.parts.Select(nil) {
-		coordinator := &l.peers[p.id.getShard()]
+func (p *participant) sweepBranches() {
+	for _, b := range p.branches.Select(nil) {
+		coordinator := p.peers.getPeer(b.id.getShard())
 		doubt := coordinator.refusal
 		if doubt == kv.RefusalUnreachable {
 			doubt = kv.RefusalInDoubt
 		}
-		if l.config.Options.DisableInDoubtRefusal {
+		if p.options.DisableInDoubtRefusal {
 			doubt = kv.RefusalNone
 		}
 		switch {
-		case p.locks.IsHolding():
-			l.locks.SetDoubt(&p.locks, doubt)
+		case b.locks.IsHolding():
+			p.locks.SetDoubt(&b.locks, doubt)
 		case doubt != kv.RefusalNone:
 			// A waiter has promised nothing, and would block the requests behind it.
-			p.decline(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
+			b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
 			continue
 		}
-		if coordinator.isResendDue(l.now, p.queryTime) {
-			p.sendQuery()
+		if coordinator.isResendDue(p.now, b.queryTime) {
+			b.sendQuery()
 		}
 	}
 }

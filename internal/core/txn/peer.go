@@ -27,6 +27,42 @@ const (
 	resendInterval = 500 * time.Millisecond
 )
 
+// peerTable tracks the leader of every other shard, and whether it answers. It affects only where
+// and when messages are sent, and which requests are refused early, so a wrong entry costs time.
+type peerTable struct {
+	*environment
+	peers []peer
+	// hasChanged is true if the unfinished work must be checked against the state of the peers.
+	hasChanged bool
+	// isProbing is true while some shard has not answered a probe.
+	isProbing bool
+}
+
+func newPeerTable(env *environment) *peerTable {
+	t := &peerTable{environment: env, peers: make([]peer, env.shards.ShardCount)}
+	for index := range t.peers {
+		shard := keyspace.ShardID(index)
+		t.peers[index].leader = wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
+	}
+	return t
+}
+
+func (t *peerTable) getPeer(shard keyspace.ShardID) *peer { return &t.peers[shard] }
+
+// resetWatches forgets the outstanding work, which ends with a leader's term.
+func (t *peerTable) resetWatches() {
+	t.isProbing = false
+	for index := range t.peers {
+		t.peers[index].peerWatch = peerWatch{}
+	}
+}
+
+func (t *peerTable) handleDisconnect(address wire.Address) {
+	if shard := address.GetShard(); int(shard) < len(t.peers) && t.peers[shard].leader == address {
+		t.recordLoss(&t.peers[shard])
+	}
+}
+
 // peer is what this replica knows of another shard.
 type peer struct {
 	leader wire.Address
@@ -60,14 +96,14 @@ func (w *peerWatch) beginWork(now time.Duration) {
 
 func (w *peerWatch) endWork() { w.workCount-- }
 
-// GetUnreachableShards returns the shards whose leader has stopped answering this leader.
-func (e *Engine) GetUnreachableShards() []keyspace.ShardID {
-	if e.leader == nil || !e.leader.isProbing {
+// getUnreachableShards returns the shards whose leader has stopped answering this leader.
+func (t *peerTable) getUnreachableShards() []keyspace.ShardID {
+	if !t.isProbing {
 		return nil
 	}
 	var shards []keyspace.ShardID
-	for index := range e.peers {
-		if e.peers[index].refusal != kv.RefusalNone {
+	for index := range t.peers {
+		if t.peers[index].refusal != kv.RefusalNone {
 			shards = append(shards, keyspace.ShardID(index))
 		}
 	}
@@ -85,7 +121,7 @@ func getSilenceRefusal(silence time.Duration) kv.RefusalReason {
 	}
 }
 
-func (e *Engine) recordLoss(p *peer) { p.lossTime, e.hasPeerChanged = e.now, true }
+func (t *peerTable) recordLoss(p *peer) { p.lossTime, t.hasChanged = t.now, true }
 
 // isResendDue reports whether a message sent at sendTime should be repeated.
 func (p *peer) isResendDue(now, sendTime time.Duration) bool {
@@ -93,89 +129,89 @@ func (p *peer) isResendDue(now, sendTime time.Duration) bool {
 }
 
 // recordLeader records that leader leads its shard in term.
-func (e *Engine) recordLeader(leader wire.Address, term uint64) {
-	p := &e.peers[leader.GetShard()]
+func (t *peerTable) recordLeader(leader wire.Address, term uint64) {
+	p := &t.peers[leader.GetShard()]
 	if term < p.term || term == p.term && leader == p.leader {
 		return
 	}
 	if p.term != 0 || leader != p.leader {
-		e.recordLoss(p)
+		t.recordLoss(p)
 	}
 	p.leader, p.term = leader, term
 }
 
 // recordReply records an answer from a serving leader.
-func (e *Engine) recordReply(from wire.Address) {
-	p := &e.peers[from.GetShard()]
+func (t *peerTable) recordReply(from wire.Address) {
+	p := &t.peers[from.GetShard()]
 	if from != p.leader {
 		return
 	}
 	if p.refusal != kv.RefusalNone {
-		e.recordLoss(p)
+		t.recordLoss(p)
 	}
 	// A retransmission may have been postponed by the probe.
-	e.hasPeerChanged = e.hasPeerChanged || p.isProbed && p.lossTime+resendInterval > e.now
-	p.replyTime, p.isProbed, p.refusal = e.now, false, kv.RefusalNone
+	t.hasChanged = t.hasChanged || p.isProbed && p.lossTime+resendInterval > t.now
+	p.replyTime, p.isProbed, p.refusal = t.now, false, kv.RefusalNone
 }
 
 // sendPong repeats pingTime, which is 0 if the pong answers no ping.
-func (e *Engine) sendPong(to wire.Address, pingTime uint64) {
-	message := codec.AppendUint(codec.AppendUint(append(e.scratch[:0], byte(kindPong)), pingTime), e.term)
-	e.sendMessage(to, codec.AppendFlags(codec.AppendCount(message, e.leaderReplica-wire.NoLeader), e.leader != nil))
+func (t *peerTable) sendPong(to wire.Address, pingTime uint64) {
+	message := codec.AppendUint(codec.AppendUint(append(t.scratch[:0], byte(kindPong)), pingTime), t.term)
+	t.sendMessage(to, codec.AppendFlags(codec.AppendCount(message, t.leaderReplica-wire.NoLeader), t.isServing))
 }
 
-func (e *Engine) handlePong(from wire.Address, r *codec.Reader) {
+func (t *peerTable) handlePong(from wire.Address, r *codec.Reader) {
 	pingTime, term, leaderReplica := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadBounded(keyspace.ReplicaCount)+wire.NoLeader
 	var isServing bool
 	r.ReadFlags(&isServing)
 	if r.Finish() != nil {
 		return
 	}
-	p := &e.peers[from.GetShard()]
+	p := &t.peers[from.GetShard()]
 	if leaderReplica != wire.NoLeader {
-		e.recordLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
+		t.recordLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
 	}
 	if isServing && pingTime > 0 {
-		p.roundTrip = min(max(e.now-pingTime, 0), maxRoundTrip)
+		p.roundTrip = min(max(t.now-pingTime, 0), maxRoundTrip)
 	}
 	if isServing {
-		e.recordReply(from)
+		t.recordReply(from)
 	} else if from == p.leader {
 		// The replica has discarded what was sent to it.
-		e.recordLoss(p)
+		t.recordLoss(p)
 	}
 }
 
 // watchPeers probes the shards that owe an answer and have sent none recently. A probe continues
 // until it is answered.
-func (l *leader) watchPeers() {
-	l.isProbing = false
-	for index := range l.peers {
-		p := &l.peers[index]
-		if !p.isProbed && p.workCount > 0 && l.now-p.replyTime >= overdueAge+2*p.roundTrip {
-			p.isProbed, p.probeStart, p.nextPingTime = true, l.now, l.now
+func (t *peerTable) watchPeers() {
+	t.isProbing = false
+	for index := range t.peers {
+		p := &t.peers[index]
+		if !p.isProbed && p.workCount > 0 && t.now-p.replyTime >= overdueAge+2*p.roundTrip {
+			p.isProbed, p.probeStart, p.nextPingTime = true, t.now, t.now
 		}
 		if !p.isProbed {
 			continue
 		}
-		refusal := getSilenceRefusal(l.now - p.probeStart - 2*p.roundTrip)
-		l.isProbing, l.hasPeerChanged, p.refusal = true, l.hasPeerChanged || refusal != p.refusal, refusal
-		if l.now >= p.nextPingTime {
-			l.sendPings(p)
+		refusal := getSilenceRefusal(t.now - p.probeStart - 2*p.roundTrip)
+		t.isProbing, t.hasChanged, p.refusal = true, t.hasChanged || refusal != p.refusal, refusal
+		if t.now >= p.nextPingTime {
+			t.sendPings(p)
 		}
 	}
 }
 
-func (l *leader) sendPings(p *peer) {
-	p.nextPingTime = l.now + probeInterval
+func (t *peerTable) sendPings(p *peer) {
+	p.nextPingTime = t.now + probeInterval
 	if p.refusal == kv.RefusalUnreachable {
-		p.nextPingTime = l.now + slowProbeInterval
+		p.nextPingTime = t.now + slowProbeInterval
 	}
-	ping := codec.AppendUint(append(l.scratch[:0], byte(kindPing)), uint64(l.now))
+	ping := codec.AppendUint(append(t.scratch[:0], byte(kindPing)), uint64(t.now))
 	for replica := range keyspace.ReplicaCount {
 		// The first ping goes to the leader alone, which is usually only busy.
-		if to := wire.GetNodeAddress(p.leader.GetShard(), replica); to == p.leader || l.now > p.probeStart {
-			l.sendMessage(to, ping)
+		if to := wire.GetNodeAddress(p.leader.GetShard(), replica); to == p.leader || t.now > p.probeStart {
+			t.sendMessage(to, ping)
 		}
 	}
 }

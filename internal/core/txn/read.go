@@ -20,10 +20,27 @@ const (
 	lockAllAbortCount = 2
 )
 
+// reader answers fetches, validations, bounds and outcome queries, and holds the advisory locks.
+//
+// It evaluates first and answers after the open batch. The other order, confirming leadership and
+// then reading, can return a stale row, because a deposed leader still hears decisions. Only a
+// provisional fetch is answered at once, since its caller validates it later.
+type reader struct {
+	*environment
+	locks *lock.Table
+	log   *batchLog
+
+	// fetches wait for advisory locks or hold them. ownerFetches has the same fetches by owner.
+	fetches      []*fetch
+	ownerFetches map[lock.Owner][]*fetch
+	grouper      readGrouper
+	response     wire.Response
+}
+
 // fetch is a read that waits for advisory locks or holds them.
 type fetch struct {
-	leader *leader
-	caller
+	reader      *reader
+	replyTo     replyAddress
 	keys        []string
 	isConfirmed bool
 	isExclusive bool
@@ -32,13 +49,13 @@ type fetch struct {
 	deadline time.Duration
 	// pauseStart is when the fetch began to stop deltas on a hot key, or 0.
 	pauseStart time.Duration
-	// index is the position in leader.fetches.
+	// index is the position in reader.fetches.
 	index int
 	locks lock.Request
 }
 
-func (l *leader) getLockScope(request *wire.Request) lock.Scope {
-	mode := l.config.Options.Concurrency
+func (r *reader) getLockScope(request *clientRequest) lock.Scope {
+	mode := r.options.Concurrency
 	switch {
 	case request.IsConfirmed:
 		return lock.ScopeAll
@@ -51,114 +68,114 @@ func (l *leader) getLockScope(request *wire.Request) lock.Scope {
 	}
 }
 
-func (l *leader) handleFetch(c caller, request *wire.Request) {
-	if len(l.fetches) >= maxWaiterCount {
-		l.sendRefusal(c, kv.RefusalOverloaded, 0)
+func (r *reader) handleFetch(request *clientRequest) {
+	if len(r.fetches) >= maxWaiterCount {
+		r.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 		return
 	}
-	l.takePayload(nil)
+	request.takePayload(nil)
 	f := &fetch{
-		leader: l, caller: c, keys: slices.Clone(request.Keys), isConfirmed: request.IsConfirmed,
+		reader: r, replyTo: request.replyTo, keys: slices.Clone(request.Keys), isConfirmed: request.IsConfirmed,
 		isExclusive: request.Lock == wire.LockExclusive && !request.IsConfirmed,
 		lease:       baseLease << min(max(request.AbortCount-1, 0), maxLeaseDoublings),
-		deadline:    l.now + request.Timeout, index: len(l.fetches),
+		deadline:    r.now + request.Timeout, index: len(r.fetches),
 	}
 	f.locks.Handler, f.locks.Owner = f, request.Owner
 	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
-	f.locks.AllowsHandoff = f.isExclusive && !l.config.Options.DisableEarlyHandoff && request.AbortCount < lockAllAbortCount
-	l.fetches = append(l.fetches, f)
-	l.ownerFetches[request.Owner] = append(l.ownerFetches[request.Owner], f)
+	f.locks.AllowsHandoff = f.isExclusive && !r.options.DisableEarlyHandoff && request.AbortCount < lockAllAbortCount
+	r.fetches = append(r.fetches, f)
+	r.ownerFetches[request.Owner] = append(r.ownerFetches[request.Owner], f)
 
 	mode := lock.ModeShared
 	if f.isExclusive {
 		mode = lock.ModeExclusive
 	}
-	l.locks.BuildFetch(&f.locks, f.keys, mode, l.getLockScope(request))
-	if f.locks.StopsHotDeltas() && !l.config.Options.DisableReadGroups {
-		if interval := l.grouper.getInterval(l.now, request.Timeout); interval > 0 && request.MayDefer {
-			l.sendResponse(c, &wire.Response{Code: wire.CodeDefer, Leader: wire.NoLeader, GroupInterval: interval})
-			f.remove()
+	r.locks.BuildFetch(&f.locks, f.keys, mode, r.getLockScope(request))
+	if f.locks.StopsHotDeltas() && !r.options.DisableReadGroups {
+		if interval := r.grouper.getInterval(r.now, request.Timeout); interval > 0 && request.MayDefer {
+			r.sendResponse(request.replyTo, &wire.Response{Code: wire.CodeDefer, Leader: wire.NoLeader, GroupInterval: interval})
+			f.removeFetch()
 			return
 		}
-		f.pauseStart = l.now
+		f.pauseStart = r.now
 	}
-	if verdict := l.locks.Acquire(&f.locks, l.now); verdict != lock.Waiting {
+	if verdict := r.locks.Acquire(&f.locks, r.now); verdict != lock.Waiting {
 		f.HandleVerdict(verdict)
 	}
 }
 
 // HandleVerdict answers the fetch.
 func (f *fetch) HandleVerdict(verdict lock.Verdict) {
-	l := f.leader
+	r := f.reader
 	if verdict != lock.Granted {
-		l.sendRefusal(f.caller, f.locks.Refusal, 0)
-		f.remove()
+		r.sendRefusal(f.replyTo, f.locks.Refusal, 0)
+		f.removeFetch()
 		return
 	}
-	l.counters.Reads++
-	response := &l.response
-	*response = wire.Response{Fetched: response.Fetched[:0], Bounds: response.Bounds[:0], Timestamp: l.clock}
+	r.counters.Reads++
+	response := &r.response
+	*response = wire.Response{Fetched: response.Fetched[:0], Bounds: response.Bounds[:0], Timestamp: r.log.clock}
 	byteCount, needsBatch := 0, f.isConfirmed
 	for _, key := range f.keys {
-		fetched, entry := l.locks.Fetch(&f.locks, key)
+		fetched, entry := r.locks.Fetch(&f.locks, key)
 		// Outside a lock queue, a Transact function sees only durably decided rows.
-		isHandedOff := fetched.IsLocked && !l.config.Options.DisableEarlyHandoff
-		needsBatch = needsBatch || f.isExclusive && !isHandedOff && !l.log.isApplied(entry.DecisionBatch)
+		isHandedOff := fetched.IsLocked && !r.options.DisableEarlyHandoff
+		needsBatch = needsBatch || f.isExclusive && !isHandedOff && !r.log.isApplied(entry.DecisionBatch)
 		fetched.IsLocked = fetched.IsLocked && !f.isConfirmed
 		response.Fetched = append(response.Fetched, fetched)
 		if byteCount += len(fetched.Row.Value); byteCount > kv.MaxReadBytes {
-			l.sendInvalid(f.caller, fmt.Errorf("the values read from shard %d exceed the limit of %d bytes", l.shard, kv.MaxReadBytes))
-			f.remove()
+			r.sendInvalid(f.replyTo, fmt.Errorf("the values read from shard %d exceed the limit of %d bytes", r.shard, kv.MaxReadBytes))
+			f.removeFetch()
 			return
 		}
 	}
-	if needsBatch && l.log.open.exceedsAnswerLimit() {
+	if needsBatch && r.log.open.exceedsAnswerLimit() {
 		// One release can grant a whole queue. The session retries this refusal.
-		l.sendRefusal(f.caller, kv.RefusalUnavailable, 0)
-		f.remove()
+		r.sendRefusal(f.replyTo, kv.RefusalUnavailable, 0)
+		f.removeFetch()
 		return
 	}
 	if f.isConfirmed {
-		response.Timestamp = l.takeTimestamp()
+		response.Timestamp = r.log.takeTimestamp()
 	}
 	if needsBatch {
-		l.respondAfterBatch(f.caller, response)
+		r.log.respondAfterBatch(f.replyTo, response)
 	} else {
-		l.sendResponse(f.caller, response)
+		r.sendResponse(f.replyTo, response)
 	}
-	if f.deadline = l.now + f.lease; f.isConfirmed || !f.locks.HasLocks() {
-		f.remove()
+	if f.deadline = r.now + f.lease; f.isConfirmed || !f.locks.HasLocks() {
+		f.removeFetch()
 	}
 }
 
 // HandleWound revokes the advisory locks. Their owner finds out at validation.
 func (f *fetch) HandleWound() {
-	f.leader.counters.Revocations++
-	f.remove()
+	f.reader.counters.Revocations++
+	f.removeFetch()
 }
 
-func (f *fetch) remove() {
-	l, owner := f.leader, f.locks.Owner
+func (f *fetch) removeFetch() {
+	r, owner := f.reader, f.locks.Owner
 	if f.pauseStart != 0 {
-		l.grouper.recordPause(l.now - f.pauseStart)
+		r.grouper.recordPause(r.now - f.pauseStart)
 	}
-	l.locks.Release(&f.locks)
-	last := l.fetches[len(l.fetches)-1]
-	l.fetches[f.index], last.index = last, f.index
-	l.fetches[len(l.fetches)-1], l.fetches = nil, l.fetches[:len(l.fetches)-1]
-	if remaining := slices.DeleteFunc(l.ownerFetches[owner], func(other *fetch) bool { return other == f }); len(remaining) > 0 {
-		l.ownerFetches[owner] = remaining
+	r.locks.Release(&f.locks)
+	last := r.fetches[len(r.fetches)-1]
+	r.fetches[f.index], last.index = last, f.index
+	r.fetches[len(r.fetches)-1], r.fetches = nil, r.fetches[:len(r.fetches)-1]
+	if remaining := slices.DeleteFunc(r.ownerFetches[owner], func(other *fetch) bool { return other == f }); len(remaining) > 0 {
+		r.ownerFetches[owner] = remaining
 	} else {
-		delete(l.ownerFetches, owner)
+		delete(r.ownerFetches, owner)
 	}
 }
 
-// cancel ends the fetch, and refuses it with reason if it has not been answered.
-func (f *fetch) cancel(reason kv.RefusalReason) {
+// cancelFetch ends the fetch, and refuses it with reason if it has not been answered.
+func (f *fetch) cancelFetch(reason kv.RefusalReason) {
 	if f.locks.IsWaiting() {
-		f.leader.sendRefusal(f.caller, reason, 0)
+		f.reader.sendRefusal(f.replyTo, reason, 0)
 	}
-	f.remove()
+	f.removeFetch()
 }
 
 // visitFetchesInReverse calls visit on each fetch. visit may remove the fetch that it is given.
@@ -168,75 +185,84 @@ func visitFetchesInReverse(fetches []*fetch, visit func(*fetch)) {
 	}
 }
 
-func (l *leader) releaseAdvisoryLocks(owner lock.Owner) {
-	visitFetchesInReverse(l.ownerFetches[owner], func(f *fetch) {
+func (r *reader) releaseAdvisoryLocks(owner lock.Owner) {
+	visitFetchesInReverse(r.ownerFetches[owner], func(f *fetch) {
 		if f.locks.IsHolding() {
-			f.remove()
+			f.removeFetch()
 		}
 	})
 }
 
-func (l *leader) cancelOwnerFetches(owner lock.Owner) {
-	visitFetchesInReverse(l.ownerFetches[owner], func(f *fetch) { f.cancel(kv.RefusalConflict) })
+func (r *reader) cancelOwnerFetches(owner lock.Owner) {
+	visitFetchesInReverse(r.ownerFetches[owner], func(f *fetch) { f.cancelFetch(kv.RefusalConflict) })
 }
 
-func (l *leader) cancelFetches(isSelected func(*fetch) bool) {
-	visitFetchesInReverse(l.fetches, func(f *fetch) {
+func (r *reader) cancelFetches(isSelected func(*fetch) bool) {
+	visitFetchesInReverse(r.fetches, func(f *fetch) {
 		if isSelected(f) {
-			f.cancel(kv.RefusalUnavailable)
+			f.cancelFetch(kv.RefusalUnavailable)
 		}
 	})
 }
 
-func (l *leader) sweepFetches() {
+func (r *reader) sweepFetches() {
 	var silentClients []wire.Address
-	visitFetchesInReverse(l.fetches, func(f *fetch) {
-		if l.now < f.deadline {
+	visitFetchesInReverse(r.fetches, func(f *fetch) {
+		if r.now < f.deadline {
 			return
 		}
 		if f.locks.IsHolding() {
-			l.counters.ExpiredLeases++
-			if !slices.Contains(silentClients, f.client) {
-				silentClients = append(silentClients, f.client)
+			r.counters.ExpiredLeases++
+			if !slices.Contains(silentClients, f.replyTo.client) {
+				silentClients = append(silentClients, f.replyTo.client)
 			}
 		}
-		f.cancel(kv.RefusalTimeout)
+		f.cancelFetch(kv.RefusalTimeout)
 	})
 	// Each queued fetch of a frozen client would cost another lease. A live client asks again, and
 	// keeps its priority.
 	if len(silentClients) > 0 {
-		l.cancelFetches(func(f *fetch) bool { return f.locks.IsWaiting() && slices.Contains(silentClients, f.client) })
+		r.cancelFetches(func(f *fetch) bool { return f.locks.IsWaiting() && slices.Contains(silentClients, f.replyTo.client) })
 	}
 }
 
-func (l *leader) handleValidate(c caller, request *wire.Request) {
-	if l.locks.ValidateReads(request.Reads) {
-		l.respondAfterBatch(c, &wire.Response{Timestamp: l.clock})
+func (r *reader) handleValidate(request *clientRequest) {
+	if r.locks.ValidateReads(request.Reads) {
+		r.log.respondAfterBatch(request.replyTo, &wire.Response{Timestamp: r.log.clock})
 	} else {
-		l.counters.Conflicts++
-		l.sendRefusal(c, kv.RefusalConflict, 0)
+		r.counters.Conflicts++
+		r.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 	}
-	l.releaseAdvisoryLocks(request.Owner)
+	r.releaseAdvisoryLocks(request.Owner)
 }
 
-func (l *leader) handleBounds(c caller, request *wire.Request) {
-	l.counters.Reads++
-	response := &l.response
+func (r *reader) handleBounds(request *clientRequest) {
+	r.counters.Reads++
+	response := &r.response
 	*response = wire.Response{Fetched: response.Fetched[:0], Bounds: response.Bounds[:0]}
 	for _, key := range request.Keys {
-		bounds := l.locks.GetBounds(key)
-		bounds.Timestamp = l.takeTimestamp()
+		bounds := r.locks.GetBounds(key)
+		bounds.Timestamp = r.log.takeTimestamp()
 		response.Bounds = append(response.Bounds, bounds)
 	}
-	l.respondAfterBatch(c, response)
+	r.log.respondAfterBatch(request.replyTo, response)
 }
 
-func (l *leader) handleGetOutcome(c caller, request *wire.Request) {
+func (r *reader) handleGetOutcome(request *clientRequest) {
 	outcome := kv.Outcome{Status: kv.StatusNotFound}
-	if row, hasWriter := l.locks.PeekRow(keyspace.OutcomePrefix + request.TransactionID); row.Exists() {
+	if row, hasWriter := r.locks.PeekRow(keyspace.OutcomePrefix + request.TransactionID); row.Exists() {
 		outcome = getOutcome(&row)
 	} else if hasWriter {
 		outcome.Status = kv.StatusPending
 	}
-	l.respondAfterBatch(c, &wire.Response{Outcome: outcome})
+	r.log.respondAfterBatch(request.replyTo, &wire.Response{Outcome: outcome})
+}
+
+// stepDown sends the clients of unanswered fetches to the next leader.
+func (r *reader) stepDown() {
+	for _, f := range r.fetches {
+		if f.locks.IsWaiting() {
+			r.sendNotLeader(f.replyTo)
+		}
+	}
 }

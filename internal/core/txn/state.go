@@ -14,30 +14,30 @@ const (
 	// recordPutRow has a key and a stored value, and recordDeleteRow a key.
 	recordPutRow recordKind = iota + 1
 	recordDeleteRow
-	// recordPrepare and recordDecision have a recordSlot and a body that starts with an attemptID.
+	// recordPrepare and recordDecision have a recordIndex and a body that starts with an attemptID.
 	recordPrepare
 	recordDecision
-	// recordForget has the recordSlot that it empties.
+	// recordForget has the recordIndex that it empties.
 	recordForget
 )
 
-// recordSlot is an index into replicatedState.records, at most one above the highest used before.
+// recordIndex is an index into replicatedState.records, at most one above the highest used before.
 // The leader chooses it, so that followers need no hash table to match a record with its removal.
-type recordSlot uint32
+type recordIndex uint32
 
 func appendBatchHeader(buffer []byte, term, sequence, clock uint64) []byte {
 	return codec.AppendFixed(codec.AppendFixed(codec.AppendFixed(buffer, term), sequence), clock)
 }
 
-func appendRecord(buffer []byte, kind recordKind, slot recordSlot, body []byte) []byte {
-	buffer = codec.AppendUint(append(buffer, byte(kind)), uint64(slot))
+func appendRecord(buffer []byte, kind recordKind, index recordIndex, body []byte) []byte {
+	buffer = codec.AppendUint(append(buffer, byte(kind)), uint64(index))
 	if kind != recordForget {
 		buffer = codec.AppendBytes(buffer, body)
 	}
 	return buffer
 }
 
-// record is the content of a slot. An empty slot has the kind recordForget.
+// record is the content of a record index. An unused one has the kind recordForget.
 type record struct {
 	kind recordKind
 	body []byte
@@ -71,14 +71,14 @@ func (s *replicatedState) applyBatch(data []byte, rows RowStore) (term, sequence
 }
 
 func (s *replicatedState) applyRecord(kind recordKind, r *codec.Reader) {
-	slot, content := r.ReadBounded(len(s.records)), record{kind: kind}
+	index, content := r.ReadBounded(len(s.records)), record{kind: kind}
 	if kind != recordForget {
 		content.body = r.ReadBytes()
 	}
-	if slot == len(s.records) {
+	if index == len(s.records) {
 		s.records = append(s.records, content)
 	} else {
-		s.records[slot] = content
+		s.records[index] = content
 	}
 }
 
@@ -94,8 +94,8 @@ func (s *replicatedState) countRecords(kind recordKind) (count int) {
 // encode returns a batch that recreates the state.
 func (s *replicatedState) encode() []byte {
 	buffer := appendBatchHeader(nil, 0, 0, s.clock)
-	for slot, content := range s.records {
-		buffer = appendRecord(buffer, content.kind, recordSlot(slot), content.body)
+	for index, content := range s.records {
+		buffer = appendRecord(buffer, content.kind, recordIndex(index), content.body)
 	}
 	return buffer
 }

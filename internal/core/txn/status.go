@@ -80,27 +80,27 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		return status
 	}
 	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards()
-	status.ActiveCount, status.QueuedCount = l.transactions.Len(), len(l.admission.waiting)
-	inDoubt := l.parts.Select(func(p *part) bool { return p.locks.GetDoubt() != kv.RefusalNone })
-	slices.SortStableFunc(inDoubt, func(a, b *part) int { return cmp.Compare(a.startTime, b.startTime) })
+	status.ActiveCount, status.QueuedCount = l.coordinator.transactions.Len(), len(l.coordinator.admission.waiting)
+	inDoubt := l.participant.branches.Select(func(b *branch) bool { return b.locks.GetDoubt() != kv.RefusalNone })
+	slices.SortStableFunc(inDoubt, func(a, b *branch) int { return cmp.Compare(a.startTime, b.startTime) })
 	status.InDoubtCount = len(inDoubt)
-	for _, p := range inDoubt[:min(len(inDoubt), statusListLimit)] {
+	for _, b := range inDoubt[:min(len(inDoubt), statusListLimit)] {
 		status.InDoubt = append(status.InDoubt, InDoubtAttempt{
-			Attempt: p.id.String(), Coordinator: p.id.getShard(), AgeMillis: (now - p.startTime).Milliseconds(), Keys: p.getKeys(),
+			Attempt: b.id.String(), Coordinator: b.id.getShard(), AgeMillis: (now - b.startTime).Milliseconds(), Keys: b.getKeys(),
 		})
 	}
 	return status
 }
 
-func (p *part) getKeys() []string {
+func (b *branch) getKeys() []string {
 	var keys []string
-	for index := range p.locks.Steps {
-		keys = append(keys, strings.Clone(p.locks.Steps[index].Key))
+	for index := range b.locks.Steps {
+		keys = append(keys, strings.Clone(b.locks.Steps[index].Key))
 	}
-	for _, read := range p.locks.Reads {
+	for _, read := range b.locks.Reads {
 		keys = append(keys, strings.Clone(read.Key))
 	}
-	if transactionID, found := strings.CutPrefix(p.locks.OutcomeKey, keyspace.OutcomePrefix); found {
+	if transactionID, found := strings.CutPrefix(b.locks.OutcomeKey, keyspace.OutcomePrefix); found {
 		keys = append(keys, "outcome of "+transactionID)
 	}
 	slices.Sort(keys)

@@ -16,9 +16,9 @@ const maxPooledBytes = 1024
 
 // transaction is a commit or resolve request at its coordinator, until it is decided or refused.
 type transaction struct {
-	leader *leader
-	caller
-	owner lock.Owner
+	coordinator *coordinator
+	replyTo     replyAddress
+	owner       lock.Owner
 	// payload is the memory of the keys and values.
 	payload               []byte
 	outcomeKey            string
@@ -31,7 +31,7 @@ type transaction struct {
 	// keyShards has the shard of each operation, and then of each read.
 	keyShards    []keyspace.ShardID
 	outcomeShard keyspace.ShardID
-	participants []participant
+	voters       []voter
 	requestHash  uint64
 	attemptCount int
 
@@ -54,48 +54,48 @@ type attempt struct {
 	failureTimestamp uint64
 }
 
-type participantState uint8
+type voterState uint8
 
 const (
-	participantIdle participantState = iota
-	participantAsked
-	participantBlocked
-	participantPrepared
-	// participantFinished has voted and holds nothing.
-	participantFinished
+	voterIdle voterState = iota
+	voterAsked
+	voterBlocked
+	voterPrepared
+	// voterFinished has voted and holds nothing.
+	voterFinished
 )
 
-// participant is another shard that a transaction needs.
-type participant struct {
+// voter is another shard that a transaction needs.
+type voter struct {
 	shard    keyspace.ShardID
-	state    participantState
+	state    voterState
 	sendTime time.Duration
 }
 
-func (p *participant) isPending() bool {
-	return p.state == participantAsked || p.state == participantBlocked
+func (p *voter) isPending() bool {
+	return p.state == voterAsked || p.state == voterBlocked
 }
 
 // setState keeps count of the votes that the transaction and the leader wait for.
-func (t *transaction) setState(p *participant, state participantState) {
+func (t *transaction) setState(p *voter, state voterState) {
 	wasPending := p.isPending()
 	p.state = state
-	if watch := &t.leader.peers[p.shard]; p.isPending() && !wasPending {
+	if watch := t.coordinator.peers.getPeer(p.shard); p.isPending() && !wasPending {
 		t.pendingVoteCount++
-		watch.beginWork(t.leader.now)
+		watch.beginWork(t.coordinator.now)
 	} else if wasPending && !p.isPending() {
 		t.pendingVoteCount--
 		watch.endWork()
 	}
 }
 
-// newTransaction exchanges buffers with request, which is the engine's current one.
-func (l *leader) newTransaction(c caller, request *wire.Request) *transaction {
-	t := l.transactionPool.Get()
-	t.leader, t.caller, t.owner = l, c, request.Owner
+// newTransaction exchanges buffers with request.
+func (c *coordinator) newTransaction(request *clientRequest) *transaction {
+	t := c.pool.Get()
+	t.coordinator, t.replyTo, t.owner = c, request.replyTo, request.Owner
 	t.isInteractive, t.isPinned = request.IsInteractive, request.IsPinned
-	t.arrivalTime, t.deadline, t.attemptCount = l.now, l.now+request.Timeout, 0
-	t.payload = l.takePayload(t.payload)
+	t.arrivalTime, t.deadline, t.attemptCount = c.now, c.now+request.Timeout, 0
+	t.payload = request.takePayload(t.payload)
 	keyStart := len(t.payload)
 	t.payload = append(append(t.payload, keyspace.OutcomePrefix...), request.TransactionID...)
 	t.outcomeKey = unsafe.String(&t.payload[keyStart], len(t.payload)-keyStart)
@@ -107,9 +107,9 @@ func (l *leader) newTransaction(c caller, request *wire.Request) *transaction {
 	return t
 }
 
-func (t *transaction) recycle() {
+func (t *transaction) returnToPool() {
 	if cap(t.payload) <= maxPooledBytes {
-		t.leader.transactionPool.Put(t)
+		t.coordinator.pool.Put(t)
 	}
 }
 
@@ -119,12 +119,12 @@ func (t *transaction) getLatestStart() time.Duration {
 	return t.deadline - (t.deadline-t.arrivalTime)/4
 }
 
-// findParticipants assigns every key to its shard.
-func (t *transaction) findParticipants() {
-	shards := t.leader.shards
-	t.keyShards, t.participants = t.keyShards[:0], t.participants[:0]
+// findVoters assigns every key to its shard.
+func (t *transaction) findVoters() {
+	shards := t.coordinator.shards
+	t.keyShards, t.voters = t.keyShards[:0], t.voters[:0]
 	t.outcomeShard = shards.GetShard(t.outcomeKey)
-	t.addParticipant(t.outcomeShard)
+	t.addVoter(t.outcomeShard)
 	for index := range t.operations {
 		t.keyShards = append(t.keyShards, shards.GetShard(t.operations[index].Key))
 	}
@@ -132,20 +132,20 @@ func (t *transaction) findParticipants() {
 		t.keyShards = append(t.keyShards, shards.GetShard(t.reads[index].Key))
 	}
 	for _, shard := range t.keyShards {
-		t.addParticipant(shard)
+		t.addVoter(shard)
 	}
 }
 
-func (t *transaction) addParticipant(shard keyspace.ShardID) {
-	if shard != t.leader.shard && t.getParticipant(shard) == nil {
-		t.participants = append(t.participants, participant{shard: shard})
+func (t *transaction) addVoter(shard keyspace.ShardID) {
+	if shard != t.coordinator.shard && t.getVoter(shard) == nil {
+		t.voters = append(t.voters, voter{shard: shard})
 	}
 }
 
-func (t *transaction) getParticipant(shard keyspace.ShardID) *participant {
-	for index := range t.participants {
-		if t.participants[index].shard == shard {
-			return &t.participants[index]
+func (t *transaction) getVoter(shard keyspace.ShardID) *voter {
+	for index := range t.voters {
+		if t.voters[index].shard == shard {
+			return &t.voters[index]
 		}
 	}
 	return nil
@@ -159,21 +159,21 @@ func (t *transaction) hasReadsOn(shard keyspace.ShardID) bool {
 
 // buildLocks fills the lock request for the coordinator's own keys.
 func (t *transaction) buildLocks() {
-	l, locks := t.leader, &t.locks
+	c, locks := t.coordinator, &t.locks
 	locks.Reset()
 	locks.Handler, locks.Owner, locks.Tiebreak = t, t.owner, [2]uint64{t.id.origin, t.id.sequence}
-	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !l.config.Options.DisableEarlyHandoff
-	if t.outcomeShard == l.shard {
+	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !c.options.DisableEarlyHandoff
+	if t.outcomeShard == c.shard {
 		locks.OutcomeKey = t.outcomeKey
 	}
 	for index, shard := range t.keyShards {
 		switch {
-		case shard != l.shard:
+		case shard != c.shard:
 		case index < len(t.operations):
 			locks.Steps = append(locks.Steps, lock.Step{Operation: t.operations[index], Index: index})
 		default:
 			locks.Reads = append(locks.Reads, t.reads[index-len(t.operations)])
 		}
 	}
-	l.locks.Build(locks)
+	c.locks.Build(locks)
 }

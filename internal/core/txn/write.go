@@ -5,42 +5,57 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// commitLocally applies the writes of a holder on this shard, and releases it.
-func (l *leader) commitLocally(request *lock.Request, timestamp uint64, isOwnDecision bool) {
-	for index := range request.Steps {
-		l.log.open.rowBytes += len(request.Steps[index].Value)
+// writeObserver is told of each change to a row before it happens.
+type writeObserver interface {
+	// observeWrite receives the zero write if the row is replaced outside a transaction's steps.
+	observeWrite(entry *lock.Entry, write lock.Write, timestamp uint64)
+}
+
+// rowWriter is the only component that changes rows. Every change goes to the lock table and to the
+// open batch in one step, so the table always has the rows as they will be once the log is applied.
+type rowWriter struct {
+	locks *lock.Table
+	log   *batchLog
+	// observer may be nil.
+	observer writeObserver
+}
+
+// applyDecision applies a decision to the locks that an attempt holds on this shard, and releases them.
+func (w *rowWriter) applyDecision(request *lock.Request, result *decisionResult, isOwnDecision bool) {
+	w.log.advanceClock(result.timestamp)
+	if request.OutcomeKey != "" {
+		w.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: result.outcome}, result.timestamp)
 	}
-	l.locks.Commit(request, timestamp, func(write lock.Write, timestamp uint64) {
+	if result.isCommitted {
+		w.commitSteps(request, result.timestamp, isOwnDecision)
+	} else {
+		w.locks.Release(request)
+	}
+}
+
+func (w *rowWriter) commitSteps(request *lock.Request, timestamp uint64, isOwnDecision bool) {
+	for index := range request.Steps {
+		w.log.open.rowBytes += len(request.Steps[index].Value)
+	}
+	w.locks.Commit(request, timestamp, func(write lock.Write, timestamp uint64) {
 		entry := write.GetEntry()
-		if l.backup != nil {
-			l.preserveRow(entry, &write, timestamp)
-		}
+		w.recordWrite(entry, write, timestamp)
 		if isOwnDecision {
-			entry.DecisionBatch = l.log.open.sequence
+			entry.DecisionBatch = w.log.open.sequence
 		}
-		l.logRow(entry)
 	})
 }
 
 // writeRow replaces a row outside a transaction's steps.
-func (l *leader) writeRow(entry *lock.Entry, row kv.Row, timestamp uint64) {
-	if l.backup != nil {
-		l.preserveRow(entry, nil, timestamp)
-	}
-	l.locks.SetRow(entry, row)
-	l.log.open.rowBytes += len(row.Value)
-	l.logRow(entry)
+func (w *rowWriter) writeRow(entry *lock.Entry, row kv.Row, timestamp uint64) {
+	w.recordWrite(entry, lock.Write{}, timestamp)
+	w.locks.SetRow(entry, row)
+	w.log.open.rowBytes += len(row.Value)
 }
 
-// finishHolder applies a decision to the locks that an attempt holds on this shard.
-func (l *leader) finishHolder(request *lock.Request, result *decisionResult, isOwnDecision bool) {
-	l.advanceClock(result.timestamp)
-	if request.OutcomeKey != "" {
-		l.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: result.outcome}, result.timestamp)
+func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp uint64) {
+	if w.observer != nil {
+		w.observer.observeWrite(entry, write, timestamp)
 	}
-	if result.isCommitted {
-		l.commitLocally(request, result.timestamp, isOwnDecision)
-	} else {
-		l.locks.Release(request)
-	}
+	w.log.addRow(entry)
 }

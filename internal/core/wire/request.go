@@ -64,13 +64,18 @@ const (
 	MethodRestore
 )
 
+// LastMethod is the highest method.
+const LastMethod = MethodRestore
+
 // GetRequiredRole returns the lowest role that may call the method.
 func (m Method) GetRequiredRole() Role {
-	switch {
-	case m <= MethodGetOutcome:
+	//exhaustive:enforce
+	switch m {
+	case MethodProbe, MethodFetch, MethodValidate, MethodRelease, MethodBounds, MethodScan, MethodGetOutcome:
 		return RoleRead
-	case m <= MethodResolve:
+	case MethodCommit, MethodResolve:
 		return RoleWrite
+	case MethodBackupArm, MethodBackupCut, MethodBackupScan, MethodBackupEnd, MethodRestore:
 	}
 	return RoleAdmin
 }
@@ -161,7 +166,7 @@ func (q *Request) Decode(payload []byte) error {
 	r := codec.NewReader(payload)
 	kind, method := Kind(r.ReadUint8()), Method(r.ReadUint8())
 	q.Method, q.ID = method, r.ReadUint()
-	if kind != KindRequest || method < MethodProbe || method > MethodRestore {
+	if kind != KindRequest || method < MethodProbe || method > LastMethod {
 		r.Fail()
 	}
 	q.Timeout = time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond

@@ -62,7 +62,7 @@ type Response struct {
 }
 
 func (p *Response) hasOutcome() bool {
-	isOutcomeMethod := p.Method >= MethodGetOutcome && p.Method <= MethodResolve
+	isOutcomeMethod := p.Method == MethodCommit || p.Method == MethodResolve || p.Method == MethodGetOutcome
 	return p.Code == CodeRefused || p.Code == CodeMismatch || p.Code == CodeOK && isOutcomeMethod
 }
 
@@ -125,7 +125,7 @@ func (p *Response) decodeRows(r *codec.Reader) {
 	for index := range p.Fetched {
 		fetched := &p.Fetched[index]
 		format.ReadRow(r, &fetched.Row)
-		fetched.Token, fetched.Heat = format.ReadReadToken(r), r.ReadUint()
+		fetched.Token, fetched.ContentionScore = format.ReadReadToken(r), r.ReadUint()
 		r.ReadFlags(&fetched.IsLocked)
 	}
 	p.Entries = codec.Resize(p.Entries, r.ReadBounded(kv.MaxScanRowCount))
@@ -144,7 +144,7 @@ func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
 
 func appendFetchedRow(buffer []byte, fetched *lock.FetchedRow) []byte {
 	buffer = format.AppendReadToken(format.AppendRow(buffer, &fetched.Row), fetched.Token)
-	return codec.AppendFlags(codec.AppendUint(buffer, fetched.Heat), fetched.IsLocked)
+	return codec.AppendFlags(codec.AppendUint(buffer, fetched.ContentionScore), fetched.IsLocked)
 }
 
 func appendEntry(buffer []byte, entry *kv.Entry) []byte {

@@ -119,7 +119,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	}
 	overview.markPartitionedShards()
 	overview.Traffic.computeQuantiles()
-	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int { return cmp.Compare(b.Heat, a.Heat) })
+	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int { return cmp.Compare(b.ContentionScore, a.ContentionScore) })
 	slices.SortStableFunc(overview.InDoubt, func(a, b InDoubtAttempt) int { return cmp.Compare(b.AgeMillis, a.AgeMillis) })
 	overview.HotKeys = overview.HotKeys[:min(listLimit, len(overview.HotKeys))]
 	overview.InDoubt = overview.InDoubt[:min(listLimit, len(overview.InDoubt))]

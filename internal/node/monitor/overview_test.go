@@ -75,7 +75,7 @@ func TestOverviewRanksListsOfCurrentLeaders(t *testing.T) {
 	samples := newHealthySamples(time.Second, 0)
 	samples[1].status.IsServing, samples[1].status.Term = true, 2
 	for node, key := range map[int]string{0: "deposed", 1: "warm", 3: "hot"} {
-		samples[node].status.Txn.HotKeys = []lock.KeyStatus{{Key: key, Heat: float32(node)}}
+		samples[node].status.Txn.HotKeys = []lock.KeyStatus{{Key: key, ContentionScore: float32(node)}}
 		samples[node].status.Txn.InDoubt = []txn.InDoubtAttempt{{Attempt: key, AgeMillis: int64(node)}}
 	}
 	overview := buildTestOverview(t, samples, samples)

@@ -12,48 +12,48 @@ var transactionMutations = []mutation{
 		replacement: "if content.kind == recordDecision { content.kind = recordForget }; buffer = appendRecord(buffer, content.kind,",
 	},
 	{
-		name: "answer-before-commit", promise: 1, path: "internal/core/txn/coordinator.go",
-		original:    "\tl.respondAfterBatch(t.caller, &response)",
-		replacement: "\tl.sendResponse(t.caller, &response)",
+		name: "answer-before-commit", promise: 1, path: "internal/core/txn/attempt.go",
+		original:    "\tc.log.respondAfterBatch(t.replyTo, &response)",
+		replacement: "\tc.sendResponse(t.replyTo, &response)",
 	},
 	{
 		name: "vote-before-prepare-is-durable", promise: 2, path: "internal/core/txn/participant.go",
-		original:    "if v.kind <= voteDuplicate {",
-		replacement: "if v.kind <= voteDuplicate && v.kind != votePrepared {",
+		original:    "if v.kind.canDecideOutcome() {",
+		replacement: "if v.kind.canDecideOutcome() && v.kind != votePrepared {",
 	},
 	{
-		name: "reveal-decision-before-it-is-durable", promise: 2, path: "internal/core/txn/decision.go",
-		original:    "case l.log.isApplied(d.batch):",
+		name: "reveal-decision-before-it-is-durable", promise: 2, path: "internal/core/txn/coordinator.go",
+		original:    "case c.log.isApplied(d.batch):",
 		replacement: "default:",
 	},
 	{
 		name: "acknowledge-decision-at-once", promise: 2, path: "internal/core/txn/participant.go",
-		original:    "l.sendAfterBatch(from, l.scratch, lazyFlushDelay)",
-		replacement: "l.sender.Send(from, l.scratch)",
+		original:    "p.log.sendAfterBatch(from, p.scratch, lazyFlushDelay)",
+		replacement: "p.sender.Send(from, p.scratch)",
 	},
 	{
 		name: "release-prepared-lock-on-timeout", promise: 2, path: "internal/core/txn/participant.go",
-		original:    "l.locks.SetDoubt(&p.locks, doubt)",
-		replacement: "if doubt != kv.RefusalNone { p.abort(); continue }",
+		original:    "p.locks.SetDoubt(&b.locks, doubt)",
+		replacement: "if doubt != kv.RefusalNone { b.abortBranch(); continue }",
 	},
 	{
 		name: "new-leader-forgets-locks", promise: 2, path: "internal/core/txn/leader.go",
-		original:    "l.restorePart(recordSlot(slot), content.body)",
-		replacement: "l.log.open.data = appendRecord(l.log.open.data, recordForget, recordSlot(slot), nil); l.scheduleBatch(0)",
+		original:    "l.participant.restoreBranch(recordIndex(index), content.body)",
+		replacement: "l.log.open.data = appendRecord(l.log.open.data, recordForget, recordIndex(index), nil); l.log.scheduleBatch(0)",
 	},
 	{
-		name: "deposed-coordinator-presumes-abort", promise: 2, path: "internal/core/txn/decision.go",
-		original:    "case id.getTerm() > l.term:",
+		name: "deposed-coordinator-presumes-abort", promise: 2, path: "internal/core/txn/coordinator.go",
+		original:    "case id.getTerm() > c.term:",
 		replacement: "case false:",
 	},
 	{
 		name: "apply-repeated-prepare", promise: 4, path: "internal/core/txn/participant.go",
-		original:    " || p.voteTimestamp > result.timestamp",
+		original:    " || b.voteTimestamp > result.timestamp",
 		replacement: "",
 	},
 	{
 		name: "participant-never-asks", promise: 3, path: "internal/core/txn/participant.go",
-		original:    "if coordinator.isResendDue(l.now, p.queryTime) {",
+		original:    "if coordinator.isResendDue(p.now, b.queryTime) {",
 		replacement: "if false {",
 	},
 	{
@@ -73,8 +73,8 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "reject-on-deposed-leader", promise: 5, path: "internal/core/txn/participant.go",
-		original:    "if v.kind <= voteDuplicate {",
-		replacement: "if v.kind <= voteDuplicate && v.kind != voteFailed {",
+		original:    "if v.kind.canDecideOutcome() {",
+		replacement: "if v.kind.canDecideOutcome() && v.kind != voteFailed {",
 	},
 	{
 		name: "scan-ignores-prepared-writer", promise: 1, path: "internal/core/txn/scan.go",
@@ -87,13 +87,13 @@ var transactionMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "wound-is-ignored", promise: 3, path: "internal/core/txn/coordinator.go",
+		name: "wound-is-ignored", promise: 3, path: "internal/core/txn/attempt.go",
 		original:    "if !t.isBlocked() {",
 		replacement: "if true {",
 	},
 	{
 		name: "lease-never-expires", promise: 3, path: "internal/core/txn/read.go",
-		original:    "if l.now < f.deadline {",
-		replacement: "if l.now < f.deadline || f.locks.IsHolding() {",
+		original:    "if r.now < f.deadline {",
+		replacement: "if r.now < f.deadline || f.locks.IsHolding() {",
 	},
 }

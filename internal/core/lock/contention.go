@@ -1,0 +1,64 @@
+package lock
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A key's contention score is a sum of weighted events that decays with a time constant of one second, so in
+// a steady state it equals weight times events per second. See journal/hot-keys.md.
+const (
+	conflictWeight = 1
+	// waitWeight keeps a key hot after its lock queue has stopped the conflicts.
+	waitWeight  = 0.5
+	deltaWeight = 0.125
+
+	// A key switches to its lock queue at hotThreshold and back below optimisticThreshold.
+	hotThreshold        = 2
+	optimisticThreshold = 0.5
+	forgetThreshold     = 0.06
+	// maxContentionScore bounds the return to optimistic mode to about six seconds.
+	maxContentionScore = 256
+
+	// DecayInterval is the period of DecayContention while HasContention is true.
+	DecayInterval = 100 * time.Millisecond
+	// maxContendedCount bounds the entries that stay in the table only because of their contention score.
+	maxContendedCount = 1 << 14
+)
+
+func (t *Table) addContention(entry *Entry, weight float32) {
+	if entry.contentionScore == 0 {
+		if len(t.contendedEntries) >= maxContendedCount {
+			return
+		}
+		t.Pin(entry)
+		t.contendedEntries = append(t.contendedEntries, entry)
+	}
+	entry.contentionScore = min(entry.contentionScore+weight, maxContentionScore)
+	entry.isHot = entry.isHot || entry.contentionScore >= hotThreshold
+}
+
+// HasContention reports whether any key has a contention score.
+func (t *Table) HasContention() bool { return len(t.contendedEntries) > 0 }
+
+// DecayContention decays the contention score of all keys, at most once per DecayInterval.
+func (t *Table) DecayContention(now time.Duration) {
+	elapsed := now - t.lastDecayTime
+	if elapsed < DecayInterval {
+		return
+	}
+	t.lastDecayTime = now
+	// After an idle period the contention score is newer than lastDecayTime.
+	factor := float32(math.Exp(-min(elapsed, 2*DecayInterval).Seconds()))
+	t.contendedEntries = slices.DeleteFunc(t.contendedEntries, func(entry *Entry) bool {
+		entry.contentionScore *= factor
+		entry.isHot = entry.isHot && entry.contentionScore >= optimisticThreshold
+		if entry.contentionScore >= forgetThreshold {
+			return false
+		}
+		entry.contentionScore = 0
+		t.Unpin(entry)
+		return true
+	})
+}

@@ -1,0 +1,275 @@
+package txn
+
+import (
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// startExecution runs an admitted transaction.
+func (t *transaction) startExecution() {
+	t.coordinator.admission.activeBytes += len(t.payload)
+	t.requestHash, t.coordinator.scratch = format.HashRequest(t.coordinator.scratch, t.operations, t.reads)
+	t.findVoters()
+	t.beginAttempt()
+}
+
+// beginAttempt takes the coordinator's own locks. Prepares follow only once it has them, so an
+// attempt in the queue of a hot key holds nothing elsewhere.
+func (t *transaction) beginAttempt() {
+	c := t.coordinator
+	c.lastSequence++
+	t.attempt = attempt{id: newAttemptID(c.shard, c.term, c.lastSequence)}
+	t.attemptCount++
+	c.transactions.Insert(t.id.getHash(), t)
+	c.nextExpiry = min(c.nextExpiry, t.getLatestStart())
+	t.buildLocks()
+	verdict := c.locks.Acquire(&t.locks, c.now)
+	if verdict != lock.Waiting {
+		t.HandleVerdict(verdict)
+	}
+}
+
+// HandleVerdict continues the attempt once its own locks are settled, or its predecessors are.
+func (t *transaction) HandleVerdict(verdict lock.Verdict) {
+	c := t.coordinator
+	if t.hasReads() && !t.hasSentPrepares {
+		c.reader.releaseAdvisoryLocks(t.owner)
+	}
+	switch verdict {
+	case lock.Granted, lock.Failed:
+		if !t.hasSentPrepares {
+			t.holdsOutcomeRow = t.locks.OutcomeKey != ""
+			if t.locks.HasFailed() {
+				t.failure, t.failureTimestamp = t.locks.Failure, c.log.takeTimestamp()
+			}
+			if !t.sendPrepares() {
+				return
+			}
+		}
+		t.decideIfReady()
+	case lock.Duplicate:
+		t.answerDuplicate(getOutcome(c.locks.GetRow(t.locks.GetOutcomeEntry())))
+	case lock.Conflict:
+		t.refuseRequest(kv.RefusalConflict)
+	default:
+		t.refuseRequest(t.locks.Refusal)
+	}
+}
+
+// HandleWound aborts the attempt if it is waiting, now or later. An attempt that waits for no lock
+// is in no deadlock, and finishes sooner than it would after an abort.
+func (t *transaction) HandleWound() {
+	t.isWounded = true
+	if !t.isBlocked() {
+		return
+	}
+	t.coordinator.counters.Wounds++
+	t.abortAttempt(false)
+	// The waiters get their verdicts first, or the next attempt could take the same lock again.
+	t.coordinator.locks.Dispatch()
+	t.beginAttempt()
+}
+
+func (t *transaction) isBlocked() bool {
+	for index := range t.voters {
+		if t.voters[index].state == voterBlocked {
+			return true
+		}
+	}
+	return t.locks.IsHolding() && t.locks.HasPredecessor()
+}
+
+// isRejectedWithoutLocks reports whether a guard failed in a transaction without reads. Such a
+// rejection needs only the outcome row.
+func (t *transaction) isRejectedWithoutLocks() bool {
+	return t.failure.Reason != kv.FailureNone && !t.hasReads()
+}
+
+func (t *transaction) needsVote(p *voter) bool {
+	return !t.isRejectedWithoutLocks() || p.shard == t.outcomeShard
+}
+
+// sendPrepares returns false if it refused the transaction instead.
+func (t *transaction) sendPrepares() bool {
+	c := t.coordinator
+	for index := range t.voters {
+		p := &t.voters[index]
+		if reason := c.peers.getPeer(p.shard).refusal; reason != kv.RefusalNone && t.needsVote(p) {
+			t.refuseRequest(reason)
+			return false
+		}
+	}
+	t.hasSentPrepares = true
+	t.isPinned = t.isPinned || t.locks.NeedsHotKey()
+	for index := range t.voters {
+		if p := &t.voters[index]; t.needsVote(p) {
+			t.setState(p, voterAsked)
+			t.sendPrepare(p)
+		}
+	}
+	return true
+}
+
+func (t *transaction) sendPrepare(p *voter) {
+	c := t.coordinator
+	p.sendTime = c.now
+	c.sendMessage(c.peers.getPeer(p.shard).leader, t.appendBranchRequest(codec.AppendUint(c.beginMessage(kindPrepare, t.id), c.log.clock), p.shard))
+}
+
+func (t *transaction) countVote(p *voter, v *vote) {
+	if v.kind == voteBlocked {
+		if p.state = voterBlocked; t.isWounded {
+			t.HandleWound()
+		}
+		return
+	}
+	t.setState(p, voterFinished)
+	switch v.kind {
+	case voteDuplicate:
+		t.answerDuplicate(v.outcome)
+	case voteRefused:
+		t.refuseRequest(v.refusal)
+	case voteRedirect:
+		t.coordinator.counters.Redirects++
+		t.abortAttempt(false)
+		t.coordinator.sendResponse(t.replyTo, &wire.Response{Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: p.shard})
+		t.finishRequest()
+	default:
+		t.coordinator.log.advanceClock(v.timestamp)
+		if v.kind == votePrepared {
+			p.state = voterPrepared
+			t.holdsOutcomeRow = t.holdsOutcomeRow || p.shard == t.outcomeShard
+		}
+		if v.failure.Reason != kv.FailureNone && t.failure.Reason == kv.FailureNone {
+			t.failure, t.failureTimestamp = v.failure, v.timestamp
+			t.failure.Key = strings.Clone(v.failure.Key)
+		}
+		t.decideIfReady()
+	}
+}
+
+func (t *transaction) decideIfReady() {
+	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
+		t.decideOutcome()
+	}
+}
+
+// decideOutcome logs the outcome together with the coordinator's own writes, and releases its locks.
+func (t *transaction) decideOutcome() {
+	c := t.coordinator
+	timestamp := c.log.takeTimestamp()
+	response := wire.Response{Outcome: kv.Outcome{Timestamp: timestamp, AttemptCount: t.attemptCount, Failure: t.failure}}
+	outcome := &response.Outcome
+	switch {
+	case t.replyTo.method == wire.MethodResolve:
+		outcome.Status = kv.StatusAborted
+	case t.failure.Reason == kv.FailureNone:
+		outcome.Status = kv.StatusCommitted
+		c.counters.Committed++
+	default:
+		outcome.Status = kv.StatusRejected
+		c.counters.Rejected++
+	}
+	if t.replyTo.method == wire.MethodCommit {
+		outcome.RequestHash, outcome.IsInteractive = t.requestHash, t.isInteractive
+	}
+	if t.isRejectedWithoutLocks() {
+		outcome.Timestamp = t.failureTimestamp
+		for index := range t.voters {
+			if p := &t.voters[index]; !t.needsVote(p) {
+				t.abortVoter(p, false)
+			}
+		}
+	}
+	c.outcomeScratch = format.AppendOutcome(c.outcomeScratch[:0], outcome)
+	result := decisionResult{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: c.outcomeScratch}
+	c.log.respondAfterBatch(t.replyTo, &response)
+	c.log.measureLatency(t.arrivalTime)
+	c.decisions.addDecision(t, &result)
+	c.writer.applyDecision(&t.locks, &result, true)
+	c.transactions.Remove(t.id.getHash(), t)
+	t.finishRequest()
+	c.log.sealIfFull()
+}
+
+// answerDuplicate answers with the outcome that an earlier request recorded.
+func (t *transaction) answerDuplicate(outcome kv.Outcome) {
+	t.coordinator.counters.Duplicates++
+	outcome.IsDuplicate, outcome.AttemptCount = true, t.attemptCount
+	response := wire.Response{Outcome: outcome}
+	isRerun := t.isInteractive && outcome.IsInteractive
+	if t.replyTo.method == wire.MethodCommit && outcome.Status != kv.StatusAborted && !isRerun && outcome.RequestHash != t.requestHash {
+		response.Code = wire.CodeMismatch
+	}
+	t.coordinator.log.respondAfterBatch(t.replyTo, &response)
+	t.abortAttempt(true)
+	t.finishRequest()
+}
+
+func (t *transaction) refuseRequest(reason kv.RefusalReason) {
+	if reason == kv.RefusalConflict {
+		t.coordinator.counters.Conflicts++
+	}
+	t.abortAttempt(true)
+	t.coordinator.sendRefusal(t.replyTo, reason, t.attemptCount)
+	t.finishRequest()
+}
+
+// abortAttempt ends an undecided attempt. Nothing is logged: an attempt without a decision record
+// is presumed aborted.
+func (t *transaction) abortAttempt(isLastAttempt bool) {
+	c := t.coordinator
+	t.abortVoters(isLastAttempt)
+	if isLastAttempt && t.hasReads() && !t.hasSentPrepares {
+		c.reader.releaseAdvisoryLocks(t.owner)
+	}
+	c.locks.Release(&t.locks)
+	c.transactions.Remove(t.id.getHash(), t)
+}
+
+func (t *transaction) abortVoters(isLastAttempt bool) {
+	for index := range t.voters {
+		t.abortVoter(&t.voters[index], isLastAttempt)
+	}
+}
+
+func (t *transaction) abortVoter(p *voter, isLastAttempt bool) {
+	c := t.coordinator
+	// A prepare ends the advisory locks on its shard. Without one the abort does.
+	endsAdvisoryLocks := isLastAttempt && p.state != voterPrepared && p.state != voterFinished && t.hasReadsOn(p.shard)
+	if endsAdvisoryLocks {
+		c.sendMessage(c.peers.getPeer(p.shard).leader, format.AppendOwner(c.beginMessage(kindAbort, t.id), t.owner))
+	} else if p.state != voterIdle && p.state != voterFinished {
+		c.sendMessage(c.peers.getPeer(p.shard).leader, c.beginMessage(kindAbort, t.id))
+	}
+	t.setState(p, voterIdle)
+}
+
+func (t *transaction) finishRequest() {
+	t.coordinator.admission.activeBytes -= len(t.payload)
+	t.returnToPool()
+}
+
+// checkVoters repeats overdue prepares, and returns a reason to give up, if any.
+func (t *transaction) checkVoters() kv.RefusalReason {
+	c := t.coordinator
+	for index := range t.voters {
+		p := &t.voters[index]
+		if !p.isPending() {
+			continue
+		}
+		if reason := c.peers.getPeer(p.shard).refusal; reason != kv.RefusalNone {
+			return reason
+		}
+		if c.peers.getPeer(p.shard).isResendDue(c.now, p.sendTime) {
+			c.counters.Resends++
+			t.sendPrepare(p)
+		}
+	}
+	return kv.RefusalNone
+}

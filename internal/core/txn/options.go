@@ -1,0 +1,34 @@
+package txn
+
+// ConcurrencyMode selects when the reads of a read-write transaction take advisory locks.
+type ConcurrencyMode string
+
+// The concurrency modes. The empty string means ConcurrencyAdaptive.
+const (
+	// ConcurrencyAdaptive locks contended keys, and all keys of a transaction that aborted twice.
+	ConcurrencyAdaptive ConcurrencyMode = "adaptive"
+	// ConcurrencyOptimistic never locks. It gains nothing measurable without contention, and hot
+	// keys then cause abort storms and starvation. Use it to reproduce those (journal/hot-keys.md).
+	ConcurrencyOptimistic ConcurrencyMode = "optimistic"
+	// ConcurrencyLocking always locks. It saves the first abort on a key that is becoming hot, but
+	// a slow client then delays writers of cold keys too. Use it for comparison (journal/hot-keys.md).
+	ConcurrencyLocking ConcurrencyMode = "locking"
+)
+
+// Options are the switches of the transaction layer. The zero value selects the defaults.
+type Options struct {
+	Concurrency ConcurrencyMode `yaml:"concurrency"`
+	// DisableInDoubtRefusal makes requests wait for in-doubt holders. They then survive a short
+	// partition without a retry, but one waiting reader stalls all deltas on its row. Turn it on
+	// only to reproduce that stall (journal/hot-keys.md).
+	DisableInDoubtRefusal bool `yaml:"disable_in_doubt_refusal"`
+	// DisableEarlyHandoff makes each reader in a lock queue wait for the durable decision of the
+	// previous writer. It avoids cascading aborts and reads of undecided values, at a fraction of the
+	// read-then-write rate on one row. Turn it on if most such transactions are rejected
+	// (journal/hot-keys.md).
+	DisableEarlyHandoff bool `yaml:"disable_early_handoff"`
+	// DisableReadGroups lets every exact read of a row with pending deltas start at once. That saves
+	// the reader up to 400 ms, but a few dozen such reads a second then stall the deltas. Turn it on
+	// only if those reads matter more than the writes (journal/read-groups.md).
+	DisableReadGroups bool `yaml:"disable_read_groups"`
+}
