@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// detectorTimeout ends a detector that a bug has sent into an endless loop. That is not a detection.
+	// detectorTimeout ends a detector that a mutation has sent into an endless loop. That is not a detection.
 	detectorTimeout = 15 * time.Minute
 	// cleanupTimeout is how long an interrupted detector has to stop its processes.
 	cleanupTimeout = 30 * time.Second

@@ -1,5 +1,5 @@
-// Command plantedbugs shows that the tester can fail. It plants each of a list of bugs in the store,
-// one at a time, and reports which tests catch it. The bugs exist only in temporary binaries.
+// Command mutations shows that the tester can fail. It applies each of a list of mutations to the store,
+// one at a time, and reports which tests detect it. The mutations exist only in temporary binaries.
 //
 //	go run ./internal/tester/mutations [-processes] [-verbose] [NAME...]
 package main
@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// coresPerJob is the number of simulations that run at once for one bug.
+// coresPerJob is the number of simulations that run at once for one mutation.
 const coresPerJob = 2
 
 type settings struct {
@@ -29,55 +29,55 @@ type settings struct {
 
 func main() {
 	var s settings
-	flag.IntVar(&s.runCount, "runs", 3000, "the most simulator seeds for one bug")
-	flag.IntVar(&s.jobCount, "jobs", max(runtime.GOMAXPROCS(0)/coresPerJob, 1), "bugs tested at once")
-	flag.BoolVar(&s.usesProcesses, "processes", false, "also run every bug on a real cluster, for about 30 s each")
-	flag.BoolVar(&s.isVerbose, "verbose", false, "print the output of each test that catches a bug")
+	flag.IntVar(&s.runCount, "runs", 3000, "the most simulator seeds for one mutation")
+	flag.IntVar(&s.jobCount, "jobs", max(runtime.GOMAXPROCS(0)/coresPerJob, 1), "mutations tested at once")
+	flag.BoolVar(&s.usesProcesses, "processes", false, "also run every mutation on a real cluster, for about 30 s each")
+	flag.BoolVar(&s.isVerbose, "verbose", false, "print the output of each test that detects a mutation")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := testBugs(ctx, &s, flag.Args())
+	err := testMutations(ctx, &s, flag.Args())
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "plantedbugs:", err)
+		fmt.Fprintln(os.Stderr, "mutations:", err)
 		os.Exit(1)
 	}
 }
 
-func selectBugs(names []string) ([]*mutation, error) {
+func selectMutations(names []string) ([]*mutation, error) {
 	var selected []*mutation
-	for index := range bugs {
-		if len(names) == 0 || slices.Contains(names, bugs[index].name) {
-			selected = append(selected, &bugs[index])
+	for index := range allMutations {
+		if len(names) == 0 || slices.Contains(names, allMutations[index].name) {
+			selected = append(selected, &allMutations[index])
 		}
 	}
 	for _, name := range names {
-		if !slices.ContainsFunc(selected, func(b *mutation) bool { return b.name == name }) {
-			return nil, fmt.Errorf("no bug is named %q; see internal/tester/mutations/bugs.go", name)
+		if !slices.ContainsFunc(selected, func(m *mutation) bool { return m.name == name }) {
+			return nil, fmt.Errorf("no mutation is named %q; see internal/tester/mutations/*_mutations.go", name)
 		}
 	}
 	return selected, nil
 }
 
-// trial is the test of one variant. The control has no bug, and shows that the detectors pass without one.
+// trial is the test of one variant. The control has no mutation, and shows that the detectors pass without one.
 type trial struct {
-	planted   *mutation
+	mutation  *mutation
 	detectors []*detector
 	// report is complete once done is closed.
-	report   strings.Builder
-	isCaught bool
-	err      error
-	done     chan struct{}
+	report     strings.Builder
+	isDetected bool
+	err        error
+	done       chan struct{}
 }
 
 func newTrials(selected []*mutation, s *settings) []*trial {
 	control := &trial{done: make(chan struct{})}
 	trials := []*trial{control}
-	for _, planted := range selected {
-		t := &trial{planted: planted, done: make(chan struct{})}
-		if !planted.needsProcesses {
+	for _, m := range selected {
+		t := &trial{mutation: m, done: make(chan struct{})}
+		if !m.needsProcesses {
 			t.detectors = []*detector{&simulatorDetector, &scenarioDetector}
 		}
-		if planted.needsProcesses || s.usesProcesses {
+		if m.needsProcesses || s.usesProcesses {
 			t.detectors = append(t.detectors, &processDetector)
 		}
 		for _, d := range t.detectors {
@@ -90,11 +90,11 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 	return trials
 }
 
-func testBugs(ctx context.Context, s *settings, names []string) error {
+func testMutations(ctx context.Context, s *settings, names []string) error {
 	if s.runCount < 1 || s.jobCount < 1 {
 		return fmt.Errorf("-runs is %d and -jobs is %d, expected at least 1", s.runCount, s.jobCount)
 	}
-	selected, err := selectBugs(names)
+	selected, err := selectMutations(names)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func testBugs(ctx context.Context, s *settings, names []string) error {
 }
 
 func (t *trial) run(ctx context.Context, moduleRoot string, s *settings) (err error) {
-	v, err := newVariant(moduleRoot, t.planted)
+	v, err := newVariant(moduleRoot, t.mutation)
 	if err != nil {
 		return err
 	}
@@ -131,9 +131,9 @@ func (t *trial) run(ctx context.Context, moduleRoot string, s *settings) (err er
 		if found.summary == "" {
 			continue
 		}
-		t.isCaught = true
+		t.isDetected = true
 		fmt.Fprintf(&t.report, "    %s: %s\n", d.name, found.summary)
-		if s.isVerbose || t.planted == nil {
+		if s.isVerbose || t.mutation == nil {
 			fmt.Fprintf(&t.report, "\n%s\n", found.output)
 		}
 	}
@@ -142,19 +142,19 @@ func (t *trial) run(ctx context.Context, moduleRoot string, s *settings) (err er
 
 // getVerdict returns the heading of the trial's report, and whether the result is the expected one.
 func (t *trial) getVerdict() (heading string, isExpected bool) {
-	name := "control (no bug)"
-	if t.planted != nil {
-		name = fmt.Sprintf("%s (promise %d)", t.planted.name, t.planted.promise)
+	name := "control (no mutation)"
+	if t.mutation != nil {
+		name = fmt.Sprintf("%s (promise %d)", t.mutation.name, t.mutation.promise)
 	}
 	switch {
 	case t.err != nil:
 		return fmt.Sprintf("ERROR     %s: %v", name, t.err), false
-	case t.planted == nil && t.isCaught:
+	case t.mutation == nil && t.isDetected:
 		return "FAILED    " + name, false
-	case t.planted == nil:
+	case t.mutation == nil:
 		return "passed    " + name, true
-	case t.isCaught:
-		return "caught    " + name, true
+	case t.isDetected:
+		return "detected  " + name, true
 	}
 	return "SURVIVED  " + name, false
 }
@@ -179,6 +179,6 @@ func printTrials(ctx context.Context, trials []*trial) error {
 	case unexpectedCount > 0:
 		return fmt.Errorf("%d of %d trials had an unexpected result", unexpectedCount, len(trials))
 	}
-	fmt.Printf("\nall %d bugs were caught\n", len(trials)-1)
+	fmt.Printf("\nall %d mutations were detected\n", len(trials)-1)
 	return nil
 }

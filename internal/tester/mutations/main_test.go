@@ -6,30 +6,30 @@ import (
 	"testing"
 )
 
-func TestEveryBugStillApplies(t *testing.T) {
+func TestEveryMutationApplies(t *testing.T) {
 	moduleRoot, err := findModuleRoot(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	isNameUsed := map[string]bool{}
-	for _, b := range bugs {
-		source, err := b.plant(moduleRoot)
+	for _, m := range allMutations {
+		source, err := m.getMutatedSource(moduleRoot)
 		if err == nil {
-			_, err = parser.ParseFile(token.NewFileSet(), b.name, source, parser.SkipObjectResolution)
+			_, err = parser.ParseFile(token.NewFileSet(), m.name, source, parser.SkipObjectResolution)
 		}
 		if err != nil {
 			t.Error(err)
 		}
-		if isNameUsed[b.name] {
-			t.Errorf("two bugs are named %s", b.name)
+		if isNameUsed[m.name] {
+			t.Errorf("two mutations are named %s", m.name)
 		}
-		isNameUsed[b.name] = true
+		isNameUsed[m.name] = true
 	}
 }
 
 func TestUnknownNameIsAnError(t *testing.T) {
-	if selected, err := selectBugs([]string{"skip-validation", "misspelled"}); err == nil {
-		t.Errorf("selected %d bugs, expected an error", len(selected))
+	if selected, err := selectMutations([]string{"skip-validation", "misspelled"}); err == nil {
+		t.Errorf("selected %d mutations, expected an error", len(selected))
 	}
 }
 

@@ -13,4 +13,4 @@ type mutation struct {
 	needsProcesses bool
 }
 
-var bugs = slices.Concat(replicationMutations, storageMutations, transactionMutations, lockMutations, sessionMutations)
+var allMutations = slices.Concat(replicationMutations, storageMutations, transactionMutations, lockMutations, sessionMutations)

@@ -21,19 +21,19 @@ func findModuleRoot(ctx context.Context) (string, error) {
 	return strings.TrimSpace(string(output)), nil
 }
 
-// plant returns the source file of the bug, with the bug in it.
-func (b *mutation) plant(moduleRoot string) ([]byte, error) {
-	source, err := os.ReadFile(filepath.Join(moduleRoot, b.path))
+// getMutatedSource returns the content of the file m.path, with the mutation applied.
+func (m *mutation) getMutatedSource(moduleRoot string) ([]byte, error) {
+	source, err := os.ReadFile(filepath.Join(moduleRoot, m.path))
 	if err != nil {
-		return nil, fmt.Errorf("plant %s: %w", b.name, err)
+		return nil, fmt.Errorf("apply mutation %s: %w", m.name, err)
 	}
-	if count := bytes.Count(source, []byte(b.original)); count != 1 {
-		return nil, fmt.Errorf("plant %s: %q occurs %d times in %s, expected once; update bugs.go", b.name, b.original, count, b.path)
+	if count := bytes.Count(source, []byte(m.original)); count != 1 {
+		return nil, fmt.Errorf("apply mutation %s: %q occurs %d times in %s, expected once; update its entry in internal/tester/mutations", m.name, m.original, count, m.path)
 	}
-	return bytes.Replace(source, []byte(b.original), []byte(b.replacement), 1), nil
+	return bytes.Replace(source, []byte(m.original), []byte(m.replacement), 1), nil
 }
 
-// variant is the source tree with one bug, or with none. The tree itself is never modified: the go
+// variant is the source tree with one mutation, or with none. The tree itself is never modified: the go
 // command substitutes the one file through -overlay.
 type variant struct {
 	moduleRoot string
@@ -41,13 +41,13 @@ type variant struct {
 	directory string
 }
 
-func newVariant(moduleRoot string, planted *mutation) (*variant, error) {
-	directory, err := os.MkdirTemp("", "puckett-planted-")
+func newVariant(moduleRoot string, m *mutation) (*variant, error) {
+	directory, err := os.MkdirTemp("", "puckett-mutation-")
 	if err != nil {
 		return nil, err
 	}
 	v := &variant{moduleRoot: moduleRoot, directory: directory}
-	if err := v.writeOverlay(planted); err != nil {
+	if err := v.writeOverlay(m); err != nil {
 		return nil, errors.Join(err, v.remove())
 	}
 	return v, nil
@@ -57,17 +57,17 @@ func (v *variant) getPath(name string) string { return filepath.Join(v.directory
 
 func (v *variant) remove() error { return os.RemoveAll(v.directory) }
 
-func (v *variant) writeOverlay(planted *mutation) error {
+func (v *variant) writeOverlay(m *mutation) error {
 	replacements := map[string]string{}
-	if planted != nil {
-		source, err := planted.plant(v.moduleRoot)
+	if m != nil {
+		source, err := m.getMutatedSource(v.moduleRoot)
 		if err != nil {
 			return err
 		}
-		if err := os.WriteFile(v.getPath("planted.go"), source, 0o600); err != nil {
+		if err := os.WriteFile(v.getPath("mutated.go"), source, 0o600); err != nil {
 			return err
 		}
-		replacements[filepath.Join(v.moduleRoot, planted.path)] = v.getPath("planted.go")
+		replacements[filepath.Join(v.moduleRoot, m.path)] = v.getPath("mutated.go")
 	}
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
 	if err != nil {

@@ -1,5 +1,5 @@
-# A short run on real processes, for the bugs that the simulator cannot contain.
-name: planted
+# A short run on real processes, for the mutations that the simulator cannot contain.
+name: mutations
 dataset: {trains: 20, rows_per_train: 10, seats_per_row: 40, routes: 5, wallets: 500,
           wallet_balance: 100000, hot_trains: 4, hot_rows_per_train: 2, hot_seats_per_row: 200}
 network: {round_trip: 2ms, jitter: 2ms}
