@@ -5,7 +5,7 @@ No run of the tester has found a safety bug in these packages so far. These are 
 | defect | how found | fix | test |
 |---|---|---|---|
 | Recovery would have reported corruption if the oldest live frame began with entries that the same frame went on to replace. | Reading the code before its first commit. | Such entries are skipped until the first live one. | `TestLogMatchesModelAcrossCrashes` |
-| A power loss tore only the last unsynced log write, so a log that never synced survived the fault. | The planted bug "log never syncs" was not caught. | Every unsynced write is destroyed, from the middle of the first. | That planted bug. |
+| A power loss tore only the last unsynced log write, so a log that never synced survived the fault. | The mutation `log-never-syncs` was not caught. | Every unsynced write is destroyed, from the middle of the first. | That mutation. |
 | AIO writes bypass the injector, so no fault test would notice a missing `RWF_DSYNC`. | Review after the previous defect. | The flag is asserted. | `TestAIOWritesAreRecovered` |
 | A leader waited for the whole hand-over timeout when the entire cluster stopped. | `cluster down` took 1.7 s for 6 nodes. | The wait ends once neither peer is connected. | None; it only costs time. |
 | The node reset GOMAXPROCS every second, which removed the processor that the transport had added for a relay. | Work on the relays. | The node adds that processor itself. | None. |

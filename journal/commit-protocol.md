@@ -37,7 +37,8 @@ that shard.
   outcome row is an ordinary prepared lock, and the decision carries the row's value. It removes a
   rerun and a message kind.
 - **A rejected `Transact` is prepared like a commit.** Its reads and its failed guard must hold at one
-  instant, so the failing key is locked exclusively until a decision with a timestamp arrives.
+  instant, so the failing key stays locked until a decision with a timestamp arrives. The lock is lowered to shared,
+  because the rejected request writes only its outcome row.
 - **Deletes are counted per key hash, not per slot.** All keys with one tag share a slot, so a stream of
   deletes under one tag would have starved every read of an absent row there.
 - **Acknowledgements and forget records do not start a sync.** They ride in the next batch, or wait

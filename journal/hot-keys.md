@@ -3,7 +3,7 @@
 ## Problem
 
 With optimistic validation alone, 1,000 buyers who rewrite one row needed 704 attempts each and 17.8 s, and half of the
-six-shard group bookings never committed. `docs/contention.md` has all the pairs.
+six-shard group bookings never committed. `docs/performance.md` has all the pairs.
 
 ## Detecting heat
 

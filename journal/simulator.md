@@ -44,7 +44,7 @@ other timeout. It found the escrow livelock in [bugs-simulator.md](bugs-simulato
   compound fault now builds that state, and half of all faults go to one shard. The same bug then failed
   at seed 160, and a vote below a floor at seed 118 instead of 320. [rejoin.md](rejoin.md) lists
   what random search still misses.
-- **Random duplication of single messages.** Four planted bugs in the transaction layer survived 2,000
+- **Random duplication of single messages.** Four mutations in the transaction layer survived 2,000
   runs. One needs a prepare and its decision to arrive twice, in order. Three additions followed: a fault
   that replays a node's whole input, one that leaves a replaced leader serving, and a call that creates or
   deletes one row. The four then failed at seeds 50, 566, 848 and 7,064.

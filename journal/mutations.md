@@ -1,4 +1,4 @@
-# Planted bugs and scripted scenarios
+# Mutations and scripted scenarios
 
 ## Problem
 
@@ -13,11 +13,11 @@ the shipped binary.
 
 The cost is that edits break anchors: one refactoring of the lock table changed 7 lines of the list. A unit test names
 them in 30 ms. Only a verdict counts as a detection. A build error, a timeout or an inconclusive run does
-not, and a control without a bug must pass.
+not, and a control without a mutation must pass.
 
 ## First results
 
-The first pass used 2,000 to 3,000 seeds for each bug. 38 of 39 were caught, 6 of them only by a scenario.
+The first pass used 2,000 to 3,000 seeds for each mutation. 38 of 39 were caught, 6 of them only by a scenario.
 
 - **`backup-misses-late-delta` survived.** It needs an addition from before the backup's timestamp to be applied
   after one from beyond it. `TestRuleBackupIncludesLateAddition` now scripts that.
@@ -25,11 +25,11 @@ The first pass used 2,000 to 3,000 seeds for each bug. 38 of 39 were caught, 6 o
   limits it fails at seed 6. That change also exposed a false alarm in the checker ([checker.md](checker.md)).
 - **`log-never-syncs` was caught in one real run and missed in the next.** The injected power loss tore only the
   last unsynced write of a file. That is all that a correct log has, so the injector assumed what it was meant to
-  test. It now loses every unsynced write, and the bug was caught in 4 runs of 4.
+  test. It now loses every unsynced write, and the mutation was caught in 4 runs of 4.
 
 ## Results at commit e83173d
 
-| first detector in random simulation | bugs | first failing seed |
+| first detector in random simulation | mutations | first failing seed |
 |---|---|---|
 | Checker | 26 | 1 to 929 |
 | Liveness check | 4 | 6 to 99 |
@@ -39,12 +39,12 @@ The first pass used 2,000 to 3,000 seeds for each bug. 38 of 39 were caught, 6 o
 
 The last four are caught by scenarios: `deposed-coordinator-presumes-abort`, `absent-row-has-no-version`,
 `absent-version-omits-term` and `wait-for-in-doubt-holder`. The first three need three or four messages in one
-order. The fourth only costs availability during a fault, which the simulator does not measure. In turn, 7 bugs
+order. The fourth only costs availability during a fault, which the simulator does not measure. In turn, 7 mutations
 that random simulation catches pass every scenario, so neither replaces the other.
 
-Seven bugs also ran for 20 s on 9 real processes, once each:
+Seven mutations also ran for 20 s on 9 real processes, once each:
 
-| bug | real cluster |
+| mutation | real cluster |
 |---|---|
 | `acknowledge-before-sync`, `release-prepared-lock-on-timeout`, `skip-validation`, `sold-out-for-reserved-units` | Caught by the checker. |
 | `vote-with-empty-disk`, `read-from-deposed-leader`, `snapshot-forgets-ids` | Missed. |
