@@ -2,16 +2,14 @@ package bulk
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/merge"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 )
 
@@ -35,20 +33,14 @@ type exportLine struct {
 	text []byte
 }
 
-// shardCursor is the position of the merge in one shard's pages, none of which is empty.
-type shardCursor struct {
-	pages chan []exportLine
-	lines []exportLine
-}
-
 // Export writes the rows with a prefix in key order, and returns their count. It scans the shards
 // in parallel. Like a scan, it is not a snapshot.
 func Export(ctx context.Context, c *client.Client, output io.Writer, options ExportOptions) (rowCount int, err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	cursors := make([]*shardCursor, c.GetShardCount())
-	for shard := range cursors {
+	sources := make([]merge.Source[exportLine], c.GetShardCount())
+	for shard := range sources {
 		pages := make(chan []exportLine, 1)
-		cursors[shard] = &shardCursor{pages: pages}
+		sources[shard] = receivePages(ctx, pages)
 		group.Go(func() error {
 			// After a failure pages stays open, so that the merge does not continue without the shard.
 			err := formatShard(ctx, c, shard, options, pages)
@@ -58,12 +50,17 @@ func Export(ctx context.Context, c *client.Client, output io.Writer, options Exp
 			return err
 		})
 	}
-	group.Go(func() (err error) {
+	group.Go(func() error {
 		writer := bufio.NewWriterSize(output, exportBufferBytes)
 		if _, err := writer.WriteString(options.Format.GetHeader()); err != nil {
 			return err
 		}
-		if rowCount, err = mergeShards(ctx, cursors, writer); err != nil {
+		err := merge.VisitSorted(sources, func(line *exportLine) string { return line.key }, func(line *exportLine) error {
+			rowCount++
+			_, err := writer.Write(line.text)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		return writer.Flush()
@@ -102,33 +99,14 @@ func formatShard(ctx context.Context, c *client.Client, shard int, options Expor
 	}
 }
 
-func mergeShards(ctx context.Context, cursors []*shardCursor, output io.Writer) (rowCount int, err error) {
-	// ordered holds the cursors that have lines, by descending key.
-	var ordered []*shardCursor
-	insertCursor := func(cursor *shardCursor) {
-		if len(cursor.lines) == 0 {
-			select {
-			case cursor.lines = <-cursor.pages:
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
-		}
-		if len(cursor.lines) > 0 {
-			index, _ := slices.BinarySearchFunc(ordered, cursor.lines[0].key, func(other *shardCursor, key string) int {
-				return strings.Compare(key, other.lines[0].key)
-			})
-			ordered = slices.Insert(ordered, index, cursor)
+// receivePages returns a source of the pages that one shard's formatShard sends.
+func receivePages(ctx context.Context, pages <-chan []exportLine) merge.Source[exportLine] {
+	return func() ([]exportLine, error) {
+		select {
+		case lines := <-pages:
+			return lines, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
-	for _, cursor := range cursors {
-		insertCursor(cursor)
-	}
-	for ; len(ordered) > 0 && err == nil; rowCount++ {
-		cursor := ordered[len(ordered)-1]
-		_, writeErr := output.Write(cursor.lines[0].text)
-		ordered, cursor.lines = ordered[:len(ordered)-1], cursor.lines[1:]
-		insertCursor(cursor)
-		err = cmp.Or(writeErr, err)
-	}
-	return rowCount, err
 }
