@@ -58,6 +58,7 @@ func Create(ctx context.Context, cluster *clusterfile.Config, directory string, 
 	defer pool.Close()
 	c := &creation{pool: pool, directory: directory, options: options}
 	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID.String(), Shards: make([]ShardSummary, cluster.ShardCount)}
+	c.manifest.SourceRestorePoint = cluster.RestorePoint
 	err = fileutil.FillDirectory(directory, directoryMode, func() error {
 		if err := c.runAttempts(ctx); err != nil {
 			return err

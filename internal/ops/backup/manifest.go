@@ -33,9 +33,12 @@ var ErrDamaged = errors.New("backup is incomplete or damaged")
 
 // Manifest describes a backup.
 type Manifest struct {
-	FormatVersion int       `json:"format_version"`
-	ClusterID     string    `json:"cluster_id"`
-	CreatedAt     time.Time `json:"created_at"`
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	// CreatedAt precedes the cut, so the backup has every commit that was acknowledged before it.
+	CreatedAt time.Time `json:"created_at"`
+	// SourceRestorePoint is the restore point of the source cluster, if that was itself restored.
+	SourceRestorePoint time.Time `json:"source_restore_point,omitzero"`
 	// Timestamp is the cut: the backup holds exactly the transactions at or below it.
 	Timestamp uint64 `json:"timestamp"`
 	// Shards has one element for each shard of the source cluster.
@@ -60,6 +63,15 @@ func (m *Manifest) GetTotals() (totals ShardSummary) {
 		totals.ByteCount += shard.ByteCount
 	}
 	return totals
+}
+
+// GetRestorePoint returns the time after which a cluster restored from the backup may lack commits.
+// A source that was itself restored already lacks those after its own restore point.
+func (m *Manifest) GetRestorePoint() time.Time {
+	if !m.SourceRestorePoint.IsZero() && m.SourceRestorePoint.Before(m.CreatedAt) {
+		return m.SourceRestorePoint
+	}
+	return m.CreatedAt
 }
 
 func getShardPath(directory string, shard keyspace.ShardID) string {

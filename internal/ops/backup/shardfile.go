@@ -85,27 +85,59 @@ func verifyShardFile(path string, expected ShardSummary) error {
 	return nil
 }
 
-// readShardFile calls visit for each row, which is valid only during the call.
-func readShardFile(path string, expected ShardSummary, visit func(wire.StoredRow) error) error {
+// shardReader reads the pages of one shard file. It must be closed.
+type shardReader struct {
+	file    *os.File
+	decoder *zstd.Decoder
+	input   *bufio.Reader
+	page    []byte
+	rows    []wire.StoredRow
+	// remainingCount is the number of rows that the manifest lists and that are unread.
+	remainingCount int
+}
+
+func openShardFile(path string, expected ShardSummary) (*shardReader, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer file.Close()
 	decoder, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowBytes))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &shardReader{file: file, decoder: decoder, input: bufio.NewReader(decoder), remainingCount: expected.RowCount + expected.OutcomeCount}, nil
+}
+
+// readRows returns the next page that has rows, or none at the end of the file. They are valid
+// until the next call.
+func (r *shardReader) readRows() (_ []wire.StoredRow, err error) {
+	for r.rows = r.rows[:0]; len(r.rows) == 0; r.remainingCount -= len(r.rows) {
+		r.page, r.rows, err = readPage(r.input, r.page, r.rows)
+		if errors.Is(err, io.EOF) && r.remainingCount == 0 {
+			return nil, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %s, with %d rows unread: %w", ErrDamaged, r.file.Name(), r.remainingCount, err)
+		}
+	}
+	return r.rows, nil
+}
+
+func (r *shardReader) close() {
+	r.decoder.Close()
+	_ = r.file.Close() // The file was only read.
+}
+
+// readShardFile calls visit for each row, which is valid only during the call.
+func readShardFile(path string, expected ShardSummary, visit func(wire.StoredRow) error) error {
+	reader, err := openShardFile(path, expected)
 	if err != nil {
 		return err
 	}
-	defer decoder.Close()
-	input := bufio.NewReader(decoder)
-	var page []byte
-	var rows []wire.StoredRow
-	for remainingCount := expected.RowCount + expected.OutcomeCount; ; remainingCount -= len(rows) {
-		page, rows, err = readPage(input, page, rows)
-		if errors.Is(err, io.EOF) && remainingCount == 0 {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("%w: %s, with %d rows unread: %w", ErrDamaged, path, remainingCount, err)
+	defer reader.close()
+	for {
+		rows, err := reader.readRows()
+		if len(rows) == 0 {
+			return err
 		}
 		for _, row := range rows {
 			if err := visit(row); err != nil {
