@@ -8,11 +8,13 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - dupl
     - durationcheck
     - errname
     - errorlint
     - exhaustive
+    - forbidigo
     - funlen
     - gocognit
     - gocritic
@@ -30,6 +32,92 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      # Tests may import any layer.
+      rules:
+        # The simulator can replay only code whose every input is an argument. forbidigo excludes the clock, the global
+        # random source and the standard streams from these imports, and TestNoConcurrency excludes goroutines.
+        deterministic:
+          list-mode: strict
+          files:
+            - "${base-path}/internal/core/**"
+            - "${base-path}/internal/base/{codec,hashtable,histogram,pool,prefetch}/**"
+            - "${base-path}/kv/**"
+            - "!$test"
+          allow:
+            - bytes$
+            - cmp$
+            - encoding/binary$
+            - errors$
+            - fmt$
+            - io$
+            - iter$
+            - log$
+            - log/slog$
+            - maps$
+            - math$
+            - math/bits$
+            - math/rand/v2$
+            - slices$
+            - sort$
+            - strconv$
+            - strings$
+            - time$
+            - unicode
+            - unsafe$
+            - github.com/cespare/xxhash/v2$
+            - go.etcd.io/raft/v3
+            - github.com/puckett-rail/puckett/internal/base/codec$
+            - github.com/puckett-rail/puckett/internal/base/hashtable$
+            - github.com/puckett-rail/puckett/internal/base/histogram$
+            - github.com/puckett-rail/puckett/internal/base/pool$
+            - github.com/puckett-rail/puckett/internal/base/prefetch$
+            - github.com/puckett-rail/puckett/internal/core/
+            - github.com/puckett-rail/puckett/kv$
+        base:
+          list-mode: lax
+          files: ["${base-path}/internal/base/**", "${base-path}/kv/**", "!$test"]
+          allow: [github.com/puckett-rail/puckett/internal/base/]
+          deny: &other-layers
+            - pkg: github.com/puckett-rail/puckett/
+              desc: "a layer imports only those below it: base and kv, core, disk and net, client and rail, node, ops, tester"
+        disk:
+          list-mode: lax
+          files: ["${base-path}/internal/disk/**", "!$test"]
+          deny: *other-layers
+          allow:
+            - github.com/puckett-rail/puckett/kv$
+            - github.com/puckett-rail/puckett/internal/base/
+            - github.com/puckett-rail/puckett/internal/core/
+            - github.com/puckett-rail/puckett/internal/disk/
+        net:
+          list-mode: lax
+          files: ["${base-path}/internal/net/**", "!$test"]
+          deny: *other-layers
+          allow:
+            - github.com/puckett-rail/puckett/kv$
+            - github.com/puckett-rail/puckett/internal/base/
+            - github.com/puckett-rail/puckett/internal/core/
+            - github.com/puckett-rail/puckett/internal/net/
+        client:
+          list-mode: lax
+          files: ["${base-path}/client/**", "${base-path}/rail/**", "!$test"]
+          deny: *other-layers
+          allow:
+            - github.com/puckett-rail/puckett/kv$
+            - github.com/puckett-rail/puckett/internal/base/
+            - github.com/puckett-rail/puckett/internal/core/
+            - github.com/puckett-rail/puckett/internal/net/
+            - github.com/puckett-rail/puckett/client$
+        node:
+          files: ["${base-path}/internal/node/**", "!$test"]
+          deny:
+            - {pkg: github.com/puckett-rail/puckett/internal/ops/, desc: ops is above node}
+            - {pkg: github.com/puckett-rail/puckett/internal/tester/, desc: tester is above node}
+        ops:
+          files: ["${base-path}/internal/ops/**", "!$test"]
+          deny:
+            - {pkg: github.com/puckett-rail/puckett/internal/tester/, desc: tester is above ops}
     errcheck:
       exclude-functions:
         - fmt.Fprint
@@ -40,6 +128,15 @@ linters:
       # A switch over an enumeration often handles a subset on purpose. Mark the others with
       # "//exhaustive:enforce".
       explicit-exhaustive: true
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker|Local|LoadLocation)$
+          msg: deterministic code takes the time as an argument
+        - pattern: ^rand\.(N|Int\w*|Uint\w*|\w*Float\d+|Perm|Shuffle)$
+          msg: deterministic code uses a seeded rand.Rand
+        - pattern: ^(print|println|fmt\.(Print|Scan)\w*|s?log\.(Print|Fatal|Panic|Output|Writer|Default|With$|Log$|LogAttrs|Debug|Info|Warn|Error)\w*)$
+          msg: deterministic code writes only to the logger in its configuration
     funlen:
       lines: 80
       statements: 50
@@ -77,6 +174,11 @@ linters:
       # A deferred Close releases a file or connection that was only read, or has already failed.
       - linters: [errcheck]
         source: '^\s*defer .*\.Close\(\)'
+      # forbidigo applies to the files of the depguard rule "deterministic".
+      - linters: [forbidigo]
+        path-except: ^(internal/core|internal/base/(codec|hashtable|histogram|pool|prefetch)|kv)/
+      - linters: [forbidigo]
+        path: _test\.go$
 
 formatters:
   enable: [gofmt, goimports]
