@@ -43,13 +43,14 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 }
 
 func (l *eventLoop) getStatus() admin.Status {
+	now := l.getTime()
 	return admin.Status{
-		Status:    l.replica.GetStatus(l.now),
-		Txn:       l.engine.GetStatus(l.now),
+		Status:    l.Replica.GetStatus(now),
+		Txn:       l.Engine.GetStatus(now),
 		Storage:   l.store.GetStatistics(),
 		Log:       l.log.GetStatistics(),
 		Transport: l.transport.GetStatistics(),
-		Loop:      admin.Loop{Iterations: l.pacer.iterations, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace},
+		Loop:      l.GetStatistics(),
 	}
 }
 
@@ -57,19 +58,19 @@ func (l *eventLoop) getStatus() admin.Status {
 func (n *node) GetDigest(ctx context.Context) (admin.Digest, error) {
 	digests := make(chan admin.Digest, 1)
 	loop, err := callOnLoop(ctx, n, func(loop *eventLoop) *eventLoop {
-		loop.store.BeginDigest(loop.replica.GetAppliedIndex(), func(digest admin.Digest) { digests <- digest })
+		loop.store.BeginDigest(loop.Replica.GetAppliedIndex(), func(digest admin.Digest) { digests <- digest })
 		return loop
 	})
 	if err != nil {
 		return admin.Digest{}, err
 	}
-	return receive(ctx, loop, digests)
+	return waitForResult(ctx, loop, digests)
 }
 
 // ForceRejoin implements admin.Node.
 func (n *node) ForceRejoin(ctx context.Context) error {
-	refusal, err := callOnLoop(ctx, n, func(loop *eventLoop) error { return loop.replica.OverrideRejoin(loop.now) })
-	return errors.Join(err, refusal)
+	overrideErr, err := callOnLoop(ctx, n, func(loop *eventLoop) error { return loop.Replica.OverrideRejoin(loop.getTime()) })
+	return errors.Join(err, overrideErr)
 }
 
 // SetFaults implements admin.Node. It does not wait for the event loop, which a fault may be blocking.

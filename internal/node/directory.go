@@ -74,9 +74,9 @@ func (d dataDirectory) isEmpty() bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// setAside moves the log and the store to CorruptDirectoryName, in place of any earlier ones. The
-// log goes first: after a crash in between, the store is an old disk without a log, which is safe.
-func (d dataDirectory) setAside() error {
+// quarantineFiles moves the log and the store to CorruptDirectoryName, in place of any earlier ones. The
+// log moves first: after a crash in between, the store is an old disk without a log, which is safe.
+func (d dataDirectory) quarantineFiles() error {
 	target := d.getPath(CorruptDirectoryName)
 	if err := errors.Join(os.RemoveAll(target), os.Mkdir(target, directoryMode)); err != nil {
 		return err

@@ -14,8 +14,8 @@ import (
 const fullDiskRetryInterval = 100 * time.Millisecond
 
 // retryingFS turns a full disk into a stalled one: an operation that fails for lack of space is
-// repeated until it succeeds. The replica gives up leadership as for any stall, its peers carry on,
-// and it continues where it was once space returns. A failed sync is never repeated, because the
+// repeated until it succeeds. The replica transfers leadership as for any stall, its peers stay
+// available, and it resumes once there is free space. A failed sync is never repeated, because the
 // kernel may have dropped the dirty pages.
 type retryingFS struct {
 	vfs.FS

@@ -8,9 +8,9 @@ import (
 
 const maintenanceInterval = time.Second
 
-// maintain adjusts the processor count, and follows peers that the cluster file moves to another
+// runMaintenance adjusts the processor count, and follows peers that the cluster file moves to another
 // machine, until ctx ends. Other changes of that file need a restart.
-func (n *node) maintain(ctx context.Context) {
+func (n *node) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	scaler, cluster := newProcessorScaler(), n.Cluster

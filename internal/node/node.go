@@ -1,9 +1,9 @@
 // Package node runs one replica as a process. One goroutine, the event loop, connects the
-// deterministic core (packages replica and txn) to the transport, the log and the store. Other
+// deterministic core (package eventloop) to the transport, the log and the store. Other
 // goroutines serve the HTTP port, and reach the core only by queueing a task for the loop.
 //
-// A node survives what its disk does. A full disk stalls it until space returns, and corrupt files
-// are set aside and replaced by a copy from a peer. Any other I/O error ends the process.
+// A full disk stalls a node until there is free space, and corrupt files
+// are quarantined and replaced by a copy from a peer. Any other I/O error ends the process.
 package node
 
 import (
@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 	serverResult, loopResult := make(chan error, 1), make(chan error, 1)
 	go func() { serverResult <- httpServer.Serve(listener) }()
 	go func() { loopResult <- errors.Join(n.runReplica(loopContext), n.close()) }()
-	go n.maintain(loopContext)
+	go n.runMaintenance(loopContext)
 	go n.preconnectToLeaders(loopContext)
 
 	select {
@@ -140,10 +140,10 @@ func (n *node) runReplica(ctx context.Context) error {
 		if !errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, replica.ErrCorrupt) {
 			return err
 		}
-		n.Logger.Error("setting corrupt files aside; a peer will supply the data",
+		n.Logger.Error("quarantining corrupt files; a peer will supply the data",
 			"error", err, "directory", n.directory.getPath(CorruptDirectoryName))
-		if err := n.fs.retry(n.directory.setAside); err != nil {
-			return fmt.Errorf("set corrupt files aside: %w", err)
+		if err := n.fs.retry(n.directory.quarantineFiles); err != nil {
+			return fmt.Errorf("quarantine corrupt files: %w", err)
 		}
 		if n.corruptions.Add(1) > 1 {
 			time.Sleep(corruptionBackoff)
@@ -172,7 +172,7 @@ func (n *node) publishLoop(loop *eventLoop) error {
 	return n.configureTransport()
 }
 
-// configureTransport passes the peer addresses and the network faults on. The caller holds n.mutex.
+// configureTransport passes the peer addresses and the network faults to the transport. The caller holds n.mutex.
 func (n *node) configureTransport() error {
 	if n.loop == nil {
 		return nil

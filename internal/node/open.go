@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 
+	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -15,7 +16,6 @@ import (
 func (n *node) openLoop() (*eventLoop, error) {
 	loop := &eventLoop{
 		getTime: n.getUptime,
-		pacer:   newPacer(n.tuning.Loop, n.Cluster.ShardCount),
 		tasks:   make(chan func(), taskQueueLength),
 		stopped: make(chan struct{}),
 	}
@@ -23,7 +23,7 @@ func (n *node) openLoop() (*eventLoop, error) {
 	if loop.transport, err = n.openTransport(); err != nil {
 		return nil, err
 	}
-	if err := loop.catchFailure(func() error { return n.recoverReplica(loop) }); err != nil {
+	if err := loop.recoverReadFailure(func() error { return n.recoverReplica(loop) }); err != nil {
 		return nil, errors.Join(err, loop.close())
 	}
 	return loop, nil
@@ -67,12 +67,11 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 	if err != nil {
 		return err
 	}
-	engineConfig := txn.Config{Self: n.Self, ShardCount: n.Cluster.ShardCount, Options: n.tuning.Txn}
-	loop.engine = txn.NewEngine(engineConfig, loop.store, loop.transport)
-	loop.replica, err = replica.New(n.getUptime(), replica.Config{
-		Self: n.Self, Options: n.tuning.Replica, Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker),
-		Log: replicaLog{loop.log, loop.stop}, Marker: n.marker, Store: loop.store, Engine: loop.engine,
-		Sender: loop.transport, Logger: n.Logger,
+	loop.Loop, err = eventloop.New(eventloop.Config{
+		Engine:  txn.Config{Self: n.Self, ShardCount: n.Cluster.ShardCount, Options: n.tuning.Txn},
+		Replica: n.tuning.Replica, Pacing: n.tuning.Pacing,
+		Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker), Marker: n.marker, Logger: n.Logger,
+		Transport: loop.transport, Log: replicaLog{loop.log, loop.stop}, Store: loop.store, GetTime: n.getUptime,
 	})
 	return err
 }
@@ -89,7 +88,7 @@ func describeRecovered(log *wal.Log, marker *marker) replica.Recovered {
 	return recovered
 }
 
-// replicaLog adapts a log to replica.Log, whose reads cannot return an error.
+// replicaLog adapts a log to eventloop.Log, whose reads cannot return an error.
 type replicaLog struct {
 	*wal.Log
 	stop func(error)
@@ -109,8 +108,8 @@ func (l replicaLog) Read(index uint64) []byte {
 func (l *eventLoop) close() (err error) {
 	close(l.stopped)
 	l.transport.Close()
-	if l.replica != nil {
-		l.replica.Close()
+	if l.Loop != nil {
+		l.Replica.Close()
 	}
 	if l.log != nil {
 		err = l.log.Close()

@@ -35,7 +35,7 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	n.runShutdownStep("finish HTTP calls", drainTimeout, httpServer.Shutdown)
 	n.runShutdownStep("write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
 		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, func(loop *eventLoop) bool {
-			return loop.replica.IsCheckpointed()
+			return loop.Replica.IsCheckpointed()
 		})
 	})
 	time.Sleep(time.Until(redirectEnd))
@@ -49,11 +49,11 @@ func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, 
 	}
 }
 
-// hasHandOverEnded is also true once both peers are gone, as when the whole cluster stops.
+// hasHandOverEnded is also true once both peers are disconnected, as when the whole cluster stops.
 func (n *node) hasHandOverEnded(loop *eventLoop) bool {
 	for number := range keyspace.ReplicaCount {
 		if peer := wire.GetNodeAddress(n.Self.GetShard(), number); peer != n.Self && loop.transport.IsConnected(peer) {
-			return loop.replica.IsHandedOver()
+			return loop.Replica.IsHandedOver()
 		}
 	}
 	return true
@@ -67,10 +67,10 @@ func (n *node) runShutdownStep(action string, timeout time.Duration, step func(c
 	}
 }
 
-// waitForReplica calls begin on the loop, and then polls isDone there.
-func (n *node) waitForReplica(ctx context.Context, begin func(*replica.Replica), isDone func(*eventLoop) bool) error {
+// waitForReplica calls start on the loop, and then polls isDone there.
+func (n *node) waitForReplica(ctx context.Context, start func(*replica.Replica), isDone func(*eventLoop) bool) error {
 	hasEnded, err := callOnLoop(ctx, n, func(loop *eventLoop) bool {
-		begin(loop.replica)
+		start(loop.Replica)
 		return isDone(loop)
 	})
 	for err == nil && !hasEnded {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -25,7 +26,7 @@ type Tuning struct {
 	Storage   storage.Options
 	Log       wal.Options
 	Transport transport.Options
-	Loop      LoopOptions
+	Pacing    eventloop.PacingOptions
 }
 
 // ParseTuning converts the tuning map of a cluster file. An unknown name or a bad value is an error.
@@ -54,6 +55,9 @@ func (t *Tuning) getFields() map[string]reflect.Value {
 	for _, options := range reflect.ValueOf(t).Elem().Fields() {
 		for description, field := range options.Fields() {
 			name := description.Tag.Get("yaml")
+			if name == "-" {
+				continue
+			}
 			if _, isTaken := fields[name]; isTaken || name == "" {
 				panic(fmt.Sprintf("tuning: %v.%s has the missing or duplicate name %q", options.Type(), description.Name, name))
 			}

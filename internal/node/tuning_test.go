@@ -13,7 +13,7 @@ func TestParseTuningSetsEachKindOfSwitch(t *testing.T) {
 		"concurrency": "locking", "max_pace": "3ms", "disable_aio": "true", "memory_bytes": "1048576",
 	})
 	var expected Tuning
-	expected.Txn.Concurrency, expected.Loop.MaxPace = txn.ConcurrencyLocking, 3*time.Millisecond
+	expected.Txn.Concurrency, expected.Pacing.MaxPace = txn.ConcurrencyLocking, 3*time.Millisecond
 	expected.Log.DisableAIO, expected.Storage.MemoryBytes = true, 1<<20
 	if err != nil || actual != expected {
 		t.Errorf("tuning %+v and error %v, expected %+v", actual, err, expected)

@@ -138,13 +138,12 @@ func TestLeadershipReturnsOnlyToWarmReplica(t *testing.T) {
 	preferred := g.nodes[0]
 	preferred.Crash()
 	interim := g.waitForAnyLeader()
+	preferred.WarmupDuration = 5 * time.Second
 	preferred.Start()
-	preferred.Replica.SetWarm(false)
-	g.RunFor(5 * time.Second)
+	g.RunFor(preferred.WarmupDuration)
 	if g.FindLeader(0) != interim {
 		t.Fatalf("node %v no longer leads", interim.Address)
 	}
-	preferred.Replica.SetWarm(true)
 	g.waitForLeader(preferred, 3*time.Second)
 }
 

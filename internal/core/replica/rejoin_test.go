@@ -86,6 +86,8 @@ func TestHandshakeWritesDoNotSatisfyTheOldMarker(t *testing.T) {
 	node := g.nodes[1]
 	disk := node.CopyDisk()
 	g.commitKeys(1)
+	// The copy is outdated only once node has synced a later write.
+	g.waitUntil("the node has both keys", time.Second, func() bool { return node.Replica.GetAppliedIndex() == g.FindLeader(0).Replica.GetAppliedIndex() })
 	node.RestoreDisk(disk)
 	g.Drop(matchFrom(node))
 	node.Start()

@@ -153,6 +153,9 @@ func (s *DiskStore) getStoredValue(key string) (value []byte, found bool) {
 	return s.storedValue, true
 }
 
+// IsWarm reports whether the store has loaded its caches.
+func (s *DiskStore) IsWarm() bool { return s.warmup == nil }
+
 // GetStatistics returns the current statistics. It takes some tens of microseconds.
 func (s *DiskStore) GetStatistics() Statistics {
 	metrics := s.database.Metrics()
@@ -161,7 +164,7 @@ func (s *DiskStore) GetStatistics() Statistics {
 	statistics.CheckpointIndex = s.checkpoint.Index
 	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.frozen.records))
 	statistics.CachedRowCount, statistics.EvictionCount = s.cache.rowCount, s.cache.evictionCount
-	statistics.IsWarm = s.warmup == nil
+	statistics.IsWarm = s.IsWarm()
 	statistics.DiskBytes = uint64(total.TablesSize)
 	statistics.CheckpointBytes, statistics.CompactionBytes = total.TableBytesIngested, total.TableBytesCompacted
 	statistics.ReadAmplification = uint64(metrics.ReadAmp())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -33,21 +34,12 @@ type Status struct {
 	Storage   storage.Statistics   `json:"storage"`
 	Log       wal.Statistics       `json:"log"`
 	Transport transport.Statistics `json:"transport"`
-	Loop      Loop                 `json:"loop"`
+	Loop      eventloop.Statistics `json:"loop"`
 	Process   Process              `json:"process"`
 
 	// Faults is what SetFaults last set. The evidence of network faults is in Transport.
 	Faults        Faults        `json:"faults"`
 	FaultEvidence FaultEvidence `json:"fault_evidence"`
-}
-
-// Loop describes the event loop.
-type Loop struct {
-	// Iterations counts the flushes of the transport, and PacedIterations those followed by a pause.
-	Iterations      uint64 `json:"iterations"`
-	PacedIterations uint64 `json:"paced_iterations"`
-	// Pace is the current least time between two iterations.
-	Pace time.Duration `json:"pace"`
 }
 
 // Process describes the operating system process of a node. Its counters last as long as the process.

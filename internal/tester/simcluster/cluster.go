@@ -1,4 +1,4 @@
-// Package simcluster runs production replicas on a simulated network, disk and clock, in one
+// Package simcluster runs the production event loop on a simulated network, disk and clock, in one
 // goroutine. The same configuration and calls always give the same execution.
 //
 // A test scripts faults through Node and Rule, and moves time with RunFor and RunUntil. Throughout,
@@ -15,9 +15,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -28,19 +30,22 @@ type Engine interface {
 	CheckInvariants() error
 }
 
-// Config describes a cluster. NewEngine is required, and the other fields have defaults.
+// Config describes a cluster. All fields have defaults.
 type Config struct {
 	Seed       uint64
 	ShardCount int
-	NewEngine  func(self wire.Address, store rowstore.Store, sender wire.Sender) Engine
-	Options    replica.Options
+	// NewEngine, if set, returns a substitute for the transaction engine.
+	NewEngine   func(self wire.Address, store rowstore.Store, sender wire.Sender) Engine
+	Options     replica.Options
+	Transaction txn.Options
+	Pacing      eventloop.PacingOptions
 	// NetworkLatency, SyncLatency and CheckpointLatency are typical durations. Each actual one is
 	// between half and twice as long.
 	NetworkLatency, SyncLatency, CheckpointLatency time.Duration
 	// MaxStepDelay is the longest time for which a process collects input before it advances.
 	MaxStepDelay time.Duration
-	// ProposalInterval is the argument of replica.Replica.SetProposalInterval.
-	ProposalInterval time.Duration
+	// WarmupDuration is the time from the start of a node until its store is warm.
+	WarmupDuration time.Duration
 	// CheckpointWriteCount is the argument of storage.NewMemoryStore.
 	CheckpointWriteCount int
 	// NameMessage names the messages whose kind is at least wire.FirstShardKind.

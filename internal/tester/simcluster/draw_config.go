@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 )
 
@@ -21,7 +22,7 @@ func DrawConfig(seed uint64) Config {
 		CheckpointLatency:    DrawOne(random, time.Millisecond, 20*time.Millisecond, 100*time.Millisecond),
 		MaxStepDelay:         DrawOne(random, 0, 200*time.Microsecond, 3*time.Millisecond),
 		CheckpointWriteCount: DrawOne(random, 20, 100, 10_000),
-		ProposalInterval:     DrawOne(random, 0, 0, 5*time.Millisecond),
+		Pacing:               eventloop.PacingOptions{MinPace: DrawOne(random, 0, 0, 2*time.Millisecond)},
 		Options: replica.Options{
 			MaxProposalsInFlight: DrawOne(random, 1, 1, 2, 8),
 			ThreeEagerSyncs:      random.IntN(4) == 0,
@@ -30,5 +31,6 @@ func DrawConfig(seed uint64) Config {
 			CachedLogBytes:       DrawOne(random, 0, 1, 2000),
 			MessageBytes:         DrawOne(random, 0, 300, 2000),
 		},
+		WarmupDuration: DrawOne(random, 0, 0, 150*time.Millisecond),
 	}
 }

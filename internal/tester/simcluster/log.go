@@ -65,7 +65,7 @@ func (l *logContent) applyOperation(operation logOperation) {
 	}
 }
 
-// simulatedLog implements replica.Log. It runs one sync at a time.
+// simulatedLog implements eventloop.Log. It runs one sync at a time.
 type simulatedLog struct {
 	node *Node
 	// current is durable with the unsynced operations applied.
@@ -75,7 +75,9 @@ type simulatedLog struct {
 	// requestedCount unsynced operations.
 	requestedSequence uint64
 	requestedCount    int
+	// isSyncing is true from Submit until Poll returns completedSequence.
 	isSyncing         bool
+	completedSequence uint64
 }
 
 func (l *simulatedLog) addOperation(operation logOperation) {
@@ -103,10 +105,9 @@ func (l *simulatedLog) Read(index uint64) []byte {
 
 func (l *simulatedLog) Sync(sequence uint64) {
 	l.requestedSequence, l.requestedCount = sequence, len(l.unsynced)
-	l.beginSync()
 }
 
-func (l *simulatedLog) beginSync() {
+func (l *simulatedLog) Submit() {
 	if l.isSyncing || l.requestedSequence == 0 {
 		return
 	}
@@ -114,10 +115,16 @@ func (l *simulatedLog) beginSync() {
 	l.isSyncing, l.requestedSequence = true, 0
 	node.scheduleDiskWork(node.cluster.config.SyncLatency, func() {
 		l.persistOperations(count)
-		l.isSyncing, l.requestedCount = false, l.requestedCount-count
-		l.beginSync()
-		node.receiveInput(func() { node.Replica.HandleSynced(node.GetClock(), sequence) })
+		l.completedSequence, l.requestedCount = sequence, l.requestedCount-count
+		node.receiveInput(node.loopHandler.endCommitWait)
 	})
+}
+
+func (l *simulatedLog) Poll() (sequence uint64, err error) {
+	if sequence = l.completedSequence; sequence != 0 {
+		l.isSyncing, l.completedSequence = false, 0
+	}
+	return sequence, nil
 }
 
 func (l *simulatedLog) persistOperations(count int) {

@@ -1,13 +1,14 @@
 package simcluster
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 )
@@ -19,7 +20,11 @@ type Node struct {
 	Replica *replica.Replica
 	Engine  Engine
 	Store   *storage.MemoryStore
+	// WarmupDuration replaces Config.WarmupDuration from the next Start on.
+	WarmupDuration time.Duration
 
+	// loopHandler is nil while the process is stopped.
+	loopHandler   *nodeHandler
 	log           simulatedLog
 	marker        markerFile
 	isInitialized bool
@@ -29,10 +34,9 @@ type Node struct {
 	// servingTerm is 0 unless the engine is serving.
 	servingTerm uint64
 
-	isCheckpointScheduled bool
-	syncDelay             time.Duration
-	isDiskStalled         bool
-	stalledWork           []func()
+	syncDelay     time.Duration
+	isDiskStalled bool
+	stalledWork   []func()
 }
 
 type markerFile []byte
@@ -47,7 +51,7 @@ type Disk struct {
 }
 
 func newNode(cluster *Cluster, address wire.Address) *Node {
-	node := &Node{process: process{Address: address, cluster: cluster}, isInitialized: true}
+	node := &Node{process: process{Address: address, cluster: cluster}, isInitialized: true, WarmupDuration: cluster.config.WarmupDuration}
 	node.Store, node.log.node = storage.NewMemoryStore(cluster.config.CheckpointWriteCount), node
 	return node
 }
@@ -61,23 +65,34 @@ func (n *Node) Start() {
 	cluster.Logf("%v starts", n.Address)
 	n.startCount++
 	n.clockOrigin = cluster.now - time.Millisecond
-	n.Engine = cluster.config.NewEngine(n.Address, n.Store, &n.process)
-	config := replica.Config{
-		Self: n.Address, Options: cluster.config.Options, Seed: cluster.random.Uint64(),
-		Recovered: n.log.getRecovered(), Log: &n.log, Marker: &n.marker,
-		Store: n.Store, Engine: &monitoredEngine{Engine: n.Engine, node: n}, Sender: &n.process,
+	handler := &nodeHandler{node: n}
+	config := eventloop.Config{
+		Engine:  txn.Config{Self: n.Address, ShardCount: cluster.config.ShardCount, Options: cluster.config.Transaction},
+		Replica: cluster.config.Options, Pacing: cluster.config.Pacing,
+		Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
+		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
 	}
 	config.Recovered.IsInitialized, config.Recovered.Marker = n.isInitialized, n.marker
 	if cluster.config.Trace != nil {
 		config.Logger = slog.New(slog.NewTextHandler(traceWriter{n}, &slog.HandlerOptions{ReplaceAttr: omitTime}))
 	}
+	handler.transport.sender, handler.store = &n.process, newSimulatedStore(n)
 	var err error
-	if n.Replica, err = replica.New(n.GetClock(), config); err != nil {
+	if handler.loop, err = eventloop.New(config); err != nil {
 		cluster.Fail(fmt.Errorf("start node %v: %w", n.Address, err))
 		return
 	}
-	n.Replica.SetProposalInterval(cluster.config.ProposalInterval)
-	n.start(nodeHandler{n})
+	n.Replica, n.loopHandler = handler.loop.Replica, handler
+	n.start(handler)
+}
+
+// wrapEngine adds the monitor to the engine, or to its substitute from Config.NewEngine.
+func (n *Node) wrapEngine(engine *txn.Engine) replica.Engine {
+	n.Engine = engine
+	if newEngine := n.cluster.config.NewEngine; newEngine != nil {
+		n.Engine = newEngine(n.Address, n.Store, &n.process)
+	}
+	return &monitoredEngine{Engine: n.Engine, node: n}
 }
 
 // Crash kills the process. A random prefix of its unsynced log writes survives, as does its
@@ -106,7 +121,7 @@ func (n *Node) stopProcess(isConnectionRefused bool, keptOperationCount int) {
 	n.stop(isConnectionRefused)
 	n.log.crash(keptOperationCount)
 	n.Replica, n.Engine, n.Store = nil, nil, n.Store.CloneDurable()
-	n.servingTerm, n.isCheckpointScheduled, n.stalledWork = 0, false, nil
+	n.servingTerm, n.loopHandler, n.stalledWork = 0, nil, nil
 }
 
 // CopyDisk returns a crash-consistent copy of the data directory.
@@ -157,36 +172,8 @@ func (n *Node) GetStatus() replica.Status {
 	return n.Replica.GetStatus(n.GetClock())
 }
 
-// nodeHandler does what the event loop of a real node does.
-type nodeHandler struct{ *Node }
-
-func (n nodeHandler) HandleMessage(from wire.Address, payload []byte) {
-	n.Replica.HandleMessage(n.GetClock(), from, payload)
-}
-
-func (n nodeHandler) HandleDisconnect(peer wire.Address) {
-	n.Replica.HandleDisconnect(n.GetClock(), peer)
-}
-
-func (n nodeHandler) Advance() (next time.Duration) {
-	next = n.Replica.Advance(n.GetClock())
-	if err := errors.Join(n.Replica.CheckInvariants(), n.Engine.CheckInvariants()); err != nil {
-		n.cluster.Fail(fmt.Errorf("invariant of node %v: %w", n.Address, err))
-	}
-	if n.hasLostData && n.GetStatus().HasRejoined {
-		n.hasLostData = false
-	}
-	if n.Store.IsCheckpointing() && !n.isCheckpointScheduled {
-		n.isCheckpointScheduled = true
-		n.scheduleDiskWork(n.cluster.config.CheckpointLatency, func() {
-			n.receiveInput(func() {
-				n.isCheckpointScheduled = false
-				n.Store.CompleteCheckpoint()
-			})
-		})
-	}
-	return next
-}
+// GetLoopStatistics returns the counters of the event loop of a running node.
+func (n *Node) GetLoopStatistics() eventloop.Statistics { return n.loopHandler.loop.GetStatistics() }
 
 // traceWriter adds the log records of a node to the trace.
 type traceWriter struct{ node *Node }

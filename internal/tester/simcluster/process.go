@@ -18,7 +18,7 @@ type Handler interface {
 	Advance() (next time.Duration)
 }
 
-// process is the event loop that nodes and clients share. It passes input to the handler as it
+// process schedules the code of a node or a client. It passes input to the handler as it
 // arrives, advances the handler a little later, and then sends the handler's messages.
 type process struct {
 	// Address is the process's address on the network.
@@ -78,7 +78,11 @@ func (p *process) JumpClock(offset time.Duration) {
 
 // Send implements wire.Sender.
 func (p *process) Send(to wire.Address, payload []byte) {
-	p.outbox = append(p.outbox, &Message{From: p.Address, To: to, Payload: bytes.Clone(payload), cluster: p.cluster})
+	p.outbox = append(p.outbox, p.newMessage(to, payload))
+}
+
+func (p *process) newMessage(to wire.Address, payload []byte) *Message {
+	return &Message{From: p.Address, To: to, Payload: bytes.Clone(payload), cluster: p.cluster}
 }
 
 // Pause stops a running process from handling input, which queues until Resume.
@@ -166,11 +170,15 @@ func (p *process) runStep() {
 }
 
 // Client is a process outside the cluster.
-type Client struct{ process }
+type Client struct {
+	process
+	// Role is what the nodes authorize the client for. It is wire.RoleAdmin at first.
+	Role wire.Role
+}
 
 // AddClient starts a client. newHandler may use the client's Send and GetClock.
 func (c *Cluster) AddClient(newHandler func(*Client) Handler) *Client {
-	client := &Client{process{Address: wire.FirstClientAddress + wire.Address(len(c.clients)), cluster: c}}
+	client := &Client{process{Address: wire.FirstClientAddress + wire.Address(len(c.clients)), cluster: c}, wire.RoleAdmin}
 	c.clients = append(c.clients, client)
 	client.start(newHandler(client))
 	return client

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/history"
@@ -20,7 +19,7 @@ import (
 
 // Config describes a Scenario. The zero value is one shard with default settings.
 type Config struct {
-	// Cluster needs neither NewEngine nor NameMessage.
+	// Cluster needs neither Transaction nor NameMessage.
 	Cluster     simcluster.Config
 	Transaction txn.Options
 	History     history.Config
@@ -49,9 +48,7 @@ type Scenario struct {
 func NewScenario(config Config) *Scenario {
 	config.Cluster.ShardCount = max(config.Cluster.ShardCount, 1)
 	config.Cluster.NameMessage = getMessageName
-	config.Cluster.NewEngine = func(self wire.Address, store rowstore.Store, sender wire.Sender) simcluster.Engine {
-		return txn.NewEngine(txn.Config{Self: self, ShardCount: config.Cluster.ShardCount, Options: config.Transaction}, store, sender)
-	}
+	config.Cluster.Transaction = config.Transaction
 	recorded := history.New(config.History)
 	return &Scenario{
 		Cluster: simcluster.New(config.Cluster), config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},

@@ -1,15 +1,11 @@
-package node
+package eventloop
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
-
-// never is the deadline of a timer that is not armed.
-const never = time.Duration(math.MaxInt64)
 
 const (
 	// fanInWindow is the period over which a leader counts the shards that it hears from.
@@ -18,8 +14,8 @@ const (
 	unpacedShardCount = 6
 )
 
-// LoopOptions are the switches of the event loop. A zero field selects the default.
-type LoopOptions struct {
+// PacingOptions are the switches of the pacer. A zero field selects the default.
+type PacingOptions struct {
 	// MaxPace limits the time for which a busy leader pauses between iterations. It defaults to 2 ms.
 	MaxPace time.Duration `yaml:"max_pace"`
 	// PacePerShard is the pause for each shard of the fan-in beyond the first six. It defaults to 100 us.
@@ -31,6 +27,9 @@ type LoopOptions struct {
 	// message, but multiplies packets and wake-ups. Turn it on if every leader has a core of its
 	// own. See journal/event-loop.md.
 	DisablePacing bool `yaml:"disable_pacing"`
+	// MinPace is a test option. It makes a replica pause whatever its fan-in, so that a small
+	// simulated cluster paces.
+	MinPace time.Duration `yaml:"-"`
 }
 
 // pacer spaces the iterations of a leader. An iteration costs a packet and a wake-up for each shard
@@ -38,7 +37,7 @@ type LoopOptions struct {
 // shards heard from in a window. The window is independent of the pace, which therefore does not
 // feed back on itself. A follower, and a leader with few transactions at a time, never pause.
 type pacer struct {
-	options LoopOptions
+	options PacingOptions
 	// lastWindow has, for each shard, the number of the last window with a message from it.
 	lastWindow []uint64
 	// window is the number of the current window, from 1, and fanIn its count of shards.
@@ -50,7 +49,7 @@ type pacer struct {
 	iterations, pacedIterations uint64
 }
 
-func newPacer(options LoopOptions, shardCount int) pacer {
+func newPacer(options PacingOptions, shardCount int) pacer {
 	options.MaxPace = cmp.Or(options.MaxPace, 2*time.Millisecond)
 	options.PacePerShard = cmp.Or(options.PacePerShard, 100*time.Microsecond)
 	options.PacesPerProposal = cmp.Or(options.PacesPerProposal, 3)
@@ -81,7 +80,7 @@ func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
 	if now-p.windowStart >= fanInWindow {
 		target := time.Duration(max(p.fanIn-unpacedShardCount, 0)) * p.options.PacePerShard
 		// The pace falls at once, and rises gradually so that one burst does not delay its successors.
-		p.pace = min(target, (p.pace+target+1)/2, p.options.MaxPace)
+		p.pace = max(min(target, (p.pace+target+1)/2, p.options.MaxPace), p.options.MinPace)
 		p.window, p.windowStart, p.fanIn = p.window+1, now, 0
 	}
 	p.iterations, p.lastStart = p.iterations+1, now

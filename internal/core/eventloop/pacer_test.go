@@ -1,4 +1,4 @@
-package node
+package eventloop
 
 import (
 	"testing"
@@ -26,7 +26,7 @@ func simulateTraffic(p *pacer, start time.Duration, kind wire.Kind, senderCount 
 }
 
 func TestPaceFollowsFanIn(t *testing.T) {
-	options := LoopOptions{MaxPace: 3 * time.Millisecond, PacePerShard: 100 * time.Microsecond}
+	options := PacingOptions{MaxPace: 3 * time.Millisecond, PacePerShard: 100 * time.Microsecond}
 	p := newPacer(options, testShardCount)
 	for index, c := range []struct {
 		name          string
@@ -46,7 +46,7 @@ func TestPaceFollowsFanIn(t *testing.T) {
 }
 
 func TestDisabledPacerNeverPauses(t *testing.T) {
-	p := newPacer(LoopOptions{DisablePacing: true}, testShardCount)
+	p := newPacer(PacingOptions{DisablePacing: true}, testShardCount)
 	if simulateTraffic(&p, 0, wire.FirstShardKind, testShardCount); p.pacedIterations != 0 {
 		t.Errorf("%d paced iterations, expected 0", p.pacedIterations)
 	}

@@ -1,0 +1,226 @@
+// Package eventloop is the event loop of a node without its I/O. It assembles the transaction engine
+// and the replica, authorizes requests, orders the steps of an iteration, and paces iterations.
+//
+// It is deterministic and never blocks. Its owner, a node or the simulator, passes it the input that
+// has arrived, calls Advance, and waits as the result specifies. One goroutine makes all calls.
+package eventloop
+
+import (
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// never is the deadline of a timer that is not armed.
+	never = time.Duration(math.MaxInt64)
+	// warmupCheckInterval is the time between two calls of Store.IsWarm.
+	warmupCheckInterval = 100 * time.Millisecond
+)
+
+// Transport buffers messages from Send until a flush.
+type Transport interface {
+	wire.Sender
+	// GetRole returns the role of a connected client.
+	GetRole(client wire.Address) wire.Role
+	// Flush transmits all buffered messages.
+	Flush()
+	// FlushUrgent transmits the buffered messages for the replicas of this node's shard.
+	FlushUrgent()
+}
+
+// Log is a replica.Log whose syncs start in Submit and complete in Poll.
+type Log interface {
+	replica.Log
+	// Submit starts the sync that Sync requested, unless the previous one has not been polled.
+	Submit()
+	// Poll returns, once, the sequence of a completed sync, and otherwise 0.
+	Poll() (sequence uint64, err error)
+}
+
+// Store is a rowstore.Store with background work.
+type Store interface {
+	rowstore.Store
+	// Poll publishes the results of completed background work.
+	Poll()
+	// IsWarm reports whether the store has loaded its caches. Once true, it stays true.
+	IsWarm() bool
+}
+
+// Config connects a Loop to its environment.
+type Config struct {
+	// Engine identifies the replica, and has the options of the transaction layer.
+	Engine  txn.Config
+	Replica replica.Options
+	Pacing  PacingOptions
+
+	// Seed, Recovered, Marker and Logger are those of replica.Config.
+	Seed      uint64
+	Recovered replica.Recovered
+	Marker    replica.Marker
+	Logger    *slog.Logger
+
+	Transport Transport
+	Log       Log
+	Store     Store
+	// GetTime reads a monotonic clock whose values are positive.
+	GetTime func() time.Duration
+	// WrapEngine, if set, returns the state machine that the replica drives in place of engine.
+	WrapEngine func(engine *txn.Engine) replica.Engine
+}
+
+// Wait specifies when the owner calls Advance again: after PauseEnd, as soon as there is input or
+// Deadline has passed. Input is a message, a disconnection, a completion of the log or the store,
+// or a direct call of Loop.Replica or Loop.Engine.
+type Wait struct {
+	// PauseEnd is the time until which input stays queued. It may be in the past.
+	PauseEnd time.Duration
+	// IsForCommit is true if input from the log or from a replica of this shard ends the pause.
+	IsForCommit bool
+	Deadline    time.Duration
+}
+
+// Loop runs one replica. An iteration handles all queued input as one batch, starts at most one log
+// write for each call of Advance, and ends with one flush of the transport.
+type Loop struct {
+	Engine  *txn.Engine
+	Replica *replica.Replica
+
+	transport Transport
+	log       Log
+	store     Store
+	getTime   func() time.Duration
+	pacer     pacer
+
+	// inputTime is read once for all input between two calls of Advance. It is 0 before the first.
+	inputTime time.Duration
+	// hadProposalsInFlight and initialAppliedIndex describe the replica at the start of the iteration.
+	hadProposalsInFlight bool
+	initialAppliedIndex  uint64
+	// nextWarmupCheck is never once the store is warm.
+	nextWarmupCheck time.Duration
+}
+
+// New recovers a replica from config.Recovered and config.Store. Its errors are those of replica.New.
+func New(config Config) (*Loop, error) {
+	l := &Loop{
+		Engine:    txn.NewEngine(config.Engine, config.Store, config.Transport),
+		transport: config.Transport, log: config.Log, store: config.Store, getTime: config.GetTime,
+		pacer: newPacer(config.Pacing, config.Engine.ShardCount),
+	}
+	var engine replica.Engine = l.Engine
+	if config.WrapEngine != nil {
+		engine = config.WrapEngine(l.Engine)
+	}
+	var err error
+	l.Replica, err = replica.New(l.getTime(), replica.Config{
+		Self: config.Engine.Self, Options: config.Replica, Seed: config.Seed, Recovered: config.Recovered,
+		Log: config.Log, Marker: config.Marker, Store: config.Store, Engine: engine, Sender: config.Transport,
+		Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// HandleMessage handles a message that is not empty. payload need only be valid during the call.
+func (l *Loop) HandleMessage(from wire.Address, payload []byte) {
+	if !from.IsClient() {
+		l.pacer.recordMessage(from, payload)
+	} else if !l.authorizeRequest(from, payload) {
+		return
+	}
+	l.Replica.HandleMessage(l.getInputTime(), from, payload)
+}
+
+// HandleDisconnect reports that the connection to peer broke.
+func (l *Loop) HandleDisconnect(peer wire.Address) {
+	l.Replica.HandleDisconnect(l.getInputTime(), peer)
+}
+
+func (l *Loop) getInputTime() time.Duration {
+	if l.inputTime == 0 {
+		l.inputTime = l.getTime()
+	}
+	return l.inputTime
+}
+
+// authorizeRequest reports whether payload is a request that the role of client permits. It answers
+// a request that is not permitted, and ignores every other kind of message.
+func (l *Loop) authorizeRequest(client wire.Address, payload []byte) bool {
+	if len(payload) < 2 || wire.Kind(payload[0]) != wire.KindRequest {
+		return false
+	}
+	if l.transport.GetRole(client) >= wire.Method(payload[1]).GetRequiredRole() {
+		return true
+	}
+	var request wire.Request
+	if request.Decode(payload) == nil {
+		response := wire.Response{Method: request.Method, ID: request.ID, Code: wire.CodeDenied, Leader: wire.NoLeader}
+		l.transport.Send(client, response.Append(nil))
+	}
+	return false
+}
+
+// Advance does all pending work. Its error is that of Log.Poll, after which the loop cannot continue.
+func (l *Loop) Advance() (Wait, error) {
+	batchStart, now := l.getInputTime(), l.getTime()
+	l.inputTime = 0
+	if err := l.pollDisk(now); err != nil {
+		return Wait{}, err
+	}
+	l.Replica.SetProposalInterval(l.pacer.getProposalInterval())
+	deadline := min(l.Replica.Advance(now), l.nextWarmupCheck)
+	l.log.Submit()
+
+	// A paced leader holds its output briefly for a commit, whose responses then share the packets.
+	isCommitPending := l.hadProposalsInFlight && l.Replica.GetAppliedIndex() == l.initialAppliedIndex
+	if commitDeadline := l.pacer.getCommitDeadline(); isCommitPending && now < commitDeadline {
+		l.transport.FlushUrgent()
+		return Wait{PauseEnd: commitDeadline, IsForCommit: true}, nil
+	}
+	l.transport.Flush()
+	l.hadProposalsInFlight, l.initialAppliedIndex = l.Replica.HasProposalsInFlight(), l.Replica.GetAppliedIndex()
+	return Wait{PauseEnd: l.pacer.endIteration(batchStart), Deadline: deadline}, nil
+}
+
+// pollDisk passes the completions of the log and the store to the replica.
+func (l *Loop) pollDisk(now time.Duration) error {
+	sequence, err := l.log.Poll()
+	if err != nil {
+		return err
+	}
+	if sequence != 0 {
+		l.Replica.HandleSynced(now, sequence)
+	}
+	l.store.Poll()
+	if now >= l.nextWarmupCheck {
+		isWarm := l.store.IsWarm()
+		l.Replica.SetWarm(isWarm)
+		l.nextWarmupCheck = now + warmupCheckInterval
+		if isWarm {
+			l.nextWarmupCheck = never
+		}
+	}
+	return nil
+}
+
+// Statistics describes the iterations of a Loop.
+type Statistics struct {
+	// Iterations counts the flushes of the transport, and PacedIterations those followed by a pause.
+	Iterations      uint64 `json:"iterations"`
+	PacedIterations uint64 `json:"paced_iterations"`
+	// Pace is the current least time between two iterations.
+	Pace time.Duration `json:"pace"`
+}
+
+// GetStatistics returns the counters since New.
+func (l *Loop) GetStatistics() Statistics {
+	return Statistics{Iterations: l.pacer.iterations, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace}
+}
