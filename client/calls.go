@@ -30,7 +30,7 @@ func (c *Client) Commit(ctx context.Context, transactionID string, operations ..
 	}))
 }
 
-// markCanceled gives a write that its caller stopped waiting for the status kv.StatusUnknown.
+// markCanceled gives a write whose context was canceled the status kv.StatusUnknown.
 func markCanceled(outcome kv.Outcome, err error) (kv.Outcome, error) {
 	if errors.Is(err, context.Canceled) {
 		outcome.Status = kv.StatusUnknown

@@ -2,7 +2,7 @@
 // concurrent requests, and retries through leader changes until the call's deadline.
 //
 // A write returns a kv.Outcome whose Status the caller must check: rejected, refused and unknown
-// are statuses, not errors. An error means that the call itself was wrong (kv.ErrInvalid, ErrDenied,
+// are statuses, not errors. An error means that the call was invalid (kv.ErrInvalid, ErrDenied,
 // *MismatchError, ErrClosed) or canceled. A read that gets no answer returns a *RefusedError.
 package client
 

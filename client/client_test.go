@@ -53,9 +53,9 @@ func testRepeatedID(t *testing.T, c *client.Client) {
 func testConcurrentIncrements(t *testing.T, c *client.Client) {
 	const callCount = 100
 	keys := []string{"a", "b", "c", "d"}
-	var callers sync.WaitGroup
+	var calls sync.WaitGroup
 	for index := range callCount {
-		callers.Go(func() {
+		calls.Go(func() {
 			outcome, err := c.Transact(t.Context(), fmt.Sprint("increment-", index), func(txn *client.Txn) error {
 				rows, err := txn.GetMany(keys...)
 				for position, row := range rows {
@@ -71,7 +71,7 @@ func testConcurrentIncrements(t *testing.T, c *client.Client) {
 			}
 		})
 	}
-	callers.Wait()
+	calls.Wait()
 	clienttest.RequireCounter(t, c, "d", callCount)
 }
 
@@ -234,15 +234,15 @@ func TestAsyncCommitsSurviveLeaderCrash(t *testing.T) {
 func TestWrongTokenStoppedClusterAndClosedClient(t *testing.T) {
 	testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true})
 	config := testCluster.GetConfig()
-	stranger, err := client.Open(config.Path, client.Config{Token: "wrong"})
+	unauthorizedClient, err := client.Open(config.Path, client.Config{Token: "wrong"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := stranger.Read(t.Context(), "key"); !errors.Is(err, client.ErrDenied) {
+	if _, err := unauthorizedClient.Read(t.Context(), "key"); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("error %v, expected ErrDenied", err)
 	}
-	stranger.Close()
-	if _, err := stranger.Commit(t.Context(), "id"); !errors.Is(err, client.ErrClosed) {
+	unauthorizedClient.Close()
+	if _, err := unauthorizedClient.Commit(t.Context(), "id"); !errors.Is(err, client.ErrClosed) {
 		t.Errorf("error %v, expected ErrClosed", err)
 	}
 	if err := testCluster.Kill(config.GetAllNodes()...); err != nil {

@@ -56,7 +56,7 @@ func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows 
 	keys = slices.Clone(keys)
 	return runStep(ctx, c, c.getKeyLoop(keys[0]), token, func(s *session.Session, reads *session.ReadSet, done func([]kv.Row, error)) {
 		s.Fetch(c.getOptions(ctx), reads, keys, func(rows []kv.Row, err error) {
-			// A caller that has left would otherwise hold a hot row until its lease expires.
+			// A canceled call would otherwise hold a hot row until its lease expires.
 			if driver.IsCanceled(ctx) {
 				s.Release(reads)
 			}
@@ -79,8 +79,7 @@ func (c *Client) CommitFetched(ctx context.Context, token []byte, transactionID 
 	return outcome, retryToken, err
 }
 
-// Validate ends a transaction that decides not to commit, and releases its locks. With
-// kv.StatusNotFound the decision stands: the fetched rows were a consistent snapshot, and
+// Validate ends a transaction that decides not to commit, and releases its locks. // kv.StatusNotFound the decision is valid: the fetched rows were a consistent snapshot, and
 // transactionID has no outcome. A final status is the outcome of an earlier request with
 // transactionID. After any other status, fetch again with retryToken.
 func (c *Client) Validate(ctx context.Context, token []byte, transactionID string) (outcome kv.Outcome, retryToken []byte, err error) {

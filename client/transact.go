@@ -31,7 +31,7 @@ type transactEvent struct {
 // inconsistent reads in an attempt that will not commit.
 //
 // If function returns an error, nothing is written. Transact returns that error, with
-// kv.StatusNotFound, once the reads behind it have validated. If transactionID already has an
+// kv.StatusNotFound, once the reads that caused it have validated. If transactionID already has an
 // outcome, Transact returns that instead, so a retry is safe even though it reads its own effects.
 func (c *Client) Transact(ctx context.Context, transactionID string, function func(*Txn) error) (kv.Outcome, error) {
 	events := make(chan transactEvent, 1)

@@ -4,6 +4,7 @@ package kv
 // guard fails it returns the reason and leaves the row unchanged. A bytes row shares
 // operation.Value.
 func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
+	//exhaustive:enforce
 	switch operation.Kind {
 	case OperationPut:
 		*r = Row{Kind: RowBytes, Value: operation.Value, Version: Version{Timestamp: timestamp}}

@@ -78,7 +78,7 @@ func ValidateOperations(operations []Operation) error {
 
 func validateOperation(operation *Operation) error {
 	switch {
-	case operation.Kind < OperationPut || operation.Kind > OperationCheckVersion:
+	case !operation.Kind.IsWrite() && !operation.Kind.isCheck():
 		return fmt.Errorf("%w: operation kind is %v", ErrInvalid, operation.Kind)
 	case len(operation.Value) > MaxValueBytes:
 		return fmt.Errorf("%w: value has %d bytes, the limit is %d", ErrInvalid, len(operation.Value), MaxValueBytes)

@@ -23,7 +23,27 @@ func (k OperationKind) String() string {
 }
 
 // IsWrite reports whether an operation of this kind can change its row.
-func (k OperationKind) IsWrite() bool { return k <= OperationDelete }
+func (k OperationKind) IsWrite() bool {
+	//exhaustive:enforce
+	switch k {
+	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete:
+		return true
+	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
+	}
+	return false
+}
+
+// isCheck reports whether an operation of this kind only evaluates a condition. A kind that is
+// neither a write nor a check is invalid.
+func (k OperationKind) isCheck() bool {
+	//exhaustive:enforce
+	switch k {
+	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
+		return true
+	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete:
+	}
+	return false
+}
 
 // Operation is one step of a transaction. Build it with Put, PutCounter, Add, AddOrCreate,
 // Delete, CheckExists, CheckAbsent or CheckVersion.

@@ -27,7 +27,15 @@ func (s Status) String() string {
 }
 
 // IsFinal reports whether the status is the ID's permanent outcome.
-func (s Status) IsFinal() bool { return s >= StatusCommitted && s <= StatusAborted }
+func (s Status) IsFinal() bool {
+	//exhaustive:enforce
+	switch s {
+	case StatusCommitted, StatusRejected, StatusAborted:
+		return true
+	case StatusRefused, StatusUnknown, StatusNotFound, StatusPending:
+	}
+	return false
+}
 
 // FailureReason is the guard that rejected a transaction.
 type FailureReason uint8

@@ -17,35 +17,35 @@ type Builder struct {
 // Reset invalidates every earlier result and reuses its memory.
 func (b *Builder) Reset() { b.buffer, b.operations = b.buffer[:0], b.operations[:0] }
 
-// adoptBytes replaces b.buffer with extended, and returns the bytes that were appended.
-func (b *Builder) adoptBytes(extended []byte) []byte {
+// takeAppendedBytes replaces b.buffer with extended, and returns the bytes that were appended.
+func (b *Builder) takeAppendedBytes(extended []byte) []byte {
 	appended := extended[len(b.buffer):len(extended):len(extended)]
 	b.buffer = extended
 	return appended
 }
 
-func (b *Builder) adoptString(extended []byte) string {
-	appended := b.adoptBytes(extended)
+func (b *Builder) takeAppendedString(extended []byte) string {
+	appended := b.takeAppendedBytes(extended)
 	return unsafe.String(unsafe.SliceData(appended), len(appended))
 }
 
 // FormatStockKey is the function FormatStockKey without an allocation.
 func (b *Builder) FormatStockKey(train, row int) string {
-	return b.adoptString(appendStockKey(b.buffer, train, row))
+	return b.takeAppendedString(appendStockKey(b.buffer, train, row))
 }
 
 // FormatWalletKey is the function FormatWalletKey without an allocation.
 func (b *Builder) FormatWalletKey(wallet int) string {
-	return b.adoptString(appendNumberedKey(b.buffer, WalletPrefix, wallet))
+	return b.takeAppendedString(appendNumberedKey(b.buffer, WalletPrefix, wallet))
 }
 
 // FormatRouteKey is the function FormatRouteKey without an allocation.
 func (b *Builder) FormatRouteKey(route int) string {
-	return b.adoptString(appendNumberedKey(b.buffer, RoutePrefix, route))
+	return b.takeAppendedString(appendNumberedKey(b.buffer, RoutePrefix, route))
 }
 
 func (b *Builder) formatTaggedKey(prefix, tag string) string {
-	return b.adoptString(appendTaggedKey(b.buffer, prefix, tag))
+	return b.takeAppendedString(appendTaggedKey(b.buffer, prefix, tag))
 }
 
 func (b *Builder) addOperations(operations ...kv.Operation) {
@@ -77,7 +77,7 @@ func (b *Builder) BuildPurchase(transactionID string, order *Order, orderBytes i
 	start := len(b.operations)
 	b.addLegs(order.Legs, -1)
 	orderKey := b.formatTaggedKey(OrderPrefix, transactionID)
-	b.addOperations(kv.Add(order.WalletKey, -order.Amount), kv.Put(orderKey, b.adoptBytes(appendOrder(b.buffer, order, orderBytes))))
+	b.addOperations(kv.Add(order.WalletKey, -order.Amount), kv.Put(orderKey, b.takeAppendedBytes(appendOrder(b.buffer, order, orderBytes))))
 	b.addRoute(order, 1)
 	return b.getOperations(start)
 }

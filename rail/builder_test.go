@@ -65,7 +65,7 @@ func TestBuilderDoesNotAllocate(t *testing.T) {
 	}
 }
 
-func TestReadModifyWriteLeavesRejectionToTheStore(t *testing.T) {
+func TestReadModifyWriteKeepsOperationsThatFail(t *testing.T) {
 	operations := new(Builder).BuildRestock([]Leg{{"s/0", 5}, {"s/1", 5}, {"s/2", 5}})
 	rows := []kv.Row{{Kind: kv.RowCounter, Counter: 8, Max: 10}, {Kind: kv.RowCounter, Counter: math.MaxInt64, Max: math.MaxInt64}, {}}
 	expected := []kv.Operation{kv.PutCounter("s/0", 13, 0, 10), kv.Add("s/1", 5), kv.Add("s/2", 5)}
@@ -75,7 +75,7 @@ func TestReadModifyWriteLeavesRejectionToTheStore(t *testing.T) {
 }
 
 func TestInvalidOrders(t *testing.T) {
-	for name, change := range map[string]func(*Order){
+	for name, modifyOrder := range map[string]func(*Order){
 		"negative seats":      func(o *Order) { o.Legs[0].SeatCount = -1 },
 		"zero seats":          func(o *Order) { o.Legs[1].SeatCount = 0 },
 		"lowest amount":       func(o *Order) { o.Amount = math.MinInt64 },
@@ -86,7 +86,7 @@ func TestInvalidOrders(t *testing.T) {
 		"whitespace in a key": func(o *Order) { o.WalletKey = "w/7 1" },
 	} {
 		order := newTestOrder()
-		change(&order)
+		modifyOrder(&order)
 		if err := order.Validate(); !errors.Is(err, kv.ErrInvalid) {
 			t.Errorf("%s: error %v, expected ErrInvalid", name, err)
 		}
@@ -100,8 +100,8 @@ func FuzzParseOrder(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := ParseOrder(appendOrder(nil, &order, 96)); err != nil || !reflect.DeepEqual(again, order) {
-			t.Fatalf("order %+v reads back as %+v with error %v", order, again, err)
+		if decoded, err := ParseOrder(appendOrder(nil, &order, 96)); err != nil || !reflect.DeepEqual(decoded, order) {
+			t.Fatalf("order %+v reads back as %+v with error %v", order, decoded, err)
 		}
 	})
 }

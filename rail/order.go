@@ -13,7 +13,7 @@ import (
 // MaxLegCount limits the legs of an order or a restock.
 const MaxLegCount = 1000
 
-// noRoute stands for an empty RouteKey in an encoded order.
+// noRoute encodes an empty RouteKey in an encoded order.
 const noRoute = "-"
 
 // Leg is a number of seats in one stock row.

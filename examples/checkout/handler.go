@@ -39,7 +39,7 @@ func newHandler(tickets rail.Service) http.Handler {
 	return mux
 }
 
-// getOrderID prefixes the ID from the URL, so that a caller cannot use up the ID of a refund.
+// getOrderID prefixes the ID from the URL, so that a caller cannot record an outcome under the ID of a refund.
 func getOrderID(r *http.Request) string { return "buy-" + r.PathValue("id") }
 
 func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {

@@ -26,9 +26,9 @@ const store = createClient(StoreService, createGrpcTransport({
   interceptors: process.env.PUCKETT_TOKEN ? [addToken] : [],
 }));
 
-const put = (key, text) => ({ kind: { case: "put", value: { key, content: { case: "value", value: text } } } });
-const putCounter = (key, value) => ({ kind: { case: "putCounter", value: { key, value } } });
-const add = (key, delta) => ({ kind: { case: "add", value: { key, delta } } });
+const buildPut = (key, text) => ({ kind: { case: "put", value: { key, content: { case: "value", value: text } } } });
+const buildPutCounter = (key, value) => ({ kind: { case: "putCounter", value: { key, value } } });
+const buildAdd = (key, delta) => ({ kind: { case: "add", value: { key, delta } } });
 
 /**
  * Calls runAttempt until it returns a final outcome. Every attempt uses the same transaction ID, so
@@ -49,12 +49,12 @@ async function retryUntilFinal(transactionId, runAttempt) {
   throw new Error(`transaction ${transactionId} has no final outcome; call ResolveOutcome later`, { cause: lastError });
 }
 
-function commit(transactionId, operations) {
+function commitOperations(transactionId, operations) {
   return retryUntilFinal(transactionId, () => store.commit({ transactionId, operations }));
 }
 
 /** Commits buildOperations(rows) if the rows of keys are still unchanged, and otherwise reads again. */
-function transact(transactionId, keys, buildOperations) {
+function runTransaction(transactionId, keys, buildOperations) {
   let retryToken;
   return retryUntilFinal(transactionId, async () => {
     const { rows, token, refusal } = await store.fetch({ keys, token: retryToken });
@@ -76,11 +76,11 @@ function printOutcome(label, { status, duplicate, failure }) {
 const runId = randomUUID();
 const seatsKey = `example/${runId}/seats`;
 const walletKey = `example/${runId}/wallet`;
-const buySeat = (orderId) => commit(orderId, [add(seatsKey, -1n), add(walletKey, -PRICE_CENTS), put(`order/{${orderId}}`, "1 seat")]);
+const buySeat = (orderId) => commitOperations(orderId, [buildAdd(seatsKey, -1n), buildAdd(walletKey, -PRICE_CENTS), buildPut(`order/{${orderId}}`, "1 seat")]);
 
-printOutcome("setup", await commit(`${runId}-setup`, [putCounter(seatsKey, 2n), putCounter(walletKey, 10_000n)]));
+printOutcome("setup", await commitOperations(`${runId}-setup`, [buildPutCounter(seatsKey, 2n), buildPutCounter(walletKey, 10_000n)]));
 for (const order of [1, 1, 2, 3]) printOutcome(`order ${order}`, await buySeat(`${runId}-${order}`));
-printOutcome("10% bonus", await transact(`${runId}-bonus`, [walletKey], ([wallet]) => [add(walletKey, wallet.content.value.value / 10n)]));
+printOutcome("10% bonus", await runTransaction(`${runId}-bonus`, [walletKey], ([wallet]) => [buildAdd(walletKey, wallet.content.value.value / 10n)]));
 
 const [seats, wallet] = (await store.read({ keys: [seatsKey, walletKey] })).rows.map((row) => row.content.value.value);
 console.log(`seats: ${seats}, wallet: ${wallet}`);

@@ -13,7 +13,7 @@ const maxPooledKeyCount = 16
 type BoundsCallback func([]kv.Bounds, error)
 
 type boundsCall struct {
-	gather
+	responseCounter
 	session *Session
 	groups  []keyGroup
 	// groupKeys is scratch space for one request.
@@ -28,21 +28,21 @@ func (s *Session) GetBounds(options Options, keys []string, done BoundsCallback)
 	call.session = s
 	call.groups = s.groupKeys(call.groups, len(keys), func(index int) string { return keys[index] })
 	// The extra count keeps call allocated until the loop below has ended.
-	call.gather = gather{remainingCount: len(call.groups) + 1}
+	call.responseCounter = responseCounter{remainingCount: len(call.groups) + 1}
 	call.bounds, call.done = codec.Resize(call.bounds, len(keys)), done
 	scope := s.newScope(options)
-	for part, group := range call.groups {
+	for groupIndex, group := range call.groups {
 		call.groupKeys = appendSelected(call.groupKeys[:0], keys, group.indexes)
 		request := wire.Request{Method: wire.MethodBounds, Keys: call.groupKeys}
-		s.startExchange(dispatch{scope: scope, shard: group.shard, handler: call, part: int32(part)}, &request)
+		s.startExchange(exchangeConfig{callScope: scope, shard: group.shard, handler: call, groupIndex: int32(groupIndex)}, &request)
 		clear(call.groupKeys)
 	}
 	call.remainingCount--
 	call.finishIfComplete()
 }
 
-func (c *boundsCall) handleResponse(part int, response *wire.Response, _ bool) {
-	indexes := c.groups[part].indexes
+func (c *boundsCall) handleResponse(groupIndex int, response *wire.Response, _ bool) {
+	indexes := c.groups[groupIndex].indexes
 	if c.acceptResponse(response, len(response.Bounds), len(indexes)) {
 		for position, index := range indexes {
 			c.bounds[index] = response.Bounds[position]

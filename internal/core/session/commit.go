@@ -59,19 +59,19 @@ func (s *Session) ResolveOutcome(options Options, transactionID string, done Out
 
 func (s *Session) callTransactionShard(options Options, request *wire.Request, done OutcomeCallback) {
 	shard := s.shardMap.GetTransactionShard(request.TransactionID)
-	s.startExchange(dispatch{scope: s.newScope(options), shard: shard, handler: done}, request)
+	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: done}, request)
 }
 
 // handlerFunc adapts a function to responseHandler.
-type handlerFunc func(part int, response *wire.Response, wasUnknown bool)
+type handlerFunc func(groupIndex int, response *wire.Response, wasUnknown bool)
 
-func (f handlerFunc) handleResponse(part int, response *wire.Response, wasUnknown bool) {
-	f(part, response, wasUnknown)
+func (f handlerFunc) handleResponse(groupIndex int, response *wire.Response, wasUnknown bool) {
+	f(groupIndex, response, wasUnknown)
 }
 
 // CallShard sends request to the leader of shard, with the usual retries. It serves the backup
 // methods. The slices of the response are valid during the callback, and their elements afterwards.
 func (s *Session) CallShard(options Options, shard keyspace.ShardID, request wire.Request, done func(*wire.Response, error)) {
 	handler := handlerFunc(func(_ int, response *wire.Response, _ bool) { done(response, getError(response)) })
-	s.startExchange(dispatch{scope: s.newScope(options), shard: shard, handler: handler, rerunsConflicts: true}, &request)
+	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: handler, rerunsConflicts: true}, &request)
 }

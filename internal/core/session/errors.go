@@ -33,7 +33,7 @@ func (e *MismatchError) Error() string {
 	return fmt.Sprintf("transaction ID was already used with other operations (recorded status: %v)", e.Outcome.Status)
 }
 
-// getError returns the error that response stands for, or nil for wire.CodeOK.
+// getError returns the error that response encodes, or nil for wire.CodeOK.
 func getError(response *wire.Response) error {
 	switch response.Code {
 	case wire.CodeOK:

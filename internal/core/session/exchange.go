@@ -15,18 +15,18 @@ const (
 	// maxInFlightBytes limits the unanswered requests of one shard, so that they fit in the send
 	// queue of its connection. Further requests are parked.
 	maxInFlightBytes = 8 << 20
-	// maxResponseAllowance limits the part of a timeout that is reserved for the response, so that
+	// maxResponseMargin limits the fraction of a timeout that is reserved for the response, so that
 	// the server's refusal of an expired commit arrives before the client must report it as unknown.
-	maxResponseAllowance = 100 * time.Millisecond
-	minBackoff           = 8 * time.Millisecond
-	maxBackoffDoublings  = 5
+	maxResponseMargin   = 100 * time.Millisecond
+	minBackoff          = 8 * time.Millisecond
+	maxBackoffDoublings = 5
 )
 
 type exchangeState uint8
 
 const (
 	stateFree exchangeState = iota
-	// stateParked waits in route.parked for a leader or for room in the in-flight window.
+	// stateParked waits in route.parked for a leader or for capacity in the in-flight window.
 	stateParked
 	// stateInFlight waits in route.inFlight for a response.
 	stateInFlight
@@ -38,18 +38,18 @@ const (
 // failure without a response has wire.CodeRefused. For a commit or resolve, wasUnknown says that a
 // copy of the request may have had an effect that response does not report.
 type responseHandler interface {
-	handleResponse(part int, response *wire.Response, wasUnknown bool)
+	handleResponse(groupIndex int, response *wire.Response, wasUnknown bool)
 }
 
-// dispatch describes an exchange to start.
-type dispatch struct {
-	scope
+// exchangeConfig describes an exchange to start.
+type exchangeConfig struct {
+	callScope
 	shard   keyspace.ShardID
 	handler responseHandler
 	// startTime, if it is in the future, delays the first send.
 	startTime time.Duration
-	// part is passed to handler.
-	part int32
+	// groupIndex is passed to handler.
+	groupIndex int32
 	// isContinuation marks a later round of a call that may hold advisory locks. It is exempt from
 	// the memory limit and the in-flight window, which may be full of requests waiting for those locks.
 	isContinuation bool
@@ -61,7 +61,7 @@ type dispatch struct {
 
 // exchange is one request to a shard's leader, through all its resends, retries and redirects.
 type exchange struct {
-	dispatch
+	exchangeConfig
 	previous, next *exchange
 	generation     uint64
 	// payload is the encoded request. It can be sent unchanged only in startExchange.
@@ -89,10 +89,10 @@ func (e *exchange) isUnknown() bool {
 }
 
 // startExchange copies request, after setting its ID, Timeout and MinTimestamp.
-func (s *Session) startExchange(d dispatch, request *wire.Request) {
+func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 	now, route := s.config.Clock(), &s.routes[d.shard]
 	e := s.exchanges.allocateExchange()
-	e.dispatch, e.method, e.state = d, request.Method, stateBackoff
+	e.exchangeConfig, e.method, e.state = d, request.Method, stateBackoff
 	request.ID, request.Timeout = e.getRequestID(0), getServerTimeout(d.deadline-now)
 	request.MinTimestamp = max(request.MinTimestamp, d.minTimestamp)
 	s.buffer = request.Append(s.buffer[:0])
@@ -123,7 +123,7 @@ func (s *Session) isFull(route *route) bool {
 }
 
 func getServerTimeout(remaining time.Duration) time.Duration {
-	return max(remaining-min(remaining/8, maxResponseAllowance), time.Millisecond)
+	return max(remaining-min(remaining/8, maxResponseMargin), time.Millisecond)
 }
 
 func (r *route) canSendNow(e *exchange) bool {
@@ -186,7 +186,7 @@ func (s *Session) resendExchange(route *route, e *exchange) {
 	}
 	e.sendNumber = (e.sendNumber + 1) % sendNumberCount
 	if e.unansweredSends&(1<<e.sendNumber) != 0 {
-		// The answers to two copies with one send number cannot be told apart.
+		// The answers to two copies with one send number are indistinguishable.
 		e.wasUnknown = true
 	}
 	s.request.ID, s.request.Timeout = e.getRequestID(e.sendNumber), getServerTimeout(remaining)
@@ -201,7 +201,7 @@ func (s *Session) sendPayload(route *route, e *exchange, payload []byte) {
 	e.unansweredSends |= 1 << e.sendNumber
 	route.inFlight.pushExchange(e)
 	s.exchanges.setDueTime(e, now+s.config.ResendDelay<<e.resendCount)
-	s.expectAnswer(route, now)
+	s.expectResponse(route, now)
 	s.config.Sender.Send(wire.GetNodeAddress(route.shard, route.leader), payload)
 }
 
@@ -286,7 +286,7 @@ func (s *Session) finishExchange(e *exchange, response *wire.Response) {
 	s.detachExchange(e)
 	s.queuedBytes -= int(e.size)
 	response.Outcome.AttemptCount = int(e.attemptCount)
-	handler, part, wasUnknown := e.handler, int(e.part), e.isUnknown()
+	handler, groupIndex, wasUnknown := e.handler, int(e.groupIndex), e.isUnknown()
 	s.exchanges.freeExchange(e)
-	handler.handleResponse(part, response, wasUnknown)
+	handler.handleResponse(groupIndex, response, wasUnknown)
 }

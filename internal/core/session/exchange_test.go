@@ -35,8 +35,8 @@ func TestUnknownCommitIsNeverRefused(t *testing.T) {
 	causes := map[string]func(*harness, sentRequest){
 		"disconnect": func(h *harness, request sentRequest) { h.HandleDisconnect(request.to) },
 		"step-down":  func(h *harness, request sentRequest) { h.sendResponse(request, wire.Response{Code: wire.CodeUnknown}) },
-		"silence":    func(h *harness, _ sentRequest) { h.advanceTime(DefaultResendDelay) },
-		"new term":   func(h *harness, _ sentRequest) { h.terms[0]++; h.advanceTime(silenceTimeout) },
+		"timeout":    func(h *harness, _ sentRequest) { h.advanceTime(DefaultResendDelay) },
+		"new term":   func(h *harness, _ sentRequest) { h.terms[0]++; h.advanceTime(responseTimeout) },
 	}
 	for name, cause := range causes {
 		t.Run(name, func(t *testing.T) {
@@ -55,7 +55,7 @@ func TestUnknownCommitIsNeverRefused(t *testing.T) {
 	}
 }
 
-func TestLateAnswerToEarlierCopy(t *testing.T) {
+func TestLateResponseToEarlierCopy(t *testing.T) {
 	h := newHarness(t, Config{})
 	committed, refused := h.startCommit(0, Options{}), h.startCommit(0, Options{})
 	first := h.takeRequests(wire.MethodCommit, 2)
@@ -72,7 +72,7 @@ func TestLateAnswerToEarlierCopy(t *testing.T) {
 	refused.requireStatus(t, kv.StatusRefused, kv.RefusalTimeout)
 }
 
-func TestAnswerToFinishedCallDoesNotReachItsSuccessor(t *testing.T) {
+func TestResponseToFinishedCallDoesNotReachItsSuccessor(t *testing.T) {
 	h := newHarness(t, Config{})
 	expired := h.startCommit(0, Options{Timeout: time.Second})
 	request := h.takeRequest(wire.MethodCommit)
@@ -92,10 +92,10 @@ func TestSlowLeaderGetsNoResendButLostProbeCausesOne(t *testing.T) {
 	leader := h.takeRequest(wire.MethodCommit).to
 	h.advanceTime(2 * time.Second)
 	h.takeRequests(wire.MethodCommit, 0)
-	h.isSilent[leader] = true
-	h.advanceTime(2 * silenceTimeout)
-	h.isSilent[leader] = false
-	h.advanceTime(silenceTimeout)
+	h.isUnresponsive[leader] = true
+	h.advanceTime(2 * responseTimeout)
+	h.isUnresponsive[leader] = false
+	h.advanceTime(responseTimeout)
 	requireEqual(t, "receiver", h.takeRequest(wire.MethodCommit).to, leader)
 }
 
@@ -109,10 +109,10 @@ func TestDeposedLeaderCannotReclaimRoute(t *testing.T) {
 	requireEqual(t, "receiver", h.takeRequest(wire.MethodCommit).to, wire.GetNodeAddress(0, 1))
 }
 
-func TestUnreachableShardRefusesPromptlyAndRecovers(t *testing.T) {
+func TestUnreachableShardRefusesImmediatelyAndRecovers(t *testing.T) {
 	h := newHarness(t, Config{})
 	h.connectShard(0)
-	h.setShardSilent(0, true)
+	h.setShardUnresponsive(0, true)
 	sent := h.startCommit(0, Options{Timeout: 5 * time.Second})
 	h.advanceTime(time.Second)
 	parked := h.startCommit(0, Options{})
@@ -125,8 +125,8 @@ func TestUnreachableShardRefusesPromptlyAndRecovers(t *testing.T) {
 	sent.requireStatus(t, kv.StatusUnknown, kv.RefusalNone)
 	retry.requireStatus(t, kv.StatusUnknown, kv.RefusalNone)
 
-	h.setShardSilent(0, false)
-	h.advanceTime(silenceTimeout)
+	h.setShardUnresponsive(0, false)
+	h.advanceTime(responseTimeout)
 	h.connectShard(0)
 }
 
@@ -184,7 +184,7 @@ func TestBurstIsQueuedAndServed(t *testing.T) {
 			}
 		})
 	}
-	for h.answerProbes(); len(h.requests) > 0; h.requests = h.requests[1:] {
+	for h.respondToProbes(); len(h.requests) > 0; h.requests = h.requests[1:] {
 		if h.routes[0].inFlight.byteCount > maxInFlightBytes+1024 {
 			t.Fatalf("%d bytes in flight, the limit is %d", h.routes[0].inFlight.byteCount, maxInFlightBytes)
 		}
@@ -236,7 +236,7 @@ func FuzzHandleMessage(f *testing.F) {
 		h.Read(Options{}, keys, func(ReadResult, error) { callbackCount++ })
 		h.GetBounds(Options{}, keys, func([]kv.Bounds, error) { callbackCount++ })
 		h.ScanShard(Options{}, 0, ScanRequest{}, func(ScanPage, error) { callbackCount++ })
-		h.answerProbes()
+		h.respondToProbes()
 		h.HandleMessage(0, payload)
 		h.Close()
 		requireEqual(t, "callback count", callbackCount, 4)

@@ -13,9 +13,9 @@ type RowsCallback func([]kv.Row, error)
 
 // fetchRound reads distinct keys from their shards in parallel.
 type fetchRound struct {
-	gather
+	responseCounter
 	session *Session
-	scope   scope
+	scope   callScope
 	reads   *ReadSet
 	keys    []string
 	policy  wire.LockPolicy
@@ -33,7 +33,7 @@ func (s *Session) Fetch(options Options, reads *ReadSet, keys []string, done Row
 	s.fetchRows(s.newScope(options), reads, keys, wire.LockExclusive, func(rows []kv.Row, err error) { done(clearVersions(rows), err) })
 }
 
-// clearVersions hides the versions of provisional rows. A row that a lock queue hands on before its
+// clearVersions hides the versions of provisional rows. A row that a lock queue hands off before its
 // writer has committed has none yet, and validation makes a version check unnecessary.
 func clearVersions(rows []kv.Row) []kv.Row {
 	for index := range rows {
@@ -42,7 +42,7 @@ func clearVersions(rows []kv.Row) []kv.Row {
 	return rows
 }
 
-func (s *Session) fetchRows(scope scope, reads *ReadSet, keys []string, policy wire.LockPolicy, done RowsCallback) {
+func (s *Session) fetchRows(scope callScope, reads *ReadSet, keys []string, policy wire.LockPolicy, done RowsCallback) {
 	if reads.owner == (lock.Owner{}) {
 		reads.owner = s.newOwner()
 	}
@@ -69,13 +69,13 @@ func (s *Session) fetchRows(scope scope, reads *ReadSet, keys []string, policy w
 }
 
 func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
-	f.gather, f.groupInterval = gather{remainingCount: len(f.groups)}, 0
-	d := dispatch{scope: f.scope, handler: f, startTime: startTime, isContinuation: len(f.reads.lockedShards) > 0}
+	f.responseCounter, f.groupInterval = responseCounter{remainingCount: len(f.groups)}, 0
+	d := exchangeConfig{callScope: f.scope, handler: f, startTime: startTime, isContinuation: len(f.reads.lockedShards) > 0}
 	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
 	request.IsConfirmed = f.policy == wire.LockShared && len(f.groups) == 1
 	d.rerunsConflicts = !request.IsConfirmed
-	for part, group := range f.groups {
-		d.shard, d.part = group.shard, int32(part)
+	for groupIndex, group := range f.groups {
+		d.shard, d.groupIndex = group.shard, int32(groupIndex)
 		request.Keys = appendSelected(request.Keys[:0], f.keys, group.indexes)
 		f.session.startExchange(d, &request)
 	}
@@ -94,7 +94,7 @@ func (f *fetchRound) deferRound(interval time.Duration) {
 }
 
 // joinGroup repeats the round at the next multiple of groupInterval on the wall clock. In a group,
-// writers go before readers, so that each kind follows its own without a pause.
+// writers have priority over readers, so that requests of one lock mode are granted consecutively.
 func (f *fetchRound) joinGroup() {
 	s := f.session
 	s.Release(f.reads)
@@ -121,8 +121,8 @@ func deduplicateKeys(keys []string) (distinctKeys []string, positions map[string
 	return distinctKeys, positions
 }
 
-func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
-	group := f.groups[part]
+func (f *fetchRound) handleResponse(groupIndex int, response *wire.Response, _ bool) {
+	group := f.groups[groupIndex]
 	switch {
 	case response.Code == wire.CodeDefer && response.GroupInterval > 0:
 		f.deferRound(response.GroupInterval)
@@ -145,7 +145,7 @@ func (f *fetchRound) handleResponse(part int, response *wire.Response, _ bool) {
 	}
 }
 
-// Release gives up the advisory locks of reads. Delivery is not confirmed: the locks also expire.
+// Release releases the advisory locks of reads. Delivery is not confirmed: the locks also expire.
 func (s *Session) Release(reads *ReadSet) {
 	for _, shard := range reads.lockedShards {
 		request := wire.Request{Method: wire.MethodRelease, Owner: reads.owner}

@@ -25,17 +25,17 @@ type harness struct {
 	t *testing.T
 	*Session
 	now time.Duration
-	// leaders and terms describe each shard. A node in isSilent drops all messages.
-	leaders  [testShardCount]int
-	terms    [testShardCount]uint64
-	isSilent map[wire.Address]bool
+	// leaders and terms describe each shard. A node in isUnresponsive drops all messages.
+	leaders        [testShardCount]int
+	terms          [testShardCount]uint64
+	isUnresponsive map[wire.Address]bool
 
 	probes, requests []sentRequest
 	probeCount       int
 }
 
 func newHarness(t *testing.T, config Config) *harness {
-	h := &harness{t: t, leaders: [testShardCount]int{0, 1, 2}, terms: [testShardCount]uint64{1, 1, 1}, isSilent: map[wire.Address]bool{}}
+	h := &harness{t: t, leaders: [testShardCount]int{0, 1, 2}, terms: [testShardCount]uint64{1, 1, 1}, isUnresponsive: map[wire.Address]bool{}}
 	config.ShardCount, config.Sender, config.Clock = testShardCount, h, func() time.Duration { return h.now }
 	config.WallClockOrigin = 1e15
 	h.Session = New(config)
@@ -51,7 +51,7 @@ func (h *harness) Send(to wire.Address, payload []byte) {
 		h.probeCount++
 	}
 	switch {
-	case h.isSilent[to]:
+	case h.isUnresponsive[to]:
 	case sent.Method == wire.MethodProbe:
 		h.probes = append(h.probes, sent)
 	default:
@@ -64,7 +64,7 @@ func (h *harness) sendResponse(request sentRequest, response wire.Response) {
 	h.HandleMessage(request.to, response.Append(nil))
 }
 
-func (h *harness) answerProbes() {
+func (h *harness) respondToProbes() {
 	for h.Advance(); len(h.probes) > 0; h.Advance() {
 		probe, shard := h.probes[0], h.probes[0].to.GetShard()
 		h.probes = h.probes[1:]
@@ -79,16 +79,16 @@ func (h *harness) answerProbes() {
 // advanceTime wakes the session only at the times that Advance asks for.
 func (h *harness) advanceTime(duration time.Duration) {
 	for end := h.now + duration; h.now < end; {
-		h.answerProbes()
+		h.respondToProbes()
 		h.now = min(end, max(h.Advance(), h.now+1))
 	}
-	h.answerProbes()
+	h.respondToProbes()
 }
 
 // takeRequests returns the requests sent since the last call, which must be expectedCount of method.
 func (h *harness) takeRequests(method wire.Method, expectedCount int) []sentRequest {
 	h.t.Helper()
-	h.answerProbes()
+	h.respondToProbes()
 	requests := h.requests
 	h.requests = nil
 	if len(requests) != expectedCount {
@@ -107,9 +107,9 @@ func (h *harness) takeRequest(method wire.Method) sentRequest {
 	return h.takeRequests(method, 1)[0]
 }
 
-func (h *harness) setShardSilent(shard keyspace.ShardID, isSilent bool) {
+func (h *harness) setShardUnresponsive(shard keyspace.ShardID, isUnresponsive bool) {
 	for replica := range keyspace.ReplicaCount {
-		h.isSilent[wire.GetNodeAddress(shard, replica)] = isSilent
+		h.isUnresponsive[wire.GetNodeAddress(shard, replica)] = isUnresponsive
 	}
 }
 
@@ -162,9 +162,9 @@ func newRefusalResponse(reason kv.RefusalReason) wire.Response {
 }
 
 // newFetchResponse returns one counter, fetched at clock.
-func newFetchResponse(counter int64, clock, heat uint64) wire.Response {
+func newFetchResponse(counter int64, clock, contentionScore uint64) wire.Response {
 	row := kv.Row{Kind: kv.RowCounter, Counter: counter, Max: 100, Version: kv.Version{Timestamp: 1}}
-	fetched := lock.FetchedRow{Row: row, Token: lock.ReadToken{Count: uint64(counter)}, ContentionScore: heat, IsLocked: heat > 0}
+	fetched := lock.FetchedRow{Row: row, Token: lock.ReadToken{Count: uint64(counter)}, ContentionScore: contentionScore, IsLocked: contentionScore > 0}
 	return wire.Response{Timestamp: clock, Fetched: []lock.FetchedRow{fetched}}
 }
 

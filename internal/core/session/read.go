@@ -22,7 +22,7 @@ type ReadCallback func(ReadResult, error)
 
 type readCall struct {
 	session       *Session
-	scope         scope
+	scope         callScope
 	keys          []string
 	isSingleShard bool
 	reads         ReadSet

@@ -25,9 +25,9 @@ type ReadSet struct {
 	stamps []lock.ReadStamp
 	// highestClock is the highest shard clock that a fetch returned.
 	highestClock uint64
-	// hottestShard owns the fetched key with the highest heat. It is meaningful if heat is not 0.
-	hottestShard keyspace.ShardID
-	heat         uint64
+	// contendedShard owns the fetched key with the highest score. It is valid if contentionScore is not 0.
+	contendedShard  keyspace.ShardID
+	contentionScore uint64
 	// lockedShards may hold advisory locks or queued fetches of owner.
 	lockedShards []keyspace.ShardID
 }
@@ -50,8 +50,8 @@ func (r *ReadSet) addContention(shard keyspace.ShardID, fetched *lock.FetchedRow
 	if fetched.IsLocked {
 		r.addLockedShard(shard)
 	}
-	if fetched.ContentionScore > r.heat {
-		r.hottestShard, r.heat = shard, fetched.ContentionScore
+	if fetched.ContentionScore > r.contentionScore {
+		r.contendedShard, r.contentionScore = shard, fetched.ContentionScore
 	}
 }
 
@@ -78,8 +78,8 @@ func (r *ReadSet) addStamps(keys []string, fetched []lock.FetchedRow) error {
 // transaction that uses it, so the token is not signed.
 func (r *ReadSet) Encode() []byte {
 	token := codec.AppendFlags(codec.AppendCount(format.AppendOwner(nil, r.owner), r.abortCount), r.wasUnknown)
-	token = codec.AppendUint(codec.AppendUint(token, r.highestClock), r.heat)
-	token = appendShard(token, &r.hottestShard)
+	token = codec.AppendUint(codec.AppendUint(token, r.highestClock), r.contentionScore)
+	token = appendShard(token, &r.contendedShard)
 	token = codec.AppendList(token, r.lockedShards, appendShard)
 	return codec.AppendList(token, r.stamps, format.AppendReadStamp)
 }
@@ -97,8 +97,8 @@ func DecodeReadSet(token []byte, shardCount int) (*ReadSet, error) {
 	r := codec.NewReader(token)
 	reads.owner, reads.abortCount = format.ReadOwner(&r), r.ReadBounded(math.MaxInt32)
 	r.ReadFlags(&reads.wasUnknown)
-	reads.highestClock, reads.heat = r.ReadUint(), r.ReadUint()
-	reads.hottestShard = keyspace.ShardID(r.ReadBounded(shardCount - 1))
+	reads.highestClock, reads.contentionScore = r.ReadUint(), r.ReadUint()
+	reads.contendedShard = keyspace.ShardID(r.ReadBounded(shardCount - 1))
 	for range r.ReadBounded(shardCount) {
 		reads.addLockedShard(keyspace.ShardID(r.ReadBounded(shardCount - 1)))
 	}

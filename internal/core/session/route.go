@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// silenceTimeout is the time without an answer from the leader after which all replicas are probed.
-	silenceTimeout = 100 * time.Millisecond
+	// responseTimeout is the time without an answer from the leader after which all replicas are probed.
+	responseTimeout = 100 * time.Millisecond
 	// The interval between probe rounds doubles from minProbeInterval, which suits a leadership
 	// transfer, to maxProbeInterval.
 	minProbeInterval = 3 * time.Millisecond
@@ -36,8 +36,8 @@ type route struct {
 	// isServing is true while requests are sent to leader.
 	isServing     bool
 	isUnreachable bool
-	// isAnswerDue is true if a request was sent after the leader's last message.
-	isAnswerDue bool
+	// isResponseDue is true if a request was sent after the leader's last message.
+	isResponseDue bool
 
 	parked, inFlight exchangeList
 	lastUseTime      time.Duration
@@ -45,13 +45,13 @@ type route struct {
 	// dueTime is the time of the next probe round, or Never.
 	dueTime       time.Duration
 	probeInterval time.Duration
-	// leaderSilentRounds and shardSilentRounds count the rounds since the last answer from the
+	// leaderMissedRoundCount and shardMissedRoundCount count the rounds since the last answer from the
 	// leader and from a majority.
-	leaderSilentRounds, shardSilentRounds int
-	// answeredReplicas has a bit for each replica that has answered in the last shardSilentRounds.
-	answeredReplicas uint8
-	// lastProbeIDs and lastAnsweredIDs hold each replica's consecutive probe IDs.
-	lastProbeIDs, lastAnsweredIDs [keyspace.ReplicaCount]uint64
+	leaderMissedRoundCount, shardMissedRoundCount int
+	// respondedReplicas has a bit for each replica that has answered in the last shardMissedRoundCount.
+	respondedReplicas uint8
+	// lastProbeIDs and lastResponseIDs hold each replica's consecutive probe IDs.
+	lastProbeIDs, lastResponseIDs [keyspace.ReplicaCount]uint64
 }
 
 func newRoute(shard keyspace.ShardID) route {
@@ -63,23 +63,23 @@ func (s *Session) scheduleRound(route *route, dueTime time.Duration) {
 	s.routesDueTime = min(s.routesDueTime, dueTime)
 }
 
-// expectAnswer starts the silence timeout of a serving leader, unless it is running.
-func (s *Session) expectAnswer(route *route, now time.Duration) {
-	route.isAnswerDue = true
+// expectResponse starts the response timeout of a serving leader, unless it is running.
+func (s *Session) expectResponse(route *route, now time.Duration) {
+	route.isResponseDue = true
 	if route.dueTime == Never {
-		s.scheduleRound(route, now+silenceTimeout)
+		s.scheduleRound(route, now+responseTimeout)
 	}
 }
 
-// recordAnswer notes that replica is alive. One replica that does not lead cannot make its shard serve.
-func (s *Session) recordAnswer(route *route, replica int) {
+// recordResponse notes that replica is alive. One replica that does not lead cannot make its shard serve.
+func (s *Session) recordResponse(route *route, replica int) {
 	isLeader := route.isServing && replica == route.leader
-	if route.answeredReplicas |= 1 << replica; isLeader || bits.OnesCount8(route.answeredReplicas) > keyspace.ReplicaCount/2 {
-		route.shardSilentRounds, route.answeredReplicas, route.isUnreachable = 0, 0, false
+	if route.respondedReplicas |= 1 << replica; isLeader || bits.OnesCount8(route.respondedReplicas) > keyspace.ReplicaCount/2 {
+		route.shardMissedRoundCount, route.respondedReplicas, route.isUnreachable = 0, 0, false
 	}
 	if isLeader {
-		route.leaderSilentRounds, route.isAnswerDue = 0, false
-		s.scheduleRound(route, s.config.Clock()+silenceTimeout)
+		route.leaderMissedRoundCount, route.isResponseDue = 0, false
+		s.scheduleRound(route, s.config.Clock()+responseTimeout)
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *Session) startDiscovery(route *route) {
 	if route.dueTime == Never {
 		route.probeInterval = 0
 		s.sendProbe(route, route.leader)
-		s.scheduleRound(route, s.config.Clock()+silenceTimeout)
+		s.scheduleRound(route, s.config.Clock()+responseTimeout)
 	}
 }
 
@@ -136,13 +136,13 @@ func (s *Session) sendProbe(route *route, replica int) {
 }
 
 func (s *Session) handleProbeResponse(route *route, replica int, response *wire.Response) {
-	if response.ID <= route.lastAnsweredIDs[replica] {
+	if response.ID <= route.lastResponseIDs[replica] {
 		return
 	}
 	// A connection delivers in order, so a skipped ID shows that messages were dropped, whereas a
 	// leader that is merely slow answers every probe.
-	hasLostMessages := response.ID > route.lastAnsweredIDs[replica]+1
-	route.lastAnsweredIDs[replica] = response.ID
+	hasLostMessages := response.ID > route.lastResponseIDs[replica]+1
+	route.lastResponseIDs[replica] = response.ID
 	switch {
 	case response.Code != wire.CodeOK:
 		s.handleLeaderLoss(route, replica)
@@ -153,7 +153,7 @@ func (s *Session) handleProbeResponse(route *route, replica int, response *wire.
 		}
 		route.leader, route.term, route.isServing = replica, response.Term, true
 		route.probeInterval = maxProbeInterval
-		s.recordAnswer(route, replica)
+		s.recordResponse(route, replica)
 	}
 }
 
@@ -170,7 +170,7 @@ func (s *Session) advanceRoutes(now time.Duration) {
 
 func (s *Session) runProbeRound(route *route, now time.Duration) {
 	if route.isIdle(now) {
-		route.dueTime, route.isUnreachable, route.shardSilentRounds = Never, false, 0
+		route.dueTime, route.isUnreachable, route.shardMissedRoundCount = Never, false, 0
 		return
 	}
 	for replica := range keyspace.ReplicaCount {
@@ -179,12 +179,12 @@ func (s *Session) runProbeRound(route *route, now time.Duration) {
 	route.probeInterval = max(route.probeInterval, minProbeInterval)
 	route.dueTime = now + route.probeInterval
 	route.probeInterval = min(2*route.probeInterval, maxProbeInterval)
-	route.leaderSilentRounds++
-	route.shardSilentRounds++
-	if route.leaderSilentRounds > suspectRoundCount {
+	route.leaderMissedRoundCount++
+	route.shardMissedRoundCount++
+	if route.leaderMissedRoundCount > suspectRoundCount {
 		route.isServing = false
 	}
-	if route.shardSilentRounds > unreachableRoundCount && !route.isUnreachable {
+	if route.shardMissedRoundCount > unreachableRoundCount && !route.isUnreachable {
 		route.isUnreachable = true
 		s.parkInFlight(route)
 		// Parking again refuses every exchange that is not unknown.
@@ -197,7 +197,7 @@ func (r *route) isIdle(now time.Duration) bool {
 	if r.parked.first != nil || r.inFlight.first != nil {
 		return false
 	}
-	return r.isServing && !r.isAnswerDue || now-r.lastUseTime > idleTimeout
+	return r.isServing && !r.isResponseDue || now-r.lastUseTime > idleTimeout
 }
 
 // visitParked calls visit once for each exchange that is parked now. visit must detach it.

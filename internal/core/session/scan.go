@@ -49,7 +49,7 @@ func (r ScanRequest) Validate() error {
 }
 
 type scanCall struct {
-	gather
+	responseCounter
 	limit   int
 	entries []kv.Entry
 	// lastCompleteKey is the lowest last key of the shards that have more rows, or empty. Rows above
@@ -73,13 +73,13 @@ func (s *Session) ScanShard(options Options, shard keyspace.ShardID, request Sca
 }
 
 func (s *Session) scanShards(options Options, firstShard keyspace.ShardID, shardCount int, request ScanRequest, done ScanCallback) {
-	call := &scanCall{gather: gather{remainingCount: shardCount}, limit: cmp.Or(request.Limit, DefaultScanLimit), done: done}
-	// Keys hash evenly, so twice a shard's share and a margin nearly always fill the page.
+	call := &scanCall{responseCounter: responseCounter{remainingCount: shardCount}, limit: cmp.Or(request.Limit, DefaultScanLimit), done: done}
+	// Keys hash evenly, so twice the mean row count per shard, plus 8, nearly always fills the page.
 	shardLimit := min(call.limit, 2*call.limit/shardCount+8)
 	shardRequest := wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, StartAfter: request.StartAfter, Limit: shardLimit}
 	scope := s.newScope(options)
 	for offset := range keyspace.ShardID(shardCount) {
-		s.startExchange(dispatch{scope: scope, shard: firstShard + offset, handler: call}, &shardRequest)
+		s.startExchange(exchangeConfig{callScope: scope, shard: firstShard + offset, handler: call}, &shardRequest)
 	}
 }
 

@@ -63,8 +63,8 @@ type Options struct {
 	WasUnknown bool
 }
 
-// scope is what all the requests of one call share.
-type scope struct {
+// callScope holds the settings that are common to all requests of one call.
+type callScope struct {
 	deadline     time.Duration
 	minTimestamp uint64
 	wasUnknown   bool
@@ -121,7 +121,7 @@ func (s *Session) HandleMessage(from wire.Address, payload []byte) {
 		return
 	}
 	route := &s.routes[from.GetShard()]
-	s.recordAnswer(route, from.GetReplica())
+	s.recordResponse(route, from.GetReplica())
 	if s.response.Method == wire.MethodProbe {
 		s.handleProbeResponse(route, from.GetReplica(), &s.response)
 	} else {
@@ -152,9 +152,9 @@ func (s *Session) Close() {
 	s.exchanges.visitAll(func(e *exchange) { s.failExchange(e, kv.RefusalUnavailable) })
 }
 
-func (s *Session) newScope(options Options) scope {
+func (s *Session) newScope(options Options) callScope {
 	timeout := min(cmp.Or(options.Timeout, DefaultTimeout), wire.MaxTimeout)
-	return scope{deadline: s.config.Clock() + timeout, minTimestamp: options.MinTimestamp, wasUnknown: options.WasUnknown}
+	return callScope{deadline: s.config.Clock() + timeout, minTimestamp: options.MinTimestamp, wasUnknown: options.WasUnknown}
 }
 
 func (s *Session) newOwner() lock.Owner {

@@ -18,7 +18,7 @@ type TransactCall struct {
 	// Observe, if not nil, receives each attempt just before its commit request is sent. It may
 	// retain the record.
 	Observe func(*AttemptRecord)
-	// Done receives the outcome. If Finish had an error that stands, Done receives that error and
+	// Done receives the outcome. If Finish had an error and its reads validated, Done receives that error and
 	// kv.StatusNotFound, with the Timestamp at which the attempt's reads held.
 	Done OutcomeCallback
 }
@@ -35,7 +35,7 @@ type AttemptRecord struct {
 type transaction struct {
 	TransactCall
 	session       *Session
-	scope         scope
+	scope         callScope
 	transactionID string
 	reads         ReadSet
 	attemptCount  int
@@ -66,7 +66,7 @@ func (t *transaction) startAttempt() {
 	t.Run(&Attempt{transaction: t, readIndexes: map[string]int{}})
 }
 
-func (t *transaction) concludeAttempt(c conclusion) {
+func (t *transaction) handleAttemptResult(c attemptResult) {
 	t.attemptCount += max(c.outcome.AttemptCount, 1)
 	if c.isConflict && t.session.config.Clock() < t.scope.deadline {
 		t.startAttempt()
@@ -155,20 +155,20 @@ func (a *Attempt) Finish(err error) {
 	switch {
 	case a.fetchErr != nil:
 		t.session.Release(&t.reads)
-		t.concludeAttempt(newFailedConclusion(a.fetchErr, &t.reads))
+		t.handleAttemptResult(newFailedResult(a.fetchErr, &t.reads))
 	case err != nil:
-		t.session.validateAttempt(t.scope, &t.reads, t.transactionID, func(c conclusion) {
+		t.session.validateAttempt(t.scope, &t.reads, t.transactionID, func(c attemptResult) {
 			if c.outcome.Status == kv.StatusNotFound {
 				c.err = err
 			}
-			t.concludeAttempt(c)
+			t.handleAttemptResult(c)
 		})
 	default:
 		if t.Observe != nil {
 			a.record.RequestHash, t.session.buffer = format.HashRequest(t.session.buffer, a.record.Operations, t.reads.stamps)
 			t.Observe(&a.record)
 		}
-		t.session.commitAttempt(t.scope, &t.reads, t.transactionID, a.record.Operations, t.concludeAttempt)
+		t.session.commitAttempt(t.scope, &t.reads, t.transactionID, a.record.Operations, t.handleAttemptResult)
 	}
 }
 

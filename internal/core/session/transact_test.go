@@ -36,7 +36,7 @@ func TestTransactRerunsWithPriorityAndPinsHotShard(t *testing.T) {
 	first := h.takeRequest(wire.MethodFetch)
 	h.sendResponse(first, newFetchResponse(5, 1, 0))
 	commit := h.takeRequest(wire.MethodCommit)
-	requireEqual(t, "coordinator without heat", commit.to.GetShard(), 0)
+	requireEqual(t, "coordinator without contention", commit.to.GetShard(), 0)
 	h.advanceTime(time.Millisecond)
 	h.sendResponse(commit, newRefusalResponse(kv.RefusalConflict))
 
@@ -144,7 +144,7 @@ func TestReadSetContinuesInAnotherSession(t *testing.T) {
 }
 
 func FuzzDecodeReadSet(f *testing.F) {
-	f.Add((&ReadSet{heat: 1, hottestShard: 2, stamps: []lock.ReadStamp{{Key: "key"}}}).Encode())
+	f.Add((&ReadSet{contentionScore: 1, contendedShard: 2, stamps: []lock.ReadStamp{{Key: "key"}}}).Encode())
 	f.Fuzz(func(t *testing.T, token []byte) {
 		reads, err := DecodeReadSet(token, testShardCount)
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 
 // validateStamps confirms at every shard that reads is current, and returns the timestamp at
 // which it is serialized. After an error, reads is ready for another attempt.
-func (s *Session) validateStamps(scope scope, reads *ReadSet, done func(timestamp uint64, err error)) {
+func (s *Session) validateStamps(scope callScope, reads *ReadSet, done func(timestamp uint64, err error)) {
 	stamps := reads.stamps
 	if len(stamps) == 0 {
 		done(0, nil)
@@ -18,10 +18,10 @@ func (s *Session) validateStamps(scope scope, reads *ReadSet, done func(timestam
 	}
 	timestamp := reads.highestClock + 1
 	groups := s.groupKeys(nil, len(stamps), func(index int) string { return stamps[index].Key })
-	round := gather{remainingCount: len(groups)}
-	handler := handlerFunc(func(part int, response *wire.Response, _ bool) {
+	round := responseCounter{remainingCount: len(groups)}
+	handler := handlerFunc(func(groupIndex int, response *wire.Response, _ bool) {
 		if round.acceptResponse(response, 0, 0) || response.Outcome.Refusal == kv.RefusalConflict {
-			reads.lockedShards = slices.DeleteFunc(reads.lockedShards, func(shard keyspace.ShardID) bool { return shard == groups[part].shard })
+			reads.lockedShards = slices.DeleteFunc(reads.lockedShards, func(shard keyspace.ShardID) bool { return shard == groups[groupIndex].shard })
 		}
 		if round.remainingCount > 0 {
 			return
@@ -32,10 +32,10 @@ func (s *Session) validateStamps(scope scope, reads *ReadSet, done func(timestam
 		}
 		done(timestamp, round.err)
 	})
-	d := dispatch{scope: scope, handler: handler, isContinuation: true, rerunsConflicts: true}
+	d := exchangeConfig{callScope: scope, handler: handler, isContinuation: true, rerunsConflicts: true}
 	request := wire.Request{Method: wire.MethodValidate, Owner: reads.owner, MinTimestamp: timestamp}
-	for part, group := range groups {
-		d.shard, d.part = group.shard, int32(part)
+	for groupIndex, group := range groups {
+		d.shard, d.groupIndex = group.shard, int32(groupIndex)
 		request.Reads = appendSelected(request.Reads[:0], stamps, group.indexes)
 		s.startExchange(d, &request)
 	}

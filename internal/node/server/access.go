@@ -19,11 +19,11 @@ var roleNames = [...]string{wire.RoleRead: "read", wire.RoleWrite: "write", wire
 var errorWriter = connect.NewErrorWriter()
 
 func writeError(writer http.ResponseWriter, request *http.Request, code connect.Code, err error) {
-	_ = errorWriter.Write(writer, request, connect.NewError(code, err)) // It fails only if the caller has disconnected.
+	_ = errorWriter.Write(writer, request, connect.NewError(code, err)) // It fails only if the client has disconnected.
 }
 
 // requireRole passes to handler only the requests that have at least the role required, and that
-// no foreign web page sent.
+// no cross-origin page sent.
 func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if err := s.checkOrigin(request); err != nil {
@@ -55,7 +55,7 @@ func getToken(request *http.Request) string {
 // checkOrigin refuses a request that a browser sends for a page other than the dashboard. Such a
 // request needs no token on a loopback cluster, and carries the browser's cached one on any other.
 func (s *Server) checkOrigin(request *http.Request) error {
-	// After DNS rebinding a foreign page is its own origin, and only the Host header reveals it.
+	// After DNS rebinding a page of another site has this origin, and only the Host header reveals it.
 	if !s.config.Cluster.IsSecure() && !clusterfile.IsLoopback((&url.URL{Host: request.Host}).Hostname()) {
 		return fmt.Errorf("the Host header is %q, but a cluster without TLS answers only to localhost and loopback addresses", request.Host)
 	}
@@ -72,7 +72,7 @@ func (s *Server) checkOrigin(request *http.Request) error {
 	return nil
 }
 
-// requireContentType explains the commonest mistake with curl, to which Connect answers with an
+// requireContentType returns an error message for a wrong Content-Type, for which Connect returns an
 // empty body. It also excludes the content types that an HTML form can send.
 func requireContentType(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

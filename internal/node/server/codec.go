@@ -19,7 +19,7 @@ var jsonOutput = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues
 func (c strictJSONCodec) Name() string { return string(c) }
 
 func (strictJSONCodec) Marshal(value any) ([]byte, error) {
-	message, err := toMessage(value)
+	message, err := convertToMessage(value)
 	if err != nil {
 		return nil, err
 	}
@@ -27,14 +27,14 @@ func (strictJSONCodec) Marshal(value any) ([]byte, error) {
 }
 
 func (strictJSONCodec) Unmarshal(data []byte, value any) error {
-	message, err := toMessage(value)
+	message, err := convertToMessage(value)
 	if err != nil {
 		return err
 	}
 	return protojson.Unmarshal(data, message)
 }
 
-func toMessage(value any) (proto.Message, error) {
+func convertToMessage(value any) (proto.Message, error) {
 	message, isMessage := value.(proto.Message)
 	if !isMessage {
 		return nil, fmt.Errorf("%T is not a protobuf message", value)

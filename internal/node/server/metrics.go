@@ -120,7 +120,7 @@ func (s metricSink) addResourceMetrics(status *admin.Status) {
 	s.addCounter("store_lookups", status.Storage.GetCount, "Row lookups.")
 	s.addCounter("store_disk_lookups", status.Storage.DiskGetCount, "Row lookups that memory could not answer.")
 	s.addFlag("disk_full", status.Process.IsDiskFull, "1 while a write waits for free space.")
-	s.addCounter("disk_corruptions", status.Process.Corruptions, "Times that the node set corrupt files aside.")
+	s.addCounter("disk_corruptions", status.Process.Corruptions, "Times that the node quarantined corrupt files.")
 	s.addGauge("connections", status.Transport.ConnectionCount, "Connections of the binary protocol.")
 	s.addCounter("connections_refused", status.Transport.RefusedConnections, "Handshakes of the binary protocol that were refused.")
 	s.addCounter("network_sent_bytes", status.Transport.BytesSent, "Bytes sent in the binary protocol.")

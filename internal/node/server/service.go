@@ -30,7 +30,7 @@ type storeService struct {
 	clusterPath, token string
 
 	mutex sync.Mutex
-	// client is opened by the first call: most nodes of a large cluster never get one.
+	// client is opened by the first call: most nodes of a large cluster receive none.
 	client   *client.Client
 	isClosed bool
 }

@@ -6,37 +6,37 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// conclusion is the result of one attempt of an interactive transaction.
-type conclusion struct {
+// attemptResult is the result of one attempt of an interactive transaction.
+type attemptResult struct {
 	outcome kv.Outcome
 	err     error
 	// isConflict says that another attempt may succeed, even if outcome is kv.StatusUnknown.
 	isConflict bool
 }
 
-// newFailedConclusion returns the conclusion of an attempt that a failed round ended.
-func newFailedConclusion(roundErr error, reads *ReadSet) conclusion {
+// newFailedResult returns the result of an attempt that a failed round ended.
+func newFailedResult(roundErr error, reads *ReadSet) attemptResult {
 	outcome, err := getFailedOutcome(roundErr, reads.wasUnknown)
-	return conclusion{outcome: outcome, err: err, isConflict: isConflict(roundErr)}
+	return attemptResult{outcome: outcome, err: err, isConflict: isConflict(roundErr)}
 }
 
 // CommitReadSet commits operations if reads is still current. Unless the outcome is final, reads
 // is then ready for another attempt with the same priority. It copies operations.
 func (s *Session) CommitReadSet(options Options, reads *ReadSet, transactionID string, operations []kv.Operation, done OutcomeCallback) {
 	reads.wasUnknown = reads.wasUnknown || options.WasUnknown
-	s.commitAttempt(s.newScope(options), reads, transactionID, operations, func(c conclusion) { done(c.outcome, c.err) })
+	s.commitAttempt(s.newScope(options), reads, transactionID, operations, func(c attemptResult) { done(c.outcome, c.err) })
 }
 
-func (s *Session) commitAttempt(scope scope, reads *ReadSet, transactionID string, operations []kv.Operation, done func(conclusion)) {
+func (s *Session) commitAttempt(scope callScope, reads *ReadSet, transactionID string, operations []kv.Operation, done func(attemptResult)) {
 	if reads.owner == (lock.Owner{}) {
 		reads.owner = s.newOwner()
 	}
 	request := wire.Request{
 		Method: wire.MethodCommit, Owner: reads.owner, TransactionID: transactionID,
-		Operations: operations, Reads: reads.stamps, IsInteractive: true, IsPinned: reads.heat > 0,
+		Operations: operations, Reads: reads.stamps, IsInteractive: true, IsPinned: reads.contentionScore > 0,
 	}
 	scope.wasUnknown = reads.wasUnknown
-	d := dispatch{scope: scope, shard: reads.hottestShard, isContinuation: len(reads.stamps) > 0, rerunsConflicts: true}
+	d := exchangeConfig{callScope: scope, shard: reads.contendedShard, isContinuation: len(reads.stamps) > 0, rerunsConflicts: true}
 	if !request.IsPinned {
 		d.shard = s.shardMap.GetTransactionShard(transactionID)
 	}
@@ -51,30 +51,30 @@ func (s *Session) commitAttempt(scope scope, reads *ReadSet, transactionID strin
 			reads.wasUnknown = wasUnknown
 			reads.restartAttempt()
 		}
-		done(conclusion{outcome: outcome, err: err, isConflict: isConflict})
+		done(attemptResult{outcome: outcome, err: err, isConflict: isConflict})
 	})
 	s.startExchange(d, &request)
 }
 
 // ValidateReadSet ends a transaction that has decided not to commit, and says whether that decision
-// stands. kv.StatusNotFound means that it does: reads held at Outcome.Timestamp, and transactionID
+// is valid. kv.StatusNotFound means that it is: reads held at Outcome.Timestamp, and transactionID
 // has no outcome. A final status means that an earlier request with transactionID ended first, and
 // may be what the transaction read. Otherwise reads is ready for another attempt.
 func (s *Session) ValidateReadSet(options Options, reads *ReadSet, transactionID string, done OutcomeCallback) {
 	reads.wasUnknown = reads.wasUnknown || options.WasUnknown
-	s.validateAttempt(s.newScope(options), reads, transactionID, func(c conclusion) { done(c.outcome, c.err) })
+	s.validateAttempt(s.newScope(options), reads, transactionID, func(c attemptResult) { done(c.outcome, c.err) })
 }
 
-func (s *Session) validateAttempt(scope scope, reads *ReadSet, transactionID string, done func(conclusion)) {
+func (s *Session) validateAttempt(scope callScope, reads *ReadSet, transactionID string, done func(attemptResult)) {
 	s.validateStamps(scope, reads, func(timestamp uint64, err error) {
 		if err != nil {
-			done(newFailedConclusion(err, reads))
+			done(newFailedResult(err, reads))
 			return
 		}
 		// The look-up follows the validation, so it finds every commit that the reads have observed.
-		d := dispatch{scope: scope, shard: s.shardMap.GetTransactionShard(transactionID), isContinuation: true, awaitsDecision: true}
+		d := exchangeConfig{callScope: scope, shard: s.shardMap.GetTransactionShard(transactionID), isContinuation: true, awaitsDecision: true}
 		d.handler = handlerFunc(func(_ int, response *wire.Response, _ bool) {
-			c := concludeLookup(response, reads, timestamp)
+			c := getLookupResult(response, reads, timestamp)
 			reads.restartAttempt()
 			done(c)
 		})
@@ -82,20 +82,20 @@ func (s *Session) validateAttempt(scope scope, reads *ReadSet, transactionID str
 	})
 }
 
-func concludeLookup(response *wire.Response, reads *ReadSet, readTimestamp uint64) conclusion {
+func getLookupResult(response *wire.Response, reads *ReadSet, readTimestamp uint64) attemptResult {
 	recorded := response.Outcome
 	recorded.IsDuplicate, recorded.AttemptCount = true, 0
 	switch {
 	case response.Code != wire.CodeOK:
-		return newFailedConclusion(getError(response), reads)
+		return newFailedResult(getError(response), reads)
 	case recorded.Status == kv.StatusAborted, recorded.Status.IsFinal() && recorded.IsInteractive:
-		return conclusion{outcome: recorded}
+		return attemptResult{outcome: recorded}
 	case recorded.Status.IsFinal():
-		return conclusion{err: &MismatchError{Outcome: recorded}}
+		return attemptResult{err: &MismatchError{Outcome: recorded}}
 	case reads.wasUnknown:
 		// A delayed commit request of an earlier attempt can still arrive.
-		return conclusion{outcome: kv.Outcome{Status: kv.StatusUnknown}}
+		return attemptResult{outcome: kv.Outcome{Status: kv.StatusUnknown}}
 	default:
-		return conclusion{outcome: kv.Outcome{Status: kv.StatusNotFound, Timestamp: readTimestamp}}
+		return attemptResult{outcome: kv.Outcome{Status: kv.StatusNotFound, Timestamp: readTimestamp}}
 	}
 }

@@ -39,20 +39,20 @@ func appendSelected[T any](selected, elements []T, indexes []int) []T {
 	return selected
 }
 
-// gather counts the responses of parallel exchanges, and keeps their most significant error.
-type gather struct {
+// responseCounter counts the responses of parallel exchanges, and keeps their most significant error.
+type responseCounter struct {
 	remainingCount int
 	err            error
 }
 
 // acceptResponse counts response, and reports whether it succeeded with expectedCount results.
-func (g *gather) acceptResponse(response *wire.Response, resultCount, expectedCount int) bool {
+func (g *responseCounter) acceptResponse(response *wire.Response, resultCount, expectedCount int) bool {
 	g.remainingCount--
 	err := getError(response)
 	if err == nil && resultCount != expectedCount {
 		err = errResultCount
 	}
-	// A conflict causes a rerun, which is pointless if another shard has failed.
+	// A conflict causes a rerun, which cannot succeed if another shard has failed.
 	if err != nil && (g.err == nil || isConflict(g.err)) {
 		g.err = err
 	}
