@@ -3,6 +3,7 @@
 package keyspace
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -97,6 +98,16 @@ func (m Map) GetShard(key string) ShardID { return m.getSlotShard(GetSlot(key)) 
 // GetTransactionShard returns the shard that owns the outcome row of transactionID.
 func (m Map) GetTransactionShard(transactionID string) ShardID {
 	return m.getSlotShard(getTransactionSlot(transactionID))
+}
+
+// FindOverlappingShards returns the shards of other that share a slot with shard of m, in ascending order.
+func (m Map) FindOverlappingShards(shard ShardID, other Map) (shards []ShardID) {
+	for slot := range Slot(SlotCount) {
+		if m.getSlotShard(slot) == shard {
+			shards = append(shards, other.getSlotShard(slot))
+		}
+	}
+	return slices.Compact(shards)
 }
 
 // GetPreferredLeader returns the replica that leads shard while all three are healthy. Replica r

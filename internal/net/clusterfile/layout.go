@@ -27,7 +27,7 @@ const (
 
 // Layout describes a new cluster.
 type Layout struct {
-	// ClusterID is random if it is 0. A restore sets it, to keep the data directories that it filled.
+	// ClusterID is random if it is 0.
 	ClusterID  ID
 	ShardCount int
 	// Hosts is one host or a multiple of three; host i is in zone i mod 3. The default is DefaultHost.

@@ -15,7 +15,6 @@ import (
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/backup"
-	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
@@ -82,35 +81,8 @@ func TestBackup(t *testing.T) {
 	t.Run("damage is refused", func(t *testing.T) { testDamage(t, directory) })
 }
 
-func startRestored(t *testing.T, opened *backup.Backup, shardCount int) *client.Client {
-	ports, err := cluster.ReservePorts([]string{clusterfile.DefaultHost}, shardCount*3*clusterfile.PortsPerNode)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(ports.Release)
-	options := backup.RestoreOptions{Layout: clusterfile.Layout{ShardCount: shardCount, BasePort: ports.BasePort, ForceTLS: true}, Executable: clustertest.GetExecutable(t)}
-	config, err := opened.Restore(t.Context(), t.TempDir(), options)
-	if err != nil {
-		t.Fatal(err)
-	}
-	supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: options.Executable})
-	if err != nil {
-		t.Fatal(err)
-	}
-	nodes := config.GetAllNodes()
-	t.Cleanup(func() {
-		if err := errors.Join(supervisor.Kill(nodes...), supervisor.RemoveMarkers(nodes...)); err != nil {
-			t.Error(err)
-		}
-	})
-	if _, err := supervisor.Up(t.Context(), nodes); err != nil {
-		t.Fatal(err)
-	}
-	return clienttest.Open(t, config.Path)
-}
-
 func testRestore(t *testing.T, opened *backup.Backup) {
-	c := startRestored(t, opened, 2)
+	c := clienttest.Open(t, startRestored(t, opened, 2).GetConfig().Path)
 	result, err := c.Read(t.Context(), getWalletKeys()...)
 	var money int64
 	for _, row := range result.Rows {
@@ -130,7 +102,7 @@ func testFailedRestore(t *testing.T, opened *backup.Backup) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	directory := filepath.Join(t.TempDir(), "cluster")
-	options := backup.RestoreOptions{Layout: clusterfile.Layout{ShardCount: 1}, Executable: clustertest.GetExecutable(t), OnProgress: func(int) { cancel() }}
+	options := backup.RestoreOptions{Layout: clusterfile.Layout{ShardCount: 1}, OnProgress: func(int) { cancel() }}
 	_, err := opened.Restore(ctx, directory, options)
 	if _, statErr := os.Stat(directory); !errors.Is(err, context.Canceled) || !errors.Is(statErr, os.ErrNotExist) {
 		t.Fatalf("restore error %v and stat error %v, expected a canceled restore and no directory", err, statErr)

@@ -26,6 +26,12 @@ const maxConcurrency = 64
 // credentials if the cluster uses TLS, and the data directory of every node. After a failure
 // nothing is left.
 func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Config, error) {
+	return InitializeWithStores(directory, layout, func(*clusterfile.Config) error { return nil })
+}
+
+// InitializeWithStores is Initialize for a cluster that starts with rows. It calls buildStores
+// first, while no node has a log.
+func InitializeWithStores(directory string, layout clusterfile.Layout, buildStores func(*clusterfile.Config) error) (*clusterfile.Config, error) {
 	if _, err := node.ParseTuning(layout.Tuning); err != nil {
 		return nil, err
 	}
@@ -33,7 +39,13 @@ func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Confi
 	if err != nil {
 		return nil, err
 	}
-	if err := fileutil.FillDirectory(directory, DirectoryMode, func() error { return writeClusterFiles(config) }); err != nil {
+	err = fileutil.FillDirectory(directory, DirectoryMode, func() error {
+		if err := buildStores(config); err != nil {
+			return err
+		}
+		return writeClusterFiles(config)
+	})
+	if err != nil {
 		return nil, err
 	}
 	return config, nil
