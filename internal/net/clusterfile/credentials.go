@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -44,7 +43,7 @@ type Credentials struct {
 	// presents the node certificate.
 	DialTLS *tls.Config
 	// ListenTLS is set for nodes only. It verifies a client certificate if one is presented: a
-	// connection with VerifiedChains comes from a node, and any other needs a token.
+	// connection with PeerCertificates comes from a node, and any other needs a token.
 	ListenTLS *tls.Config
 	// Token is the bearer token to present. A node presents the admin token.
 	Token string
@@ -86,7 +85,7 @@ func (c *Config) LoadClientCredentialsWithToken(token string) (*Credentials, err
 	if !c.IsSecure() {
 		return &Credentials{isOpen: true}, nil
 	}
-	dialTLS, err := c.loadDialTLS()
+	verifier, err := c.loadVerifier()
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +94,7 @@ func (c *Config) LoadClientCredentialsWithToken(token string) (*Credentials, err
 			return nil, err
 		}
 	}
-	return &Credentials{DialTLS: dialTLS, Token: token}, nil
+	return &Credentials{DialTLS: verifier.newDialTLS(nil), Token: token}, nil
 }
 
 // LoadNodeCredentials reads the CA certificate, the node certificate and key, and all tokens.
@@ -103,7 +102,7 @@ func (c *Config) LoadNodeCredentials() (*Credentials, error) {
 	if !c.IsSecure() {
 		return &Credentials{isOpen: true}, nil
 	}
-	dialTLS, err := c.loadDialTLS()
+	verifier, err := c.loadVerifier()
 	if err != nil {
 		return nil, err
 	}
@@ -111,17 +110,11 @@ func (c *Config) LoadNodeCredentials() (*Credentials, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load node certificate from %s: %w", c.CredentialsDirectory, err)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: dialTLS.RootCAs, DNSName: dialTLS.ServerName}); err != nil {
+	if err := verifier.verifyOwnCertificate(&certificate); err != nil {
 		return nil, fmt.Errorf("%s is not valid for cluster %v: %w", c.getCredentialPath(nodeCertificateFile), c.ClusterID, err)
 	}
-	dialTLS.Certificates = []tls.Certificate{certificate}
-	credentials := &Credentials{DialTLS: dialTLS, ListenTLS: &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           dialTLS.Certificates,
-		ClientAuth:             tls.VerifyClientCertIfGiven,
-		ClientCAs:              dialTLS.RootCAs,
-		SessionTicketsDisabled: true,
-	}}
+	certificates := []tls.Certificate{certificate}
+	credentials := &Credentials{DialTLS: verifier.newDialTLS(certificates), ListenTLS: verifier.newListenTLS(certificates)}
 	for _, file := range tokenFiles {
 		token, err := c.readToken(file.name)
 		if err != nil {
@@ -142,19 +135,6 @@ func (c *Config) getServerName() string {
 
 func (c *Config) getCredentialPath(name string) string {
 	return filepath.Join(c.CredentialsDirectory, name)
-}
-
-func (c *Config) loadDialTLS() (*tls.Config, error) {
-	path := c.getCredentialPath(caCertificateFile)
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read CA certificate: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s contains no PEM certificate", path)
-	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authorities, ServerName: c.getServerName()}, nil
 }
 
 func (c *Config) findClientToken() (string, error) {

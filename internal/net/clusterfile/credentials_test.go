@@ -33,7 +33,7 @@ func runHandshake(dialTLS, listenTLS *tls.Config) (isNode bool, err error) {
 	}()
 	server := tls.Server(serverEnd, listenTLS)
 	err = server.Handshake()
-	return len(server.ConnectionState().VerifiedChains) > 0, err
+	return err == nil && len(server.ConnectionState().PeerCertificates) > 0, err
 }
 
 func TestOnlyNodesOfTheClusterAuthenticateAsNodes(t *testing.T) {

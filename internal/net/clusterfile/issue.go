@@ -16,11 +16,12 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/base/wallclock"
 )
 
 const (
 	certificateLifetime = 10 * 365 * 24 * time.Hour
-	// clockSkewAllowance backdates certificates, so that a host with a slow clock accepts them.
+	// clockSkewAllowance backdates certificates, so that an HTTPS client with a slow clock accepts them.
 	clockSkewAllowance = 24 * time.Hour
 )
 
@@ -35,7 +36,8 @@ func (c *Config) CreateCredentials() error {
 			return err
 		}
 	}
-	template := newCertificateTemplate("Puckett CA " + c.ClusterID.String())
+	now := wallclock.Now()
+	template := newCertificateTemplate("Puckett CA "+c.ClusterID.String(), now.Add(-clockSkewAllowance), now.Add(certificateLifetime))
 	template.IsCA, template.MaxPathLenZero = true, true
 	template.KeyUsage = x509.KeyUsageCertSign
 	if err := c.writeCertificate(template, nil, caCertificateFile, caKeyFile); err != nil {
@@ -45,13 +47,14 @@ func (c *Config) CreateCredentials() error {
 }
 
 // IssueNodeCertificate replaces the node certificate with one that names the current hosts. It
-// needs the CA key. Nodes that still use an earlier certificate remain valid peers.
+// needs the CA key. Nodes that still use an earlier certificate remain valid peers. The
+// certificate has the validity period of the CA, so the clock of this machine does not matter.
 func (c *Config) IssueNodeCertificate() error {
 	authority, err := tls.LoadX509KeyPair(c.getCredentialPath(caCertificateFile), c.getCredentialPath(caKeyFile))
 	if err != nil {
 		return fmt.Errorf("load CA from %s: %w", c.CredentialsDirectory, err)
 	}
-	template := newCertificateTemplate(c.getServerName())
+	template := newCertificateTemplate(c.getServerName(), authority.Leaf.NotBefore, authority.Leaf.NotAfter)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	template.DNSNames = []string{c.getServerName()}
@@ -65,12 +68,11 @@ func (c *Config) IssueNodeCertificate() error {
 	return c.writeCertificate(template, &authority, nodeCertificateFile, nodeKeyFile)
 }
 
-func newCertificateTemplate(commonName string) *x509.Certificate {
-	now := time.Now()
+func newCertificateTemplate(commonName string, notBefore, notAfter time.Time) *x509.Certificate {
 	return &x509.Certificate{
 		Subject:               pkix.Name{CommonName: commonName},
-		NotBefore:             now.Add(-clockSkewAllowance),
-		NotAfter:              now.Add(certificateLifetime),
+		NotBefore:             notBefore,
+		NotAfter:              notAfter,
 		BasicConstraintsValid: true,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/wallclock"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -52,7 +53,7 @@ func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQue
 		ShardCount:      cluster.ShardCount,
 		Sender:          network,
 		Clock:           l.getTime,
-		WallClockOrigin: l.startTime.UnixMicro(),
+		WallClockOrigin: wallclock.Now().UnixMicro(),
 		Seed:            rand.Uint64(),
 		MaxQueuedBytes:  maxQueuedBytes,
 	})

@@ -13,11 +13,12 @@ import (
 
 // Errors that a node reports when it refuses a connection. GetRefusal wraps them.
 var (
-	// ErrWrongCluster means that the address belongs to another cluster or another node.
+	// ErrWrongCluster means that the address belongs to another cluster or another node, or that
+	// the two cluster files differ in their shard count.
 	ErrWrongCluster = errors.New("wrong cluster")
 	// ErrUnauthenticated means that a token or a certificate was not accepted.
 	ErrUnauthenticated = errors.New("unauthenticated")
-	// ErrWrongProtocol means that the peer does not speak this version of the protocol.
+	// ErrWrongProtocol means that the peer supports no protocol version that this build does.
 	ErrWrongProtocol = errors.New("wrong protocol")
 )
 
@@ -32,7 +33,7 @@ type Handler interface {
 
 // Config describes one endpoint: a node if Listener is set, otherwise a client.
 type Config struct {
-	// ClusterID must be equal at both ends of a connection.
+	// ClusterID and the length of NodeAddresses must be equal at both ends of a connection.
 	ClusterID string
 	// NodeAddresses has the host:port of every node's binary port, indexed by wire.Address.
 	NodeAddresses []string
@@ -44,7 +45,7 @@ type Config struct {
 	// ServerName stands for the host of the dialled address.
 	DialTLS *tls.Config
 	// ListenTLS, if set, secures incoming connections. A peer that claims to be a node must then
-	// present a certificate that ClientCAs verifies.
+	// present a certificate. VerifyConnection verifies it if that is set, and otherwise ClientCAs.
 	ListenTLS *tls.Config
 	// Token is the credential that a client presents.
 	Token string

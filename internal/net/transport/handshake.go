@@ -15,15 +15,13 @@ import (
 
 // A handshake has three steps, and the dialer speaks first in each:
 //
-//  1. Preambles, in plaintext so that a mismatch can be named: magic, format version, cluster ID
-//     and whether TLS follows.
+//  1. Preambles, in plaintext so that a mismatch can be named: protocol versions, cluster ID,
+//     node count and whether TLS follows.
 //  2. The TLS handshake, if configured.
 //  3. A hello with both addresses and the token, answered by a welcome that may be a refusal.
 const (
-	protocolMagic          = "PUCKETT"
-	formatVersion     byte = 1
-	maxHandshakeBytes      = 4 << 10
-	handshakeTimeout       = 3 * time.Second
+	maxHandshakeBytes = 4 << 10
+	handshakeTimeout  = 3 * time.Second
 	// keepAliveInterval frees idle connections to a dead host.
 	keepAliveInterval = 30 * time.Second
 )
@@ -168,7 +166,7 @@ func (h *handshake) authorize(token string) (code uint8, reason string) {
 		if h.role == wire.RoleNone {
 			return codeUnauthenticated, "the token is missing or not valid for this cluster"
 		}
-	case h.tls != nil && len(h.tls.session.ConnectionState().VerifiedChains) == 0:
+	case h.tls != nil && len(h.tls.session.ConnectionState().PeerCertificates) == 0:
 		return codeUnauthenticated, fmt.Sprintf("node %v presented no certificate", getNode(h.remote))
 	case int(getNode(h.remote)) >= len(h.config.NodeAddresses):
 		return codeWrongCluster, fmt.Sprintf("node %v is outside a cluster of %d nodes", getNode(h.remote), len(h.config.NodeAddresses))
@@ -188,44 +186,6 @@ func isSameHost(conn net.Conn) bool {
 	local, _ := conn.LocalAddr().(*net.TCPAddr)
 	remote, _ := conn.RemoteAddr().(*net.TCPAddr)
 	return local != nil && remote != nil && (remote.IP.IsLoopback() || remote.IP.Equal(local.IP))
-}
-
-func (h *handshake) writePreamble(usesTLS bool) error {
-	var output buffer
-	defer output.release()
-	output.append(append([]byte(protocolMagic), formatVersion))
-	appendFrame(&output, &frameHeader{}, codec.AppendFlags(codec.AppendBytes(nil, h.config.ClusterID), usesTLS))
-	_, err := h.stream.Write(output.data)
-	return err
-}
-
-func (h *handshake) readPreamble(usesTLS bool) error {
-	var prefix [len(protocolMagic) + 1]byte
-	if _, err := io.ReadFull(h.stream, prefix[:]); err != nil {
-		return err
-	}
-	if magic := string(prefix[:len(protocolMagic)]); magic != protocolMagic {
-		return fmt.Errorf("%w: the peer sent %q, expected %q", ErrWrongProtocol, magic, protocolMagic)
-	}
-	if version := prefix[len(protocolMagic)]; version != formatVersion {
-		return fmt.Errorf("%w: the peer has format version %d, expected %d", ErrWrongProtocol, version, formatVersion)
-	}
-	block, err := h.readBlock()
-	if err != nil {
-		return err
-	}
-	reader := codec.NewReader(block)
-	clusterID, peerUsesTLS := reader.ReadString(), false
-	reader.ReadFlags(&peerUsesTLS)
-	switch {
-	case reader.Finish() != nil:
-		return fmt.Errorf("%w: preamble: %w", ErrWrongProtocol, reader.Finish())
-	case clusterID != h.config.ClusterID:
-		return fmt.Errorf("%w: the peer belongs to cluster %q, expected %q", ErrWrongCluster, clusterID, h.config.ClusterID)
-	case peerUsesTLS != usesTLS:
-		return fmt.Errorf("%w: the peer has TLS enabled=%t, expected %t", ErrUnauthenticated, peerUsesTLS, usesTLS)
-	}
-	return nil
 }
 
 // startTLS does nothing if config is nil.

@@ -47,9 +47,12 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		{"swapped addresses", true, func(c *Config) {
 			c.NodeAddresses = []string{c.NodeAddresses[1], c.NodeAddresses[0], c.NodeAddresses[2]}
 		}, ErrWrongCluster, "reached node 0.1, expected node 0.0"},
-		{"node outside the cluster", true, func(c *Config) {
+		{"node with another shard count", true, func(c *Config) {
 			c.NodeAddresses, c.Self = slices.Repeat(c.NodeAddresses, 2), 5
-		}, ErrWrongCluster, "node 1.2 is outside"},
+		}, ErrWrongCluster, "the peer has shard_count 1, and the local cluster file has shard_count 2"},
+		{"client with another shard count", false, func(c *Config) {
+			c.NodeAddresses = slices.Repeat(c.NodeAddresses, 2)
+		}, ErrWrongCluster, "the peer has shard_count 1, and the local cluster file has shard_count 2"},
 		{"wrong token", false, func(c *Config) { c.Token = "wrong" }, ErrUnauthenticated, "token"},
 		{"client without TLS", false, func(c *Config) { c.DialTLS = nil }, ErrUnauthenticated, "TLS"},
 		{"untrusted server", false, func(c *Config) { c.DialTLS = otherTLS }, ErrUnauthenticated, "certificate"},
@@ -85,7 +88,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 
 func TestOtherProtocolsAreRefused(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
-	for index, greeting := range []string{"GET / HTTP/1.1\r\n\r\n", protocolMagic + "\x02"} {
+	for index, greeting := range []string{"GET / HTTP/1.1\r\n\r\n", protocolMagic + "\x02" + strings.Repeat("\xff", frameHeaderBytes)} {
 		conn, err := net.Dial("tcp", c.config.NodeAddresses[0])
 		requireNoError(t, err)
 		_, err = io.WriteString(conn, greeting)

@@ -60,7 +60,9 @@ func cloneTLSConfig(config *tls.Config) *tls.Config {
 	}
 	config = config.Clone()
 	config.MinVersion = tls.VersionTLS13
-	config.ClientAuth = tls.VerifyClientCertIfGiven
+	if config.VerifyConnection == nil {
+		config.ClientAuth = tls.VerifyClientCertIfGiven
+	}
 	config.NextProtos = nil
 	config.SessionTicketsDisabled = true
 	config.DynamicRecordSizingDisabled = true

@@ -1,0 +1,108 @@
+package clusterfile
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/wallclock"
+)
+
+// verificationTime is the arbitrary instant at which every certificate counts as valid.
+var verificationTime = time.Unix(0, 0)
+
+// verifier checks that a certificate is that of a node of one cluster. It checks all that
+// crypto/tls does (the signatures up to the cluster's CA, the constraints, the name and the usage)
+// except the validity periods, because a wrong clock must not stop the cluster.
+type verifier struct {
+	serverName string
+	// authorities has the CA certificates as they are, and undatedAuthorities as verifyChain needs them.
+	authorities, undatedAuthorities *x509.CertPool
+}
+
+func (c *Config) loadVerifier() (*verifier, error) {
+	path := c.getCredentialPath(caCertificateFile)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read CA certificate: %w", err)
+	}
+	v := &verifier{serverName: c.getServerName(), authorities: x509.NewCertPool(), undatedAuthorities: x509.NewCertPool()}
+	if !v.authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		// AppendCertsFromPEM skips other blocks too.
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			v.undatedAuthorities.AddCert(removeValidityPeriod(authority))
+		}
+	}
+	return v, nil
+}
+
+// removeValidityPeriod returns a copy of certificate that is valid at verificationTime. Its
+// signature still verifies, because that covers the raw bytes and not the parsed fields.
+func removeValidityPeriod(certificate *x509.Certificate) *x509.Certificate {
+	undated := *certificate
+	undated.NotBefore, undated.NotAfter = verificationTime, verificationTime
+	return &undated
+}
+
+// verifyChain verifies chain, which starts with the leaf, for usage.
+func (v *verifier) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	if len(chain) == 0 {
+		return &tls.CertificateVerificationError{Err: errors.New("the peer presented no certificate")}
+	}
+	options := x509.VerifyOptions{
+		Roots: v.undatedAuthorities, Intermediates: x509.NewCertPool(),
+		DNSName: v.serverName, KeyUsages: []x509.ExtKeyUsage{usage}, CurrentTime: verificationTime,
+	}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(removeValidityPeriod(intermediate))
+	}
+	if _, err := removeValidityPeriod(chain[0]).Verify(options); err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
+	}
+	return nil
+}
+
+// verifyOwnCertificate checks that peers will accept certificate at both ends of a connection.
+func (v *verifier) verifyOwnCertificate(certificate *tls.Certificate) error {
+	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err != nil {
+		return err
+	}
+	return cmp.Or(v.verifyChain(chain, x509.ExtKeyUsageServerAuth), v.verifyChain(chain, x509.ExtKeyUsageClientAuth))
+}
+
+func (v *verifier) newDialTLS(certificates []tls.Certificate) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Time: wallclock.Now,
+		Certificates: certificates, RootCAs: v.authorities, ServerName: v.serverName,
+		// This is how crypto/tls lets VerifyConnection replace its own verification.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return v.verifyChain(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+		},
+	}
+}
+
+func (v *verifier) newListenTLS(certificates []tls.Certificate) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Time: wallclock.Now, SessionTicketsDisabled: true,
+		Certificates: certificates, ClientCAs: v.authorities,
+		// crypto/tls still checks that the client has the key of a certificate that it presents.
+		ClientAuth: tls.RequestClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if len(state.PeerCertificates) == 0 {
+				return nil
+			}
+			return v.verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		},
+	}
+}
