@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -89,6 +90,13 @@ func printCreatedCluster(output io.Writer, config *clusterfile.Config, directory
 	fmt.Fprintf(output, "  puckett cluster up %s\n", directory)
 }
 
+func newSupervisor(command *cobra.Command, config *clusterfile.Config, options cluster.Options) (*cluster.Supervisor, error) {
+	options.OnLockWait = func(lockPath string) {
+		fmt.Fprintf(command.ErrOrStderr(), "Waiting for another cluster command, which holds %s.\n", lockPath)
+	}
+	return cluster.NewSupervisor(config, options)
+}
+
 // hostAction is the body of a command that works on the nodes of this machine.
 type hostAction func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error
 
@@ -107,7 +115,7 @@ func newHostCommand(name, summary string, options *cluster.Options, action hostA
 			if err != nil {
 				return err
 			}
-			supervisor, err := cluster.NewSupervisor(config, *options)
+			supervisor, err := newSupervisor(command, config, *options)
 			if err != nil {
 				return err
 			}
@@ -150,9 +158,9 @@ func newClusterUpCommand() *cobra.Command {
 }
 
 func newClusterDownCommand() *cobra.Command {
-	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{},
+	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{SkipsCredentials: true},
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
-			stoppedCount, err := supervisor.Down(nodes)
+			stoppedCount, err := supervisor.Down(command.Context(), nodes)
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", stoppedCount)
 			}
@@ -177,7 +185,8 @@ func newClusterRestartCommand() *cobra.Command {
 }
 
 func newClusterReplaceHostCommand() *cobra.Command {
-	return &cobra.Command{
+	var acceptsDataLoss bool
+	command := &cobra.Command{
 		Use:   "replace-host DIR OLD_HOST NEW_HOST",
 		Short: "Move the nodes of a dead host to an empty machine at a new address",
 		Args:  requireArguments,
@@ -187,7 +196,14 @@ func newClusterReplaceHostCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if _, err := cluster.ReplaceHost(config, oldHost, newHost); err != nil {
+			supervisor, err := newSupervisor(command, config, cluster.Options{})
+			if err != nil {
+				return err
+			}
+			_, err = supervisor.ReplaceHost(command.Context(), cluster.Replacement{OldHost: oldHost, NewHost: newHost, AcceptsDataLoss: acceptsDataLoss})
+			if errors.Is(err, cluster.ErrPeerLacksData) {
+				return fmt.Errorf("%w; start that peer and wait until it is ready or, if its data is lost too, pass --accept-data-loss", err)
+			} else if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s in %s.\n", oldHost, newHost, config.Path)
@@ -196,4 +212,6 @@ func newClusterReplaceHostCommand() *cobra.Command {
 			return nil
 		},
 	}
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "replace the host even if a peer of its nodes is down or has not caught up")
+	return command
 }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/wallclock"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -30,11 +32,15 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 		status.Status = replica.Status{Role: replica.RoleJoining, Leader: wire.NoLeader, Reason: err.Error()}
 	}
 	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
+	status.ShardCount, status.ProtocolVersions = n.Cluster.ShardCount, transport.GetSupportedVersions()
+	if reason := n.migrationReason.Load(); reason != nil {
+		status.IsMigrating, status.Reason = true, *reason
+	}
 	if status.Process.IsDiskFull {
 		status.IsReady, status.Reason = false, "the disk is full"
 	}
 	if n.injector != nil {
-		status.FaultEvidence = admin.FaultEvidence{Disk: n.injector.GetEvidence(), SkewedClockReads: n.skewedClockReads.Load()}
+		status.FaultEvidence = admin.FaultEvidence{Disk: n.injector.GetEvidence(), SkewedClockReads: wallclock.GetShiftedReadCount()}
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -44,13 +50,16 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 
 func (l *eventLoop) getStatus() admin.Status {
 	now := l.getTime()
+	replicaStatus := l.Replica.GetStatus(now)
 	return admin.Status{
-		Status:    l.Replica.GetStatus(now),
-		Txn:       l.Engine.GetStatus(now),
-		Storage:   l.store.GetStatistics(),
-		Log:       l.log.GetStatistics(),
-		Transport: l.transport.GetStatistics(),
-		Loop:      l.GetStatistics(),
+		HasOpenedFiles: true,
+		HasData:        l.log.IsInitialized() || replicaStatus.LastIndex > 0,
+		Status:         replicaStatus,
+		Txn:            l.Engine.GetStatus(now),
+		Storage:        l.store.GetStatistics(),
+		Log:            l.log.GetStatistics(),
+		Transport:      l.transport.GetStatistics(),
+		Loop:           l.GetStatistics(),
 	}
 }
 
@@ -87,7 +96,7 @@ func (n *node) SetFaults(_ context.Context, faults admin.Faults) error {
 		return err
 	}
 	n.injector.SetFaults(faults.Disk)
-	n.clockOffset.Store(int64(faults.ClockOffset))
+	wallclock.SetOffset(faults.ClockOffset)
 	return nil
 }
 
@@ -109,13 +118,4 @@ func (n *node) CutPower(context.Context) (diskfault.PowerLoss, error) {
 		return diskfault.PowerLoss{}, admin.ErrFaultInjectionDisabled
 	}
 	return n.injector.CutPower()
-}
-
-// getWallClock is the node's only source of wall-clock time outside its log messages.
-func (n *node) getWallClock() time.Time {
-	offset := time.Duration(n.clockOffset.Load())
-	if offset != 0 {
-		n.skewedClockReads.Add(1)
-	}
-	return time.Now().Add(offset)
 }

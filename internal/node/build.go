@@ -42,7 +42,7 @@ func createStore(cluster *clusterfile.Config, self wire.Address) (*storage.Build
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	return storage.NewBuilder(storage.Config{
-		Directory: filepath.Join(directory, StoreDirectoryName), Identity: formatIdentity(cluster.ClusterID.String(), self),
+		Directory: filepath.Join(directory, StoreDirectoryName), Identity: formatIdentity(cluster, self),
 	})
 }
 

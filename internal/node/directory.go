@@ -12,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 // The subdirectories of a data directory.
@@ -27,18 +28,14 @@ const (
 
 const directoryMode = 0o700
 
-// formatIdentity returns the owner that the log and the store record, and name when they refuse a node.
-func formatIdentity(clusterID string, self wire.Address) string {
-	return fmt.Sprintf("node %v of cluster %s", self, clusterID)
-}
-
 // InitializeDirectory creates the data directory of a replica of a new, empty shard. A directory
 // that a node creates for itself stands for lost data instead, which it must copy from a peer.
-func InitializeDirectory(directory, clusterID string, self wire.Address) error {
+func InitializeDirectory(cluster *clusterfile.Config, self wire.Address) error {
+	directory := cluster.Nodes[self].DataDirectory
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return fmt.Errorf("create data directory: %w", err)
 	}
-	if err := wal.Initialize(filepath.Join(directory, LogDirectoryName), formatIdentity(clusterID, self)); err != nil {
+	if err := wal.Initialize(filepath.Join(directory, LogDirectoryName), formatIdentity(cluster, self)); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", directory, err)
 	}
 	return fileutil.SyncDirectory(filepath.Dir(directory))

@@ -53,9 +53,10 @@ type node struct {
 	// injector is nil unless EnableFaultInjection is set.
 	injector *diskfault.Injector
 
-	startedEmpty                  bool
-	corruptions, skewedClockReads atomic.Uint64
-	clockOffset                   atomic.Int64
+	startedEmpty bool
+	corruptions  atomic.Uint64
+	// migrationReason is nil unless the node is migrating its data directory, or waits to.
+	migrationReason atomic.Pointer[string]
 
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
@@ -152,6 +153,11 @@ func (n *node) runReplica(ctx context.Context) error {
 }
 
 func (n *node) runLoop(ctx context.Context) error {
+	if err := n.prepareDirectory(ctx); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	loop, err := n.openLoop()
 	if err != nil {
 		return err

@@ -49,7 +49,7 @@ func (n *node) openTransport() (*transport.Transport, error) {
 }
 
 func (n *node) recoverReplica(loop *eventLoop) (err error) {
-	identity := formatIdentity(n.Cluster.ClusterID.String(), n.Self)
+	identity := formatIdentity(n.Cluster, n.Self)
 	logConfig := wal.Config{
 		FS: n.fs, Directory: n.directory.getPath(LogDirectoryName), Identity: identity, Options: n.tuning.Log,
 		Wake: loop.transport.Wake, WatchDescriptor: loop.transport.WatchDescriptor,

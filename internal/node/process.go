@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/puckett-rail/puckett/internal/base/wallclock"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -76,7 +77,7 @@ func (n *node) describeProcess() admin.Process {
 	return admin.Process{
 		PID:             os.Getpid(),
 		Uptime:          n.getUptime(),
-		WallClock:       n.getWallClock(),
+		WallClock:       wallclock.Now(),
 		UserTime:        time.Duration(usage.Utime.Nano()),
 		SystemTime:      time.Duration(usage.Stime.Nano()),
 		ContextSwitches: uint64(usage.Nvcsw + usage.Nivcsw),

@@ -238,7 +238,7 @@ func TestRunningPeersFollowReplacedHost(t *testing.T) {
 	for _, address := range moved {
 		f.requireSuccess(os.RemoveAll(f.getDataDirectory(address)))
 	}
-	replaced, err := cluster.ReplaceHost(f.GetConfig(), "127.0.0.3", "127.0.0.4")
+	replaced, err := f.ReplaceHost(f.ctx, cluster.Replacement{OldHost: "127.0.0.3", NewHost: "127.0.0.4"})
 	f.requireSuccess(err)
 	supervisor, err := cluster.NewSupervisor(replaced, cluster.Options{Executable: clustertest.GetExecutable(t)})
 	f.requireSuccess(err)

@@ -90,21 +90,22 @@ func hashText(text string) Slot { return Slot(xxhash.Sum64String(text) % SlotCou
 // Map assigns contiguous slot ranges to ShardCount shards.
 type Map struct{ ShardCount int }
 
-func (m Map) getSlotShard(slot Slot) ShardID { return ShardID(int(slot) * m.ShardCount / SlotCount) }
+// GetSlotShard returns the shard that owns slot.
+func (m Map) GetSlotShard(slot Slot) ShardID { return ShardID(int(slot) * m.ShardCount / SlotCount) }
 
 // GetShard returns the shard that owns key.
-func (m Map) GetShard(key string) ShardID { return m.getSlotShard(GetSlot(key)) }
+func (m Map) GetShard(key string) ShardID { return m.GetSlotShard(GetSlot(key)) }
 
 // GetTransactionShard returns the shard that owns the outcome row of transactionID.
 func (m Map) GetTransactionShard(transactionID string) ShardID {
-	return m.getSlotShard(getTransactionSlot(transactionID))
+	return m.GetSlotShard(getTransactionSlot(transactionID))
 }
 
 // FindOverlappingShards returns the shards of other that share a slot with shard of m, in ascending order.
 func (m Map) FindOverlappingShards(shard ShardID, other Map) (shards []ShardID) {
 	for slot := range Slot(SlotCount) {
-		if m.getSlotShard(slot) == shard {
-			shards = append(shards, other.getSlotShard(slot))
+		if m.GetSlotShard(slot) == shard {
+			shards = append(shards, other.GetSlotShard(slot))
 		}
 	}
 	return slices.Compact(shards)

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -40,7 +41,8 @@ func decodeCheckpointRecord(record []byte, expectedIdentity string) (rowstore.Ch
 	if err := reader.Finish(); err != nil {
 		return rowstore.Checkpoint{}, fmt.Errorf("%w: checkpoint record of %d bytes: %w", ErrCorrupt, len(record), err)
 	}
-	if identity != expectedIdentity {
+	// A later format extends an identity after a comma, and a store keeps the shorter one until its next checkpoint.
+	if identity != expectedIdentity && !strings.HasPrefix(expectedIdentity, identity+",") {
 		return rowstore.Checkpoint{}, fmt.Errorf("%w: it belongs to %q, expected %q", ErrIncompatible, identity, expectedIdentity)
 	}
 	return checkpoint, nil

@@ -37,10 +37,13 @@ const (
 	baseLevelBytes  = 256 << 20
 )
 
-const directoryMode = 0o700
+const (
+	directoryMode         = 0o700
+	databaseDirectoryName = "tables"
+)
 
 func (s *DiskStore) getDatabaseDirectory() string {
-	return s.config.FS.PathJoin(s.config.Directory, "tables")
+	return s.config.FS.PathJoin(s.config.Directory, databaseDirectoryName)
 }
 
 func (s *DiskStore) getStagingDirectory() string {

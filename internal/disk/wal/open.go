@@ -84,19 +84,23 @@ func createHeaderFile(fs vfs.FS, directory string, header logHeader) (logHeader,
 	var logID [8]byte
 	_, _ = rand.Read(logID[:]) // Documented never to fail.
 	header.logID = binary.LittleEndian.Uint64(logID[:])
+	return header, writeHeaderFile(fs, directory, header)
+}
+
+func writeHeaderFile(fs vfs.FS, directory string, header logHeader) error {
 	path := fs.PathJoin(directory, headerFileName)
 	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return logHeader{}, err
+		return err
 	}
 	_, err = file.Write(header.encode())
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return logHeader{}, err
+		return err
 	}
 	if err := fs.Rename(path+".new", path); err != nil {
-		return logHeader{}, err
+		return err
 	}
-	return header, errors.Join(syncDirectory(fs, directory), syncDirectory(fs, fs.PathDir(directory)))
+	return errors.Join(syncDirectory(fs, directory), syncDirectory(fs, fs.PathDir(directory)))
 }
 
 // openFiles opens all segment files as spare segments.

@@ -109,6 +109,11 @@ func (c *Config) GetAllNodes() []wire.Address {
 	return nodes
 }
 
+// GetLastShardNodes returns the replicas of the shard with the highest ID.
+func (c *Config) GetLastShardNodes() []wire.Address {
+	return c.GetAllNodes()[len(c.Nodes)-keyspace.ReplicaCount:]
+}
+
 // GetHostNodes returns the nodes of host in ascending order.
 func (c *Config) GetHostNodes(host string) ([]wire.Address, error) {
 	nodes := slices.DeleteFunc(c.GetAllNodes(), func(node wire.Address) bool { return c.Nodes[node].Host != host })

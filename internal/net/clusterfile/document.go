@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -78,6 +79,15 @@ func (c *Config) Reload() *Config {
 		return c
 	}
 	return config
+}
+
+// CheckFileMatches fails unless a process that loads the cluster file now gets the content of c.
+func (c *Config) CheckFileMatches() error {
+	current, err := Load(c.Path)
+	if err == nil && !reflect.DeepEqual(current.document, c.document) {
+		return fmt.Errorf("cluster file %s has changed since this command read it", c.Path)
+	}
+	return err
 }
 
 func parseConfig(path string, content []byte) (*Config, error) {

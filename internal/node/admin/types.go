@@ -26,6 +26,16 @@ var ErrFaultInjectionDisabled = errors.New("fault injection is disabled: the nod
 type Status struct {
 	ClusterID string       `json:"cluster_id"`
 	Address   wire.Address `json:"address"`
+	// ShardCount is that of the node's cluster file. If HasOpenedFiles is true, its data directory has the same.
+	ShardCount int `json:"shard_count"`
+	// ProtocolVersions is zero for the format 1 release.
+	ProtocolVersions transport.VersionRange `json:"protocol_versions"`
+	// IsMigrating is true while the node migrates a data directory of format 1, or waits to.
+	IsMigrating bool `json:"is_migrating"`
+	// HasOpenedFiles is true if the event loop answered. HasData is then false for a directory that
+	// is neither initialized nor has received anything from a peer.
+	HasOpenedFiles bool `json:"has_opened_files"`
+	HasData        bool `json:"has_data"`
 	// Status has the role, the indexes and the readiness. While the node opens its files, or its
 	// event loop waits for the disk, only Role, Leader and Reason are set.
 	replica.Status

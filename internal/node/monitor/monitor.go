@@ -12,10 +12,14 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 const statusTimeout = 2 * time.Second
+
+// ErrIncompatible means that a node of the cluster has another shard count or no common protocol version.
+var ErrIncompatible = errors.New("incompatible node")
 
 // Monitor reaches the administrative interface of every node of a cluster, local or remote.
 type Monitor struct {
@@ -26,8 +30,8 @@ type Monitor struct {
 
 // New returns a monitor that authenticates with credentials. It connects on demand.
 func New(config *clusterfile.Config, credentials *clusterfile.Credentials) *Monitor {
-	transport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: time.Minute}
-	monitor := &Monitor{token: credentials.Token, httpClient: &http.Client{Transport: transport}}
+	httpTransport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: time.Minute}
+	monitor := &Monitor{token: credentials.Token, httpClient: &http.Client{Transport: httpTransport}}
 	monitor.config.Store(config)
 	return monitor
 }
@@ -35,8 +39,8 @@ func New(config *clusterfile.Config, credentials *clusterfile.Credentials) *Moni
 // GetConfig returns the cluster's configuration.
 func (m *Monitor) GetConfig() *clusterfile.Config { return m.config.Load() }
 
-// reloadConfig follows replaced hosts to their new addresses.
-func (m *Monitor) reloadConfig() { m.config.Store(m.GetConfig().Reload()) }
+// ReloadConfig follows replaced hosts to their new addresses.
+func (m *Monitor) ReloadConfig() { m.config.Store(m.GetConfig().Reload()) }
 
 // GetClient returns the administrative client of node.
 func (m *Monitor) GetClient(node wire.Address) admin.Client {
@@ -44,6 +48,7 @@ func (m *Monitor) GetClient(node wire.Address) admin.Client {
 }
 
 // GetStatus returns the status of node. It fails if another cluster or node answers at its address.
+// With ErrIncompatible it returns the status too.
 func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -52,7 +57,24 @@ func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Statu
 		return admin.Status{}, fmt.Errorf("%s is node %v of cluster %s, expected node %v of cluster %v",
 			m.GetConfig().GetURL(node), status.Address, status.ClusterID, node, m.GetConfig().ClusterID)
 	}
-	return status, err
+	if err != nil {
+		return status, err
+	}
+	if err := transport.CheckPeerVersions(status.ProtocolVersions); err != nil {
+		return status, fmt.Errorf("%w %v: %w", ErrIncompatible, node, err)
+	}
+	if config := m.GetConfig(); status.ShardCount != config.ShardCount {
+		return status, fmt.Errorf("%w %v: it has shard_count %d, and %s has shard_count %d", ErrIncompatible, node, status.ShardCount, config.Path, config.ShardCount)
+	}
+	return status, nil
+}
+
+// CheckCompatible fails only if node answers and GetStatus reports ErrIncompatible.
+func (m *Monitor) CheckCompatible(ctx context.Context, node wire.Address) error {
+	if _, err := m.GetStatus(ctx, node); errors.Is(err, ErrIncompatible) {
+		return err
+	}
+	return nil
 }
 
 // CloseConnections closes the idle connections to the nodes.

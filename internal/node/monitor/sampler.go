@@ -59,7 +59,7 @@ func (s *Sampler) takeSamples() {
 	// The result is shared, so one caller's cancellation must not end the requests.
 	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
 	defer cancel()
-	s.monitor.reloadConfig()
+	s.monitor.ReloadConfig()
 	s.samples, s.sampleTime = make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
 	var group sync.WaitGroup
 	for index := range s.samples {

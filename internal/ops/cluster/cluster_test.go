@@ -104,8 +104,8 @@ func TestUpReportsNodeOnAnotherNodesDirectory(t *testing.T) {
 	requireNoError(t, os.RemoveAll(locations[1].DataDirectory))
 	requireNoError(t, os.CopyFS(locations[1].DataDirectory, os.DirFS(locations[2].DataDirectory)))
 	_, err := temporary.Up(newContext(t), nodes)
-	if err == nil || !strings.Contains(err.Error(), "node 0.1: exit status 1") || !strings.Contains(err.Error(), "0.2") {
-		t.Errorf("error is %v, expected the exit of node 0.1, naming node 0.2", err)
+	if err == nil || !strings.Contains(err.Error(), "node 0.1: data directory") || !strings.Contains(err.Error(), "belongs to node 0.2") {
+		t.Errorf("error is %v, expected a refusal of node 0.1 that names node 0.2", err)
 	}
 	expectNoneRunning(t, temporary.Supervisor)
 }
@@ -127,7 +127,7 @@ func TestDownIgnoresReusedPID(t *testing.T) {
 	pidPath := filepath.Join(temporary.GetConfig().GetDirectory(), "run", "0.0.pid")
 	requireNoError(t, os.Mkdir(filepath.Dir(pidPath), 0o700))
 	requireNoError(t, os.WriteFile(pidPath, fmt.Appendln(nil, unrelated.Process.Pid), 0o600))
-	if stoppedCount, err := temporary.Down(nodes); stoppedCount != 0 || err != nil {
+	if stoppedCount, err := temporary.Down(t.Context(), nodes); stoppedCount != 0 || err != nil {
 		t.Errorf("stopped %d nodes with error %v, expected none", stoppedCount, err)
 	}
 	requireNoError(t, errors.Join(temporary.Kill(nodes...), unrelated.Process.Signal(syscall.SIGINT)))
@@ -144,7 +144,7 @@ func TestAnotherSupervisorStopsPausedNodes(t *testing.T) {
 	}
 	requireNoError(t, temporary.Pause(0))
 	other := newSupervisor(t, temporary.GetConfig())
-	if stoppedCount, err := other.Down(nodes); stoppedCount != len(nodes) || err != nil {
+	if stoppedCount, err := other.Down(t.Context(), nodes); stoppedCount != len(nodes) || err != nil {
 		t.Errorf("stopped %d nodes with error %v, expected %d", stoppedCount, err, len(nodes))
 	}
 	expectNoneRunning(t, other)
@@ -292,7 +292,7 @@ func TestReplacedHostCopiesDataAndLeads(t *testing.T) {
 	for _, node := range movedNodes {
 		requireNoError(t, os.RemoveAll(config.Nodes[node].DataDirectory))
 	}
-	replaced, err := cluster.ReplaceHost(config, "127.0.0.2", "127.0.0.4")
+	replaced, err := temporary.ReplaceHost(ctx, cluster.Replacement{OldHost: "127.0.0.2", NewHost: "127.0.0.4"})
 	requireNoError(t, err)
 	supervisor := newSupervisor(t, replaced)
 	commitCount += runUnderLoad(t, store, "during-", func() error {

@@ -38,7 +38,15 @@ func SelectLocalNodes(config *clusterfile.Config, host string) ([]wire.Address, 
 // other failure, and when ctx is cancelled, it kills the nodes that it started. When ctx reaches
 // its deadline they keep running, because a node can need a long time to copy its data.
 func (s *Supervisor) Up(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
+	unlock, err := s.lockHosts(ctx, nodes)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	launched := s.FilterRunning(nodes, false)
+	if err := s.checkCanStart(launched); err != nil {
+		return nil, err
+	}
 	if err := s.Start(launched...); err != nil {
 		return nil, err
 	}
@@ -62,17 +70,24 @@ func (s *Supervisor) waitUntilUp(ctx context.Context, nodes []wire.Address) (abs
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return nil, err
 		}
+		if err := s.checkRunningNodes(ctx, nodes); err != nil {
+			return nil, err
+		}
 		if absentHosts := s.findAbsentHosts(ctx, nodes); len(absentHosts) > 0 {
 			return absentHosts, nil
 		}
 	}
 }
 
-// findAbsentHosts returns the hosts of those peers of nodes that do not answer.
+// findAbsentHosts returns the hosts of the nodes that do not answer, among those that nodes wait for.
 func (s *Supervisor) findAbsentHosts(ctx context.Context, nodes []wire.Address) []string {
 	var checkedHosts, absentHosts []string
 	for _, node := range nodes {
-		for _, peer := range getPeers(node) {
+		dependencies := getPeers(node)
+		if status, err := s.GetStatus(ctx, node); err == nil && status.IsMigrating {
+			dependencies = append(dependencies, s.config.GetLastShardNodes()...)
+		}
+		for _, peer := range dependencies {
 			if host := s.config.Nodes[peer].Host; !slices.Contains(checkedHosts, host) {
 				checkedHosts = append(checkedHosts, host)
 				if s.CheckListening(ctx, peer) != nil {
@@ -85,7 +100,12 @@ func (s *Supervisor) findAbsentHosts(ctx context.Context, nodes []wire.Address) 
 }
 
 // Down stops nodes, and returns how many of them were running.
-func (s *Supervisor) Down(nodes []wire.Address) (stoppedCount int, err error) {
+func (s *Supervisor) Down(ctx context.Context, nodes []wire.Address) (stoppedCount int, err error) {
+	unlock, err := s.lockHosts(ctx, nodes)
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	running := s.FilterRunning(nodes, true)
 	if err := s.Stop(running...); err != nil {
 		return 0, err

@@ -59,28 +59,12 @@ func writeClusterFiles(config *clusterfile.Config) error {
 		}
 	}
 	err := forEachNode(config.GetAllNodes(), func(address wire.Address) error {
-		return node.InitializeDirectory(config.Nodes[address].DataDirectory, config.ClusterID.String(), address)
+		return node.InitializeDirectory(config, address)
 	})
 	if err != nil {
 		return err
 	}
 	return config.Save()
-}
-
-// ReplaceHost moves the nodes of oldHost to newHost in the cluster file, and reissues the node
-// certificate if there is one. It initializes no data directory: the nodes on newHost start empty
-// and copy their data from their peers.
-func ReplaceHost(config *clusterfile.Config, oldHost, newHost string) (*clusterfile.Config, error) {
-	replaced, err := config.ReplaceHost(oldHost, newHost)
-	if err != nil {
-		return nil, err
-	}
-	if replaced.IsSecure() {
-		if err := replaced.IssueNodeCertificate(); err != nil {
-			return nil, err
-		}
-	}
-	return replaced, replaced.Save()
 }
 
 // forEachNode calls action concurrently for all nodes, even if some fail, and returns the first error.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -35,8 +36,18 @@ func (c *child) hasExited() bool {
 	}
 }
 
+func (s *Supervisor) getRunPath(name string) string {
+	return filepath.Join(s.config.GetDirectory(), "run", name)
+}
+
 func (s *Supervisor) getPIDPath(node wire.Address) string {
-	return filepath.Join(s.config.GetDirectory(), "run", node.String()+".pid")
+	return s.getRunPath(node.String() + ".pid")
+}
+
+// getListenAddressesPath returns the file with the addresses that the last process of node bound.
+// The cluster file may have changed since.
+func (s *Supervisor) getListenAddressesPath(node wire.Address) string {
+	return s.getRunPath(node.String() + ".addresses")
 }
 
 // GetLogPath returns the file that receives the output of node.
@@ -44,9 +55,21 @@ func (s *Supervisor) GetLogPath(node wire.Address) string {
 	return filepath.Join(s.config.GetDirectory(), "logs", node.String()+".log")
 }
 
+func (s *Supervisor) openLogFile(node wire.Address) (*os.File, error) {
+	path := s.GetLogPath(node)
+	if err := os.MkdirAll(filepath.Dir(path), DirectoryMode); err != nil {
+		return nil, fmt.Errorf("create log directory: %w", err)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open log file: %w", err)
+	}
+	return file, nil
+}
+
 func (s *Supervisor) startProcess(node wire.Address) error {
-	pidPath, logPath := s.getPIDPath(node), s.GetLogPath(node)
-	if err := errors.Join(os.MkdirAll(filepath.Dir(pidPath), DirectoryMode), os.MkdirAll(filepath.Dir(logPath), DirectoryMode)); err != nil {
+	pidPath := s.getPIDPath(node)
+	if err := os.MkdirAll(filepath.Dir(pidPath), DirectoryMode); err != nil {
 		return err
 	}
 	pidFile, err := lockPIDFile(pidPath)
@@ -54,9 +77,12 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 		return err
 	}
 	defer pidFile.Close()
-	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err := os.WriteFile(s.getListenAddressesPath(node), []byte(strings.Join(s.getListenAddresses(node), "\n")+"\n"), 0o600); err != nil {
+		return fmt.Errorf("record listen addresses: %w", err)
+	}
+	logFile, err := s.openLogFile(node)
 	if err != nil {
-		return fmt.Errorf("open log file: %w", err)
+		return err
 	}
 	defer logFile.Close()
 

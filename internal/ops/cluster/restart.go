@@ -21,13 +21,22 @@ type RestartOptions struct {
 }
 
 // RestartRolling restarts nodes in batches, each within one zone. It stops a node only while both
-// of its peers serve, so every shard keeps a majority. Even if ctx ends, it leaves no node stopped.
+// of its peers serve, so every shard keeps a majority, and only after it has verified what the
+// next start needs. Even if ctx ends, it leaves no node stopped.
 func (s *Supervisor) RestartRolling(ctx context.Context, nodes []wire.Address, options RestartOptions) error {
 	if options.BatchSize < 1 {
 		return fmt.Errorf("batch size is %d, expected at least 1", options.BatchSize)
 	}
+	unlock, err := s.lockHosts(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if len(s.FilterRunning(nodes, true)) == 0 {
 		return fmt.Errorf("none of the %d nodes is running under 'puckett cluster up'; use that command to start them", len(nodes))
+	}
+	if err := s.checkCanRestart(ctx, nodes); err != nil {
+		return fmt.Errorf("no node was stopped: %w", err)
 	}
 	restartedCount := 0
 	for zone := range keyspace.ReplicaCount {
@@ -43,6 +52,16 @@ func (s *Supervisor) RestartRolling(ctx context.Context, nodes []wire.Address, o
 	return nil
 }
 
+func (s *Supervisor) checkCanRestart(ctx context.Context, nodes []wire.Address) error {
+	if err := s.config.CheckFileMatches(); err != nil {
+		return err
+	}
+	if err := s.checkRunningNodes(ctx, nodes); err != nil {
+		return err
+	}
+	return s.checkCanStart(nodes)
+}
+
 func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, timeout time.Duration) error {
 	waitUntilServing := func(nodes []wire.Address) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -55,6 +74,10 @@ func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, tim
 	}
 	if err := waitUntilServing(peers); err != nil {
 		return fmt.Errorf("a peer of the next batch does not serve: %w", err)
+	}
+	// The files may have changed during the earlier batches.
+	if err := s.checkCanRestart(ctx, batch); err != nil {
+		return err
 	}
 	if err := s.Stop(batch...); err != nil {
 		return err

@@ -31,6 +31,11 @@ type Options struct {
 	EnableFaultInjection bool
 	// IsDetached lets the nodes outlive the supervisor's process.
 	IsDetached bool
+	// OnLockWait, if set, is called when an operation has to wait for another that holds lockPath.
+	OnLockWait func(lockPath string)
+	// SkipsCredentials is for a supervisor that only signals processes, which must be possible while
+	// the credentials are invalid. Its status requests to a cluster with TLS fail.
+	SkipsCredentials bool
 }
 
 // Supervisor controls the local node processes of one cluster, including those that another
@@ -49,9 +54,12 @@ type Supervisor struct {
 
 // NewSupervisor returns a supervisor for config. It starts nothing.
 func NewSupervisor(config *clusterfile.Config, options Options) (*Supervisor, error) {
-	credentials, err := config.LoadClientCredentials()
-	if err != nil {
-		return nil, err
+	var err error
+	credentials := &clusterfile.Credentials{}
+	if !options.SkipsCredentials {
+		if credentials, err = config.LoadClientCredentials(); err != nil {
+			return nil, err
+		}
 	}
 	if options.Executable == "" {
 		if options.Executable, err = os.Executable(); err != nil {
@@ -84,13 +92,8 @@ func (s *Supervisor) FilterRunning(nodes []wire.Address, isRunning bool) []wire.
 // start, it kills the others that it launched.
 func (s *Supervisor) Start(nodes ...wire.Address) error {
 	nodes = s.FilterRunning(nodes, false)
-	for _, address := range nodes {
-		location := &s.config.Nodes[address]
-		for _, listenAddress := range []string{location.HTTPListenAddress, location.BinaryListenAddress} {
-			if err := checkPortIsFree(listenAddress); err != nil {
-				return fmt.Errorf("node %v: %w", address, err)
-			}
-		}
+	if err := forEachNode(nodes, s.checkPorts); err != nil {
+		return err
 	}
 	if err := forEachNode(nodes, s.startProcess); err != nil {
 		launched := slices.DeleteFunc(nodes, func(node wire.Address) bool { return s.getChild(node) == nil })

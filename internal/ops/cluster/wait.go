@@ -2,10 +2,12 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 const statusPollInterval = 25 * time.Millisecond
@@ -29,6 +31,9 @@ func (s *Supervisor) waitForNodes(ctx context.Context, nodes []wire.Address, che
 		if err == nil {
 			nodes, reason = nodes[1:], nil
 			continue
+		}
+		if errors.Is(err, monitor.ErrIncompatible) {
+			return err
 		}
 		if reason == nil || ctx.Err() == nil {
 			reason = err

@@ -1,0 +1,33 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// HasTables reports whether the store in directory has any checkpoint. It does not open the store.
+func HasTables(directory string) bool {
+	entries, _ := os.ReadDir(filepath.Join(directory, databaseDirectoryName)) // An absent store has no tables.
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return filepath.Ext(entry.Name()) == ".sst" })
+}
+
+// VisitCheckpointKeys visits the first keyCount keys from startKey up to endKey in the latest
+// checkpoint. Unlike other reads it returns its error, which may wrap ErrCorrupt.
+func (s *DiskStore) VisitCheckpointKeys(startKey, endKey string, keyCount int, visit func(key string)) error {
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: []byte(max(startKey, minKey)), UpperBound: []byte(endKey)})
+	if err == nil {
+		for isValid := iterator.First(); isValid && keyCount > 0; isValid = iterator.Next() {
+			visit(string(iterator.Key()))
+			keyCount--
+		}
+		err = errors.Join(iterator.Error(), iterator.Close())
+	}
+	if err != nil {
+		return s.describeError("read keys", err)
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+)
+
+// hostFileName is the file of a data directory with the host on which a node last used it.
+const hostFileName = "host"
+
+// formatIdentity returns the owner that the log and the store record, and name when they refuse a
+// node. It has all that decides which rows they hold. It differs from every identity of format 1,
+// so that release refuses a directory whose log may have records that it cannot read.
+func formatIdentity(cluster *clusterfile.Config, self wire.Address) string {
+	return fmt.Sprintf("%s, with shard_count %d in format 2", formatFormat1Identity(cluster, self), cluster.ShardCount)
+}
+
+func formatFormat1Identity(cluster *clusterfile.Config, self wire.Address) string {
+	return fmt.Sprintf("node %v of cluster %v", self, cluster.ClusterID)
+}
+
+// CheckStart verifies the tuning, the credentials and the data directories with which nodes would
+// start on this machine. It changes nothing, and the nodes may be running.
+func CheckStart(cluster *clusterfile.Config, nodes []wire.Address) error {
+	if _, err := ParseTuning(cluster.Tuning); err != nil {
+		return fmt.Errorf("%s: %w", cluster.Path, err)
+	}
+	if _, err := cluster.LoadNodeCredentials(); err != nil {
+		return err
+	}
+	for _, self := range nodes {
+		err := checkWritable(cluster.Nodes[self].DataDirectory)
+		if err == nil {
+			_, err = inspectDirectory(cluster, self)
+		}
+		if err != nil {
+			return fmt.Errorf("node %v: %w", self, err)
+		}
+	}
+	return nil
+}
+
+// checkWritable fails unless this user can write to the directory at path, or can create it.
+func checkWritable(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return checkWritable(filepath.Dir(path))
+	case err != nil:
+		return fmt.Errorf("data directory: %w", err)
+	case !info.IsDir():
+		return fmt.Errorf("data directory: %s is not a directory", path)
+	}
+	if err := unix.Access(path, unix.W_OK|unix.X_OK); err != nil {
+		return fmt.Errorf("data directory: %s is not writable: %w", path, err)
+	}
+	return nil
+}
+
+// inspectDirectory fails if the data directory of self contradicts the cluster file. It reports
+// whether the directory may be of format 1, which does not record the shard count.
+func inspectDirectory(cluster *clusterfile.Config, self wire.Address) (needsMigration bool, err error) {
+	directory := cluster.Nodes[self].DataDirectory
+	identity, _, err := wal.ReadIdentity(filepath.Join(directory, LogDirectoryName))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return hasEntry(directory, StoreDirectoryName), nil
+	case errors.Is(err, wal.ErrCorrupt):
+		return false, nil // The start quarantines the files.
+	case err != nil:
+		return false, err
+	case identity == formatFormat1Identity(cluster, self):
+		needsMigration = true
+	case identity != formatIdentity(cluster, self):
+		return false, fmt.Errorf("data directory %s belongs to %s, but %s describes %s",
+			directory, identity, cluster.Path, formatIdentity(cluster, self))
+	}
+	if hasEntry(directory, hostFileName) || needsMigration && hasEntry(directory, StoreDirectoryName) {
+		return needsMigration, nil
+	}
+	return needsMigration, checkHostsAreNotSwapped(cluster, self)
+}
+
+func hasEntry(directory, name string) bool {
+	_, err := os.Stat(filepath.Join(directory, name))
+	return err == nil
+}
+
+// checkHostsAreNotSwapped guards the first use of the data directory of self.
+//
+// An installation copies the directories of all nodes to every host. If two hosts of each zone are
+// later swapped in the cluster file, all three replicas of a shard start on unused copies, and serve
+// as if the shard had never been written. The evidence is a directory on this machine that was used
+// on another host than the file now gives it.
+func checkHostsAreNotSwapped(cluster *clusterfile.Config, self wire.Address) error {
+	own := &cluster.Nodes[self]
+	for index := range cluster.Nodes {
+		other := &cluster.Nodes[index]
+		if other.Host != own.Host && wasUsedOnAnotherHost(cluster, other) {
+			return fmt.Errorf("data directory %s has never been used, and %s was used on this machine, but %s assigns node %v to %s and node %v to %s; "+
+				"if hosts are swapped in that file, correct it, and if node %v has moved here, delete its directory so that it copies the data from its peers",
+				own.DataDirectory, other.DataDirectory, cluster.Path, self, own.Host, other.Address, other.Host, self)
+		}
+	}
+	return nil
+}
+
+func wasUsedOnAnotherHost(cluster *clusterfile.Config, node *clusterfile.Node) bool {
+	if host, err := os.ReadFile(filepath.Join(node.DataDirectory, hostFileName)); err == nil {
+		return strings.TrimSpace(string(host)) != node.Host
+	}
+	// Format 1 records no host, so all that is known is that it was this machine.
+	identity, _, err := wal.ReadIdentity(filepath.Join(node.DataDirectory, LogDirectoryName))
+	if err != nil || identity != formatFormat1Identity(cluster, node.Address) || !hasEntry(node.DataDirectory, StoreDirectoryName) {
+		return false
+	}
+	listener, err := net.Listen("tcp", net.JoinHostPort(node.Host, "0"))
+	return err != nil || listener.Close() != nil
+}
+
+// recordHost marks the data directory as used on the node's host.
+func (n *node) recordHost() error {
+	path, content := n.directory.getPath(hostFileName), n.Cluster.Nodes[n.Self].Host+"\n"
+	if current, err := os.ReadFile(path); err == nil && string(current) == content {
+		return nil
+	}
+	return n.fs.retry(func() error { return fileutil.WriteFile(path, []byte(content), 0o600) })
+}

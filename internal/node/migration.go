@@ -1,0 +1,237 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+)
+
+// ShardCountVariable is the environment variable with which an operator confirms the shard count of
+// directories of format 1, so that they are migrated whatever the evidence.
+const ShardCountVariable = "PUCKETT_CONFIRMED_SHARD_COUNT"
+
+const (
+	// sampledKeyCount limits the client keys, and the outcome keys, that are read from a checkpoint.
+	sampledKeyCount = 50_000
+	// maxChanceProbability is the probability below which a distribution of rows is not taken for chance.
+	maxChanceProbability = 1e-6
+	peerPollInterval     = 100 * time.Millisecond
+)
+
+// prepareDirectory checks the identity of the data directory, and migrates one of format 1.
+func (n *node) prepareDirectory(ctx context.Context) error {
+	needsMigration, err := inspectDirectory(n.Cluster, n.Self)
+	if err != nil {
+		return err
+	}
+	if err := n.recordHost(); err != nil || !needsMigration {
+		return err
+	}
+	return n.migrateDirectory(ctx)
+}
+
+// migrateDirectory records the shard count in a directory of format 1. The cluster file may have
+// been edited, and a wrong count would be permanent, so the count first has to agree with the
+// directory's rows, its sibling directories and the last shard. Until then the directory remains
+// valid for the previous release. See journal/placement-identity.md.
+func (n *node) migrateDirectory(ctx context.Context) error {
+	defer n.migrationReason.Store(nil)
+	n.migrationReason.Store(new("migrating the data directory from format 1"))
+	// This also verifies the identity of the store, and creates a missing log.
+	slots, err := n.readUsedSlots()
+	if err != nil {
+		return err
+	}
+	if os.Getenv(ShardCountVariable) != strconv.Itoa(n.Cluster.ShardCount) {
+		err := cmp.Or(checkSiblingDirectories(n.Cluster, n.Self), checkUsedSlots(slots, n.Self.GetShard(), n.Cluster.ShardCount))
+		if err == nil {
+			err = n.waitForLastShard(ctx)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return fmt.Errorf("%s has shard_count %d, but %w; restore the original file or, if the count is right, start once with %s=%d",
+				n.Cluster.Path, n.Cluster.ShardCount, err, ShardCountVariable, n.Cluster.ShardCount)
+		}
+	}
+	if err := wal.ReplaceIdentity(n.fs, n.directory.getPath(LogDirectoryName), formatIdentity(n.Cluster, n.Self)); err != nil {
+		return err
+	}
+	n.Logger.Info("migrated the data directory from format 1", "shard_count", n.Cluster.ShardCount, "verified_slot_count", len(slots))
+	return nil
+}
+
+// readUsedSlots returns, in ascending order, the slots of the rows in the log and of a sample of
+// those in the checkpoint.
+func (n *node) readUsedSlots() ([]keyspace.Slot, error) {
+	slots := map[keyspace.Slot]struct{}{}
+	addKey := func(key string) {
+		if keyspace.GetKeyClass(key) != keyspace.SystemKey {
+			slots[keyspace.GetSlot(key)] = struct{}{}
+		}
+	}
+	if err := n.visitCheckpointKeys(addKey); err != nil {
+		return nil, err
+	}
+	if err := n.visitLogKeys(addKey); err != nil {
+		return nil, err
+	}
+	return slices.Sorted(maps.Keys(slots)), nil
+}
+
+func (n *node) visitCheckpointKeys(visit func(key string)) error {
+	store, err := storage.Open(storage.Config{
+		FS: n.fs, Directory: n.directory.getPath(StoreDirectoryName), Identity: formatIdentity(n.Cluster, n.Self), Logger: n.Logger,
+		Options: storage.Options{MemoryBytes: storage.MinMemoryBytes},
+		OnFatal: func(error) {}, // Only background work calls it, and that is repeated after the migration.
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		store.VisitCheckpointKeys("", keyspace.OutcomePrefix, sampledKeyCount, visit),
+		store.VisitCheckpointKeys(keyspace.OutcomePrefix, rowstore.KeyLimit, sampledKeyCount, visit),
+		store.Close(),
+	)
+}
+
+func (n *node) visitLogKeys(visit func(key string)) (err error) {
+	log, err := wal.Open(wal.Config{
+		FS: n.fs, Directory: n.directory.getPath(LogDirectoryName), Identity: formatFormat1Identity(n.Cluster, n.Self),
+		Options: n.tuning.Log, Wake: func() {},
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	for index, end := log.GetIndexRange(); index < end; index++ {
+		data, err := log.ReadData(index)
+		if err != nil {
+			return err
+		}
+		// The first entry of a term is empty.
+		if len(data) == 0 {
+			continue
+		}
+		if err := txn.VisitFormat1EntryKeys(data, visit); err != nil {
+			return fmt.Errorf("decode log entry %d as format 1: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// checkUsedSlots fails if the rows of shard, which are in slots, were placed by another shard count.
+func checkUsedSlots(slots []keyspace.Slot, shard keyspace.ShardID, shardCount int) error {
+	fitsCount := func(count int) bool {
+		placement := keyspace.Map{ShardCount: count}
+		return len(slots) == 0 || placement.GetSlotShard(slots[0]) == shard && placement.GetSlotShard(slots[len(slots)-1]) == shard
+	}
+	// Under a lowered count the rows can fit too, but only in the fraction 1/(count+1) of the last
+	// shard's slots that it would also own if there were one more shard.
+	isLowered := int(shard) == shardCount-1 && fitsCount(shardCount+1) &&
+		math.Pow(float64(shardCount+1), -float64(len(slots))) < maxChanceProbability
+	if fitsCount(shardCount) && !isLowered {
+		return nil
+	}
+	// The highest count that fits is the most likely one, since it leaves the fewest slots unused.
+	for count := keyspace.SlotCount; count > int(shard); count-- {
+		if fitsCount(count) {
+			return fmt.Errorf("the rows of shard %d are in slots %d to %d, which indicates shard_count %d", shard, slots[0], slots[len(slots)-1], count)
+		}
+	}
+	return fmt.Errorf("the rows of shard %d are in slots %d to %d, which no single shard count explains", shard, slots[0], slots[len(slots)-1])
+}
+
+// checkSiblingDirectories fails if a directory beside that of self has data of a shard that the
+// cluster file omits.
+func checkSiblingDirectories(cluster *clusterfile.Config, self wire.Address) error {
+	parentDirectory := filepath.Dir(cluster.Nodes[self].DataDirectory)
+	entries, _ := os.ReadDir(parentDirectory) // An unreadable directory is no evidence.
+	var highestShard int
+	var evidence string
+	for _, entry := range entries {
+		directory := filepath.Join(parentDirectory, entry.Name())
+		if slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return node.DataDirectory == directory }) {
+			continue
+		}
+		identity, isInitialized, err := wal.ReadIdentity(filepath.Join(directory, LogDirectoryName))
+		// A node that an earlier edit added has left a directory that is neither initialized nor filled.
+		if err != nil || !isInitialized && !storage.HasTables(filepath.Join(directory, StoreDirectoryName)) {
+			continue
+		}
+		var shard, replica int
+		if _, err := fmt.Sscanf(identity, "node %d.%d of cluster "+cluster.ClusterID.String(), &shard, &replica); err == nil && shard > highestShard {
+			highestShard, evidence = shard, directory
+		}
+	}
+	if highestShard >= cluster.ShardCount {
+		return fmt.Errorf("%s has data of shard %d of this cluster, which indicates a shard_count of at least %d", evidence, highestShard, highestShard+1)
+	}
+	return nil
+}
+
+// waitForLastShard waits until the last shard has confirmed the count by becoming ready. That shard
+// is the best evidence: under a raised count it has no data, and under a lowered one few of its rows
+// fit. Its own replicas wait only until none of them runs the previous release.
+func (n *node) waitForLastShard(ctx context.Context) error {
+	observer := monitor.New(n.Cluster, n.credentials)
+	defer observer.CloseConnections()
+	for isFirstWait := true; ; isFirstWait = false {
+		reason, err := n.pollLastShard(ctx, observer)
+		if reason == "" || err != nil {
+			return err
+		}
+		if n.migrationReason.Store(&reason); isFirstWait {
+			n.Logger.Info("waiting to migrate the data directory from format 1", "reason", reason)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(peerPollInterval):
+		}
+		observer.ReloadConfig()
+	}
+}
+
+// pollLastShard returns the reason to keep waiting, which is empty if there is none, or an error if
+// the last shard contradicts the shard count.
+func (n *node) pollLastShard(ctx context.Context, observer *monitor.Monitor) (reason string, err error) {
+	lastShard := keyspace.ShardID(n.Cluster.ShardCount - 1)
+	if n.Self.GetShard() != lastShard {
+		reason = fmt.Sprintf("the data directory is of format 1, and no replica of shard %d is ready to confirm the shard count", lastShard)
+	}
+	emptyCount := 0
+	for _, peer := range n.Cluster.GetLastShardNodes() {
+		switch status, err := observer.GetStatus(ctx, peer); {
+		case errors.Is(err, monitor.ErrIncompatible) && status.HasData && status.ShardCount != n.Cluster.ShardCount:
+			return "", fmt.Errorf("node %v has recorded shard_count %d", peer, status.ShardCount)
+		case errors.Is(err, monitor.ErrIncompatible):
+			reason = err.Error()
+		case err == nil && status.IsReady:
+			return "", nil
+		case err == nil && status.HasOpenedFiles && !status.HasData:
+			emptyCount++
+		}
+	}
+	if emptyCount == keyspace.ReplicaCount {
+		return "", fmt.Errorf("no replica of shard %d has an initialized data directory, which indicates a shard_count of at most %d", lastShard, lastShard)
+	}
+	return reason, nil
+}
