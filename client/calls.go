@@ -38,14 +38,14 @@ func markCanceled(outcome kv.Outcome, err error) (kv.Outcome, error) {
 	return outcome, err
 }
 
-// GetOutcome returns the recorded outcome of transactionID, or the non-final kv.StatusNotFound,
-// kv.StatusPending or kv.StatusRefused. It has no side effect.
+// GetOutcome returns the recorded outcome of transactionID, or the non-final kv.StatusNotFound or
+// kv.StatusPending. It has no side effect. Without a response, the error wraps a *RefusedError.
 func (c *Client) GetOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
 	return driver.Await(ctx, func(done func(kv.Outcome, error)) { c.GetOutcomeAsync(c.getOptions(ctx), transactionID, done) })
 }
 
 // ResolveOutcome returns the final outcome of transactionID. An ID without one becomes
-// kv.StatusAborted and never commits. kv.StatusRefused and kv.StatusUnknown mean: call again.
+// kv.StatusAborted and never commits. After kv.StatusUnknown, the only other status, call again.
 func (c *Client) ResolveOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
 	return markCanceled(driver.Await(ctx, func(done func(kv.Outcome, error)) {
 		c.ResolveOutcomeAsync(c.getOptions(ctx), transactionID, done)

@@ -1,5 +1,7 @@
 package kv
 
+import "time"
+
 // Status is the answer to a transaction or to a query of its outcome.
 type Status uint8
 
@@ -96,7 +98,7 @@ type Outcome struct {
 	IsDuplicate bool
 	// IsInteractive is true if the recorded request came from Transact.
 	IsInteractive bool
-	// Refusal is set for StatusRefused.
+	// Refusal is set for StatusRefused. An outcome query with StatusUnknown may have its cause here.
 	Refusal RefusalReason
 	// Timestamp is the position of a final outcome in the serial order.
 	Timestamp uint64
@@ -106,4 +108,7 @@ type Outcome struct {
 	Failure Failure
 	// AttemptCount is the number of executions for this call, including those inside the server.
 	AttemptCount int
+	// RestorePoint is set for StatusNotFound and StatusAborted in a cluster that was restored from a
+	// backup. The source cluster may have committed the ID after that time.
+	RestorePoint time.Time
 }

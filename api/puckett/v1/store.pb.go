@@ -9,6 +9,7 @@ package puckettv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -31,7 +32,7 @@ const (
 	Status_rejected Status = 2
 	// Final: ResolveOutcome came first.
 	Status_aborted Status = 3
-	// This request had no effect. Retry with the same ID.
+	// This request had no effect, but another with the same ID may have. Retry with the same ID.
 	Status_refused Status = 4
 	// The request may or may not commit. Retry with the same ID, or resolve it.
 	Status_unknown Status = 5
@@ -895,7 +896,10 @@ type Outcome struct {
 	RequestHash uint64 `protobuf:"fixed64,7,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// Set for a read-then-write transaction without a final status. Pass it to the first Fetch of the
 	// retry, which then keeps its priority and queues for the contended rows.
-	RetryToken    []byte `protobuf:"bytes,8,opt,name=retry_token,json=retryToken,proto3,oneof" json:"retry_token,omitempty"`
+	RetryToken []byte `protobuf:"bytes,8,opt,name=retry_token,json=retryToken,proto3,oneof" json:"retry_token,omitempty"`
+	// Set for not_found and aborted in a cluster that was restored from a backup. The source cluster
+	// may have committed the ID after this time.
+	RestorePoint  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +986,13 @@ func (x *Outcome) GetRequestHash() uint64 {
 func (x *Outcome) GetRetryToken() []byte {
 	if x != nil {
 		return x.RetryToken
+	}
+	return nil
+}
+
+func (x *Outcome) GetRestorePoint() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RestorePoint
 	}
 	return nil
 }
@@ -1996,7 +2007,7 @@ var File_puckett_v1_store_proto protoreflect.FileDescriptor
 const file_puckett_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16puckett/v1/store.proto\x12\n" +
-	"puckett.v1\"\xa8\x01\n" +
+	"puckett.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x125\n" +
 	"\n" +
@@ -2044,7 +2055,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\aVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
-	"deltaCount\"\xe4\x02\n" +
+	"deltaCount\"\xa5\x03\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +
@@ -2054,7 +2065,8 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\rattempt_count\x18\x06 \x01(\rR\fattemptCount\x12!\n" +
 	"\frequest_hash\x18\a \x01(\x06R\vrequestHash\x12$\n" +
 	"\vretry_token\x18\b \x01(\fH\x01R\n" +
-	"retryToken\x88\x01\x01B\n" +
+	"retryToken\x88\x01\x01\x12?\n" +
+	"\rrestore_point\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\frestorePointB\n" +
 	"\n" +
 	"\b_refusalB\x0e\n" +
 	"\f_retry_token\"w\n" +
@@ -2179,35 +2191,36 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_puckett_v1_store_proto_goTypes = []any{
-	(Status)(0),               // 0: puckett.v1.Status
-	(FailureReason)(0),        // 1: puckett.v1.FailureReason
-	(RefusalReason)(0),        // 2: puckett.v1.RefusalReason
-	(*CommitRequest)(nil),     // 3: puckett.v1.CommitRequest
-	(*Operation)(nil),         // 4: puckett.v1.Operation
-	(*Put)(nil),               // 5: puckett.v1.Put
-	(*PutCounter)(nil),        // 6: puckett.v1.PutCounter
-	(*Add)(nil),               // 7: puckett.v1.Add
-	(*Delete)(nil),            // 8: puckett.v1.Delete
-	(*Check)(nil),             // 9: puckett.v1.Check
-	(*Version)(nil),           // 10: puckett.v1.Version
-	(*Outcome)(nil),           // 11: puckett.v1.Outcome
-	(*Failure)(nil),           // 12: puckett.v1.Failure
-	(*Row)(nil),               // 13: puckett.v1.Row
-	(*Counter)(nil),           // 14: puckett.v1.Counter
-	(*ReadRequest)(nil),       // 15: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),      // 16: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),  // 17: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil), // 18: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),            // 19: puckett.v1.Bounds
-	(*ScanRequest)(nil),       // 20: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),      // 21: puckett.v1.ScanResponse
-	(*OutcomeRequest)(nil),    // 22: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),      // 23: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),     // 24: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),   // 25: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),  // 26: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),    // 27: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),   // 28: puckett.v1.ReleaseResponse
+	(Status)(0),                   // 0: puckett.v1.Status
+	(FailureReason)(0),            // 1: puckett.v1.FailureReason
+	(RefusalReason)(0),            // 2: puckett.v1.RefusalReason
+	(*CommitRequest)(nil),         // 3: puckett.v1.CommitRequest
+	(*Operation)(nil),             // 4: puckett.v1.Operation
+	(*Put)(nil),                   // 5: puckett.v1.Put
+	(*PutCounter)(nil),            // 6: puckett.v1.PutCounter
+	(*Add)(nil),                   // 7: puckett.v1.Add
+	(*Delete)(nil),                // 8: puckett.v1.Delete
+	(*Check)(nil),                 // 9: puckett.v1.Check
+	(*Version)(nil),               // 10: puckett.v1.Version
+	(*Outcome)(nil),               // 11: puckett.v1.Outcome
+	(*Failure)(nil),               // 12: puckett.v1.Failure
+	(*Row)(nil),                   // 13: puckett.v1.Row
+	(*Counter)(nil),               // 14: puckett.v1.Counter
+	(*ReadRequest)(nil),           // 15: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),          // 16: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),      // 17: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),     // 18: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                // 19: puckett.v1.Bounds
+	(*ScanRequest)(nil),           // 20: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),          // 21: puckett.v1.ScanResponse
+	(*OutcomeRequest)(nil),        // 22: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),          // 23: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),         // 24: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),       // 25: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),      // 26: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),        // 27: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 28: puckett.v1.ReleaseResponse
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	4,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -2220,38 +2233,39 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	0,  // 7: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
 	12, // 8: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 9: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	1,  // 10: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	14, // 11: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	10, // 12: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	13, // 13: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	19, // 14: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	13, // 15: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	13, // 16: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 17: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	11, // 18: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	3,  // 19: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	15, // 20: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	17, // 21: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	20, // 22: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	22, // 23: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	22, // 24: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	23, // 25: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	25, // 26: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	27, // 27: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	11, // 28: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	16, // 29: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	18, // 30: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	21, // 31: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	11, // 32: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	11, // 33: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	24, // 34: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	26, // 35: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	28, // 36: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	29, // 10: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	1,  // 11: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
+	14, // 12: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	10, // 13: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	13, // 14: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	19, // 15: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	13, // 16: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	13, // 17: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 18: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	11, // 19: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	3,  // 20: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	15, // 21: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	17, // 22: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	20, // 23: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	22, // 24: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	22, // 25: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	23, // 26: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	25, // 27: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	27, // 28: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	11, // 29: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	16, // 30: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	18, // 31: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	21, // 32: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	11, // 33: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	11, // 34: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	24, // 35: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	26, // 36: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	28, // 37: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }

@@ -96,6 +96,6 @@ func getLookupResult(response *wire.Response, reads *ReadSet, readTimestamp uint
 		// A delayed commit request of an earlier attempt can still arrive.
 		return attemptResult{outcome: kv.Outcome{Status: kv.StatusUnknown}}
 	default:
-		return attemptResult{outcome: kv.Outcome{Status: kv.StatusNotFound, Timestamp: readTimestamp}}
+		return attemptResult{outcome: kv.Outcome{Status: kv.StatusNotFound, Timestamp: readTimestamp, RestorePoint: recorded.RestorePoint}}
 	}
 }

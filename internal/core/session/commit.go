@@ -47,19 +47,47 @@ func (s *Session) Commit(options Options, transactionID string, operations []kv.
 }
 
 // GetOutcome returns the recorded outcome of transactionID, kv.StatusNotFound or kv.StatusPending.
+// Without a response, done receives kv.StatusUnknown and an error that wraps a *RefusedError.
 func (s *Session) GetOutcome(options Options, transactionID string, done OutcomeCallback) {
-	s.callTransactionShard(options, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID}, done)
+	s.callTransactionShard(options, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID}, lookupCallback(done))
 }
 
 // ResolveOutcome returns the final outcome of transactionID, and aborts the ID if it has none.
+// Without a response, the status is kv.StatusUnknown.
 func (s *Session) ResolveOutcome(options Options, transactionID string, done OutcomeCallback) {
 	request := wire.Request{Method: wire.MethodResolve, Owner: s.newOwner(), TransactionID: transactionID}
-	s.callTransactionShard(options, &request, done)
+	s.callTransactionShard(options, &request, resolveCallback(done))
 }
 
-func (s *Session) callTransactionShard(options Options, request *wire.Request, done OutcomeCallback) {
+// getQueryOutcome is getOutcome for GetOutcome and ResolveOutcome. Their status describes the
+// transaction, which may have committed, so the refusal of the query becomes kv.StatusUnknown.
+func getQueryOutcome(response *wire.Response, wasUnknown bool) (kv.Outcome, error) {
+	outcome, err := getOutcome(response, wasUnknown)
+	if outcome.Status == kv.StatusRefused {
+		outcome.Status = kv.StatusUnknown
+	}
+	return outcome, err
+}
+
+type resolveCallback OutcomeCallback
+
+func (done resolveCallback) handleResponse(_ int, response *wire.Response, wasUnknown bool) {
+	done(getQueryOutcome(response, wasUnknown))
+}
+
+type lookupCallback OutcomeCallback
+
+func (done lookupCallback) handleResponse(_ int, response *wire.Response, wasUnknown bool) {
+	outcome, err := getQueryOutcome(response, wasUnknown)
+	if outcome.Status == kv.StatusUnknown {
+		err = &lookupError{cause: RefusedError{Reason: outcome.Refusal}}
+	}
+	done(outcome, err)
+}
+
+func (s *Session) callTransactionShard(options Options, request *wire.Request, handler responseHandler) {
 	shard := s.shardMap.GetTransactionShard(request.TransactionID)
-	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: done}, request)
+	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: handler}, request)
 }
 
 // handlerFunc adapts a function to responseHandler.

@@ -25,6 +25,16 @@ type RefusedError struct{ Reason kv.RefusalReason }
 // Error names the reason.
 func (e *RefusedError) Error() string { return "request refused: " + e.Reason.String() }
 
+// lookupError is the RefusedError of GetOutcome, with a message that cannot be read as the
+// refusal of the transaction.
+type lookupError struct{ cause RefusedError }
+
+func (e *lookupError) Error() string {
+	return fmt.Sprintf("outcome lookup failed (%v); the transaction may have committed, so repeat the lookup", e.cause.Reason)
+}
+
+func (e *lookupError) Unwrap() error { return &e.cause }
+
 // MismatchError reports that a transaction ID has an outcome for other operations.
 type MismatchError struct{ Outcome kv.Outcome }
 

@@ -286,6 +286,9 @@ func (s *Session) finishExchange(e *exchange, response *wire.Response) {
 	s.detachExchange(e)
 	s.queuedBytes -= int(e.size)
 	response.Outcome.AttemptCount = int(e.attemptCount)
+	if status := response.Outcome.Status; status == kv.StatusNotFound || status == kv.StatusAborted {
+		response.Outcome.RestorePoint = s.config.RestorePoint
+	}
 	handler, groupIndex, wasUnknown := e.handler, int(e.groupIndex), e.isUnknown()
 	s.exchanges.freeExchange(e)
 	handler.handleResponse(groupIndex, response, wasUnknown)

@@ -37,7 +37,9 @@ const (
 // Config configures a Session.
 type Config struct {
 	ShardCount int
-	Sender     wire.Sender
+	// RestorePoint is zero unless the cluster was restored from a backup. See kv.Outcome.RestorePoint.
+	RestorePoint time.Time
+	Sender       wire.Sender
 	// Clock returns the monotonic time.
 	Clock func() time.Duration
 	// WallClockOrigin is the wall clock at Clock time 0, in Unix microseconds. It affects only fairness.

@@ -6,6 +6,8 @@ import (
 	"math"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -105,6 +107,9 @@ func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
 		}
 	case kv.StatusRefused:
 		message.Refusal = new(puckettv1.RefusalReason(outcome.Refusal))
+	}
+	if !outcome.RestorePoint.IsZero() {
+		message.RestorePoint = timestamppb.New(outcome.RestorePoint)
 	}
 	if !outcome.Status.IsFinal() {
 		message.RetryToken = retryToken

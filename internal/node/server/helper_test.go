@@ -74,7 +74,7 @@ func (e endpoint) expectCall(method, body string, expectedCode int, expectedFrag
 	return response
 }
 
-func (e endpoint) expectCommit(transactionID, operations string, expectedCode int, expectedFragments ...string) {
+func (e endpoint) expectCommit(transactionID, operations string, expectedCode int, expectedFragments ...string) string {
 	e.t.Helper()
-	e.expectCall("Commit", `{"transaction_id":"`+transactionID+`","operations":[`+operations+`]}`, expectedCode, expectedFragments...)
+	return e.expectCall("Commit", `{"transaction_id":"`+transactionID+`","operations":[`+operations+`]}`, expectedCode, expectedFragments...)
 }

@@ -66,8 +66,10 @@ type StoreServiceClient interface {
 	// began. It is not a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
+	// If the ID's shard does not respond, it fails with the error code unavailable.
 	GetOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
 	// ResolveOutcome returns the final outcome of an ID. An ID that has not committed by then never will.
+	// If the ID's shard does not respond, the status is unknown.
 	ResolveOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
 	// Fetch reads rows within a read-then-write transaction. The returned token holds the whole state
 	// of the transaction, so the next call can go to any node. End with Commit, Validate or Release.
@@ -253,8 +255,10 @@ type StoreServiceHandler interface {
 	// began. It is not a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
+	// If the ID's shard does not respond, it fails with the error code unavailable.
 	GetOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
 	// ResolveOutcome returns the final outcome of an ID. An ID that has not committed by then never will.
+	// If the ID's shard does not respond, the status is unknown.
 	ResolveOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
 	// Fetch reads rows within a read-then-write transaction. The returned token holds the whole state
 	// of the transaction, so the next call can go to any node. End with Commit, Validate or Release.

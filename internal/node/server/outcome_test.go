@@ -1,0 +1,47 @@
+package server_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+)
+
+func TestRestorePointAccompaniesNotFoundAndAborted(t *testing.T) {
+	const operation, field = `{"delete":{"key":"a"}}`, `"restore_point":"2027-03-01T09:00:00Z"`
+	for _, restorePoint := range []time.Time{{}, time.Date(2027, time.March, 1, 9, 0, 0, 0, time.UTC)} {
+		e := newEndpoint(t, clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, RestorePoint: restorePoint}).GetConfig())
+		for _, response := range []string{
+			e.expectCall("GetOutcome", `{"transaction_id":"lost"}`, 200, `"not_found"`),
+			e.expectCall("ResolveOutcome", `{"transaction_id":"lost"}`, 200, `"aborted"`),
+			e.expectCall("GetOutcome", `{"transaction_id":"lost"}`, 200, `"aborted"`),
+			e.expectCommit("lost", operation, 200, `"aborted"`),
+		} {
+			if strings.Contains(response, "restore_point") == restorePoint.IsZero() || strings.Contains(response, field) == restorePoint.IsZero() {
+				t.Errorf("with the restore point %v, the response is %s", restorePoint, response)
+			}
+		}
+		if response := e.expectCommit("new", operation, 200, `"committed"`); strings.Contains(response, "restore_point") {
+			t.Errorf("response %s, expected no restore_point", response)
+		}
+	}
+}
+
+func TestOutcomeQueryWithoutResponseIsNeverRefused(t *testing.T) {
+	testCluster := clustertest.Start(t, 1)
+	e := newEndpoint(t, testCluster.GetConfig())
+	e.expectCommit("charged", `{"delete":{"key":"a"}}`, 200, `"committed"`)
+	requireNoError(t, testCluster.Kill(1, 2))
+	// The first calls can still reach the leader. The later ones find the shard without one.
+	for range 3 {
+		for method, expected := range map[string]string{"GetOutcome": `"code":"unavailable"`, "ResolveOutcome": `"status":"unknown"`} {
+			_, body := e.sendRequest(http.MethodPost, servicePath+method, `{"transaction_id":"charged"}`, "Connect-Timeout-Ms: 1000")
+			if !strings.Contains(body, expected) || strings.Contains(body, "refus") {
+				t.Errorf("%s: %s, expected %s and no refusal", method, body, expected)
+			}
+		}
+	}
+}
