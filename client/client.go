@@ -56,6 +56,7 @@ type Config struct {
 // Client is a connection to one cluster. It is safe for concurrent use; share one in a process.
 type Client struct {
 	pool           *driver.Pool
+	clusterID      uint64
 	shardMap       keyspace.Map
 	defaultTimeout time.Duration
 	options        CallOptions
@@ -72,12 +73,15 @@ func Open(path string, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{pool: pool, shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}, nil
+	return &Client{pool: pool, clusterID: uint64(cluster.ClusterID), shardMap: cluster.GetKeyspace(), defaultTimeout: config.Timeout}, nil
 }
 
 // Close ends unfinished calls as refused or unknown, and closes the connections. A callback must
 // not call it.
 func (c *Client) Close() { c.pool.Close() }
+
+// GetClusterID returns the random ID of the cluster. A restored cluster has a new one.
+func (c *Client) GetClusterID() uint64 { return c.clusterID }
 
 // GetShardCount returns the number of shards of the cluster.
 func (c *Client) GetShardCount() int { return c.shardMap.ShardCount }

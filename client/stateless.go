@@ -15,6 +15,7 @@ import (
 // them. An opaque token carries the transaction's priority and reads, and works through any client
 // of the cluster. An empty token starts a transaction. Each step returns the token for the next.
 // After a refusal, that token starts a new attempt with the same priority and no reads.
+// The reads of a token from another cluster cause a conflict.
 
 // stepResult is the result of a step, with the token for the next.
 type stepResult[T any] struct {
@@ -22,12 +23,16 @@ type stepResult[T any] struct {
 	token []byte
 }
 
+func (c *Client) decodeToken(token []byte) (*session.ReadSet, error) {
+	return session.DecodeReadSet(slices.Clone(token), c.clusterID, c.GetShardCount())
+}
+
 func runStep[T any](ctx context.Context, c *Client, loop *driver.Loop, token []byte, step func(*session.Session, *session.ReadSet, func(T, error))) (T, []byte, error) {
-	reads, err := session.DecodeReadSet(slices.Clone(token), c.GetShardCount())
+	reads, err := c.decodeToken(token)
 	var result stepResult[T]
 	if err == nil {
 		result, err = driver.Call(ctx, loop, func(s *session.Session, done func(stepResult[T], error)) {
-			step(s, reads, func(value T, err error) { done(stepResult[T]{value, reads.Encode()}, err) })
+			step(s, reads, func(value T, err error) { done(stepResult[T]{value, reads.Encode(c.clusterID)}, err) })
 		})
 	}
 	return result.value, result.token, err
@@ -94,7 +99,7 @@ func (c *Client) Validate(ctx context.Context, token []byte, transactionID strin
 // Release abandons the transaction of token, so that waiters need not wait for its advisory locks
 // to expire. It does not wait for an answer.
 func (c *Client) Release(token []byte) error {
-	reads, err := session.DecodeReadSet(slices.Clone(token), c.GetShardCount())
+	reads, err := c.decodeToken(token)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"strings"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -42,6 +44,22 @@ func ValidateKey(key string) error { return validateText("key", key, MaxKeyBytes
 // ValidateTransactionID checks the size and encoding of a transaction ID.
 func ValidateTransactionID(transactionID string) error {
 	return validateText("transaction_id", transactionID, MaxTransactionIDBytes)
+}
+
+// ValidateUnusedTransactionID is the additional check for an ID without a recorded outcome: it must
+// not begin or end with whitespace. Such an ID is usually a miscopied one, for which not_found or
+// aborted would be misleading, and a commit would be a second charge. Format 1 accepted these IDs,
+// and their recorded outcomes are still returned.
+func ValidateUnusedTransactionID(transactionID string) error {
+	if len(strings.TrimFunc(transactionID, isWhitespace)) != len(transactionID) {
+		return fmt.Errorf("%w: transaction_id %q begins or ends with whitespace; remove it and repeat the request", ErrInvalid, transactionID)
+	}
+	return nil
+}
+
+// isWhitespace includes the zero-width space and the byte order mark, which copied text can contain.
+func isWhitespace(character rune) bool {
+	return unicode.IsSpace(character) || character == '\u200b' || character == '\ufeff'
 }
 
 // ValidateKeys checks the keys of a read.

@@ -91,7 +91,8 @@ func CheckExists(key string) Operation { return Operation{Kind: OperationCheckEx
 func CheckAbsent(key string) Operation { return Operation{Kind: OperationCheckAbsent, Key: key} }
 
 // CheckVersion rejects the transaction unless the row exists at version. It sees the earlier
-// operations of its transaction, so it fails after a put to the same key.
+// operations of its transaction, so it fails after a put to the same key. All fields of version
+// must come from a read in the same cluster.
 func CheckVersion(key string, version Version) Operation {
 	return Operation{Kind: OperationCheckVersion, Key: key, Version: version}
 }

@@ -24,6 +24,9 @@ type Version struct {
 	Timestamp uint64
 	// DeltaCount is the number of additions applied since then.
 	DeltaCount uint64
+	// ClusterID identifies the cluster from which the row was read. In any other, such as one restored
+	// from its backup, the version matches no row. It is not stored, so it is 0 inside a node.
+	ClusterID uint64
 }
 
 // Row is the content of one key. The zero value is an absent row.

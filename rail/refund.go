@@ -23,7 +23,7 @@ func formatStateKeys(orderID string) []string {
 // parseOrderState decodes the rows of formatStateKeys.
 func parseOrderState(orderID string, rows []kv.Row) (OrderState, error) {
 	if !rows[0].Exists() {
-		return OrderState{}, fmt.Errorf("%w: %q", ErrOrderNotFound, orderID)
+		return OrderState{}, cmp.Or(kv.ValidateUnusedTransactionID(orderID), fmt.Errorf("%w: %q", ErrOrderNotFound, orderID))
 	}
 	order, err := ParseOrder(rows[0].Value)
 	if err != nil {

@@ -29,7 +29,7 @@ func TestClientCommands(t *testing.T) {
 		{"outcome other --resolve", "", `^aborted id=other`},
 		{"put t\x1b[2J -", "\x1b]0;title\a\u009b", `^committed`},
 		{"scan t", "", `^"t\\x1b\[2J"\t"\\x1b]0;title\\a\\u009b"\n$`},
-		{"scan t --json", "", `^{"key":"t\\u001b\[2J","value":"\\u001b]0;title\\u0007\\u009b","version":"\d+\.0"}\n$`},
+		{"scan t --json", "", `^{"key":"t\\u001b\[2J","value":"\\u001b]0;title\\u0007\\u009b","version":"\d+\.0@[0-9a-f]{16}"}\n$`},
 		{"get --raw order/{buy}", "", `^paid$`},
 		{"put s/1 x --if-absent", "", `reason=row_exists`},
 		{"delete s/1 --if-version 1.9", "", `reason=version_mismatch`},

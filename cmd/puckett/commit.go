@@ -97,13 +97,19 @@ func parseInteger(name, text string) (int64, error) {
 	return number, nil
 }
 
-// parseVersion is the inverse of formatVersion.
+// parseVersion is the inverse of formatVersion. Format 1 printed no cluster ID. Such a version
+// matches no row, but is accepted so that the retry of a decided command is a duplicate.
 func parseVersion(text string) (kv.Version, error) {
-	timestampText, countText, _ := strings.Cut(text, ".")
+	rowText, clusterText, hasCluster := strings.Cut(text, "@")
+	if !hasCluster {
+		clusterText = "0"
+	}
+	clusterID, clusterErr := strconv.ParseUint(clusterText, 16, 64)
+	timestampText, countText, _ := strings.Cut(rowText, ".")
 	timestamp, timestampErr := strconv.ParseUint(timestampText, 10, 64)
 	deltaCount, countErr := strconv.ParseUint(countText, 10, 64)
-	if timestampErr != nil || countErr != nil {
-		return kv.Version{}, fmt.Errorf("version is %q, expected TIMESTAMP.DELTA_COUNT as printed by 'get --json'", text)
+	if cmp.Or(timestampErr, countErr, clusterErr) != nil {
+		return kv.Version{}, fmt.Errorf("version is %q, expected TIMESTAMP.DELTA_COUNT@CLUSTER_ID as printed by 'get --json'", text)
 	}
-	return kv.Version{Timestamp: timestamp, DeltaCount: deltaCount}, nil
+	return kv.Version{Timestamp: timestamp, DeltaCount: deltaCount, ClusterID: clusterID}, nil
 }

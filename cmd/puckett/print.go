@@ -32,7 +32,7 @@ func formatWord(text string) string {
 }
 
 func formatVersion(version kv.Version) string {
-	return fmt.Sprintf("%d.%d", version.Timestamp, version.DeltaCount)
+	return fmt.Sprintf("%d.%d@%016x", version.Timestamp, version.DeltaCount, version.ClusterID)
 }
 
 // jsonText is user text whose JSON has no control character.

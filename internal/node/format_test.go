@@ -70,7 +70,7 @@ func TestStoredClusterServes(t *testing.T) {
 	page, err := f.client.Scan(f.ctx, client.ScanRequest{Limit: kv.MaxScanRowCount})
 	f.requireSuccess(err)
 	for index := range page.Entries {
-		page.Entries[index].Row.Version.Timestamp = 0
+		page.Entries[index].Row.Version = kv.Version{DeltaCount: page.Entries[index].Row.Version.DeltaCount}
 	}
 	if !reflect.DeepEqual(page.Entries, expectedStoredRows) {
 		t.Errorf("rows are %+v, expected %+v", page.Entries, expectedStoredRows)

@@ -223,7 +223,7 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen by the client, and reused for every retry. At most 128 bytes.
+	// Chosen by the client, and reused for every retry. At most 128 bytes, without whitespace at either end.
 	TransactionId string       `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Operations    []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The token of the last Fetch. The transaction then commits only if the fetched rows are unchanged.
@@ -822,13 +822,15 @@ func (*Check_Absent) isCheck_Condition() {}
 
 func (*Check_Version) isCheck_Condition() {}
 
-// Version identifies one state of an existing row.
+// Version identifies one state of an existing row. Pass it to Check with all its fields.
 type Version struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commit timestamp of the last put or create.
 	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The number of additions since then.
-	DeltaCount    uint64 `protobuf:"varint,2,opt,name=delta_count,json=deltaCount,proto3" json:"delta_count,omitempty"`
+	DeltaCount uint64 `protobuf:"varint,2,opt,name=delta_count,json=deltaCount,proto3" json:"delta_count,omitempty"`
+	// The cluster from which the row was read. A check with another value, or with none, fails.
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +875,13 @@ func (x *Version) GetTimestamp() uint64 {
 func (x *Version) GetDeltaCount() uint64 {
 	if x != nil {
 		return x.DeltaCount
+	}
+	return 0
+}
+
+func (x *Version) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
 	}
 	return 0
 }
@@ -1535,7 +1544,7 @@ func (x *Bounds) GetTimestamp() uint64 {
 type ScanRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The next_page_token of the previous page.
+	// The next_page_token of the previous page. It is valid only with the same prefix and cluster.
 	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// The highest number of rows: 1,000 by default, and at most 10,000.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -2051,11 +2060,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x06exists\x18\x02 \x01(\bH\x00R\x06exists\x12\x18\n" +
 	"\x06absent\x18\x03 \x01(\bH\x00R\x06absent\x12/\n" +
 	"\aversion\x18\x04 \x01(\v2\x13.puckett.v1.VersionH\x00R\aversionB\v\n" +
-	"\tcondition\"H\n" +
+	"\tcondition\"g\n" +
 	"\aVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
-	"deltaCount\"\xa5\x03\n" +
+	"deltaCount\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xa5\x03\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +

@@ -88,13 +88,13 @@ func (e *exchange) isUnknown() bool {
 	return isWrite && (e.wasUnknown || e.unansweredSends != 0)
 }
 
-// startExchange copies request, after setting its ID, Timeout and MinTimestamp.
+// startExchange copies request, after setting its ID, Timeout, MinTimestamp and ClusterID.
 func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 	now, route := s.config.Clock(), &s.routes[d.shard]
 	e := s.exchanges.allocateExchange()
 	e.exchangeConfig, e.method, e.state = d, request.Method, stateBackoff
 	request.ID, request.Timeout = e.getRequestID(0), getServerTimeout(d.deadline-now)
-	request.MinTimestamp = max(request.MinTimestamp, d.minTimestamp)
+	request.MinTimestamp, request.ClusterID = max(request.MinTimestamp, d.minTimestamp), s.config.ClusterID
 	s.buffer = request.Append(s.buffer[:0])
 	e.payload = append(e.payload, s.buffer...)
 	e.size = int32(len(e.payload)) + int32(unsafe.Sizeof(*e))

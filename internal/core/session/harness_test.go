@@ -12,7 +12,10 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-const testShardCount = 3
+const (
+	testShardCount = 3
+	testClusterID  = 0xc1
+)
 
 // sentRequest is a request that the session has sent and the test can answer.
 type sentRequest struct {

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/puckett-rail/puckett/internal/base/codec"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
@@ -72,46 +70,4 @@ func (r *ReadSet) addStamps(keys []string, fetched []lock.FetchedRow) error {
 		return fmt.Errorf("%w: transaction reads %d keys, the limit is %d", kv.ErrInvalid, len(r.stamps), kv.MaxOperationCount)
 	}
 	return nil
-}
-
-// Encode returns the read set as an opaque token. A forged token can affect only fairness and the
-// transaction that uses it, so the token is not signed.
-func (r *ReadSet) Encode() []byte {
-	token := codec.AppendFlags(codec.AppendCount(format.AppendOwner(nil, r.owner), r.abortCount), r.wasUnknown)
-	token = codec.AppendUint(codec.AppendUint(token, r.highestClock), r.contentionScore)
-	token = appendShard(token, &r.contendedShard)
-	token = codec.AppendList(token, r.lockedShards, appendShard)
-	return codec.AppendList(token, r.stamps, format.AppendReadStamp)
-}
-
-func appendShard(token []byte, shard *keyspace.ShardID) []byte {
-	return codec.AppendUint(token, uint64(*shard))
-}
-
-// DecodeReadSet decodes the result of Encode, and shares token. An empty token is a new transaction.
-func DecodeReadSet(token []byte, shardCount int) (*ReadSet, error) {
-	reads := &ReadSet{}
-	if len(token) == 0 {
-		return reads, nil
-	}
-	r := codec.NewReader(token)
-	reads.owner, reads.abortCount = format.ReadOwner(&r), r.ReadBounded(math.MaxInt32)
-	r.ReadFlags(&reads.wasUnknown)
-	reads.highestClock, reads.contentionScore = r.ReadUint(), r.ReadUint()
-	reads.contendedShard = keyspace.ShardID(r.ReadBounded(shardCount - 1))
-	for range r.ReadBounded(shardCount) {
-		reads.addLockedShard(keyspace.ShardID(r.ReadBounded(shardCount - 1)))
-	}
-	for range r.ReadBounded(kv.MaxOperationCount) {
-		stamp := format.ReadReadStamp(&r)
-		if kv.ValidateKey(stamp.Key) != nil {
-			r.Fail()
-			break
-		}
-		reads.stamps = append(reads.stamps, stamp)
-	}
-	if r.Finish() != nil {
-		return nil, fmt.Errorf("%w: transaction token of %d bytes is malformed or from another cluster", kv.ErrInvalid, len(token))
-	}
-	return reads, nil
 }

@@ -36,6 +36,8 @@ const (
 
 // Config configures a Session.
 type Config struct {
+	// ClusterID is added to the version of each row that is read, and required in a version check.
+	ClusterID  uint64
 	ShardCount int
 	// RestorePoint is zero unless the cluster was restored from a backup. See kv.Outcome.RestorePoint.
 	RestorePoint time.Time
@@ -122,6 +124,7 @@ func (s *Session) HandleMessage(from wire.Address, payload []byte) {
 	if hasRetainedResults(&s.response) && s.response.Decode(bytes.Clone(payload)) != nil {
 		return
 	}
+	s.tagVersions(&s.response)
 	route := &s.routes[from.GetShard()]
 	s.recordResponse(route, from.GetReplica())
 	if s.response.Method == wire.MethodProbe {
@@ -130,6 +133,18 @@ func (s *Session) HandleMessage(from wire.Address, payload []byte) {
 		s.handleResponse(route, from.GetReplica(), &s.response)
 	}
 	s.sendParked(route)
+}
+
+// tagVersions sets the cluster ID in the version of each committed row of response.
+func (s *Session) tagVersions(response *wire.Response) {
+	for index := range response.Fetched {
+		if version := &response.Fetched[index].Row.Version; *version != (kv.Version{}) {
+			version.ClusterID = s.config.ClusterID
+		}
+	}
+	for index := range response.Entries {
+		response.Entries[index].Row.Version.ClusterID = s.config.ClusterID
+	}
 }
 
 func hasRetainedResults(response *wire.Response) bool {

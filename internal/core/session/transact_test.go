@@ -129,7 +129,7 @@ func TestReadSetContinuesInAnotherSession(t *testing.T) {
 	h.Fetch(Options{}, reads, []string{key}, func([]kv.Row, error) {})
 	fetch := h.takeRequest(wire.MethodFetch)
 	h.sendResponse(fetch, newFetchResponse(5, 3, 8))
-	decoded, err := DecodeReadSet(reads.Encode(), testShardCount)
+	decoded, err := DecodeReadSet(reads.Encode(testClusterID), testClusterID, testShardCount)
 	if err != nil || !reflect.DeepEqual(decoded, reads) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, reads)
 	}
@@ -143,10 +143,19 @@ func TestReadSetContinuesInAnotherSession(t *testing.T) {
 	}
 }
 
+// The token is in the encoding of format 1, without a cluster ID: a fetch of "key" with contention on shard 47, in term 1.
+func TestFormat1TokenHasOnlyStaleReads(t *testing.T) {
+	token := []byte("\x01\x00\x00\x00\x00\x00\x00\x00\x02\x00\x01\x09\x08\x2f\x01\x2f\x01\x03key\x01\x05\x00")
+	expected := &ReadSet{owner: lock.Owner{Priority: 1, Nonce: 2}, wasUnknown: true, stamps: []lock.ReadStamp{{Key: "key"}}}
+	if actual, err := DecodeReadSet(token, testClusterID, testShardCount); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", actual, err, expected)
+	}
+}
+
 func FuzzDecodeReadSet(f *testing.F) {
-	f.Add((&ReadSet{contentionScore: 1, contendedShard: 2, stamps: []lock.ReadStamp{{Key: "key"}}}).Encode())
+	f.Add((&ReadSet{contentionScore: 1, contendedShard: 2, stamps: []lock.ReadStamp{{Key: "key"}}}).Encode(testClusterID))
 	f.Fuzz(func(t *testing.T, token []byte) {
-		reads, err := DecodeReadSet(token, testShardCount)
+		reads, err := DecodeReadSet(token, testClusterID, testShardCount)
 		if err != nil {
 			return
 		}

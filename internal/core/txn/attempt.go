@@ -5,6 +5,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -14,8 +15,20 @@ import (
 func (t *transaction) startExecution() {
 	t.coordinator.admission.activeBytes += len(t.payload)
 	t.requestHash, t.coordinator.scratch = format.HashRequest(t.coordinator.scratch, t.operations, t.reads)
+	t.clearForeignVersions()
 	t.findVoters()
 	t.beginAttempt()
+}
+
+// clearForeignVersions replaces each version from another cluster with the zero version, which no
+// row has. It must follow the computation of requestHash, so that the retry of a request that was
+// decided before a restore is still a duplicate.
+func (t *transaction) clearForeignVersions() {
+	for index := range t.operations {
+		if version := &t.operations[index].Version; version.ClusterID != 0 {
+			*version = kv.Version{}
+		}
+	}
 }
 
 // beginAttempt takes the coordinator's own locks. Prepares follow only once it has them, so an
@@ -155,7 +168,11 @@ func (t *transaction) countVote(p *voter, v *vote) {
 
 func (t *transaction) decideIfReady() {
 	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
-		t.decideOutcome()
+		if err := kv.ValidateUnusedTransactionID(t.outcomeKey[len(keyspace.OutcomePrefix):]); err != nil {
+			t.answerWithoutDecision(newInvalidResponse(err))
+		} else {
+			t.decideOutcome()
+		}
 	}
 }
 
@@ -206,7 +223,12 @@ func (t *transaction) answerDuplicate(outcome kv.Outcome) {
 	if t.replyTo.method == wire.MethodCommit && outcome.Status != kv.StatusAborted && !isRerun && outcome.RequestHash != t.requestHash {
 		response.Code = wire.CodeMismatch
 	}
-	t.coordinator.log.respondAfterBatch(t.replyTo, &response)
+	t.answerWithoutDecision(&response)
+}
+
+// answerWithoutDecision ends the request with a response that depends on the state of its outcome row.
+func (t *transaction) answerWithoutDecision(response *wire.Response) {
+	t.coordinator.log.respondAfterBatch(t.replyTo, response)
 	t.abortAttempt(true)
 	t.finishRequest()
 }

@@ -72,5 +72,9 @@ func (e *environment) sendRefusal(to replyAddress, reason kv.RefusalReason, atte
 }
 
 func (e *environment) sendInvalid(to replyAddress, err error) {
-	e.sendResponse(to, &wire.Response{Code: wire.CodeInvalid, Leader: wire.NoLeader, Message: err.Error()})
+	e.sendResponse(to, newInvalidResponse(err))
+}
+
+func newInvalidResponse(err error) *wire.Response {
+	return &wire.Response{Code: wire.CodeInvalid, Leader: wire.NoLeader, Message: err.Error()}
 }

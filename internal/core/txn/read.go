@@ -254,6 +254,9 @@ func (r *reader) handleGetOutcome(request *clientRequest) {
 		outcome = getOutcome(&row)
 	} else if hasWriter {
 		outcome.Status = kv.StatusPending
+	} else if err := kv.ValidateUnusedTransactionID(request.TransactionID); err != nil {
+		r.log.respondAfterBatch(request.replyTo, newInvalidResponse(err))
+		return
 	}
 	r.log.respondAfterBatch(request.replyTo, &wire.Response{Outcome: outcome})
 }

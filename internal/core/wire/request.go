@@ -112,6 +112,9 @@ type Request struct {
 	TransactionID string
 	Operations    []kv.Operation
 	Reads         []lock.ReadStamp
+	// ClusterID is not encoded. It is XORed into the Version.ClusterID of each version check, so a
+	// node decodes 0 there exactly if the version was read from the cluster with this ID.
+	ClusterID uint64
 	// IsInteractive marks a commit from Transact, whose reruns may have other operations.
 	IsInteractive bool
 	// IsPinned makes the receiver the coordinator, and prevents CodeRedirect.
@@ -146,7 +149,7 @@ func (q *Request) Append(buffer []byte) []byte {
 	}
 	buffer = format.AppendOwner(buffer, q.Owner)
 	buffer = codec.AppendBytes(buffer, q.TransactionID)
-	buffer = codec.AppendList(buffer, q.Operations, format.AppendOperation)
+	buffer = q.appendOperations(buffer)
 	buffer = codec.AppendList(buffer, q.Reads, format.AppendReadStamp)
 	if q.Method == MethodCommit {
 		return buffer
@@ -181,10 +184,7 @@ func (q *Request) Decode(payload []byte) error {
 		return r.Finish()
 	}
 	q.Owner, q.TransactionID = format.ReadOwner(&r), r.ReadString()
-	q.Operations = codec.Resize(q.Operations, r.ReadBounded(kv.MaxOperationCount))
-	for index := range q.Operations {
-		format.ReadOperation(&r, &q.Operations[index])
-	}
+	q.decodeOperations(&r)
 	q.Reads = codec.Resize(q.Reads, r.ReadBounded(kv.MaxOperationCount))
 	for index := range q.Reads {
 		q.Reads[index] = format.ReadReadStamp(&r)
@@ -198,6 +198,29 @@ func (q *Request) Decode(payload []byte) error {
 	q.Limit, q.BackupTimestamp = r.ReadBounded(math.MaxInt32), r.ReadUint()
 	q.StoredRows = readStoredRows(&r, q.StoredRows)
 	return r.Finish()
+}
+
+func (q *Request) appendOperations(buffer []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(q.Operations))
+	for index := range q.Operations {
+		operation := &q.Operations[index]
+		buffer = format.AppendOperation(buffer, operation)
+		if operation.Kind == kv.OperationCheckVersion {
+			buffer = codec.AppendUint(buffer, operation.Version.ClusterID^q.ClusterID)
+		}
+	}
+	return buffer
+}
+
+func (q *Request) decodeOperations(r *codec.Reader) {
+	q.Operations = codec.Resize(q.Operations, r.ReadBounded(kv.MaxOperationCount))
+	for index := range q.Operations {
+		operation := &q.Operations[index]
+		format.ReadOperation(r, operation)
+		if operation.Kind == kv.OperationCheckVersion {
+			operation.Version.ClusterID = r.ReadUint()
+		}
+	}
 }
 
 func (q *Request) decodeKeys(r *codec.Reader) {

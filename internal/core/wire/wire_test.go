@@ -20,7 +20,7 @@ func getSampleRequests() []Request {
 			Operations: []kv.Operation{
 				kv.Put("a", []byte("v")), kv.PutCounter("b", -3, math.MinInt64, -1), kv.Add("c", math.MinInt64),
 				kv.AddOrCreate("d", 1, 0, math.MaxInt64), kv.Delete("e"), kv.CheckExists("f"), kv.CheckAbsent("g"),
-				kv.CheckVersion("h", kv.Version{Timestamp: 4, DeltaCount: 5}),
+				kv.CheckVersion("h", kv.Version{Timestamp: 4, DeltaCount: 5, ClusterID: 6}),
 			},
 		},
 		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true},

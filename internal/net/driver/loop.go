@@ -51,6 +51,8 @@ func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQue
 	l := &Loop{cluster: cluster, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
 	l.session = session.New(session.Config{
 		ShardCount:      cluster.ShardCount,
+		ClusterID:       uint64(cluster.ClusterID),
+		RestorePoint:    cluster.RestorePoint,
 		Sender:          network,
 		Clock:           l.getTime,
 		WallClockOrigin: wallclock.Now().UnixMicro(),

@@ -84,7 +84,7 @@ func decodeCheck(check *puckettv1.Check) (kv.Operation, error) {
 	case check.GetAbsent():
 		return kv.CheckAbsent(check.Key), nil
 	case version != nil:
-		return kv.CheckVersion(check.Key, kv.Version{Timestamp: version.Timestamp, DeltaCount: version.DeltaCount}), nil
+		return kv.CheckVersion(check.Key, kv.Version{Timestamp: version.Timestamp, DeltaCount: version.DeltaCount, ClusterID: version.ClusterId}), nil
 	default:
 		return kv.Operation{}, errors.New("check requires exists: true, absent: true or version")
 	}
@@ -139,7 +139,7 @@ func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 		return message
 	}
 	if row.Version != (kv.Version{}) {
-		message.Version = &puckettv1.Version{Timestamp: row.Version.Timestamp, DeltaCount: row.Version.DeltaCount}
+		message.Version = &puckettv1.Version{Timestamp: row.Version.Timestamp, DeltaCount: row.Version.DeltaCount, ClusterId: row.Version.ClusterID}
 	}
 	switch {
 	case row.Kind == kv.RowCounter:

@@ -45,3 +45,16 @@ func TestOutcomeQueryWithoutResponseIsNeverRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTransactionIDWithSurroundingWhitespaceGetsNoOutcome(t *testing.T) {
+	const operation = `{"add":{"key":"charges","delta":1,"create":true}}`
+	e := newEndpoint(t, clustertest.Start(t, 2).GetConfig())
+	e.expectCommit("order 1", operation, 200, `"committed"`)
+	for _, transactionID := range []string{"order 1 ", " order 1", `order 1\r\n`, `order 1\u00a0`, `\ufefforder 1`, `order 1\u200b`, " "} {
+		request := `{"transaction_id":"` + transactionID + `"}`
+		e.expectCall("ResolveOutcome", request, 400, "whitespace")
+		e.expectCommit(transactionID, operation, 400, "whitespace")
+		e.expectCall("GetOutcome", request, 400, "whitespace")
+	}
+	e.expectCall("Read", `{"keys":["charges"]}`, 200, `"value":"1"`)
+}

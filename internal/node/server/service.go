@@ -140,8 +140,13 @@ func (s *storeService) GetBounds(ctx context.Context, request *puckettv1.GetBoun
 
 func (s *storeService) Scan(ctx context.Context, request *puckettv1.ScanRequest) (*puckettv1.ScanResponse, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.ScanResponse, error) {
-		page, err := store.Scan(ctx, client.ScanRequest{Prefix: request.Prefix, StartAfter: request.PageToken, Limit: int(request.Limit)})
-		response := &puckettv1.ScanResponse{Rows: make([]*puckettv1.Row, len(page.Entries)), NextPageToken: page.NextStartAfter}
+		scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix}
+		startAfter, err := scan.decodePageToken(request.PageToken)
+		if err != nil {
+			return nil, err
+		}
+		page, err := store.Scan(ctx, client.ScanRequest{Prefix: request.Prefix, StartAfter: startAfter, Limit: int(request.Limit)})
+		response := &puckettv1.ScanResponse{Rows: make([]*puckettv1.Row, len(page.Entries)), NextPageToken: scan.encodePageToken(page.NextStartAfter)}
 		for index := range page.Entries {
 			response.Rows[index] = encodeRow(page.Entries[index].Key, &page.Entries[index].Row)
 		}

@@ -46,8 +46,8 @@ func testOperationsAndReads(t *testing.T, config *clusterfile.Config) {
 		`"value":"héllo"`, `"binary_value":"/wA="`, `"key":"r/empty","exists":true,"value":""`, `"counter":{"value":"0","min":"0"}`,
 		`"counter":{"value":"-2","min":"-5","max":"0"}`, `{"key":"r/deleted","exists":false}`)
 	e.expectCall("GetBounds", `{"keys":["r/zero","r/text"]}`, 200, `"lowest":"0","highest":"0"`, `{"key":"r/text","may_be_missing":true`)
-	e.expectCall("Scan", `{"prefix":"r/","limit":2}`, 200, `"r/binary"`, `"next_page_token":"r/created"`)
-	e.expectCall("Scan", `{"prefix":"r/","page_token":"r/text"}`, 200, `{"rows":[{"key":"r/zero"`, `"next_page_token":""`)
+	pageToken := extractField(t, e.expectCall("Scan", `{"prefix":"r/","limit":4}`, 200, `"r/binary"`, `"r/text"`), "next_page_token")
+	e.expectCall("Scan", `{"prefix":"r/","page_token":`+pageToken+`}`, 200, `{"rows":[{"key":"r/zero"`, `"next_page_token":""`)
 	for operation, expectedReason := range map[string]string{
 		`{"add":{"key":"r/zero","delta":-1}}`:                      "below_minimum",
 		`{"add":{"key":"r/created","delta":3}}`:                    "above_maximum",

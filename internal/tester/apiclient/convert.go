@@ -49,7 +49,7 @@ func buildOperationMessage(operation *kv.Operation) *puckettv1.Operation {
 	case kv.OperationCheckAbsent:
 		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Absent{Absent: true}}}
 	case kv.OperationCheckVersion:
-		version := &puckettv1.Version{Timestamp: operation.Version.Timestamp, DeltaCount: operation.Version.DeltaCount}
+		version := &puckettv1.Version{Timestamp: operation.Version.Timestamp, DeltaCount: operation.Version.DeltaCount, ClusterId: operation.Version.ClusterID}
 		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Version{Version: version}}}
 	}
 	return message
@@ -86,7 +86,8 @@ func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
 	case kind == kv.OperationCheckAbsent:
 		return fmt.Appendf(text, `{"check":{"key":%s,"absent":true}}`, key)
 	default:
-		return fmt.Appendf(text, `{"check":{"key":%s,"version":{"timestamp":%d,"delta_count":%d}}}`, key, operation.Version.Timestamp, operation.Version.DeltaCount)
+		version := operation.Version
+		return fmt.Appendf(text, `{"check":{"key":%s,"version":{"timestamp":%d,"delta_count":%d,"cluster_id":"%d"}}}`, key, version.Timestamp, version.DeltaCount, version.ClusterID)
 	}
 }
 

@@ -43,6 +43,9 @@ type Call struct {
 	record func()
 }
 
+// clusterID is not 0, so that a version that loses its cluster ID fails its check.
+const clusterID = 0xc1
+
 // errClientKilled ends the calls of a killed client.
 var errClientKilled = errors.New("the client was killed")
 
@@ -51,7 +54,7 @@ func (s *Scenario) AddClient(clockOffset time.Duration) *Client {
 	client := &Client{scenario: s}
 	client.Client = s.Cluster.AddClient(func(process *simcluster.Client) simcluster.Handler {
 		client.session = session.New(session.Config{
-			ShardCount: s.shards.ShardCount, Sender: process, Clock: process.GetClock,
+			ClusterID: clusterID, ShardCount: s.shards.ShardCount, Sender: process, Clock: process.GetClock,
 			WallClockOrigin: (24*time.Hour + clockOffset).Microseconds(), Seed: s.config.Cluster.Seed<<16 + uint64(len(s.clients)),
 		})
 		return client.session
