@@ -55,7 +55,9 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 		Wake: loop.transport.Wake, WatchDescriptor: loop.transport.WatchDescriptor,
 	}
 	if n.injector != nil {
-		logConfig.CanBypassFS = n.injector.IsInactive
+		logConfig.ObserveAIO = func(path string, descriptor uintptr) (wal.AIOObserver, error) {
+			return n.injector.ObserveAIO(path, descriptor)
+		}
 	}
 	if loop.log, err = wal.Open(logConfig); err != nil {
 		return err

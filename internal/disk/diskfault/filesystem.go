@@ -6,7 +6,7 @@ import (
 
 // Create implements vfs.FS.
 func (i *Injector) Create(name string, category vfs.DiskWriteCategory) (created vfs.File, err error) {
-	err = i.allocate(func() error {
+	err = i.runAllocation(func() error {
 		inner, err := i.FS.Create(name, category)
 		if err == nil {
 			created = &file{File: inner, injector: i, changes: i.unsynced.recordCreation(name)}
@@ -19,9 +19,9 @@ func (i *Injector) Create(name string, category vfs.DiskWriteCategory) (created 
 // OpenReadWrite implements vfs.FS. The caller must write only with WriteAt, and only over data
 // that it no longer needs, because a power loss does not restore overwritten bytes.
 func (i *Injector) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (opened vfs.File, err error) {
-	run, record := i.change, i.unsynced.recordOpening
+	run, record := i.runChange, i.unsynced.recordOpening
 	if _, err := i.Stat(name); err != nil {
-		run, record = i.allocate, i.unsynced.recordCreation
+		run, record = i.runAllocation, i.unsynced.recordCreation
 	}
 	err = run(func() error {
 		inner, err := i.FS.OpenReadWrite(name, category, options...)
@@ -52,7 +52,7 @@ func (i *Injector) OpenDir(name string) (vfs.File, error) {
 
 // Link implements vfs.FS.
 func (i *Injector) Link(oldName, newName string) error {
-	return i.allocate(func() error {
+	return i.runAllocation(func() error {
 		err := i.FS.Link(oldName, newName)
 		if err == nil {
 			i.unsynced.recordCreation(newName)
@@ -63,7 +63,7 @@ func (i *Injector) Link(oldName, newName string) error {
 
 // Rename implements vfs.FS. A rename survives a power loss even if it was not synced.
 func (i *Injector) Rename(oldName, newName string) error {
-	return i.change(func() error {
+	return i.runChange(func() error {
 		err := i.FS.Rename(oldName, newName)
 		if err == nil {
 			i.unsynced.recordRename(oldName, newName)
@@ -74,7 +74,7 @@ func (i *Injector) Rename(oldName, newName string) error {
 
 // Remove implements vfs.FS. A removal survives a power loss even if it was not synced.
 func (i *Injector) Remove(name string) error {
-	return i.change(func() error {
+	return i.runChange(func() error {
 		i.unsynced.recordRemoval(name)
 		return i.FS.Remove(name)
 	})
@@ -82,7 +82,7 @@ func (i *Injector) Remove(name string) error {
 
 // RemoveAll implements vfs.FS.
 func (i *Injector) RemoveAll(name string) error {
-	return i.change(func() error {
+	return i.runChange(func() error {
 		i.unsynced.recordRemoval(name)
 		return i.FS.RemoveAll(name)
 	})
@@ -99,7 +99,7 @@ type file struct {
 }
 
 func (f *file) Write(data []byte) (length int, err error) {
-	err = f.injector.allocate(func() error {
+	err = f.injector.runAllocation(func() error {
 		length, err = f.File.Write(data)
 		f.changes.appendedBytes.Add(int64(length))
 		return err
@@ -108,7 +108,7 @@ func (f *file) Write(data []byte) (length int, err error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
-	err = f.injector.allocate(func() error {
+	err = f.injector.runAllocation(func() error {
 		length, err = f.File.WriteAt(data, offset)
 		f.changes.recordOverwrite(data[:length], offset)
 		return err
@@ -120,14 +120,14 @@ func (f *file) Sync() error { return f.syncWith(f.File.Sync) }
 
 func (f *file) SyncData() error { return f.syncWith(f.File.SyncData) }
 
-// SyncTo passes on the writeback hint, and promises no durability.
+// SyncTo forwards the writeback hint, and guarantees no durability.
 func (f *file) SyncTo(length int64) (isFullSync bool, err error) {
 	_, err = f.File.SyncTo(length)
 	return false, err
 }
 
 func (f *file) syncWith(syncFile func() error) error {
-	return f.injector.sync(func() error {
+	return f.injector.runSync(func() error {
 		appendedBytes := f.changes.appendedBytes.Load()
 		err := syncFile()
 		if err == nil {
@@ -146,7 +146,7 @@ type directory struct {
 }
 
 func (d *directory) Sync() error {
-	return d.injector.sync(func() error {
+	return d.injector.runSync(func() error {
 		d.injector.unsynced.recordDirectorySync(d.path)
 		return d.File.Sync()
 	})

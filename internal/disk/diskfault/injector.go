@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Faults is the complete set of lasting disk faults. The zero value is none.
+// Faults is the complete set of persistent disk faults. The zero value is none.
 type Faults struct {
 	// SyncDelay is added to each sync. A delayed sync resumes when the faults change.
 	SyncDelay time.Duration `json:"sync_delay,omitempty"`
@@ -40,7 +40,7 @@ type Injector struct {
 	period                                atomic.Pointer[faultPeriod]
 	syncCount, delayedSyncs, failedWrites atomic.Uint64
 
-	// power is read-locked during each change to the disk. CutPower locks it for good.
+	// power is read-locked during each change to the disk. CutPower locks it permanently.
 	power         sync.RWMutex
 	isLosingPower atomic.Bool
 	unsynced      unsyncedChanges
@@ -65,29 +65,24 @@ func (i *Injector) GetEvidence() Evidence {
 	return Evidence{DelayedSyncs: i.delayedSyncs.Load(), FailedWrites: i.failedWrites.Load()}
 }
 
-// IsInactive reports whether no fault is in effect, so that a durable write may bypass the injector.
-func (i *Injector) IsInactive() bool {
-	return i.period.Load().Faults == Faults{} && !i.isLosingPower.Load()
-}
-
-// change runs an operation that modifies the disk. It never returns after CutPower.
-func (i *Injector) change(operation func() error) error {
+// runChange runs an operation that modifies the disk. It never returns after CutPower.
+func (i *Injector) runChange(operation func() error) error {
 	i.power.RLock()
 	defer i.power.RUnlock()
 	return operation()
 }
 
-// allocate is change for an operation that needs free space.
-func (i *Injector) allocate(operation func() error) error {
+// runAllocation is runChange for an operation that needs free space.
+func (i *Injector) runAllocation(operation func() error) error {
 	if i.period.Load().IsFull {
 		i.failedWrites.Add(1)
 		return syscall.ENOSPC
 	}
-	return i.change(operation)
+	return i.runChange(operation)
 }
 
-// sync is change for an operation that makes earlier ones durable.
-func (i *Injector) sync(operation func() error) error {
+// runSync is runChange for an operation that makes earlier ones durable.
+func (i *Injector) runSync(operation func() error) error {
 	period := i.period.Load()
 	if period.SyncDelay > 0 && i.syncCount.Add(1)%max(period.SyncDelayInterval, 1) == 0 {
 		i.delayedSyncs.Add(1)
@@ -99,5 +94,5 @@ func (i *Injector) sync(operation func() error) error {
 	if i.isLosingPower.Load() {
 		select {}
 	}
-	return i.change(operation)
+	return i.runChange(operation)
 }

@@ -59,9 +59,6 @@ func TestCutPowerKeepsExactlyWhatWasSynced(t *testing.T) {
 			t.Errorf("%s has %q (error %v), expected %q", name, content, err, expected)
 		}
 	}
-	if injector.IsInactive() {
-		t.Error("writes may still bypass the injector")
-	}
 }
 
 func TestFullDiskFailsWritesUntilHealed(t *testing.T) {
@@ -78,7 +75,7 @@ func TestFullDiskFailsWritesUntilHealed(t *testing.T) {
 	}
 	injector.SetFaults(Faults{})
 	_, err := file.Write([]byte("a"))
-	if evidence := injector.GetEvidence(); err != nil || evidence != (Evidence{FailedWrites: 3}) || !injector.IsInactive() {
+	if evidence := injector.GetEvidence(); err != nil || evidence != (Evidence{FailedWrites: 3}) {
 		t.Errorf("error %v and evidence %+v after healing, expected 3 failed writes", err, evidence)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // unsyncedWindow is how long writes continue, while no sync completes, before the power is cut.
 const unsyncedWindow = 50 * time.Millisecond
 
-// PowerLoss describes what CutPower destroyed. All fields are zero on a node that had nothing to write.
+// PowerLoss describes what CutPower discarded. All fields are zero on a node that had nothing to write.
 type PowerLoss struct {
 	// LostBytes counts written bytes that were not synced, and LostFiles new files whose directory was not.
 	LostBytes int64 `json:"lost_bytes"`
@@ -25,9 +25,9 @@ type PowerLoss struct {
 }
 
 // CutPower leaves the disk as a power loss may: new files whose directory was not synced are
-// removed, appended bytes that were not synced are truncated, and unsynced WriteAt calls are
-// zeroed from the middle of the first. Every later change to the disk blocks forever, so the process
-// must be killed. The wrapped file system must be the operating system's.
+// removed, appended bytes that were not synced are truncated, and unsynced WriteAt calls and AIO
+// writes are zeroed from the middle of the first. Every later change to the disk blocks forever,
+// so the process must be killed. The wrapped file system must be the operating system's.
 func (i *Injector) CutPower() (PowerLoss, error) {
 	if i.isLosingPower.Swap(true) {
 		return PowerLoss{}, errors.New("the power has already been cut")
@@ -36,7 +36,7 @@ func (i *Injector) CutPower() (PowerLoss, error) {
 	i.power.Lock()
 	var loss PowerLoss
 	for path, changes := range i.unsynced.files {
-		if err := changes.discard(path, &loss); err != nil {
+		if err := changes.discardUnsynced(path, &loss); err != nil {
 			return loss, fmt.Errorf("discard unsynced writes: %w", err)
 		}
 	}
@@ -46,13 +46,13 @@ func (i *Injector) CutPower() (PowerLoss, error) {
 // byteRange is a part of a file.
 type byteRange struct{ offset, length int64 }
 
-// fileChanges is what a power loss would take from one file.
+// fileChanges has the unsynced changes of one file.
 type fileChanges struct {
 	// isNew is true from the creation of the file to the next sync of its directory.
 	// unsyncedChanges.mutex guards it.
 	isNew                      bool
 	appendedBytes, syncedBytes atomic.Int64
-	// overwrites are the unsynced WriteAt calls in order, without their zero padding.
+	// overwrites are the unsynced WriteAt calls and AIO writes in order, without their zero padding.
 	overwrites atomic.Pointer[[]byteRange]
 }
 
@@ -71,7 +71,7 @@ func (c *fileChanges) getOverwrites() []byteRange {
 	return nil
 }
 
-func (c *fileChanges) discard(path string, loss *PowerLoss) error {
+func (c *fileChanges) discardUnsynced(path string, loss *PowerLoss) error {
 	unsyncedBytes := c.appendedBytes.Load() - c.syncedBytes.Load()
 	loss.LostBytes += unsyncedBytes
 	switch {
@@ -110,18 +110,25 @@ type unsyncedChanges struct {
 }
 
 func (u *unsyncedChanges) recordCreation(path string) *fileChanges {
-	return u.track(path, &fileChanges{isNew: true})
+	return u.trackFile(path, &fileChanges{isNew: true})
 }
 
 func (u *unsyncedChanges) recordOpening(path string) *fileChanges {
-	return u.track(path, &fileChanges{})
+	return u.trackFile(path, &fileChanges{})
 }
 
-func (u *unsyncedChanges) track(path string, changes *fileChanges) *fileChanges {
+func (u *unsyncedChanges) trackFile(path string, changes *fileChanges) *fileChanges {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.files[filepath.Clean(path)] = changes
 	return changes
+}
+
+// findFile returns nil if path is not tracked.
+func (u *unsyncedChanges) findFile(path string) *fileChanges {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.files[filepath.Clean(path)]
 }
 
 func (u *unsyncedChanges) recordRename(oldPath, newPath string) {
@@ -137,7 +144,7 @@ func (u *unsyncedChanges) recordRename(oldPath, newPath string) {
 	}
 }
 
-// recordRemoval forgets a file, or a directory with all below it.
+// recordRemoval stops tracking a file, or a directory with all below it.
 func (u *unsyncedChanges) recordRemoval(removedPath string) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"os"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,8 +17,7 @@ const (
 
 // aioControlBlock is struct iocb on a little-endian machine.
 type aioControlBlock struct {
-	_              [3]uint32 // data and key
-	rwFlags        uint32
+	_              [4]uint32 // data, key and rw_flags
 	command        uint16
 	_              int16 // priority
 	descriptor     uint32
@@ -42,7 +42,7 @@ type aioContext struct {
 	blocks  [1]*aioControlBlock
 }
 
-// openAIO returns nil if the kernel has no context to give, or watch refuses the eventfd.
+// openAIO returns nil if the kernel cannot allocate a context, or watch fails for the eventfd.
 func openAIO(watch func(descriptor int) error) *aioContext {
 	if cpu.IsBigEndian {
 		return nil
@@ -60,10 +60,9 @@ func openAIO(watch func(descriptor int) error) *aioContext {
 	return c
 }
 
-// submit starts a write that is durable when it completes. data must stay referenced until then.
-func (c *aioContext) submit(descriptor uintptr, data []byte, offset int64) (isStarted bool) {
+// submitWrite starts a write. data must stay referenced until it completes.
+func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64) (isStarted bool) {
 	c.block = aioControlBlock{
-		rwFlags:    unix.RWF_DSYNC,
 		command:    aioCommandWrite,
 		descriptor: uint32(descriptor),
 		buffer:     uint64(uintptr(unsafe.Pointer(&data[0]))),
@@ -76,8 +75,8 @@ func (c *aioContext) submit(descriptor uintptr, data []byte, offset int64) (isSt
 	return errno == 0
 }
 
-// reap returns the result of a completed write: a byte count or a negative error number.
-func (c *aioContext) reap() (result int64, isDone bool) {
+// readCompletion returns the result of a completed write: a byte count or a negative error number.
+func (c *aioContext) readCompletion() (result int64, isDone bool) {
 	var event aioEvent
 	var timeout unix.Timespec
 	count, _, errno := unix.RawSyscall6(unix.SYS_IO_GETEVENTS,
@@ -89,6 +88,12 @@ func (c *aioContext) reap() (result int64, isDone bool) {
 func (c *aioContext) close() {
 	_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, c.id, 0, 0)
 	_ = unix.Close(c.eventFD)
+}
+
+// openForAIO opens path so that an AIO write is durable when it completes. It uses O_DSYNC, which
+// Linux and gVisor both implement, because gVisor's io_submit silently ignores RWF_DSYNC.
+func openForAIO(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0)
 }
 
 // enableDirectIO makes file bypass the page cache, if its file system supports that.

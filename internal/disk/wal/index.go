@@ -2,7 +2,7 @@ package wal
 
 import "fmt"
 
-// entryLocation says where an entry is stored.
+// entryLocation is the position of an entry on disk.
 type entryLocation struct {
 	term, frameNumber uint64
 	// offset is relative to the entries of the frame.
@@ -28,8 +28,8 @@ func (x *entryIndex) getLocation(index uint64) entryLocation {
 	return x.locations[index-x.baseIndex-1]
 }
 
-// add replaces the entries from index on.
-func (x *entryIndex) add(index uint64, location entryLocation) {
+// addEntry replaces the entries from index on.
+func (x *entryIndex) addEntry(index uint64, location entryLocation) {
 	x.locations = append(x.locations[:index-x.baseIndex-1], location)
 }
 

@@ -5,7 +5,7 @@
 // written once ahead of use and then recycled, so a sync changes no file system metadata.
 //
 // After a crash the log is as of some frame, and no earlier than the last one that Poll reported.
-// Damage to any live frame but the last is ErrCorrupt. A damaged last frame cannot be told from a
+// Damage to any live frame but the last is ErrCorrupt. A damaged last frame is indistinguishable from a
 // torn write, and is dropped; the replica detects that loss by its restart marker or its peers.
 //
 // One goroutine calls all methods of a Log.
@@ -36,7 +36,7 @@ type Options struct {
 	// DisableAIO performs every write on a goroutine, as on systems without Linux AIO. See
 	// journal/log.md for its cost.
 	DisableAIO bool `yaml:"disable_aio"`
-	// SegmentBytes is the size of a full-grown segment. The default is 8 MiB.
+	// SegmentBytes is the maximum size of a new segment. The default is 8 MiB.
 	SegmentBytes int `yaml:"segment_bytes"`
 }
 
@@ -54,8 +54,20 @@ type Config struct {
 	// WatchDescriptor, if set, enables AIO. It must arrange for onReady to be called on the log's
 	// goroutine after each write to the eventfd descriptor. Poll then has a result.
 	WatchDescriptor func(descriptor int, onReady func()) error
-	// CanBypassFS, if set, is asked before each write whether AIO, which FS cannot observe, may be used.
-	CanBypassFS func() bool
+	// ObserveAIO, if set, is called for each descriptor that the log opens for AIO, from any goroutine.
+	// path is then open through FS too.
+	ObserveAIO func(path string, descriptor uintptr) (AIOObserver, error)
+}
+
+func (c *Config) isAIOEnabled() bool { return !c.Options.DisableAIO && c.WatchDescriptor != nil }
+
+// AIOObserver lets a fault injector see the AIO writes of one descriptor, which bypass Config.FS.
+// Its methods must not block.
+type AIOObserver interface {
+	// BeginWrite precedes a write. If it returns false, the write uses Config.FS instead.
+	BeginWrite(data []byte, offset int64) (isAllowed bool)
+	// EndWrite follows a successful write. If it returns false, Poll never reports the write.
+	EndWrite() (isReported bool)
 }
 
 // Statistics has counters since Open, and the gauges SegmentCount and DiskBytes.
@@ -126,7 +138,7 @@ func (l *Log) Append(index, term uint64, data []byte) {
 		panic(fmt.Sprintf("wal: append index %d, expected %d to %d", index, first, end))
 	}
 	entry := logEntry{index, term, data}
-	l.index.add(index, locateEntry(entry, l.pending.number, len(l.pending.data)-frameHeaderSize))
+	l.index.addEntry(index, locateEntry(entry, l.pending.number, len(l.pending.data)-frameHeaderSize))
 	l.pending.data = appendEntry(growAligned(l.pending.data, maxEntryOverhead+len(data)), entry)
 	l.pending.hasChanges = true
 }
@@ -163,7 +175,7 @@ func (l *Log) Sync(sequence uint64) { l.pending.sequence = sequence }
 func (l *Log) Submit() {
 	if l.inFlight.data == nil && l.pending.sequence != 0 {
 		l.submitTime = time.Now()
-		l.writer.submit(l.takePendingFrame())
+		l.writer.submitWrite(l.takePendingFrame())
 	}
 }
 
@@ -171,7 +183,7 @@ func (l *Log) takePendingFrame() writeRequest {
 	l.sealPendingFrame()
 	l.inFlight = l.pending
 	l.startNextFrame()
-	request := l.segments.allocate(l.inFlight.number, l.inFlight.data)
+	request := l.segments.allocateFrame(l.inFlight.number, l.inFlight.data)
 	if request.isExtending {
 		l.statistics.ExtendingSyncs++
 	}
@@ -184,7 +196,7 @@ func (l *Log) Poll() (sequence uint64, err error) {
 	if l.inFlight.data == nil {
 		return 0, nil
 	}
-	isDone, err := l.writer.poll()
+	isDone, err := l.writer.pollResult()
 	if err != nil {
 		return 0, fmt.Errorf("write log frame %d: %w", l.inFlight.number, err)
 	}
@@ -196,7 +208,7 @@ func (l *Log) Poll() (sequence uint64, err error) {
 	l.statistics.Syncs++
 	l.statistics.SyncTime += time.Since(l.submitTime)
 	l.statistics.BytesWritten += uint64(len(written.data))
-	l.segments.release(written.firstLive)
+	l.segments.recycleSegments(written.firstLive)
 	if cap(written.data) <= maxIdleBufferBytes {
 		l.idleBuffer = written.data
 	}

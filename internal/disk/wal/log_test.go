@@ -92,7 +92,7 @@ func (l *testLog) syncAndWait() {
 	l.waitForSync()
 }
 
-func (l *testLog) mustClose() {
+func (l *testLog) requireClose() {
 	l.t.Helper()
 	if err := l.Close(); err != nil {
 		l.t.Fatalf("close: %v", err)
@@ -151,7 +151,7 @@ func (m *crashModel) appendEntry(t *rapid.T) {
 	m.log.Append(entry.index, entry.term, entry.data)
 }
 
-func (m *crashModel) truncate(t *rapid.T) {
+func (m *crashModel) truncateEntries(t *rapid.T) {
 	if len(m.current.entries) == 0 {
 		t.Skip("the log is empty")
 	}
@@ -171,10 +171,10 @@ func (m *crashModel) completeSync(t *rapid.T) {
 	m.durable = m.durable[len(m.durable)-1:]
 }
 
-func (m *crashModel) crash(t *rapid.T) {
+func (m *crashModel) crashAndReopen(t *rapid.T) {
 	percent := rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "surviving percent of unsynced data")
 	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(m.term, 0))})
-	m.log.mustClose()
+	m.log.requireClose()
 	m.log = openTestLog(t, Config{FS: m.fs, Directory: "/log"})
 	m.current = m.log.readContent()
 	if !slices.ContainsFunc(m.durable, m.current.isEqual) {
@@ -187,10 +187,10 @@ func TestLogMatchesModelAcrossCrashes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &crashModel{fs: vfs.NewCrashableMem(), durable: []logContent{{}}}
 		m.log = openTestLog(t, Config{FS: m.fs, Directory: "/log"})
-		defer func() { m.log.mustClose() }()
+		defer func() { m.log.requireClose() }()
 		t.Repeat(map[string]func(*rapid.T){
-			"append": m.appendEntry, "append again": m.appendEntry, "truncate": m.truncate,
-			"start sync": m.startSync, "complete sync": m.completeSync, "crash": m.crash,
+			"append": m.appendEntry, "append again": m.appendEntry, "truncate": m.truncateEntries,
+			"start sync": m.startSync, "complete sync": m.completeSync, "crash": m.crashAndReopen,
 			"reset": func(*rapid.T) { m.log.Reset(); m.current.entries = nil },
 			"save state": func(t *rapid.T) {
 				m.current.state = rapid.StringN(0, 50, 200).Draw(t, "state")
@@ -225,9 +225,9 @@ func TestTruncatedSegmentsAreRecycled(t *testing.T) {
 	if statistics.DiskBytes > 5*testSegmentBytes || statistics.ExtendingSyncs > 1 {
 		t.Errorf("statistics %+v, expected at most %d bytes on disk and 1 extending sync", statistics, 5*testSegmentBytes)
 	}
-	log.mustClose()
+	log.requireClose()
 	log = openTestLog(t, config)
-	defer log.mustClose()
+	defer log.requireClose()
 	if actual := log.readContent(); !actual.isEqual(expected) {
 		t.Errorf("recovered %d entries, expected %d", len(actual.entries), len(expected.entries))
 	}
@@ -254,7 +254,7 @@ func TestDamageIsCorruptionExceptInLastFrame(t *testing.T) {
 	config := Config{Directory: t.TempDir()}
 	log := openTestLog(t, config)
 	writeFrames(log, 1, frameCount+1)
-	log.mustClose()
+	log.requireClose()
 	for number := uint64(1); number <= frameCount; number++ {
 		path, frameOffset := log.locateFrame(number)
 		for _, offset := range []int64{0, 8, 16, frameHeaderSize + 100} {
@@ -267,7 +267,7 @@ func TestDamageIsCorruptionExceptInLastFrame(t *testing.T) {
 				if count := len(damaged.readContent().entries); count != frameCount-1 {
 					t.Errorf("offset %d: %d entries, expected %d", offset, count, frameCount-1)
 				}
-				damaged.mustClose()
+				damaged.requireClose()
 			}
 			flipBit(t, path, frameOffset+offset)
 		}
@@ -287,7 +287,7 @@ func TestMissingOrDamagedFilesAreCorruption(t *testing.T) {
 		config := Config{Directory: t.TempDir()}
 		log := openTestLog(t, config)
 		writeFrames(log, 1, 10)
-		log.mustClose()
+		log.requireClose()
 		if err := damage(log, filepath.Join(config.Directory, headerFileName)); err != nil {
 			t.Fatal(err)
 		}
@@ -299,7 +299,7 @@ func TestMissingOrDamagedFilesAreCorruption(t *testing.T) {
 
 func TestReadDetectsDamageAfterOpen(t *testing.T) {
 	log := openTestLog(t, Config{Directory: t.TempDir()})
-	defer log.mustClose()
+	defer log.requireClose()
 	writeFrames(log, 1, 4)
 	path, offset := log.locateFrame(2)
 	flipBit(t, path, offset+frameHeaderSize+100)
@@ -321,7 +321,7 @@ func TestOnlyInitializeMarksLogInitialized(t *testing.T) {
 		if log.IsInitialized() != (directory == initialized) {
 			t.Errorf("%s: IsInitialized is %v", directory, log.IsInitialized())
 		}
-		log.mustClose()
+		log.requireClose()
 	}
 }
 
@@ -346,11 +346,11 @@ func FuzzRecovery(f *testing.F) {
 		log.index.baseIndex, log.pending.number = baseIndex, max(number%(1<<62), 1)
 		log.pending.data = append(growAligned(log.pending.data, len(entries)), entries...)
 		log.syncAndWait()
-		log.mustClose()
+		log.requireClose()
 		log, err := tryOpenTestLog(t, config)
 		if err == nil {
 			log.readContent()
-			log.mustClose()
+			log.requireClose()
 		} else if !errors.Is(err, ErrCorrupt) {
 			t.Errorf("error %v, expected none or %v", err, ErrCorrupt)
 		}
@@ -363,7 +363,7 @@ func TestStoredFormatVersion1IsReadable(t *testing.T) {
 		t.Fatal(err)
 	}
 	log := openTestLog(t, Config{Directory: directory})
-	defer log.mustClose()
+	defer log.requireClose()
 	expected := logContent{entries: []logEntry{{2, 1, []byte("kept")}, {3, 2, []byte("replacement")}}, state: "state"}
 	if actual := log.readContent(); !actual.isEqual(expected) || !log.IsInitialized() {
 		t.Errorf("content %+v (initialized: %v), expected %+v", actual, log.IsInitialized(), expected)

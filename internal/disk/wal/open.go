@@ -23,11 +23,13 @@ func Open(config Config) (*Log, error) {
 		fs:           config.FS,
 		directory:    config.Directory,
 		segmentBytes: int64(cmp.Or(config.Options.SegmentBytes, defaultSegmentBytes)),
+		isAIOEnabled: config.isAIOEnabled(),
+		observeAIO:   config.ObserveAIO,
 		taskResults:  make(chan *segment, 1),
 		closed:       make(chan struct{}),
 	}
 	log := &Log{segments: segments, reader: frameReader{fs: config.FS}}
-	if err := errors.Join(log.load(config.Identity), log.reader.close()); err != nil {
+	if err := errors.Join(log.loadFiles(config.Identity), log.reader.close()); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", config.Directory, errors.Join(err, segments.close()))
 	}
 	log.startNextFrame()
@@ -44,7 +46,7 @@ func Initialize(directory, identity string) error {
 	return err
 }
 
-func (l *Log) load(identity string) error {
+func (l *Log) loadFiles(identity string) error {
 	if err := l.segments.openFiles(); err != nil {
 		return err
 	}
@@ -64,7 +66,7 @@ func (l *Log) load(identity string) error {
 	if err := l.recoverFrames(); err != nil {
 		return err
 	}
-	return l.segments.activate()
+	return l.segments.prepareCurrentSegment()
 }
 
 func readHeaderFile(fs vfs.FS, directory string) (logHeader, error) {
@@ -117,7 +119,7 @@ func (s *segmentSet) openFiles() error {
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &fileID); err != nil {
 			continue
 		}
-		opened, err := openSegment(s.fs, s.fs.PathJoin(s.directory, name))
+		opened, err := s.openSegment(s.fs.PathJoin(s.directory, name))
 		if err != nil {
 			return err
 		}
@@ -126,15 +128,16 @@ func (s *segmentSet) openFiles() error {
 	return nil
 }
 
-// activate ensures that there is a current segment. It syncs that segment and the directory, because
-// the previous process may have been killed between a write or a file creation and its sync.
-func (s *segmentSet) activate() error {
+// prepareCurrentSegment creates the first segment if there is none. It syncs the current segment and the
+// directory, because the previous process may have been killed between a write
+// or a file creation and its sync.
+func (s *segmentSet) prepareCurrentSegment() error {
 	if len(s.live) == 0 {
-		first, err := openSegment(s.fs, s.takeNextPath())
+		first, err := s.openSegment(s.allocatePath())
 		if err != nil {
 			return err
 		}
-		first.startAt(1)
+		first.resetFrames(1)
 		s.live = append(s.live, first)
 	}
 	return errors.Join(s.live[len(s.live)-1].file.Sync(), syncDirectory(s.fs, s.directory))

@@ -8,17 +8,17 @@ import (
 	"slices"
 )
 
-// foundFrame is an intact frame on disk. Its entries have no data, so that recovery needs little memory.
-type foundFrame struct {
+// scannedFrame is an intact frame on disk. Its entries have no data, so that recovery needs little memory.
+type scannedFrame struct {
 	frameHeader
 	segment   *segment
 	offset    int64
-	entries   []foundEntry
+	entries   []scannedEntry
 	baseIndex uint64
 	state     []byte
 }
 
-type foundEntry struct {
+type scannedEntry struct {
 	index    uint64
 	location entryLocation
 }
@@ -49,7 +49,7 @@ func (l *Log) recoverFrames() error {
 
 // findLiveFrames returns the intact frames from the newest one's firstLive on, in order. It reads
 // the segments from the newest to the oldest, and skips those that have only older frames.
-func (l *Log) findLiveFrames() ([]foundFrame, error) {
+func (l *Log) findLiveFrames() ([]scannedFrame, error) {
 	candidates := l.segments.spare
 	for _, candidate := range candidates {
 		if err := l.readFirstFrameNumber(candidate); err != nil {
@@ -57,7 +57,7 @@ func (l *Log) findLiveFrames() ([]foundFrame, error) {
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *segment) int { return cmp.Compare(b.firstFrame, a.firstFrame) })
-	var frames []foundFrame
+	var frames []scannedFrame
 	var newest frameHeader
 	for _, candidate := range candidates {
 		found, err := l.scanSegment(candidate)
@@ -74,8 +74,8 @@ func (l *Log) findLiveFrames() ([]foundFrame, error) {
 			break
 		}
 	}
-	frames = slices.DeleteFunc(frames, func(found foundFrame) bool { return found.number < newest.firstLive })
-	slices.SortFunc(frames, func(a, b foundFrame) int { return cmp.Compare(a.number, b.number) })
+	frames = slices.DeleteFunc(frames, func(found scannedFrame) bool { return found.number < newest.firstLive })
+	slices.SortFunc(frames, func(a, b scannedFrame) int { return cmp.Compare(a.number, b.number) })
 	return frames, nil
 }
 
@@ -91,19 +91,19 @@ func (l *Log) readFirstFrameNumber(candidate *segment) error {
 }
 
 // scanSegment returns every intact frame of a segment, including those after a damaged one.
-func (l *Log) scanSegment(scanned *segment) ([]foundFrame, error) {
+func (l *Log) scanSegment(scanned *segment) ([]scannedFrame, error) {
 	data, err := l.reader.readRange(scanned.path, 0, scanned.size)
 	if err != nil {
 		return nil, err
 	}
-	var frames []foundFrame
+	var frames []scannedFrame
 	for offset := 0; offset < len(data); {
 		decoded, isValid := decodeFrame(data[offset:], l.header.logID)
 		if !isValid {
 			offset += blockSize
 			continue
 		}
-		found := foundFrame{frameHeader: decoded.frameHeader, segment: scanned, offset: int64(offset)}
+		found := scannedFrame{frameHeader: decoded.frameHeader, segment: scanned, offset: int64(offset)}
 		if err := found.decodePayload(&decoded); err != nil {
 			return nil, fmt.Errorf("%w: frame %d at offset %d of %s: %w", ErrCorrupt, decoded.number, offset, scanned.path, err)
 		}
@@ -113,13 +113,13 @@ func (l *Log) scanSegment(scanned *segment) ([]foundFrame, error) {
 	return frames, nil
 }
 
-func (f *foundFrame) decodePayload(decoded *frame) error {
+func (f *scannedFrame) decodePayload(decoded *frame) error {
 	for offset := 0; offset < len(decoded.entries); {
 		entry, size, err := decodeEntry(decoded.entries[offset:])
 		if err != nil {
 			return err
 		}
-		f.entries = append(f.entries, foundEntry{entry.index, locateEntry(entry, f.number, offset)})
+		f.entries = append(f.entries, scannedEntry{entry.index, locateEntry(entry, f.number, offset)})
 		offset += size
 	}
 	baseIndex, state, err := decodeTrailer(decoded.trailer)
@@ -128,7 +128,7 @@ func (f *foundFrame) decodePayload(decoded *frame) error {
 }
 
 // restoreFrame records the next live frame in its segment.
-func (s *segmentSet) restoreFrame(found *foundFrame) error {
+func (s *segmentSet) restoreFrame(found *scannedFrame) error {
 	owner := found.segment
 	if index := slices.Index(s.spare, owner); index >= 0 {
 		s.spare, s.live = slices.Delete(s.spare, index, index+1), append(s.live, owner)
@@ -144,14 +144,14 @@ func (s *segmentSet) restoreFrame(found *foundFrame) error {
 
 // restoreEntries replays the entries of a frame on an index that already has the final base. An
 // entry at or below the base was truncated later, but it still replaced all entries above itself.
-// The first live frame may start with entries that it goes on to replace, and those are skipped.
-func (x *entryIndex) restoreEntries(found *foundFrame) error {
+// The first live frame may start with entries that it later replaces, and those are skipped.
+func (x *entryIndex) restoreEntries(found *scannedFrame) error {
 	for _, entry := range found.entries {
 		switch {
 		case entry.index <= x.baseIndex:
 			x.locations = x.locations[:0]
 		case entry.index <= x.getLastIndex()+1:
-			x.add(entry.index, entry.location)
+			x.addEntry(entry.index, entry.location)
 		case len(x.locations) > 0:
 			return fmt.Errorf("%w: frame %d has entry %d, expected at most %d", ErrCorrupt, found.number, entry.index, x.getLastIndex()+1)
 		}

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sort"
 
@@ -18,19 +19,22 @@ const (
 	// maxSpareCount bounds the disk space kept for reuse. It covers one checkpoint interval under
 	// full load, after which that many segments become free at once.
 	maxSpareCount = 16
-	// A new segment is written in chunks, in step with the use of the current one, and is complete
-	// when that is fillDuePercent used. Nodes under equal load need their segments at the same
+	// A new segment is written in chunks, in proportion to the use of the current one, and is complete
+	// when that is fillDeadlinePercent used. Nodes under equal load need their segments at the same
 	// moment, so filling at any fixed speed would saturate a shared disk.
-	fillChunkBytes = 128 << 10
-	fillDuePercent = 85
+	fillChunkBytes      = 128 << 10
+	fillDeadlinePercent = 85
 )
 
 // segment is one file. Its name has no meaning: the numbers of its frames give its order, so that
 // recycling needs no rename.
 type segment struct {
-	path     string
-	file     vfs.File
-	isDirect bool
+	path string
+	file vfs.File
+	// aioFile is a second descriptor, whose writes are durable on completion. It is nil without AIO
+	// or O_DIRECT. aioObserver is nil unless Config.ObserveAIO is set too.
+	aioFile     *os.File
+	aioObserver AIOObserver
 	// size is the length of the written part of the file.
 	size int64
 	// boundaries[i] is the offset of frame firstFrame+i. The last one is the offset of the next frame.
@@ -38,19 +42,34 @@ type segment struct {
 	boundaries []int64
 }
 
-func openSegment(fs vfs.FS, path string) (*segment, error) {
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+func (s *segmentSet) openSegment(path string) (*segment, error) {
+	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
+	opened := &segment{path: path, file: file}
 	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
+	if err == nil && enableDirectIO(file) && s.isAIOEnabled {
+		opened.aioFile, err = openForAIO(path)
+		if err == nil && s.observeAIO != nil {
+			opened.aioObserver, err = s.observeAIO(path, opened.aioFile.Fd())
+		}
 	}
-	return &segment{path: path, file: file, isDirect: enableDirectIO(file), size: info.Size()}, nil
+	if err != nil {
+		return nil, errors.Join(err, opened.close())
+	}
+	opened.size = info.Size()
+	return opened, nil
 }
 
-func (s *segment) startAt(firstFrame uint64) {
+func (s *segment) close() error {
+	if s.aioFile == nil {
+		return s.file.Close()
+	}
+	return errors.Join(s.aioFile.Close(), s.file.Close())
+}
+
+func (s *segment) resetFrames(firstFrame uint64) {
 	s.firstFrame, s.boundaries = firstFrame, append(s.boundaries[:0], 0)
 }
 
@@ -67,6 +86,8 @@ type segmentSet struct {
 	directory    string
 	segmentBytes int64
 	nextFileID   int
+	isAIOEnabled bool
+	observeAIO   func(path string, descriptor uintptr) (AIOObserver, error)
 
 	// live is in frame order and never empty. spare has the segments with no live frame.
 	live, spare []*segment
@@ -80,14 +101,14 @@ type segmentSet struct {
 	chunkCount, unpermittedCount int64
 }
 
-// allocate returns the write of the next frame. If the frame does not fit and no spare segment is
+// allocateFrame returns the write of the next frame. If the frame does not fit and no spare segment is
 // ready, the write extends the current file, which is slower but needs no waiting.
-func (s *segmentSet) allocate(frameNumber uint64, data []byte) writeRequest {
+func (s *segmentSet) allocateFrame(frameNumber uint64, data []byte) writeRequest {
 	s.collectTask()
 	current, size := s.live[len(s.live)-1], int64(len(data))
 	if current.getEndOffset()+size > current.size && current.getEndOffset() > 0 && len(s.spare) > 0 {
 		current, s.spare = s.spare[0], s.spare[1:]
-		current.startAt(frameNumber)
+		current.resetFrames(frameNumber)
 		s.live = append(s.live, current)
 	}
 	offset := current.getEndOffset()
@@ -101,8 +122,8 @@ func (s *segmentSet) allocate(frameNumber uint64, data []byte) writeRequest {
 	return request
 }
 
-// release recycles the segments before firstLive. The frame that recorded firstLive must be durable.
-func (s *segmentSet) release(firstLive uint64) {
+// recycleSegments recycles the segments before firstLive. The frame that recorded firstLive must be durable.
+func (s *segmentSet) recycleSegments(firstLive uint64) {
 	for len(s.live) > 1 && s.live[1].firstFrame <= firstLive {
 		s.spare, s.live = append(s.spare, s.live[0]), s.live[1:]
 	}
@@ -120,27 +141,27 @@ func (s *segmentSet) getUsage() (segmentCount int, diskBytes int64) {
 	return segmentCount, diskBytes
 }
 
-// startTask prepares a spare segment if there is none, or removes a useless one. A failed
+// startTask prepares a spare segment if there is none, or removes a surplus or undersized one. A failed
 // task is harmless: the log extends its current file, and reports the errors of those writes.
 func (s *segmentSet) startTask() {
 	minimumBytes := s.segmentBytes / segmentGrowthRange
 	switch {
 	case len(s.spare) == 0:
 		_, diskBytes := s.getUsage()
-		path, size := s.takeNextPath(), int64(alignUp(int(min(max(diskBytes, minimumBytes), s.segmentBytes))))
+		path, size := s.allocatePath(), int64(alignUp(int(min(max(diskBytes, minimumBytes), s.segmentBytes))))
 		s.chunkCount = (size + fillChunkBytes - 1) / fillChunkBytes
 		s.unpermittedCount, s.fillPermits = s.chunkCount, make(chan struct{}, s.chunkCount)
 		s.runTask(func() *segment { return s.prepareSegment(path, size) })
 	case len(s.spare) > maxSpareCount || len(s.spare) > 0 && s.spare[0].size < minimumBytes:
-		useless := s.spare[0]
+		unused := s.spare[0]
 		s.spare = s.spare[1:]
-		s.runTask(func() *segment { s.removeSegment(useless); return nil })
+		s.runTask(func() *segment { s.removeSegment(unused); return nil })
 	}
 }
 
 func (s *segmentSet) permitFill(current *segment) {
-	dueCount := s.chunkCount * current.getEndOffset() * 100 / (current.size * fillDuePercent)
-	for ; s.unpermittedCount > max(s.chunkCount-dueCount, 0); s.unpermittedCount-- {
+	requiredCount := s.chunkCount * current.getEndOffset() * 100 / (current.size * fillDeadlinePercent)
+	for ; s.unpermittedCount > max(s.chunkCount-requiredCount, 0); s.unpermittedCount-- {
 		s.fillPermits <- struct{}{}
 	}
 }
@@ -163,15 +184,16 @@ func (s *segmentSet) waitForTask() {
 	s.isTaskRunning = false
 }
 
-func (s *segmentSet) takeNextPath() string {
+func (s *segmentSet) allocatePath() string {
 	s.nextFileID++
 	return s.fs.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, s.nextFileID))
 }
 
 // prepareSegment returns a new durable file of size zero bytes, or nil if it fails.
 func (s *segmentSet) prepareSegment(path string, size int64) *segment {
-	prepared, err := openSegment(s.fs, path)
+	prepared, err := s.openSegment(path)
 	if err != nil {
+		_ = s.fs.Remove(path) // The file may not have been created.
 		return nil
 	}
 	if s.fillSegment(prepared, size) != nil || prepared.file.Sync() != nil || syncDirectory(s.fs, s.directory) != nil {
@@ -201,9 +223,9 @@ func (s *segmentSet) fillSegment(prepared *segment, size int64) error {
 }
 
 // removeSegment ignores errors: a file that remains is a spare segment after the next Open.
-func (s *segmentSet) removeSegment(useless *segment) {
-	_ = useless.file.Close()
-	_ = s.fs.Remove(useless.path)
+func (s *segmentSet) removeSegment(unused *segment) {
+	_ = unused.close()
+	_ = s.fs.Remove(unused.path)
 }
 
 func (s *segmentSet) close() error {
@@ -217,7 +239,7 @@ func (s *segmentSet) close() error {
 func closeSegments(segments []*segment) error {
 	var err error
 	for _, segment := range segments {
-		err = errors.Join(err, segment.file.Close())
+		err = errors.Join(err, segment.close())
 	}
 	return err
 }

@@ -15,8 +15,7 @@ type writeRequest struct {
 // performs all other writes, and repeats any that AIO fails.
 type writer struct {
 	// aio is nil if it is disabled or unavailable.
-	aio         *aioContext
-	canBypassFS func() bool
+	aio *aioContext
 
 	current   writeRequest
 	isAIODone bool
@@ -25,35 +24,38 @@ type writer struct {
 }
 
 func newWriter(config Config) *writer {
-	w := &writer{canBypassFS: config.CanBypassFS, requests: make(chan writeRequest, 1), results: make(chan error, 1)}
-	if !config.Options.DisableAIO && config.WatchDescriptor != nil {
-		w.aio = openAIO(func(descriptor int) error { return config.WatchDescriptor(descriptor, w.reapAIO) })
+	w := &writer{requests: make(chan writeRequest, 1), results: make(chan error, 1)}
+	if config.isAIOEnabled() {
+		w.aio = openAIO(func(descriptor int) error { return config.WatchDescriptor(descriptor, w.handleAIOCompletion) })
 	}
 	go w.serveRequests(config.Wake)
 	return w
 }
 
-func (w *writer) submit(request writeRequest) {
+func (w *writer) submitWrite(request writeRequest) {
 	w.current = request
-	canUseAIO := w.aio != nil && request.segment.isDirect && !request.isExtending && (w.canBypassFS == nil || w.canBypassFS())
-	if !canUseAIO || !w.aio.submit(request.segment.file.Fd(), request.data, request.offset) {
+	target := request.segment
+	canUseAIO := w.aio != nil && target.aioFile != nil && !request.isExtending &&
+		(target.aioObserver == nil || target.aioObserver.BeginWrite(request.data, request.offset))
+	if !canUseAIO || !w.aio.submitWrite(target.aioFile.Fd(), request.data, request.offset) {
 		w.requests <- request
 	}
 }
 
-func (w *writer) reapAIO() {
-	writtenBytes, isDone := w.aio.reap()
+func (w *writer) handleAIOCompletion() {
+	writtenBytes, isDone := w.aio.readCompletion()
 	switch {
 	case !isDone:
 	case writtenBytes == int64(len(w.current.data)):
-		w.isAIODone = true
+		observer := w.current.segment.aioObserver
+		w.isAIODone = observer == nil || observer.EndWrite()
 	default:
 		w.requests <- w.current
 	}
 }
 
-// poll reports, once, that the submitted write has ended.
-func (w *writer) poll() (isDone bool, err error) {
+// pollResult reports, once, that the submitted write has ended.
+func (w *writer) pollResult() (isDone bool, err error) {
 	if w.isAIODone {
 		w.isAIODone = false
 		return true, nil
