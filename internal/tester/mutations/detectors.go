@@ -43,6 +43,7 @@ type detector struct {
 var (
 	simulatorDetector = detector{"simulator", getSimulatorCommand, summarizeSimulation}
 	scenarioDetector  = detector{"scenarios", getScenarioCommand, summarizeTests}
+	logDetector       = detector{"log tests", getLogTestCommand, summarizeTests}
 	processDetector   = detector{"processes", getProcessCommand, summarizeViolations}
 )
 
@@ -54,6 +55,11 @@ func getSimulatorCommand(ctx context.Context, v *variant, s *settings) ([]string
 func getScenarioCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
 	binaryPath, err := v.buildBinary(ctx, "./internal/tester/scenarios", "test", "-c", "-vet=off")
 	return []string{binaryPath}, err
+}
+
+func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
+	binaryPath, err := v.buildBinary(ctx, "./internal/disk/wal", "test", "-c", "-vet=off")
+	return []string{binaryPath, "-test.run", "PowerLoss|Crashes"}, err
 }
 
 func getProcessCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

@@ -74,7 +74,9 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 	trials := []*trial{control}
 	for _, m := range selected {
 		t := &trial{mutation: m, done: make(chan struct{})}
-		if !m.needsProcesses {
+		if m.needsLogTests {
+			t.detectors = []*detector{&logDetector}
+		} else if !m.needsProcesses {
 			t.detectors = []*detector{&simulatorDetector, &scenarioDetector}
 		}
 		if m.needsProcesses || s.usesProcesses {

@@ -11,6 +11,8 @@ type mutation struct {
 	path, original, replacement string
 	// needsProcesses is true if the file is not part of the simulator.
 	needsProcesses bool
+	// needsLogTests is true if the mutation is in a path of the log that a cluster seldom takes.
+	needsLogTests bool
 }
 
 var allMutations = slices.Concat(replicationMutations, storageMutations, transactionMutations, lockMutations, sessionMutations)

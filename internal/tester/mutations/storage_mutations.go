@@ -2,7 +2,12 @@ package main
 
 var storageMutations = []mutation{
 	{
-		name: "log-never-syncs", promise: 1, path: "internal/disk/wal/writer.go", needsProcesses: true,
+		name: "aio-write-never-syncs", promise: 1, path: "internal/disk/wal/aio_linux.go", needsProcesses: true,
+		original:    "unix.O_DIRECT|unix.O_DSYNC",
+		replacement: "unix.O_DIRECT",
+	},
+	{
+		name: "blocking-write-never-syncs", promise: 1, path: "internal/disk/wal/writer.go", needsLogTests: true,
 		original:    "err = file.SyncData()",
 		replacement: "err = nil",
 	},
