@@ -35,7 +35,7 @@ func newBackupCommand() *cobra.Command {
 	flags.addFlags(command)
 	command.Flags().BoolVar(&verifies, "verify", false, "only check the existing backup in DIR")
 	command.Flags().IntVar(&options.MaxRowsPerSecond, "rate", 0, "highest number of rows read per second, or 0 for no limit")
-	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of attempts; a leader change restarts the backup")
+	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of attempts at a cut")
 	return command
 }
 

@@ -89,7 +89,7 @@ func TestRoleLimitsRequestsOnBinaryPort(t *testing.T) {
 	requests := []wire.Request{
 		{ID: 1, Method: wire.MethodBounds, Keys: []string{"key"}},
 		{ID: 2, Method: wire.MethodCommit, TransactionID: "id", Operations: []kv.Operation{kv.Delete("key")}},
-		{ID: 3, Method: wire.MethodBackupArm},
+		{ID: 3, Method: wire.MethodCutArm},
 	}
 	for role, tokenName := range map[wire.Role]string{wire.RoleRead: "read", wire.RoleWrite: "write", wire.RoleAdmin: "admin"} {
 		token, err := os.ReadFile(config.CredentialsDirectory + "/" + tokenName + ".token")

@@ -46,8 +46,6 @@ type Log interface {
 // Store is a rowstore.Store with background work.
 type Store interface {
 	rowstore.Store
-	// Poll publishes the results of completed background work.
-	Poll()
 	// IsWarm reports whether the store has loaded its caches. Once true, it stays true.
 	IsWarm() bool
 }

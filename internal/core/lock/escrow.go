@@ -63,7 +63,7 @@ func (t *Table) GetBounds(key string) kv.Bounds {
 	var bounds kv.Bounds
 	entry, _ := t.findEntry(key)
 	if entry == nil {
-		includeRow(&bounds, t.loadRow(key))
+		includeRow(&bounds, t.rows.GetRow(key))
 		return bounds
 	}
 	row := *t.GetRow(entry)

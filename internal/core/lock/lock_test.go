@@ -17,25 +17,42 @@ type fixture struct {
 	clock uint64
 }
 
+// counterSource has the counters "a" and "b". A row is cached unless loads is set.
+type counterSource struct {
+	value, maximum int64
+	// loads has the completion of each load that has begun.
+	loads map[string]func()
+}
+
+func (s *counterSource) GetRow(key string) kv.Row {
+	if key != "a" && key != "b" {
+		return kv.Row{}
+	}
+	return kv.Row{Kind: kv.RowCounter, Counter: s.value, Max: s.maximum, Version: kv.Version{Timestamp: 1}}
+}
+
+func (s *counterSource) GetCachedRow(key string) (kv.Row, bool) { return s.GetRow(key), s.loads == nil }
+
+func (s *counterSource) BeginLoad(key string, onDone func(kv.Row)) {
+	s.loads[key] = func() { onDone(s.GetRow(key)) }
+}
+
 func newFixture(value, maximum int64) *fixture {
-	table := NewTable(1, func(key string) kv.Row {
-		if key != "a" && key != "b" {
-			return kv.Row{}
-		}
-		return kv.Row{Kind: kv.RowCounter, Counter: value, Max: maximum, Version: kv.Version{Timestamp: 1}}
-	})
-	return &fixture{Table: table, clock: 1}
+	return &fixture{Table: NewTable(1, &counterSource{value: value, maximum: maximum}), clock: 1}
 }
 
 type testRequest struct {
 	Request
-	verdict    Verdict
-	woundCount int
+	verdict     Verdict
+	woundCount  int
+	loadedCount int
 }
 
 func (r *testRequest) HandleVerdict(verdict Verdict) { r.verdict = verdict }
 
 func (r *testRequest) HandleWound() { r.woundCount++ }
+
+func (r *testRequest) HandleLoaded() { r.loadedCount++ }
 
 func newTestRequest(priority int64, operations ...kv.Operation) *testRequest {
 	r := &testRequest{}
@@ -313,7 +330,7 @@ func drawOperation(t *rapid.T) kv.Operation {
 func TestTableMatchesBruteForceModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &modelTest{fixture: newFixture(5, 8)}
-		m.rows = map[string]kv.Row{"a": m.loadRow("a"), "b": m.loadRow("b")}
+		m.rows = map[string]kv.Row{"a": m.Table.rows.GetRow("a"), "b": m.Table.rows.GetRow("b")}
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.checkState,
 			"prepare": func(t *rapid.T) {

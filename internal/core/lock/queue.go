@@ -133,7 +133,11 @@ func (t *Table) Dispatch() {
 	for {
 		t.dispatchSuccessors()
 		if len(t.changedQueues) == 0 {
-			return
+			if len(t.loadedRequests) == 0 {
+				return
+			}
+			t.dispatchLoaded()
+			continue
 		}
 		queue := t.changedQueues[len(t.changedQueues)-1]
 		t.changedQueues = t.changedQueues[:len(t.changedQueues)-1]

@@ -34,6 +34,8 @@ type Handler interface {
 	HandleVerdict(verdict Verdict)
 	// HandleWound reports, once, that an older request is waiting for this holder.
 	HandleWound()
+	// HandleLoaded ends the wait that Table.LoadRows began.
+	HandleLoaded()
 }
 
 // Step is an operation with its index in the whole transaction.
@@ -50,6 +52,7 @@ type requestState uint8
 
 const (
 	stateIdle requestState = iota
+	stateLoading
 	stateWaiting
 	stateHolding
 )
@@ -82,8 +85,10 @@ type Request struct {
 	claims       []claim
 	state        requestState
 	waitingSince time.Duration
-	isAdvisory   bool
-	isWounded    bool
+	// pendingLoadCount is the number of rows that a loading request waits for.
+	pendingLoadCount int32
+	isAdvisory       bool
+	isWounded        bool
 	// isInvalidated is true if a predecessor in a hand-off chain did not commit.
 	isInvalidated bool
 	// doubt is the refusal that this holder causes, or RefusalNone if it is not in doubt.

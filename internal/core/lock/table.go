@@ -25,13 +25,18 @@ const deleteBucketCount = 4096
 // Table holds the entries of all keys in use.
 type Table struct {
 	term    uint64
-	loadRow func(key string) kv.Row
+	rows    RowSource
 	entries hashtable.Table[Entry]
 	pool    pool.Pool[Entry]
 	lastID  uint64
 	// deleteCounts, indexed by key hash, makes a read of an absent row detect an insert that was
 	// followed by a delete.
 	deleteCounts [deleteBucketCount]uint32
+
+	// loads has the requests that wait for each row that is being read from the disk.
+	loads map[*Entry][]requestReference
+	// loadedRequests have received their last row since the last Dispatch.
+	loadedRequests []requestReference
 
 	queues        []*waitQueue
 	changedQueues []*waitQueue
@@ -55,9 +60,9 @@ func (f requestReference) isInState(state requestState) bool {
 	return f.request.id == f.id && f.request.state == state
 }
 
-// NewTable returns an empty table for a leader of term. The table copies the value that loadRow returns.
-func NewTable(term uint64, loadRow func(key string) kv.Row) *Table {
-	return &Table{term: term, loadRow: loadRow}
+// NewTable returns an empty table for a leader of term.
+func NewTable(term uint64, rows RowSource) *Table {
+	return &Table{term: term, rows: rows, loads: map[*Entry][]requestReference{}}
 }
 
 func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
@@ -93,8 +98,7 @@ func (t *Table) Unpin(entry *Entry) {
 // GetRow returns the row of entry after all decided writes.
 func (t *Table) GetRow(entry *Entry) *kv.Row {
 	if !entry.isLoaded {
-		entry.row, entry.isLoaded = t.loadRow(entry.Key), true
-		entry.copyValue()
+		entry.setLoadedRow(t.rows.GetRow(entry.Key))
 	}
 	return &entry.row
 }
@@ -103,11 +107,6 @@ func (t *Table) GetRow(entry *Entry) *kv.Row {
 func (t *Table) SetRow(entry *Entry, row kv.Row) {
 	entry.row, entry.isLoaded, entry.lastWriterID = row, true, 0
 	entry.copyValue()
-}
-
-// IsAbsentAndUnlocked reports whether entry has neither a row nor a prepared lock.
-func (t *Table) IsAbsentAndUnlocked(entry *Entry) bool {
-	return len(entry.holders) == 0 && !t.GetRow(entry).Exists()
 }
 
 func (t *Table) getDeleteCount(entry *Entry) *uint32 {
@@ -173,7 +172,7 @@ func (t *Table) Acquire(r *Request, now time.Duration) Verdict {
 }
 
 // Restore gives a built request the locks that it held under an earlier leader. Its Failure must
-// be that of the original grant.
+// be that of the original grant. It replaces the call of HandleLoaded that LoadRows may have left due.
 func (t *Table) Restore(r *Request) {
 	for index := range r.claims {
 		c := &r.claims[index]
@@ -269,7 +268,7 @@ func (t *Table) release(r *Request, hasCommitted bool) {
 	for index := range r.claims {
 		t.Unpin(r.claims[index].entry)
 	}
-	r.id, r.state, r.claims = 0, stateIdle, r.claims[:0]
+	r.id, r.state, r.pendingLoadCount, r.claims = 0, stateIdle, 0, r.claims[:0]
 }
 
 // SetDoubt marks a holder as in doubt: requests that need it to finish are refused with reason.

@@ -27,15 +27,9 @@ type Checkpoint struct {
 // Store is an ordered map with atomic asynchronous checkpoints. No method returns an I/O error:
 // after one, the store stops its owner.
 type Store interface {
-	// Get returns the value of key. The value is valid until the next call on the store.
-	Get(key string) (value []byte, found bool)
-	// Put copies key and value into the store. The key must be below KeyLimit.
-	Put(key string, value []byte)
-	// Delete removes key if it exists.
-	Delete(key string)
-	// Scan visits rows in ascending order from startKey, inclusive, until visit returns false.
-	// The arguments of visit are valid during the visit only. It must not write to the store.
-	Scan(startKey string, visit func(key string, value []byte) bool)
+	Rows
+	// Poll delivers the results of background work. It does not block.
+	Poll()
 
 	// GetCheckpoint returns the latest checkpoint that is known to be durable.
 	GetCheckpoint() Checkpoint

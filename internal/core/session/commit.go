@@ -1,7 +1,6 @@
 package session
 
 import (
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -95,11 +94,4 @@ type handlerFunc func(groupIndex int, response *wire.Response, wasUnknown bool)
 
 func (f handlerFunc) handleResponse(groupIndex int, response *wire.Response, wasUnknown bool) {
 	f(groupIndex, response, wasUnknown)
-}
-
-// CallShard sends request to the leader of shard, with the usual retries. It serves the backup
-// methods. The slices of the response are valid during the callback, and their elements afterwards.
-func (s *Session) CallShard(options Options, shard keyspace.ShardID, request wire.Request, done func(*wire.Response, error)) {
-	handler := handlerFunc(func(_ int, response *wire.Response, _ bool) { done(response, getError(response)) })
-	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: handler, rerunsConflicts: true}, &request)
 }

@@ -14,10 +14,7 @@ import (
 // its token does not permit the call.
 var ErrDenied = errors.New("access denied")
 
-var (
-	errResultCount = errors.New("response does not have one result for each requested key")
-	errEmptyPage   = errors.New("scan response has no rows but reports more")
-)
+var errResultCount = errors.New("response does not have one result for each requested key")
 
 // RefusedError reports that a call without a kv.Outcome had no result. The call can be retried.
 type RefusedError struct{ Reason kv.RefusalReason }

@@ -57,6 +57,8 @@ type exchangeConfig struct {
 	rerunsConflicts bool
 	// awaitsDecision repeats a wire.MethodGetOutcome while it returns kv.StatusPending.
 	awaitsDecision bool
+	// isDirect sends the request once, to the replica that groupIndex names, whether or not it leads.
+	isDirect bool
 }
 
 // exchange is one request to a shard's leader, through all its resends, retries and redirects.
@@ -109,11 +111,18 @@ func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 		s.failExchange(e, kv.RefusalOverloaded)
 	case now < d.startTime:
 		s.exchanges.setDueTime(e, d.startTime)
+	case d.isDirect:
+		s.sendDirect(e)
 	case route.canSendNow(e):
 		s.sendPayload(route, e, e.payload)
 	default:
 		s.parkExchange(route, e)
 	}
+}
+
+func (s *Session) sendDirect(e *exchange) {
+	s.exchanges.setDueTime(e, Never)
+	s.config.Sender.Send(wire.GetNodeAddress(e.shard, int(e.groupIndex)), e.payload)
 }
 
 // isFull reports whether new calls exceed the memory limit. A shard without a leader gets half of
@@ -209,6 +218,8 @@ func (s *Session) handleDueExchange(e *exchange) {
 	route := &s.routes[e.shard]
 	if s.config.Clock() >= e.deadline {
 		s.expireExchange(e)
+	} else if e.isDirect {
+		s.sendDirect(e)
 	} else {
 		if e.state == stateInFlight {
 			e.resendCount = min(e.resendCount+1, maxBackoffDoublings)
@@ -230,7 +241,7 @@ func (s *Session) handleResponse(route *route, replica int, response *wire.Respo
 	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
 	isPending := e.awaitsDecision && response.Outcome.Status == kv.StatusPending
 	switch {
-	case response.Code == wire.CodeMismatch, response.Code == wire.CodeOK && !isPending:
+	case e.isDirect, response.Code == wire.CodeMismatch, response.Code == wire.CodeOK && !isPending:
 		s.finishExchange(e, response)
 	case !isLatestCopy:
 	case response.Code == wire.CodeNotLeader, response.Code == wire.CodeUnknown:

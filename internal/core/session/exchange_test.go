@@ -227,7 +227,7 @@ func TestCloseEndsEveryCall(t *testing.T) {
 func FuzzHandleMessage(f *testing.F) {
 	for _, method := range []wire.Method{wire.MethodProbe, wire.MethodFetch, wire.MethodBounds, wire.MethodScan, wire.MethodCommit} {
 		for slot := range uint64(4) {
-			f.Add((&wire.Response{Method: method, ID: slot<<sendNumberBits | 1, HasMore: true}).Append(nil))
+			f.Add((&wire.Response{Method: method, ID: slot<<sendNumberBits | 1, NextKey: "k"}).Append(nil))
 		}
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {

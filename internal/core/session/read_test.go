@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -98,10 +99,12 @@ func TestScanReturnsEveryKeyInOrderFromShortPages(t *testing.T) {
 
 func (h *harness) newScanResponse(request sentRequest, keys []string, pageLength int) (response wire.Response) {
 	for _, key := range keys {
-		if key <= request.StartAfter || h.shardMap.GetShard(key) != request.to.GetShard() {
+		if key < request.StartKey || h.shardMap.GetShard(key) != request.to.GetShard() {
 			continue
 		}
-		if response.HasMore = len(response.Entries) == pageLength; !response.HasMore {
+		if len(response.Entries) == pageLength {
+			response.NextKey = cmp.Or(response.NextKey, key)
+		} else {
 			response.Entries = append(response.Entries, kv.Entry{Key: key})
 		}
 	}

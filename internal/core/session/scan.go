@@ -50,6 +50,9 @@ func (r ScanRequest) Validate() error {
 
 type scanCall struct {
 	responseCounter
+	session *Session
+	scope   callScope
+	request wire.Request
 	limit   int
 	entries []kv.Entry
 	// lastCompleteKey is the lowest last key of the shards that have more rows, or empty. Rows above
@@ -76,18 +79,26 @@ func (s *Session) scanShards(options Options, firstShard keyspace.ShardID, shard
 	call := &scanCall{responseCounter: responseCounter{remainingCount: shardCount}, limit: cmp.Or(request.Limit, DefaultScanLimit), done: done}
 	// Keys hash evenly, so twice the mean row count per shard, plus 8, nearly always fills the page.
 	shardLimit := min(call.limit, 2*call.limit/shardCount+8)
-	shardRequest := wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, StartAfter: request.StartAfter, Limit: shardLimit}
-	scope := s.newScope(options)
+	call.session, call.scope = s, s.newScope(options)
+	call.request = wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, Limit: shardLimit}
 	for offset := range keyspace.ShardID(shardCount) {
-		s.startExchange(exchangeConfig{callScope: scope, shard: firstShard + offset, handler: call}, &shardRequest)
+		call.requestPage(firstShard+offset, request.StartAfter+"\x00")
 	}
 }
 
-func (c *scanCall) handleResponse(_ int, response *wire.Response, _ bool) {
+func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string) {
+	c.request.StartKey = startKey
+	c.session.startExchange(exchangeConfig{callScope: c.scope, shard: shard, groupIndex: int32(shard), handler: c}, &c.request)
+}
+
+func (c *scanCall) handleResponse(shard int, response *wire.Response, _ bool) {
+	if response.NextKey != "" && len(response.Entries) == 0 {
+		// The shard has passed only deleted rows so far.
+		c.requestPage(keyspace.ShardID(shard), response.NextKey)
+		return
+	}
 	c.acceptResponse(response, 0, 0)
-	if response.HasMore && len(response.Entries) == 0 {
-		c.err = errEmptyPage
-	} else if response.HasMore {
+	if response.NextKey != "" {
 		if lastKey := response.Entries[len(response.Entries)-1].Key; c.lastCompleteKey == "" || lastKey < c.lastCompleteKey {
 			c.lastCompleteKey = lastKey
 		}

@@ -41,8 +41,14 @@ func (t *transaction) beginAttempt() {
 	c.transactions.Insert(t.id.getHash(), t)
 	c.nextExpiry = min(c.nextExpiry, t.getLatestStart())
 	t.buildLocks()
-	verdict := c.locks.Acquire(&t.locks, c.now)
-	if verdict != lock.Waiting {
+	if c.locks.LoadRows(&t.locks) {
+		t.HandleLoaded()
+	}
+}
+
+// HandleLoaded asks for the coordinator's own locks.
+func (t *transaction) HandleLoaded() {
+	if verdict := t.coordinator.locks.Acquire(&t.locks, t.coordinator.now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
 	}
 }
@@ -144,6 +150,7 @@ func (t *transaction) countVote(p *voter, v *vote) {
 	t.setState(p, voterFinished)
 	switch v.kind {
 	case voteDuplicate:
+		t.coordinator.log.advanceClock(v.timestamp)
 		t.answerDuplicate(v.outcome)
 	case voteRefused:
 		t.refuseRequest(v.refusal)

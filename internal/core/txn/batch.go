@@ -2,10 +2,12 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -28,13 +30,21 @@ type batch struct {
 	// entries are the pinned lock entries that the batch writes, each once.
 	entries  []*lock.Entry
 	rowBytes int
-	// messages holds address and payload pairs, and pages the scans, that wait for the batch.
-	messages []byte
-	pages    []*pageRequest
+	// clock is the leader's when the batch was sealed.
+	clock uint64
+	// messages holds the address and payload pairs that wait for the batch.
+	messages  []byte
+	callbacks []batchCallback
 	// arrivalTimes are those of the transactions that the batch decides.
 	arrivalTimes []time.Duration
 	// dueTime is when the batch must be proposed, or never while it is empty.
 	dueTime time.Duration
+}
+
+// batchCallback continues a request once a batch is applied.
+type batchCallback struct {
+	replyTo replyAddress
+	run     func()
 }
 
 func (b *batch) exceedsAnswerLimit() bool { return len(b.messages) > maxHeldAnswerBytes }
@@ -50,7 +60,10 @@ type batchLog struct {
 
 	// clock is at least every timestamp that this leader has taken or heard. Every batch records it.
 	clock uint64
-	open  *batch
+	// formatVersion limits the records of the open batch.
+	formatVersion format.Version
+	hold          answerHold
+	open          *batch
 	// sealed is in order, and its first takenCount batches have been proposed.
 	sealed     []*batch
 	takenCount int
@@ -112,6 +125,30 @@ func (log *batchLog) forgetRecord(index recordIndex) {
 	log.scheduleBatch(lazyFlushDelay)
 }
 
+// addStateRecord adds an encoded record that has no record index.
+func (log *batchLog) addStateRecord(encoded []byte) {
+	log.open.data = append(log.open.data, encoded...)
+	log.scheduleBatch(lazyFlushDelay)
+}
+
+// raiseFormatVersion lets all later records use version, which every replica must support.
+func (log *batchLog) raiseFormatVersion(version format.Version) {
+	if version > log.formatVersion {
+		log.formatVersion = version
+		log.addStateRecord(appendFormatRecord(log.scratch[:0], version))
+	}
+}
+
+// canLogSteps reports whether a prepare record may hold steps.
+func (log *batchLog) canLogSteps(steps []lock.Step) bool {
+	return log.formatVersion == format.CurrentVersion ||
+		!slices.ContainsFunc(steps, func(step lock.Step) bool { return format.GetOperationVersion(step.Kind) > log.formatVersion })
+}
+
+func (log *batchLog) newFormatError(feature string, version format.Version) error {
+	return fmt.Errorf("%s needs format version %d, and shard %d has version %d until all its replicas are upgraded", feature, version, log.shard, log.formatVersion)
+}
+
 // addRow adds the entry's row to the open batch. All writes of a batch to one row become one record.
 func (log *batchLog) addRow(entry *lock.Entry) {
 	open := log.open
@@ -136,9 +173,9 @@ func (log *batchLog) respondAfterBatch(to replyAddress, response *wire.Response)
 	log.sendAfterBatch(to.client, log.encodeResponse(to, response), 0)
 }
 
-// answerPageAfterBatch answers page once the open batch is applied.
-func (log *batchLog) answerPageAfterBatch(page *pageRequest) {
-	log.open.pages = append(log.open.pages, page)
+// runAfterBatch calls run once the open batch is applied, or sends replyTo to the next leader.
+func (log *batchLog) runAfterBatch(replyTo replyAddress, run func()) {
+	log.open.callbacks = append(log.open.callbacks, batchCallback{replyTo, run})
 	log.scheduleBatch(0)
 }
 
@@ -166,6 +203,7 @@ func (log *batchLog) sealBatch() {
 		log.rowScratch = appendStoredValue(log.rowScratch[:0], entry.Key, row)
 		b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(recordPutRow)), entry.Key), log.rowScratch)
 	}
+	b.clock = log.clock
 	appendBatchHeader(b.data[:0], log.term, b.sequence, log.clock)
 	log.sealed = append(log.sealed, b)
 	log.openBatch(b.sequence + 1)
@@ -189,15 +227,15 @@ func (log *batchLog) finishBatch(term, sequence uint64) {
 	b := log.sealed[0]
 	log.sealed = append(log.sealed[:0], log.sealed[1:]...)
 	log.takenCount--
-	b.visitMessages(log.sender.Send)
+	b.visitMessages(func(to wire.Address, payload []byte) { log.hold.sendOrHold(b.clock, to, payload) })
 	for _, arrivalTime := range b.arrivalTimes {
 		log.commitLatency.Record(log.now - arrivalTime)
 	}
 	for _, entry := range b.entries {
 		log.locks.Unpin(entry)
 	}
-	for _, page := range b.pages {
-		page.answer(page)
+	for _, callback := range b.callbacks {
+		callback.run()
 	}
 	if cap(b.data)+cap(b.messages) < sealBytes {
 		log.pool.Put(b)
@@ -214,8 +252,8 @@ func (b *batch) visitMessages(visit func(to wire.Address, payload []byte)) {
 func (log *batchLog) stepDown() {
 	for index, b := range append(log.sealed, log.open) {
 		b.visitMessages(func(to wire.Address, payload []byte) { log.retractAnswer(to, payload, index < log.takenCount) })
-		for _, page := range b.pages {
-			log.sendNotLeader(page.replyTo)
+		for _, callback := range b.callbacks {
+			log.sendNotLeader(callback.replyTo)
 		}
 	}
 }

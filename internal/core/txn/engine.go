@@ -20,22 +20,13 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 const never = time.Duration(math.MaxInt64)
-
-// RowStore holds the applied rows as opaque bytes. A failed read or write does not return.
-type RowStore interface {
-	// Get returns a value that is valid until the next call on the store.
-	Get(key string) (value []byte, found bool)
-	// Put copies key and value.
-	Put(key string, value []byte)
-	Delete(key string)
-	// Scan visits rows in ascending order from startKey, until visit returns false.
-	Scan(startKey string, visit func(key string, value []byte) bool)
-}
 
 // Config identifies the replica.
 type Config struct {
@@ -47,11 +38,16 @@ type Config struct {
 // Engine is the transaction layer of a replica in any role. All calls come from one goroutine.
 type Engine struct {
 	environment
-	rows  RowStore
-	state replicatedState
-	peers *peerTable
+	rows  rowstore.Rows
+	views viewTable
+	// supportedFormat is the highest version that all replicas of the shard are known to support.
+	supportedFormat format.Version
+	state           replicatedState
+	peers           *peerTable
 	// leader is nil unless this replica serves.
 	leader *leader
+	// nextLeader replaces leader once it has loaded the rows of the prepared locks.
+	nextLeader *leader
 
 	request clientRequest
 	// redirectedPeer has already been told the leader since the last Advance.
@@ -59,12 +55,13 @@ type Engine struct {
 }
 
 // NewEngine returns the engine of an empty shard.
-func NewEngine(config Config, rows RowStore, sender wire.Sender) *Engine {
-	e := &Engine{rows: rows, redirectedPeer: config.Self, environment: environment{
+func NewEngine(config Config, rows rowstore.Rows, sender wire.Sender) *Engine {
+	e := &Engine{rows: rows, supportedFormat: format.MinPeerVersion, redirectedPeer: config.Self, environment: environment{
 		self: config.Self, shard: config.Self.GetShard(), shards: keyspace.Map{ShardCount: config.ShardCount},
 		options: config.Options, sender: sender, leaderReplica: wire.NoLeader,
 	}}
 	e.peers = newPeerTable(&e.environment)
+	e.views = viewTable{environment: &e.environment, rows: rows, views: map[uint64]*cutView{}}
 	return e
 }
 
@@ -75,6 +72,7 @@ func (e *Engine) Restore(metadata []byte) error {
 		return fmt.Errorf("restore %d bytes of transaction metadata: %w", len(metadata), err)
 	}
 	e.state = state
+	e.views.closeAllViews()
 	return nil
 }
 
@@ -84,7 +82,7 @@ func (e *Engine) EncodeMetadata() []byte { return e.state.encode() }
 // Apply applies a committed batch, and retains data. On the leader it sends the batch's answers.
 func (e *Engine) Apply(now time.Duration, data []byte) {
 	e.now = now
-	term, sequence, err := e.state.applyBatch(data, e.rows)
+	term, sequence, err := e.state.applyBatch(data, &e.views)
 	if err != nil {
 		panic(fmt.Sprintf("apply batch %d of term %d: %v", sequence, term, err))
 	}
@@ -96,17 +94,39 @@ func (e *Engine) Apply(now time.Duration, data []byte) {
 // SetLeader reports a change of term or leader. isServing is true if this replica leads and has
 // applied an entry of term. It becomes true at most once per term.
 func (e *Engine) SetLeader(now time.Duration, term uint64, leaderReplica int, isServing bool) {
-	hasSteppedDown := e.leader != nil && (!isServing || term != e.term)
-	e.now, e.term, e.leaderReplica, e.isServing = now, term, leaderReplica, isServing
+	hasSteppedDown := !isServing || term != e.term
+	e.now, e.term, e.leaderReplica = now, term, leaderReplica
 	if hasSteppedDown {
-		e.leader.stepDown()
-		e.leader = nil
+		if e.leader != nil {
+			e.leader.stepDown()
+		}
+		e.leader, e.nextLeader, e.isServing = nil, nil, false
 		e.peers.resetWatches()
 	}
-	if isServing && e.leader == nil {
-		e.leader = newLeader(&e.environment, e.peers, e.rows, &e.state)
+	if isServing && e.leader == nil && e.nextLeader == nil {
+		e.nextLeader = newLeader(&e.environment, e.peers, e.rows, &e.state)
+		e.beginServing()
 	}
 }
+
+// beginServing promotes nextLeader if it is ready.
+func (e *Engine) beginServing() {
+	if e.nextLeader != nil && e.nextLeader.participant.restoreLocks() {
+		e.leader, e.nextLeader, e.isServing = e.nextLeader, nil, true
+		e.leader.log.raiseFormatVersion(e.supportedFormat)
+	}
+}
+
+// SetSupportedFormat reports the highest format version that all three replicas support. A leader
+// raises the shard's version to it.
+func (e *Engine) SetSupportedFormat(version format.Version) {
+	if e.supportedFormat = min(version, format.CurrentVersion); e.leader != nil {
+		e.leader.log.raiseFormatVersion(e.supportedFormat)
+	}
+}
+
+// GetFormatVersion returns the shard's format version as of the last Apply.
+func (e *Engine) GetFormatVersion() format.Version { return e.state.getFormatVersion() }
 
 // HandleMessage processes a client request or a message from another shard. It copies what it keeps.
 func (e *Engine) HandleMessage(now time.Duration, from wire.Address, payload []byte) {
@@ -133,6 +153,8 @@ func (e *Engine) handleRequest(from wire.Address, payload []byte) {
 	switch {
 	case err != nil:
 		e.sendInvalid(request.replyTo, err)
+	case request.Method == wire.MethodCutScan:
+		e.views.handleScan(request)
 	case e.leader != nil:
 		e.leader.handleRequest(request)
 		e.leader.locks.Dispatch()
@@ -146,12 +168,12 @@ func (e *Engine) redirectPeer(from wire.Address, payload []byte) {
 	r := codec.NewReader(payload)
 	switch kind := wire.Kind(r.ReadUint8()); {
 	case kind == kindPing:
-		e.peers.sendPong(from, r.ReadUint())
+		e.peers.sendPong(from, r.ReadUint(), 0)
 	case kind == kindPong:
 		e.peers.handlePong(from, &r)
 	case e.redirectedPeer != from:
 		e.redirectedPeer = from
-		e.peers.sendPong(from, 0)
+		e.peers.sendPong(from, 0, 0)
 	}
 }
 
@@ -175,7 +197,7 @@ func (e *Engine) HandleDisconnect(now time.Duration, address wire.Address) {
 // Advance runs due timers and admits queued requests. It returns the time of the next required call.
 func (e *Engine) Advance(now time.Duration) time.Duration {
 	e.now, e.redirectedPeer = now, e.self
-	if e.leader == nil {
+	if e.beginServing(); e.leader == nil {
 		return never
 	}
 	return e.leader.advanceTime()

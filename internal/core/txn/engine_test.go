@@ -117,35 +117,6 @@ func TestLeaseOfASilentClientExpires(t *testing.T) {
 	h.expectIdle()
 }
 
-func TestBackupHoldsExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
-	const timestamp = 1 << 32
-	h := newStockedHarness(t, 5)
-	deletedKey := getKey("deleted", 1)
-	h.expectStatus(h.sendCommit(getKey("put", 0), kv.Put(deletedKey, nil)), kv.StatusCommitted)
-	h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodBackupArm, BackupTimestamp: timestamp}))
-
-	// The decision of an included delta arrives after a later delta has committed.
-	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindDecision }
-	h.expectStatus(h.sendPurchase("before"), kv.StatusCommitted)
-	cutID := h.send(1, wire.Request{Method: wire.MethodBackupCut, BackupTimestamp: timestamp})
-	h.expectStatus(h.sendCommit(getKey("after", 1), kv.Add(stockKey, -2), kv.Delete(deletedKey), kv.Put(getKey("new", 1), nil)), kv.StatusCommitted)
-	h.isDropped = func(envelope) bool { return false }
-	h.waitForResponse(cutID)
-
-	rows := map[string]int64{}
-	for page := (wire.Response{HasMore: true}); page.HasMore; {
-		page = h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodBackupScan, BackupTimestamp: timestamp, Limit: 1, StartAfter: page.ResumeAfter}))
-		for _, stored := range page.StoredRows {
-			if keyspace.GetKeyClass(stored.Key) == keyspace.ClientKey {
-				rows[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value).Counter
-			}
-		}
-	}
-	if _, hasDeletedKey := rows[deletedKey]; len(rows) != 2 || !hasDeletedKey || rows[stockKey] != 4 {
-		t.Errorf("backup has %v, expected %q and %q = 4", rows, deletedKey, stockKey)
-	}
-}
-
 func TestKeyOfAnotherShardIsInvalid(t *testing.T) {
 	h := newHarness(t)
 	response := h.waitForResponse(h.send(0, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}))
@@ -160,7 +131,7 @@ func FuzzClientRequest(f *testing.F) {
 	for method := wire.MethodProbe; method <= wire.LastMethod; method++ {
 		request := wire.Request{
 			Method: method, Timeout: time.Second, TransactionID: getKey("id", 1), Operations: operations, Keys: []string{stockKey}, Limit: 2,
-			Reads: []lock.ReadStamp{{Key: stockKey}}, StoredRows: []wire.StoredRow{{Key: getKey("row", 1), Value: []byte{1, 1, 0}}},
+			Reads: []lock.ReadStamp{{Key: stockKey}}, CutTimestamp: 1 << 20,
 		}
 		f.Add(request.Append(nil))
 	}

@@ -28,6 +28,7 @@ type harness struct {
 	t         *testing.T
 	now       time.Duration
 	engines   []*Engine
+	stores    []*storage.MemoryStore
 	inFlight  []envelope
 	responses map[uint64]wire.Response
 	lastID    uint64
@@ -49,7 +50,8 @@ func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, now: time.Second, responses: map[uint64]wire.Response{}, isDropped: func(envelope) bool { return false }}
 	for shard := range keyspace.ShardID(testShardCount) {
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
-		engine := NewEngine(Config{Self: self, ShardCount: testShardCount}, storage.NewMemoryStore(1<<20), harnessSender{h, self})
+		h.stores = append(h.stores, storage.NewMemoryStore(1<<20))
+		engine := NewEngine(Config{Self: self, ShardCount: testShardCount}, h.stores[shard], harnessSender{h, self})
 		engine.SetLeader(h.now, 1, self.GetReplica(), true)
 		h.engines = append(h.engines, engine)
 	}
@@ -93,6 +95,7 @@ func (h *harness) run(duration time.Duration) {
 			h.deliver(message)
 		}
 		for _, engine := range h.engines {
+			h.stores[engine.shard].Poll()
 			for engine.Advance(h.now); engine.HasBatch(); {
 				engine.Apply(h.now, bytes.Clone(engine.TakeBatch()))
 			}

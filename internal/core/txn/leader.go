@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -15,8 +16,6 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// sweepInterval is the period of the pass over all attempts, unless a peer or a deadline needs one.
 	sweepInterval = 100 * time.Millisecond
-	// maxHintTimestamp caps min_timestamp, so that no client can make a clock overflow.
-	maxHintTimestamp = 1 << 62
 )
 
 // leader connects the components of a serving leader, and gives each its messages and timers. None
@@ -32,17 +31,21 @@ type leader struct {
 	coordinator coordinator
 	participant participant
 	scanner     scanner
-	backups     backupServer
+	cuts        cutTable
+	hints       hintLimiter
 	inbox       inbox
 
 	nextTick, nextWound, nextSweep time.Duration
 }
 
-func newLeader(env *environment, peers *peerTable, rows RowStore, state *replicatedState) *leader {
-	locks := lock.NewTable(env.term, func(key string) kv.Row { return loadRow(rows, key) })
+func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *replicatedState) *leader {
+	locks := lock.NewTable(env.term, rowDecoder{rows})
 	l := &leader{environment: env, peers: peers, locks: locks}
 	log, writer := &l.log, &l.writer
-	l.log = batchLog{environment: env, locks: locks, clock: state.clock, indexCount: recordIndex(len(state.records))}
+	l.log = batchLog{
+		environment: env, locks: locks, clock: state.clock, formatVersion: state.getFormatVersion(),
+		indexCount: recordIndex(len(state.records)), hold: answerHold{environment: env, timestamp: noHoldTimestamp},
+	}
 	l.writer = rowWriter{locks: locks, log: log}
 	l.reader = reader{environment: env, locks: locks, log: log, ownerFetches: map[lock.Owner][]*fetch{}}
 	l.coordinator = coordinator{
@@ -51,7 +54,8 @@ func newLeader(env *environment, peers *peerTable, rows RowStore, state *replica
 	}
 	l.participant = participant{environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader}
 	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
-	l.backups = backupServer{environment: env, locks: locks, log: log, writer: writer, scanner: &l.scanner}
+	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
+	l.cuts.restoreOpenCuts(state.openCuts)
 	log.openBatch(1)
 	l.restoreRecords(state.records)
 	return l
@@ -72,7 +76,9 @@ func (l *leader) restoreRecords(records []record) {
 }
 
 func (l *leader) handleRequest(request *clientRequest) {
-	l.log.advanceClock(min(request.MinTimestamp, maxHintTimestamp))
+	if request.MinTimestamp > l.log.clock && !l.applyHint(request) {
+		return
+	}
 	if l.log.open.exceedsAnswerLimit() && request.Method != wire.MethodProbe && request.Method != wire.MethodRelease {
 		l.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 		return
@@ -83,24 +89,23 @@ func (l *leader) handleRequest(request *clientRequest) {
 		l.sendResponse(request.replyTo, &wire.Response{Leader: l.leaderReplica, Term: l.term})
 	case wire.MethodCommit, wire.MethodResolve:
 		l.coordinator.submitTransaction(request)
-	case wire.MethodFetch:
-		l.reader.handleFetch(request)
-	case wire.MethodValidate:
-		l.reader.handleValidate(request)
+	case wire.MethodFetch, wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome:
+		l.reader.handleRead(request)
 	case wire.MethodRelease:
 		l.reader.cancelOwnerFetches(request.Owner)
-	case wire.MethodBounds:
-		l.reader.handleBounds(request)
-	case wire.MethodGetOutcome:
-		l.reader.handleGetOutcome(request)
 	case wire.MethodScan:
 		l.scanner.handleScan(request)
-	case wire.MethodBackupArm:
-		l.backups.handleBackupArm(request)
-	case wire.MethodBackupCut, wire.MethodBackupScan, wire.MethodBackupEnd:
-		l.backups.handleBackupStep(request)
-	case wire.MethodRestore:
-		l.handleRestore(request)
+	case wire.MethodCutArm:
+		l.cuts.handleArm(request)
+	case wire.MethodCutAdvance:
+		l.cuts.handleAdvance(request)
+	case wire.MethodCutCapture:
+		l.cuts.handleCapture(request)
+	case wire.MethodCutRenew:
+		l.cuts.handleRenew(request)
+	case wire.MethodCutClose:
+		l.cuts.handleClose(request)
+	case wire.MethodCutScan: // The engine answers it in any role.
 	}
 }
 
@@ -108,9 +113,9 @@ func (l *leader) handleShardMessage(from wire.Address, payload []byte) {
 	r := codec.NewReader(payload)
 	switch kind := wire.Kind(r.ReadUint8()); kind {
 	case kindPing:
-		l.peers.sendPong(from, r.ReadUint())
+		l.peers.sendPong(from, r.ReadUint(), l.log.clock)
 	case kindPong:
-		l.peers.handlePong(from, &r)
+		l.log.advanceClock(l.peers.handlePong(from, &r))
 	default:
 		l.handleAttemptMessage(from, kind, &r)
 	}
@@ -156,7 +161,6 @@ func (l *leader) advanceTime() time.Duration {
 		l.peers.watchPeers()
 		l.sweepAttempts()
 		l.reader.sweepFetches()
-		l.backups.sweepBackup()
 	}
 	if l.locks.HasWaiters() && l.now >= l.nextWound {
 		l.nextWound = l.now + lock.WoundGrace
@@ -165,6 +169,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.locks.Dispatch()
 	l.locks.DecayContention(l.now)
 	l.scanner.advancePages()
+	l.cuts.advanceCuts()
 	l.coordinator.admitTransactions()
 	return l.getNextDeadline()
 }
@@ -184,9 +189,9 @@ func (l *leader) getNextDeadline() time.Duration {
 	switch {
 	case l.locks.HasWaiters():
 		next = min(l.nextWound, l.nextTick)
-	case l.coordinator.hasWork() || l.participant.branches.Len()+len(l.reader.fetches) > 0 || l.peers.isProbing:
+	case l.coordinator.hasWork() || l.participant.branches.Len()+len(l.reader.fetches)+len(l.cuts.armedCuts) > 0 || l.peers.isProbing:
 		next = l.nextTick
-	case l.locks.HasContention() || l.backups.backup != nil:
+	case l.locks.HasContention() || len(l.cuts.openCuts) > 0:
 		next = l.now + lock.DecayInterval
 	}
 	// A batch that is already due waits for the log, whose progress causes the next call.
@@ -201,5 +206,6 @@ func (l *leader) stepDown() {
 	l.coordinator.stepDown()
 	l.reader.stepDown()
 	l.scanner.stepDown()
+	l.cuts.stepDown()
 	l.log.stepDown()
 }

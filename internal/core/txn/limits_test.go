@@ -1,9 +1,11 @@
 package txn
 
 import (
+	"math"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -49,17 +51,45 @@ func TestSmallTransactionDoesNotRetainTheBuffersOfALargeRequest(t *testing.T) {
 	}
 }
 
-func TestRestoreRejectsOversizedRows(t *testing.T) {
+func TestOversizedStoredRowIsInvalid(t *testing.T) {
 	largeRow := kv.Row{Kind: kv.RowBytes, Value: make([]byte, kv.MaxValueBytes+1), Version: kv.Version{Timestamp: 1}}
 	longID := getKey(strings.Repeat("x", kv.MaxTransactionIDBytes), 1)
 	for name, stored := range map[string]wire.StoredRow{
 		"value":          {Key: stockKey, Value: format.AppendRow(nil, &largeRow)},
 		"transaction ID": {Key: keyspace.OutcomePrefix + longID, Value: format.AppendOutcome(nil, &kv.Outcome{Status: kv.StatusCommitted})},
 	} {
-		h := newHarness(t)
-		response := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodRestore, StoredRows: []wire.StoredRow{stored}}))
-		if response.Code != wire.CodeInvalid || !strings.Contains(response.Message, "the limit is") {
-			t.Errorf("oversized %s: code %d and message %q, expected an error that names the limit", name, response.Code, response.Message)
+		if _, err := ValidateStoredRow(stored.Key, stored.Value); err == nil || !strings.Contains(err.Error(), "the limit is") {
+			t.Errorf("oversized %s: error %v, expected one that names the limit", name, err)
 		}
+	}
+}
+
+func TestClientCannotPinTheClock(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	for _, method := range []wire.Method{wire.MethodBounds, wire.MethodValidate, wire.MethodFetch} {
+		for _, timestamp := range []uint64{math.MaxUint64, 1 << 62, maxHintBudget * 2} {
+			response := h.waitForResponse(h.send(1, wire.Request{Method: method, Keys: []string{stockKey}, MinTimestamp: timestamp}))
+			if response.Code == wire.CodeOK || method != wire.MethodValidate && !strings.Contains(response.Message, "min_timestamp") {
+				t.Errorf("method %d with min_timestamp %d: response %+v, expected an error that names it", method, timestamp, response)
+			}
+		}
+	}
+	for range 100 {
+		h.send(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: h.engines[1].leader.log.clock + maxHintBudget/2})
+	}
+	if timestamp := h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted).Timestamp; timestamp < maxHintBudget || timestamp > maxHintBudget+freeHintAdvance {
+		t.Errorf("timestamp is %d after repeated hints, expected just above the budget of %d", timestamp, maxHintBudget)
+	}
+}
+
+func TestTimestampOfAnotherShardIsAcceptedAfterAPing(t *testing.T) {
+	const timestamp = 1 << 62
+	h := newStockedHarness(t, 1)
+	h.engines[2].leader.log.advanceClock(timestamp)
+	request := wire.Request{Method: wire.MethodValidate, MinTimestamp: timestamp + 1}
+	first := h.waitForResponse(h.send(1, request))
+	h.run(5 * time.Millisecond)
+	if second := h.waitForResponse(h.send(1, request)); first.Outcome.Refusal != kv.RefusalUnavailable || second.Timestamp != timestamp+1 {
+		t.Errorf("responses %+v and %+v, expected a refusal that the session retries and then the timestamp", first, second)
 	}
 }

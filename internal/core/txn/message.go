@@ -12,7 +12,7 @@ import (
 const (
 	// kindPing has the sender's time.
 	kindPing = wire.FirstShardKind + iota
-	// kindPong has the ping's time, the sender's term, its shard's leader, and whether the sender serves.
+	// kindPong has the ping's time, the sender's term and clock, its shard's leader, and whether the sender serves.
 	kindPong
 	// kindPrepare has the coordinator's clock and a branch request.
 	kindPrepare
@@ -35,7 +35,7 @@ const (
 	votePrepared voteKind = iota
 	// voteFailed reports a failed guard at the vote's timestamp. The participant holds nothing.
 	voteFailed
-	// voteDuplicate carries the recorded outcome.
+	// voteDuplicate carries the recorded outcome, and the participant's clock as its timestamp.
 	voteDuplicate
 	voteRefused
 	// voteRedirect asks to coordinate, because the attempt needs a hot key.
@@ -63,7 +63,7 @@ func (v *vote) append(buffer []byte) []byte {
 	case votePrepared, voteFailed:
 		return format.AppendFailure(codec.AppendUint(buffer, v.timestamp), &v.failure)
 	case voteDuplicate:
-		return format.AppendOutcome(buffer, &v.outcome)
+		return format.AppendOutcome(codec.AppendUint(buffer, v.timestamp), &v.outcome)
 	default:
 		return append(buffer, byte(v.refusal))
 	}
@@ -74,6 +74,7 @@ func (v *vote) read(r *codec.Reader) {
 	case votePrepared, voteFailed:
 		v.timestamp, v.failure = r.ReadUint(), format.ReadFailure(r)
 	case voteDuplicate:
+		v.timestamp = r.ReadUint()
 		format.ReadOutcome(r, &v.outcome)
 	default:
 		v.refusal = kv.RefusalReason(r.ReadUint8())

@@ -27,7 +27,9 @@ type participant struct {
 
 	// branches are waiting or prepared. One that holds its locks has a prepare record.
 	branches hashtable.Table[branch]
-	pool     pool.Pool[branch]
+	// restoredBranches have a record of an earlier term, and do not hold their locks yet.
+	restoredBranches []*branch
+	pool             pool.Pool[branch]
 }
 
 func (p *participant) findBranch(id attemptID) *branch {
@@ -45,17 +47,18 @@ type branch struct {
 	voteTimestamp        uint64
 	recordIndex          recordIndex
 	startTime, queryTime time.Duration
+	isPinned             bool
 	locks                lock.Request
 }
 
-func (p *participant) newBranch(id attemptID, request []byte) (b *branch, isPinned bool, err error) {
+func (p *participant) newBranch(id attemptID, request []byte) (b *branch, err error) {
 	b = p.pool.Get()
 	b.participant, b.id, b.request, b.startTime, b.queryTime = p, id, append(b.request[:0], request...), p.now, p.now
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.origin, id.sequence}
 	r := codec.NewReader(b.request)
-	isPinned = readBranchRequest(&r, &b.locks)
-	return b, isPinned, r.Finish()
+	b.isPinned = readBranchRequest(&r, &b.locks)
+	return b, r.Finish()
 }
 
 func (p *participant) addBranch(b *branch) {
@@ -72,7 +75,7 @@ func (p *participant) handlePrepare(from wire.Address, id attemptID, r *codec.Re
 		b.repeatVote()
 		return
 	}
-	b, isPinned, err := p.newBranch(id, request)
+	b, err := p.newBranch(id, request)
 	if err != nil || p.validateBranchOwnership(&b.locks) != nil {
 		r.Fail()
 		return
@@ -80,7 +83,17 @@ func (p *participant) handlePrepare(from wire.Address, id attemptID, r *codec.Re
 	b.coordinator = from
 	p.addBranch(b)
 	p.log.advanceClock(coordinatorClock)
-	mayRedirect := !isPinned && p.options.Concurrency != ConcurrencyOptimistic
+	if !p.log.canLogSteps(b.locks.Steps) {
+		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
+	} else if p.locks.LoadRows(&b.locks) {
+		b.HandleLoaded()
+	}
+}
+
+// HandleLoaded asks for the locks of a new branch.
+func (b *branch) HandleLoaded() {
+	p := b.participant
+	mayRedirect := !b.isPinned && p.options.Concurrency != ConcurrencyOptimistic
 	switch {
 	case p.locks.GetWaiterCount() >= maxWaiterCount:
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})
@@ -116,7 +129,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	case lock.Failed:
 		b.declineAttempt(&vote{kind: voteFailed, timestamp: p.log.takeTimestamp(), failure: b.locks.Failure})
 	case lock.Duplicate:
-		b.declineAttempt(&vote{kind: voteDuplicate, outcome: getOutcome(p.locks.GetRow(b.locks.GetOutcomeEntry()))})
+		b.declineAttempt(&vote{kind: voteDuplicate, timestamp: p.log.clock, outcome: getOutcome(p.locks.GetRow(b.locks.GetOutcomeEntry()))})
 	case lock.Conflict:
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalConflict})
 	case lock.InDoubt:
@@ -181,7 +194,7 @@ func (b *branch) removeBranch() {
 func (p *participant) restoreBranch(index recordIndex, body []byte) {
 	r := codec.NewReader(body)
 	id, voteTimestamp, failure := readAttemptID(&r), r.ReadUint(), format.ReadFailure(&r)
-	b, _, err := p.newBranch(id, r.ReadRest())
+	b, err := p.newBranch(id, r.ReadRest())
 	if err != nil {
 		r.Fail()
 	}
@@ -189,7 +202,20 @@ func (p *participant) restoreBranch(index recordIndex, body []byte) {
 	b.voteTimestamp, b.locks.Failure = voteTimestamp, failure
 	b.recordIndex, b.queryTime = index, p.now-resendInterval
 	p.addBranch(b)
-	p.locks.Restore(&b.locks)
+	p.locks.LoadRows(&b.locks)
+	p.restoredBranches = append(p.restoredBranches, b)
+}
+
+// restoreLocks gives the restored branches their locks and returns true, unless rows are still being loaded.
+func (p *participant) restoreLocks() bool {
+	if p.locks.GetLoadCount() > 0 {
+		return false
+	}
+	for _, b := range p.restoredBranches {
+		p.locks.Restore(&b.locks)
+	}
+	p.restoredBranches = nil
+	return true
 }
 
 func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.Reader) {

@@ -36,6 +36,8 @@ type peerTable struct {
 	hasChanged bool
 	// isProbing is true while some shard has not answered a probe.
 	isProbing bool
+	// nextPingAllTime limits the rate of pingAllLeaders.
+	nextPingAllTime time.Duration
 }
 
 func newPeerTable(env *environment) *peerTable {
@@ -155,17 +157,20 @@ func (t *peerTable) recordReply(from wire.Address) {
 }
 
 // sendPong repeats pingTime, which is 0 if the pong answers no ping.
-func (t *peerTable) sendPong(to wire.Address, pingTime uint64) {
+func (t *peerTable) sendPong(to wire.Address, pingTime, clock uint64) {
 	message := codec.AppendUint(codec.AppendUint(append(t.scratch[:0], byte(kindPong)), pingTime), t.term)
+	message = codec.AppendUint(message, clock)
 	t.sendMessage(to, codec.AppendFlags(codec.AppendCount(message, t.leaderReplica-wire.NoLeader), t.isServing))
 }
 
-func (t *peerTable) handlePong(from wire.Address, r *codec.Reader) {
-	pingTime, term, leaderReplica := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadBounded(keyspace.ReplicaCount)+wire.NoLeader
+// handlePong returns the sender's clock.
+func (t *peerTable) handlePong(from wire.Address, r *codec.Reader) uint64 {
+	pingTime, term, clock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint()
+	leaderReplica := r.ReadBounded(keyspace.ReplicaCount) + wire.NoLeader
 	var isServing bool
 	r.ReadFlags(&isServing)
 	if r.Finish() != nil {
-		return
+		return 0
 	}
 	p := &t.peers[from.GetShard()]
 	if leaderReplica != wire.NoLeader {
@@ -180,6 +185,7 @@ func (t *peerTable) handlePong(from wire.Address, r *codec.Reader) {
 		// The replica has discarded what was sent to it.
 		t.recordLoss(p)
 	}
+	return clock
 }
 
 // watchPeers probes the shards that owe an answer and have sent none recently. A probe continues
@@ -207,11 +213,27 @@ func (t *peerTable) sendPings(p *peer) {
 	if p.refusal == kv.RefusalUnreachable {
 		p.nextPingTime = t.now + slowProbeInterval
 	}
-	ping := codec.AppendUint(append(t.scratch[:0], byte(kindPing)), uint64(t.now))
 	for replica := range keyspace.ReplicaCount {
 		// The first ping goes to the leader alone, which is usually only busy.
 		if to := wire.GetNodeAddress(p.leader.GetShard(), replica); to == p.leader || t.now > p.probeStart {
-			t.sendMessage(to, ping)
+			t.sendPing(to)
+		}
+	}
+}
+
+func (t *peerTable) sendPing(to wire.Address) {
+	t.sendMessage(to, codec.AppendUint(append(t.scratch[:0], byte(kindPing)), uint64(t.now)))
+}
+
+// pingAllLeaders asks every other shard for its clock.
+func (t *peerTable) pingAllLeaders() {
+	if t.now < t.nextPingAllTime {
+		return
+	}
+	t.nextPingAllTime = t.now + slowProbeInterval
+	for index := range t.peers {
+		if keyspace.ShardID(index) != t.shard {
+			t.sendPing(t.peers[index].leader)
 		}
 	}
 }

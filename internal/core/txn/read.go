@@ -31,10 +31,12 @@ type reader struct {
 	log   *batchLog
 
 	// fetches wait for advisory locks or hold them. ownerFetches has the same fetches by owner.
-	fetches      []*fetch
-	ownerFetches map[lock.Owner][]*fetch
-	grouper      readGrouper
-	response     wire.Response
+	fetches       []*fetch
+	ownerFetches  map[lock.Owner][]*fetch
+	deferredReads []*deferredRead
+	grouper       readGrouper
+	keyScratch    []string
+	response      wire.Response
 }
 
 // fetch is a read that waits for advisory locks or holds them.
@@ -147,6 +149,9 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 		f.removeFetch()
 	}
 }
+
+// HandleLoaded is never called, because a fetch starts with its rows in memory.
+func (*fetch) HandleLoaded() {}
 
 // HandleWound revokes the advisory locks. Their owner finds out at validation.
 func (f *fetch) HandleWound() {
@@ -263,6 +268,9 @@ func (r *reader) handleGetOutcome(request *clientRequest) {
 
 // stepDown sends the clients of unanswered fetches to the next leader.
 func (r *reader) stepDown() {
+	for _, d := range r.deferredReads {
+		r.sendNotLeader(d.request.replyTo)
+	}
 	for _, f := range r.fetches {
 		if f.locks.IsWaiting() {
 			r.sendNotLeader(f.replyTo)

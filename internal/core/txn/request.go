@@ -58,7 +58,7 @@ func (e *environment) validateRequest(request *wire.Request) error {
 		}
 	case wire.MethodValidate:
 		return validateReads(request.Reads, e.validateOwnKey)
-	case wire.MethodScan, wire.MethodBackupScan:
+	case wire.MethodScan, wire.MethodCutScan:
 		if request.Limit < 1 || request.Limit > kv.MaxScanRowCount {
 			return fmt.Errorf("limit is %d, expected 1 to %d", request.Limit, kv.MaxScanRowCount)
 		}

@@ -7,130 +7,135 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
-	// maxPageBytes ends a page early, which bounds the time that it holds the event loop.
+	// maxPageBytes ends a page early, which bounds the time that encoding it holds the event loop.
 	maxPageBytes = 1 << 20
-	// maxPageCount limits the pages that wait for writers, and those that wait for one batch.
+	// maxPageCount limits the pages that have not been answered.
 	maxPageCount = 1024
+	// maxReadingPageCount limits the pages in the store's queue, each of which keeps a copy of rows.
+	maxReadingPageCount = 4
 )
 
-// scanner answers pages from the applied rows.
+// scanner answers pages from the applied rows, which the store reads off the event loop.
 //
-// A client may have heard of a commit that this shard has only prepared, so a page first waits for
-// the prepared writers in its range.
+// A client may have heard of a commit that this shard has only prepared. So a page waits for the
+// prepared writers in its range, then for a batch, and then for the store. Attempts coordinated
+// here need no wait: one that is decided is in a batch, and no client has heard of the others.
 type scanner struct {
 	*environment
-	rows        RowStore
+	rows        rowstore.Scanner
 	log         *batchLog
 	participant *participant
 
-	// waitingPages wait for writers. After that a page belongs to a batch.
-	waitingPages []*pageRequest
+	// waitingPages wait for writers, and confirmedPages for room in the store's queue.
+	waitingPages, confirmedPages []*pageRequest
+	// pageCount counts the unanswered pages, and readingCount those in the store's queue.
+	pageCount, readingCount int
 }
 
-// pageRequest is a scan page or a backup step. It waits for the prepared attempts that it must
-// observe, then for a batch, and then reads the applied rows. Attempts coordinated here need no
-// wait: one that is decided is in a batch, and no client has heard of the others.
 type pageRequest struct {
-	replyTo replyAddress
-	// answer is called once the batch is applied.
-	answer             func(*pageRequest)
-	prefix, startAfter string
-	limit              int
-	backupTimestamp    uint64
-	deadline           time.Duration
-	writers            []attemptID
+	replyTo   replyAddress
+	selection rowstore.Range
+	deadline  time.Duration
+	writers   writerList
 }
 
-func (s *scanner) submitPage(request *clientRequest, answer func(*pageRequest), mustObserve func(*branch) bool) {
-	if len(s.waitingPages)+len(s.log.open.pages) >= maxPageCount {
+// getPrefixEnd returns the lowest key above all client keys with prefix. No byte of UTF-8 is 0xff.
+func getPrefixEnd(prefix string) string { return min(prefix+"\xff", keyspace.SystemPrefix) }
+
+func (s *scanner) handleScan(request *clientRequest) {
+	if s.pageCount >= maxPageCount {
 		s.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 		return
 	}
-	request.takePayload(nil)
-	page := &pageRequest{
-		replyTo: request.replyTo, answer: answer, prefix: request.Prefix, startAfter: request.StartAfter, limit: request.Limit,
-		backupTimestamp: request.BackupTimestamp, deadline: s.now + request.Timeout,
+	selection := rowstore.Range{
+		StartKey: strings.Clone(max(request.Prefix, request.StartKey)), EndKey: getPrefixEnd(request.Prefix),
+		RowLimit: request.Limit, ByteLimit: maxPageBytes,
 	}
-	for _, b := range s.participant.branches.Select(func(b *branch) bool { return b.locks.IsHolding() && mustObserve(b) }) {
-		page.writers = append(page.writers, b.id)
-	}
-	s.waitingPages = append(s.waitingPages, page)
-}
-
-func (s *scanner) handleScan(request *clientRequest) {
-	s.submitPage(request, s.answerPage, func(b *branch) bool {
+	writers := s.participant.listWriters(func(b *branch) bool {
 		return slices.ContainsFunc(b.locks.Steps, func(step lock.Step) bool {
-			return step.Kind.IsWrite() && step.Key > request.StartAfter && strings.HasPrefix(step.Key, request.Prefix)
+			return step.Kind.IsWrite() && step.Key >= selection.StartKey && step.Key < selection.EndKey
 		})
 	})
+	s.pageCount++
+	s.waitingPages = append(s.waitingPages, &pageRequest{request.replyTo, selection, s.now + request.Timeout, writers})
 }
 
-// advancePages moves the pages whose writers have finished to the open batch.
+// advancePages moves each page to its next wait.
 func (s *scanner) advancePages() {
 	s.waitingPages = slices.DeleteFunc(s.waitingPages, func(page *pageRequest) bool {
-		refusal := kv.RefusalNone
-		page.writers = slices.DeleteFunc(page.writers, func(id attemptID) bool {
-			b := s.participant.findBranch(id)
-			if b != nil {
-				refusal = max(refusal, b.locks.GetDoubt())
-			}
-			return b == nil
-		})
-		switch {
+		switch refusal := page.writers.removeFinished(s.participant); {
 		case len(page.writers) == 0:
-			s.log.answerPageAfterBatch(page)
+			s.log.runAfterBatch(page.replyTo, func() { s.confirmedPages = append(s.confirmedPages, page) })
 		case refusal != kv.RefusalNone:
-			s.sendRefusal(page.replyTo, refusal, 0)
+			s.refusePage(page, refusal)
 		case s.now >= page.deadline:
-			s.sendRefusal(page.replyTo, kv.RefusalTimeout, 0)
+			s.refusePage(page, kv.RefusalTimeout)
 		default:
 			return false
 		}
 		return true
 	})
-}
-
-func (s *scanner) answerPage(page *pageRequest) {
-	s.counters.Reads++
-	rows, hasMore := s.readPage(page, false)
-	response := wire.Response{Entries: make([]kv.Entry, len(rows)), HasMore: hasMore}
-	for index, stored := range rows {
-		response.Entries[index] = kv.Entry{Key: stored.Key, Row: mustDecodeStoredValue(stored.Key, stored.Value)}
+	for len(s.confirmedPages) > 0 && s.readingCount < maxReadingPageCount {
+		page := s.confirmedPages[0]
+		if s.confirmedPages = s.confirmedPages[1:]; s.now < page.deadline {
+			s.readPage(page)
+		} else {
+			s.refusePage(page, kv.RefusalTimeout)
+		}
 	}
-	s.sendResponse(page.replyTo, &response)
 }
 
-// readPage copies the applied rows of a page into one buffer.
-func (s *scanner) readPage(page *pageRequest, includesOutcomes bool) (rows []wire.StoredRow, hasMore bool) {
-	var keys strings.Builder
-	var values []byte
-	s.rows.Scan(max(page.prefix, page.startAfter+"\x00"), func(key string, value []byte) bool {
-		class := keyspace.GetKeyClass(key)
-		if !strings.HasPrefix(key, page.prefix) || class != keyspace.ClientKey && !includesOutcomes {
-			return false
+func (s *scanner) refusePage(page *pageRequest, reason kv.RefusalReason) {
+	s.pageCount--
+	s.sendRefusal(page.replyTo, reason, 0)
+}
+
+// readPage answers even if the leader steps down meanwhile, because the rows are committed.
+func (s *scanner) readPage(page *pageRequest) {
+	s.readingCount++
+	clock := s.log.clock
+	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {
+		s.readingCount--
+		s.pageCount--
+		s.counters.Reads++
+		response := wire.Response{Entries: make([]kv.Entry, len(stored.Rows)), NextKey: stored.NextKey}
+		for index, row := range stored.Rows {
+			response.Entries[index] = kv.Entry{Key: row.Key, Row: mustDecodeStoredValue(row.Key, row.Value)}
 		}
-		if class == keyspace.SystemKey {
-			return true
-		}
-		if hasMore = len(rows) == page.limit || keys.Len()+len(values) >= maxPageBytes; hasMore {
-			return false
-		}
-		keys.WriteString(key)
-		values = append(values, value...)
-		rows = append(rows, wire.StoredRow{Key: keys.String()[keys.Len()-len(key):], Value: values[len(values)-len(value):]})
-		return true
+		s.log.hold.sendOrHold(clock, page.replyTo.client, s.encodeResponse(page.replyTo, &response))
 	})
-	return rows, hasMore
 }
 
 // stepDown sends the clients of waiting pages to the next leader.
 func (s *scanner) stepDown() {
-	for _, page := range s.waitingPages {
+	for _, page := range slices.Concat(s.waitingPages, s.confirmedPages) {
 		s.sendNotLeader(page.replyTo)
 	}
+}
+
+// writerList is a set of prepared branches that a request waits for.
+type writerList []attemptID
+
+func (p *participant) listWriters(isSelected func(*branch) bool) (writers writerList) {
+	for _, b := range p.branches.Select(func(b *branch) bool { return b.locks.IsHolding() && isSelected(b) }) {
+		writers = append(writers, b.id)
+	}
+	return writers
+}
+
+// removeFinished shortens the list up to a branch that has not finished, and returns the refusal
+// that this branch causes if it is in doubt.
+func (w *writerList) removeFinished(p *participant) kv.RefusalReason {
+	for ; len(*w) > 0; *w = (*w)[1:] {
+		if b := p.findBranch((*w)[0]); b != nil {
+			return b.locks.GetDoubt()
+		}
+	}
+	return kv.RefusalNone
 }

@@ -2,8 +2,13 @@ package txn
 
 import (
 	"bytes"
+	"fmt"
+	"math"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 // recordKind starts each record of a batch. A batch is its term, sequence number and clock, as
@@ -19,6 +24,17 @@ const (
 	recordDecision
 	// recordForget has the recordIndex that it empties.
 	recordForget
+
+	// The remaining kinds need format.Version2.
+
+	// recordFormat has the version that the log follows from here on.
+	recordFormat
+	// recordCutRow has a cut's timestamp, a key, and its stored value at the cut, which is empty for
+	// an absent row. The rows of one cut are consecutive and in key order.
+	recordCutRow
+	// recordCutOpen has a cut's timestamp and the number of its rows, and recordCutClose the timestamp.
+	recordCutOpen
+	recordCutClose
 )
 
 // recordIndex is an index into replicatedState.records, at most one above the highest used before.
@@ -37,6 +53,22 @@ func appendRecord(buffer []byte, kind recordKind, index recordIndex, body []byte
 	return buffer
 }
 
+func appendFormatRecord(buffer []byte, version format.Version) []byte {
+	return append(buffer, byte(recordFormat), byte(version))
+}
+
+func appendCutRow(buffer []byte, timestamp uint64, key string, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendUint(append(buffer, byte(recordCutRow)), timestamp), key), value)
+}
+
+func appendCutOpen(buffer []byte, timestamp uint64, rowCount int) []byte {
+	return codec.AppendCount(codec.AppendUint(append(buffer, byte(recordCutOpen)), timestamp), rowCount)
+}
+
+func appendCutClose(buffer []byte, timestamp uint64) []byte {
+	return codec.AppendUint(append(buffer, byte(recordCutClose)), timestamp)
+}
+
 // record is the content of a record index. An unused one has the kind recordForget.
 type record struct {
 	kind recordKind
@@ -48,26 +80,57 @@ type replicatedState struct {
 	// clock is at least every timestamp that a leader has revealed.
 	clock   uint64
 	records []record
+	// formatVersion is 0 until the first format record.
+	formatVersion format.Version
+	// openCuts has the timestamps of the cuts that are opened and not closed.
+	openCuts []uint64
 }
 
-// applyBatch applies the records of data. With nil rows, a row record is an error.
-func (s *replicatedState) applyBatch(data []byte, rows RowStore) (term, sequence uint64, err error) {
+func (s *replicatedState) getFormatVersion() format.Version {
+	return max(s.formatVersion, format.Version1)
+}
+
+// applyBatch applies the records of data. With nil views, which has the store, a row is an error.
+func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, sequence uint64, err error) {
 	r := codec.NewReader(data)
 	term, sequence = r.ReadFixed(), r.ReadFixed()
 	s.clock = max(s.clock, r.ReadFixed())
 	for r.HasMore() {
 		switch kind := recordKind(r.ReadUint8()); {
-		case kind == recordPutRow && rows != nil:
-			rows.Put(r.ReadString(), r.ReadBytes())
-		case kind == recordDeleteRow && rows != nil:
-			rows.Delete(r.ReadString())
-		case kind >= recordPrepare && kind <= recordForget:
+		case kind == recordPutRow && views != nil:
+			views.rows.Put(r.ReadString(), r.ReadBytes())
+		case kind == recordDeleteRow && views != nil:
+			views.rows.Delete(r.ReadString())
+		case kind == recordPrepare || kind == recordDecision || kind == recordForget:
 			s.applyRecord(kind, &r)
+		case kind == recordFormat:
+			if s.formatVersion = max(s.formatVersion, format.Version(r.ReadUint8())); s.formatVersion > format.CurrentVersion {
+				return term, sequence, fmt.Errorf("the shard has format version %d, and this build supports up to %d", s.formatVersion, format.CurrentVersion)
+			}
+		case s.formatVersion >= format.Version2:
+			s.applyCutRecord(kind, &r, views)
 		default:
 			r.Fail()
 		}
 	}
 	return term, sequence, r.Finish()
+}
+
+func (s *replicatedState) applyCutRecord(kind recordKind, r *codec.Reader, views *viewTable) {
+	switch timestamp := r.ReadUint(); {
+	case kind == recordCutRow && views != nil:
+		views.addPreservedRow(timestamp, rowstore.Row{Key: r.ReadString(), Value: r.ReadBytes()})
+	case kind == recordCutOpen:
+		s.openCuts = append(s.openCuts, timestamp)
+		if rowCount := r.ReadBounded(math.MaxInt32); views != nil {
+			views.openView(timestamp, rowCount)
+		}
+	case kind == recordCutClose && views != nil:
+		s.openCuts = slices.DeleteFunc(s.openCuts, func(other uint64) bool { return other == timestamp })
+		views.closeView(timestamp)
+	default:
+		r.Fail()
+	}
 }
 
 func (s *replicatedState) applyRecord(kind recordKind, r *codec.Reader) {
@@ -94,6 +157,12 @@ func (s *replicatedState) countRecords(kind recordKind) (count int) {
 // encode returns a batch that recreates the state.
 func (s *replicatedState) encode() []byte {
 	buffer := appendBatchHeader(nil, 0, 0, s.clock)
+	if s.formatVersion != 0 {
+		buffer = appendFormatRecord(buffer, s.formatVersion)
+	}
+	for _, timestamp := range s.openCuts {
+		buffer = appendCutOpen(buffer, timestamp, 0)
+	}
 	for index, content := range s.records {
 		buffer = appendRecord(buffer, content.kind, recordIndex(index), content.body)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/histogram"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
@@ -49,12 +50,13 @@ type InDoubtAttempt struct {
 	Keys []string `json:"keys"`
 }
 
-// Status describes an engine. Only Counters, Clock, CommitLatency, PreparedCount and DecisionCount
+// Status describes an engine. Only Counters, Clock, FormatVersion, CommitLatency, PreparedCount and DecisionCount
 // are set on a replica that does not serve.
 type Status struct {
 	lock.Status
-	Counters Counters `json:"counters"`
-	Clock    uint64   `json:"clock"`
+	Counters      Counters       `json:"counters"`
+	Clock         uint64         `json:"clock"`
+	FormatVersion format.Version `json:"format_version"`
 	// CommitLatency is the time from the arrival of a transaction to its durable decision.
 	CommitLatency histogram.Latency `json:"commit_latency"`
 	// PreparedCount and DecisionCount are the applied records that have not been forgotten.
@@ -72,7 +74,7 @@ type Status struct {
 // GetStatus returns a description that shares no memory with the engine.
 func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
-		Counters: e.counters, Clock: e.state.clock, PreparedCount: e.state.countRecords(recordPrepare), DecisionCount: e.state.countRecords(recordDecision),
+		Counters: e.counters, Clock: e.state.clock, FormatVersion: e.GetFormatVersion(), PreparedCount: e.state.countRecords(recordPrepare), DecisionCount: e.state.countRecords(recordDecision),
 		CommitLatency: e.commitLatency,
 	}
 	l := e.leader

@@ -7,13 +7,14 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 // Method selects what a Request does. Each method lists the fields that it uses and returns.
 type Method uint8
 
-// The methods. All but MethodProbe go to a shard's leader, and name only keys of that shard,
+// The methods. All but MethodProbe and MethodCutScan go to a shard's leader, and name only keys of that shard,
 // except MethodCommit.
 const (
 	// MethodProbe asks any replica for its shard's leader. The answer is CodeOK from the serving
@@ -33,8 +34,8 @@ const (
 	MethodRelease
 	// MethodBounds returns the Bounds of Keys.
 	MethodBounds
-	// MethodScan returns up to Limit Entries with Prefix and a key above StartAfter, in key order,
-	// and HasMore. A page may be shorter than Limit.
+	// MethodScan returns up to Limit Entries with Prefix from StartKey, in key order, and NextKey.
+	// A page may be shorter than Limit, or empty.
 	MethodScan
 	// MethodGetOutcome returns the Outcome of TransactionID from the ID's shard.
 	MethodGetOutcome
@@ -44,28 +45,28 @@ const (
 	MethodCommit
 	// MethodResolve returns the final Outcome of TransactionID from the ID's shard.
 	MethodResolve
-	// MethodBackupArm makes the leader preserve the state as of BackupTimestamp, and returns its
-	// clock in Timestamp. With BackupTimestamp 0 it only returns the clock. A backup first reads
-	// every clock, then arms every shard with one value far above them all (add 1<<32), and only then
-	// sends MethodBackupCut to any shard. RefusalConflict from a backup method means that the leader
-	// changed or the backup expired, and the backup must start again.
-	MethodBackupArm
-	// MethodBackupCut advances the clock to BackupTimestamp, and answers once every transaction that
-	// can commit at or below it has been applied. RefusalUnavailable means retry.
-	MethodBackupCut
-	// MethodBackupScan returns up to Limit StoredRows as of BackupTimestamp with a key above
-	// StartAfter, outcome rows included, and HasMore. The next page starts after ResumeAfter.
-	MethodBackupScan
-	// MethodBackupEnd discards the state preserved for BackupTimestamp. An unused backup also
-	// expires after 30 seconds.
-	MethodBackupEnd
-	// MethodRestore writes those StoredRows whose keys are absent, and advances the clock to
-	// MinTimestamp. It is idempotent.
-	MethodRestore
+	// MethodCutArm returns the shard's clock in Timestamp. With a CutTimestamp above that clock, it
+	// also makes the leader preserve the rows as of that timestamp, and hold later answers for up to
+	// HoldTimeout. A cut takes four rounds, each confirmed by all shards before the next begins:
+	// reading the clocks, arming with one value far above them all, MethodCutAdvance and
+	// MethodCutCapture. After a refusal in any round the cut must be closed and begun again.
+	MethodCutArm
+	// MethodCutAdvance durably advances the clock to CutTimestamp.
+	MethodCutAdvance
+	// MethodCutCapture releases the held answers, and opens the cut on all replicas once every
+	// transaction that can commit at or below it has been applied.
+	MethodCutCapture
+	// MethodCutScan asks any replica for up to Limit StoredRows of an open cut from StartKey,
+	// outcome rows included, and NextKey. RefusalConflict means that this replica lacks the cut.
+	MethodCutScan
+	// MethodCutRenew keeps the cut open for another 30 seconds.
+	MethodCutRenew
+	// MethodCutClose discards the cut.
+	MethodCutClose
 )
 
 // LastMethod is the highest method.
-const LastMethod = MethodRestore
+const LastMethod = MethodCutClose
 
 // GetRequiredRole returns the lowest role that may call the method.
 func (m Method) GetRequiredRole() Role {
@@ -75,7 +76,7 @@ func (m Method) GetRequiredRole() Role {
 		return RoleRead
 	case MethodCommit, MethodResolve:
 		return RoleWrite
-	case MethodBackupArm, MethodBackupCut, MethodBackupScan, MethodBackupEnd, MethodRestore:
+	case MethodCutArm, MethodCutAdvance, MethodCutCapture, MethodCutScan, MethodCutRenew, MethodCutClose:
 	}
 	return RoleAdmin
 }
@@ -93,10 +94,7 @@ const (
 
 // StoredRow is a key and value in the stored format. format.DecodeRow decodes the value of a client key,
 // and format.DecodeOutcome that of a key with keyspace.OutcomePrefix.
-type StoredRow struct {
-	Key   string
-	Value []byte
-}
+type StoredRow = rowstore.Row
 
 // Request is a call from a client to one node. Method says which fields apply.
 type Request struct {
@@ -105,7 +103,8 @@ type Request struct {
 	ID uint64
 	// Timeout is the time left until the caller's deadline. It has millisecond resolution.
 	Timeout time.Duration
-	// MinTimestamp advances the shard's clock before the request runs. It never affects execution.
+	// MinTimestamp advances the shard's clock before the request runs. A value far above every
+	// shard's clock is invalid.
 	MinTimestamp uint64
 	Owner        lock.Owner
 
@@ -128,20 +127,29 @@ type Request struct {
 	// AbortCount is the number of earlier attempts of this call that ended in a conflict.
 	AbortCount int
 
-	Prefix, StartAfter string
-	Limit              int
-	BackupTimestamp    uint64
-	StoredRows         []StoredRow
+	Prefix, StartKey string
+	Limit            int
+	CutTimestamp     uint64
+	// HoldTimeout has millisecond resolution.
+	HoldTimeout time.Duration
 }
 
 // MaxTimeout is the longest time for which a node keeps a request.
 const MaxTimeout = time.Hour
 
+func appendTimeout(buffer []byte, timeout time.Duration) []byte {
+	return codec.AppendUint(buffer, uint64(min(max(timeout, 0), MaxTimeout).Milliseconds()))
+}
+
+func readTimeout(r *codec.Reader) time.Duration {
+	return time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
+}
+
 // Append appends the encoded request to buffer.
 func (q *Request) Append(buffer []byte) []byte {
 	buffer = append(buffer, byte(KindRequest), byte(q.Method))
 	buffer = codec.AppendUint(buffer, q.ID)
-	buffer = codec.AppendUint(buffer, uint64(min(max(q.Timeout, 0), MaxTimeout).Milliseconds()))
+	buffer = appendTimeout(buffer, q.Timeout)
 	buffer = codec.AppendUint(buffer, q.MinTimestamp)
 	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer)
 	if q.Method == MethodBounds {
@@ -157,22 +165,21 @@ func (q *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendList(buffer, q.Keys, appendKey)
 	buffer = codec.AppendCount(buffer, q.AbortCount)
 	buffer = codec.AppendBytes(buffer, q.Prefix)
-	buffer = codec.AppendBytes(buffer, q.StartAfter)
+	buffer = codec.AppendBytes(buffer, q.StartKey)
 	buffer = codec.AppendCount(buffer, q.Limit)
-	buffer = codec.AppendUint(buffer, q.BackupTimestamp)
-	return codec.AppendList(buffer, q.StoredRows, appendStoredRow)
+	return appendTimeout(codec.AppendUint(buffer, q.CutTimestamp), q.HoldTimeout)
 }
 
 // Decode overwrites the request with payload, reusing the capacity of its slices.
 func (q *Request) Decode(payload []byte) error {
-	*q = Request{Operations: q.Operations[:0], Reads: q.Reads[:0], Keys: q.Keys[:0], StoredRows: q.StoredRows[:0]}
+	*q = Request{Operations: q.Operations[:0], Reads: q.Reads[:0], Keys: q.Keys[:0]}
 	r := codec.NewReader(payload)
 	kind, method := Kind(r.ReadUint8()), Method(r.ReadUint8())
 	q.Method, q.ID = method, r.ReadUint()
 	if kind != KindRequest || method < MethodProbe || method > LastMethod {
 		r.Fail()
 	}
-	q.Timeout = time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
+	q.Timeout = readTimeout(&r)
 	q.MinTimestamp = r.ReadUint()
 	var isExclusive bool
 	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive, &q.MayDefer)
@@ -194,9 +201,8 @@ func (q *Request) Decode(payload []byte) error {
 	}
 	q.decodeKeys(&r)
 	q.AbortCount = r.ReadBounded(math.MaxInt32)
-	q.Prefix, q.StartAfter = r.ReadString(), r.ReadString()
-	q.Limit, q.BackupTimestamp = r.ReadBounded(math.MaxInt32), r.ReadUint()
-	q.StoredRows = readStoredRows(&r, q.StoredRows)
+	q.Prefix, q.StartKey = r.ReadString(), r.ReadString()
+	q.Limit, q.CutTimestamp, q.HoldTimeout = r.ReadBounded(math.MaxInt32), r.ReadUint(), readTimeout(&r)
 	return r.Finish()
 }
 
@@ -229,17 +235,3 @@ func (q *Request) decodeKeys(r *codec.Reader) {
 		q.Keys[index] = r.ReadString()
 	}
 }
-
-func appendStoredRow(buffer []byte, row *StoredRow) []byte {
-	return codec.AppendBytes(codec.AppendBytes(buffer, row.Key), row.Value)
-}
-
-func readStoredRows(r *codec.Reader, rows []StoredRow) []StoredRow {
-	rows = codec.Resize(rows, r.ReadBounded(kv.MaxScanRowCount))
-	for index := range rows {
-		rows[index] = StoredRow{Key: r.ReadString(), Value: r.ReadBytes()}
-	}
-	return rows
-}
-
-func appendKey(buffer []byte, key *string) []byte { return codec.AppendBytes(buffer, *key) }

@@ -50,9 +50,8 @@ type Response struct {
 	Bounds     []kv.Bounds
 	Entries    []kv.Entry
 	StoredRows []StoredRow
-	HasMore    bool
-	// ResumeAfter is the StartAfter of the next page of a backup scan.
-	ResumeAfter string
+	// NextKey is the StartKey of the next page, or empty after the last.
+	NextKey string
 
 	Leader        int
 	Term          uint64
@@ -76,15 +75,15 @@ func (p *Response) Append(buffer []byte) []byte {
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
-		return codec.AppendUint(buffer, uint64(p.GroupInterval.Milliseconds()))
+		return appendTimeout(buffer, p.GroupInterval)
 	case p.Method == MethodBounds:
 		return codec.AppendList(buffer, p.Bounds, appendBounds)
 	}
-	buffer = codec.AppendFlags(codec.AppendUint(buffer, p.Timestamp), p.HasMore)
+	buffer = codec.AppendUint(buffer, p.Timestamp)
 	buffer = codec.AppendList(buffer, p.Fetched, appendFetchedRow)
 	buffer = codec.AppendList(buffer, p.Entries, appendEntry)
 	buffer = codec.AppendList(buffer, p.StoredRows, appendStoredRow)
-	return codec.AppendBytes(buffer, p.ResumeAfter)
+	return codec.AppendBytes(buffer, p.NextKey)
 }
 
 // Decode overwrites the response with payload, reusing the capacity of its slices.
@@ -104,7 +103,7 @@ func (p *Response) Decode(payload []byte) error {
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		p.Leader, p.Term = r.ReadBounded(keyspace.ReplicaCount)+NoLeader, r.ReadUint()
 		p.Shard, p.Message = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount-1)), r.ReadString()
-		p.GroupInterval = time.Duration(r.ReadBounded(int(MaxTimeout.Milliseconds()))) * time.Millisecond
+		p.GroupInterval = readTimeout(&r)
 	case p.Method == MethodBounds:
 		p.Bounds = codec.Resize(p.Bounds, r.ReadBounded(kv.MaxOperationCount))
 		for index := range p.Bounds {
@@ -120,7 +119,6 @@ func (p *Response) Decode(payload []byte) error {
 
 func (p *Response) decodeRows(r *codec.Reader) {
 	p.Timestamp = r.ReadUint()
-	r.ReadFlags(&p.HasMore)
 	p.Fetched = codec.Resize(p.Fetched, r.ReadBounded(kv.MaxOperationCount))
 	for index := range p.Fetched {
 		fetched := &p.Fetched[index]
@@ -134,7 +132,7 @@ func (p *Response) decodeRows(r *codec.Reader) {
 		format.ReadRow(r, &p.Entries[index].Row)
 	}
 	p.StoredRows = readStoredRows(r, p.StoredRows)
-	p.ResumeAfter = r.ReadString()
+	p.NextKey = r.ReadString()
 }
 
 func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
@@ -150,3 +148,17 @@ func appendFetchedRow(buffer []byte, fetched *lock.FetchedRow) []byte {
 func appendEntry(buffer []byte, entry *kv.Entry) []byte {
 	return format.AppendRow(codec.AppendBytes(buffer, entry.Key), &entry.Row)
 }
+
+func appendStoredRow(buffer []byte, row *StoredRow) []byte {
+	return codec.AppendBytes(codec.AppendBytes(buffer, row.Key), row.Value)
+}
+
+func readStoredRows(r *codec.Reader, rows []StoredRow) []StoredRow {
+	rows = codec.Resize(rows, r.ReadBounded(kv.MaxScanRowCount))
+	for index := range rows {
+		rows[index] = StoredRow{Key: r.ReadString(), Value: r.ReadBytes()}
+	}
+	return rows
+}
+
+func appendKey(buffer []byte, key *string) []byte { return codec.AppendBytes(buffer, *key) }

@@ -25,8 +25,7 @@ func getSampleRequests() []Request {
 		},
 		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true},
 		{Method: MethodBounds, Keys: []string{"a"}},
-		{Method: MethodBackupScan, Prefix: "p", StartAfter: "q", Limit: 3, BackupTimestamp: 1 << 40},
-		{Method: MethodRestore, StoredRows: []StoredRow{{Key: "k", Value: []byte{1}}}},
+		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, CutTimestamp: 1 << 40, HoldTimeout: time.Second},
 	}
 }
 
@@ -43,8 +42,8 @@ func getSampleResponses() []Response {
 		{Method: MethodCommit, Code: CodeRedirect, Leader: 2, Shard: 4095, Message: "m", GroupInterval: time.Second},
 		{Method: MethodBounds, Bounds: []kv.Bounds{{MayBeCounter: true, Lowest: -1, Highest: 1, Timestamp: 2}}},
 		{Method: MethodFetch, Timestamp: 8, Fetched: []lock.FetchedRow{{Row: counter, Token: lock.ReadToken{Term: 1}, ContentionScore: 3, IsLocked: true}, {}}},
-		{Method: MethodScan, HasMore: true, Entries: []kv.Entry{{Key: "k", Row: kv.Row{Kind: kv.RowBytes, Value: []byte("v")}}}},
-		{Method: MethodBackupScan, ResumeAfter: "k", StoredRows: []StoredRow{{Key: "k", Value: []byte{1}}}},
+		{Method: MethodScan, NextKey: "l", Entries: []kv.Entry{{Key: "k", Row: kv.Row{Kind: kv.RowBytes, Value: []byte("v")}}}},
+		{Method: MethodCutScan, NextKey: "k", StoredRows: []StoredRow{{Key: "k", Value: []byte{1}}}},
 	}
 }
 

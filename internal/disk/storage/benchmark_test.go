@@ -265,20 +265,20 @@ func BenchmarkRead(b *testing.B) {
 			for b.Loop() {
 				generator.applyPurchases(b, purchasesPerEntry, store)
 				remaining := rowCount
-				store.Scan(drawOrderKey(), func(string, []byte) bool { remaining--; return remaining > 0 })
+				readPage(b, store, store, rowstore.Range{StartKey: drawOrderKey(), EndKey: rowstore.KeyLimit, RowLimit: remaining, ByteLimit: 1 << 20})
 			}
 		})
 	}
 	b.Run("scan=all", func(b *testing.B) {
 		rowCount := 0
 		for b.Loop() {
-			store.Scan("", func(string, []byte) bool { rowCount++; return true })
+			rowCount += len(scanRows(b, store, store, "", rowstore.KeyLimit, 10000))
 		}
 		b.ReportMetric(float64(rowCount)/b.Elapsed().Seconds(), "rows/s")
 	})
 	b.Run("get=absent", func(b *testing.B) {
 		for b.Loop() {
-			store.getStoredValue(drawOrderKey())
+			_, _, _ = store.readStoredValue(drawOrderKey())
 		}
 	})
 }

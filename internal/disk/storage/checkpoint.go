@@ -81,5 +81,6 @@ func (s *DiskStore) pollCheckpoint() {
 	}
 	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil
 	s.frozen.removeAllRecords()
+	s.generation++
 	s.counts.CheckpointCount++
 }

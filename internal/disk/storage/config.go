@@ -96,6 +96,8 @@ type Statistics struct {
 	// GetCount counts all lookups, and DiskGetCount those that memory could not answer.
 	GetCount     uint64 `json:"get_count"`
 	DiskGetCount uint64 `json:"disk_get_count"`
+	// BlockingGetCount counts the disk lookups for which the event loop waited.
+	BlockingGetCount uint64 `json:"blocking_get_count"`
 	// IsWarm is true once the row cache and the key filter have been loaded from disk.
 	IsWarm bool `json:"is_warm"`
 	// DiskBytes is the size of the live files.

@@ -31,6 +31,10 @@ type contractRun struct {
 	// pending is the checkpoint in progress, if the store has one.
 	pending modelState
 	index   uint64
+	// view has the rows of viewed.
+	view            rowstore.View
+	viewed          modelState
+	pendingGetCount int
 }
 
 func TestStoreMatchesModel(t *testing.T) {
@@ -43,7 +47,9 @@ func TestStoreMatchesModel(t *testing.T) {
 				for range 120 {
 					run.runStep()
 				}
-				run.checkScan("", len(run.current.rows)+1)
+				store := run.subject.getStore()
+				run.checkScan(store, run.current, "", rowstore.KeyLimit)
+				waitUntil(t, "the lookups", func() bool { store.Poll(); return run.pendingGetCount == 0 })
 			})
 		}
 	})
@@ -52,7 +58,8 @@ func TestStoreMatchesModel(t *testing.T) {
 func (r *contractRun) runStep() {
 	// Some steps exceed a sorted run, and the bounds of the write buffer.
 	r.writeRows([]int{1, 30, 300, 300, 6000}[r.random.IntN(5)])
-	r.checkScan(r.drawKey(), r.random.IntN(300)+1)
+	r.checkScan(r.subject.getStore(), r.current, r.drawKey(), r.drawKey())
+	r.beginGets()
 	switch store := r.subject.getStore(); r.random.IntN(12) {
 	case 0, 1, 2, 3:
 		if !store.IsCheckpointing() {
@@ -64,8 +71,11 @@ func (r *contractRun) runStep() {
 		r.observeCheckpoint()
 	case 8:
 		r.subject.crashStore()
+		r.view, r.pendingGetCount = nil, 0
 		r.observeCheckpoint()
 		r.current = r.durable.clone()
+	case 11:
+		r.replaceView()
 	case 9:
 		r.installSnapshot()
 	case 10:
@@ -105,19 +115,41 @@ func (r *contractRun) writeRows(count int) {
 	}
 }
 
-func (r *contractRun) checkScan(startKey string, limit int) {
+func (r *contractRun) checkScan(scanner rowstore.Scanner, model modelState, startKey, endKey string) {
 	var expected, actual []string
-	for _, key := range slices.Sorted(maps.Keys(r.current.rows)) {
-		if key >= startKey && len(expected) < limit {
-			expected = append(expected, key+"="+r.current.rows[key])
+	for _, key := range slices.Sorted(maps.Keys(model.rows)) {
+		if key >= startKey && key < endKey {
+			expected = append(expected, key+"="+model.rows[key])
 		}
 	}
-	r.subject.getStore().Scan(startKey, func(key string, value []byte) bool {
-		actual = append(actual, key+"="+string(value))
-		return len(actual) < limit
-	})
+	for _, row := range scanRows(r.t, r.subject.getStore(), scanner, startKey, endKey, 1+len(expected)/(1+r.random.IntN(5))) {
+		actual = append(actual, row.Key+"="+string(row.Value))
+	}
 	if !slices.Equal(actual, expected) {
-		r.t.Fatalf("Scan(%q) = %q, expected %q", startKey, actual, expected)
+		r.t.Fatalf("rows from %q to %q are %q, expected %q", startKey, endKey, actual, expected)
+	}
+}
+
+// replaceView verifies the view that an earlier step opened, and opens another.
+func (r *contractRun) replaceView() {
+	if r.view != nil {
+		r.checkScan(r.view, r.viewed, "", rowstore.KeyLimit)
+		r.view.Close()
+	}
+	r.view, r.viewed = r.subject.getStore().OpenView(), r.current.clone()
+}
+
+// beginGets starts lookups that complete during later steps.
+func (r *contractRun) beginGets() {
+	for range 20 {
+		key := r.drawKey()
+		r.pendingGetCount++
+		r.subject.getStore().BeginGet(key, func(actual []byte, found bool) {
+			r.pendingGetCount--
+			if expected, isExpected := r.current.rows[key]; found != isExpected || string(actual) != expected {
+				r.t.Fatalf("BeginGet(%q) returned %q, %t, expected %q, %t", key, actual, found, expected, isExpected)
+			}
+		})
 	}
 }
 

@@ -2,11 +2,10 @@ package storage
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -33,8 +32,10 @@ type DiskStore struct {
 	isFilterComplete bool
 	// warmup is nil unless one is in progress.
 	warmup *warmup
-	// storedValue backs the result of a Get from Pebble.
-	storedValue []byte
+	// generation counts the times that buffered writes were discarded.
+	generation  uint64
+	gets, scans readQueue
+	views       []*diskView
 	// counts has the fields of Statistics that the store increments itself.
 	counts Statistics
 
@@ -53,6 +54,10 @@ type DiskStore struct {
 	tableOptions      sstable.WriterOptions
 	tableWriterCount  atomic.Uint64
 	checkpointUrgency atomic.Int64
+	// hasRecentWrite is set by writes, and cleared by each page of a scan.
+	hasRecentWrite atomic.Bool
+	// nextPageTime belongs to the one worker of scans.
+	nextPageTime time.Time
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -76,6 +81,8 @@ func Open(config Config) (*DiskStore, error) {
 	}
 	store.active, store.frozen = newWriteBuffer(memory.bufferBytes), newWriteBuffer(memory.bufferBytes)
 	store.cache, store.filter = newRowCache(memory.cacheBytes), newKeyFilter(memory.filterBytes)
+	store.gets = readQueue{store: store, action: "read row", maxWorkerCount: maxGetWorkerCount}
+	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
 	store.beginWarmup()
 	return store, nil
 }
@@ -86,6 +93,9 @@ func (s *DiskStore) Close() error {
 	s.cancel()
 	s.jobs.Wait()
 	s.endWarmup()
+	for len(s.views) > 0 {
+		s.views[0].Close()
+	}
 	s.active.release()
 	s.frozen.release()
 	s.cache.release()
@@ -96,8 +106,7 @@ func (s *DiskStore) Close() error {
 	return nil
 }
 
-// Poll takes the results of background work: a checkpoint completes only here. The event loop calls
-// it in every iteration. It does not block.
+// Poll implements Store. Checkpoints and reads complete only here.
 func (s *DiskStore) Poll() {
 	if !s.areBuffersPopulated && len(s.active.records) >= populateThresholdBytes {
 		s.areBuffersPopulated = true
@@ -110,47 +119,9 @@ func (s *DiskStore) Poll() {
 	if s.warmup != nil {
 		s.pollWarmup()
 	}
-}
-
-// Get implements Store.
-func (s *DiskStore) Get(key string) (value []byte, found bool) {
-	s.drainWrites()
-	s.counts.GetCount++
-	hash := xxhash.Sum64String(key)
-	if isCacheableKey(key) {
-		s.cache.prefetchBucket(hash, true)
-		if value, found = s.cache.getValue(hash, key); found {
-			return value, true
-		}
-	}
-	if s.isFilterComplete && !s.filter.mayContain(hash) || key >= rowstore.KeyLimit {
-		return nil, false
-	}
-	for _, buffer := range [...]*writeBuffer{s.active, s.frozen} {
-		if offset, isBuffered := buffer.findRecord(hash, key); isBuffered {
-			value, isDeleted := buffer.records.getValue(offset)
-			return value, !isDeleted
-		}
-	}
-	if value, found = s.getStoredValue(key); found {
-		s.cache.putRow(hash, key, value)
-	}
-	return value, found
-}
-
-func (s *DiskStore) getStoredValue(key string) (value []byte, found bool) {
-	s.counts.DiskGetCount++
-	if s.warmup != nil {
-		s.warmup.isUrgent.Store(true)
-	}
-	value, closer, err := s.database.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false
-	}
-	s.requireSuccess("read row", err)
-	s.storedValue = append(s.storedValue[:0], value...)
-	s.requireSuccess("read row", closer.Close())
-	return s.storedValue, true
+	s.pollViews()
+	s.gets.runCompletions()
+	s.scans.runCompletions()
 }
 
 // IsWarm reports whether the store has loaded its caches.

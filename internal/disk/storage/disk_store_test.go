@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -279,16 +280,56 @@ func readAllRows(t *testing.T, fs vfs.FS, rowCount int) (err error) {
 	for index := 0; index < rowCount; index += 50 {
 		checkValue(t, store, getTestKey(index), "value")
 	}
-	scannedCount := 0
-	store.Scan("", func(key string, value []byte) bool {
-		if key != getTestKey(scannedCount) || !bytes.Equal(value, []byte("value")) {
-			t.Fatalf("row %d is %q=%q", scannedCount, key, value)
+	var page *rowstore.Page
+	store.BeginScan(rowstore.Range{EndKey: rowstore.KeyLimit, RowLimit: 2*rowCount + 1, ByteLimit: 1 << 30}, func(result rowstore.Page) { page = &result })
+	waitUntil(t, "the page or an error", func() bool { store.Poll(); return page != nil || recorder.first.Load() != nil })
+	if page == nil {
+		return nil
+	}
+	for index, row := range page.Rows {
+		if row.Key != getTestKey(index) || !bytes.Equal(row.Value, []byte("value")) {
+			t.Fatalf("row %d is %q=%q", index, row.Key, row.Value)
 		}
-		scannedCount++
-		return true
-	})
+	}
+	scannedCount := len(page.Rows)
 	if scannedCount != rowCount {
 		t.Fatalf("scanned %d rows, expected %d", scannedCount, rowCount)
 	}
 	return nil
+}
+
+func TestPageAmongDeletedRowsVisitsABoundedNumberOfKeys(t *testing.T) {
+	const rowCount = 3 * maxPageKeyCount
+	subject := newDiskSubject(t)
+	store := subject.store
+	putRows(store, rowCount, "value")
+	writeCheckpoint(subject, 1)
+	for index := range rowCount - 1 {
+		store.Delete(getTestKey(index))
+	}
+	for _, location := range []string{"write buffer", "tables"} {
+		page := readPage(t, store, store, rowstore.Range{EndKey: rowstore.KeyLimit, RowLimit: 10, ByteLimit: 1 << 20})
+		if len(page.Rows) > 0 || page.NextKey == "" || page.NextKey > getTestKey(maxPageKeyCount) {
+			t.Errorf("deletions in the %s: first page is %+v, expected no row and a next key among the first %d", location, page, maxPageKeyCount)
+		}
+		if rows := scanRows(t, store, store, "", rowstore.KeyLimit, 10); len(rows) != 1 || rows[0].Key != getTestKey(rowCount-1) {
+			t.Errorf("deletions in the %s: rows are %q, expected only the last", location, rows)
+		}
+		writeCheckpoint(subject, 2)
+	}
+}
+
+func TestViewIgnoresWritesDuringItsCopy(t *testing.T) {
+	const rowCount = 4 * copyStepBytes / 20
+	store := newDiskSubject(t).store
+	putRows(store, rowCount, "first")
+	view := store.OpenView()
+	for _, value := range []string{"other", "", "a longer value"} {
+		store.Poll()
+		putRows(store, rowCount, value)
+	}
+	rows := scanRows(t, store, view, "", rowstore.KeyLimit, rowCount)
+	if len(rows) != rowCount || slices.ContainsFunc(rows, func(row rowstore.Row) bool { return string(row.Value) != "first" }) {
+		t.Errorf("the view has %d rows, expected %d with their first value", len(rows), rowCount)
+	}
 }

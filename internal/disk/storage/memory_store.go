@@ -32,6 +32,10 @@ type memoryState struct {
 // when its owner calls CompleteCheckpoint. Checkpoints, snapshots and crashes take constant time,
 // because they share copy-on-write trees.
 type MemoryStore struct {
+	Disk MemoryDisk
+	// completions are the reads that the next Poll delivers.
+	completions []func()
+
 	rows    *memoryTree
 	durable memoryState
 	// pending is the checkpoint in progress, or nil.
@@ -90,11 +94,6 @@ func (s *MemoryStore) Delete(key string) {
 	s.writeCount++
 }
 
-// Scan implements Store.
-func (s *MemoryStore) Scan(startKey string, visit func(key string, value []byte) bool) {
-	s.rows.AscendGreaterOrEqual(memoryRow{key: startKey}, func(row memoryRow) bool { return visit(row.key, row.value) })
-}
-
 // GetCheckpoint implements Store.
 func (s *MemoryStore) GetCheckpoint() rowstore.Checkpoint { return s.durable.checkpoint }
 
@@ -119,8 +118,8 @@ func (s *MemoryStore) IsFull() bool { return s.writeCount/2 >= s.checkpointWrite
 // BeginDigest implements Store. It calls onDone before it returns.
 func (s *MemoryStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {
 	digest := rowstore.Digest{AppliedIndex: appliedIndex}
-	s.Scan("", func(key string, value []byte) bool {
-		addRowToDigest(&digest, key, value)
+	s.rows.Ascend(func(row memoryRow) bool {
+		addRowToDigest(&digest, row.key, row.value)
 		return true
 	})
 	onDone(digest)
@@ -181,8 +180,8 @@ func (w *memorySnapshotWriter) IsStaged() bool { return w.isStaged }
 
 func (w *memorySnapshotWriter) Install() {
 	checkCanInstall(w, w.state.checkpoint)
-	w.store.durable = w.state
-	*w.store = *w.store.CloneDurable()
+	s := w.store
+	s.rows, s.durable, s.pending, s.writeCount = w.state.rows.Clone(), w.state, nil, 0
 }
 
 func (w *memorySnapshotWriter) Abort() { w.isStaged = false }

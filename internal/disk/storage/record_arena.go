@@ -68,3 +68,9 @@ func (a recordArena) getValue(offset uint32) (value []byte, isDeleted bool) {
 	start := offset + recordHeaderBytes + uint32(binary.LittleEndian.Uint16(a[offset:]))
 	return a[start : start+length : start+length], false
 }
+
+// getRecord returns the header, key and value of a record that is not superseded.
+func (a recordArena) getRecord(offset uint32) []byte {
+	value, _ := a.getValue(offset)
+	return a[offset:][:recordHeaderBytes+len(a.getKey(offset))+len(value)]
+}

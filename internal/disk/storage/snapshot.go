@@ -136,6 +136,7 @@ func (s *DiskStore) installTables(paths []string, checkpoint rowstore.Checkpoint
 	s.drainWrites()
 	s.active.removeAllRecords()
 	s.frozen.removeAllRecords()
+	s.generation++
 	s.cache.removeAllRows()
 	clear(s.filter.elements)
 	s.beginWarmup()

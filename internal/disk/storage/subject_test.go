@@ -135,3 +135,23 @@ func stageSnapshot(tb testing.TB, reader rowstore.SnapshotReader, target rowstor
 	waitUntil(tb, "the staged snapshot", writer.IsStaged)
 	return writer
 }
+
+func readPage(tb testing.TB, store rowstore.Store, scanner rowstore.Scanner, selection rowstore.Range) rowstore.Page {
+	var page *rowstore.Page
+	scanner.BeginScan(selection, func(result rowstore.Page) { page = &result })
+	waitUntil(tb, "the page", func() bool { store.Poll(); return page != nil })
+	return *page
+}
+
+// scanRows returns all rows of a range, in pages of rowLimit rows.
+func scanRows(tb testing.TB, store rowstore.Store, scanner rowstore.Scanner, startKey, endKey string, rowLimit int) (rows []rowstore.Row) {
+	for {
+		page := readPage(tb, store, scanner, rowstore.Range{StartKey: startKey, EndKey: endKey, RowLimit: rowLimit, ByteLimit: 100 * rowLimit})
+		if len(page.Rows) > rowLimit || page.NextKey != "" && page.NextKey <= startKey {
+			tb.Fatalf("page from %q has %d rows and the next key %q, expected at most %d and a higher key", startKey, len(page.Rows), page.NextKey, rowLimit)
+		}
+		if rows, startKey = append(rows, page.Rows...), page.NextKey; startKey == "" {
+			return rows
+		}
+	}
+}

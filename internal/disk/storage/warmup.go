@@ -49,7 +49,7 @@ func (s *DiskStore) beginWarmup() {
 		remainingCacheBytes: s.memory.cacheBytes,
 		filter:              newKeyFilter(s.memory.filterBytes),
 	}
-	stored := s.openRowIterator("")
+	stored := s.openRowIterator()
 	started.job = s.startJob("load row cache", func(ctx context.Context) error { return started.readRows(ctx, stored) })
 	s.warmup = started
 }
@@ -60,7 +60,7 @@ func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator) error {
 	// A hash is added one row late, when its block has been prefetched.
 	var previousHash uint64
 	w.isComplete = true
-	err := mergeRows(newRecordIterator(""), stored, func(key string, value []byte) bool {
+	err := mergeRows(newRecordIterator(""), stored, nil, func(key string, value []byte) bool {
 		hash := xxhash.Sum64String(key)
 		w.filter.prefetchBlock(hash)
 		w.filter.addHash(previousHash)

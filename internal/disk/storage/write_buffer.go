@@ -24,6 +24,8 @@ type writeBuffer struct {
 	slots    []uint64
 	keyCount int
 	order    sortedRuns
+	// copies are the incomplete copies of the records.
+	copies []*bufferCopy
 
 	capacityBytes int
 	// records and slots start in these regions, and move to the Go heap if they outgrow them.
@@ -52,6 +54,9 @@ func (b *writeBuffer) release() {
 }
 
 func (b *writeBuffer) removeAllRecords() {
+	for len(b.copies) > 0 {
+		b.copies[0].finishCopy()
+	}
 	if b.keyCount > 0 {
 		clear(b.slotRegion.elements)
 	}
@@ -101,12 +106,19 @@ func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, isDeleted
 	slot := b.findSlot(hash, key)
 	if *slot == 0 {
 		b.keyCount++
-	} else if b.records.replaceValue(getSlotOffset(*slot), value, isDeleted) {
+	} else if b.replaceValue(getSlotOffset(*slot), value, isDeleted) {
 		return
 	}
 	offset := b.records.appendRecord(key, value, isDeleted)
 	*slot = hash&^slotOffsetMask | uint64(offset+1)
 	b.order.addOffset(b.records, offset)
+}
+
+func (b *writeBuffer) replaceValue(offset uint32, value []byte, isDeleted bool) bool {
+	for _, incomplete := range b.copies {
+		incomplete.saveRecord(offset)
+	}
+	return b.records.replaceValue(offset, value, isDeleted)
 }
 
 func (b *writeBuffer) growIndex() {

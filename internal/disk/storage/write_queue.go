@@ -47,6 +47,9 @@ func (s *DiskStore) queueWrite(key string, value []byte, isDeleted bool) {
 
 func (s *DiskStore) drainWrites() {
 	queue := &s.queue
+	if len(queue.rows) > 0 && !s.hasRecentWrite.Load() {
+		s.hasRecentWrite.Store(true)
+	}
 	for _, write := range queue.rows {
 		key := queue.records.getKey(write.offset)
 		value, isDeleted := queue.records.getValue(write.offset)

@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -20,18 +21,17 @@ import (
 const (
 	// DefaultMaxAttemptCount is the default of Options.MaxAttemptCount.
 	DefaultMaxAttemptCount = 10
-	// cutDistance separates the cut from the clocks, so that none passes it before its shard is armed.
-	cutDistance = 1 << 32
-	// pageRowCount keeps a page short, because the leader serves nothing else while it reads one.
+	// pageRowCount keeps a page short, because a replica's event loop encodes it.
 	pageRowCount = 1000
 	restartDelay = time.Second
-	// endTimeout limits the wait for shards to discard a backup, which they also do unasked.
-	endTimeout = time.Second
+	// requestTimeout is below the time after which a shard closes an unused cut.
+	requestTimeout = 20 * time.Second
 )
 
 // Options configures Create. The zero value selects the defaults.
 type Options struct {
-	// MaxAttemptCount limits how often the backup starts. A change of any shard's leader restarts it.
+	// MaxAttemptCount limits how often the backup starts. An attempt fails if a shard changes its
+	// leader or is slow during the cut, or if all replicas of a shard restart afterwards.
 	MaxAttemptCount int
 	// MaxRowsPerSecond limits the read rate of the whole cluster. 0 means no limit.
 	MaxRowsPerSecond int
@@ -42,7 +42,7 @@ type Options struct {
 }
 
 type creation struct {
-	pool      *driver.Pool
+	loop      *driver.Loop
 	directory string
 	options   Options
 	manifest  Manifest
@@ -51,12 +51,12 @@ type creation struct {
 // Create writes a backup of a running cluster to directory, which must be empty or absent. The
 // backup includes every commit acknowledged before the call. After an error nothing is left.
 func Create(ctx context.Context, cluster *clusterfile.Config, directory string, options Options) (*Manifest, error) {
-	pool, err := driver.Open(cluster, driver.Config{LoopCount: loopCount})
+	pool, err := driver.Open(cluster, driver.Config{LoopCount: 1})
 	if err != nil {
 		return nil, err
 	}
 	defer pool.Close()
-	c := &creation{pool: pool, directory: directory, options: options}
+	c := &creation{loop: pool.GetLoop(0), directory: directory, options: options}
 	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID.String(), Shards: make([]ShardSummary, cluster.ShardCount)}
 	c.manifest.SourceRestorePoint = cluster.RestorePoint
 	err = fileutil.FillDirectory(directory, directoryMode, func() error {
@@ -78,7 +78,7 @@ func (c *creation) runAttempts(ctx context.Context) error {
 			return err
 		}
 		if attemptCount >= cmp.Or(c.options.MaxAttemptCount, DefaultMaxAttemptCount) {
-			return fmt.Errorf("backup failed in %d attempts; every shard must keep one leader throughout: %w", attemptCount, err)
+			return fmt.Errorf("backup failed in %d attempts: %w", attemptCount, err)
 		}
 		if c.options.OnRestart != nil {
 			c.options.OnRestart(err)
@@ -89,76 +89,59 @@ func (c *creation) runAttempts(ctx context.Context) error {
 	}
 }
 
-// runAttempt arms every shard before it cuts any. A cut advances a clock past the backup's
-// timestamp, transactions spread that clock, and an unarmed shard would then overwrite its rows.
 func (c *creation) runAttempt(ctx context.Context) error {
-	clocks, err := c.callAllShards(ctx, wire.Request{Method: wire.MethodBackupArm})
+	c.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
+	cut, err := driver.Call(ctx, c.loop, func(s *session.Session, done func(*session.Cut, error)) {
+		s.OpenCut(session.Options{Timeout: requestTimeout}, done)
+	})
 	if err != nil {
 		return err
 	}
-	timestamp := slices.Max(clocks) + cutDistance
-	c.manifest.Timestamp, c.manifest.CreatedAt = timestamp, time.Now().UTC().Truncate(time.Second)
-	defer c.endBackup(timestamp)
-	if _, err := c.callAllShards(ctx, wire.Request{Method: wire.MethodBackupArm, BackupTimestamp: timestamp}); err != nil {
-		return err
-	}
-	if _, err := c.callAllShards(ctx, wire.Request{Method: wire.MethodBackupCut, BackupTimestamp: timestamp}); err != nil {
-		return err
-	}
-	return forEachShard(ctx, len(c.manifest.Shards), func(ctx context.Context, shard keyspace.ShardID) (err error) {
-		c.manifest.Shards[shard], err = writeShardFile(getShardPath(c.directory, shard), func(writePage func([]wire.StoredRow) error) error {
-			return c.scanShard(ctx, shard, writePage)
+	defer c.closeCut(cut)
+	c.manifest.Timestamp = cut.Timestamp
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range keyspace.ShardID(len(c.manifest.Shards)) {
+		group.Go(func() (err error) {
+			c.manifest.Shards[shard], err = writeShardFile(getShardPath(c.directory, shard), func(writePage func([]wire.StoredRow) error) error {
+				return c.scanShard(ctx, cut, shard, writePage)
+			})
+			return err
 		})
-		return err
-	})
+	}
+	return group.Wait()
 }
 
-// callAllShards returns the Timestamp of each shard's response.
-func (c *creation) callAllShards(ctx context.Context, request wire.Request) ([]uint64, error) {
-	timestamps := make([]uint64, len(c.manifest.Shards))
-	return timestamps, forEachShard(ctx, len(timestamps), func(ctx context.Context, shard keyspace.ShardID) error {
-		response, err := callShard(ctx, c.pool, shard, request)
-		timestamps[shard] = response.Timestamp
-		return err
-	})
-}
-
-func (c *creation) scanShard(ctx context.Context, shard keyspace.ShardID, writePage func([]wire.StoredRow) error) error {
-	request := wire.Request{Method: wire.MethodBackupScan, BackupTimestamp: c.manifest.Timestamp, Limit: pageRowCount}
-	var rowInterval time.Duration
+func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspace.ShardID, writePage func([]wire.StoredRow) error) error {
+	rowLimit, rowInterval := pageRowCount, time.Duration(0)
 	if rate := c.options.MaxRowsPerSecond; rate > 0 {
 		rowInterval = time.Duration(len(c.manifest.Shards)) * time.Second / time.Duration(rate)
-		// At least one page a second keeps the backup from expiring.
-		request.Limit = max(min(pageRowCount, rate/len(c.manifest.Shards)), 1)
+		// At least one page a second keeps the cut from expiring.
+		rowLimit = max(min(pageRowCount, rate/len(c.manifest.Shards)), 1)
 	}
 	for {
 		startTime := time.Now()
-		response, err := callShard(ctx, c.pool, shard, request)
+		page, err := driver.Call(ctx, c.loop, func(_ *session.Session, done func(session.CutPage, error)) {
+			cut.ReadPage(session.Options{Timeout: requestTimeout}, shard, rowLimit, done)
+		})
 		if err != nil {
 			return err
 		}
 		if c.options.OnProgress != nil {
-			c.options.OnProgress(len(response.StoredRows))
+			c.options.OnProgress(len(page.Rows))
 		}
-		if err := writePage(response.StoredRows); err != nil || !response.HasMore {
+		if err := writePage(page.Rows); err != nil || !page.HasMore {
 			return err
 		}
-		request.StartAfter = response.ResumeAfter
-		if err := retry.Sleep(ctx, rowInterval*time.Duration(len(response.StoredRows))-time.Since(startTime)); err != nil {
+		if err := retry.Sleep(ctx, rowInterval*time.Duration(len(page.Rows))-time.Since(startTime)); err != nil {
 			return err
 		}
 	}
 }
 
-// endBackup lets the shards discard their preserved rows, even after the caller's context has ended.
-func (c *creation) endBackup(timestamp uint64) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	defer time.AfterFunc(endTimeout, cancel).Stop()
-	request := wire.Request{Method: wire.MethodBackupEnd, BackupTimestamp: timestamp}
-	_ = forEachShard(ctx, len(c.manifest.Shards), func(ctx context.Context, shard keyspace.ShardID) error {
-		// One shard's failure must not cancel the requests to the others.
-		_, _ = callShard(ctx, c.pool, shard, request)
-		return nil
+// closeCut runs even after the caller's context has ended.
+func (c *creation) closeCut(cut *session.Cut) {
+	// The only possible error is that of a closed loop, and the shards then close the cut themselves.
+	_, _ = driver.Call(context.Background(), c.loop, func(_ *session.Session, done func(struct{}, error)) {
+		cut.Close(func() { done(struct{}{}, nil) })
 	})
 }

@@ -7,6 +7,11 @@ var lockMutations = []mutation{
 		replacement: "t.GetRow(outcome.entry).Exists() && len(r.Steps) == 0 {",
 	},
 	{
+		name: "load-overwrites-later-write", promise: 1, path: "internal/core/lock/load.go",
+		original:    "if !entry.isLoaded {",
+		replacement: "if true {",
+	},
+	{
 		name: "read-ignores-prepared-writer", promise: 1, path: "internal/core/lock/read.go",
 		original:    "if entry.hasWriter() || read.Token != t.getToken(entry) {",
 		replacement: "if read.Token != t.getToken(entry) {",

@@ -82,8 +82,28 @@ var transactionMutations = []mutation{
 		replacement: "return false &&",
 	},
 	{
-		name: "backup-misses-late-delta", promise: 1, path: "internal/core/txn/backup.go",
+		name: "backup-misses-late-delta", promise: 1, path: "internal/core/txn/cut.go",
 		original:    "write.ApplyTo(&row, timestamp)",
+		replacement: "",
+	},
+	{
+		name: "cut-holds-no-answer", promise: 1, path: "internal/core/txn/answer_hold.go",
+		original:    "if clock > h.timestamp && to.IsClient() {",
+		replacement: "if false {",
+	},
+	{
+		name: "cut-survives-its-hold-timeout", promise: 1, path: "internal/core/txn/cut.go",
+		original:    "t.abandonCut(cut, kv.RefusalTimeout)",
+		replacement: "t.log.hold.setTimestamp(noHoldTimestamp)",
+	},
+	{
+		name: "cut-ignores-prepared-writer", promise: 2, path: "internal/core/txn/cut.go",
+		original:    "return b.voteTimestamp <= cut.timestamp",
+		replacement: "return false",
+	},
+	{
+		name: "cut-opens-before-its-rows", promise: 2, path: "internal/core/txn/cut.go",
+		original:    "\tt.log.sealBatch()\n",
 		replacement: "",
 	},
 	{

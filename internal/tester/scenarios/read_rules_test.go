@@ -157,7 +157,7 @@ func TestRuleBackupIncludesLateAddition(t *testing.T) {
 		seats, wallet := f.createStock(1, 10), f.createWallet(1)
 		lostDecisions := f.Drop(simcluster.MatchName("decision"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
-		cuts := f.Observe(simcluster.MatchName("backup-cut-request"), matchToShard(1))
+		cuts := f.Observe(simcluster.MatchName("cut-advance-request"), matchToShard(1))
 		backup := f.AddClient(0).Backup()
 		f.waitForMessage(cuts)
 		f.RunFor(10 * time.Millisecond)

@@ -39,9 +39,12 @@ type Config struct {
 	Options     replica.Options
 	Transaction txn.Options
 	Pacing      eventloop.PacingOptions
-	// NetworkLatency, SyncLatency and CheckpointLatency are typical durations. Each actual one is
-	// between half and twice as long.
-	NetworkLatency, SyncLatency, CheckpointLatency time.Duration
+	// The latencies are typical durations. Each actual one is between half and twice as long.
+	NetworkLatency, SyncLatency, CheckpointLatency, ReadLatency time.Duration
+	// UncachedPercent is the share of keys that a store must always read from its disk.
+	UncachedPercent int
+	// MaxPageRowCount is that of storage.MemoryDisk.
+	MaxPageRowCount int
 	// MaxStepDelay is the longest time for which a process collects input before it advances.
 	MaxStepDelay time.Duration
 	// WarmupDuration is the time from the start of a node until its store is warm.

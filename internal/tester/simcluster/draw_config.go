@@ -31,6 +31,9 @@ func DrawConfig(seed uint64) Config {
 			CachedLogBytes:       DrawOne(random, 0, 1, 2000),
 			MessageBytes:         DrawOne(random, 0, 300, 2000),
 		},
-		WarmupDuration: DrawOne(random, 0, 0, 150*time.Millisecond),
+		WarmupDuration:  DrawOne(random, 0, 0, 150*time.Millisecond),
+		ReadLatency:     DrawOne(random, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond),
+		UncachedPercent: DrawOne(random, 0, 0, 30, 100),
+		MaxPageRowCount: DrawOne(random, 0, 0, 3),
 	}
 }

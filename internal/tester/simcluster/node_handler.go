@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -123,6 +125,14 @@ type simulatedStore struct {
 }
 
 func newSimulatedStore(node *Node) simulatedStore {
+	config := &node.cluster.config
+	node.Store.Disk = storage.MemoryDisk{
+		MaxPageRowCount: config.MaxPageRowCount,
+		IsCached:        func(key string) bool { return xxhash.Sum64String(key)%100 >= uint64(config.UncachedPercent) },
+		ScheduleRead: func(complete func()) {
+			node.scheduleDiskWork(config.ReadLatency, func() { node.receiveInput(complete) })
+		},
+	}
 	return simulatedStore{MemoryStore: node.Store, node: node, warmupEnd: node.cluster.now + node.WarmupDuration}
 }
 
@@ -133,6 +143,7 @@ func (s *simulatedStore) Poll() {
 		s.isCheckpointScheduled, s.isCheckpointWritten = false, false
 		s.CompleteCheckpoint()
 	}
+	s.MemoryStore.Poll()
 }
 
 // scheduleCheckpoint starts the disk work of a checkpoint that has begun.

@@ -9,8 +9,8 @@ var methodNames = map[wire.Method]string{
 	wire.MethodProbe: "probe", wire.MethodFetch: "fetch", wire.MethodValidate: "validate", wire.MethodRelease: "release",
 	wire.MethodBounds: "bounds", wire.MethodScan: "scan", wire.MethodGetOutcome: "get-outcome",
 	wire.MethodCommit: "commit", wire.MethodResolve: "resolve",
-	wire.MethodBackupArm: "backup-arm", wire.MethodBackupCut: "backup-cut", wire.MethodBackupScan: "backup-scan",
-	wire.MethodBackupEnd: "backup-end", wire.MethodRestore: "restore",
+	wire.MethodCutArm: "cut-arm", wire.MethodCutAdvance: "cut-advance", wire.MethodCutCapture: "cut-capture",
+	wire.MethodCutScan: "cut-scan", wire.MethodCutRenew: "cut-renew", wire.MethodCutClose: "cut-close",
 }
 
 // getMessageName returns a name such as "commit-request" or "commit-response" for a client's

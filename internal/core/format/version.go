@@ -1,0 +1,34 @@
+package format
+
+import "github.com/puckett-rail/puckett/kv"
+
+// Version numbers the set of records that a shard's log may contain. A shard's version is part of
+// its replicated state, and its leader raises it only once all three replicas support the next one.
+// Nodes can therefore be upgraded one at a time.
+type Version uint8
+
+// The versions.
+const (
+	// Version1 has rows, prepare records and decision records.
+	Version1 Version = iota + 1
+	// Version2 adds the version record itself, and cuts.
+	Version2
+)
+
+const (
+	// CurrentVersion is the highest version that this build reads and writes.
+	CurrentVersion = Version2
+	// MinPeerVersion is supported by every node that this build accepts as a peer.
+	MinPeerVersion = Version2
+)
+
+// GetOperationVersion returns the first version whose prepare records may hold an operation of kind.
+func GetOperationVersion(kind kv.OperationKind) Version {
+	//exhaustive:enforce
+	switch kind {
+	case kv.OperationPut, kv.OperationPutCounter, kv.OperationAdd, kv.OperationDelete,
+		kv.OperationCheckExists, kv.OperationCheckAbsent, kv.OperationCheckVersion:
+		return Version1
+	}
+	return CurrentVersion
+}

@@ -1,0 +1,94 @@
+package lock
+
+import "github.com/puckett-rail/puckett/kv"
+
+// RowSource has the applied rows. The table copies the values that it returns.
+type RowSource interface {
+	// GetCachedRow returns false if only the disk has the row.
+	GetCachedRow(key string) (row kv.Row, isCached bool)
+	// BeginLoad starts to read the row from the disk. It never calls onDone before it returns.
+	BeginLoad(key string, onDone func(kv.Row))
+	// GetRow waits for the disk if it must. It serves only rows that LoadRows could not foresee.
+	GetRow(key string) kv.Row
+}
+
+// IsRowInMemory reports whether reading key would not wait for the disk.
+func (t *Table) IsRowInMemory(key string) bool {
+	if entry, _ := t.findEntry(key); entry != nil && entry.isLoaded {
+		return true
+	}
+	_, isCached := t.rows.GetCachedRow(key)
+	return isCached
+}
+
+// BuildLoad derives the claims of a request that only keeps the rows of keys in the table.
+func (t *Table) BuildLoad(r *Request, keys []string) {
+	t.assignID(r)
+	for _, key := range keys {
+		t.getClaim(r, key).mode = ModeNone
+	}
+}
+
+// LoadRows returns true if a built request has all the rows that it reads. Otherwise it starts to
+// load them, and Dispatch calls Handler.HandleLoaded when they have arrived. Meanwhile the request
+// holds nothing and is in no queue, so it delays no other request, and Release ends it.
+func (t *Table) LoadRows(r *Request) bool {
+	for index := range r.claims {
+		c := &r.claims[index]
+		if entry := c.entry; entry.isLoaded || c.read == nil && c.isBlind() {
+			continue
+		} else if row, isCached := t.rows.GetCachedRow(entry.Key); isCached {
+			entry.setLoadedRow(row)
+			continue
+		}
+		t.beginLoad(r, c.entry)
+	}
+	return r.state != stateLoading
+}
+
+func (t *Table) beginLoad(r *Request, entry *Entry) {
+	r.state = stateLoading
+	r.pendingLoadCount++
+	waiters, isLoading := t.loads[entry]
+	t.loads[entry] = append(waiters, r.getReference())
+	if !isLoading {
+		t.Pin(entry)
+		t.rows.BeginLoad(entry.Key, func(row kv.Row) { t.finishLoad(entry, row) })
+	}
+}
+
+// finishLoad ignores row if a blind write has set the entry's row meanwhile, because the store
+// does not have that write until its batch is applied.
+func (t *Table) finishLoad(entry *Entry, row kv.Row) {
+	if !entry.isLoaded {
+		entry.setLoadedRow(row)
+	}
+	for _, waiter := range t.loads[entry] {
+		if !waiter.isInState(stateLoading) {
+			continue
+		}
+		if waiter.request.pendingLoadCount--; waiter.request.pendingLoadCount == 0 {
+			t.loadedRequests = append(t.loadedRequests, waiter)
+		}
+	}
+	delete(t.loads, entry)
+	t.Unpin(entry)
+}
+
+// GetLoadCount returns the number of rows that are being read from the disk.
+func (t *Table) GetLoadCount() int { return len(t.loads) }
+
+// dispatchLoaded continues the request that has waited longest since its rows arrived.
+func (t *Table) dispatchLoaded() {
+	loaded := t.loadedRequests[0]
+	t.loadedRequests = t.loadedRequests[1:]
+	if loaded.isInState(stateLoading) {
+		loaded.request.state = stateIdle
+		loaded.request.Handler.HandleLoaded()
+	}
+}
+
+func (e *Entry) setLoadedRow(row kv.Row) {
+	e.row, e.isLoaded = row, true
+	e.copyValue()
+}

@@ -1,0 +1,65 @@
+package rowstore
+
+// Presence is what memory alone knows of a key.
+type Presence uint8
+
+// The presences.
+const (
+	Absent Presence = iota
+	Present
+	// NotCached means that only a read from the disk can tell.
+	NotCached
+)
+
+// Row is a key and its stored value.
+type Row struct {
+	Key   string
+	Value []byte
+}
+
+// Range selects one page of a scan.
+type Range struct {
+	// StartKey is inclusive. EndKey is exclusive, and at most KeyLimit.
+	StartKey, EndKey string
+	// The page ends at RowLimit rows, or with the row that takes its keys and values to ByteLimit.
+	RowLimit, ByteLimit int
+}
+
+// Page has all rows from the start of a Range up to NextKey, in ascending order. The work for one
+// page is bounded, so among deleted rows it may be short or empty.
+type Page struct {
+	Rows []Row
+	// NextKey is above StartKey and starts the next page. It is empty if the range has no more rows.
+	NextKey string
+}
+
+// Scanner reads pages without blocking its caller.
+type Scanner interface {
+	// BeginScan starts to read the rows as they are now. Store.Poll calls onDone, which owns the page.
+	BeginScan(selection Range, onDone func(Page))
+}
+
+// View is the rows of a store at one moment. It keeps their memory and files until Close, which
+// does not affect the scans that have begun.
+type View interface {
+	Scanner
+	Close()
+}
+
+// Rows is the part of a Store that the state machine uses.
+type Rows interface {
+	// GetCached returns the value of key if memory has it. The value is valid until the next call.
+	GetCached(key string) (value []byte, presence Presence)
+	// BeginGet starts to read key. Store.Poll calls onDone with the value that key has at that
+	// time, which is valid until the next call on the store.
+	BeginGet(key string, onDone func(value []byte, found bool))
+	// Get is GetCached, but waits for the disk if it must.
+	Get(key string) (value []byte, found bool)
+	// Put copies key and value into the store. The key must be below KeyLimit.
+	Put(key string, value []byte)
+	// Delete removes key if it exists.
+	Delete(key string)
+	Scanner
+	// OpenView returns the current rows. Later writes, checkpoints and snapshots do not affect it.
+	OpenView() View
+}

@@ -1,0 +1,181 @@
+package session
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// cutDistance separates a cut from the clocks, so that none passes it before its shard is armed.
+	cutDistance = 1 << 32
+	// cutJitter keeps the cuts of concurrent clients apart.
+	cutJitter = 1 << 30
+	// A shard holds answers for holdRoundCount times the duration of one round, and at least minHoldTimeout.
+	holdRoundCount = 3
+	minHoldTimeout = 100 * time.Millisecond
+	// renewInterval is well below the time after which a shard closes an unused cut.
+	renewInterval = 5 * time.Second
+	// firstPageTimeout is how long one replica has to answer a page. It doubles when all have failed.
+	firstPageTimeout = time.Second
+	pageRetryDelay   = 100 * time.Millisecond
+	// closeTimeout limits the wait for shards to close a cut, which they also do unasked.
+	closeTimeout = time.Second
+)
+
+// Cut is the state of all shards at one timestamp, which is a prefix of the strict serial order.
+// It includes every commit acknowledged before OpenCut. Its methods are calls on its Session.
+type Cut struct {
+	Timestamp uint64
+	session   *Session
+	shards    []cutShard
+}
+
+type cutShard struct {
+	nextKey   string
+	renewTime time.Duration
+	// silentReplicas has a bit for each replica whose last page timed out.
+	silentReplicas uint8
+}
+
+// OpenCut makes one attempt at a cut. It ends with a *RefusedError if a shard changes its leader or
+// is slow during that attempt.
+func (s *Session) OpenCut(options Options, done func(*Cut, error)) {
+	scope, startTime := s.newScope(options), s.config.Clock()
+	cut := &Cut{session: s, shards: make([]cutShard, len(s.routes))}
+	s.callAllShards(scope, wire.Request{Method: wire.MethodCutArm}, func(highestClock uint64, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		cut.Timestamp = highestClock + cutDistance + s.random.Uint64N(cutJitter)
+		request := wire.Request{CutTimestamp: cut.Timestamp, HoldTimeout: max(holdRoundCount*(s.config.Clock()-startTime), minHoldTimeout)}
+		cut.runRounds(scope, request, []wire.Method{wire.MethodCutArm, wire.MethodCutAdvance, wire.MethodCutCapture}, done)
+	})
+}
+
+// runRounds sends each method to all shards once all have confirmed the one before it.
+func (c *Cut) runRounds(scope callScope, request wire.Request, methods []wire.Method, done func(*Cut, error)) {
+	request.Method = methods[0]
+	c.session.callAllShards(scope, request, func(_ uint64, err error) {
+		switch {
+		case err != nil:
+			c.Close(func() { done(nil, err) })
+		case len(methods) > 1:
+			c.runRounds(scope, request, methods[1:], done)
+		default:
+			done(c, nil)
+		}
+	})
+}
+
+// callAllShards passes done the highest Timestamp of the responses, or the first error as soon as it arrives.
+func (s *Session) callAllShards(scope callScope, request wire.Request, done func(highestTimestamp uint64, err error)) {
+	remainingCount, highestTimestamp := len(s.routes), uint64(0)
+	handler := handlerFunc(func(shard int, response *wire.Response, _ bool) {
+		highestTimestamp = max(highestTimestamp, response.Timestamp)
+		if remainingCount--; remainingCount < 0 {
+			return
+		}
+		if err := getError(response); err != nil && request.Method != wire.MethodCutClose {
+			remainingCount = 0
+			done(0, fmt.Errorf("shard %d: %w", shard, err))
+		} else if remainingCount == 0 {
+			done(highestTimestamp, nil)
+		}
+	})
+	for shard := 0; shard < len(s.routes) && remainingCount > 0; shard++ {
+		s.startExchange(exchangeConfig{callScope: scope, shard: keyspace.ShardID(shard), groupIndex: int32(shard), handler: handler, rerunsConflicts: true}, &request)
+	}
+}
+
+// Close lets all shards discard the cut.
+func (c *Cut) Close(done func()) {
+	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: c.Timestamp}
+	c.session.callAllShards(c.session.newScope(Options{Timeout: closeTimeout}), request, func(uint64, error) { done() })
+}
+
+// CutPage has stored rows in key order, outcome rows included. It may be empty.
+type CutPage struct {
+	Rows    []rowstore.Row
+	HasMore bool
+}
+
+// ReadPage reads the next page of shard, of at most rowLimit rows. A shard that is not read for 30 s
+// closes the cut. The error is then a *RefusedError, as it is when all replicas have restarted.
+func (c *Cut) ReadPage(options Options, shard keyspace.ShardID, rowLimit int, done func(CutPage, error)) {
+	s, state := c.session, &c.shards[shard]
+	if now := s.config.Clock(); now >= state.renewTime {
+		state.renewTime = now + renewInterval
+		s.startExchange(exchangeConfig{callScope: s.newScope(Options{Timeout: renewInterval}), shard: shard, handler: handlerFunc(func(int, *wire.Response, bool) {})},
+			&wire.Request{Method: wire.MethodCutRenew, CutTimestamp: c.Timestamp})
+	}
+	call := &cutPageCall{
+		session: s, scope: s.newScope(options), shard: shard, state: state, replicaTimeout: firstPageTimeout, done: done,
+		request: wire.Request{Method: wire.MethodCutScan, CutTimestamp: c.Timestamp, StartKey: state.nextKey, Limit: rowLimit},
+	}
+	call.startRound(0)
+}
+
+// cutPageCall asks the replicas of a shard in turn for one page.
+type cutPageCall struct {
+	session *Session
+	scope   callScope
+	shard   keyspace.ShardID
+	state   *cutShard
+	request wire.Request
+	done    func(CutPage, error)
+
+	// replicas are yet to answer in this round, and missingCount have answered that they lack the cut.
+	replicas       []int
+	missingCount   int
+	replicaTimeout time.Duration
+}
+
+// startRound orders the replicas: followers before the leader, which has other work, and silent ones last.
+func (c *cutPageCall) startRound(startTime time.Duration) {
+	leader := c.session.routes[c.shard].leader
+	c.replicas, c.missingCount = nil, 0
+	for offset := range keyspace.ReplicaCount {
+		c.replicas = append(c.replicas, (leader+1+offset)%keyspace.ReplicaCount)
+	}
+	slices.SortStableFunc(c.replicas, func(a, b int) int { return cmp.Compare(c.state.silentReplicas>>a&1, c.state.silentReplicas>>b&1) })
+	c.askReplica(startTime)
+}
+
+func (c *cutPageCall) askReplica(startTime time.Duration) {
+	scope := c.scope
+	scope.deadline = min(scope.deadline, max(startTime, c.session.config.Clock())+c.replicaTimeout)
+	c.session.startExchange(exchangeConfig{callScope: scope, shard: c.shard, handler: c, startTime: startTime, isDirect: true, groupIndex: int32(c.replicas[0])}, &c.request)
+}
+
+func (c *cutPageCall) handleResponse(replica int, response *wire.Response, _ bool) {
+	err, now := getError(response), c.session.config.Clock()
+	c.replicas = c.replicas[1:]
+	c.state.silentReplicas &^= 1 << replica
+	switch getRefusal(err) {
+	case kv.RefusalConflict:
+		c.missingCount++
+	case kv.RefusalTimeout, kv.RefusalUnavailable:
+		c.state.silentReplicas |= 1 << replica
+	default:
+	}
+	switch {
+	case err == nil:
+		c.state.nextKey = response.NextKey
+		c.done(CutPage{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != ""}, nil)
+	case getRefusal(err) == kv.RefusalNone || c.missingCount == keyspace.ReplicaCount || now >= c.scope.deadline || c.session.isClosed:
+		c.done(CutPage{}, fmt.Errorf("shard %d: %w", c.shard, err))
+	case len(c.replicas) > 0:
+		c.askReplica(0)
+	default:
+		c.replicaTimeout = min(2*c.replicaTimeout, wire.MaxTimeout)
+		c.startRound(now + pageRetryDelay)
+	}
+}

@@ -1,0 +1,267 @@
+package txn
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// maxCutCount limits the cuts that are armed or open on a shard.
+	maxCutCount = 4
+	// armedCutTimeout limits the time from arming to capture, and openCutTimeout that between renewals.
+	armedCutTimeout = 10 * time.Second
+	openCutTimeout  = 30 * time.Second
+	// maxHoldTimeout limits how long a cut may ask to delay an answer.
+	maxHoldTimeout = time.Second
+	// maxPreservedBytes abandons a cut whose capture is too slow for the shard's write rate.
+	maxPreservedBytes = 64 << 20
+	// preservedRowOverheadBytes approximates the map entry of a preserved row.
+	preservedRowOverheadBytes = 64
+	// maxCutTimestamp leaves a clock room to advance.
+	maxCutTimestamp = 3 << 61
+)
+
+// cutTable is a leader's side of the cut protocol, which wire.MethodCutArm describes. A cut at
+// timestamp S is the rows of all shards after exactly the transactions at or below S.
+//
+// Timestamps order conflicting transactions, but not the others. Without more, this could happen:
+//
+//  1. Shard A passes S. Shard B has not yet.
+//  2. A client commits T1 on A, above S, and receives the answer.
+//  3. It then commits T2 on B, below S. The cut has T2 without T1.
+//
+// So answers above S are held until all shards have passed S. A leader that sends one earlier, after
+// a timeout or because it is new and never heard of the cut, has no armed cut any more, and refuses
+// the capture. A capture succeeds only through a batch that was opened after the release. No other
+// leader of this shard can have answered anything before that.
+type cutTable struct {
+	*environment
+	locks       *lock.Table
+	log         *batchLog
+	writer      *rowWriter
+	participant *participant
+
+	armedCuts []*armedCut
+	// openCuts have an open record and no close record, once all batches are applied.
+	openCuts []openCut
+}
+
+// armedCut preserves the rows that change above its timestamp, until the transactions at or below
+// it have all been applied. It exists only in this leader's memory.
+type armedCut struct {
+	timestamp   uint64
+	deadline    time.Duration
+	holdTimeout time.Duration
+	// holdDeadline is never until an answer is held for this cut.
+	holdDeadline time.Duration
+
+	// isReleased is set by the capture request, which replyTo names. It waits for writers.
+	isReleased bool
+	replyTo    replyAddress
+	writers    writerList
+
+	// preserved maps a key to its stored value at timestamp, or to nil if it was absent.
+	preserved      map[string][]byte
+	preservedBytes int
+}
+
+type openCut struct {
+	timestamp uint64
+	deadline  time.Duration
+}
+
+func (t *cutTable) restoreOpenCuts(timestamps []uint64) {
+	for _, timestamp := range timestamps {
+		t.openCuts = append(t.openCuts, openCut{timestamp, t.now + openCutTimeout})
+	}
+}
+
+func (t *cutTable) findArmedCut(timestamp uint64) *armedCut {
+	if index := slices.IndexFunc(t.armedCuts, func(c *armedCut) bool { return c.timestamp == timestamp }); index >= 0 {
+		return t.armedCuts[index]
+	}
+	return nil
+}
+
+func (t *cutTable) findOpenCut(timestamp uint64) (index int) {
+	return slices.IndexFunc(t.openCuts, func(c openCut) bool { return c.timestamp == timestamp })
+}
+
+// confirmRequest answers with the clock once the open batch is applied. The answer is never held.
+func (t *cutTable) confirmRequest(replyTo replyAddress) {
+	clock := t.log.clock
+	t.log.runAfterBatch(replyTo, func() { t.sendResponse(replyTo, &wire.Response{Timestamp: clock}) })
+}
+
+func (t *cutTable) handleArm(request *clientRequest) {
+	switch timestamp := request.CutTimestamp; {
+	case timestamp == 0 || t.findArmedCut(timestamp) != nil:
+	case timestamp > maxCutTimestamp:
+		t.sendInvalid(request.replyTo, fmt.Errorf("cut timestamp is %d, the limit is %d", timestamp, maxCutTimestamp))
+		return
+	case t.log.formatVersion < format.Version2:
+		t.sendInvalid(request.replyTo, t.log.newFormatError("a backup", format.Version2))
+		return
+	case timestamp <= t.log.clock:
+		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
+		return
+	case len(t.armedCuts)+len(t.openCuts) >= maxCutCount:
+		t.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
+		return
+	default:
+		t.armedCuts = append(t.armedCuts, &armedCut{
+			timestamp: timestamp, deadline: t.now + armedCutTimeout, preserved: map[string][]byte{},
+			holdTimeout: min(request.HoldTimeout, maxHoldTimeout), holdDeadline: never,
+		})
+		t.updateHooks()
+	}
+	t.confirmRequest(request.replyTo)
+}
+
+func (t *cutTable) handleAdvance(request *clientRequest) {
+	if t.findArmedCut(request.CutTimestamp) == nil {
+		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
+		return
+	}
+	t.log.advanceClock(request.CutTimestamp)
+	t.confirmRequest(request.replyTo)
+}
+
+// handleCapture releases the held answers. Every later vote of this shard is above the cut, so only
+// the branches that have already voted can still commit at or below it.
+func (t *cutTable) handleCapture(request *clientRequest) {
+	switch cut := t.findArmedCut(request.CutTimestamp); {
+	case cut != nil && t.log.clock >= cut.timestamp:
+		cut.isReleased, cut.replyTo = true, request.replyTo
+		cut.writers = t.participant.listWriters(func(b *branch) bool { return b.voteTimestamp <= cut.timestamp })
+		t.updateHooks()
+	case t.findOpenCut(request.CutTimestamp) >= 0:
+		t.confirmRequest(request.replyTo)
+	default:
+		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
+	}
+}
+
+func (t *cutTable) handleRenew(request *clientRequest) {
+	if index := t.findOpenCut(request.CutTimestamp); index >= 0 {
+		t.openCuts[index].deadline = t.now + openCutTimeout
+	}
+	t.sendResponse(request.replyTo, &wire.Response{})
+}
+
+func (t *cutTable) handleClose(request *clientRequest) {
+	if cut := t.findArmedCut(request.CutTimestamp); cut != nil {
+		t.abandonCut(cut, kv.RefusalConflict)
+	}
+	if index := t.findOpenCut(request.CutTimestamp); index >= 0 {
+		t.closeCut(index)
+	}
+	t.sendResponse(request.replyTo, &wire.Response{})
+}
+
+func (t *cutTable) closeCut(index int) {
+	t.log.addStateRecord(appendCutClose(t.scratch[:0], t.openCuts[index].timestamp))
+	t.openCuts = slices.Delete(t.openCuts, index, index+1)
+}
+
+func (t *cutTable) abandonCut(cut *armedCut, reason kv.RefusalReason) {
+	if cut.isReleased {
+		t.sendRefusal(cut.replyTo, reason, 0)
+	}
+	t.disarmCut(cut)
+}
+
+func (t *cutTable) disarmCut(cut *armedCut) {
+	t.armedCuts = slices.DeleteFunc(t.armedCuts, func(other *armedCut) bool { return other == cut })
+	t.updateHooks()
+}
+
+// updateHooks makes the write observer and the answer hold follow the armed cuts.
+func (t *cutTable) updateHooks() {
+	holdTimestamp := uint64(noHoldTimestamp)
+	t.writer.observer = nil
+	for _, cut := range t.armedCuts {
+		if t.writer.observer = t; !cut.isReleased {
+			holdTimestamp = min(holdTimestamp, cut.timestamp)
+		}
+	}
+	t.log.hold.setTimestamp(holdTimestamp)
+}
+
+func (t *cutTable) observeWrite(entry *lock.Entry, write lock.Write, timestamp uint64) {
+	for _, cut := range t.armedCuts {
+		value, isPreserved := cut.preserved[entry.Key]
+		switch {
+		case timestamp > cut.timestamp && !isPreserved:
+			key := strings.Clone(entry.Key)
+			if row := t.locks.GetRow(entry); row.Exists() {
+				value = appendStoredValue(nil, key, row)
+			}
+			cut.preserved[key] = value
+			cut.preservedBytes += len(key) + len(value) + preservedRowOverheadBytes
+		case timestamp <= cut.timestamp && isPreserved && write != (lock.Write{}):
+			// Deltas commute, so this one was decided after a delta with a later timestamp.
+			row := mustDecodeStoredValue(entry.Key, value)
+			write.ApplyTo(&row, timestamp)
+			cut.preserved[strings.Clone(entry.Key)] = format.AppendRow(nil, &row)
+		}
+	}
+}
+
+// advanceCuts captures the cuts that are complete, and ends those that have timed out.
+func (t *cutTable) advanceCuts() {
+	for _, cut := range slices.Backward(t.armedCuts) {
+		isHolding := !cut.isReleased && t.log.clock > cut.timestamp && len(t.log.hold.answers) > 0
+		if isHolding {
+			cut.holdDeadline = min(cut.holdDeadline, t.now+cut.holdTimeout)
+		}
+		switch refusal := cut.writers.removeFinished(t.participant); {
+		case refusal != kv.RefusalNone:
+			t.abandonCut(cut, kv.RefusalInDoubt)
+		case t.now >= cut.deadline || isHolding && t.now >= cut.holdDeadline:
+			t.abandonCut(cut, kv.RefusalTimeout)
+		case cut.preservedBytes > maxPreservedBytes || isHolding && len(t.log.hold.answers) > maxHeldAnswerBytes:
+			t.abandonCut(cut, kv.RefusalOverloaded)
+		case cut.isReleased && len(cut.writers) == 0:
+			t.captureCut(cut)
+		}
+	}
+	for index, cut := range slices.Backward(t.openCuts) {
+		if t.now >= cut.deadline {
+			t.closeCut(index)
+		}
+	}
+}
+
+// captureCut logs the preserved rows and the open record. A batch applies its rows after its records,
+// so the open batch is sealed first: the view that the record opens then has every write so far.
+func (t *cutTable) captureCut(cut *armedCut) {
+	t.log.sealBatch()
+	for _, key := range slices.Sorted(maps.Keys(cut.preserved)) {
+		t.scratch = appendCutRow(t.scratch[:0], cut.timestamp, key, cut.preserved[key])
+		t.log.addStateRecord(t.scratch)
+		t.log.sealIfFull()
+	}
+	t.log.addStateRecord(appendCutOpen(t.scratch[:0], cut.timestamp, len(cut.preserved)))
+	t.openCuts = append(t.openCuts, openCut{cut.timestamp, t.now + openCutTimeout})
+	t.confirmRequest(cut.replyTo)
+	t.disarmCut(cut)
+}
+
+// stepDown sends the held answers, whose batches are applied. No capture can follow from this leader.
+func (t *cutTable) stepDown() {
+	for _, cut := range t.armedCuts {
+		if cut.isReleased {
+			t.sendNotLeader(cut.replyTo)
+		}
+	}
+	t.log.hold.setTimestamp(noHoldTimestamp)
+}

@@ -1,0 +1,132 @@
+package txn
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	testCutTimestamp = 1 << 32
+	testHoldTimeout  = 100 * time.Millisecond
+)
+
+// sendCutStep sends a method of the cut protocol to shard 1.
+func (h *harness) sendCutStep(method wire.Method) uint64 {
+	return h.send(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, HoldTimeout: testHoldTimeout})
+}
+
+func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {
+	h.t.Helper()
+	if response := h.waitForResponse(h.sendCutStep(method)); response.Code != expected {
+		h.t.Fatalf("method %d: response %+v, expected code %d", method, response, expected)
+	}
+}
+
+// readCutCounters returns the counter of each client key of shard 1 in the cut.
+func (h *harness) readCutCounters() map[string]int64 {
+	counters := map[string]int64{}
+	for page := (wire.Response{NextKey: "\x00"}); page.NextKey != ""; {
+		page = h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodCutScan, CutTimestamp: testCutTimestamp, Limit: 1, StartKey: page.NextKey}))
+		for _, stored := range page.StoredRows {
+			if keyspace.GetKeyClass(stored.Key) != keyspace.OutcomeKey {
+				counters[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value).Counter
+			}
+		}
+	}
+	return counters
+}
+
+func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	deletedKey := getKey("deleted", 1)
+	h.expectStatus(h.sendCommit(getKey("put", 0), kv.Put(deletedKey, nil)), kv.StatusCommitted)
+	h.stores[1].Put(keyspace.SystemPrefix+"state", []byte{1})
+	h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
+
+	// The decision of an included delta arrives after a later delta has committed.
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindDecision }
+	h.expectStatus(h.sendPurchase("before"), kv.StatusCommitted)
+	h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
+	captureID := h.sendCutStep(wire.MethodCutCapture)
+	h.expectStatus(h.sendCommit(getKey("after", 1), kv.Add(stockKey, -2), kv.Delete(deletedKey), kv.Put(getKey("new", 1), nil)), kv.StatusCommitted)
+	h.isDropped = func(envelope) bool { return false }
+	h.waitForResponse(captureID)
+
+	// Neither later writes nor a new term affect an open cut.
+	h.engines[1].SetLeader(h.now, 2, 1, true)
+	h.expectStatus(h.sendCommit(getKey("last", 1), kv.Delete(stockKey)), kv.StatusCommitted)
+	if actual, expected := h.readCutCounters(), (map[string]int64{deletedKey: 0, stockKey: 4}); !maps.Equal(actual, expected) {
+		t.Errorf("cut has %v, expected %v", actual, expected)
+	}
+	h.run(openCutTimeout)
+	h.expectIdle()
+	if count := len(h.engines[1].views.views); count != 0 {
+		t.Errorf("%d views after the cut's timeout, expected 0", count)
+	}
+}
+
+func TestAnswersAfterACutAreHeldUntilItEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		endHold             func(*harness)
+		expectedCaptureCode wire.Code
+	}{
+		"capture":   {func(h *harness) { h.sendCutStep(wire.MethodCutCapture) }, wire.CodeOK},
+		"close":     {func(h *harness) { h.sendCutStep(wire.MethodCutClose) }, wire.CodeRefused},
+		"timeout":   {func(h *harness) { h.run(testHoldTimeout) }, wire.CodeRefused},
+		"step-down": {func(h *harness) { h.engines[1].SetLeader(h.now, 2, 1, true) }, wire.CodeRefused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newStockedHarness(t, 5)
+			h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
+			h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
+			ids := []uint64{
+				h.sendCommit(getKey("a", 1), kv.Add(stockKey, -1)),
+				h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, IsConfirmed: true}),
+				h.send(1, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}),
+				h.send(1, wire.Request{Method: wire.MethodGetOutcome, TransactionID: getKey("a", 1)}),
+				h.send(1, wire.Request{Method: wire.MethodScan, Limit: 1}),
+			}
+			expectAnswers := func(isExpected bool) {
+				for index, id := range ids {
+					if response, found := h.responses[id]; found != isExpected || response.Code != wire.CodeOK {
+						t.Errorf("request %d: answered is %t with code %d, expected %t with code 0", index, found, response.Code, isExpected)
+					}
+				}
+			}
+			h.run(testHoldTimeout / 2)
+			expectAnswers(false)
+			test.endHold(h)
+			h.run(time.Millisecond)
+			expectAnswers(true)
+			h.expectCutStep(wire.MethodCutCapture, test.expectedCaptureCode)
+		})
+	}
+}
+
+func TestNewRecordsWaitForTheFormatVersionOfAllReplicas(t *testing.T) {
+	h := newHarness(t)
+	engine := h.engines[1]
+	engine.SetSupportedFormat(format.Version1)
+	engine.SetLeader(h.now, 2, 1, true)
+	h.expectStatus(h.sendCommit("load", kv.Put(stockKey, nil)), kv.StatusCommitted)
+	h.expectCutStep(wire.MethodCutArm, wire.CodeInvalid)
+	if version := engine.GetFormatVersion(); version != format.Version1 {
+		t.Fatalf("format version is %d, expected 1", version)
+	}
+	engine.SetSupportedFormat(format.Version2)
+	h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
+	if err := engine.Restore(engine.EncodeMetadata()); err != nil || engine.GetFormatVersion() != format.Version2 {
+		t.Errorf("restored format version is %d with error %v, expected 2", engine.GetFormatVersion(), err)
+	}
+	err := engine.Restore(appendFormatRecord(appendBatchHeader(nil, 0, 0, 0), format.CurrentVersion+1))
+	if err == nil || !strings.Contains(err.Error(), "this build supports") {
+		t.Errorf("error for a later format version is %v, expected one that names both versions", err)
+	}
+}

@@ -1,0 +1,111 @@
+package txn
+
+import (
+	"cmp"
+	"sort"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// viewTable has the rows of the open cuts on a replica in any role. A view is committed state, so a
+// follower can serve it, and a change of leader does not affect it.
+//
+// Views are not durable. A replica that restarts from a later checkpoint, or installs a snapshot,
+// has none for the cuts that were open, and its peers serve those.
+type viewTable struct {
+	*environment
+	rows  rowstore.Rows
+	views map[uint64]*cutView
+	// pendingRows are the preserved rows of pendingTimestamp, whose open record has yet to be applied.
+	pendingTimestamp uint64
+	pendingRows      []rowstore.Row
+	// pageCount is the number of pages that the store is reading.
+	pageCount int
+}
+
+// cutView is the store at the cut's open record, corrected by the rows that had changed since the cut.
+type cutView struct {
+	rows rowstore.View
+	// preserved is in key order. An empty value stands for an absent row.
+	preserved []rowstore.Row
+}
+
+func (t *viewTable) addPreservedRow(timestamp uint64, row rowstore.Row) {
+	if timestamp != t.pendingTimestamp {
+		t.pendingTimestamp, t.pendingRows = timestamp, nil
+	}
+	t.pendingRows = append(t.pendingRows, row)
+}
+
+// openView opens no view if the replica started from a checkpoint among the preserved rows.
+func (t *viewTable) openView(timestamp uint64, preservedCount int) {
+	if timestamp != t.pendingTimestamp {
+		t.pendingRows = nil
+	}
+	if len(t.pendingRows) == preservedCount {
+		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), preserved: t.pendingRows}
+	}
+	t.pendingRows = nil
+}
+
+func (t *viewTable) closeView(timestamp uint64) {
+	if view := t.views[timestamp]; view != nil {
+		view.rows.Close()
+		delete(t.views, timestamp)
+	}
+}
+
+func (t *viewTable) closeAllViews() {
+	for timestamp := range t.views {
+		t.closeView(timestamp)
+	}
+	t.pendingRows = nil
+}
+
+func (t *viewTable) handleScan(request *clientRequest) {
+	view, replyTo := t.views[request.CutTimestamp], request.replyTo
+	switch {
+	case view == nil:
+		t.sendRefusal(replyTo, kv.RefusalConflict, 0)
+	case t.pageCount >= maxReadingPageCount:
+		t.sendRefusal(replyTo, kv.RefusalOverloaded, 0)
+	default:
+		selection := rowstore.Range{StartKey: strings.Clone(request.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Limit, ByteLimit: maxPageBytes}
+		t.pageCount++
+		view.rows.BeginScan(selection, func(page rowstore.Page) {
+			t.pageCount--
+			page = view.rewindPage(selection, page)
+			t.sendResponse(replyTo, &wire.Response{StoredRows: page.Rows, NextKey: page.NextKey})
+		})
+	}
+}
+
+// rewindPage turns a page of the store's view into a page at the cut's timestamp, without system keys.
+func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowstore.Page {
+	findPreserved := func(key string) int {
+		return sort.Search(len(v.preserved), func(index int) bool { return v.preserved[index].Key >= key })
+	}
+	current, preserved := page.Rows, v.preserved[findPreserved(selection.StartKey):findPreserved(cmp.Or(page.NextKey, rowstore.KeyLimit))]
+	result := rowstore.Page{Rows: make([]rowstore.Row, 0, len(current)), NextKey: page.NextKey}
+	for byteCount := 0; len(current)+len(preserved) > 0; {
+		var row rowstore.Row
+		if len(preserved) == 0 || len(current) > 0 && current[0].Key < preserved[0].Key {
+			row, current = current[0], current[1:]
+		} else if row, preserved = preserved[0], preserved[1:]; len(current) > 0 && current[0].Key == row.Key {
+			current = current[1:]
+		}
+		if len(result.Rows) == selection.RowLimit || byteCount >= 2*selection.ByteLimit {
+			result.NextKey = row.Key
+			break
+		}
+		if len(row.Value) > 0 && keyspace.GetKeyClass(row.Key) != keyspace.SystemKey {
+			result.Rows = append(result.Rows, row)
+			byteCount += len(row.Key) + len(row.Value)
+		}
+	}
+	return result
+}

@@ -1,0 +1,54 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// A client's timestamp may advance the clock by freeHintAdvance, and by more out of a budget. At the
+// budget's rate a clock would overflow after thousands of years.
+const (
+	freeHintAdvance          = 1 << 12
+	maxHintBudget            = 1 << 40
+	hintBudgetPerMillisecond = 1 << 14
+)
+
+// hintLimiter bounds how fast clients can advance a shard's clock. Other shards are trusted.
+type hintLimiter struct {
+	// spentBudget is as of lastSpendTime.
+	spentBudget   uint64
+	lastSpendTime time.Duration
+}
+
+// allowAdvance reports whether the clock may advance by distance, and accounts for that.
+func (h *hintLimiter) allowAdvance(now time.Duration, distance uint64) bool {
+	if distance <= freeHintAdvance {
+		return true
+	}
+	spentBudget := h.spentBudget - min(h.spentBudget, uint64((now-h.lastSpendTime).Milliseconds())*hintBudgetPerMillisecond)
+	if distance > maxHintBudget-spentBudget {
+		return false
+	}
+	h.spentBudget, h.lastSpendTime = spentBudget+distance, now
+	return true
+}
+
+// applyHint advances the clock to a MinTimestamp above it, or answers the request and returns
+// false. If another shard really is that far ahead, its pong advances the clock for the next try.
+func (l *leader) applyHint(request *clientRequest) bool {
+	if l.hints.allowAdvance(l.now, request.MinTimestamp-l.log.clock) {
+		l.log.advanceClock(request.MinTimestamp)
+		return true
+	}
+	l.peers.pingAllLeaders()
+	if request.Method == wire.MethodValidate {
+		l.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
+	} else {
+		l.sendInvalid(request.replyTo, fmt.Errorf("min_timestamp %d is too far above the clock %d of shard %d, expected a timestamp that this cluster returned",
+			request.MinTimestamp, l.log.clock, l.shard))
+	}
+	return false
+}

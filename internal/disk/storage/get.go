@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+// maxGetWorkerCount is the number of lookups that may wait for the disk at once.
+const maxGetWorkerCount = 16
+
+// GetCached implements Store.
+func (s *DiskStore) GetCached(key string) (value []byte, presence rowstore.Presence) {
+	s.counts.GetCount++
+	return s.findInMemory(xxhash.Sum64String(key), key)
+}
+
+func (s *DiskStore) findInMemory(hash uint64, key string) (value []byte, presence rowstore.Presence) {
+	s.drainWrites()
+	if isCacheableKey(key) {
+		s.cache.prefetchBucket(hash, true)
+		if value, found := s.cache.getValue(hash, key); found {
+			return value, rowstore.Present
+		}
+	}
+	if s.isFilterComplete && !s.filter.mayContain(hash) || key >= rowstore.KeyLimit {
+		return nil, rowstore.Absent
+	}
+	for _, buffer := range [...]*writeBuffer{s.active, s.frozen} {
+		if offset, isBuffered := buffer.findRecord(hash, key); isBuffered {
+			if value, isDeleted := buffer.records.getValue(offset); !isDeleted {
+				return value, rowstore.Present
+			}
+			return nil, rowstore.Absent
+		}
+	}
+	return nil, rowstore.NotCached
+}
+
+// Get implements Store.
+func (s *DiskStore) Get(key string) (value []byte, found bool) {
+	value, presence := s.GetCached(key)
+	if presence != rowstore.NotCached {
+		return value, presence == rowstore.Present
+	}
+	s.counts.BlockingGetCount++
+	s.recordDiskGet()
+	value, found, err := s.readStoredValue(key)
+	s.requireSuccess("read row", err)
+	if found {
+		s.cache.putRow(xxhash.Sum64String(key), key, value)
+	}
+	return value, found
+}
+
+// BeginGet implements Store.
+func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) {
+	s.recordDiskGet()
+	key, generation := strings.Clone(key), s.generation
+	s.gets.submitTask(func(ctx context.Context) (func(), error) {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		stored, found, err := s.readStoredValue(key)
+		return func() {
+			hash := xxhash.Sum64String(key)
+			switch value, presence := s.findInMemory(hash, key); {
+			case presence != rowstore.NotCached:
+				onDone(value, presence == rowstore.Present)
+			case generation != s.generation:
+				// A later write may have moved from a buffer to Pebble after the read.
+				s.BeginGet(key, onDone)
+			default:
+				if found {
+					s.cache.putRow(hash, key, stored)
+				}
+				onDone(stored, found)
+			}
+		}, err
+	})
+}
+
+func (s *DiskStore) recordDiskGet() {
+	s.counts.DiskGetCount++
+	if s.warmup != nil {
+		s.warmup.isUrgent.Store(true)
+	}
+}
+
+// readStoredValue may be called on any goroutine.
+func (s *DiskStore) readStoredValue(key string) (value []byte, found bool, err error) {
+	value, closer, err := s.database.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	value = bytes.Clone(value)
+	return value, true, closer.Close()
+}

@@ -1,0 +1,79 @@
+package storage
+
+import (
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+// MemoryDisk simulates the disk reads of a MemoryStore. The zero value caches every row, and
+// completes every read in the next Poll.
+type MemoryDisk struct {
+	// IsCached reports whether GetCached can answer for key now.
+	IsCached func(key string) bool
+	// ScheduleRead must call complete once, or never after a crash. The next Poll delivers the result.
+	ScheduleRead func(complete func())
+	// MaxPageRowCount, if not 0, ends pages early, as deleted rows do on a disk.
+	MaxPageRowCount int
+}
+
+// GetCached implements Store.
+func (s *MemoryStore) GetCached(key string) (value []byte, presence rowstore.Presence) {
+	if s.Disk.IsCached != nil && !s.Disk.IsCached(key) {
+		return nil, rowstore.NotCached
+	}
+	if value, found := s.Get(key); found {
+		return value, rowstore.Present
+	}
+	return nil, rowstore.Absent
+}
+
+// BeginGet implements Store.
+func (s *MemoryStore) BeginGet(key string, onDone func(value []byte, found bool)) {
+	key = strings.Clone(key)
+	s.beginRead(func() { onDone(s.Get(key)) })
+}
+
+// BeginScan implements Store.
+func (s *MemoryStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
+	memoryView{s, s.rows}.BeginScan(selection, onDone)
+}
+
+// OpenView implements Store.
+func (s *MemoryStore) OpenView() rowstore.View { return memoryView{s, s.rows.Clone()} }
+
+func (s *MemoryStore) beginRead(deliver func()) {
+	complete := func() { s.completions = append(s.completions, deliver) }
+	if s.Disk.ScheduleRead == nil {
+		complete()
+	} else {
+		s.Disk.ScheduleRead(complete)
+	}
+}
+
+// Poll implements Store.
+func (s *MemoryStore) Poll() {
+	completions := s.completions
+	s.completions = nil
+	for _, deliver := range completions {
+		deliver()
+	}
+}
+
+type memoryView struct {
+	store *MemoryStore
+	rows  *memoryTree
+}
+
+func (v memoryView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
+	if limit := v.store.Disk.MaxPageRowCount; limit > 0 {
+		selection.RowLimit = min(selection.RowLimit, limit)
+	}
+	builder := pageBuilder{selection: selection}
+	v.rows.AscendRange(memoryRow{key: selection.StartKey}, memoryRow{key: selection.EndKey}, func(row memoryRow) bool {
+		return builder.addRow(row.key, row.value)
+	})
+	v.store.beginRead(func() { onDone(builder.page) })
+}
+
+func (memoryView) Close() {}

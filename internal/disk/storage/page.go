@@ -1,0 +1,133 @@
+package storage
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+const (
+	// maxPageKeyCount bounds the keys, deleted ones included, that one page visits in Pebble. It is
+	// about 10 ms of work.
+	maxPageKeyCount = 1 << 16
+	// maxCopiedTombstoneCount bounds the buffered deletions that the event loop copies for one page.
+	maxCopiedTombstoneCount = 4096
+	// pagePauseRatio limits scans to a quarter of a core while the store is being written.
+	pagePauseRatio = 3
+)
+
+// pageBuilder collects the rows of a page in two buffers.
+type pageBuilder struct {
+	selection rowstore.Range
+	page      rowstore.Page
+	keys      strings.Builder
+	values    []byte
+}
+
+// addRow returns false, and ends the page before key, if the page is full.
+func (b *pageBuilder) addRow(key string, value []byte) bool {
+	if len(b.page.Rows) >= b.selection.RowLimit || b.keys.Len()+len(b.values) >= b.selection.ByteLimit {
+		b.page.NextKey = strings.Clone(key)
+		return false
+	}
+	b.keys.WriteString(key)
+	b.values = append(b.values, value...)
+	valueEnd := len(b.values)
+	b.page.Rows = append(b.page.Rows, rowstore.Row{
+		Key: b.keys.String()[b.keys.Len()-len(key):], Value: b.values[valueEnd-len(value) : valueEnd : valueEnd],
+	})
+	return true
+}
+
+// pageReader reads one page on a worker goroutine.
+type pageReader struct {
+	pageBuilder
+	// buffers are immutable, and complete below bufferedEndKey.
+	buffers        []sortedRecords
+	bufferedEndKey string
+
+	// Pebble passes deleted keys inside one call, and compares each with the limit of that call.
+	// countKey ends the call by lowering that limit, after lastKey.
+	limit    []byte
+	keyCount int
+	lastKey  string
+}
+
+func newPageReader(selection rowstore.Range) *pageReader {
+	return &pageReader{pageBuilder: pageBuilder{selection: selection}, bufferedEndKey: selection.EndKey, limit: []byte(rowstore.KeyLimit)}
+}
+
+func (r *pageReader) getIteratorOptions() *pebble.IterOptions {
+	lowerBound := max(r.selection.StartKey, minKey)
+	return &pebble.IterOptions{LowerBound: []byte(lowerBound), UpperBound: []byte(max(lowerBound, r.bufferedEndKey)), SkipPoint: r.countKey}
+}
+
+// countKey never skips a key.
+func (r *pageReader) countKey(key []byte) bool {
+	if r.keyCount++; r.keyCount == maxPageKeyCount {
+		r.lastKey = string(key)
+		clear(r.limit)
+	}
+	return false
+}
+
+// copyBufferedRecords copies as much of the write buffers as the page can need.
+func (r *pageReader) copyBufferedRecords(buffered *recordIterator) {
+	var copied sortedRecords
+	rowCount := 0
+	for ; buffered.isValid() && buffered.getKey() < r.selection.EndKey; buffered.advanceKey() {
+		if rowCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || len(copied.offsets)-rowCount >= maxCopiedTombstoneCount {
+			r.bufferedEndKey = strings.Clone(buffered.getKey())
+			break
+		}
+		value, isDeleted := buffered.getValue()
+		copied.offsets = append(copied.offsets, copied.records.appendRecord(buffered.getKey(), value, isDeleted))
+		if !isDeleted {
+			rowCount++
+		}
+	}
+	r.buffers = []sortedRecords{copied}
+}
+
+// readPage closes stored, which has the options of getIteratorOptions.
+func (r *pageReader) readPage(stored *pebble.Iterator) (rowstore.Page, error) {
+	err := mergeRows(newRecordIterator(r.selection.StartKey, r.buffers...), stored, r.limit, func(key string, value []byte) bool {
+		return key < r.bufferedEndKey && (r.lastKey == "" || key <= r.lastKey) && r.addRow(key, value)
+	})
+	switch {
+	case r.page.NextKey != "":
+	case r.lastKey != "":
+		r.page.NextKey = r.lastKey + "\x00"
+	case r.bufferedEndKey != r.selection.EndKey:
+		r.page.NextKey = r.bufferedEndKey
+	}
+	return r.page, err
+}
+
+// BeginScan implements Store.
+func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
+	s.drainWrites()
+	reader := newPageReader(selection)
+	reader.copyBufferedRecords(newRecordIterator(selection.StartKey, s.active.getSortedRecords(), s.frozen.getSortedRecords()))
+	stored, err := s.database.NewIter(reader.getIteratorOptions())
+	s.requireSuccess("open iterator", err)
+	s.submitPage(reader, stored, onDone)
+}
+
+// submitPage lets a page that was read during writes delay the next one, which leaves most of the
+// CPU time to transactions.
+func (s *DiskStore) submitPage(reader *pageReader, stored *pebble.Iterator, onDone func(rowstore.Page)) {
+	s.scans.submitTask(func(ctx context.Context) (func(), error) {
+		_ = waitForDelay(ctx, time.Until(s.nextPageTime)) // The page must close its iterator in any case.
+		startTime := time.Now()
+		page, err := reader.readPage(stored)
+		if s.hasRecentWrite.Swap(false) {
+			s.nextPageTime = time.Now().Add(min(pagePauseRatio*time.Since(startTime), maxReadDelay))
+		}
+		return func() { onDone(page) }, err
+	})
+}

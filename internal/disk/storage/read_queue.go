@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"context"
+	"sync"
+)
+
+// readTask runs on a worker goroutine, and returns what Poll must do with its result.
+type readTask func(ctx context.Context) (complete func(), err error)
+
+// readQueue runs reads off the event loop, in order of arrival, on at most maxWorkerCount goroutines.
+type readQueue struct {
+	store          *DiskStore
+	action         string
+	maxWorkerCount int
+
+	mutex       sync.Mutex
+	tasks       []readTask
+	workerCount int
+	completions []func()
+}
+
+func (q *readQueue) submitTask(task readTask) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.tasks = append(q.tasks, task)
+	if q.workerCount < q.maxWorkerCount {
+		q.workerCount++
+		q.store.jobs.Go(q.runWorker)
+	}
+}
+
+// runWorker runs every task even after the store has begun to close, because a task releases its iterator.
+func (q *readQueue) runWorker() {
+	for task := q.takeTask(); task != nil; task = q.takeTask() {
+		switch complete, err := task(q.store.ctx); {
+		case q.store.ctx.Err() != nil:
+		case err != nil:
+			q.store.config.OnFatal(q.store.describeError(q.action, err))
+		default:
+			q.addCompletion(complete)
+		}
+	}
+}
+
+// takeTask returns nil if the worker must end.
+func (q *readQueue) takeTask() (task readTask) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.tasks) == 0 {
+		q.workerCount--
+		return nil
+	}
+	task, q.tasks[0], q.tasks = q.tasks[0], nil, q.tasks[1:]
+	return task
+}
+
+func (q *readQueue) addCompletion(complete func()) {
+	q.mutex.Lock()
+	q.completions = append(q.completions, complete)
+	isFirst := len(q.completions) == 1
+	q.mutex.Unlock()
+	if isFirst {
+		q.store.config.Wake()
+	}
+}
+
+func (q *readQueue) runCompletions() {
+	q.mutex.Lock()
+	completions := q.completions
+	q.completions = nil
+	q.mutex.Unlock()
+	for _, complete := range completions {
+		complete()
+	}
+}

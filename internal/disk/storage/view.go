@@ -1,0 +1,116 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
+
+// copyStepBytes is how much of a write buffer one Poll copies for a view, in about 0.3 ms.
+const copyStepBytes = 256 << 10
+
+// diskView is an iterator that keeps the tables of one checkpoint, and copies of both write buffers.
+type diskView struct {
+	store  *DiskStore
+	stored *pebble.Iterator
+	// buffers is newest first.
+	buffers [2]*bufferCopy
+}
+
+// OpenView implements Store.
+func (s *DiskStore) OpenView() rowstore.View {
+	s.drainWrites()
+	view := &diskView{store: s, stored: s.openRowIterator(), buffers: [2]*bufferCopy{s.active.beginCopy(), s.frozen.beginCopy()}}
+	s.views = append(s.views, view)
+	return view
+}
+
+func (v *diskView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
+	reader := newPageReader(selection)
+	for _, buffer := range v.buffers {
+		reader.buffers = append(reader.buffers, buffer.finishCopy())
+	}
+	stored, err := v.stored.Clone(pebble.CloneOptions{IterOptions: reader.getIteratorOptions()})
+	v.store.requireSuccess("open iterator", err)
+	v.store.submitPage(reader, stored, onDone)
+}
+
+func (v *diskView) Close() {
+	v.store.views = slices.DeleteFunc(v.store.views, func(other *diskView) bool { return other == v })
+	for _, buffer := range v.buffers {
+		buffer.detachSource()
+	}
+	v.store.requireSuccess("close view", v.stored.Close())
+}
+
+// bufferCopy is the content of a write buffer at one moment. It is copied in steps, so that the
+// event loop does not pause for the whole buffer.
+type bufferCopy struct {
+	// source is nil once the copy is complete.
+	source *writeBuffer
+	// content.records is the copied prefix, and its capacity the length of the complete copy.
+	content sortedRecords
+	// savedRecords has the original bytes of records that changed before they were copied, oldest first.
+	savedRecords []savedRecord
+}
+
+type savedRecord struct {
+	offset uint32
+	data   []byte
+}
+
+func (b *writeBuffer) beginCopy() *bufferCopy {
+	started := &bufferCopy{source: b, content: sortedRecords{
+		records: make(recordArena, 0, len(b.records)), offsets: slices.Clone(b.getSortedRecords().offsets),
+	}}
+	b.copies = append(b.copies, started)
+	return started
+}
+
+// saveRecord is called before the record at offset changes in the source.
+func (c *bufferCopy) saveRecord(offset uint32) {
+	record := c.source.records.getRecord(offset)
+	if int(offset) < cap(c.content.records) && int(offset)+len(record) > len(c.content.records) {
+		c.savedRecords = append(c.savedRecords, savedRecord{offset, slices.Clone(record)})
+	}
+}
+
+func (c *bufferCopy) copyBytes(byteCount int) {
+	records := c.content.records
+	records = append(records, c.source.records[len(records):min(len(records)+byteCount, cap(records))]...)
+	if c.content.records = records; len(records) < cap(records) {
+		return
+	}
+	for _, saved := range slices.Backward(c.savedRecords) {
+		copy(records[saved.offset:], saved.data)
+	}
+	c.detachSource()
+}
+
+func (c *bufferCopy) detachSource() {
+	if c.source != nil {
+		c.source.copies = slices.DeleteFunc(c.source.copies, func(other *bufferCopy) bool { return other == c })
+		c.source, c.savedRecords = nil, nil
+	}
+}
+
+// finishCopy returns the content, which any goroutine may read.
+func (c *bufferCopy) finishCopy() sortedRecords {
+	if c.source != nil {
+		c.copyBytes(maxArenaBytes)
+	}
+	return c.content
+}
+
+// pollViews copies one step, and asks for another Poll while a copy is incomplete.
+func (s *DiskStore) pollViews() {
+	for _, buffer := range [...]*writeBuffer{s.frozen, s.active} {
+		if len(buffer.copies) > 0 {
+			buffer.copies[0].copyBytes(copyStepBytes)
+			s.config.Wake()
+			return
+		}
+	}
+}

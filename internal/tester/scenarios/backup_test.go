@@ -1,0 +1,50 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Rule: a backup is a prefix of the strict serial order.
+//
+// One shard passes the cut late. A client commits on the other shard, and then on that one.
+func TestRuleBackupKeepsTheOrderOfOneClient(t *testing.T) {
+	for _, lateness := range []time.Duration{30 * time.Millisecond, 2 * time.Second} {
+		runScenario(t, newConfig(2), func(f *fixture) {
+			first, second := f.NewKey("note", 0), f.NewKey("note", 1)
+			lateAdvances := f.Hold(simcluster.MatchName("cut-advance-request"), matchToShard(1))
+			backup := f.AddClient(0).Backup()
+			f.waitForMessage(lateAdvances)
+			f.RunFor(10 * time.Millisecond)
+			f.Schedule(lateness, lateAdvances.Release)
+			startTime := f.GetTime()
+			earlier := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(first, nil)), kv.StatusCommitted)
+			f.require(f.GetTime()-startTime < 300*time.Millisecond, "a purchase waited %v for a cut", f.GetTime()-startTime)
+			later := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Put(second, nil)), kv.StatusCommitted)
+			f.Await(backup)
+			cut := backup.Outcome.Timestamp
+			f.require(backup.Err != nil || earlier.Timestamp <= cut || later.Timestamp > cut,
+				"the cut at %d has the commit at %d without the earlier one at %d", cut, later.Timestamp, earlier.Timestamp)
+			f.require(backup.Err == nil || lateness > time.Second, "the backup failed after a delay of %v: %v", lateness, backup.Err)
+		})
+	}
+}
+
+// Rule: an open cut is readable while any replica that applied it is running.
+func TestRuleBackupSurvivesTheLossOfALeader(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		seats, wallet := f.createStock(1, 10), f.createWallet(0)
+		pages := f.Hold(simcluster.MatchName("cut-scan-request"))
+		backup := f.AddClient(0).Backup()
+		f.waitForMessage(pages)
+		f.FindLeader(1).Crash()
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
+		pages.Release()
+		f.Await(backup)
+		// The checker compares the backup's rows with the history.
+		f.require(backup.Err == nil, "the backup failed: %v", backup.Err)
+	})
+}
