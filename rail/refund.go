@@ -46,6 +46,8 @@ func (s Service) GetOrder(ctx context.Context, orderID string) (OrderState, erro
 
 // Refund cancels an order: it returns the seats, and all the money not yet refunded. Another Refund
 // of the order, under any other transactionID, is rejected with kv.FailureRowExists.
+// ErrOrderNotFound is final only if the purchase has an outcome: if it may be in flight, call
+// client.Client.ResolveOutcome with orderID first.
 func (s Service) Refund(ctx context.Context, transactionID, orderID string) (kv.Outcome, error) {
 	return s.refundOrder(ctx, transactionID, orderID, func(state *OrderState) []kv.Operation {
 		return new(Builder).BuildRefund(orderID, &state.Order, state.RefundedAmount)

@@ -25,6 +25,19 @@ type purchaseRequest struct {
 	SeatCount int64  `json:"seats"`
 }
 
+// The responses have 64-bit integers as strings, because JavaScript rounds a number above 2^53.
+type (
+	orderResponse struct {
+		SeatCount      int64 `json:"seats,string"`
+		Amount         int64 `json:"amount,string"`
+		RefundedAmount int64 `json:"refunded,string"`
+	}
+	seatsResponse struct {
+		Lowest  int64 `json:"at_least,string"`
+		Highest int64 `json:"at_most,string"`
+	}
+)
+
 type checkout struct{ tickets rail.Service }
 
 func newHandler(tickets rail.Service) http.Handler {
@@ -73,6 +86,12 @@ func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c checkout) refundOrder(w http.ResponseWriter, r *http.Request) {
+	// Without this, a purchase that is still in flight could commit after the answer "no such order".
+	purchase, err := c.tickets.Client.ResolveOutcome(r.Context(), getOrderID(r))
+	if err != nil || !purchase.Status.IsFinal() {
+		writeOutcome(w, purchase, err, "")
+		return
+	}
 	outcome, err := c.tickets.Refund(r.Context(), "refund-"+r.PathValue("id"), getOrderID(r))
 	writeOutcome(w, outcome, err, "refunded")
 }
@@ -83,7 +102,7 @@ func (c checkout) getOrder(w http.ResponseWriter, r *http.Request) {
 		writeError(w, err)
 		return
 	}
-	writeJSON(w, http.StatusOK, map[string]int64{"seats": order.Legs[0].SeatCount, "amount": order.Amount, "refunded": order.RefundedAmount})
+	writeJSON(w, http.StatusOK, orderResponse{SeatCount: order.GetSeatCount(), Amount: order.Amount, RefundedAmount: order.RefundedAmount})
 }
 
 func (c checkout) getSeats(w http.ResponseWriter, r *http.Request) {
@@ -94,7 +113,7 @@ func (c checkout) getSeats(w http.ResponseWriter, r *http.Request) {
 	case !bounds[0].MayBeCounter:
 		writeStatus(w, http.StatusNotFound, "no such train or row")
 	default:
-		writeJSON(w, http.StatusOK, map[string]int64{"at_least": bounds[0].Lowest, "at_most": bounds[0].Highest})
+		writeJSON(w, http.StatusOK, seatsResponse{Lowest: bounds[0].Lowest, Highest: bounds[0].Highest})
 	}
 }
 

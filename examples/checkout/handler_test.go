@@ -1,14 +1,16 @@
 package main
 
 import (
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"testing"
 
-	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
 	"github.com/puckett-rail/puckett/rail"
 )
 
@@ -17,11 +19,8 @@ func TestCheckout(t *testing.T) {
 	if output, err := exec.Command(clustertest.GetExecutable(t), "import", "data.csv", "--cluster", clusterPath).CombinedOutput(); err != nil {
 		t.Fatalf("import: %v: %s", err, output)
 	}
-	store, err := client.Open(clusterPath, client.Config{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer store.Close()
+	store := clienttest.Open(t, clusterPath)
+	clienttest.Commit(t, store, kv.PutCounter("s/13/0", 1<<53+1, 0, math.MaxInt64))
 	handler := newHandler(rail.Service{Client: store})
 
 	const twoSeats = `{"wallet":"alice","train":12,"row":0,"seats":2}`
@@ -36,18 +35,27 @@ func TestCheckout(t *testing.T) {
 		{"PUT", "/orders/1", `{"wallet":"alice","train":12,"row":1,"seats":2}`, http.StatusUnprocessableEntity, "another purchase"},
 		{"PUT", "/orders/3", `{"wallet":"bob","train":12,"row":1,"seats":1}`, http.StatusPaymentRequired, "insufficient funds"},
 		{"PUT", "/orders/4", `{"wallet":"bob","train":12,"row":1,"seats":-1}`, http.StatusBadRequest, "seats is -1"},
-		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":0`},
+		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":"0"`},
+		{"GET", "/seats/13/0", "", http.StatusOK, `"at_least":"9007199254740993"`},
+		// The purchase of order 5 is delayed, and arrives after its cancellation.
+		{"DELETE", "/orders/5", "", http.StatusNotFound, "no such order"},
+		{"PUT", "/orders/5", `{"wallet":"alice","train":12,"row":1,"seats":2}`, http.StatusConflict, "aborted"},
+		{"PUT", "/orders/1%20", twoSeats, http.StatusBadRequest, "whitespace"},
+		{"GET", "/orders/1%20", "", http.StatusBadRequest, "whitespace"},
+		{"DELETE", "/orders/1%20", "", http.StatusBadRequest, "whitespace"},
 		{"DELETE", "/orders/2", "", http.StatusNotFound, "no such order"},
 		{"DELETE", "/orders/1", "", http.StatusOK, "refunded"},
 		{"DELETE", "/orders/1", "", http.StatusOK, "refunded"},
-		{"GET", "/orders/1", "", http.StatusOK, `"refunded":5000`},
-		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":2`},
+		{"GET", "/orders/1", "", http.StatusOK, `"refunded":"5000"`},
+		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":"2"`},
 	}
 	for index, step := range steps {
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, httptest.NewRequest(step.method, step.path, strings.NewReader(step.body)))
 		if recorder.Code != step.expectedCode || !strings.Contains(recorder.Body.String(), step.expectedText) {
-			t.Fatalf("step %d, %s %s: %d %s, expected %d with %q", index, step.method, step.path, recorder.Code, recorder.Body, step.expectedCode, step.expectedText)
+			t.Errorf("step %d, %s %s: %d %s, expected %d with %q", index, step.method, step.path, recorder.Code, recorder.Body, step.expectedCode, step.expectedText)
 		}
 	}
+	clienttest.RequireCounter(t, store, "w/alice", 100000)
+	clienttest.RequireCounter(t, store, "s/12/1", 500)
 }

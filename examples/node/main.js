@@ -16,6 +16,9 @@ const MAX_ATTEMPT_COUNT = 20;
 const RETRY_DELAY_MS = 100;
 const PRICE_CENTS = 1500n;
 
+// Any other error can follow a commit, as when the connection breaks before the response arrives.
+const PERMANENT_ERROR_CODES = [Code.InvalidArgument, Code.Unauthenticated, Code.PermissionDenied, Code.AlreadyExists];
+
 const addToken = (next) => (request) => {
   request.header.set("Authorization", `Bearer ${process.env.PUCKETT_TOKEN}`);
   return next(request);
@@ -41,12 +44,12 @@ async function retryUntilFinal(transactionId, runAttempt) {
       const outcome = await runAttempt();
       if ([Status.committed, Status.rejected, Status.aborted].includes(outcome?.status)) return outcome;
     } catch (error) {
-      if (![Code.Unavailable, Code.DeadlineExceeded, Code.Aborted].includes(ConnectError.from(error).code)) throw error;
+      if (!(error instanceof ConnectError) || PERMANENT_ERROR_CODES.includes(error.code)) throw error;
       lastError = error;
     }
     await sleep(RETRY_DELAY_MS);
   }
-  throw new Error(`transaction ${transactionId} has no final outcome; call ResolveOutcome later`, { cause: lastError });
+  throw new Error(`transaction ${transactionId} may have committed; call ResolveOutcome before you report a result`, { cause: lastError });
 }
 
 function commitOperations(transactionId, operations) {

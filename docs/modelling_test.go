@@ -1,0 +1,60 @@
+package docs_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+// recipeScenario calls the shell functions that modelling.md defines. The committed order gives the
+// rider's limit and the stock row capacity for a wrong cancellation.
+const recipeScenario = `
+puckett commit put_counter s/12/3 100 0 500 put_counter w/alice 10000 0 none put_counter 'limit/{alice}/12' 0 0 9
+buy bought 1
+# => committed id=bought
+buy bought 1
+# => committed id=bought ... duplicate
+buy bought 2 || true
+# => already used with other operations
+buy unaffordable 3 || true
+# => rejected ... reason=below_minimum key=w/alice
+puckett outcome --resolve resolved || true
+buy resolved 4 || true
+# => aborted ... aborted
+for order in absent unaffordable resolved; do
+  refund "refund-$order" "$order" 100 || true
+  cancel "cancel-$order" "$order" 7500 || true
+done
+puckett get w/alice s/12/3 'limit/{alice}/12'
+# => w/alice 2500 s/12/3 97 max=500 limit/{alice}/12 3 max=9
+
+refund partial bought 500
+refund partial bought 500
+# => committed id=partial ... committed id=partial ... duplicate
+cancel stale-remainder bought 7500 || true
+# => rejected ... reason=above_maximum key=refund/{bought}
+cancel first bought 7000
+cancel first bought 7000
+# => committed id=first ... committed id=first ... duplicate
+buy bought 1
+# => committed id=bought ... duplicate
+buy another 5
+cancel second bought 0 || true
+# => rejected id=second ... reason=row_exists key=cancel/{bought}
+refund late bought 1 || true
+# => rejected id=late ... reason=above_maximum
+puckett get w/alice s/12/3 'limit/{alice}/12'
+# => w/alice 2500 s/12/3 97 max=500 limit/{alice}/12 3 max=9
+`
+
+func TestRecipesWithAbsentRejectedAndRepeatedOrders(t *testing.T) {
+	const lastCommand = "puckett cluster down demo\n"
+	page, err := os.ReadFile("modelling.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count := strings.Count(string(page), lastCommand); count != 1 {
+		t.Fatalf("the page has %q %d times, expected once", lastCommand, count)
+	}
+	runPage(t, strings.Replace(string(page), lastCommand, recipeScenario+lastCommand, 1), t.TempDir())
+}
