@@ -35,4 +35,4 @@ None lost data or gave a wrong answer. All are failures to make progress.
   got an answer, so each shard concluded that the other was down. With 48 shards some other leader always answered.
 - **Fix.** A follower that knows a leader answers too, with a lower rank, and leadership moves to a follower with a higher
   rank than the leader's. Equal ranks would have hidden a cut of only the link between two leaders. The full rate now
-  returns after about 1 s. Test: `TestTwoLeadersCutOffFromOtherShardsTransfer`.
+  returns after about 1 s. Test: `TestTwoLeadersPartitionedFromOtherShardsTransfer`.

@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+)
 
 // maxApplyBytes bounds the entries that one Advance applies, so that a replica that is catching
 // up still answers messages.
@@ -13,35 +18,59 @@ type leaderView struct {
 	isServing bool
 }
 
-// publishLeader tells the engine about a change of leader. A leader serves once it has applied an
-// entry of its own term, and so everything that earlier leaders committed.
-func (r *Replica) publishLeader() {
-	view := leaderView{term: r.state.term, leader: r.leader, isServing: r.leadership != nil && r.applied.term == r.state.term}
-	if view == r.published {
-		return
-	}
-	if view.isServing {
-		r.election.termCount = 0
-	} else if view.leader >= 0 {
-		r.logger.Info("leader elected", "term", view.term, "leader", view.leader)
-	}
-	r.published = view
-	r.engine.SetLeader(r.now, view.term, view.leader, view.isServing)
+// applier passes committed entries and changes of leader to the engine.
+type applier struct {
+	*environment
+	log    *entryLog
+	store  rowstore.Store
+	engine Engine
+	// applied is the position of the last entry that the engine has seen.
+	// Invariant: the store's checkpoint index <= applied.index <= the commit index.
+	applied position
+	// published is the last argument of Engine.SetLeader.
+	published leaderView
 }
 
-// applyCommitted passes committed entries to the engine. It pauses while the store is full.
-func (r *Replica) applyCommitted() (next time.Duration) {
-	for byteCount := 0; r.applied.index < r.state.commit && !r.store.IsFull(); {
+func (a *applier) hasUnappliedEntries() bool { return a.applied.index < a.log.getLastIndex() }
+
+// publishLeader tells the engine about a change of leader, and reports whether this replica has
+// just begun to serve. A leader serves once it has applied an entry of its own term, and so
+// everything that earlier leaders committed.
+func (a *applier) publishLeader(term uint64, leader int) (hasBegunServing bool) {
+	view := leaderView{term: term, leader: leader, isServing: leader == a.self && a.applied.term == term}
+	if view == a.published {
+		return false
+	}
+	if !view.isServing && view.leader >= 0 {
+		a.logger.Info("leader elected", "term", view.term, "leader", view.leader)
+	}
+	a.published = view
+	a.engine.SetLeader(a.now, view.term, view.leader, view.isServing)
+	return view.isServing
+}
+
+// applyEntries applies the entries up to commitIndex, and calls afterEntry after each. It pauses
+// while the store is full.
+func (a *applier) applyEntries(commitIndex uint64, afterEntry func()) (next time.Duration) {
+	for byteCount := 0; a.applied.index < commitIndex && !a.store.IsFull(); {
 		if byteCount >= maxApplyBytes {
-			return r.now
+			return a.now
 		}
-		entry := r.log.getEntry(r.applied.index + 1)
+		entry := a.log.getEntry(a.applied.index + 1)
 		byteCount += len(entry.GetData()) + entryOverheadBytes
-		r.applied = position{term: entry.GetTerm(), index: entry.GetIndex()}
+		a.applied = position{term: entry.GetTerm(), index: entry.GetIndex()}
 		if len(entry.GetData()) > 0 {
-			r.engine.Apply(r.now, entry.GetData())
+			a.engine.Apply(a.now, entry.GetData())
 		}
-		r.publishLeader()
+		afterEntry()
 	}
 	return never
+}
+
+// restoreCheckpoint continues from a checkpoint that has just replaced the store's content.
+func (a *applier) restoreCheckpoint(checkpoint rowstore.Checkpoint) {
+	if err := a.engine.Restore(checkpoint.Metadata); err != nil {
+		panic(fmt.Sprintf("restore snapshot at index %d: %v", checkpoint.Index, err))
+	}
+	a.applied = position{term: checkpoint.Term, index: checkpoint.Index}
 }

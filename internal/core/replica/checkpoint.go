@@ -10,7 +10,13 @@ import (
 // and the entries after it, so that it does not need another one when it has finished.
 const snapshotRetentionFactor = 8
 
-type checkpointSchedule struct {
+// checkpointer schedules the store's checkpoints, and truncates the log behind them. It never
+// truncates beyond a durable checkpoint, so the two together hold every entry after a crash.
+type checkpointer struct {
+	*environment
+	log    *entryLog
+	store  rowstore.Store
+	engine Engine
 	// deadline is never while no applied entry is waiting for a checkpoint to begin.
 	deadline time.Duration
 	// logBytes is the size of the log at which the checkpoint begins before deadline.
@@ -18,54 +24,50 @@ type checkpointSchedule struct {
 	isRequested bool
 }
 
-// RequestCheckpoint asks for a checkpoint of the applied entries, which shortens the next start.
-func (r *Replica) RequestCheckpoint() { r.checkpoint.isRequested = true }
-
-// IsCheckpointed reports whether the checkpoint of RequestCheckpoint is durable.
-func (r *Replica) IsCheckpointed() bool {
-	return !r.checkpoint.isRequested && !r.store.IsCheckpointing()
+func (c *checkpointer) advanceCheckpoint(applied position) (next time.Duration) {
+	checkpointIndex := c.store.GetCheckpoint().Index
+	if c.store.IsCheckpointing() {
+		return never
+	}
+	if applied.index == checkpointIndex {
+		c.deadline, c.isRequested = never, false
+		return never
+	}
+	if c.deadline == never {
+		// Random limits keep the replicas that share a disk from writing at the same time.
+		fraction := (1 + 2*c.random.Float64()) / 3
+		c.deadline = c.now + time.Duration(fraction*float64(c.options.CheckpointInterval))
+		c.logBytes = int(fraction * float64(c.options.CheckpointLogBytes))
+	}
+	appliedBytes := c.log.countBytesAfter(checkpointIndex) - c.log.countBytesAfter(applied.index)
+	if c.isRequested || c.now >= c.deadline || appliedBytes >= c.logBytes || c.store.NeedsCheckpoint() {
+		c.deadline, c.isRequested = never, false
+		c.store.BeginCheckpoint(rowstore.Checkpoint{Index: applied.index, Term: applied.term, Metadata: c.engine.EncodeMetadata()})
+	}
+	return c.deadline
 }
 
-func (r *Replica) advanceCheckpoint() (next time.Duration) {
-	checkpointIndex := r.store.GetCheckpoint().Index
-	r.trimLog(checkpointIndex)
-	schedule := &r.checkpoint
-	if r.store.IsCheckpointing() {
-		return never
-	}
-	if r.applied.index == checkpointIndex {
-		*schedule = checkpointSchedule{deadline: never}
-		return never
-	}
-	if schedule.deadline == never {
-		// Random limits keep the replicas that share a disk from writing at the same time.
-		fraction := (1 + 2*r.random.Float64()) / 3
-		schedule.deadline = r.now + time.Duration(fraction*float64(r.options.CheckpointInterval))
-		schedule.logBytes = int(fraction * float64(r.options.CheckpointLogBytes))
-	}
-	appliedBytes := r.log.countBytesAfter(checkpointIndex) - r.log.countBytesAfter(r.applied.index)
-	if schedule.isRequested || r.now >= schedule.deadline || appliedBytes >= schedule.logBytes || r.store.NeedsCheckpoint() {
-		*schedule = checkpointSchedule{deadline: never}
-		r.store.BeginCheckpoint(rowstore.Checkpoint{Index: r.applied.index, Term: r.applied.term, Metadata: r.engine.EncodeMetadata()})
-	}
-	return schedule.deadline
+// logRetention says which entries are still needed.
+type logRetention struct {
+	retainIndex, appliedIndex, syncedIndex uint64
+	isFollowerCatchingUp                   bool
 }
 
 // trimLog releases the memory and the disk space of the entries that no replica needs, and of the
 // oldest ones beyond the limits.
-func (r *Replica) trimLog(checkpointIndex uint64) {
-	log, syncedIndex := &r.log, r.writer.syncedIndex
-	log.evict(min(r.retainIndex, r.applied.index, syncedIndex))
-	if log.countBytesAfter(log.evictedIndex) > r.options.CachedLogBytes {
-		log.evict(min(log.findIndexWithin(r.options.CachedLogBytes), syncedIndex))
+func (c *checkpointer) trimLog(retention logRetention) {
+	log, checkpointIndex := c.log, c.store.GetCheckpoint().Index
+	log.evictEntries(min(retention.retainIndex, retention.appliedIndex, retention.syncedIndex))
+	if log.countBytesAfter(log.evictedIndex) > c.options.CachedLogBytes {
+		log.evictEntries(min(log.findIndexWithin(c.options.CachedLogBytes), retention.syncedIndex))
 	}
 	if checkpointIndex <= log.baseIndex {
 		return
 	}
-	retainedBytes := r.options.RetainedLogBytes
-	if r.leadership != nil && r.leadership.hasFollowerCatchingUp() {
+	retainedBytes := c.options.RetainedLogBytes
+	if retention.isFollowerCatchingUp {
 		retainedBytes *= snapshotRetentionFactor
 	}
-	unneededIndex := max(r.retainIndex, log.findIndexWithin(log.countBytesAfter(checkpointIndex)+retainedBytes))
-	log.truncate(min(unneededIndex, checkpointIndex, syncedIndex))
+	unneededIndex := max(retention.retainIndex, log.findIndexWithin(log.countBytesAfter(checkpointIndex)+retainedBytes))
+	log.truncatePrefix(min(unneededIndex, checkpointIndex, retention.syncedIndex))
 }

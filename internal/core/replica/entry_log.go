@@ -23,7 +23,7 @@ type entrySlot struct {
 // Invariant: baseIndex <= evictedIndex <= getLastIndex(), and evicted entries are synced.
 type entryLog struct {
 	file Log
-	// slots[0] stands for the entry at baseIndex, whose data is no longer available.
+	// slots[0] represents the entry at baseIndex, whose data is no longer available.
 	slots        []entrySlot
 	baseIndex    uint64
 	evictedIndex uint64
@@ -43,7 +43,7 @@ func recoverEntryLog(file Log, recovered *Recovered, checkpoint position) entryL
 	}
 	log.evictedIndex = log.getLastIndex()
 	if term, err := log.Term(checkpoint.index); err != nil || term != checkpoint.term {
-		log.reset(checkpoint)
+		log.discardEntries(checkpoint)
 	}
 	return log
 }
@@ -85,25 +85,25 @@ func (l *entryLog) appendEntries(entries []*raftpb.Entry) {
 	}
 }
 
-func (l *entryLog) reset(base position) {
+func (l *entryLog) discardEntries(base position) {
 	l.slots, l.baseIndex, l.evictedIndex = []entrySlot{{term: base.term}}, base.index, base.index
 	l.file.Reset()
 }
 
-// evict releases the memory of the entries at and below index, which must be synced.
-func (l *entryLog) evict(index uint64) {
+// evictEntries releases the memory of the entries at and below index, which must be synced.
+func (l *entryLog) evictEntries(index uint64) {
 	for l.evictedIndex < index {
 		l.evictedIndex++
 		l.getSlot(l.evictedIndex).entry = nil
 	}
 }
 
-// truncate discards the entries at and below index, which must be synced.
-func (l *entryLog) truncate(index uint64) {
+// truncatePrefix discards the entries at and below index, which must be synced.
+func (l *entryLog) truncatePrefix(index uint64) {
 	if index <= l.baseIndex {
 		return
 	}
-	l.evict(index)
+	l.evictEntries(index)
 	l.slots, l.baseIndex = l.slots[index-l.baseIndex:], index
 	// The entry at index stays in the file, because recovery needs its term.
 	l.file.Truncate(index - 1)

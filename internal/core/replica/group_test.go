@@ -57,7 +57,7 @@ func (*keyEngine) HandleDisconnect(time.Duration, wire.Address)      {}
 func (*keyEngine) Advance(time.Duration) time.Duration               { return math.MaxInt64 }
 func (*keyEngine) CheckInvariants() error                            { return nil }
 
-// group drives shard 0 of a simulated cluster. Its preferred leader is nodes[0], whose eager
+// group controls shard 0 of a simulated cluster. Its preferred leader is nodes[0], whose eager
 // follower is nodes[1].
 type group struct {
 	*simcluster.Cluster
@@ -142,11 +142,11 @@ func (g *group) commitKeys(count int) {
 	}
 }
 
-// startLoad offers a key to each serving replica at every interval, until isLoadActive is false.
+// startLoad enqueues a key at each serving replica at every interval, until isLoadActive is false.
 func (g *group) startLoad(interval time.Duration) {
 	g.isLoadActive = true
-	var offerKeys func()
-	offerKeys = func() {
+	var enqueueKeys func()
+	enqueueKeys = func() {
 		if !g.isLoadActive {
 			return
 		}
@@ -155,9 +155,9 @@ func (g *group) startLoad(interval time.Duration) {
 				g.proposeKey(node)
 			}
 		}
-		g.Schedule(interval, offerKeys)
+		g.Schedule(interval, enqueueKeys)
 	}
-	offerKeys()
+	enqueueKeys()
 }
 
 // measureLongestStall runs for duration, and returns the longest time without an acknowledgement.

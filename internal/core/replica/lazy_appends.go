@@ -13,113 +13,109 @@ const (
 	minLateCommit    = 5 * time.Millisecond
 )
 
-// lazyAppends coalesces the appends to one follower. A commit needs only the leader and the other,
-// eager follower, so the lazy one wakes and syncs once for several entries. To Raft this is a
-// network delay.
-type lazyAppends struct {
-	replica int
-	// message holds the appends since heldSince, or is nil.
+// appendSender sends a leader's appends, and coalesces those to one follower.
+//
+// A commit needs only the leader and the eager follower, so the lazy one wakes and syncs once for
+// several entries. To Raft this is a network delay. If the eager follower or the leader's disk
+// fails, the commit is late, and the held appends are sent at once.
+type appendSender struct {
+	*environment
+	log         *entryLog
+	eager, lazy *follower
+	// message holds the consecutive appends to lazy since heldSince, or is nil.
 	message   *raftpb.Message
 	heldSince time.Duration
+	// commitLatency is a moving average that starts from the duration of the election. It extends
+	// the timeouts of the group, because a slow network or disk also varies more.
+	commitLatency time.Duration
 	// uncommittedSince is when the leader began to wait for awaitedIndex to commit, or never.
 	uncommittedSince time.Duration
 	awaitedIndex     uint64
 }
 
 // sendAppend sends, holds or drops a MsgApp.
-func (r *Replica) sendAppend(message *raftpb.Message) {
-	if r.leadership == nil {
-		return
-	}
-	follower, lazy := r.leadership.getFollower(getReplicaNumber(message.GetTo())), &r.leadership.lazy
+func (s *appendSender) sendAppend(follower *follower, message *raftpb.Message) {
 	isProbe := follower.needsProbe
 	follower.needsProbe = false
 	switch {
 	case len(message.GetEntries()) == 0 && !isProbe:
 		// It only carries a commit index, which the next append or heartbeat will carry too. The
 		// empty append that follows a heartbeat response is sent, because it reveals a lost one.
-	case follower.replica != lazy.replica || r.options.ThreeEagerSyncs:
-		r.deliver(message)
-	case lazy.message != nil && message.GetIndex() == lazy.message.GetIndex()+uint64(len(lazy.message.GetEntries())):
-		lazy.message.Entries = append(lazy.message.Entries, message.GetEntries()...)
-		lazy.message.Commit = message.Commit
-		r.limitLazyMessage()
+	case follower == s.eager || s.options.ThreeEagerSyncs:
+		follower.sendRequest(message)
+	case s.message != nil && message.GetIndex() == s.message.GetIndex()+uint64(len(s.message.GetEntries())):
+		s.message.Entries = append(s.message.Entries, message.GetEntries()...)
+		s.message.Commit = message.Commit
+		s.limitLazyMessage()
 	default:
-		r.sendLazyMessage()
+		s.sendLazyMessage()
 		message.Entries = slices.Clip(message.Entries)
-		lazy.message, lazy.heldSince = message, r.now
-		r.limitLazyMessage()
+		s.message, s.heldSince = message, s.now
+		s.limitLazyMessage()
 	}
 }
 
-func (r *Replica) limitLazyMessage() {
-	if r.log.countBytesAfter(r.leadership.lazy.message.GetIndex()) >= r.options.MessageBytes {
-		r.sendLazyMessage()
+func (s *appendSender) limitLazyMessage() {
+	if s.log.countBytesAfter(s.message.GetIndex()) >= s.options.MessageBytes {
+		s.sendLazyMessage()
 	}
 }
 
-func (r *Replica) sendLazyMessage() {
-	if lazy := &r.leadership.lazy; lazy.message != nil {
-		r.deliver(lazy.message)
-		lazy.message = nil
+func (s *appendSender) sendLazyMessage() {
+	if s.message != nil {
+		s.lazy.sendRequest(s.message)
+		s.message = nil
 	}
 }
 
-// flushLazyAppends sends the held appends if they are due or a commit needs them.
-func (r *Replica) flushLazyAppends() (next time.Duration) {
-	leadership, lazy := r.leadership, &r.leadership.lazy
-	r.trackCommitLatency()
-	eager := leadership.getOtherFollower(lazy.replica)
-	if leadership.getFollower(lazy.replica).matchIndex > eager.matchIndex && !r.options.ThreeEagerSyncs {
-		r.swapFollowerRoles()
+// flushLazyAppends sends the held appends if isUrgent, if they are due, or if a commit or the
+// leader's oldest sync, which has taken pendingSyncAge, is late.
+func (s *appendSender) flushLazyAppends(commitIndex uint64, pendingSyncAge time.Duration, isUrgent bool) (next time.Duration) {
+	s.trackCommitLatency(commitIndex)
+	if s.lazy.matchIndex > s.eager.matchIndex && !s.options.ThreeEagerSyncs {
+		s.swapFollowers()
 	}
-	if lazy.message == nil {
+	if s.message == nil {
 		return never
 	}
-	dueTime := lazy.heldSince + r.options.LazyAppendInterval
-	lateDelay := min(max(lateCommitFactor*leadership.commitLatency, minLateCommit), r.options.LazyAppendInterval)
+	dueTime := s.heldSince + s.options.LazyAppendInterval
+	lateDelay := min(max(lateCommitFactor*s.commitLatency, minLateCommit), s.options.LazyAppendInterval)
 	next = dueTime
-	if lazy.uncommittedSince != never {
-		next = min(next, lazy.uncommittedSince+lateDelay)
+	if s.uncommittedSince != never {
+		next = min(next, s.uncommittedSince+lateDelay)
 	}
-	isUrgent := !r.published.isServing || leadership.transfer.target != nil || r.writer.getPendingAge(r.now) >= lateDelay
-	if r.now < next && !isUrgent {
+	if s.now < next && !isUrgent && pendingSyncAge < lateDelay {
 		return next
 	}
-	if r.now < dueTime {
-		r.counters.EarlyLazyAppendCount++
+	if s.now < dueTime {
+		s.counters.EarlyLazyAppendCount++
 	}
-	r.sendLazyMessage()
+	s.sendLazyMessage()
 	return never
 }
 
-func (r *Replica) trackCommitLatency() {
-	lazy := &r.leadership.lazy
-	if lazy.uncommittedSince != never && r.state.commit >= lazy.awaitedIndex {
+func (s *appendSender) trackCommitLatency(commitIndex uint64) {
+	if s.uncommittedSince != never && commitIndex >= s.awaitedIndex {
 		// The limit keeps a pause or a clock jump from distorting the average for long.
-		deviation := min(r.now-lazy.uncommittedSince-r.leadership.commitLatency, r.options.ElectionTimeout)
-		r.leadership.commitLatency += deviation / 8
-		lazy.uncommittedSince = never
+		deviation := min(s.now-s.uncommittedSince-s.commitLatency, s.options.ElectionTimeout)
+		s.commitLatency += deviation / 8
+		s.uncommittedSince = never
 	}
-	if lazy.uncommittedSince == never && r.state.commit < r.log.getLastIndex() {
-		lazy.uncommittedSince, lazy.awaitedIndex = r.now, r.state.commit+1
+	if s.uncommittedSince == never && commitIndex < s.log.getLastIndex() {
+		s.uncommittedSince, s.awaitedIndex = s.now, commitIndex+1
 	}
 }
 
-func (r *Replica) swapFollowerRoles() {
-	r.counters.FollowerSwapCount++
-	r.sendLazyMessage()
-	lazy := &r.leadership.lazy
-	lazy.replica = r.leadership.getOtherFollower(lazy.replica).replica
+func (s *appendSender) swapFollowers() {
+	s.counters.FollowerSwapCount++
+	s.sendLazyMessage()
+	s.eager, s.lazy = s.lazy, s.eager
 }
 
-// resetReplication assumes that the messages on their way to follower are lost.
-func (r *Replica) resetReplication(follower *follower) {
-	if follower.replica != r.leadership.lazy.replica {
-		r.swapFollowerRoles()
+// demoteFollower makes follower the lazy one, and drops the appends that are held for it.
+func (s *appendSender) demoteFollower(follower *follower) {
+	if follower == s.eager {
+		s.swapFollowers()
 	}
-	r.leadership.lazy.message = nil
-	follower.report, follower.eligibleSince = header{}, never
-	r.abortOutgoingSnapshot(follower)
-	r.raft.ReportUnreachable(getRaftID(follower.replica))
+	s.message = nil
 }

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 const (
@@ -20,213 +22,183 @@ const (
 	largeBatchesInFlight = 3
 )
 
-// follower is a leader's view of one peer.
-type follower struct {
-	replica    int
-	matchIndex uint64
-	// report is the header of its latest message.
-	report                            header
-	lastRequestTime, lastResponseTime time.Duration
-	// silentSince is the time of the first request after its latest message, or never.
-	silentSince time.Duration
-	// eligibleSince is the time since which it has been eligible to lead at every heartbeat, or never.
-	eligibleSince time.Duration
-	// needsProbe is true if the next append to it must be sent even if it is empty.
-	needsProbe bool
-	snapshot   *outgoingSnapshot
-	// isCatchingUp is true from the start of a snapshot until it has the leader's checkpoint.
-	isCatchingUp bool
+// leaderDependencies is what a leadership and its components use. They only read state, log, writer
+// and applier.
+type leaderDependencies struct {
+	*environment
+	node    *raftNode
+	state   *durableState
+	log     *entryLog
+	writer  *logWriter
+	applier *applier
+	store   rowstore.Store
+	engine  Engine
+	sender  *peerSender
+	pinger  *shardPinger
 }
 
-func (f *follower) recordRequest(now time.Duration) {
-	f.lastRequestTime, f.silentSince = now, min(f.silentSince, now)
-}
-
-func (f *follower) recordResponse(now time.Duration, report *header) {
-	f.lastResponseTime, f.silentSince, f.report = now, never, *report
-}
-
-// isSilent reports whether the follower has left a request unanswered for timeout.
-func (f *follower) isSilent(now, timeout time.Duration) bool { return f.silentSince <= now-timeout }
-
-// leadership is the state of one term as leader.
+// leadership is one term as leader: proposals, heartbeats and the messages to the followers.
+//
+// Nothing in it is durable, and it only delays or drops what Raft sends, so a failure of any of its
+// components costs time but no safety. It is discarded when the term or the role changes.
 type leadership struct {
-	followers [2]follower
-	// commitLatency is a moving average that starts from the duration of the election. It extends
-	// the timeouts of the group, because a slow network or disk also varies more.
-	commitLatency    time.Duration
-	lazy             lazyAppends
-	transfer         transfer
-	probe            reachabilityProbe
+	leaderDependencies
+	followers followerPair
+	appends   appendSender
+	transfer  leaderTransfer
+	probe     reachabilityProbe
+
 	heartbeatTime    time.Duration
 	lastProposalTime time.Duration
 	isLastBatchLarge bool
-	isIdle           bool
+	// isIdle is true while heartbeats have the longer interval. Invariant: no proposal is in flight.
+	isIdle bool
 }
 
-func (l *leadership) getFollower(replica int) *follower {
-	if l.followers[0].replica == replica {
-		return &l.followers[0]
-	}
-	return &l.followers[1]
-}
-
-func (l *leadership) getOtherFollower(replica int) *follower {
-	if l.followers[0].replica == replica {
-		return &l.followers[1]
-	}
-	return &l.followers[0]
-}
-
-func (l *leadership) hasFollowerCatchingUp() bool {
-	return l.followers[0].isCatchingUp || l.followers[1].isCatchingUp
-}
-
-// recordAcknowledgement notes a MsgAppResp or MsgHeartbeatResp of the current term.
-func (l *leadership) recordAcknowledgement(from int, response *raftpb.Message) {
-	follower := l.getFollower(from)
-	if response.GetType() == raftpb.MsgHeartbeatResp || response.GetReject() {
-		follower.needsProbe = true
-		return
-	}
-	follower.needsProbe = false
-	follower.matchIndex = max(follower.matchIndex, response.GetIndex())
-}
-
-func (r *Replica) beginLeadership() {
-	r.counters.LeadershipCount++
-	r.leadership = &leadership{
-		// A longer wait would have ended the candidacy, unless the process did not run.
-		commitLatency:    min(r.now, r.election.deadline) - r.election.termStartTime,
-		lazy:             lazyAppends{replica: r.getPeers()[1], uncommittedSince: never},
-		transfer:         transfer{slowSince: never, fullSince: never},
-		heartbeatTime:    r.now + r.options.HeartbeatInterval,
-		lastProposalTime: r.now,
-	}
-	for index, peer := range r.getPeers() {
-		r.leadership.followers[index] = follower{replica: peer, silentSince: never, eligibleSince: never}
-	}
-}
-
-func (r *Replica) endLeadership() {
-	if r.leadership == nil {
-		return
-	}
-	for index := range r.leadership.followers {
-		r.leadership.followers[index].closeSnapshot()
-	}
-	r.leadership = nil
-}
-
-func (r *Replica) advanceLeadership() (next time.Duration) {
-	leadership := r.leadership
-	r.retainIndex = min(leadership.followers[0].matchIndex, leadership.followers[1].matchIndex, r.writer.syncedIndex, r.state.commit)
-	if r.now >= leadership.heartbeatTime {
-		// If this process was not running, its followers have had no chance to respond.
-		if r.hasLostQuorum() && r.now < leadership.heartbeatTime+r.options.HeartbeatInterval {
-			r.resign()
-			return r.now
+func newLeadership(d leaderDependencies, electionDuration time.Duration) *leadership {
+	d.counters.LeadershipCount++
+	l := &leadership{leaderDependencies: d, heartbeatTime: d.now + d.options.HeartbeatInterval, lastProposalTime: d.now}
+	for index, peer := range d.getPeers() {
+		l.followers[index] = &follower{
+			environment: d.environment, sender: d.sender, replica: peer, silentSince: never, eligibleSince: never,
+			snapshots: snapshotSender{environment: d.environment, node: d.node, store: d.store, sender: d.sender, to: peer},
 		}
-		r.runHeartbeat()
 	}
-	next = min(r.advanceTransfer(), r.proposeBatches())
-	return min(next, leadership.heartbeatTime)
+	l.appends = appendSender{
+		environment: d.environment, log: d.log, eager: l.followers[0], lazy: l.followers[1],
+		commitLatency: electionDuration, uncommittedSince: never,
+	}
+	l.transfer = leaderTransfer{
+		environment: d.environment, node: d.node, log: d.log, applier: d.applier, store: d.store,
+		followers: l.followers, commitLatency: &l.appends.commitLatency, slowSince: never, fullSince: never,
+	}
+	l.probe = reachabilityProbe{environment: d.environment, sender: d.sender, pinger: d.pinger, transfer: &l.transfer}
+	return l
 }
 
-func (r *Replica) hasLostQuorum() bool {
-	followers, timeout := &r.leadership.followers, r.options.ElectionTimeout+r.leadership.commitLatency
-	return followers[0].isSilent(r.now, timeout) && followers[1].isSilent(r.now, timeout)
+func (l *leadership) closeSnapshots() {
+	for _, follower := range l.followers {
+		follower.snapshots.closeSnapshot()
+	}
+}
+
+// handleFollowerMessage handles the kinds of message that only a leader receives.
+func (l *leadership) handleFollowerMessage(from int, kind wire.Kind, reader *codec.Reader) {
+	switch kind {
+	case kindSnapshotAck:
+		l.followers.getFollower(from).snapshots.handleAck(reader)
+	case kindProbeSuccess:
+		l.probe.handleSuccess(from, reader)
+	default:
+	}
+}
+
+// sendReplicationMessage sends, holds or drops a MsgApp, MsgHeartbeat or MsgSnap.
+func (l *leadership) sendReplicationMessage(message *raftpb.Message) {
+	follower := l.followers.getFollower(getReplicaNumber(message.GetTo()))
+	switch {
+	case message.GetType() == raftpb.MsgApp:
+		l.appends.sendAppend(follower, message)
+	case message.GetType() == raftpb.MsgSnap:
+		canReceive := !follower.isSilent(l.options.ElectionTimeout) && follower.report.syncLatency < stalledSyncLatency
+		follower.snapshots.startSnapshot(l.state.term, canReceive)
+	case follower.needsHeartbeat():
+		follower.sendRequest(message)
+	}
+}
+
+// flushAppends sends the held appends if they are due or a commit needs them.
+func (l *leadership) flushAppends() (next time.Duration) {
+	isUrgent := !l.applier.published.isServing || l.transfer.target != nil
+	return l.appends.flushLazyAppends(l.state.commit, l.writer.getPendingAge(), isUrgent)
+}
+
+// resetReplication assumes that the messages in flight to peer are lost.
+func (l *leadership) resetReplication(peer int) {
+	follower := l.followers.getFollower(peer)
+	l.appends.demoteFollower(follower)
+	follower.report, follower.eligibleSince = header{}, never
+	follower.snapshots.abortSnapshot()
+	l.node.ReportUnreachable(getRaftID(peer))
+}
+
+// advanceHeartbeat does the periodic work when it is due. If it returns false, the caller must step down.
+func (l *leadership) advanceHeartbeat() (hasQuorum bool) {
+	if l.now < l.heartbeatTime {
+		return true
+	}
+	timeout := l.options.ElectionTimeout + l.appends.commitLatency
+	// If this process was not running, its followers have had no time to respond.
+	if l.followers[0].isSilent(timeout) && l.followers[1].isSilent(timeout) && l.now < l.heartbeatTime+l.options.HeartbeatInterval {
+		l.announceStepDown()
+		return false
+	}
+	l.runHeartbeat()
+	return true
 }
 
 // getTimeoutExtension returns what the followers add to their election timeout.
-func (r *Replica) getTimeoutExtension() time.Duration {
-	switch {
-	case r.leadership == nil:
-		return 0
-	case r.leadership.isIdle:
-		return r.leadership.commitLatency + (idleHeartbeatFactor-1)*r.options.HeartbeatInterval
-	default:
-		return r.leadership.commitLatency
+func (l *leadership) getTimeoutExtension() time.Duration {
+	if l.isIdle {
+		return l.appends.commitLatency + (idleHeartbeatFactor-1)*l.options.HeartbeatInterval
+	}
+	return l.appends.commitLatency
+}
+
+// announceStepDown informs the followers that receive from this replica but cannot send to it.
+func (l *leadership) announceStepDown() {
+	l.logger.Warn("no follower responds; stepping down", "term", l.state.term)
+	for _, peer := range l.getPeers() {
+		l.sender.sendPayload(peer, codec.AppendUint(l.sender.beginMessage(kindStepDown, peer), l.state.term))
 	}
 }
 
-// resign steps down and says so, for followers that can hear this replica but cannot reach it.
-func (r *Replica) resign() {
-	r.logger.Warn("no follower responds; stepping down", "term", r.state.term)
-	for _, peer := range r.getPeers() {
-		r.send(peer, codec.AppendUint(r.beginMessage(kindResignation, peer), r.state.term))
+func (l *leadership) runHeartbeat() {
+	interval, needsHeartbeat := l.options.HeartbeatInterval, false
+	for _, follower := range l.followers {
+		needsHeartbeat = needsHeartbeat || follower.needsHeartbeat()
+		follower.snapshots.checkProgress(follower.matchIndex, follower.isSilent(getSnapshotTimeout(&l.options)))
 	}
-	r.stepDown()
-}
-
-// runHeartbeat does the periodic work of a leader.
-func (r *Replica) runHeartbeat() {
-	leadership, interval := r.leadership, r.options.HeartbeatInterval
-	needsHeartbeat := false
-	for index := range leadership.followers {
-		follower := &leadership.followers[index]
-		needsHeartbeat = needsHeartbeat || r.needsHeartbeat(follower)
-		r.checkOutgoingSnapshot(follower)
+	if l.applier.published.isServing {
+		l.probe.advanceProbe(l.engine)
 	}
-	r.advanceProbe()
-	r.considerTransfer()
-	leadership.isIdle = r.now-leadership.lastProposalTime >= idleAfterHeartbeats*interval &&
-		!r.HasProposalsInFlight() && !leadership.hasFollowerCatchingUp()
-	if leadership.isIdle {
+	l.transfer.considerTransfer(l.writer.getSyncLatency(), l.engine)
+	l.isIdle = l.now-l.lastProposalTime >= idleAfterHeartbeats*interval && !l.applier.hasUnappliedEntries() && !l.followers.isAnyCatchingUp()
+	if l.isIdle {
 		interval *= idleHeartbeatFactor
 	}
-	leadership.heartbeatTime = r.now + interval
+	l.heartbeatTime = l.now + interval
 	if needsHeartbeat {
-		r.stepLocal(raftpb.MsgBeat)
+		l.node.stepLocalMessage(raftpb.MsgBeat)
 	}
 }
 
-// needsHeartbeat is false for a follower that is receiving and acknowledging appends.
-func (r *Replica) needsHeartbeat(follower *follower) bool {
-	return r.now-min(follower.lastRequestTime, follower.lastResponseTime) >= r.options.HeartbeatInterval/2
-}
-
-func (r *Replica) sendHeartbeat(message *raftpb.Message) {
-	if r.leadership != nil && r.needsHeartbeat(r.leadership.getFollower(getReplicaNumber(message.GetTo()))) {
-		r.deliver(message)
-	}
-}
-
-// HasProposalsInFlight reports whether this replica leads and has entries that it has not applied.
-func (r *Replica) HasProposalsInFlight() bool {
-	return r.leadership != nil && r.applied.index < r.log.getLastIndex()
-}
-
-func (r *Replica) canPropose() bool {
-	limit := r.options.MaxProposalsInFlight
-	if r.leadership.isLastBatchLarge {
+func (l *leadership) canPropose() bool {
+	limit := l.options.MaxProposalsInFlight
+	if l.isLastBatchLarge {
 		limit = max(limit, largeBatchesInFlight)
 	}
-	return r.published.isServing && r.leadership.transfer.target == nil &&
-		r.log.getLastIndex()-r.applied.index < uint64(limit) && !r.isLogBacklogged()
+	return l.applier.published.isServing && l.transfer.target == nil &&
+		l.log.getLastIndex()-l.applier.applied.index < uint64(limit) && !l.writer.isBacklogged()
 }
 
-func (r *Replica) proposeBatches() (next time.Duration) {
-	leadership := r.leadership
-	for r.canPropose() && r.engine.HasBatch() {
-		if allowedTime := leadership.lastProposalTime + r.proposalInterval; r.now < allowedTime && !leadership.isLastBatchLarge {
-			return allowedTime
-		}
-		// The engine reuses batch once it is applied, so the log relies on Propose to copy it.
-		batch := r.engine.TakeBatch()
-		if err := r.raft.Propose(batch); err != nil {
-			panic(fmt.Sprintf("propose a batch of %d bytes in term %d: %v", len(batch), r.state.term, err))
-		}
-		r.counters.ProposalCount++
-		r.counters.ProposalBytes += uint64(len(batch))
-		leadership.lastProposalTime, leadership.isLastBatchLarge = r.now, len(batch) >= largeBatchBytes
-		leadership.isIdle = false
-		leadership.heartbeatTime = min(leadership.heartbeatTime, r.now+r.options.HeartbeatInterval)
-		r.drainRaft()
+// proposeBatch proposes the engine's next batch, unless a limit or minInterval forbids it. After a
+// proposal the caller must drain the Raft node.
+func (l *leadership) proposeBatch(minInterval time.Duration) (isProposed bool, retryTime time.Duration) {
+	if !l.canPropose() || !l.engine.HasBatch() {
+		return false, never
 	}
-	return never
+	if allowedTime := l.lastProposalTime + minInterval; l.now < allowedTime && !l.isLastBatchLarge {
+		return false, allowedTime
+	}
+	// The engine reuses batch once it is applied, so the log relies on Propose to copy it.
+	batch := l.engine.TakeBatch()
+	if err := l.node.Propose(batch); err != nil {
+		panic(fmt.Sprintf("propose a batch of %d bytes in term %d: %v", len(batch), l.state.term, err))
+	}
+	l.counters.ProposalCount++
+	l.counters.ProposalBytes += uint64(len(batch))
+	l.lastProposalTime, l.isLastBatchLarge, l.isIdle = l.now, len(batch) >= largeBatchBytes, false
+	l.heartbeatTime = min(l.heartbeatTime, l.now+l.options.HeartbeatInterval)
+	return true, never
 }
-
-// SetProposalInterval sets the least time between two proposals, which is 0 at first. Leaders that
-// share a disk and propose as fast as they can only lengthen its queue.
-func (r *Replica) SetProposalInterval(interval time.Duration) { r.proposalInterval = interval }

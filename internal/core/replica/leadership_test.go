@@ -23,9 +23,9 @@ func TestColdStartElectsPreferredLeaders(t *testing.T) {
 
 func TestFaultOfLeaderStallsShardBriefly(t *testing.T) {
 	cases := []struct {
-		name     string
-		inject   func(g *group, leader *simcluster.Node)
-		maxStall time.Duration
+		name        string
+		injectFault func(g *group, leader *simcluster.Node)
+		maxStall    time.Duration
 	}{
 		{"crash", func(_ *group, leader *simcluster.Node) { leader.Crash() }, 200 * time.Millisecond},
 		{"power loss", func(_ *group, leader *simcluster.Node) { leader.LosePower() }, 700 * time.Millisecond},
@@ -43,7 +43,7 @@ func TestFaultOfLeaderStallsShardBriefly(t *testing.T) {
 				g := startGroup(t, simcluster.Config{Seed: seed})
 				g.startLoad(4 * time.Millisecond)
 				g.RunFor(time.Second + time.Duration(seed)*7*time.Millisecond)
-				c.inject(g, g.nodes[0])
+				c.injectFault(g, g.nodes[0])
 				longest = max(longest, g.measureLongestStall(5*time.Second))
 				if leader := g.FindLeader(0); leader == nil || leader == g.nodes[0] {
 					t.Fatalf("seed %d: leadership has not moved", seed)
@@ -137,12 +137,12 @@ func TestLeadershipReturnsOnlyToWarmReplica(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	preferred := g.nodes[0]
 	preferred.Crash()
-	interim := g.waitForAnyLeader()
+	temporaryLeader := g.waitForAnyLeader()
 	preferred.WarmupDuration = 5 * time.Second
 	preferred.Start()
 	g.RunFor(preferred.WarmupDuration)
-	if g.FindLeader(0) != interim {
-		t.Fatalf("node %v no longer leads", interim.Address)
+	if g.FindLeader(0) != temporaryLeader {
+		t.Fatalf("node %v no longer leads", temporaryLeader.Address)
 	}
 	g.waitForLeader(preferred, 3*time.Second)
 }
@@ -184,16 +184,16 @@ func TestLeaderThatCannotReachShardTransfers(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	leader := g.nodes[0]
 	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
-	cut := g.Drop(matchFrom(leader), matchTo(g.FindLeader(1)))
+	partition := g.Drop(matchFrom(leader), matchTo(g.FindLeader(1)))
 	g.RunFor(8 * time.Second)
 	if status := leader.GetStatus(); status.IsServing || status.LeadershipCount != 1 {
 		t.Fatalf("status is %+v, expected a follower that has led once", status)
 	}
-	cut.Remove()
+	partition.Remove()
 	g.waitForLeader(leader, 3*time.Second)
 }
 
-func TestTwoLeadersCutOffFromOtherShardsTransfer(t *testing.T) {
+func TestTwoLeadersPartitionedFromOtherShardsTransfer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	leader, otherLeader := g.nodes[0], g.FindLeader(1)
 	getEngine(leader).unreachableShards = []keyspace.ShardID{1}

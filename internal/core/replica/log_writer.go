@@ -25,21 +25,31 @@ type pendingSync struct {
 }
 
 // heldMessage waits for the sync with the given sequence. It is a Raft message, or else an
-// encoded handshake reply.
+// encoded payload.
 type heldMessage struct {
 	sequence            uint64
 	to                  int
 	receiverIncarnation uint64
 	message             *raftpb.Message
-	reply               []byte
+	payload             []byte
 }
 
-// logWriter tracks the syncs in progress and the messages that wait for them.
+// logWriter writes entries and state records, and holds the messages that wait for their sync.
+//
+// A crash keeps a prefix of the writes, and every write ends with a state record. So a recovered
+// state record never describes entries that the recovered log lacks.
 type logWriter struct {
+	*environment
+	state *durableState
+	log   *entryLog
+	// buffer is scratch space for encoding.
+	buffer []byte
+
 	markerFile Marker
 	marker     restartMarker
 	// isDirty is true if the log or the state record has changes for which no sync has started.
 	isDirty bool
+	// pending and held are in order of sequence, and above syncedSequence.
 	pending []pendingSync
 	held    []heldMessage
 	// joinSequence is the first write after startRaft. No Raft message precedes its sync.
@@ -51,7 +61,7 @@ type logWriter struct {
 
 	smoothedLatency time.Duration
 	lastSyncTime    time.Duration
-	// stallExpiry is the time until which a past stall is remembered.
+	// stallExpiry is the time until which a past stall counts.
 	stallExpiry time.Duration
 }
 
@@ -60,32 +70,32 @@ func (w *logWriter) isSynced() bool { return !w.isDirty && len(w.pending) == 0 }
 func (w *logWriter) hasSyncedJoin() bool { return w.syncedSequence >= w.joinSequence }
 
 // getPendingAge returns how long the oldest sync in progress has taken.
-func (w *logWriter) getPendingAge(now time.Duration) time.Duration {
+func (w *logWriter) getPendingAge() time.Duration {
 	if len(w.pending) == 0 {
 		return 0
 	}
-	return now - w.pending[0].startTime
+	return w.now - w.pending[0].startTime
 }
 
 // getSyncLatency estimates the latency of the next sync.
-func (w *logWriter) getSyncLatency(now time.Duration) time.Duration {
-	latency := w.getPendingAge(now)
-	if now < w.lastSyncTime+syncLatencyLifetime {
+func (w *logWriter) getSyncLatency() time.Duration {
+	latency := w.getPendingAge()
+	if w.now < w.lastSyncTime+syncLatencyLifetime {
 		latency = max(latency, w.smoothedLatency)
 	}
-	if now < w.stallExpiry {
+	if w.now < w.stallExpiry {
 		latency = max(latency, stalledSyncLatency)
 	}
 	return latency
 }
 
-func (w *logWriter) recordLatency(now time.Duration) {
+func (w *logWriter) recordLatency() {
 	// The limit keeps a pause or a clock jump from distorting the average for long.
-	latency := min(w.getPendingAge(now), stalledSyncLatency)
+	latency := min(w.getPendingAge(), stalledSyncLatency)
 	w.smoothedLatency += (latency - w.smoothedLatency) / 8
-	w.lastSyncTime = now
+	w.lastSyncTime = w.now
 	if latency >= stalledSyncLatency {
-		w.stallExpiry = now + syncLatencyLifetime
+		w.stallExpiry = w.now + syncLatencyLifetime
 	}
 }
 
@@ -97,84 +107,77 @@ func (w *logWriter) discardAbove(index uint64) {
 	}
 }
 
-func (r *Replica) appendEntries(entries []*raftpb.Entry) {
-	r.writer.discardAbove(entries[0].GetIndex() - 1)
-	r.log.appendEntries(entries)
-	r.writer.isDirty = true
-	r.clearReachedFloors()
+func (w *logWriter) appendEntries(entries []*raftpb.Entry) {
+	w.discardAbove(entries[0].GetIndex() - 1)
+	w.log.appendEntries(entries)
+	w.isDirty = true
 }
 
-func (r *Replica) isLogBacklogged() bool {
-	return len(r.writer.held) >= maxHeldMessages || r.log.countBytesAfter(r.writer.syncedIndex) >= maxUnsyncedBytes
+// resetLog discards all entries, and continues the log after base.
+func (w *logWriter) resetLog(base position) {
+	w.log.discardEntries(base)
+	w.discardAbove(0)
+	w.isDirty = true
 }
 
-// startSync ends the writes so far with a state record. A change of the commit index alone is not
-// worth a write, and is saved with the next.
-func (r *Replica) startSync() {
-	if !r.writer.isDirty {
+// beginJoin makes the next write the one that the first Raft message waits for.
+func (w *logWriter) beginJoin() { w.isDirty, w.joinSequence = true, w.state.sequence+1 }
+
+func (w *logWriter) isBacklogged() bool {
+	return len(w.held) >= maxHeldMessages || w.log.countBytesAfter(w.syncedIndex) >= maxUnsyncedBytes
+}
+
+// startSync ends the writes so far with a state record. A change of the commit index alone causes
+// no write, and is saved with the next.
+func (w *logWriter) startSync() {
+	if !w.isDirty {
 		return
 	}
-	r.writer.isDirty = false
-	r.state.sequence++
-	r.counters.SyncCount++
-	r.writer.pending = append(r.writer.pending, pendingSync{r.state.sequence, r.log.getLastIndex(), r.now})
-	r.buffer = r.state.appendTo(r.buffer[:0])
-	r.log.file.SaveState(r.buffer)
-	r.log.file.Sync(r.state.sequence)
+	w.isDirty = false
+	w.state.sequence++
+	w.counters.SyncCount++
+	w.pending = append(w.pending, pendingSync{w.state.sequence, w.log.getLastIndex(), w.now})
+	w.buffer = w.state.appendTo(w.buffer[:0])
+	w.log.file.SaveState(w.buffer)
+	w.log.file.Sync(w.state.sequence)
 }
 
-// deliverAfterSync delivers message once all writes so far are durable.
-func (r *Replica) deliverAfterSync(message *raftpb.Message) {
-	to := getReplicaNumber(message.GetTo())
-	r.holdUntilSynced(heldMessage{to: to, receiverIncarnation: r.state.incarnations[to].number, message: message})
-}
-
-func (r *Replica) holdUntilSynced(held heldMessage) {
-	held.sequence = r.state.sequence
-	if r.writer.isDirty {
+// holdUntilSynced returns false if all writes so far are durable, and the caller must send the
+// message itself. A full queue drops the messages for peers.
+func (w *logWriter) holdUntilSynced(held heldMessage) (isHeld bool) {
+	if w.isSynced() {
+		return false
+	}
+	held.sequence = w.state.sequence
+	if w.isDirty {
 		held.sequence++
 	}
-	switch {
-	case r.writer.isSynced():
-		r.release(held)
-	case held.to == r.self || len(r.writer.held) < 2*maxHeldMessages:
-		r.writer.held = append(r.writer.held, held)
+	if held.to == w.self || len(w.held) < 2*maxHeldMessages {
+		w.held = append(w.held, held)
 	}
+	return true
 }
 
-func (r *Replica) release(held heldMessage) {
-	switch {
-	case held.message == nil:
-		r.send(held.to, held.reply)
-	case held.receiverIncarnation == r.state.incarnations[held.to].number:
-		r.deliver(held.message)
-	}
-}
-
-// HandleSynced reports that Log.Sync has completed for sequence and all before it.
-func (r *Replica) HandleSynced(now time.Duration, sequence uint64) {
-	r.now = now
-	writer := &r.writer
-	writer.recordLatency(now)
+func (w *logWriter) completeSync(sequence uint64) {
+	w.recordLatency()
 	count := 0
-	for ; count < len(writer.pending) && writer.pending[count].sequence <= sequence; count++ {
-		writer.syncedIndex = writer.pending[count].lastIndex
+	for ; count < len(w.pending) && w.pending[count].sequence <= sequence; count++ {
+		w.syncedIndex = w.pending[count].lastIndex
 	}
-	writer.pending = slices.Delete(writer.pending, 0, count)
-	writer.syncedSequence = sequence
-	if r.raft != nil && writer.hasSyncedJoin() {
-		// The marker precedes every acknowledgement of the write.
-		r.storeMarker(restartMarker{r.state.incarnations[r.self], sequence, writer.marker.startCount})
-	}
-	for count = 0; count < len(writer.held) && writer.held[count].sequence <= sequence; count++ {
-		r.release(writer.held[count])
-	}
-	writer.held = slices.Delete(writer.held, 0, count)
-	r.drainRaft()
+	w.pending = slices.Delete(w.pending, 0, count)
+	w.syncedSequence = sequence
 }
 
-func (r *Replica) storeMarker(marker restartMarker) {
-	r.writer.marker = marker
-	r.buffer = marker.appendTo(r.buffer[:0])
-	r.writer.markerFile.Store(r.buffer)
+func (w *logWriter) releaseSyncedMessages(releaseMessage func(heldMessage)) {
+	count := 0
+	for ; count < len(w.held) && w.held[count].sequence <= w.syncedSequence; count++ {
+		releaseMessage(w.held[count])
+	}
+	w.held = slices.Delete(w.held, 0, count)
+}
+
+func (w *logWriter) storeMarker(marker restartMarker) {
+	w.marker = marker
+	w.buffer = marker.appendTo(w.buffer[:0])
+	w.markerFile.Store(w.buffer)
 }

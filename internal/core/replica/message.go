@@ -18,7 +18,7 @@ const (
 	kindFollowerPong
 	kindHandshake
 	kindRaft
-	kindResignation
+	kindStepDown
 	kindSnapshotChunk
 	kindSnapshotAck
 	kindProbeRequest
@@ -146,7 +146,7 @@ type handshakeMessage struct {
 	last               position
 }
 
-func (m *handshakeMessage) encode() []byte {
+func (m *handshakeMessage) encodePayload() []byte {
 	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply, m.isInitialized)
 	for _, incarnation := range m.incarnations {
 		buffer = incarnation.appendTo(buffer)

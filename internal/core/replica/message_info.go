@@ -8,7 +8,7 @@ import (
 // MessageInfo describes a message between replicas, for traces and scripted tests.
 type MessageInfo struct {
 	// Name is the type of a Raft message, such as "MsgApp", or one of "ping", "pong",
-	// "handshake-request", "handshake-reply", "handshake-notice", "resignation", "snapshot-chunk",
+	// "handshake-request", "handshake-reply", "handshake-notice", "step-down", "snapshot-chunk",
 	// "snapshot-ack", "probe-request", "probe-success" and "malformed".
 	Name string
 	// The remaining fields belong to Raft messages.
@@ -43,7 +43,7 @@ func DescribeMessage(payload []byte) MessageInfo {
 }
 
 var kindNames = map[wire.Kind]string{
-	kindPing: "ping", kindPong: "pong", kindFollowerPong: "follower-pong", kindResignation: "resignation",
+	kindPing: "ping", kindPong: "pong", kindFollowerPong: "follower-pong", kindStepDown: "step-down",
 	kindSnapshotChunk: "snapshot-chunk", kindSnapshotAck: "snapshot-ack",
 	kindProbeRequest: "probe-request", kindProbeSuccess: "probe-success",
 }

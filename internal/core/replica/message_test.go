@@ -22,14 +22,14 @@ func FuzzRaftMessage(f *testing.F) {
 		if !isPeerMessageType(message.GetType()) {
 			t.Fatalf("decoded a message of the local type %v", message.GetType())
 		}
-		if again, err := decodeRaftMessage(appendRaftMessage(nil, message), 0, 1); err != nil || !proto.Equal(again, message) {
-			t.Fatalf("round trip gave %v and error %v, expected %v", again, err, message)
+		if reencoded, err := decodeRaftMessage(appendRaftMessage(nil, message), 0, 1); err != nil || !proto.Equal(reencoded, message) {
+			t.Fatalf("round trip gave %v and error %v, expected %v", reencoded, err, message)
 		}
 	})
 }
 
 func FuzzDescribeMessage(f *testing.F) {
-	f.Add((&handshakeMessage{isRequest: true, term: 4}).encode())
+	f.Add((&handshakeMessage{isRequest: true, term: 4}).encodePayload())
 	f.Add(new(header).appendTo([]byte{byte(kindRaft)}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if DescribeMessage(payload).Name == "" {
@@ -47,13 +47,13 @@ func FuzzState(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := decodeState(decoded.appendTo(nil)); err != nil || again != decoded {
-			t.Fatalf("round trip gave %+v and error %v, expected %+v", again, err, decoded)
+		if reencoded, err := decodeState(decoded.appendTo(nil)); err != nil || reencoded != decoded {
+			t.Fatalf("round trip gave %+v and error %v, expected %+v", reencoded, err, decoded)
 		}
 	})
 }
 
-func TestDamagedMarkerProvesNothing(t *testing.T) {
+func TestCorruptMarkerDecodesAsZero(t *testing.T) {
 	marker := restartMarker{incarnation: incarnation{7, 99}, sequence: 1234, startCount: 2}
 	data := marker.appendTo(nil)
 	if actual := decodeMarker(data); actual != marker {
@@ -62,7 +62,7 @@ func TestDamagedMarkerProvesNothing(t *testing.T) {
 	for index := range data {
 		data[index] ^= 1
 		if decodeMarker(data) != (restartMarker{}) || decodeMarker(data[:index]) != (restartMarker{}) {
-			t.Errorf("a marker with damage at byte %d was accepted", index)
+			t.Errorf("a marker that is corrupt at byte %d was accepted", index)
 		}
 		data[index] ^= 1
 	}

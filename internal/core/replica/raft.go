@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"fmt"
-	"io"
-	"log"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,93 +9,21 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-const (
-	// maxInflightMessages and inflightMessageFactor, a multiple of Options.MessageBytes, bound the
-	// appends that one follower has not acknowledged. The factor is small because a leader reads that
-	// much of its log at once, on its event loop, for a follower that catches up. See journal/log.md.
-	maxInflightMessages   = 1024
-	inflightMessageFactor = 2
-)
-
-// raftLogger discards the library's log lines, and keeps its panics.
-var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
-
-// getRaftID returns the Raft ID of a replica. It maps wire.NoLeader to raft.None.
-func getRaftID(replica int) uint64 { return uint64(replica + 1) }
-
-func getReplicaNumber(raftID uint64) int { return int(raftID) - 1 }
-
-// raftStorage implements raft.Storage.
-type raftStorage struct {
-	*entryLog
-	state *durableState
-}
-
-func newConfState() *raftpb.ConfState { return &raftpb.ConfState{Voters: []uint64{1, 2, 3}} }
-
-func newRaftSnapshot(at position) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.index, Term: &at.term, ConfState: newConfState()}}
-}
-
-// InitialState implements raft.Storage.
-func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	state := *s.state
-	return &raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit}, newConfState(), nil
-}
-
-// Snapshot implements raft.Storage. The result only makes Raft emit a MsgSnap, which starts a
-// transfer of the store's checkpoint.
-func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	return newRaftSnapshot(s.getPosition(s.baseIndex)), nil
-}
-
-// startRaft joins the group as a follower. The node is never ticked: this package keeps deadlines
-// instead, because the library's timer is not seeded and ticks would wake an idle process.
+// startRaft joins the group as a follower.
 func (r *Replica) startRaft() {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        getRaftID(r.self),
-		ElectionTick:              2,
-		HeartbeatTick:             1,
-		Storage:                   raftStorage{&r.log, &r.state},
-		Applied:                   r.state.commit,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             uint64(r.options.MessageBytes),
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          uint64(inflightMessageFactor * r.options.MessageBytes),
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		Logger:                    raftLogger,
-	})
-	if err != nil {
-		panic(fmt.Sprintf("start Raft node: %v", err))
-	}
-	r.raft, r.handshake = node, nil
-	r.clearReachedFloors()
-	r.writer.isDirty = true
-	r.writer.joinSequence = r.state.sequence + 1
-	r.scheduleFirstElection()
+	r.node = newRaftNode(r.environment, &r.log, &r.state)
+	r.rejoin.clearReachedFloors()
+	r.writer.beginJoin()
+	r.election.scheduleFirstElection()
 }
 
-// stopRaft leaves the group. The caller has drained the node with processReady.
+// stopRaft leaves the group. The caller has drained the node with drainRaft.
 func (r *Replica) stopRaft() {
 	r.endLeadership()
-	r.abortIncomingSnapshot()
+	r.receiver.abortSnapshot()
 	r.writer.held = nil
-	r.raft, r.role, r.leader = nil, raft.StateFollower, wire.NoLeader
+	r.node, r.role, r.leader = nil, raft.StateFollower, wire.NoLeader
 	r.publishLeader()
-}
-
-// step passes a message to Raft, which returns errors only for proposals and unknown senders.
-func (r *Replica) step(message *raftpb.Message) {
-	if err := r.raft.Step(message); err != nil {
-		panic(fmt.Sprintf("step %v from %d: %v", message.GetType(), message.GetFrom(), err))
-	}
-}
-
-// stepLocal passes Raft one of the messages that a tick or a method of raft.RawNode would create.
-func (r *Replica) stepLocal(messageType raftpb.MessageType) {
-	r.step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
 }
 
 func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Message) {
@@ -105,9 +31,9 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() >= r.state.term {
 			r.retainIndex = header.retainIndex
-			r.recordLeaderContact(header.timeoutExtension)
+			r.election.recordLeaderContact(header.timeoutExtension)
 		}
-		if message.GetType() == raftpb.MsgApp && r.isLogBacklogged() {
+		if message.GetType() == raftpb.MsgApp && r.writer.isBacklogged() {
 			return
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
@@ -125,11 +51,11 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 			if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 {
 				return
 			}
-			r.leadership.recordAcknowledgement(from, message)
+			r.leadership.followers.getFollower(from).recordAcknowledgement(message)
 		}
 	default:
 	}
-	r.step(message)
+	r.node.stepMessage(message)
 	// Only consecutive appends of one term are left to be processed together, so that the fields
 	// of the replica otherwise agree with Raft.
 	if message.GetType() != raftpb.MsgApp || message.GetTerm() != r.state.term || from != r.leader {
@@ -137,21 +63,22 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 	}
 }
 
-// processReady carries out all that Raft asks for, and starts one sync for the resulting writes.
+// processReady executes all pending output of Raft, and starts one sync for the resulting writes.
 func (r *Replica) processReady() {
 	r.drainRaft()
-	r.startSync()
+	r.writer.startSync()
 }
 
 func (r *Replica) drainRaft() {
-	for r.raft != nil && r.raft.HasReady() {
-		ready := r.raft.Ready()
+	for r.node != nil && r.node.HasReady() {
+		ready := r.node.Ready()
 		r.updateRole(&ready)
 		if ready.Snapshot != nil {
 			r.installSnapshot()
 		}
 		if len(ready.Entries) > 0 {
-			r.appendEntries(ready.Entries)
+			r.writer.appendEntries(ready.Entries)
+			r.rejoin.clearReachedFloors()
 		}
 		for _, message := range ready.Messages {
 			r.routeMessage(message)
@@ -178,7 +105,7 @@ func (r *Replica) updateRole(ready *raft.Ready) {
 		r.beginLeadership()
 	}
 	if r.state.term != previousTerm || previousRole == raft.StateLeader {
-		r.resetElectionTimer()
+		r.election.recordNewTerm()
 	}
 	r.publishLeader()
 }
@@ -190,19 +117,17 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 			r.routeMessage(response)
 		}
 	case raftpb.MsgStorageAppendResp, raftpb.MsgStorageApplyResp:
-		// These only tell Raft that entryLog has the entries, and that applyCommitted will take
+		// These only tell Raft that entryLog has the entries, and that the applier will take
 		// them from there. Durability is reported by MsgAppResp, so a leader with a slow disk can
 		// apply what its two followers have synced.
-		r.step(message)
-	case raftpb.MsgApp:
-		r.sendAppend(message)
-	case raftpb.MsgHeartbeat:
-		r.sendHeartbeat(message)
-	case raftpb.MsgSnap:
-		r.startOutgoingSnapshot(getReplicaNumber(message.GetTo()))
+		r.node.stepMessage(message)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if r.leadership != nil {
+			r.leadership.sendReplicationMessage(message)
+		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow, raftpb.MsgPreVote:
 		if r.writer.hasSyncedJoin() {
-			r.deliver(message)
+			r.deliverMessage(message)
 		} else {
 			r.deliverAfterSync(message)
 		}
@@ -214,15 +139,111 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	}
 }
 
-// deliver passes a Raft message to its receiver, which may be this replica.
-func (r *Replica) deliver(message *raftpb.Message) {
+// deliverMessage passes a Raft message to its receiver, which may be this replica.
+func (r *Replica) deliverMessage(message *raftpb.Message) {
+	switch to := getReplicaNumber(message.GetTo()); {
+	case to == r.self:
+		r.node.stepMessage(message)
+	case r.leadership != nil:
+		r.leadership.followers.getFollower(to).sendRequest(message)
+	default:
+		r.sender.sendRaftMessage(to, message)
+	}
+}
+
+// deliverAfterSync delivers message once all writes so far are durable.
+func (r *Replica) deliverAfterSync(message *raftpb.Message) {
 	to := getReplicaNumber(message.GetTo())
-	if to == r.self {
-		r.step(message)
-		return
+	if !r.writer.holdUntilSynced(heldMessage{to: to, receiverIncarnation: r.state.incarnations[to].number, message: message}) {
+		r.deliverMessage(message)
 	}
+}
+
+func (r *Replica) releaseMessage(held heldMessage) {
+	switch {
+	case held.message == nil:
+		r.sender.sendPayload(held.to, held.payload)
+	case held.receiverIncarnation == r.state.incarnations[held.to].number:
+		r.deliverMessage(held.message)
+	}
+}
+
+// installSnapshot replaces the store and then the log. After a crash between the two,
+// recoverEntryLog discards the log.
+func (r *Replica) installSnapshot() {
+	r.applier.restoreCheckpoint(r.receiver.installSnapshot())
+	r.writer.resetLog(r.applier.applied)
+	r.rejoin.clearReachedFloors()
+}
+
+func (r *Replica) publishLeader() {
+	if r.applier.publishLeader(r.state.term, r.leader) {
+		r.election.termCount = 0
+	}
+}
+
+func (r *Replica) beginLeadership() {
+	r.leadership = newLeadership(leaderDependencies{
+		environment: r.environment, node: r.node, state: &r.state, log: &r.log, writer: &r.writer, applier: &r.applier,
+		store: r.store, engine: r.engine, sender: &r.sender, pinger: &r.pinger,
+	}, r.election.getElectionDuration())
+}
+
+func (r *Replica) endLeadership() {
 	if r.leadership != nil {
-		r.leadership.getFollower(to).recordRequest(r.now)
+		r.leadership.closeSnapshots()
+		r.leadership = nil
 	}
-	r.send(to, appendRaftMessage(r.beginMessage(kindRaft, to), message))
+}
+
+func (r *Replica) canCampaign() bool { return r.rejoin.hasReachedFloors() && !r.isHandingOver }
+
+// suspectLeader shortens the election timeout if peer is the leader.
+func (r *Replica) suspectLeader(peer int) {
+	if peer == r.leader {
+		r.election.shortenTimeout()
+	}
+}
+
+func (r *Replica) advanceElection() (next time.Duration) {
+	next, isCampaignDue := r.election.advanceTimer(r.writer.isSynced(), r.canCampaign(), r.leader >= 0)
+	if isCampaignDue {
+		r.node.stepLocalMessage(raftpb.MsgHup)
+	}
+	return next
+}
+
+// admitVoteRequest reports whether Raft may see a MsgVote or MsgPreVote.
+func (r *Replica) admitVoteRequest(from int, request *raftpb.Message) bool {
+	r.drainRaft()
+	if r.leadership != nil {
+		return true
+	}
+	candidateLast := position{term: request.GetLogTerm(), index: request.GetIndex()}
+	if candidateLast.isBefore(r.rejoin.getFloor()) {
+		return false
+	}
+	if request.GetTerm() > r.state.term && (from == r.leader || r.now >= r.election.leaseExpiry) {
+		r.node.stepLocalMessage(raftpb.MsgForgetLeader)
+		if candidateLast.isBefore(r.log.getLastPosition()) && r.role == raft.StateFollower && r.election.termCount == 0 {
+			// The lazy follower cannot win, so this one need not wait for its own timeout.
+			r.election.deadline = r.now
+		}
+	}
+	return true
+}
+
+// stepDown makes a leader a follower in the same term.
+func (r *Replica) stepDown() {
+	// The first check marks the followers inactive, and the second finds no active quorum.
+	r.node.stepLocalMessage(raftpb.MsgCheckQuorum)
+	r.node.stepLocalMessage(raftpb.MsgCheckQuorum)
+	r.drainRaft()
+}
+
+// restartTerm makes a leader campaign for the next term, as the target of a transfer does.
+func (r *Replica) restartTerm() {
+	r.stepDown()
+	r.node.stepLocalMessage(raftpb.MsgTimeoutNow)
+	r.drainRaft()
 }

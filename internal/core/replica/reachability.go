@@ -19,15 +19,8 @@ const (
 	probeRoundsForTransfer = 2
 )
 
-// reachabilityProbe finds shards that a follower can reach and the leader cannot. In each round,
-// all three replicas ping some of the shards that the engine finds unreachable.
-type reachabilityProbe struct {
-	shards   []probedShard
-	deadline time.Duration
-}
-
 // reachLevel is the best answer that a replica got from another shard. A follower's answer matters when
-// two leaders are both cut off: no replica reaches either, and only their followers reach each other.
+// two leaders are both partitioned: no replica reaches either, and only their followers reach each other.
 type reachLevel uint8
 
 const (
@@ -43,6 +36,21 @@ type probedShard struct {
 	failureCount int
 }
 
+// reachabilityProbe finds shards that a follower can reach and the leader cannot, and transfers
+// leadership to that follower.
+//
+// In each round, all three replicas ping some of the shards that the engine finds unreachable. A
+// shard that is down answers none of them, and causes no transfer.
+type reachabilityProbe struct {
+	*environment
+	sender   *peerSender
+	pinger   *shardPinger
+	transfer *leaderTransfer
+	// shards has at most maxProbedShards distinct shards.
+	shards   []probedShard
+	deadline time.Duration
+}
+
 func (p *reachabilityProbe) findShard(shard keyspace.ShardID) int {
 	return slices.IndexFunc(p.shards, func(probed probedShard) bool { return probed.shard == shard })
 }
@@ -53,104 +61,115 @@ func (p *reachabilityProbe) recordSuccess(shard keyspace.ShardID, replica int, l
 	}
 }
 
-func (r *Replica) advanceProbe() {
-	probe := &r.leadership.probe
-	if r.now < probe.deadline || !r.published.isServing {
+func appendProbeSuccess(buffer []byte, shard keyspace.ShardID, level reachLevel) []byte {
+	return codec.AppendCount(append(buffer, byte(level)), int(shard))
+}
+
+func (p *reachabilityProbe) handleSuccess(from int, reader *codec.Reader) {
+	level := reachLevel(reader.ReadBounded(int(reachedLeader)))
+	if shard, err := readShard(reader); err == nil {
+		p.recordSuccess(shard, from, level)
+	}
+}
+
+func (p *reachabilityProbe) advanceProbe(engine Engine) {
+	if p.now < p.deadline {
 		return
 	}
-	probe.deadline = r.now + probeRoundHeartbeats*r.options.HeartbeatInterval
-	r.finishProbeRound()
-	unreachable := r.engine.GetUnreachableShards()
-	for range min(len(unreachable), maxProbedShards-len(probe.shards)) {
-		if shard := unreachable[r.random.IntN(len(unreachable))]; probe.findShard(shard) < 0 {
-			probe.shards = append(probe.shards, probedShard{shard: shard})
+	p.deadline = p.now + probeRoundHeartbeats*p.options.HeartbeatInterval
+	p.finishRound()
+	unreachable := engine.GetUnreachableShards()
+	for range min(len(unreachable), maxProbedShards-len(p.shards)) {
+		if shard := unreachable[p.random.IntN(len(unreachable))]; p.findShard(shard) < 0 {
+			p.shards = append(p.shards, probedShard{shard: shard})
 		}
 	}
-	for _, probed := range probe.shards {
-		r.pingShard(probed.shard)
-		for _, peer := range r.getPeers() {
-			r.send(peer, codec.AppendCount(r.beginMessage(kindProbeRequest, peer), int(probed.shard)))
+	for _, probed := range p.shards {
+		p.pinger.pingShard(probed.shard)
+		for _, peer := range p.getPeers() {
+			p.sender.sendPayload(peer, codec.AppendCount(p.sender.beginMessage(kindProbeRequest, peer), int(probed.shard)))
 		}
 	}
 }
 
-// finishProbeRound keeps the shards that a follower reached better than the leader, and acts on them.
-func (r *Replica) finishProbeRound() {
-	probe := &r.leadership.probe
-	probe.shards = slices.DeleteFunc(probe.shards, func(probed probedShard) bool {
-		return probed.levels[r.self] == slices.Max(probed.levels[:])
+// finishRound keeps the shards for which a follower had a higher level than the leader.
+func (p *reachabilityProbe) finishRound() {
+	p.shards = slices.DeleteFunc(p.shards, func(probed probedShard) bool {
+		return probed.levels[p.self] == slices.Max(probed.levels[:])
 	})
-	for index := range probe.shards {
-		probed := &probe.shards[index]
+	for index := range p.shards {
+		probed := &p.shards[index]
 		if probed.failureCount++; probed.failureCount >= probeRoundsForTransfer {
-			r.transferForShard(probed)
+			p.transferForShard(probed)
 		}
 		clear(probed.levels[:])
 	}
 }
 
-func (r *Replica) transferForShard(probed *probedShard) {
-	for index := range r.leadership.followers {
-		follower := &r.leadership.followers[index]
-		if probed.levels[follower.replica] > probed.levels[r.self] && follower.report.prefersToLead && r.isEligibleToLead(follower) &&
-			r.beginTransfer(follower, "a follower reaches a shard that the leader cannot") &&
-			!slices.Contains(r.blockedShards, probed.shard) {
-			r.blockedShards = append(r.blockedShards, probed.shard)
+func (p *reachabilityProbe) transferForShard(probed *probedShard) {
+	for _, follower := range p.transfer.followers {
+		if probed.levels[follower.replica] > probed.levels[p.self] && follower.report.prefersToLead && p.transfer.isEligibleToLead(follower) &&
+			p.transfer.beginTransfer(follower, "a follower reaches a shard that the leader cannot") {
+			p.pinger.blockShard(probed.shard)
 		}
 	}
 }
 
-func (r *Replica) pingShard(shard keyspace.ShardID) {
+// shardPinger sends and answers the pings between shards, in any role.
+type shardPinger struct {
+	*environment
+	network wire.Sender
+	// blockedShards are those for which this replica transferred leadership, until they answer a
+	// ping. Leadership does not return to it meanwhile.
+	blockedShards []keyspace.ShardID
+	nextPingTime  time.Duration
+}
+
+func (p *shardPinger) blockShard(shard keyspace.ShardID) {
+	if !slices.Contains(p.blockedShards, shard) {
+		p.blockedShards = append(p.blockedShards, shard)
+	}
+}
+
+func (p *shardPinger) pingShard(shard keyspace.ShardID) {
 	for replica := range keyspace.ReplicaCount {
-		r.sender.Send(wire.GetNodeAddress(shard, replica), []byte{byte(kindPing)})
+		p.network.Send(wire.GetNodeAddress(shard, replica), []byte{byte(kindPing)})
 	}
 }
 
 // pingBlockedShards needs no timer, because heartbeats wake every replica.
-func (r *Replica) pingBlockedShards() {
-	if len(r.blockedShards) == 0 || r.now < r.nextPingTime {
+func (p *shardPinger) pingBlockedShards() {
+	if len(p.blockedShards) == 0 || p.now < p.nextPingTime {
 		return
 	}
-	r.nextPingTime = r.now + probeRoundHeartbeats*r.options.HeartbeatInterval
-	for _, shard := range r.blockedShards {
-		r.pingShard(shard)
+	p.nextPingTime = p.now + probeRoundHeartbeats*p.options.HeartbeatInterval
+	for _, shard := range p.blockedShards {
+		p.pingShard(shard)
 	}
 }
 
-// handlePing answers only if the shard has a leader, so that a shard without one is unreachable for all.
-func (r *Replica) handlePing(from wire.Address) {
-	if r.published.isServing {
-		r.sender.Send(from, []byte{byte(kindPong)})
-	} else if r.leader >= 0 {
-		r.sender.Send(from, []byte{byte(kindFollowerPong)})
+// answerPing answers only if the shard has a leader, so that a shard without one is unreachable for all.
+func (p *shardPinger) answerPing(from wire.Address, isServing bool, leader int) {
+	if isServing {
+		p.network.Send(from, []byte{byte(kindPong)})
+	} else if leader >= 0 {
+		p.network.Send(from, []byte{byte(kindFollowerPong)})
 	}
 }
 
-func (r *Replica) handlePong(shard keyspace.ShardID, level reachLevel) {
+func (p *shardPinger) recordPong(from wire.Address, level reachLevel) {
 	if level == reachedLeader {
-		r.blockedShards = slices.DeleteFunc(r.blockedShards, func(blocked keyspace.ShardID) bool { return blocked == shard })
+		p.blockedShards = slices.DeleteFunc(p.blockedShards, func(blocked keyspace.ShardID) bool { return blocked == from.GetShard() })
 	}
-	if r.leadership != nil {
-		r.leadership.probe.recordSuccess(shard, r.self, level)
-	} else if r.leader >= 0 {
-		r.send(r.leader, codec.AppendCount(append(r.beginMessage(kindProbeSuccess, r.leader), byte(level)), int(shard)))
+}
+
+func (p *shardPinger) handleProbeRequest(reader *codec.Reader) {
+	if shard, err := readShard(reader); err == nil {
+		p.pingShard(shard)
 	}
 }
 
 func readShard(reader *codec.Reader) (keyspace.ShardID, error) {
 	shard := keyspace.ShardID(reader.ReadBounded(keyspace.SlotCount - 1))
 	return shard, reader.Finish()
-}
-
-func (r *Replica) handleProbeRequest(reader *codec.Reader) {
-	if shard, err := readShard(reader); err == nil {
-		r.pingShard(shard)
-	}
-}
-
-func (r *Replica) handleProbeSuccess(from int, reader *codec.Reader) {
-	level := reachLevel(reader.ReadBounded(int(reachedLeader)))
-	if shard, err := readShard(reader); err == nil && r.leadership != nil {
-		r.leadership.probe.recordSuccess(shard, from, level)
-	}
 }

@@ -2,16 +2,33 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
-// handshake is the state of a replica that does not trust its disk. It proposes a new incarnation
-// to both peers. Each peer stops accepting messages of older incarnations, syncs its log, and
-// replies with its term and last position. Everything that an older incarnation voted for or
-// helped to commit is then covered by those replies.
+// rejoin makes a start with an old or empty disk safe.
+//
+// A disk restored from an older copy passes every checksum. A replica that trusted it could vote
+// twice in a term, or elect a leader that lacks a committed entry. So unless the restart marker
+// proves that the disk is current, the replica proposes a new incarnation to both peers. Each peer
+// stops accepting messages of older incarnations, syncs its log, and replies with its term and last
+// position. Everything that an older incarnation voted for or helped to commit is then covered by
+// those replies: the replica does not vote in their terms, and their positions become its floors.
+type rejoin struct {
+	*environment
+	// state is shared. Only rejoin changes its incarnations, floors and isInitialized.
+	state  *durableState
+	log    *entryLog
+	writer *logWriter
+	sender *peerSender
+	// handshake is nil once the disk is trusted. While it is not nil, the marker proves nothing.
+	handshake *handshake
+}
+
+// handshake is one proposal of an incarnation.
 type handshake struct {
 	proposal incarnation
 	// replies has, for each peer, the reply of its latest known incarnation to proposal, or nil.
@@ -20,14 +37,33 @@ type handshake struct {
 	retryInterval time.Duration
 }
 
-func (r *Replica) startHandshake() {
-	// The old marker goes first, or the writes of this handshake could carry an old disk past it.
-	r.storeMarker(restartMarker{startCount: r.writer.marker.startCount})
+// verifyDisk makes the recovered state consistent with the recovered log and with appliedIndex, and
+// reports whether marker proves that the disk lost nothing.
+func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTrusted bool) {
+	last := r.log.getLastPosition()
+	// A commit index beyond the log means that the store is older than the log.
+	isTrusted = marker.isSatisfiedBy(r.state, r.self) && r.state.commit <= last.index
+	r.state.commit = max(appliedIndex, min(r.state.commit, last.index))
+	if last.term > r.state.term {
+		r.state.raiseTerm(last.term, r.self)
+	}
+	r.state.sequence = 0
+	if isTrusted {
+		marker.startCount++
+		r.writer.storeMarker(marker)
+		r.state.sequence = marker.startCount << sequenceBitsPerStart
+	}
+	return isTrusted
+}
+
+func (r *rejoin) startHandshake() {
+	// The marker is erased first, or the writes of this handshake could make an old disk satisfy it.
+	r.writer.storeMarker(restartMarker{startCount: r.writer.marker.startCount})
 	r.proposeIncarnation(r.state.incarnations[r.self].number + 1)
 	r.logger.Info("disk is not proven current; starting handshake with both peers")
 }
 
-func (r *Replica) proposeIncarnation(number uint64) {
+func (r *rejoin) proposeIncarnation(number uint64) {
 	r.handshake = &handshake{
 		proposal:  incarnation{number: number, nonce: r.random.Uint64()},
 		retryTime: r.now, retryInterval: r.options.HeartbeatInterval / 2,
@@ -35,7 +71,7 @@ func (r *Replica) proposeIncarnation(number uint64) {
 }
 
 // getIncarnations returns the incarnations that this replica announces.
-func (r *Replica) getIncarnations() [keyspace.ReplicaCount]incarnation {
+func (r *rejoin) getIncarnations() [keyspace.ReplicaCount]incarnation {
 	incarnations := r.state.incarnations
 	if r.handshake != nil {
 		incarnations[r.self] = r.handshake.proposal
@@ -43,18 +79,18 @@ func (r *Replica) getIncarnations() [keyspace.ReplicaCount]incarnation {
 	return incarnations
 }
 
-func (r *Replica) encodeHandshake(message handshakeMessage) []byte {
+func (r *rejoin) encodeHandshake(message handshakeMessage) []byte {
 	message.isInitialized, message.incarnations = r.state.isInitialized, r.getIncarnations()
 	message.term, message.last = r.state.term, r.log.getLastPosition()
-	return message.encode()
+	return message.encodePayload()
 }
 
-func (r *Replica) advanceHandshake() (next time.Duration) {
+func (r *rejoin) advanceHandshake() (next time.Duration) {
 	handshake := r.handshake
 	if r.now >= handshake.retryTime {
 		for _, peer := range r.getPeers() {
 			if reply := handshake.replies[peer]; reply == nil || !reply.isInitialized {
-				r.send(peer, r.encodeHandshake(handshakeMessage{isRequest: true}))
+				r.sender.sendPayload(peer, r.encodeHandshake(handshakeMessage{isRequest: true}))
 			}
 		}
 		handshake.retryTime = r.now + handshake.retryInterval
@@ -65,46 +101,46 @@ func (r *Replica) advanceHandshake() (next time.Duration) {
 
 // checkIncarnations reports whether a message belongs to the current incarnations of both ends.
 // If not, an exchange of notices brings the end that is behind up to date.
-func (r *Replica) checkIncarnations(from int, header *header) bool {
+func (r *rejoin) checkIncarnations(from int, header *header) bool {
 	if header.senderIncarnation == r.state.incarnations[from].number &&
 		header.receiverIncarnation == r.state.incarnations[r.self].number {
 		return true
 	}
-	r.send(from, r.encodeHandshake(handshakeMessage{}))
+	r.sender.sendPayload(from, r.encodeHandshake(handshakeMessage{}))
 	return false
 }
 
-func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
-	message, err := decodeHandshake(reader)
-	if err != nil {
-		return
-	}
-	// What Raft has produced so far is addressed to the incarnations known so far.
-	r.drainRaft()
-	r.mergeIncarnations(from, &message)
+// handleMessage answers or records a message whose incarnations the caller has merged, and reports
+// whether it completed the handshake.
+func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
 	isCurrent := message.incarnations[from] == r.state.incarnations[from]
 	if isCurrent {
-		r.lowerFloor(from, &message)
+		r.lowerFloor(from, message)
 	}
 	switch {
 	case message.isRequest:
-		r.holdUntilSynced(heldMessage{to: from, reply: r.encodeHandshake(handshakeMessage{isReply: true})})
-		if r.handshake != nil && r.handshake.replies[from] == nil {
-			// The peer has just started, so it may have missed this replica's request.
-			r.handshake.retryTime = min(r.handshake.retryTime, r.now+r.options.HeartbeatInterval/20)
-		}
+		r.answerRequest(from)
 	case message.isReply:
-		// A reply from a superseded incarnation is discarded: its successor may have forgotten
-		// the fence, and may acknowledge this replica's older messages.
-		if isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal {
-			r.acceptReply(from, &message)
-		}
-	case r.knowsLaterIncarnation(&message):
-		r.send(from, r.encodeHandshake(handshakeMessage{}))
+		// A reply from a superseded incarnation is discarded: its successor may have lost the
+		// fence, and may acknowledge this replica's older messages.
+		return isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal && r.acceptReply(from, message)
+	case r.knowsLaterIncarnation(message):
+		r.sender.sendPayload(from, r.encodeHandshake(handshakeMessage{}))
+	}
+	return false
+}
+
+func (r *rejoin) answerRequest(from int) {
+	if reply := r.encodeHandshake(handshakeMessage{isReply: true}); !r.writer.holdUntilSynced(heldMessage{to: from, payload: reply}) {
+		r.sender.sendPayload(from, reply)
+	}
+	if r.handshake != nil && r.handshake.replies[from] == nil {
+		// The peer has just started, so it may have missed this replica's request.
+		r.handshake.retryTime = min(r.handshake.retryTime, r.now+r.options.HeartbeatInterval/20)
 	}
 }
 
-func (r *Replica) knowsLaterIncarnation(message *handshakeMessage) bool {
+func (r *rejoin) knowsLaterIncarnation(message *handshakeMessage) bool {
 	for replica, known := range r.getIncarnations() {
 		if known.number > message.incarnations[replica].number {
 			return true
@@ -113,53 +149,25 @@ func (r *Replica) knowsLaterIncarnation(message *handshakeMessage) bool {
 	return false
 }
 
-// mergeIncarnations adopts the higher incarnations in message. If the sender knows another
-// incarnation of this replica that is not lower, the replica proposes one above it.
-func (r *Replica) mergeIncarnations(from int, message *handshakeMessage) {
-	for _, peer := range r.getPeers() {
-		if message.incarnations[peer].number > r.state.incarnations[peer].number {
-			var last position
-			if peer == from {
-				last = message.last
-			}
-			r.fencePeer(peer, message.incarnations[peer], last)
-		}
-	}
-	own, reported := r.getIncarnations()[r.self], message.incarnations[r.self]
-	if reported.number < own.number || reported == own {
-		return
-	}
-	if r.raft != nil {
-		r.stopRaft()
-		r.startHandshake()
-	}
-	r.proposeIncarnation(reported.number + 1)
+// isSupersededBy reports whether reported is another incarnation of this replica that is not lower.
+func (r *rejoin) isSupersededBy(reported incarnation) bool {
+	own := r.getIncarnations()[r.self]
+	return reported.number >= own.number && reported != own
 }
 
-// fencePeer stops accepting messages of the earlier incarnations of peer, whose log ends at last.
-func (r *Replica) fencePeer(peer int, next incarnation, last position) {
-	if r.leadership != nil {
-		follower := r.leadership.getFollower(peer)
-		r.resetReplication(follower)
-		// Raft never lowers its record of a follower's progress within a term.
-		if follower.matchIndex > 0 && (last.term != r.state.term || last.index < follower.matchIndex) {
-			r.logger.Info("follower lost acknowledged entries; starting a new term", "follower", peer)
-			r.restartTerm()
-		}
-	}
+// adoptIncarnation stops accepting messages of the incarnations of peer before next.
+func (r *rejoin) adoptIncarnation(peer int, next incarnation) {
 	r.state.incarnations[peer] = next
 	r.writer.isDirty = true
 	if r.handshake != nil {
 		r.handshake.replies[peer] = nil
 		r.handshake.retryTime = r.now
-	} else {
-		r.suspectLeader(peer)
 	}
 }
 
 // lowerFloor lowers the floor of a peer whose next incarnation reports less. The entries above
 // the report may no longer exist anywhere, so no candidate could reach the old floor.
-func (r *Replica) lowerFloor(from int, message *handshakeMessage) {
+func (r *rejoin) lowerFloor(from int, message *handshakeMessage) {
 	current, number := &r.state.floors[from], message.incarnations[from].number
 	if number > current.incarnationNumber && message.last.isBefore(current.position) {
 		*current = floor{incarnationNumber: number, position: message.last}
@@ -168,15 +176,16 @@ func (r *Replica) lowerFloor(from int, message *handshakeMessage) {
 	}
 }
 
-func (r *Replica) acceptReply(from int, reply *handshakeMessage) {
+func (r *rejoin) acceptReply(from int, reply *handshakeMessage) (isComplete bool) {
 	r.handshake.replies[from] = reply
 	peers := r.getPeers()
 	if r.handshake.replies[peers[0]] != nil && r.handshake.replies[peers[1]] != nil && r.isGroupInitialized() {
 		r.completeHandshake()
 	}
+	return r.handshake == nil
 }
 
-func (r *Replica) isGroupInitialized() bool {
+func (r *rejoin) isGroupInitialized() bool {
 	for _, reply := range r.handshake.replies {
 		if reply != nil && reply.isInitialized {
 			return true
@@ -185,7 +194,7 @@ func (r *Replica) isGroupInitialized() bool {
 	return r.state.isInitialized
 }
 
-func (r *Replica) completeHandshake() {
+func (r *rejoin) completeHandshake() {
 	r.state.incarnations[r.self] = r.handshake.proposal
 	r.state.raiseTerm(r.state.term, r.self)
 	for peer, reply := range r.handshake.replies {
@@ -199,11 +208,11 @@ func (r *Replica) completeHandshake() {
 		}
 	}
 	r.logger.Info("handshake complete", "incarnation", r.handshake.proposal.number, "term", r.state.term)
-	r.startRaft()
+	r.handshake = nil
 }
 
 // getFloor returns the position below which the replica neither campaigns nor votes for a candidate.
-func (r *Replica) getFloor() position {
+func (r *rejoin) getFloor() position {
 	var highest position
 	for _, floor := range r.state.floors {
 		if highest.isBefore(floor.position) {
@@ -213,10 +222,10 @@ func (r *Replica) getFloor() position {
 	return highest
 }
 
-func (r *Replica) hasReachedFloors() bool { return r.getFloor() == position{} }
+func (r *rejoin) hasReachedFloors() bool { return r.getFloor() == position{} }
 
 // clearReachedFloors is durable together with the entries that reached the floors, or after them.
-func (r *Replica) clearReachedFloors() {
+func (r *rejoin) clearReachedFloors() {
 	last := r.log.getLastPosition()
 	for peer := range r.state.floors {
 		if current := &r.state.floors[peer]; *current != (floor{}) && !last.isBefore(current.position) {
@@ -224,15 +233,18 @@ func (r *Replica) clearReachedFloors() {
 			r.writer.isDirty, r.writer.floorSequence = true, r.state.sequence+1
 		}
 	}
-	if r.raft != nil && r.hasReachedFloors() {
+	if r.handshake == nil && r.hasReachedFloors() {
 		r.state.isInitialized = true
 	}
 }
 
-// OverrideRejoin makes a waiting replica vote and campaign without the proof that it waits for.
-// If its disk lost acknowledged data that only an absent peer still has, those commits are lost.
-func (r *Replica) OverrideRejoin(now time.Duration) error {
-	r.now = now
+// hasRejoined reports whether the replica has synced all that it may ever have acknowledged.
+func (r *rejoin) hasRejoined() bool {
+	return r.handshake == nil && r.hasReachedFloors() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.floorSequence
+}
+
+// overrideWait drops the floors, and completes a handshake with the replies received so far.
+func (r *rejoin) overrideWait() error {
 	switch {
 	case r.handshake == nil && r.hasReachedFloors():
 		return errors.New("override rejoin: the replica is not waiting to rejoin")
@@ -247,4 +259,23 @@ func (r *Replica) OverrideRejoin(now time.Duration) error {
 	}
 	r.clearReachedFloors()
 	return nil
+}
+
+func (r *rejoin) explainHandshake() string {
+	var missing []string
+	for _, peer := range r.getPeers() {
+		if r.handshake.replies[peer] == nil {
+			missing = append(missing, r.getPeerAddress(peer).String())
+		}
+	}
+	if len(missing) == 0 {
+		return "no replica of this shard has an initialized data directory"
+	}
+	return "no restart marker proves that the disk is current, and a handshake reply is missing from " + strings.Join(missing, " and ")
+}
+
+func (r *rejoin) explainFloor() string {
+	floor, last := r.getFloor(), r.log.getLastPosition()
+	return fmt.Sprintf("catching up: the log ends at term %d index %d, and a peer reported term %d index %d",
+		last.term, last.index, floor.term, floor.index)
 }

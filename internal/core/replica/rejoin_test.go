@@ -50,13 +50,13 @@ func TestProcessRestartNeedsOnePeer(t *testing.T) {
 }
 
 func TestUnprovenDiskWaitsForBothPeersUntilOverridden(t *testing.T) {
-	damages := map[string]func(*simcluster.Node, simcluster.Disk){
+	diskFaults := map[string]func(*simcluster.Node, simcluster.Disk){
 		"reboot":      func(node *simcluster.Node, _ simcluster.Disk) { node.LosePower() },
 		"empty disk":  func(node *simcluster.Node, _ simcluster.Disk) { node.WipeDisk() },
 		"older disk":  (*simcluster.Node).RestoreDisk,
 		"older store": (*simcluster.Node).RestoreStore,
 	}
-	for name, damage := range damages {
+	for name, injectFault := range diskFaults {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5})
 			node := g.nodes[1]
@@ -64,7 +64,7 @@ func TestUnprovenDiskWaitsForBothPeersUntilOverridden(t *testing.T) {
 			g.commitKeys(40)
 			g.RunFor(time.Second)
 			g.nodes[2].Crash()
-			damage(node, disk)
+			injectFault(node, disk)
 			node.Start()
 			g.expectWait(node, "missing from 0.2")
 			if err := node.Replica.OverrideRejoin(node.GetClock()); err != nil {
@@ -223,10 +223,10 @@ func TestPeerRepliesOnceItsLogIsSynced(t *testing.T) {
 func TestRejoinedReplicaNeverVotesInReportedTerm(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	first, voter, second := g.nodes[0], g.nodes[1], g.nodes[2]
-	// The voter votes for the first candidate, and the second does not hear of that term.
+	// The voter votes for the first candidate, and the second receives no message of that term.
 	g.Drop(matchRaft, matchFrom(first), matchTo(second))
 	g.Drop(simcluster.MatchName("MsgPreVote"), matchFrom(voter))
-	secondSilence := g.Drop(simcluster.MatchName("MsgPreVote"), matchFrom(second))
+	droppedPreVotes := g.Drop(simcluster.MatchName("MsgPreVote"), matchFrom(second))
 	votes := g.Hold(simcluster.MatchName("MsgVoteResp"), matchTo(first))
 	first.Crash()
 	first.Start()
@@ -239,7 +239,7 @@ func TestRejoinedReplicaNeverVotesInReportedTerm(t *testing.T) {
 	first.Crash()
 	voter.Crash()
 	voter.Start()
-	secondSilence.Remove()
+	droppedPreVotes.Remove()
 	g.waitForLeader(second, 3*time.Second)
 	if actual := second.GetStatus().Term; actual <= term {
 		t.Errorf("the second candidate won term %d, and the voter had voted in term %d", actual, term)

@@ -12,14 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -27,52 +25,35 @@ import (
 // ErrCorrupt is wrapped by the errors of New that report undecodable stored data.
 var ErrCorrupt = errors.New("replica state is corrupt")
 
-// never is the deadline of a timer that is not armed.
-const never = time.Duration(math.MaxInt64)
-
-// Replica is one member of a Raft group. It is not safe for concurrent use.
+// Replica is one member of a Raft group. It routes events to its components, and is alone in
+// starting, stopping and draining the Raft node. It is not safe for concurrent use.
 type Replica struct {
-	address wire.Address
-	self    int
-	options Options
-	random  *rand.Rand
-	logger  *slog.Logger
-	store   rowstore.Store
-	engine  Engine
-	sender  wire.Sender
-	// now is the time passed to the call in progress.
-	now time.Duration
-	// buffer is scratch space for encoding.
-	buffer []byte
+	*environment
+	store  rowstore.Store
+	engine Engine
+	sender peerSender
 
-	state  durableState
-	log    entryLog
-	writer logWriter
-	// Exactly one of handshake and raft is not nil.
-	handshake *handshake
-	raft      *raft.RawNode
+	state        durableState
+	log          entryLog
+	writer       logWriter
+	applier      applier
+	checkpointer checkpointer
+	rejoin       rejoin
+	receiver     snapshotReceiver
+	election     electionTimer
+	pinger       shardPinger
 
+	// node is nil exactly while rejoin has a handshake in progress.
+	node   *raftNode
 	role   raft.StateType
 	leader int
 	// leadership is nil unless role is raft.StateLeader.
 	leadership *leadership
-	election   electionTimer
-	// applied is the position of the last entry that the engine has seen.
-	applied position
-	// published is what Engine.SetLeader was last told.
-	published leaderView
 	// retainIndex is the highest index that the leader knows all replicas to have.
 	retainIndex uint64
 
-	checkpoint       checkpointSchedule
-	incomingSnapshot *incomingSnapshot
-	// blockedShards are those for which this replica gave up leadership, until they answer a ping.
-	blockedShards []keyspace.ShardID
-	nextPingTime  time.Duration
-
 	proposalInterval      time.Duration
 	isWarm, isHandingOver bool
-	counters              Counters
 }
 
 // New returns a replica that continues from config.Recovered and the checkpoint of config.Store.
@@ -85,41 +66,31 @@ func New(now time.Duration, config Config) (*Replica, error) {
 	if err := config.Engine.Restore(checkpoint.Metadata); err != nil {
 		return nil, fmt.Errorf("%w: restore checkpoint at index %d: %w", ErrCorrupt, checkpoint.Index, err)
 	}
-	r := &Replica{
+	state.isInitialized = state.isInitialized || config.Recovered.IsInitialized
+	env := &environment{
 		address: config.Self, self: config.Self.GetReplica(), options: config.Options.applyDefaults(),
 		random: rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
-		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		store:  config.Store, engine: config.Engine, sender: config.Sender, now: now,
-		state: state, writer: logWriter{markerFile: config.Marker},
-		leader: wire.NoLeader, published: leaderView{leader: wire.NoLeader},
-		applied:    position{term: checkpoint.Term, index: checkpoint.Index},
-		checkpoint: checkpointSchedule{deadline: never}, isWarm: true,
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), now: now,
 	}
-	r.log = recoverEntryLog(config.Log, &config.Recovered, r.applied)
-	r.writer.syncedIndex = r.log.getLastIndex()
-	r.state.isInitialized = state.isInitialized || config.Recovered.IsInitialized
-	r.start(decodeMarker(config.Recovered.Marker))
+	r := &Replica{environment: env, store: config.Store, engine: config.Engine, state: state, leader: wire.NoLeader, isWarm: true}
+	applied := position{term: checkpoint.Term, index: checkpoint.Index}
+	r.sender = peerSender{environment: env, network: config.Sender, buildHeader: r.buildHeader}
+	r.log = recoverEntryLog(config.Log, &config.Recovered, applied)
+	r.writer = logWriter{environment: env, state: &r.state, log: &r.log, markerFile: config.Marker, syncedIndex: r.log.getLastIndex()}
+	r.applier = applier{
+		environment: env, log: &r.log, store: r.store, engine: r.engine, applied: applied, published: leaderView{leader: wire.NoLeader},
+	}
+	r.checkpointer = checkpointer{environment: env, log: &r.log, store: r.store, engine: r.engine, deadline: never}
+	r.rejoin = rejoin{environment: env, state: &r.state, log: &r.log, writer: &r.writer, sender: &r.sender}
+	r.receiver = snapshotReceiver{environment: env, store: r.store, sender: &r.sender}
+	r.election = electionTimer{environment: env}
+	r.pinger = shardPinger{environment: env, network: config.Sender}
+	if r.rejoin.verifyDisk(decodeMarker(config.Recovered.Marker), applied.index) {
+		r.startRaft()
+	} else {
+		r.rejoin.startHandshake()
+	}
 	return r, nil
-}
-
-// start trusts the disk if marker proves that it lost nothing, and starts a handshake otherwise.
-func (r *Replica) start(marker restartMarker) {
-	last := r.log.getLastPosition()
-	// A commit index beyond the log means that the store is older than the log.
-	isTrusted := marker.isSatisfiedBy(&r.state, r.self) && r.state.commit <= last.index
-	r.state.commit = max(r.applied.index, min(r.state.commit, last.index))
-	if last.term > r.state.term {
-		r.state.raiseTerm(last.term, r.self)
-	}
-	if !isTrusted {
-		r.state.sequence = 0
-		r.startHandshake()
-		return
-	}
-	marker.startCount++
-	r.storeMarker(marker)
-	r.state.sequence = marker.startCount << sequenceBitsPerStart
-	r.startRaft()
 }
 
 // HandleMessage handles any message that the node receives. It passes those of other packages to
@@ -138,11 +109,11 @@ func (r *Replica) HandleMessage(now time.Duration, from wire.Address, payload []
 	switch {
 	case from.IsClient():
 	case kind == kindPing:
-		r.handlePing(from)
+		r.pinger.answerPing(from, r.applier.published.isServing, r.leader)
 	case kind == kindPong:
-		r.handlePong(from.GetShard(), reachedLeader)
+		r.handlePong(from, reachedLeader)
 	case kind == kindFollowerPong:
-		r.handlePong(from.GetShard(), reachedFollower)
+		r.handlePong(from, reachedFollower)
 	case !r.isPeer(from):
 	case kind == kindHandshake:
 		r.handleHandshake(from.GetReplica(), &reader)
@@ -152,34 +123,44 @@ func (r *Replica) HandleMessage(now time.Duration, from wire.Address, payload []
 }
 
 func (r *Replica) handleFencedMessage(from int, kind wire.Kind, reader *codec.Reader) {
-	if r.raft == nil {
+	if r.node == nil {
 		return
 	}
 	header := readHeader(reader)
-	if !r.checkIncarnations(from, &header) {
+	if !r.rejoin.checkIncarnations(from, &header) {
 		return
 	}
 	if r.leadership != nil {
-		r.leadership.getFollower(from).recordResponse(r.now, &header)
+		r.leadership.followers.getFollower(from).recordResponse(&header)
 	}
 	switch kind {
 	case kindRaft:
 		if message, err := decodeRaftMessage(reader.ReadRest(), from, r.self); err == nil {
 			r.handleRaftMessage(from, &header, message)
 		}
-	case kindResignation:
+	case kindStepDown:
 		if reader.ReadUint() == r.state.term {
 			r.suspectLeader(from)
 		}
 	case kindSnapshotChunk:
-		r.handleSnapshotChunk(from, reader)
-	case kindSnapshotAck:
-		r.handleSnapshotAck(from, reader)
+		if from == r.leader {
+			r.receiver.handleChunk(from, r.state.term, reader)
+		}
 	case kindProbeRequest:
-		r.handleProbeRequest(reader)
-	case kindProbeSuccess:
-		r.handleProbeSuccess(from, reader)
+		r.pinger.handleProbeRequest(reader)
 	default:
+		if r.leadership != nil {
+			r.leadership.handleFollowerMessage(from, kind, reader)
+		}
+	}
+}
+
+func (r *Replica) handlePong(from wire.Address, level reachLevel) {
+	r.pinger.recordPong(from, level)
+	if r.leadership != nil {
+		r.leadership.probe.recordSuccess(from.GetShard(), r.self, level)
+	} else if r.leader >= 0 {
+		r.sender.sendPayload(r.leader, appendProbeSuccess(r.sender.beginMessage(kindProbeSuccess, r.leader), from.GetShard(), level))
 	}
 }
 
@@ -190,10 +171,22 @@ func (r *Replica) HandleDisconnect(now time.Duration, peer wire.Address) {
 	case !r.isPeer(peer):
 		r.engine.HandleDisconnect(now, peer)
 	case r.leadership != nil:
-		r.resetReplication(r.leadership.getFollower(peer.GetReplica()))
-	case r.raft != nil:
+		r.leadership.resetReplication(peer.GetReplica())
+	case r.node != nil:
 		r.suspectLeader(peer.GetReplica())
 	}
+}
+
+// HandleSynced reports that Log.Sync has completed for sequence and all before it.
+func (r *Replica) HandleSynced(now time.Duration, sequence uint64) {
+	r.now = now
+	r.writer.completeSync(sequence)
+	if r.node != nil && r.writer.hasSyncedJoin() {
+		// The marker precedes every acknowledgement of the write.
+		r.writer.storeMarker(restartMarker{r.state.incarnations[r.self], sequence, r.writer.marker.startCount})
+	}
+	r.writer.releaseSyncedMessages(r.releaseMessage)
+	r.drainRaft()
 }
 
 // Advance does all pending work, and returns the time by which it must be called again. It must
@@ -201,66 +194,109 @@ func (r *Replica) HandleDisconnect(now time.Duration, peer wire.Address) {
 func (r *Replica) Advance(now time.Duration) (next time.Duration) {
 	r.now = now
 	r.processReady()
-	next = r.advanceIncomingSnapshot()
-	next = min(next, r.applyCommitted(), r.engine.Advance(now))
+	next = r.advanceSnapshotReceiver()
+	next = min(next, r.applier.applyEntries(r.state.commit, r.publishLeader), r.engine.Advance(now))
 	switch {
-	case r.handshake != nil:
-		next = min(next, r.advanceHandshake())
+	case r.node == nil:
+		next = min(next, r.rejoin.advanceHandshake())
 	case r.leadership != nil:
 		next = min(next, r.advanceLeadership())
 	default:
 		next = min(next, r.advanceElection())
 	}
-	r.pingBlockedShards()
+	r.pinger.pingBlockedShards()
 	r.processReady()
 	if r.leadership != nil {
-		next = min(next, r.flushLazyAppends())
+		next = min(next, r.leadership.flushAppends())
 	}
-	return min(next, r.advanceCheckpoint())
+	r.checkpointer.trimLog(logRetention{
+		retainIndex: r.retainIndex, appliedIndex: r.applier.applied.index, syncedIndex: r.writer.syncedIndex,
+		isFollowerCatchingUp: r.leadership != nil && r.leadership.followers.isAnyCatchingUp(),
+	})
+	return min(next, r.checkpointer.advanceCheckpoint(r.applier.applied))
+}
+
+func (r *Replica) advanceLeadership() (next time.Duration) {
+	leadership := r.leadership
+	r.retainIndex = min(leadership.followers.getLowestMatchIndex(), r.writer.syncedIndex, r.state.commit)
+	if hasQuorum := leadership.advanceHeartbeat(); !hasQuorum {
+		r.stepDown()
+		return r.now
+	}
+	next = leadership.transfer.advanceTransfer(r.isHandingOver)
+	for {
+		isProposed, retryTime := leadership.proposeBatch(r.proposalInterval)
+		if !isProposed {
+			return min(next, retryTime, leadership.heartbeatTime)
+		}
+		r.drainRaft()
+	}
+}
+
+func (r *Replica) advanceSnapshotReceiver() (next time.Duration) {
+	next, staged := r.receiver.advanceSnapshot(r.state.term)
+	if staged != nil {
+		// Raft asks for installSnapshot, unless the log already covers the snapshot.
+		r.node.stepMessage(staged)
+		r.processReady()
+		r.receiver.abortSnapshot()
+	}
+	return next
 }
 
 // Close releases the snapshots in progress. No other method may be called afterwards.
 func (r *Replica) Close() {
 	r.endLeadership()
-	r.abortIncomingSnapshot()
+	r.receiver.abortSnapshot()
 }
 
-func (r *Replica) isPeer(address wire.Address) bool {
-	return !address.IsClient() && address.GetShard() == r.address.GetShard() && address != r.address
+// RequestCheckpoint asks for a checkpoint of the applied entries, which shortens the next start.
+func (r *Replica) RequestCheckpoint() { r.checkpointer.isRequested = true }
+
+// IsCheckpointed reports whether the checkpoint of RequestCheckpoint is durable.
+func (r *Replica) IsCheckpointed() bool {
+	return !r.checkpointer.isRequested && !r.store.IsCheckpointing()
 }
 
-// getPeers returns the other two replicas, in the order in which they follow this one.
-func (r *Replica) getPeers() [2]int {
-	return [2]int{(r.self + 1) % keyspace.ReplicaCount, (r.self + 2) % keyspace.ReplicaCount}
+// HasProposalsInFlight reports whether this replica leads and has entries that it has not applied.
+func (r *Replica) HasProposalsInFlight() bool {
+	return r.leadership != nil && r.applier.hasUnappliedEntries()
 }
 
-// beginMessage returns the scratch buffer, filled with kind and a header.
-func (r *Replica) beginMessage(kind wire.Kind, to int) []byte {
-	canLead := r.canLead()
+// SetProposalInterval sets the minimum time between two proposals, which is initially 0. Leaders
+// that share a disk and propose as fast as they can only lengthen its queue.
+func (r *Replica) SetProposalInterval(interval time.Duration) { r.proposalInterval = interval }
+
+// BeginHandOver makes the replica transfer leadership and stop campaigning, before a shutdown.
+func (r *Replica) BeginHandOver() {
+	r.isHandingOver = true
+	if r.leadership != nil {
+		r.leadership.transfer.retryTime = 0
+	}
+}
+
+// IsHandedOver reports whether the replica can stop without interrupting a leader or a transfer.
+// It stays false if no follower is able to lead, so the caller needs a timeout.
+func (r *Replica) IsHandedOver() bool {
+	return r.leadership == nil && (r.leader >= 0 || r.election.termCount == 0)
+}
+
+// SetWarm reports whether the node's caches are loaded. Leadership returns to the preferred
+// leader only while they are. The initial value is true.
+func (r *Replica) SetWarm(isWarm bool) { r.isWarm = isWarm }
+
+func (r *Replica) buildHeader(to int) header {
+	canLead := r.canCampaign() && !r.store.IsFull() && r.log.countBytesAfter(r.applier.applied.index) <= maxTransferLagBytes
 	header := header{
 		senderIncarnation:   r.state.incarnations[r.self].number,
 		receiverIncarnation: r.state.incarnations[to].number,
 		retainIndex:         r.retainIndex,
-		syncLatency:         r.writer.getSyncLatency(r.now),
+		syncLatency:         r.writer.getSyncLatency(),
 		canLead:             canLead,
-		prefersToLead:       canLead && r.prefersToLead(),
-		timeoutExtension:    r.getTimeoutExtension(),
+		prefersToLead:       canLead && r.isWarm && len(r.pinger.blockedShards) == 0,
 	}
-	return header.appendTo(append(r.buffer[:0], byte(kind)))
-}
-
-// maxScratchBytes is the largest scratch buffer that is kept between messages.
-const maxScratchBytes = 1 << 20
-
-// send sends payload to a peer, and keeps its memory as the scratch buffer.
-func (r *Replica) send(to int, payload []byte) {
-	r.sender.Send(wire.GetNodeAddress(r.address.GetShard(), to), payload)
-	if cap(payload) > cap(r.buffer) && cap(payload) <= maxScratchBytes {
-		r.buffer = payload
+	if r.leadership != nil {
+		header.timeoutExtension = r.leadership.getTimeoutExtension()
 	}
-}
-
-// drawDuration returns a random duration in [0, limit].
-func (r *Replica) drawDuration(limit time.Duration) time.Duration {
-	return time.Duration(r.random.Int64N(int64(limit) + 1))
+	return header
 }

@@ -48,12 +48,12 @@ func TestLateEagerFollowerBecomesLazy(t *testing.T) {
 		"power loss": (*simcluster.Node).LosePower,
 		"slow disk":  func(node *simcluster.Node) { node.SetSyncDelay(100 * time.Millisecond) },
 	}
-	for name, inject := range faults {
+	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, simcluster.Config{})
 			g.startLoad(4 * time.Millisecond)
 			g.RunFor(time.Second)
-			inject(g.nodes[1])
+			injectFault(g.nodes[1])
 			if stall := g.measureLongestStall(100 * time.Millisecond); stall > 20*time.Millisecond {
 				t.Errorf("longest stall at the fault is %v, expected at most 20ms", stall)
 			}

@@ -12,6 +12,18 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
+// snapshotReceiver stages a leader's snapshot beside the store.
+//
+// Staging changes nothing that the replica has acknowledged, so a crash, a new term, a timeout or a
+// corrupt chunk only discards the staged data, and the leader starts again.
+type snapshotReceiver struct {
+	*environment
+	store  rowstore.Store
+	sender *peerSender
+	// current is nil unless a transfer is in progress. Only a transfer with a higher ID replaces it.
+	current *incomingSnapshot
+}
+
 // incomingSnapshot stages the chunks of an outgoingSnapshot.
 type incomingSnapshot struct {
 	id            snapshotID
@@ -29,18 +41,18 @@ type incomingSnapshot struct {
 	lastChunkTime, lastAckTime time.Duration
 }
 
-func (r *Replica) handleSnapshotChunk(from int, reader *codec.Reader) {
+func (r *snapshotReceiver) handleChunk(from int, term uint64, reader *codec.Reader) {
 	id, sequence := readSnapshotID(reader), reader.ReadUint()
 	var isLast bool
 	reader.ReadFlags(&isLast)
 	data := reader.ReadRest()
-	if reader.Finish() != nil || id.term != r.state.term || from != r.leader {
+	if reader.Finish() != nil || id.term != term {
 		return
 	}
-	if current := r.incomingSnapshot; sequence == 0 && (current == nil || current.id.term < id.term || current.id.number < id.number) {
-		r.startIncomingSnapshot(from, id, data)
+	if current := r.current; sequence == 0 && (current == nil || current.id.term < id.term || current.id.number < id.number) {
+		r.startSnapshot(from, id, data)
 	}
-	snapshot := r.incomingSnapshot
+	snapshot := r.current
 	if snapshot == nil || snapshot.id != id {
 		return
 	}
@@ -52,48 +64,52 @@ func (r *Replica) handleSnapshotChunk(from int, reader *codec.Reader) {
 	}
 }
 
-func (r *Replica) startIncomingSnapshot(from int, id snapshotID, data []byte) {
+func (r *snapshotReceiver) startSnapshot(from int, id snapshotID, data []byte) {
 	reader := codec.NewReader(data)
-	at, metadataBytes := readPosition(&reader), reader.ReadBounded(math.MaxInt)
+	last, metadataBytes := readPosition(&reader), reader.ReadBounded(math.MaxInt)
 	if reader.Finish() != nil {
 		return
 	}
-	r.abortIncomingSnapshot()
-	r.incomingSnapshot = &incomingSnapshot{
-		id: id, from: from, checkpoint: rowstore.Checkpoint{Index: at.index, Term: at.term}, metadataBytes: metadataBytes, writtenCount: 1,
+	r.abortSnapshot()
+	r.current = &incomingSnapshot{
+		id: id, from: from, checkpoint: rowstore.Checkpoint{Index: last.index, Term: last.term}, metadataBytes: metadataBytes, writtenCount: 1,
 	}
 }
 
-func (r *Replica) acknowledgeChunks() {
-	snapshot := r.incomingSnapshot
+func (r *snapshotReceiver) acknowledgeChunks() {
+	snapshot := r.current
 	snapshot.lastAckTime = r.now
-	buffer := snapshot.id.appendTo(r.beginMessage(kindSnapshotAck, snapshot.from))
-	r.send(snapshot.from, codec.AppendUint(buffer, snapshot.writtenCount))
+	buffer := snapshot.id.appendTo(r.sender.beginMessage(kindSnapshotAck, snapshot.from))
+	r.sender.sendPayload(snapshot.from, codec.AppendUint(buffer, snapshot.writtenCount))
 }
 
-func (r *Replica) advanceIncomingSnapshot() (next time.Duration) {
-	snapshot := r.incomingSnapshot
+// advanceSnapshot writes the queued chunks. Once all are staged it returns a MsgSnap, and the caller
+// must call installSnapshot or abortSnapshot.
+func (r *snapshotReceiver) advanceSnapshot(term uint64) (next time.Duration, staged *raftpb.Message) {
+	snapshot := r.current
 	if snapshot == nil {
-		return never
+		return never, nil
 	}
-	if snapshot.id.term != r.state.term || !snapshot.hasLastChunk && r.now-snapshot.lastChunkTime >= r.getSnapshotTimeout() {
-		r.abortIncomingSnapshot()
-		return never
+	if snapshot.id.term != term || !snapshot.hasLastChunk && r.now-snapshot.lastChunkTime >= getSnapshotTimeout(&r.options) {
+		r.abortSnapshot()
+		return never, nil
 	}
 	previousCount := snapshot.writtenCount
 	if err := snapshot.writeQueuedChunks(r.store); err != nil {
 		r.logger.Error("discarding snapshot", "index", snapshot.checkpoint.Index, "error", err)
-		r.abortIncomingSnapshot()
-		return never
+		r.abortSnapshot()
+		return never, nil
 	}
 	if snapshot.writtenCount > previousCount || r.now-snapshot.lastAckTime >= r.options.ElectionTimeout {
 		r.acknowledgeChunks()
 	}
 	if snapshot.hasLastChunk && len(snapshot.queue) == 0 && snapshot.writer.IsStaged() {
-		r.offerSnapshot()
-		return never
+		return never, &raftpb.Message{
+			Type: raftpb.MsgSnap.Enum(), From: new(getRaftID(snapshot.from)), To: new(getRaftID(r.self)), Term: &snapshot.id.term,
+			Snapshot: newRaftSnapshot(position{snapshot.checkpoint.Term, snapshot.checkpoint.Index}),
+		}
 	}
-	return snapshot.lastAckTime + r.options.ElectionTimeout
+	return snapshot.lastAckTime + r.options.ElectionTimeout, nil
 }
 
 func (s *incomingSnapshot) writeQueuedChunks(store rowstore.Store) error {
@@ -118,39 +134,19 @@ func (s *incomingSnapshot) writeQueuedChunks(store rowstore.Store) error {
 	return nil
 }
 
-// offerSnapshot passes the staged snapshot to Raft, which asks for installSnapshot unless the log
-// already covers it.
-func (r *Replica) offerSnapshot() {
-	snapshot := r.incomingSnapshot
-	r.step(&raftpb.Message{
-		Type: raftpb.MsgSnap.Enum(), From: new(getRaftID(snapshot.from)), To: new(getRaftID(r.self)), Term: &snapshot.id.term,
-		Snapshot: newRaftSnapshot(position{snapshot.checkpoint.Term, snapshot.checkpoint.Index}),
-	})
-	r.processReady()
-	r.abortIncomingSnapshot()
-}
-
-// installSnapshot replaces the store and then the log. After a crash between the two,
-// recoverEntryLog resets the log.
-func (r *Replica) installSnapshot() {
-	checkpoint := r.incomingSnapshot.checkpoint
-	r.incomingSnapshot.writer.Install()
-	r.incomingSnapshot = nil
-	if err := r.engine.Restore(checkpoint.Metadata); err != nil {
-		panic(fmt.Sprintf("restore snapshot at index %d: %v", checkpoint.Index, err))
-	}
-	r.applied = position{term: checkpoint.Term, index: checkpoint.Index}
-	r.log.reset(r.applied)
-	r.writer.discardAbove(0)
-	r.writer.isDirty = true
-	r.clearReachedFloors()
+// installSnapshot replaces the store's content with the staged snapshot, and returns its checkpoint.
+func (r *snapshotReceiver) installSnapshot() rowstore.Checkpoint {
+	snapshot := r.current
+	r.current = nil
+	snapshot.writer.Install()
 	r.counters.SnapshotInstallCount++
-	r.logger.Info("installed snapshot", "index", checkpoint.Index)
+	r.logger.Info("installed snapshot", "index", snapshot.checkpoint.Index)
+	return snapshot.checkpoint
 }
 
-func (r *Replica) abortIncomingSnapshot() {
-	if r.incomingSnapshot != nil && r.incomingSnapshot.writer != nil {
-		r.incomingSnapshot.writer.Abort()
+func (r *snapshotReceiver) abortSnapshot() {
+	if r.current != nil && r.current.writer != nil {
+		r.current.writer.Abort()
 	}
-	r.incomingSnapshot = nil
+	r.current = nil
 }

@@ -14,7 +14,7 @@ const (
 	// snapshotWindowChunks is the number of chunks that may be unacknowledged.
 	snapshotWindowChunks = 4
 	// snapshotTimeoutFactor multiplies Options.ElectionTimeout to give the time after which either
-	// end abandons a snapshot whose other end is silent.
+	// end aborts a snapshot whose other end is silent.
 	snapshotTimeoutFactor = 6
 )
 
@@ -46,30 +46,6 @@ type outgoingSnapshot struct {
 	lastAckTime, lastSendTime time.Duration
 }
 
-func (r *Replica) startOutgoingSnapshot(to int) {
-	if r.leadership == nil {
-		return
-	}
-	follower := r.leadership.getFollower(to)
-	follower.closeSnapshot()
-	if follower.isSilent(r.now, r.options.ElectionTimeout) || follower.report.syncLatency >= stalledSyncLatency {
-		r.raft.ReportSnapshot(getRaftID(to), raft.SnapshotFailure)
-		return
-	}
-	r.counters.SnapshotSendCount++
-	reader := r.store.OpenSnapshot()
-	checkpoint := reader.GetCheckpoint()
-	r.logger.Info("sending snapshot", "follower", to, "index", checkpoint.Index)
-	snapshot := &outgoingSnapshot{
-		id: snapshotID{r.state.term, r.counters.SnapshotSendCount}, index: checkpoint.Index, reader: reader, lastAckTime: r.now,
-		unsentMetadata: checkpoint.Metadata,
-	}
-	follower.snapshot, follower.isCatchingUp = snapshot, true
-	chunk := position{checkpoint.Term, checkpoint.Index}.appendTo(snapshot.beginChunk())
-	snapshot.window = append(snapshot.window, codec.AppendCount(chunk, len(checkpoint.Metadata)))
-	r.sendChunk(follower, snapshot.window[0])
-}
-
 // beginChunk returns the start of the next chunk, which ends with the last-chunk flag.
 func (s *outgoingSnapshot) beginChunk() []byte {
 	return codec.AppendFlags(codec.AppendUint(s.id.appendTo(nil), s.ackedCount+uint64(len(s.window))), false)
@@ -98,66 +74,101 @@ func (s *outgoingSnapshot) appendRows(chunk []byte, targetBytes int) []byte {
 	return chunk
 }
 
-func (r *Replica) sendChunk(follower *follower, chunk []byte) {
-	follower.snapshot.lastSendTime = r.now
-	r.send(follower.replica, append(r.beginMessage(kindSnapshotChunk, follower.replica), chunk...))
+// snapshotSender sends snapshots to one follower during one term.
+//
+// Raft sends the follower no entries until it is told the result of a snapshot, so every transfer
+// that ends within the term, by success, timeout or disconnection, ends with ReportSnapshot.
+type snapshotSender struct {
+	*environment
+	node   *raftNode
+	store  rowstore.Store
+	sender *peerSender
+	to     int
+	// current is nil unless a transfer is in progress.
+	current *outgoingSnapshot
+	// isCatchingUp is true from the start of a snapshot until the follower has the leader's
+	// checkpoint. Invariant: it is true while current is not nil.
+	isCatchingUp bool
 }
 
-func (r *Replica) handleSnapshotAck(from int, reader *codec.Reader) {
-	id, count := readSnapshotID(reader), reader.ReadUint()
-	if reader.Finish() != nil || r.leadership == nil {
+// startSnapshot replaces the transfer in progress. It fails at once unless canReceive.
+func (s *snapshotSender) startSnapshot(term uint64, canReceive bool) {
+	s.closeSnapshot()
+	if !canReceive {
+		s.node.ReportSnapshot(getRaftID(s.to), raft.SnapshotFailure)
 		return
 	}
-	follower := r.leadership.getFollower(from)
-	snapshot := follower.snapshot
-	if snapshot == nil || snapshot.id != id || count < snapshot.ackedCount || count-snapshot.ackedCount > uint64(len(snapshot.window)) {
+	s.counters.SnapshotSendCount++
+	reader := s.store.OpenSnapshot()
+	checkpoint := reader.GetCheckpoint()
+	s.logger.Info("sending snapshot", "follower", s.to, "index", checkpoint.Index)
+	snapshot := &outgoingSnapshot{
+		id: snapshotID{term, s.counters.SnapshotSendCount}, index: checkpoint.Index, reader: reader, lastAckTime: s.now,
+		unsentMetadata: checkpoint.Metadata,
+	}
+	s.current, s.isCatchingUp = snapshot, true
+	chunk := position{checkpoint.Term, checkpoint.Index}.appendTo(snapshot.beginChunk())
+	snapshot.window = append(snapshot.window, codec.AppendCount(chunk, len(checkpoint.Metadata)))
+	s.sendChunk(snapshot.window[0])
+}
+
+func (s *snapshotSender) sendChunk(chunk []byte) {
+	s.current.lastSendTime = s.now
+	s.sender.sendPayload(s.to, append(s.sender.beginMessage(kindSnapshotChunk, s.to), chunk...))
+}
+
+func (s *snapshotSender) handleAck(reader *codec.Reader) {
+	id, count, snapshot := readSnapshotID(reader), reader.ReadUint(), s.current
+	if reader.Finish() != nil || snapshot == nil || snapshot.id != id ||
+		count < snapshot.ackedCount || count-snapshot.ackedCount > uint64(len(snapshot.window)) {
 		return
 	}
 	snapshot.window = slices.Delete(snapshot.window, 0, int(count-snapshot.ackedCount))
-	snapshot.ackedCount, snapshot.lastAckTime = count, r.now
+	snapshot.ackedCount, snapshot.lastAckTime = count, s.now
 	for snapshot.reader != nil && len(snapshot.window) < snapshotWindowChunks {
-		r.sendChunk(follower, snapshot.readChunk(r.options.MessageBytes))
+		s.sendChunk(snapshot.readChunk(s.options.MessageBytes))
 	}
 }
 
-// checkOutgoingSnapshot runs at every heartbeat. It finishes, abandons or retransmits.
-func (r *Replica) checkOutgoingSnapshot(follower *follower) {
-	snapshot := follower.snapshot
+// checkProgress runs at every heartbeat. It finishes, aborts or retransmits. isSilent is true if
+// the follower has not responded within the snapshot timeout.
+func (s *snapshotSender) checkProgress(matchIndex uint64, isSilent bool) {
+	snapshot := s.current
 	if snapshot == nil {
-		if follower.matchIndex >= r.store.GetCheckpoint().Index || follower.isSilent(r.now, r.getSnapshotTimeout()) {
-			follower.isCatchingUp = false
+		if matchIndex >= s.store.GetCheckpoint().Index || isSilent {
+			s.isCatchingUp = false
 		}
 		return
 	}
-	switch isExpired := r.now-snapshot.lastAckTime >= r.getSnapshotTimeout(); {
-	case follower.matchIndex >= snapshot.index, isExpired && snapshot.reader == nil && len(snapshot.window) == 0:
+	switch isExpired := s.now-snapshot.lastAckTime >= getSnapshotTimeout(&s.options); {
+	case matchIndex >= snapshot.index, isExpired && snapshot.reader == nil && len(snapshot.window) == 0:
 		// If only the final MsgAppResp was lost, a probe at the snapshot's index succeeds.
-		follower.closeSnapshot()
-		r.raft.ReportSnapshot(getRaftID(follower.replica), raft.SnapshotFinish)
+		s.closeSnapshot()
+		s.node.ReportSnapshot(getRaftID(s.to), raft.SnapshotFinish)
 	case isExpired:
-		r.logger.Warn("snapshot timed out", "follower", follower.replica, "index", snapshot.index)
-		r.abortOutgoingSnapshot(follower)
-	case r.now-snapshot.lastSendTime >= r.options.ElectionTimeout:
+		s.logger.Warn("snapshot timed out", "follower", s.to, "index", snapshot.index)
+		s.abortSnapshot()
+	case s.now-snapshot.lastSendTime >= s.options.ElectionTimeout:
 		for _, chunk := range snapshot.window {
-			r.sendChunk(follower, chunk)
+			s.sendChunk(chunk)
 		}
 	}
 }
 
-func (r *Replica) getSnapshotTimeout() time.Duration {
-	return snapshotTimeoutFactor * r.options.ElectionTimeout
+func getSnapshotTimeout(options *Options) time.Duration {
+	return snapshotTimeoutFactor * options.ElectionTimeout
 }
 
-func (r *Replica) abortOutgoingSnapshot(follower *follower) {
-	if follower.snapshot != nil {
-		follower.closeSnapshot()
-		r.raft.ReportSnapshot(getRaftID(follower.replica), raft.SnapshotFailure)
+func (s *snapshotSender) abortSnapshot() {
+	if s.current != nil {
+		s.closeSnapshot()
+		s.node.ReportSnapshot(getRaftID(s.to), raft.SnapshotFailure)
 	}
 }
 
-func (f *follower) closeSnapshot() {
-	if f.snapshot != nil && f.snapshot.reader != nil {
-		f.snapshot.reader.Close()
+func (s *snapshotSender) closeSnapshot() {
+	if s.current != nil && s.current.reader != nil {
+		s.current.reader.Close()
 	}
-	f.snapshot = nil
+	s.current = nil
 }

@@ -26,7 +26,7 @@ func readPosition(reader *codec.Reader) position {
 }
 
 // incarnation names the period between two handshakes of a replica, in which it loses no synced
-// data. The nonce tells a repeated proposal of a number from another process's proposal of it.
+// data. The nonce distinguishes a repeated proposal of a number from another process's proposal of it.
 type incarnation struct{ number, nonce uint64 }
 
 func (i incarnation) appendTo(buffer []byte) []byte {
@@ -88,7 +88,7 @@ func decodeState(data []byte) (durableState, error) {
 	return state, nil
 }
 
-// raiseTerm moves to term, if it is not lower than the current one, and gives up the vote in it.
+// raiseTerm moves to term, if it is not lower than the current one, and forfeits the vote in it.
 // A vote for the replica itself has that effect, because a candidate always starts a new term.
 func (s *durableState) raiseTerm(term uint64, self int) {
 	if term >= s.term {
@@ -105,7 +105,7 @@ type restartMarker struct {
 	incarnation incarnation
 	sequence    uint64
 	// startCount selects the range of sequences of the running process. Without it, a disk copy
-	// with an unacknowledged write could pass for one with a later process's acknowledged write.
+	// with an unacknowledged write could be mistaken for one with a later process's acknowledged write.
 	startCount uint64
 }
 

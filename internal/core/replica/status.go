@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -10,7 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// Role is the part that a replica plays in its group.
+// Role is the state of a replica in its group.
 type Role string
 
 // The roles.
@@ -71,24 +70,24 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	r.now = now
 	reason := r.explainWait()
 	return Status{
-		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.published.isServing,
+		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing,
 		IsReady: reason == "", Reason: reason,
-		HasRejoined: r.raft != nil && r.hasReachedFloors() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.floorSequence,
+		HasRejoined: r.rejoin.hasRejoined(),
 		Incarnation: r.state.incarnations[r.self].number,
 		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,
-		AppliedIndex: r.applied.index, CheckpointIndex: r.store.GetCheckpoint().Index,
+		AppliedIndex: r.applier.applied.index, CheckpointIndex: r.store.GetCheckpoint().Index,
 		LogBytes: r.log.countBytesAfter(0), CachedLogBytes: r.log.countBytesAfter(r.log.evictedIndex),
-		SyncLatencyMS: float64(r.writer.getSyncLatency(now)) / float64(time.Millisecond),
+		SyncLatencyMS: float64(r.writer.getSyncLatency()) / float64(time.Millisecond),
 		Counters:      r.counters,
 	}
 }
 
 // GetAppliedIndex returns the index of the last entry that the store reflects.
-func (r *Replica) GetAppliedIndex() uint64 { return r.applied.index }
+func (r *Replica) GetAppliedIndex() uint64 { return r.applier.applied.index }
 
 func (r *Replica) getRole() Role {
 	switch {
-	case r.handshake != nil:
+	case r.node == nil:
 		return RoleJoining
 	case r.role == raft.StateLeader:
 		return RoleLeader
@@ -102,45 +101,30 @@ func (r *Replica) getRole() Role {
 // explainWait returns why the replica is not ready, or "".
 func (r *Replica) explainWait() string {
 	switch {
-	case r.published.isServing:
+	case r.applier.published.isServing:
 		return ""
-	case r.writer.getPendingAge(r.now) >= stalledSyncLatency:
-		return fmt.Sprintf("a log sync has not completed after %v", r.writer.getPendingAge(r.now).Round(time.Second))
-	case r.handshake != nil:
-		return r.explainHandshake()
-	case r.incomingSnapshot != nil:
-		return fmt.Sprintf("receiving a snapshot at index %d", r.incomingSnapshot.checkpoint.Index)
-	case !r.hasReachedFloors():
-		floor, last := r.getFloor(), r.log.getLastPosition()
-		return fmt.Sprintf("catching up: the log ends at term %d index %d, and a peer reported term %d index %d",
-			last.term, last.index, floor.term, floor.index)
+	case r.writer.getPendingAge() >= stalledSyncLatency:
+		return fmt.Sprintf("a log sync has not completed after %v", r.writer.getPendingAge().Round(time.Second))
+	case r.node == nil:
+		return r.rejoin.explainHandshake()
+	case r.receiver.current != nil:
+		return fmt.Sprintf("receiving a snapshot at index %d", r.receiver.current.checkpoint.Index)
+	case !r.rejoin.hasReachedFloors():
+		return r.rejoin.explainFloor()
 	case r.leader == wire.NoLeader:
 		return "no leader is elected"
 	case r.log.getPosition(r.state.commit).term != r.state.term:
 		return fmt.Sprintf("no entry of term %d is known to be committed", r.state.term)
-	case r.applied.term != r.state.term || r.log.countBytesAfter(r.applied.index)-r.log.countBytesAfter(r.state.commit) > maxTransferLagBytes:
-		return fmt.Sprintf("applying the log: at index %d of %d", r.applied.index, r.state.commit)
+	case r.applier.applied.term != r.state.term || r.log.countBytesAfter(r.applier.applied.index)-r.log.countBytesAfter(r.state.commit) > maxTransferLagBytes:
+		return fmt.Sprintf("applying the log: at index %d of %d", r.applier.applied.index, r.state.commit)
 	default:
 		return ""
 	}
 }
 
-func (r *Replica) explainHandshake() string {
-	var missing []string
-	for _, peer := range r.getPeers() {
-		if r.handshake.replies[peer] == nil {
-			missing = append(missing, wire.GetNodeAddress(r.address.GetShard(), peer).String())
-		}
-	}
-	if len(missing) == 0 {
-		return "no replica of this shard has an initialized data directory"
-	}
-	return "no restart marker proves that the disk is current, and a handshake reply is missing from " + strings.Join(missing, " and ")
-}
-
 // CheckInvariants returns an error if the indexes or roles of the replica are inconsistent.
 func (r *Replica) CheckInvariants() error {
-	indexes := [...]uint64{r.log.baseIndex, r.store.GetCheckpoint().Index, r.applied.index, r.state.commit, r.log.getLastIndex()}
+	indexes := [...]uint64{r.log.baseIndex, r.store.GetCheckpoint().Index, r.applier.applied.index, r.state.commit, r.log.getLastIndex()}
 	for i := 1; i < len(indexes); i++ {
 		if indexes[i-1] > indexes[i] {
 			return fmt.Errorf("base, checkpoint, applied, commit and last index %v are not in order", indexes)
@@ -149,10 +133,10 @@ func (r *Replica) CheckInvariants() error {
 	switch {
 	case r.log.evictedIndex > max(r.writer.syncedIndex, r.log.baseIndex):
 		return fmt.Errorf("evicted index %d is above synced index %d", r.log.evictedIndex, r.writer.syncedIndex)
-	case r.log.getPosition(r.applied.index) != r.applied:
-		return fmt.Errorf("applied position %v differs from the log's %v", r.applied, r.log.getPosition(r.applied.index))
-	case r.leadership != nil && !r.hasReachedFloors():
-		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.getFloor())
+	case r.log.getPosition(r.applier.applied.index) != r.applier.applied:
+		return fmt.Errorf("applied position %v differs from the log's %v", r.applier.applied, r.log.getPosition(r.applier.applied.index))
+	case r.leadership != nil && !r.rejoin.hasReachedFloors():
+		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.rejoin.getFloor())
 	}
 	return nil
 }

@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// follower is a leader's view of one peer.
+type follower struct {
+	*environment
+	sender  *peerSender
+	replica int
+	// matchIndex is the highest index that it has acknowledged in this term. It never decreases.
+	matchIndex uint64
+	// report is the header of its latest message.
+	report                            header
+	lastRequestTime, lastResponseTime time.Duration
+	// silentSince is the time of the first request after its latest message, or never.
+	silentSince time.Duration
+	// eligibleSince is the time since which it has been eligible to lead at every heartbeat, or never.
+	eligibleSince time.Duration
+	// needsProbe is true if the next append to it must be sent even if it is empty.
+	needsProbe bool
+	snapshots  snapshotSender
+}
+
+func (f *follower) sendRequest(message *raftpb.Message) {
+	f.lastRequestTime, f.silentSince = f.now, min(f.silentSince, f.now)
+	f.sender.sendRaftMessage(f.replica, message)
+}
+
+func (f *follower) recordResponse(report *header) {
+	f.lastResponseTime, f.silentSince, f.report = f.now, never, *report
+}
+
+// recordAcknowledgement records a MsgAppResp or MsgHeartbeatResp of the current term.
+func (f *follower) recordAcknowledgement(response *raftpb.Message) {
+	f.needsProbe = response.GetType() == raftpb.MsgHeartbeatResp || response.GetReject()
+	if !f.needsProbe {
+		f.matchIndex = max(f.matchIndex, response.GetIndex())
+	}
+}
+
+// isSilent reports whether the follower has left a request unanswered for timeout.
+func (f *follower) isSilent(timeout time.Duration) bool { return f.silentSince <= f.now-timeout }
+
+// needsHeartbeat is false for a follower that is receiving and acknowledging appends.
+func (f *follower) needsHeartbeat() bool {
+	return f.now-min(f.lastRequestTime, f.lastResponseTime) >= f.options.HeartbeatInterval/2
+}
+
+// followerPair has the followers in the order of environment.getPeers.
+type followerPair [2]*follower
+
+func (p followerPair) getFollower(replica int) *follower {
+	if p[0].replica == replica {
+		return p[0]
+	}
+	return p[1]
+}
+
+func (p followerPair) getLowestMatchIndex() uint64 { return min(p[0].matchIndex, p[1].matchIndex) }
+
+func (p followerPair) isAnyCatchingUp() bool {
+	return p[0].snapshots.isCatchingUp || p[1].snapshots.isCatchingUp
+}
