@@ -54,7 +54,8 @@ func getSimulatorCommand(ctx context.Context, v *variant, s *settings) ([]string
 
 func getScenarioCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
 	binaryPath, err := v.buildBinary(ctx, "./internal/tester/scenarios", "test", "-c", "-vet=off")
-	return []string{binaryPath}, err
+	// -test.short omits the scenarios that build their own, unmutated, node binary.
+	return []string{binaryPath, "-test.short"}, err
 }
 
 func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

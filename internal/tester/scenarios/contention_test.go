@@ -55,9 +55,10 @@ func TestCase08OppositeLockOrder(t *testing.T) {
 		t.Run(string(mode), func(t *testing.T) {
 			c := newConfig(3)
 			c.Transaction.Concurrency = mode
-			runOnce(t, c, func(f *fixture) {
+			runScenario(t, c, func(f *fixture) {
 				rows, wallet := []string{f.createStock(0, buyerCount), f.createStock(1, buyerCount)}, f.createWallet(2)
 				f.client.Timeout = time.Minute
+				f.require(simulator.GetEngineStatus(f.FindLeader(0)).HotKeyCount == 0, "a row is hot before the first buyer")
 				var calls []*call
 				for index := range buyerCount {
 					sale := newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), wallet, rows[index%2], rows[1-index%2])
@@ -76,7 +77,7 @@ func TestCase08OppositeLockOrder(t *testing.T) {
 
 // The same for commits. Each coordinator locks its own row and then needs the other's.
 func TestCase08OppositePrepareOrder(t *testing.T) {
-	runOnce(t, newConfig(2), func(f *fixture) {
+	runScenario(t, newConfig(2), func(f *fixture) {
 		rows := []string{f.NewKey("row/", 0), f.NewKey("row/", 1)}
 		var calls []*call
 		for index := range 1000 {
@@ -91,7 +92,7 @@ func TestCase08OppositePrepareOrder(t *testing.T) {
 func TestCase09OverloadIsNotMetastable(t *testing.T) {
 	c := newConfig(2)
 	c.Cluster.SyncLatency = 4 * time.Millisecond
-	runOnce(t, c, func(f *fixture) {
+	runScenario(t, c, func(f *fixture) {
 		// Every transaction holds one row for a round trip to the other shard, which limits the capacity.
 		operations := []kv.Operation{kv.Put(f.NewKey("row/", 0), nil), kv.Put(f.NewKey("row/", 1), nil)}
 		transactionIDs := map[*call]string{}
@@ -117,14 +118,66 @@ func TestCase09OverloadIsNotMetastable(t *testing.T) {
 		baseline, _ := l.measureCommits(2 * time.Second)
 
 		interval /= 3
-		surgeCount, _ := l.measureCommits(10 * time.Second)
+		surgeCount := 0
+		for range 10 {
+			commitCount, _ := l.measureCommits(time.Second)
+			surgeCount += commitCount
+			f.requireBoundedMemory(len(l.open))
+		}
 		interval *= 3
-		status := simulator.GetEngineStatus(f.FindLeader(0))
-		f.require(status.ActiveCount+status.QueuedCount <= len(l.open), "the leader holds %d transactions for %d open calls", status.ActiveCount+status.QueuedCount, len(l.open))
+		peakCallCount := len(l.open)
+		f.requireOnlyCommitsPrepared()
 		f.RunFor(8 * time.Second)
 		recovered, _ := l.measureCommits(2 * time.Second)
+		f.requireBoundedMemory(peakCallCount)
 		f.require(surgeCount >= 5*baseline, "%d commits in the 10 s of the surge, and %d in 2 s before it", surgeCount, baseline)
 		f.require(recovered >= baseline*9/10, "%d commits in 2 s after the surge, and %d before it", recovered, baseline)
 		l.stop()
+	})
+}
+
+// requireBoundedMemory requires that the memory of each leader depends on the number of open calls,
+// and not on the number of their retries.
+func (f *fixture) requireBoundedMemory(openCallCount int) {
+	f.t.Helper()
+	const idleBytes, bytesPerCall = 64 << 10, 4 << 10
+	for shard := range keyspace.ShardID(len(f.GetNodes()) / keyspace.ReplicaCount) {
+		leader := f.FindLeader(shard)
+		status := simulator.GetEngineStatus(leader)
+		f.require(status.ActiveCount+status.QueuedCount <= openCallCount, "the leader holds %d transactions for %d open calls", status.ActiveCount+status.QueuedCount, openCallCount)
+		actual, limit := measureRetainedBytes(leader.Engine.(*txn.Engine)), idleBytes+bytesPerCall*openCallCount
+		f.require(actual <= limit, "the leader of shard %d retains %d bytes for %d open calls, the limit is %d", shard, actual, openCallCount, limit)
+	}
+}
+
+// requireOnlyCommitsPrepared requires that shard 0 refused requests, and did so before shard 1 prepared them.
+func (f *fixture) requireOnlyCommitsPrepared() {
+	f.t.Helper()
+	coordinator, participant := simulator.GetEngineStatus(f.FindLeader(0)).Counters, simulator.GetEngineStatus(f.FindLeader(1)).Counters
+	f.require(coordinator.Refused > 0, "the surge caused no refusal")
+	// One transaction may be between its prepare and its commit.
+	f.require(participant.Prepares <= coordinator.Committed+1, "%d prepares for %d commits", participant.Prepares, coordinator.Committed)
+}
+
+// Far more calls arrive than the leader may run at once. Their number must not determine its work in progress.
+func TestCase09AdmissionBoundsWorkInProgress(t *testing.T) {
+	const callCount, maxActiveCount = 2000, 1024
+	c := newConfig(2)
+	c.Cluster.SyncLatency = 4 * time.Millisecond
+	runOnce(t, c, func(f *fixture) {
+		operations := []kv.Operation{kv.Put(f.NewKey("row/", 0), nil), kv.Put(f.NewKey("row/", 1), nil)}
+		f.client.Timeout = 250 * time.Millisecond
+		for range callCount {
+			f.client.Commit(f.NewTransactionID(0), operations...)
+		}
+		f.RunFor(50 * time.Millisecond)
+		status := simulator.GetEngineStatus(f.FindLeader(0))
+		f.require(status.ActiveCount <= maxActiveCount && status.QueuedCount > 0,
+			"%d transactions are active and %d queued, expected at most %d active", status.ActiveCount, status.QueuedCount, maxActiveCount)
+		f.requireBoundedMemory(callCount)
+		f.RunFor(f.client.Timeout)
+		status = simulator.GetEngineStatus(f.FindLeader(0))
+		f.require(status.ActiveCount+status.QueuedCount == 0, "the leader holds %d transactions after their timeout", status.ActiveCount+status.QueuedCount)
+		f.requireOnlyCommitsPrepared()
 	})
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	// seedCount is the number of seeds of a short scenario. They vary latencies, not the script.
-	seedCount = 5
+	seedCount = 6
 	// waitTimeout limits each wait for a condition, in simulated time.
 	waitTimeout = 10 * time.Second
 
@@ -43,10 +43,15 @@ func newConfig(shardCount int) config {
 	return config{Cluster: simcluster.Config{ShardCount: shardCount}}
 }
 
-// runScenario runs script once for each seed.
+// runScenario runs script once for each seed, in parallel.
 func runScenario(t *testing.T, c config, script func(f *fixture)) {
-	for c.Cluster.Seed = 1; c.Cluster.Seed <= seedCount; c.Cluster.Seed++ {
-		t.Run(fmt.Sprint("seed ", c.Cluster.Seed), func(t *testing.T) { runOnce(t, c, script) })
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			seeded := c
+			seeded.Cluster.Seed = seed
+			runOnce(t, seeded, script)
+		})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -13,7 +14,9 @@ const loadPollInterval = 500 * time.Microsecond
 type load struct {
 	f         *fixture
 	isStopped bool
-	open      []openCall
+	// rate is the number of calls a second of startPurchases.
+	rate int
+	open []openCall
 	// latencies has one element for each committed call.
 	latencies []time.Duration
 	// onEnd, if set, receives each call that has ended.
@@ -89,4 +92,25 @@ func (l *load) measureCommits(duration time.Duration) (commitCount int, maxLaten
 		maxLatency = max(maxLatency, latency)
 	}
 	return len(l.latencies) - firstIndex, maxLatency
+}
+
+// Rates of startPurchases, in purchases a second. At hotRate the reservations on its stock row overlap.
+const moderateRate, hotRate = 50, 1000
+
+// startPurchases starts cross-shard purchases of one stock row on shard 1, coordinated by shard 0.
+func (f *fixture) startPurchases(shardCount keyspace.ShardID, rate int) *load {
+	stock, wallet := f.createStock(1, 1_000_000), f.createWallet(shardCount-1)
+	f.client.Timeout = 2 * time.Second
+	l := f.startOpenLoop(time.Second/time.Duration(rate), func() *call { return newPurchase(f.NewTransactionID(0), wallet, stock).start(f.client) })
+	l.rate = rate
+	return l
+}
+
+// requireFullGoodput requires that at least 90% of the offered purchases commit in each second.
+func (f *fixture) requireFullGoodput(l *load, duration time.Duration) {
+	f.t.Helper()
+	for range duration / time.Second {
+		commitCount, _ := l.measureCommits(time.Second)
+		f.require(commitCount >= l.rate*9/10, "%d of %d purchases committed in one second", commitCount, l.rate)
+	}
 }

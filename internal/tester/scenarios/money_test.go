@@ -2,8 +2,10 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -85,10 +87,45 @@ func TestCase16DeltaOverflow(t *testing.T) {
 			})
 		})
 	}
-	t.Run("negative quantity", func(t *testing.T) {
-		order := rail.Order{WalletKey: rail.FormatWalletKey(0), Amount: price, Legs: []rail.Leg{{StockKey: rail.FormatStockKey(0, 0), SeatCount: -1}}}
-		if err := order.Validate(); !errors.Is(err, kv.ErrInvalid) {
-			t.Errorf("validation of %+v returned %v, expected %v", order, err, kv.ErrInvalid)
-		}
+}
+
+// Both additions are on one shard and arrive together, so that the leader evaluates them for one batch.
+func TestCase16OverflowWithinOneBatch(t *testing.T) {
+	runScenario(t, newConfig(1), func(f *fixture) {
+		counter, leader := f.createCounter("counter/", 0, math.MaxInt64-10), f.FindLeader(0)
+		f.RunFor(100 * time.Millisecond)
+		initialBatchCount := simulator.GetEngineStatus(leader).Counters.Batches
+		leader.Pause()
+		calls := []*call{f.client.Commit(f.NewTransactionID(0), kv.Add(counter, 6)), f.client.Commit(f.NewTransactionID(0), kv.Add(counter, 6))}
+		f.RunFor(5 * time.Millisecond)
+		leader.Resume()
+		f.requireStatus(calls[0], kv.StatusCommitted)
+		failure := f.requireStatus(calls[1], kv.StatusRejected).Failure
+		f.require(failure.Reason == kv.FailureAboveMaximum, "the second addition failed with %+v, expected %v", failure, kv.FailureAboveMaximum)
+		batchCount := simulator.GetEngineStatus(leader).Counters.Batches - initialBatchCount
+		f.require(batchCount == 1, "the additions took %d batches, expected 1", batchCount)
+		f.requireCounter(counter, math.MaxInt64-4)
 	})
+}
+
+// A caller of rail.Builder skips Order.Validate, so the bounds in the store must stop these purchases.
+func TestCase16NegativePurchaseIsRejectedByTheStore(t *testing.T) {
+	const capacity = 10
+	for _, invalid := range []struct{ seatCount, amount int64 }{{-1, price}, {math.MinInt64, price}, {1, math.MinInt64}} {
+		t.Run(fmt.Sprintf("%d seats for %d", invalid.seatCount, invalid.amount), func(t *testing.T) {
+			runScenario(t, newConfig(3), func(f *fixture) {
+				stock, wallet, transactionID := f.createStock(1, capacity), f.createWallet(2), f.NewTransactionID(0)
+				f.commit(1, kv.PutCounter(stock, capacity, 0, capacity))
+				order := rail.Order{WalletKey: wallet, Amount: invalid.amount, Legs: []rail.Leg{{StockKey: stock, SeatCount: invalid.seatCount}}}
+				err := order.Validate()
+				f.require(errors.Is(err, kv.ErrInvalid), "validation of %+v returned %v, expected %v", order, err, kv.ErrInvalid)
+				f.requireStatus(f.client.Commit(transactionID, new(rail.Builder).BuildPurchase(transactionID, &order, 0)...), kv.StatusRejected)
+				f.requireCounter(stock, capacity)
+				f.requireCounter(wallet, ampleBalance)
+				read := f.client.Read(rail.FormatOrderKey(transactionID))
+				f.Await(read)
+				f.require(read.Err == nil && !read.Rows[0].Exists(), "read of the order returned %+v with error %v, expected no row", read.Rows, read.Err)
+			})
+		})
+	}
 }

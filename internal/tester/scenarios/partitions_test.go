@@ -41,25 +41,6 @@ func TestCase10PausedLeaderServesNoStaleRead(t *testing.T) {
 	})
 }
 
-// startPurchases starts a cross-shard purchase every 20 ms, coordinated by shard 0.
-func (f *fixture) startPurchases(shardCount keyspace.ShardID) *load {
-	stock, wallet := f.createStock(1, 1_000_000), f.createWallet(shardCount-1)
-	f.client.Timeout = 2 * time.Second
-	return f.startOpenLoop(20*time.Millisecond, func() *call { return newPurchase(f.NewTransactionID(0), wallet, stock).start(f.client) })
-}
-
-// purchasesPerSecond is the rate of startPurchases.
-const purchasesPerSecond = 50
-
-// requireFullGoodput requires that at least 90% of the offered purchases commit in each second.
-func (f *fixture) requireFullGoodput(l *load, duration time.Duration) {
-	f.t.Helper()
-	for range duration / time.Second {
-		commitCount, _ := l.measureCommits(time.Second)
-		f.require(commitCount >= purchasesPerSecond*9/10, "%d of %d purchases committed in one second", commitCount, purchasesPerSecond)
-	}
-}
-
 func (f *fixture) sumTerms() (sum uint64) {
 	for shard := range keyspace.ShardID(len(f.GetNodes()) / keyspace.ReplicaCount) {
 		sum += f.FindLeader(shard).GetStatus().Term
@@ -79,7 +60,7 @@ func TestCase11OneWayAndPartialPartitions(t *testing.T) {
 	for name, getFilter := range partitions {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newConfig(3), func(f *fixture) {
-				l := f.startPurchases(3)
+				l := f.startPurchases(3, moderateRate)
 				f.RunFor(time.Second)
 				f.Drop(getFilter(f))
 				f.RunFor(3 * time.Second)
@@ -92,32 +73,48 @@ func TestCase11OneWayAndPartialPartitions(t *testing.T) {
 	}
 }
 
-// Nodes read only a monotonic clock, which here jumps 8 hours on a participant and on a coordinator.
-// The wall clock is read only by clients, for their priority, and here is wrong in both directions.
+// The clock of a participant's or a coordinator's leader jumps 8 hours while a transaction is prepared.
+// The wall clocks of clients, which set their priority, are wrong in both directions.
 func TestCase12ClockJumpExpiresNothing(t *testing.T) {
-	const offset = 8 * time.Hour
 	for name, skewedShard := range map[string]keyspace.ShardID{"coordinator": 0, "participant": 1} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name+" forward", func(t *testing.T) {
+			runScenario(t, newConfig(3), func(f *fixture) { f.runClockJumps(f.FindLeader(skewedShard), clockOffset) })
+		})
+		t.Run(name+" forward and back", func(t *testing.T) {
 			runScenario(t, newConfig(3), func(f *fixture) {
-				seats, wallet := f.createStock(1, 10), f.createWallet(2)
-				lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
-				sale := newPurchase(f.NewTransactionID(0), wallet, seats)
-				f.requireStatus(sale.start(f.client), kv.StatusCommitted)
-				f.FindLeader(skewedShard).JumpClock(offset)
-				f.RunFor(3 * time.Second)
-
-				f.requireBounds(seats, 9, 10)
-				f.require(f.requireStatus(sale.start(f.client), kv.StatusCommitted).IsDuplicate, "the retry executed the purchase again")
-				lostDecisions.Remove()
-				var calls []*call
-				for _, clockOffset := range []time.Duration{offset, 0, -offset} {
-					calls = append(calls, newPurchase(f.NewTransactionID(0), wallet, seats).startInteractive(f.AddClient(clockOffset), 0, false))
-				}
-				f.require(f.countStatus(calls, kv.StatusCommitted) == len(calls), "a client with a skewed clock did not commit")
-				f.requireCounter(seats, 6)
+				skewed := f.FindLeader(skewedShard)
+				f.runClockJumps(skewed, clockOffset, -clockOffset)
+				// The timers of a real node use a monotonic clock. This node's are now 8 hours late, which
+				// the other nodes have tolerated. The final checks need it to catch up too.
+				skewed.Crash()
 			})
 		})
 	}
+}
+
+const clockOffset = 8 * time.Hour
+
+func (f *fixture) runClockJumps(skewed *simcluster.Node, jumps ...time.Duration) {
+	seats, wallet := f.createStock(1, 10), f.createWallet(2)
+	lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
+	sale := newPurchase(f.NewTransactionID(0), wallet, seats)
+	f.requireStatus(sale.start(f.client), kv.StatusCommitted)
+	for _, jump := range jumps {
+		skewed.JumpClock(jump)
+		f.RunFor(3 * time.Second)
+		f.requireBounds(seats, 9, 10)
+		f.require(f.requireStatus(sale.start(f.client), kv.StatusCommitted).IsDuplicate, "the retry executed the purchase again")
+	}
+	lostDecisions.Remove()
+	var calls []*call
+	for _, offset := range []time.Duration{clockOffset, 0, -clockOffset} {
+		calls = append(calls, newPurchase(f.NewTransactionID(0), wallet, seats).startInteractive(f.AddClient(offset), 0, false))
+	}
+	f.require(f.countStatus(calls, kv.StatusCommitted) == len(calls), "a client with a skewed clock did not commit")
+	f.requireCounter(seats, 6)
+	l := f.startPurchases(3, moderateRate)
+	f.requireFullGoodput(l, 3*time.Second)
+	l.stop()
 }
 
 // A coordinator is cut off while it has a reservation on a busy row. Only requests that need that

@@ -1,19 +1,21 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
 )
 
 // Every leader loses power in the middle of a write, and later must stand in for another replica.
-// The simulated log is torn between records; package wal tests a tear inside one.
+// The simulated log is torn between records; TestCase13TornLogFrame tears a real log inside one.
 func TestCase13PowerLossDuringWrite(t *testing.T) {
 	const shardCount = 3
 	runScenario(t, newConfig(shardCount), func(f *fixture) {
-		l := f.startPurchases(shardCount)
+		l := f.startPurchases(shardCount, moderateRate)
 		f.RunFor(time.Second)
 		var victims []*simcluster.Node
 		for shard := range keyspace.ShardID(shardCount) {
@@ -59,27 +61,39 @@ func TestCase14SlowDisk(t *testing.T) {
 		"blocked":      func(_ *fixture, node *simcluster.Node) { node.SetDiskStalled(true) },
 	}
 	for name, stallDisk := range stalls {
-		t.Run(name+" on the leader", func(t *testing.T) {
-			runScenario(t, newConfig(2), func(f *fixture) {
-				l, leader := f.startPurchases(2), f.FindLeader(1)
-				stallDisk(f, leader)
-				f.waitForSuccessor(leader)
-				f.RunFor(time.Second)
-				f.requireFullGoodput(l, 20*time.Second)
-				f.require(f.FindLeader(1) != leader, "leadership returned to the slow node %v", leader.Address)
-				l.stop()
-			})
-		})
-		t.Run(name+" on a follower", func(t *testing.T) {
-			for followerIndex := range 2 {
-				runOnce(t, newConfig(2), func(f *fixture) {
-					l := f.startPurchases(2)
-					stallDisk(f, f.getPeers(f.FindLeader(1))[followerIndex])
-					commitCount, maxLatency := l.measureCommits(20 * time.Second)
-					f.require(commitCount >= 19*purchasesPerSecond && maxLatency < 100*time.Millisecond, "%d commits with a latency of up to %v", commitCount, maxLatency)
+		for _, rate := range []int{moderateRate, hotRate} {
+			t.Run(fmt.Sprintf("%s on the leader at %d a second", name, rate), func(t *testing.T) {
+				runScenario(t, newConfig(2), func(f *fixture) {
+					l, leader := f.startSlowDiskLoad(rate), f.FindLeader(1)
+					stallDisk(f, leader)
+					f.waitForSuccessor(leader)
+					f.RunFor(time.Second)
+					f.requireFullGoodput(l, 20*time.Second)
+					f.require(f.FindLeader(1) != leader, "leadership returned to the slow node %v", leader.Address)
 					l.stop()
 				})
+			})
+			for followerIndex := range 2 {
+				t.Run(fmt.Sprintf("%s on follower %d at %d a second", name, followerIndex, rate), func(t *testing.T) {
+					t.Parallel()
+					runOnce(t, newConfig(2), func(f *fixture) {
+						l := f.startSlowDiskLoad(rate)
+						stallDisk(f, f.getPeers(f.FindLeader(1))[followerIndex])
+						commitCount, maxLatency := l.measureCommits(20 * time.Second)
+						f.require(commitCount >= 19*rate && maxLatency < 100*time.Millisecond, "%d commits with a latency of up to %v", commitCount, maxLatency)
+						l.stop()
+					})
+				})
 			}
-		})
+		}
 	}
+}
+
+// startSlowDiskLoad starts purchases. At hotRate it returns once shard 1 reports their row as hot.
+func (f *fixture) startSlowDiskLoad(rate int) *load {
+	l := f.startPurchases(2, rate)
+	if rate == hotRate {
+		f.waitUntil("a row of shard 1 is hot", func() bool { return simulator.GetEngineStatus(f.FindLeader(1)).HotKeyCount > 0 })
+	}
+	return l
 }
