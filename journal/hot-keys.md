@@ -45,6 +45,20 @@ grace period of 2 ms. An advisory lock cannot report that it is waiting, so it i
 Transactions that fetch two hot rows in opposite order, one round each, spent that 8 ms about three times per commit. A rerun now
 fetches all the keys of its previous attempt in one round. Its gain was not measured by itself.
 
+That was not enough for `TestCase08OppositeLockOrder` at the default timeout of 10 s: 895 to 949 of its 1,000 buyers committed.
+Each rerun got one row and waited 8 ms for the other, whose holder was a younger first attempt that needed the rerun's row next.
+The table has the simulated time for all buyers in adaptive mode, with a timeout of one minute.
+
+| waiters that revoke after 2 ms | time | revocations |
+|---|---|---|
+| none | 10.9 to 11.0 s (3 seeds) | 1,800 |
+| a fetch that follows another of the same attempt (my first guess) | 10.6 to 11.0 s (6 seeds) | 1,800 |
+| all; with no grace at all, 6.2 to 6.3 s | 6.3 to 6.5 s (3 seeds) | 1,400 |
+| a rerun's fetch on several shards (chosen) | 6.2 to 6.7 s (6 seeds) | 1,400 |
+
+The chosen rule gains as much as the general one. It leaves a single hot row alone, where a holder is never in a deadlock and
+needs the 8 ms for its round trip.
+
 ## In-doubt holders
 
 Without refusal, one auditor waiting for a stranded addition stopped the hot row for seconds at a time: the reachable p99 was

@@ -189,7 +189,7 @@ func (t *Table) WoundHolders(now time.Duration) {
 			if waitTime >= WoundGrace {
 				t.collectVictims(waiters[0], queue.entry.holders)
 			}
-			if waitTime >= revokeGrace {
+			if waitTime >= waiters[0].request.getRevokeGrace() {
 				t.collectVictims(waiters[0], queue.entry.advisoryHolders)
 			}
 		}
@@ -199,6 +199,15 @@ func (t *Table) WoundHolders(now time.Duration) {
 			victim.request.Handler.HandleWound()
 		}
 	}
+}
+
+// getRevokeGrace is short for a rerun on several shards. It blocks the queues of its other keys while it
+// waits, and is in a deadlock if the younger holder asks for one of them next. See journal/hot-keys.md.
+func (r *Request) getRevokeGrace() time.Duration {
+	if r.IsMultiShardRerun {
+		return WoundGrace
+	}
+	return revokeGrace
 }
 
 func (t *Table) collectVictims(waiter *claim, holders []*claim) {

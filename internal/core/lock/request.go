@@ -76,6 +76,8 @@ type Request struct {
 	// AllowsHandoff lets the request read the result of an undecided exclusive holder, and pass on
 	// its own. Only requests that this leader decides may set it.
 	AllowsHandoff bool
+	// IsMultiShardRerun is true for the fetch of an aborted transaction that also locks keys on other shards.
+	IsMultiShardRerun bool
 
 	Failure kv.Failure
 	Refusal kv.RefusalReason

@@ -82,7 +82,7 @@ func (r *reader) handleFetch(request *clientRequest) {
 		lease:       baseLease << min(max(request.AbortCount-1, 0), maxLeaseDoublings),
 		deadline:    r.now + request.Timeout, index: len(r.fetches),
 	}
-	f.locks.Handler, f.locks.Owner = f, request.Owner
+	f.locks.Handler, f.locks.Owner, f.locks.IsMultiShardRerun = f, request.Owner, request.IsMultiShardRerun
 	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
 	f.locks.AllowsHandoff = f.isExclusive && !r.options.DisableEarlyHandoff && request.AbortCount < lockAllAbortCount
 	r.fetches = append(r.fetches, f)

@@ -47,7 +47,7 @@ func TestCase07GroupBookingIsNotStarved(t *testing.T) {
 	}
 }
 
-// 500 buyers lock row A and then row B, and 500 lock B and then A.
+// 500 buyers lock row A and then row B, and 500 lock B and then A. All commit within the default timeout.
 func TestCase08OppositeLockOrder(t *testing.T) {
 	const buyerCount = 1000
 	// In adaptive mode the rows start as optimistic, and switch under this load.
@@ -57,7 +57,6 @@ func TestCase08OppositeLockOrder(t *testing.T) {
 			c.Transaction.Concurrency = mode
 			runScenario(t, c, func(f *fixture) {
 				rows, wallet := []string{f.createStock(0, buyerCount), f.createStock(1, buyerCount)}, f.createWallet(2)
-				f.client.Timeout = time.Minute
 				f.require(simulator.GetEngineStatus(f.FindLeader(0)).HotKeyCount == 0, "a row is hot before the first buyer")
 				var calls []*call
 				for index := range buyerCount {
