@@ -1,0 +1,244 @@
+package cluster_test
+
+import (
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+)
+
+// installation is a cluster directory that a test operates with the puckett command.
+type installation struct {
+	t         *testing.T
+	directory string
+	// processes signals and observes the processes that the commands start.
+	processes *cluster.Supervisor
+	config    *clusterfile.Config
+}
+
+// newInstallation runs 'cluster init' for the first hostCount loopback addresses.
+func newInstallation(t *testing.T, shardCount, hostCount int, flags ...string) *installation {
+	if hostCount > 1 && runtime.GOOS != "linux" {
+		t.Skip("only Linux has all of 127.0.0.0/8 on the loopback interface")
+	}
+	var hosts []string
+	for index := range hostCount {
+		hosts = append(hosts, "127.0.0."+strconv.Itoa(index+1))
+	}
+	ports, err := cluster.ReservePorts(hosts, shardCount*3*clusterfile.PortsPerNode)
+	requireNoError(t, err)
+	t.Cleanup(ports.Release)
+	directory := t.TempDir()
+	(&installation{t: t, directory: directory}).mustRun("init", append(flags,
+		"--shards", strconv.Itoa(shardCount), "--hosts", strings.Join(hosts, ","), "--base-port", strconv.Itoa(ports.BasePort))...)
+	return openInstallation(t, directory)
+}
+
+func openInstallation(t *testing.T, directory string) *installation {
+	config, err := clusterfile.Load(directory)
+	requireNoError(t, err)
+	i := &installation{t: t, directory: directory, config: config, processes: newSupervisor(t, config)}
+	t.Cleanup(func() {
+		requireNoError(t, errors.Join(i.processes.Kill(config.GetAllNodes()...), i.processes.RemoveMarkers(config.GetAllNodes()...)))
+	})
+	return i
+}
+
+func (i *installation) run(subcommand string, arguments ...string) (output string, err error) {
+	arguments = append([]string{"cluster", subcommand, i.directory}, arguments...)
+	content, err := exec.CommandContext(newContext(i.t), clustertest.GetExecutable(i.t), arguments...).CombinedOutput()
+	return string(content), err
+}
+
+func (i *installation) mustRun(subcommand string, arguments ...string) {
+	i.t.Helper()
+	if output, err := i.run(subcommand, arguments...); err != nil {
+		i.t.Fatalf("cluster %s %q: %v\n%s", subcommand, arguments, err, output)
+	}
+}
+
+func (i *installation) expectFailure(expectedText, subcommand string, arguments ...string) {
+	i.t.Helper()
+	if output, err := i.run(subcommand, arguments...); err == nil || !strings.Contains(output, expectedText) {
+		i.t.Errorf("cluster %s %q ended with %v and %q, expected a failure with %q", subcommand, arguments, err, output, expectedText)
+	}
+}
+
+// editFile applies the pairs of old and new text to a file of the installation.
+func (i *installation) editFile(name string, replacements ...string) {
+	i.t.Helper()
+	path := filepath.Join(i.directory, name)
+	content, err := os.ReadFile(path)
+	requireNoError(i.t, err)
+	requireNoError(i.t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(content))), 0o600))
+}
+
+func (i *installation) readPIDFiles() (content string) {
+	for _, node := range i.config.GetAllNodes() {
+		pid, err := os.ReadFile(filepath.Join(i.directory, "run", node.String()+".pid"))
+		requireNoError(i.t, err)
+		content += string(pid)
+	}
+	return content
+}
+
+func (i *installation) expectAllRunning() {
+	i.t.Helper()
+	if stopped := i.processes.FilterRunning(i.config.GetAllNodes(), false); len(stopped) > 0 {
+		i.t.Errorf("nodes %v are not running", stopped)
+	}
+}
+
+func TestConcurrentUpCommandsAllSucceed(t *testing.T) {
+	i := newInstallation(t, 2, 1)
+	for range 3 {
+		var commands sync.WaitGroup
+		for range 4 {
+			commands.Go(func() {
+				if output, err := i.run("up"); err != nil {
+					t.Errorf("cluster up: %v\n%s", err, output)
+				}
+			})
+		}
+		commands.Wait()
+		i.expectAllRunning()
+		i.mustRun("down")
+	}
+}
+
+func TestHangupEndsACommandOnlyWithoutNohup(t *testing.T) {
+	i := newInstallation(t, 1, 1)
+	i.mustRun("up")
+	requireNoError(t, i.processes.Stop(0))
+	ctx, arguments := newContext(t), []string{clustertest.GetExecutable(t), "node", "--cluster", i.directory, "--id", "0.0"}
+	node := exec.CommandContext(ctx, "nohup", arguments...)
+	requireNoError(t, node.Start())
+	requireNoError(t, i.processes.WaitUntilListening(ctx, 0))
+	requireNoError(t, node.Process.Signal(syscall.SIGHUP))
+	// A restart of both peers, one after the other, completes only while node 0.0 serves.
+	options := cluster.RestartOptions{BatchSize: 1, Timeout: testTimeout / 6, OnProgress: func(int) {}}
+	if err := i.processes.RestartRolling(ctx, []wire.Address{1, 2}, options); err != nil {
+		t.Errorf("the node under nohup does not serve after SIGHUP: %v", err)
+	}
+	requireNoError(t, errors.Join(node.Process.Signal(syscall.SIGTERM), node.Wait()))
+
+	if signal.Ignored(syscall.SIGHUP) {
+		return // The test itself runs under nohup, which its children inherit.
+	}
+	node = exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	requireNoError(t, node.Start())
+	requireNoError(t, i.processes.WaitUntilListening(ctx, 0))
+	requireNoError(t, errors.Join(node.Process.Signal(syscall.SIGHUP), node.Wait()))
+}
+
+func TestRestartStopsNoNodeThatCouldNotStart(t *testing.T) {
+	cases := []struct {
+		name, expectedText string
+		breakStart         func(i *installation)
+	}{
+		{"node key", "load node certificate", func(i *installation) { i.editFile("credentials/node-key.pem", "PRIVATE", "PUBLIC") }},
+		{"token", "write.token", func(i *installation) { requireNoError(i.t, os.Remove(i.directory+"/credentials/write.token")) }},
+		{"tuning", "misspelled", func(i *installation) { i.editFile("cluster.yaml", "hosts:", "tuning: {misspelled: 1}\nhosts:") }},
+		{"data directory of another node", "belongs to node 0.1", func(i *installation) {
+			i.editFile("cluster.yaml", `id: "0.1",`, `id: "0.1", data_directory: empty,`, `id: "0.2",`, `id: "0.2", data_directory: data/0.1,`)
+		}},
+		{"data directory that is a file", "not a directory", func(i *installation) {
+			i.editFile("cluster.yaml", `id: "0.2",`, `id: "0.2", data_directory: cluster.yaml,`)
+		}},
+		{"port in use", "already in use", func(i *installation) {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			requireNoError(i.t, err)
+			i.t.Cleanup(func() { requireNoError(i.t, listener.Close()) })
+			_, oldPort, _ := strings.Cut(i.config.Nodes[2].BinaryAddress, ":")
+			i.editFile("cluster.yaml", "binary_port: "+oldPort, "binary_port: "+strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+		}},
+		{"log file", "open log file", func(i *installation) {
+			requireNoError(i.t, errors.Join(os.Remove(i.processes.GetLogPath(2)), os.Mkdir(i.processes.GetLogPath(2), 0o700)))
+		}},
+	}
+	for _, testCase := range cases {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			i := newInstallation(t, 1, 1, "--tls")
+			i.mustRun("up")
+			expectedPIDs := i.readPIDFiles()
+			testCase.breakStart(i)
+			i.expectFailure(testCase.expectedText, "restart")
+			i.expectAllRunning()
+			if pids := i.readPIDFiles(); pids != expectedPIDs {
+				t.Errorf("PIDs are %q, expected the unchanged %q", pids, expectedPIDs)
+			}
+		})
+	}
+}
+
+func TestDownNeedsNoCredentials(t *testing.T) {
+	i := newInstallation(t, 1, 1, "--tls")
+	i.mustRun("up")
+	requireNoError(t, os.RemoveAll(i.config.CredentialsDirectory))
+	i.mustRun("down")
+	expectNoneRunning(t, i.processes)
+}
+
+func TestReplaceHostRefusesHostThatAnswers(t *testing.T) {
+	i := newInstallation(t, 1, 3)
+	i.mustRun("up")
+	i.expectFailure("127.0.0.3 still answers", "replace-host", "127.0.0.3", "127.0.0.4")
+	requireNoError(t, i.processes.Pause(2))
+	i.expectFailure("127.0.0.3 still answers", "replace-host", "127.0.0.3", "127.0.0.4", "--accept-data-loss")
+	requireNoError(t, i.config.CheckFileMatches())
+}
+
+func TestReplaceHostWaitsForThePreviousReplacement(t *testing.T) {
+	i := newInstallation(t, 1, 3)
+	i.mustRun("up")
+	requireNoError(t, errors.Join(i.processes.Kill(2), i.processes.RemoveMarkers(2), os.RemoveAll(i.config.Nodes[2].DataDirectory)))
+	i.mustRun("replace-host", "127.0.0.3", "127.0.0.4")
+	requireNoError(t, i.processes.Kill(1))
+	i.expectFailure("peer 0.2 on 127.0.0.4 does not answer", "replace-host", "127.0.0.2", "127.0.0.5")
+
+	// Without node 0.1, the replacement starts but cannot catch up.
+	i = openInstallation(t, i.directory)
+	requireNoError(t, i.processes.Start(2))
+	requireNoError(t, i.processes.WaitUntilListening(newContext(t), 2))
+	i.expectFailure("peer 0.2 on 127.0.0.4 has not caught up", "replace-host", "127.0.0.2", "127.0.0.5")
+
+	i.mustRun("up")
+	i.mustRun("down", "--host", "127.0.0.2")
+	i.mustRun("replace-host", "127.0.0.2", "127.0.0.5")
+}
+
+func TestSwappedHostsDoNotServeUnusedDirectories(t *testing.T) {
+	// Each of two groups of three hosts has its own copy of the directories of both shards.
+	first := newInstallation(t, 2, 6)
+	secondDirectory := t.TempDir()
+	requireNoError(t, os.CopyFS(secondDirectory, os.DirFS(first.directory)))
+	second := openInstallation(t, secondDirectory)
+	requireNoError(t, errors.Join(first.processes.Start(0, 1, 2), second.processes.Start(3, 4, 5)))
+	requireNoError(t, first.processes.WaitUntilServing(newContext(t), first.config.GetAllNodes()...))
+	requireNoError(t, errors.Join(first.processes.Stop(0, 1, 2), second.processes.Stop(3, 4, 5)))
+
+	var swaps []string
+	for node := range 3 {
+		host, otherHost := first.config.Nodes[node].Host, first.config.Nodes[node+3].Host
+		swaps = append(swaps, host, otherHost, otherHost, host)
+	}
+	first.editFile("cluster.yaml", swaps...)
+	for node := range 3 {
+		first.expectFailure("hosts are swapped", "up", "--host", first.config.Nodes[node].Host)
+	}
+	expectNoneRunning(t, first.processes)
+}
