@@ -143,10 +143,12 @@ func checkUsedSlots(slots []keyspace.Slot, shard keyspace.ShardID, shardCount in
 		placement := keyspace.Map{ShardCount: count}
 		return len(slots) == 0 || placement.GetSlotShard(slots[0]) == shard && placement.GetSlotShard(slots[len(slots)-1]) == shard
 	}
-	// Under a lowered count the rows can fit too, but only in the fraction 1/(count+1) of the last
-	// shard's slots that it would also own if there were one more shard.
-	isLowered := int(shard) == shardCount-1 && fitsCount(shardCount+1) &&
-		math.Pow(float64(shardCount+1), -float64(len(slots))) < maxChanceProbability
+	// Under a lowered count the rows can fit too, but they then use only the first slots of the last shard.
+	isLowered := false
+	if int(shard) == shardCount-1 && len(slots) > 0 && fitsCount(shardCount+1) {
+		usedFraction := float64(slots[len(slots)-1]+1)*float64(shardCount)/keyspace.SlotCount - float64(shard)
+		isLowered = math.Pow(usedFraction, float64(len(slots))) < maxChanceProbability
+	}
 	if fitsCount(shardCount) && !isLowered {
 		return nil
 	}

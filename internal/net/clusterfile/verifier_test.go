@@ -1,0 +1,80 @@
+package clusterfile
+
+import (
+	"crypto/tls"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/wallclock"
+)
+
+const year = 365 * 24 * time.Hour
+
+func setClockOffset(t *testing.T, offset time.Duration) {
+	wallclock.SetOffset(offset)
+	t.Cleanup(func() { wallclock.SetOffset(0) })
+}
+
+func TestTrustDoesNotDependOnTheClock(t *testing.T) {
+	config, original := newSecureConfig(t)
+	for _, offset := range []time.Duration{-48 * time.Hour, -60 * year, 11 * year} {
+		setClockOffset(t, offset)
+		// The first release reissued the node certificate by the clock, so its period can lie outside the CA's.
+		authority, err := tls.LoadX509KeyPair(config.getCredentialPath(caCertificateFile), config.getCredentialPath(caKeyFile))
+		if err != nil {
+			t.Fatal(err)
+		}
+		template := *original.DialTLS.Certificates[0].Leaf
+		template.NotBefore, template.NotAfter, template.PublicKey = wallclock.Now(), wallclock.Now().Add(time.Hour), nil
+		if err := config.writeCertificate(&template, &authority, nodeCertificateFile, nodeKeyFile); err != nil {
+			t.Fatal(err)
+		}
+		node, nodeErr := config.LoadNodeCredentials()
+		client, clientErr := config.LoadClientCredentials()
+		if nodeErr != nil || clientErr != nil {
+			t.Fatalf("offset %v: loading the credentials failed with %v and %v", offset, nodeErr, clientErr)
+		}
+		for _, pair := range [][2]*Credentials{{node, original}, {original, node}, {client, original}} {
+			if isNode, err := runHandshake(pair[0].DialTLS, pair[1].ListenTLS); err != nil || isNode != (pair[0] != client) {
+				t.Errorf("offset %v: handshake has isNode %t and error %v", offset, isNode, err)
+			}
+		}
+	}
+}
+
+func TestStandardVerificationSeesTheShiftedClock(t *testing.T) {
+	_, node := newSecureConfig(t)
+	standardTLS := node.DialTLS.Clone()
+	standardTLS.InsecureSkipVerify, standardTLS.VerifyConnection = false, nil
+	if _, err := runHandshake(standardTLS, node.ListenTLS); err != nil {
+		t.Errorf("handshake with the right clock: %v", err)
+	}
+	setClockOffset(t, -48*time.Hour)
+	if _, err := runHandshake(standardTLS, node.ListenTLS); err == nil {
+		t.Error("the handshake succeeded two days before the certificate was issued")
+	}
+}
+
+func TestVerificationStillChecksAuthorityNameAndKey(t *testing.T) {
+	config, node := newSecureConfig(t)
+	_, foreignNode := newSecureConfig(t)
+	if _, err := runHandshake(node.DialTLS, &tls.Config{Certificates: foreignNode.ListenTLS.Certificates}); err == nil {
+		t.Error("a server of another cluster was accepted")
+	}
+
+	forgedTLS := node.DialTLS.Clone()
+	for name, certificate := range map[string]tls.Certificate{
+		"of another cluster": foreignNode.DialTLS.Certificates[0],
+		"without its key":    {Certificate: node.DialTLS.Certificates[0].Certificate, PrivateKey: foreignNode.DialTLS.Certificates[0].PrivateKey},
+	} {
+		forgedTLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+		if _, err := runHandshake(forgedTLS, node.ListenTLS); err == nil {
+			t.Errorf("a client certificate %s was accepted", name)
+		}
+	}
+
+	renamed := *config
+	renamed.ClusterID++
+	_, err := renamed.LoadNodeCredentials()
+	expectError(t, err, "not "+renamed.getServerName())
+}

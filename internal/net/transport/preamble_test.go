@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// encodeFirstReleasePreamble returns what a node or client of the first release sends first.
+func encodeFirstReleasePreamble(clusterID string) []byte {
+	var output buffer
+	output.append([]byte(protocolMagic + "\x01"))
+	appendFrame(&output, &frameHeader{}, codec.AppendFlags(codec.AppendBytes(nil, clusterID), false))
+	return output.data
+}
+
+func TestDialerOfFirstReleaseReceivesTheVersion(t *testing.T) {
+	c := newTestCluster(t, 3, Config{})
+	conn, err := net.Dial("tcp", c.config.NodeAddresses[0])
+	requireNoError(t, err)
+	defer conn.Close()
+	_, err = conn.Write(encodeFirstReleasePreamble(c.config.ClusterID))
+	requireNoError(t, err)
+	// ReadAll would fail after a reset, which can discard the reply.
+	if reply, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(reply), protocolMagic+"\x02") {
+		t.Errorf("reply is %q with error %v, expected the magic and version 2", reply, err)
+	}
+	c.waitUntil("the node counts the refusal", func() bool { return c.nodes[0].GetStatistics().RefusedConnections == 1 })
+}
+
+func TestListenerOfFirstReleaseIsRefusedByName(t *testing.T) {
+	c := newTestCluster(t, 3, Config{})
+	listener := openListener(t, "127.0.0.1:0")
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			defer conn.Close()
+			_, _ = conn.Write(encodeFirstReleasePreamble(c.config.ClusterID)) // The client's result decides.
+			_, _ = io.Copy(io.Discard, conn)
+		}
+	}()
+	client := c.startMember(func(config *Config) {
+		config.NodeAddresses = []string{listener.Addr().String(), config.NodeAddresses[1], config.NodeAddresses[2]}
+	})
+	client.Send(0, makeMessage(wire.KindRequest, 1))
+	c.waitForDisconnect(client, 0)
+	if err := client.GetRefusal(0); !errors.Is(err, ErrWrongProtocol) || !strings.Contains(err.Error(), "format 1 release (800296e)") {
+		t.Errorf("refusal is %v, expected one that names the release", err)
+	}
+}
+
+func TestLaterPreambleIsAcceptedIfVersionsOverlap(t *testing.T) {
+	supported := GetSupportedVersions()
+	own := preamble{versions: supported, clusterID: "cluster", nodeCount: 3}
+	for versions, isExpected := range map[VersionRange]bool{
+		{supported.Max, supported.Max + 1}: true, {supported.Max + 1, supported.Max + 2}: false,
+	} {
+		later := own
+		later.versions = versions
+		peer, err := decodePreamble(versions.Min, append(later.encodeBlock(), "appended field"...))
+		requireNoError(t, err)
+		if err := own.checkPeer(&peer); (err == nil) != isExpected || err != nil && !strings.Contains(err.Error(), versions.String()) {
+			t.Errorf("protocol %v: error is %v, expected acceptance: %t", versions, err, isExpected)
+		}
+	}
+}
+
+func FuzzDecodePreamble(f *testing.F) {
+	f.Add(uint8(2), (&preamble{versions: VersionRange{2, 3}, clusterID: "cluster", nodeCount: 6, usesTLS: true}).encodeBlock())
+	f.Fuzz(func(t *testing.T, minVersion uint8, block []byte) {
+		if expected, err := decodePreamble(minVersion, block); err == nil {
+			if actual, err := decodePreamble(minVersion, expected.encodeBlock()); err != nil || actual != expected {
+				t.Errorf("preamble %+v (%v) after a round trip, expected %+v", actual, err, expected)
+			}
+		}
+	})
+}
