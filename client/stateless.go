@@ -52,6 +52,15 @@ func runFinalStep(ctx context.Context, c *Client, transactionID string, token []
 	})
 }
 
+// NewToken returns a token for the first Fetch of a transaction, with the effect of Txn.SetFingerprint.
+func (c *Client) NewToken(fingerprint string) []byte {
+	var reads session.ReadSet
+	if fingerprint != "" {
+		reads.SetFingerprint(fingerprint)
+	}
+	return reads.Encode(c.clusterID)
+}
+
 // Fetch reads keys in the transaction of token. The rows are provisional until CommitFetched or
 // Validate succeeds, and have a zero Version. After a *RefusedError, discard all rows of the attempt.
 func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows []kv.Row, nextToken []byte, err error) {

@@ -17,6 +17,8 @@ type Txn struct {
 	attempt *session.Attempt
 	// operations have not been passed to attempt yet.
 	operations []kv.Operation
+	// fingerprint is empty unless SetFingerprint was called.
+	fingerprint string
 }
 
 // transactEvent is either a new attempt or the result of the call.
@@ -33,6 +35,7 @@ type transactEvent struct {
 // If function returns an error, nothing is written. Transact returns that error, with
 // kv.StatusNotFound, once the reads that caused it have validated. If transactionID already has an
 // outcome, Transact returns that instead, so a retry is safe even though it reads its own effects.
+// The outcome of another transaction is a *MismatchError; see Txn.SetFingerprint.
 func (c *Client) Transact(ctx context.Context, transactionID string, function func(*Txn) error) (kv.Outcome, error) {
 	events := make(chan transactEvent, 1)
 	c.TransactAsync(c.getOptions(ctx), transactionID, TransactCall{
@@ -62,11 +65,29 @@ func (t *Txn) finishAttempt(functionErr error) error {
 		_ = t.loop.Post(func(*session.Session) { t.attempt.Abandon() })
 		return t.ctx.Err()
 	}
+	transferState := t.takeState()
 	return t.loop.Post(func(*session.Session) {
-		t.attempt.Write(t.operations...)
+		transferState()
 		t.attempt.Finish(functionErr)
 	})
 }
+
+// takeState returns a function that passes the buffered state to the attempt. It must run on t.loop.
+func (t *Txn) takeState() func() {
+	operations, fingerprint := t.operations, t.fingerprint
+	t.operations = nil
+	return func() {
+		if fingerprint != "" {
+			t.attempt.SetFingerprint(fingerprint)
+		}
+		t.attempt.Write(operations...)
+	}
+}
+
+// SetFingerprint describes the request that the transaction serves, such as its parameters. If the ID
+// has the outcome of another fingerprint, Transact returns a *MismatchError. The default is the set
+// of keys of the first read. It has no effect after that read.
+func (t *Txn) SetFingerprint(fingerprint string) { t.fingerprint = fingerprint }
 
 // Get reads one key. See GetMany.
 func (t *Txn) Get(key string) (kv.Row, error) {
@@ -81,10 +102,9 @@ func (t *Txn) Get(key string) (kv.Row, error) {
 // transaction's earlier writes, have a zero Version, and must not be modified. The function should
 // return any error.
 func (t *Txn) GetMany(keys ...string) ([]kv.Row, error) {
-	keys, operations := slices.Clone(keys), t.operations
-	t.operations = nil
+	keys, transferState := slices.Clone(keys), t.takeState()
 	return driver.Call(t.ctx, t.loop, func(_ *session.Session, done func([]kv.Row, error)) {
-		t.attempt.Write(operations...)
+		transferState()
 		t.attempt.Fetch(keys, done)
 	})
 }

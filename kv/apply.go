@@ -9,7 +9,12 @@ func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 	case OperationPut:
 		*r = Row{Kind: RowBytes, Value: operation.Value, Version: Version{Timestamp: timestamp}}
 	case OperationPutCounter:
-		return r.createCounter(operation, timestamp)
+		return r.storeCounter(operation, operation.Number, timestamp)
+	case OperationSetBounds:
+		if reason := r.checkCounter(); reason != FailureNone {
+			return reason
+		}
+		return r.storeCounter(operation, r.Counter, timestamp)
 	case OperationAdd:
 		return r.addDelta(operation, timestamp)
 	case OperationDelete:
@@ -29,22 +34,41 @@ func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 	return FailureNone
 }
 
-func (r *Row) createCounter(operation *Operation, timestamp uint64) FailureReason {
-	sum, reason := AddWithinBounds(0, operation.Number, operation.Min, operation.Max)
+// storeCounter replaces the row with a counter of value, with the bounds that operation sets or keeps.
+func (r *Row) storeCounter(operation *Operation, value int64, timestamp uint64) FailureReason {
+	counter := Row{Kind: RowCounter, Counter: value, Min: operation.Min, Max: operation.Max, Version: Version{Timestamp: timestamp}}
+	if operation.KeepsMin && r.Kind == RowCounter {
+		counter.Min = r.Min
+	}
+	if operation.KeepsMax && r.Kind == RowCounter {
+		counter.Max = r.Max
+	}
+	_, reason := AddWithinBounds(0, value, counter.Min, counter.Max)
 	if reason == FailureNone {
-		*r = Row{Kind: RowCounter, Counter: sum, Min: operation.Min, Max: operation.Max, Version: Version{Timestamp: timestamp}}
+		*r = counter
 	}
 	return reason
 }
 
-func (r *Row) addDelta(operation *Operation, timestamp uint64) FailureReason {
-	switch {
-	case r.Kind == RowBytes:
-		return FailureNotCounter
-	case r.Kind == RowAbsent && operation.Create:
-		return r.createCounter(operation, timestamp)
-	case r.Kind == RowAbsent:
+// checkCounter returns the failure of an operation that needs an existing counter.
+func (r *Row) checkCounter() FailureReason {
+	//exhaustive:enforce
+	switch r.Kind {
+	case RowCounter:
+		return FailureNone
+	case RowAbsent:
 		return FailureRowAbsent
+	case RowBytes:
+	}
+	return FailureNotCounter
+}
+
+func (r *Row) addDelta(operation *Operation, timestamp uint64) FailureReason {
+	if r.Kind == RowAbsent && operation.Create {
+		return r.storeCounter(operation, operation.Number, timestamp)
+	}
+	if reason := r.checkCounter(); reason != FailureNone {
+		return reason
 	}
 	sum, reason := AddWithinBounds(r.Counter, operation.Number, r.Min, r.Max)
 	if reason == FailureNone {

@@ -95,6 +95,7 @@ func ValidateOperations(operations []Operation) error {
 }
 
 func validateOperation(operation *Operation) error {
+	keepsBound := operation.KeepsMin || operation.KeepsMax
 	switch {
 	case !operation.Kind.IsWrite() && !operation.Kind.isCheck():
 		return fmt.Errorf("%w: operation kind is %v", ErrInvalid, operation.Kind)
@@ -102,7 +103,11 @@ func validateOperation(operation *Operation) error {
 		return fmt.Errorf("%w: value has %d bytes, the limit is %d", ErrInvalid, len(operation.Value), MaxValueBytes)
 	case operation.Version.Timestamp == UndecidedTimestamp:
 		return fmt.Errorf("%w: version timestamp %d is reserved", ErrInvalid, operation.Version.Timestamp)
-	case operation.Min > operation.Max:
+	case keepsBound && operation.Kind != OperationPutCounter && operation.Kind != OperationSetBounds:
+		return fmt.Errorf("%w: %v has KeepsMin or KeepsMax, which apply only to put_counter and set_bounds", ErrInvalid, operation.Kind)
+	case operation.Kind == OperationSetBounds && operation.KeepsMin && operation.KeepsMax:
+		return fmt.Errorf("%w: set_bounds requires min or max", ErrInvalid)
+	case operation.Min > operation.Max && !keepsBound:
 		return fmt.Errorf("%w: min %d is greater than max %d", ErrInvalid, operation.Min, operation.Max)
 	}
 	return ValidateKey(operation.Key)

@@ -1,7 +1,10 @@
 // Package kv defines Puckett's data model: rows, operations, outcomes and their limits.
 package kv
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // OperationKind selects the effect of an Operation.
 type OperationKind uint8
@@ -15,18 +18,19 @@ const (
 	OperationCheckExists
 	OperationCheckAbsent
 	OperationCheckVersion
+	OperationSetBounds
 )
 
 // String returns the name of the kind in the API.
 func (k OperationKind) String() string {
-	return getEnumName(uint8(k), "", "put", "put_counter", "add", "delete", "check_exists", "check_absent", "check_version")
+	return getEnumName(uint8(k), "", "put", "put_counter", "add", "delete", "check_exists", "check_absent", "check_version", "set_bounds")
 }
 
 // IsWrite reports whether an operation of this kind can change its row.
 func (k OperationKind) IsWrite() bool {
 	//exhaustive:enforce
 	switch k {
-	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete:
+	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds:
 		return true
 	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
 	}
@@ -40,23 +44,39 @@ func (k OperationKind) isCheck() bool {
 	switch k {
 	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
 		return true
-	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete:
+	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds:
 	}
 	return false
 }
 
-// Operation is one step of a transaction. Build it with Put, PutCounter, Add, AddOrCreate,
-// Delete, CheckExists, CheckAbsent or CheckVersion.
+// Operation is one step of a transaction. Build it with Put, PutCounter, SetCounter, SetBounds,
+// SetMin, SetMax, Add, AddOrCreate, Delete, CheckExists, CheckAbsent or CheckVersion.
 type Operation struct {
 	Kind OperationKind
 	// Create makes an addition to an absent row start from a counter of 0 bounded by Min and Max.
 	Create bool
-	Key    string
-	Value  []byte
+	// KeepsMin and KeepsMax make a put_counter or set_bounds keep that bound of an existing counter,
+	// instead of setting it to Min or Max.
+	KeepsMin, KeepsMax bool
+	Key                string
+	Value              []byte
 	// Number is the value of a put_counter or the delta of an addition.
 	Number   int64
 	Min, Max int64
 	Version  Version
+}
+
+// IsBlind reports whether the result of the operation is independent of the existing row.
+func (o *Operation) IsBlind() bool {
+	//exhaustive:enforce
+	switch o.Kind {
+	case OperationPut, OperationDelete:
+		return true
+	case OperationPutCounter:
+		return !o.KeepsMin && !o.KeepsMax
+	case OperationAdd, OperationSetBounds, OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
+	}
+	return false
 }
 
 // Put stores value as a bytes row, replacing any existing row.
@@ -68,6 +88,28 @@ func Put(key string, value []byte) Operation {
 // is outside [minimum, maximum]. Pass math.MaxInt64 for a counter without an upper bound.
 func PutCounter(key string, value, minimum, maximum int64) Operation {
 	return Operation{Kind: OperationPutCounter, Key: key, Number: value, Min: minimum, Max: maximum}
+}
+
+// SetCounter is PutCounter with the bounds of the existing counter. If the row is not a counter,
+// the bounds are 0 and math.MaxInt64.
+func SetCounter(key string, value int64) Operation {
+	return Operation{Kind: OperationPutCounter, KeepsMin: true, KeepsMax: true, Key: key, Number: value, Max: math.MaxInt64}
+}
+
+// SetBounds changes the bounds and the version of a counter, and keeps its value. The transaction is
+// rejected if the row is not a counter or its value is outside [minimum, maximum].
+func SetBounds(key string, minimum, maximum int64) Operation {
+	return Operation{Kind: OperationSetBounds, Key: key, Min: minimum, Max: maximum}
+}
+
+// SetMin is SetBounds with the counter's current maximum.
+func SetMin(key string, minimum int64) Operation {
+	return Operation{Kind: OperationSetBounds, KeepsMax: true, Key: key, Min: minimum}
+}
+
+// SetMax is SetBounds with the counter's current minimum. math.MaxInt64 removes the upper bound.
+func SetMax(key string, maximum int64) Operation {
+	return Operation{Kind: OperationSetBounds, KeepsMin: true, Key: key, Max: maximum}
 }
 
 // Add adds delta to an existing counter. The transaction is rejected if the row is not a counter

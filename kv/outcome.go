@@ -98,12 +98,18 @@ type Outcome struct {
 	IsDuplicate bool
 	// IsInteractive is true if the recorded request came from Transact.
 	IsInteractive bool
+	// IsRerun is true for a duplicate whose recorded attempt had other reads or operations than this
+	// call's last one. Results that the last attempt computed were not committed.
+	IsRerun bool
 	// Refusal is set for StatusRefused. An outcome query with StatusUnknown may have its cause here.
 	Refusal RefusalReason
 	// Timestamp is the position of a final outcome in the serial order.
 	Timestamp uint64
 	// RequestHash identifies the operations and reads that were committed or rejected.
 	RequestHash uint64
+	// Fingerprint identifies an interactive transaction through all its attempts. It is 0 for other
+	// requests, and for outcomes that format 1 recorded.
+	Fingerprint uint64
 	// Failure is set for StatusRejected.
 	Failure Failure
 	// AttemptCount is the number of executions for this call, including those inside the server.

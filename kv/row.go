@@ -20,7 +20,7 @@ func (k RowKind) String() string { return getEnumName(uint8(k), "absent", "bytes
 
 // Version identifies one state of an existing row. It is the same under every leader.
 type Version struct {
-	// Timestamp is the commit timestamp of the last put or create.
+	// Timestamp is the commit timestamp of the last put, create or change of bounds.
 	Timestamp uint64
 	// DeltaCount is the number of additions applied since then.
 	DeltaCount uint64

@@ -49,7 +49,7 @@ func (s Service) GetOrder(ctx context.Context, orderID string) (OrderState, erro
 // ErrOrderNotFound is final only if the purchase has an outcome: if it may be in flight, call
 // client.Client.ResolveOutcome with orderID first.
 func (s Service) Refund(ctx context.Context, transactionID, orderID string) (kv.Outcome, error) {
-	return s.refundOrder(ctx, transactionID, orderID, func(state *OrderState) []kv.Operation {
+	return s.refundOrder(ctx, transactionID, orderID, "cancel "+orderID, func(state *OrderState) []kv.Operation {
 		return new(Builder).BuildRefund(orderID, &state.Order, state.RefundedAmount)
 	})
 }
@@ -60,12 +60,12 @@ func (s Service) RefundPartially(ctx context.Context, transactionID, orderID str
 	if err := validatePositive("amount", amount); err != nil {
 		return kv.Outcome{}, err
 	}
-	return s.refundOrder(ctx, transactionID, orderID, func(state *OrderState) []kv.Operation {
+	return s.refundOrder(ctx, transactionID, orderID, fmt.Sprintf("refund %d %s", amount, orderID), func(state *OrderState) []kv.Operation {
 		return new(Builder).BuildPartialRefund(orderID, &state.Order, amount)
 	})
 }
 
-func (s Service) refundOrder(ctx context.Context, transactionID, orderID string, build func(*OrderState) []kv.Operation) (kv.Outcome, error) {
+func (s Service) refundOrder(ctx context.Context, transactionID, orderID, fingerprint string, build func(*OrderState) []kv.Operation) (kv.Outcome, error) {
 	if err := cmp.Or(kv.ValidateTransactionID(orderID), kv.ValidateTransactionID(transactionID)); err != nil {
 		return kv.Outcome{}, err
 	}
@@ -73,6 +73,7 @@ func (s Service) refundOrder(ctx context.Context, transactionID, orderID string,
 		return kv.Outcome{}, fmt.Errorf("%w: the refund needs its own transaction ID, not the order's ID %q", kv.ErrInvalid, orderID)
 	}
 	return s.Client.Transact(ctx, transactionID, func(txn *client.Txn) error {
+		txn.SetFingerprint(fingerprint)
 		rows, err := txn.GetMany(formatStateKeys(orderID)...)
 		if err != nil {
 			return err

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -74,7 +76,10 @@ func (s Service) commitInMode(ctx context.Context, transactionID string, operati
 		return s.Client.Commit(ctx, transactionID, operations...)
 	}
 	keys := AppendReadKeys(nil, operations, s.Mode)
+	// The hash is that of the stored format, so the fingerprint is the same after an upgrade.
+	operationHash, _ := format.HashRequest(nil, operations, nil)
 	return s.Client.Transact(ctx, transactionID, func(txn *client.Txn) error {
+		txn.SetFingerprint(strconv.FormatUint(operationHash, 16))
 		rows, err := txn.GetMany(keys...)
 		if err == nil {
 			txn.Write(ApplyMode(operations, s.Mode, rows)...)

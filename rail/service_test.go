@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,4 +66,57 @@ func TestSellOutAndDoubleRefundInEveryMode(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAbsentRejectedAndRepeatedOrdersConserveTotals(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 3).GetConfig().Path)
+	for _, mode := range []rail.Mode{rail.ModeDelta, rail.ModeReadThenDelta, rail.ModeReadModifyWrite} {
+		t.Run(mode.String(), func(t *testing.T) { testOrderStates(t, rail.Service{Client: c, Mode: mode}) })
+	}
+}
+
+func testOrderStates(t *testing.T, s rail.Service) {
+	ctx, prefix := t.Context(), s.Mode.String()+"-"
+	stock, wallet := rail.FormatStockKey(int(s.Mode), 0), rail.FormatWalletKey(int(s.Mode))
+	clienttest.Commit(t, s.Client, kv.PutCounter(stock, 10, 0, 100), kv.PutCounter(wallet, 1000, 0, math.MaxInt64))
+	newOrder := func(amount int64) rail.Order {
+		return rail.Order{WalletKey: wallet, Amount: amount, Legs: []rail.Leg{{StockKey: stock, SeatCount: 2}}}
+	}
+	// expectResult returns a function that compares the results of a call with a pattern.
+	expectResult := func(expectedPattern string) func(kv.Outcome, error) {
+		return func(outcome kv.Outcome, err error) {
+			t.Helper()
+			actual := fmt.Sprintf("%v duplicate=%t %v error=%v", outcome.Status, outcome.IsDuplicate, outcome.Failure.Reason, err)
+			if !regexp.MustCompile(expectedPattern).MatchString(actual) {
+				t.Errorf("result is %q, expected a match of %q", actual, expectedPattern)
+			}
+		}
+	}
+	const executed, duplicate, mismatch = "committed duplicate=false", "committed duplicate=true", "already used"
+	bought := prefix + "bought"
+	expectResult(executed)(s.Purchase(ctx, bought, newOrder(600)))
+	expectResult(duplicate)(s.Purchase(ctx, bought, newOrder(600)))
+	expectResult(mismatch)(s.Purchase(ctx, bought, newOrder(1)))
+	expectResult("below_minimum")(s.Purchase(ctx, prefix+"rejected", newOrder(600)))
+	expectResult("aborted")(s.Client.ResolveOutcome(ctx, prefix+"aborted"))
+	expectResult("aborted")(s.Purchase(ctx, prefix+"aborted", newOrder(1)))
+	for _, orderID := range []string{prefix + "absent", prefix + "rejected", prefix + "aborted"} {
+		order := newOrder(600)
+		expectResult("order not found")(s.Refund(ctx, "cancel-"+orderID, orderID))
+		expectResult("order not found")(s.RefundPartially(ctx, "refund-"+orderID, orderID, 1))
+		expectResult("row_absent")(s.Client.Commit(ctx, "built-"+orderID, new(rail.Builder).BuildRefund(orderID, &order, 0)...))
+	}
+	expectResult("whitespace")(s.Refund(ctx, prefix+"padded", bought+" "))
+	expectResult(executed)(s.RefundPartially(ctx, prefix+"partial", bought, 100))
+	expectResult(duplicate)(s.RefundPartially(ctx, prefix+"partial", bought, 100))
+	expectResult(mismatch)(s.RefundPartially(ctx, prefix+"partial", bought, 200))
+	expectResult(mismatch)(s.Refund(ctx, prefix+"partial", bought))
+	clienttest.RequireCounter(t, s.Client, wallet, 500)
+	expectResult(executed)(s.Refund(ctx, prefix+"cancel", bought))
+	expectResult(duplicate)(s.Refund(ctx, prefix+"cancel", bought))
+	expectResult(mismatch)(s.Refund(ctx, prefix+"cancel", prefix+"absent"))
+	expectResult("row_exists")(s.Refund(ctx, prefix+"second-cancel", bought))
+	expectResult(duplicate)(s.Purchase(ctx, bought, newOrder(600)))
+	clienttest.RequireCounter(t, s.Client, wallet, 1000)
+	clienttest.RequireCounter(t, s.Client, stock, 10)
 }

@@ -302,6 +302,7 @@ type Operation struct {
 	//	*Operation_Add
 	//	*Operation_Delete
 	//	*Operation_Check
+	//	*Operation_SetBounds
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -389,6 +390,15 @@ func (x *Operation) GetCheck() *Check {
 	return nil
 }
 
+func (x *Operation) GetSetBounds() *SetBounds {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetBounds); ok {
+			return x.SetBounds
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -413,6 +423,10 @@ type Operation_Check struct {
 	Check *Check `protobuf:"bytes,5,opt,name=check,proto3,oneof"`
 }
 
+type Operation_SetBounds struct {
+	SetBounds *SetBounds `protobuf:"bytes,6,opt,name=set_bounds,json=setBounds,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_PutCounter) isOperation_Kind() {}
@@ -422,6 +436,8 @@ func (*Operation_Add) isOperation_Kind() {}
 func (*Operation_Delete) isOperation_Kind() {}
 
 func (*Operation_Check) isOperation_Kind() {}
+
+func (*Operation_SetBounds) isOperation_Kind() {}
 
 // Put stores a bytes row, replacing any existing row.
 type Put struct {
@@ -523,7 +539,11 @@ type PutCounter struct {
 	Value int64                  `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
 	Min   int64                  `protobuf:"varint,3,opt,name=min,proto3" json:"min,omitempty"`
 	// Unbounded by default.
-	Max           *int64 `protobuf:"varint,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Max *int64 `protobuf:"varint,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	// If the row is a counter, it keeps its own min. The field min then applies only to a new counter.
+	KeepMin bool `protobuf:"varint,5,opt,name=keep_min,json=keepMin,proto3" json:"keep_min,omitempty"`
+	// The same for max.
+	KeepMax       bool `protobuf:"varint,6,opt,name=keep_max,json=keepMax,proto3" json:"keep_max,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +606,84 @@ func (x *PutCounter) GetMax() int64 {
 	return 0
 }
 
+func (x *PutCounter) GetKeepMin() bool {
+	if x != nil {
+		return x.KeepMin
+	}
+	return false
+}
+
+func (x *PutCounter) GetKeepMax() bool {
+	if x != nil {
+		return x.KeepMax
+	}
+	return false
+}
+
+// SetBounds changes the bounds and the version of a counter, and keeps its value. The transaction is
+// rejected if the row is not a counter or its value is outside the new bounds.
+type SetBounds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// An unset bound does not change. At least one is required.
+	Min *int64 `protobuf:"varint,2,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	// 9223372036854775807 removes the upper bound.
+	Max           *int64 `protobuf:"varint,3,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBounds) Reset() {
+	*x = SetBounds{}
+	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBounds) ProtoMessage() {}
+
+func (x *SetBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBounds.ProtoReflect.Descriptor instead.
+func (*SetBounds) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetBounds) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetBounds) GetMin() int64 {
+	if x != nil && x.Min != nil {
+		return *x.Min
+	}
+	return 0
+}
+
+func (x *SetBounds) GetMax() int64 {
+	if x != nil && x.Max != nil {
+		return *x.Max
+	}
+	return 0
+}
+
 // Add changes a counter. The transaction is rejected if the result is outside the counter's bounds.
 type Add struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +702,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	mi := &file_puckett_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +714,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	mi := &file_puckett_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +727,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Add) GetKey() string {
@@ -677,7 +775,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	mi := &file_puckett_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +787,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	mi := &file_puckett_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +800,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Delete) GetKey() string {
@@ -728,7 +826,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_puckett_v1_store_proto_msgTypes[6]
+	mi := &file_puckett_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +838,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[6]
+	mi := &file_puckett_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +851,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Check) GetKey() string {
@@ -825,7 +923,7 @@ func (*Check_Version) isCheck_Condition() {}
 // Version identifies one state of an existing row. Pass it to Check with all its fields.
 type Version struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The commit timestamp of the last put or create.
+	// The commit timestamp of the last put, create or change of bounds.
 	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The number of additions since then.
 	DeltaCount uint64 `protobuf:"varint,2,opt,name=delta_count,json=deltaCount,proto3" json:"delta_count,omitempty"`
@@ -837,7 +935,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_puckett_v1_store_proto_msgTypes[7]
+	mi := &file_puckett_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +947,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[7]
+	mi := &file_puckett_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +960,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -908,14 +1006,17 @@ type Outcome struct {
 	RetryToken []byte `protobuf:"bytes,8,opt,name=retry_token,json=retryToken,proto3,oneof" json:"retry_token,omitempty"`
 	// Set for not_found and aborted in a cluster that was restored from a backup. The source cluster
 	// may have committed the ID after this time.
-	RestorePoint  *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	RestorePoint *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
+	// The outcome is a duplicate from an attempt with other reads or operations than this request.
+	// The operations of this request were not applied.
+	Rerun         bool `protobuf:"varint,10,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_puckett_v1_store_proto_msgTypes[8]
+	mi := &file_puckett_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1028,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[8]
+	mi := &file_puckett_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1041,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetStatus() Status {
@@ -1006,6 +1107,13 @@ func (x *Outcome) GetRestorePoint() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Outcome) GetRerun() bool {
+	if x != nil {
+		return x.Rerun
+	}
+	return false
+}
+
 // Failure names an operation whose guard failed.
 type Failure struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1018,7 +1126,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_puckett_v1_store_proto_msgTypes[9]
+	mi := &file_puckett_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1138,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[9]
+	mi := &file_puckett_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1151,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Failure) GetKey() string {
@@ -1088,7 +1196,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_puckett_v1_store_proto_msgTypes[10]
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1208,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[10]
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1221,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() string {
@@ -1207,7 +1315,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1327,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1340,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Counter) GetValue() int64 {
@@ -1267,7 +1375,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1387,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1400,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -1321,7 +1429,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1441,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1454,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadResponse) GetRows() []*Row {
@@ -1374,7 +1482,7 @@ type GetBoundsRequest struct {
 
 func (x *GetBoundsRequest) Reset() {
 	*x = GetBoundsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1494,7 @@ func (x *GetBoundsRequest) String() string {
 func (*GetBoundsRequest) ProtoMessage() {}
 
 func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1507,7 @@ func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBoundsRequest) GetKeys() []string {
@@ -1426,7 +1534,7 @@ type GetBoundsResponse struct {
 
 func (x *GetBoundsResponse) Reset() {
 	*x = GetBoundsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1546,7 @@ func (x *GetBoundsResponse) String() string {
 func (*GetBoundsResponse) ProtoMessage() {}
 
 func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1559,7 @@ func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBoundsResponse) GetBounds() []*Bounds {
@@ -1478,7 +1586,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1598,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1611,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bounds) GetKey() string {
@@ -1554,7 +1662,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1674,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1687,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -1615,7 +1723,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1735,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1748,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1668,7 +1776,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1788,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1801,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -1714,14 +1822,18 @@ type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Empty to begin a transaction. Otherwise the token of the last Fetch, or a retry_token.
-	Token         []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Describes the request that the transaction serves, such as its parameters. If the ID has the outcome
+	// of another fingerprint, Commit and Validate fail with already_exists. The default is the set of
+	// keys of the first Fetch. It is ignored with a token, which contains the fingerprint.
+	Fingerprint   string `protobuf:"bytes,3,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1845,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1858,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -1763,6 +1875,13 @@ func (x *FetchRequest) GetToken() []byte {
 	return nil
 }
 
+func (x *FetchRequest) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One row for each key, in the same order. They are confirmed only by Commit or Validate.
@@ -1776,7 +1895,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1907,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1920,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -1835,7 +1954,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1966,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1979,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -1889,7 +2008,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2020,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2033,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -1940,7 +2059,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2071,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2084,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -1983,7 +2102,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1995,7 +2114,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2127,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
@@ -2023,26 +2142,36 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"operations\x18\x02 \x03(\v2\x15.puckett.v1.OperationR\n" +
 	"operations\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12#\n" +
-	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\"\xf1\x01\n" +
+	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\"\xa9\x02\n" +
 	"\tOperation\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.puckett.v1.PutH\x00R\x03put\x129\n" +
 	"\vput_counter\x18\x02 \x01(\v2\x16.puckett.v1.PutCounterH\x00R\n" +
 	"putCounter\x12#\n" +
 	"\x03add\x18\x03 \x01(\v2\x0f.puckett.v1.AddH\x00R\x03add\x12,\n" +
 	"\x06delete\x18\x04 \x01(\v2\x12.puckett.v1.DeleteH\x00R\x06delete\x12)\n" +
-	"\x05check\x18\x05 \x01(\v2\x11.puckett.v1.CheckH\x00R\x05checkB\x06\n" +
+	"\x05check\x18\x05 \x01(\v2\x11.puckett.v1.CheckH\x00R\x05check\x126\n" +
+	"\n" +
+	"set_bounds\x18\x06 \x01(\v2\x15.puckett.v1.SetBoundsH\x00R\tsetBoundsB\x06\n" +
 	"\x04kind\"_\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\tH\x00R\x05value\x12#\n" +
 	"\fbinary_value\x18\x03 \x01(\fH\x00R\vbinaryValueB\t\n" +
-	"\acontent\"e\n" +
+	"\acontent\"\x9b\x01\n" +
 	"\n" +
 	"PutCounter\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value\x12\x10\n" +
 	"\x03min\x18\x03 \x01(\x03R\x03min\x12\x15\n" +
-	"\x03max\x18\x04 \x01(\x03H\x00R\x03max\x88\x01\x01B\x06\n" +
+	"\x03max\x18\x04 \x01(\x03H\x00R\x03max\x88\x01\x01\x12\x19\n" +
+	"\bkeep_min\x18\x05 \x01(\bR\akeepMin\x12\x19\n" +
+	"\bkeep_max\x18\x06 \x01(\bR\akeepMaxB\x06\n" +
+	"\x04_max\"[\n" +
+	"\tSetBounds\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x15\n" +
+	"\x03min\x18\x02 \x01(\x03H\x00R\x03min\x88\x01\x01\x12\x15\n" +
+	"\x03max\x18\x03 \x01(\x03H\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x04_minB\x06\n" +
 	"\x04_max\"\x92\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x19\n" +
@@ -2066,7 +2195,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
 	"deltaCount\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xa5\x03\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xbb\x03\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +
@@ -2077,7 +2206,9 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\frequest_hash\x18\a \x01(\x06R\vrequestHash\x12$\n" +
 	"\vretry_token\x18\b \x01(\fH\x01R\n" +
 	"retryToken\x88\x01\x01\x12?\n" +
-	"\rrestore_point\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\frestorePointB\n" +
+	"\rrestore_point\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\frestorePoint\x12\x14\n" +
+	"\x05rerun\x18\n" +
+	" \x01(\bR\x05rerunB\n" +
 	"\n" +
 	"\b_refusalB\x0e\n" +
 	"\f_retry_token\"w\n" +
@@ -2128,10 +2259,11 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\\\n" +
 	"\x0eOutcomeRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12#\n" +
-	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\"8\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\"Z\n" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\fR\x05token\"\x90\x01\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\x12 \n" +
+	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\x90\x01\n" +
 	"\rFetchResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\fR\x05token\x128\n" +
@@ -2200,7 +2332,7 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                   // 0: puckett.v1.Status
 	(FailureReason)(0),            // 1: puckett.v1.FailureReason
@@ -2209,74 +2341,76 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*Operation)(nil),             // 4: puckett.v1.Operation
 	(*Put)(nil),                   // 5: puckett.v1.Put
 	(*PutCounter)(nil),            // 6: puckett.v1.PutCounter
-	(*Add)(nil),                   // 7: puckett.v1.Add
-	(*Delete)(nil),                // 8: puckett.v1.Delete
-	(*Check)(nil),                 // 9: puckett.v1.Check
-	(*Version)(nil),               // 10: puckett.v1.Version
-	(*Outcome)(nil),               // 11: puckett.v1.Outcome
-	(*Failure)(nil),               // 12: puckett.v1.Failure
-	(*Row)(nil),                   // 13: puckett.v1.Row
-	(*Counter)(nil),               // 14: puckett.v1.Counter
-	(*ReadRequest)(nil),           // 15: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),          // 16: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),      // 17: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil),     // 18: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),                // 19: puckett.v1.Bounds
-	(*ScanRequest)(nil),           // 20: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),          // 21: puckett.v1.ScanResponse
-	(*OutcomeRequest)(nil),        // 22: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),          // 23: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),         // 24: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),       // 25: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),      // 26: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),        // 27: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 28: puckett.v1.ReleaseResponse
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*SetBounds)(nil),             // 7: puckett.v1.SetBounds
+	(*Add)(nil),                   // 8: puckett.v1.Add
+	(*Delete)(nil),                // 9: puckett.v1.Delete
+	(*Check)(nil),                 // 10: puckett.v1.Check
+	(*Version)(nil),               // 11: puckett.v1.Version
+	(*Outcome)(nil),               // 12: puckett.v1.Outcome
+	(*Failure)(nil),               // 13: puckett.v1.Failure
+	(*Row)(nil),                   // 14: puckett.v1.Row
+	(*Counter)(nil),               // 15: puckett.v1.Counter
+	(*ReadRequest)(nil),           // 16: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),          // 17: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),      // 18: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),     // 19: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                // 20: puckett.v1.Bounds
+	(*ScanRequest)(nil),           // 21: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),          // 22: puckett.v1.ScanResponse
+	(*OutcomeRequest)(nil),        // 23: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),          // 24: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),         // 25: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),       // 26: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),      // 27: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),        // 28: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 29: puckett.v1.ReleaseResponse
+	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	4,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
 	5,  // 1: puckett.v1.Operation.put:type_name -> puckett.v1.Put
 	6,  // 2: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
-	7,  // 3: puckett.v1.Operation.add:type_name -> puckett.v1.Add
-	8,  // 4: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
-	9,  // 5: puckett.v1.Operation.check:type_name -> puckett.v1.Check
-	10, // 6: puckett.v1.Check.version:type_name -> puckett.v1.Version
-	0,  // 7: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
-	12, // 8: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
-	2,  // 9: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	29, // 10: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	1,  // 11: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	14, // 12: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	10, // 13: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	13, // 14: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	19, // 15: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	13, // 16: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	13, // 17: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 18: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	11, // 19: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	3,  // 20: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	15, // 21: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	17, // 22: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	20, // 23: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	22, // 24: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	22, // 25: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	23, // 26: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	25, // 27: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	27, // 28: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	11, // 29: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	16, // 30: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	18, // 31: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	21, // 32: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	11, // 33: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	11, // 34: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	24, // 35: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	26, // 36: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	28, // 37: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 3: puckett.v1.Operation.add:type_name -> puckett.v1.Add
+	9,  // 4: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
+	10, // 5: puckett.v1.Operation.check:type_name -> puckett.v1.Check
+	7,  // 6: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
+	11, // 7: puckett.v1.Check.version:type_name -> puckett.v1.Version
+	0,  // 8: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
+	13, // 9: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
+	2,  // 10: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
+	30, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	1,  // 12: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
+	15, // 13: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	11, // 14: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	14, // 15: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	20, // 16: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	14, // 17: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	14, // 18: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 19: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	12, // 20: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	3,  // 21: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	16, // 22: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	18, // 23: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	21, // 24: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	23, // 25: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	23, // 26: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	24, // 27: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	26, // 28: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	28, // 29: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	12, // 30: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	17, // 31: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	19, // 32: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	22, // 33: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	12, // 34: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	12, // 35: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	25, // 36: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	27, // 37: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	29, // 38: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	30, // [30:39] is the sub-list for method output_type
+	21, // [21:30] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -2290,6 +2424,7 @@ func file_puckett_v1_store_proto_init() {
 		(*Operation_Add)(nil),
 		(*Operation_Delete)(nil),
 		(*Operation_Check)(nil),
+		(*Operation_SetBounds)(nil),
 	}
 	file_puckett_v1_store_proto_msgTypes[2].OneofWrappers = []any{
 		(*Put_Value)(nil),
@@ -2297,27 +2432,28 @@ func file_puckett_v1_store_proto_init() {
 	}
 	file_puckett_v1_store_proto_msgTypes[3].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[4].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[6].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[7].OneofWrappers = []any{
 		(*Check_Exists)(nil),
 		(*Check_Absent)(nil),
 		(*Check_Version)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[10].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[11].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_BinaryValue)(nil),
 		(*Row_Counter)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[11].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[16].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[12].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

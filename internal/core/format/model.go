@@ -10,19 +10,24 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// flagBit is set in a leading kind or status byte to carry one boolean.
-const flagBit = 0x80
+// The leading byte of an operation or outcome has its kind or status in tagMask, and flags above it.
+// Version1 has only createFlag and interactiveFlag.
+const (
+	tagMask = 0x1f
 
-func appendTag(buffer []byte, tag uint8, flag bool) []byte {
-	if flag {
-		tag |= flagBit
+	createFlag   = 0x80
+	keepsMinFlag = 0x40
+	keepsMaxFlag = 0x20
+
+	interactiveFlag = 0x80
+	fingerprintFlag = 0x40
+)
+
+func encodeFlag(flag uint8, isSet bool) uint8 {
+	if isSet {
+		return flag
 	}
-	return append(buffer, tag)
-}
-
-func readTag(r *codec.Reader) (tag uint8, flag bool) {
-	value := r.ReadUint8()
-	return value &^ flagBit, value&flagBit != 0
+	return 0
 }
 
 // appendLimits stores maximum as its distance from MaxInt64, so that the default takes one byte.
@@ -44,7 +49,8 @@ func readVersion(r *codec.Reader) kv.Version {
 
 // AppendOperation appends the fields that the kind of operation uses.
 func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
-	buffer = codec.AppendBytes(appendTag(buffer, uint8(operation.Kind), operation.Create), operation.Key)
+	flags := encodeFlag(createFlag, operation.Create) | encodeFlag(keepsMinFlag, operation.KeepsMin) | encodeFlag(keepsMaxFlag, operation.KeepsMax)
+	buffer = codec.AppendBytes(append(buffer, uint8(operation.Kind)|flags), operation.Key)
 	switch operation.Kind {
 	case kv.OperationPut:
 		return codec.AppendBytes(buffer, operation.Value)
@@ -53,6 +59,8 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 		if operation.Kind == kv.OperationPutCounter || operation.Create {
 			return appendLimits(buffer, operation.Min, operation.Max)
 		}
+	case kv.OperationSetBounds:
+		return appendLimits(buffer, operation.Min, operation.Max)
 	case kv.OperationCheckVersion:
 		return appendVersion(buffer, operation.Version)
 	default:
@@ -62,16 +70,19 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 
 // ReadOperation reads what AppendOperation wrote into a zeroed operation.
 func ReadOperation(r *codec.Reader, operation *kv.Operation) {
-	kind, create := readTag(r)
-	operation.Kind, operation.Create, operation.Key = kv.OperationKind(kind), create, r.ReadString()
+	tag := r.ReadUint8()
+	operation.Kind, operation.Key = kv.OperationKind(tag&tagMask), r.ReadString()
+	operation.Create, operation.KeepsMin, operation.KeepsMax = tag&createFlag != 0, tag&keepsMinFlag != 0, tag&keepsMaxFlag != 0
 	switch operation.Kind {
 	case kv.OperationPut:
 		operation.Value = r.ReadBytes()
 	case kv.OperationPutCounter, kv.OperationAdd:
 		operation.Number = r.ReadInt()
-		if operation.Kind == kv.OperationPutCounter || create {
+		if operation.Kind == kv.OperationPutCounter || operation.Create {
 			operation.Min, operation.Max = readLimits(r)
 		}
+	case kv.OperationSetBounds:
+		operation.Min, operation.Max = readLimits(r)
 	case kv.OperationCheckVersion:
 		operation.Version = readVersion(r)
 	default:
@@ -116,8 +127,12 @@ func DecodeRow(value []byte) (kv.Row, error) {
 
 // AppendOutcome appends the recorded fields of outcome.
 func AppendOutcome(buffer []byte, outcome *kv.Outcome) []byte {
-	buffer = codec.AppendUint(appendTag(buffer, uint8(outcome.Status), outcome.IsInteractive), outcome.Timestamp)
+	flags := encodeFlag(interactiveFlag, outcome.IsInteractive) | encodeFlag(fingerprintFlag, outcome.Fingerprint != 0)
+	buffer = codec.AppendUint(append(buffer, uint8(outcome.Status)|flags), outcome.Timestamp)
 	buffer = codec.AppendFixed(buffer, outcome.RequestHash)
+	if outcome.Fingerprint != 0 {
+		buffer = codec.AppendFixed(buffer, outcome.Fingerprint)
+	}
 	if outcome.Status != kv.StatusRejected {
 		return buffer
 	}
@@ -126,9 +141,12 @@ func AppendOutcome(buffer []byte, outcome *kv.Outcome) []byte {
 
 // ReadOutcome reads what AppendOutcome wrote, and leaves the other fields of outcome unchanged.
 func ReadOutcome(r *codec.Reader, outcome *kv.Outcome) {
-	status, isInteractive := readTag(r)
-	outcome.Status, outcome.IsInteractive = kv.Status(status), isInteractive
-	outcome.Timestamp, outcome.RequestHash = r.ReadUint(), r.ReadFixed()
+	tag := r.ReadUint8()
+	outcome.Status, outcome.IsInteractive = kv.Status(tag&tagMask), tag&interactiveFlag != 0
+	outcome.Timestamp, outcome.RequestHash, outcome.Fingerprint = r.ReadUint(), r.ReadFixed(), 0
+	if tag&fingerprintFlag != 0 {
+		outcome.Fingerprint = r.ReadFixed()
+	}
 	if outcome.Status == kv.StatusRejected {
 		outcome.Failure = ReadFailure(r)
 	}

@@ -16,6 +16,21 @@ func HashRequest(scratch []byte, operations []kv.Operation, reads []lock.ReadSta
 	return xxhash.Sum64(scratch), scratch
 }
 
+// HashFingerprint returns the kv.Outcome.Fingerprint of a set of distinct strings, in any order. It is never 0.
+func HashFingerprint(texts ...string) uint64 {
+	var sum uint64
+	for _, text := range texts {
+		sum += xxhash.Sum64String(text)
+	}
+	return max(sum, 1)
+}
+
+// IsRerun reports whether an interactive transaction with fingerprint may be the one that recorded
+// outcome. A fingerprint of 0 is unknown, and matches any other.
+func IsRerun(outcome *kv.Outcome, fingerprint uint64) bool {
+	return outcome.IsInteractive && (outcome.Fingerprint == fingerprint || outcome.Fingerprint == 0 || fingerprint == 0)
+}
+
 // AppendOwner appends owner.
 func AppendOwner(buffer []byte, owner lock.Owner) []byte {
 	return codec.AppendUint(codec.AppendFixed(buffer, uint64(owner.Priority)), owner.Nonce)

@@ -11,7 +11,8 @@ type Version uint8
 const (
 	// Version1 has rows, prepare records and decision records.
 	Version1 Version = iota + 1
-	// Version2 adds the version record itself, and cuts.
+	// Version2 adds the version record itself, cuts, operations that set or keep bounds, and the
+	// fingerprints of outcomes.
 	Version2
 )
 
@@ -22,13 +23,18 @@ const (
 	MinPeerVersion = Version2
 )
 
-// GetOperationVersion returns the first version whose prepare records may hold an operation of kind.
-func GetOperationVersion(kind kv.OperationKind) Version {
+// GetOperationVersion returns the first version whose prepare records may hold operation.
+func GetOperationVersion(operation *kv.Operation) Version {
+	if operation.KeepsMin || operation.KeepsMax {
+		return Version2
+	}
 	//exhaustive:enforce
-	switch kind {
+	switch operation.Kind {
 	case kv.OperationPut, kv.OperationPutCounter, kv.OperationAdd, kv.OperationDelete,
 		kv.OperationCheckExists, kv.OperationCheckAbsent, kv.OperationCheckVersion:
 		return Version1
+	case kv.OperationSetBounds:
+		return Version2
 	}
 	return CurrentVersion
 }

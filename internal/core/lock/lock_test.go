@@ -175,6 +175,22 @@ func TestPendingPutPreventsARejectionAndWidensBounds(t *testing.T) {
 	expectVerdict(t, Granted, buyer)
 }
 
+func TestSetBoundsExcludesDeltasAndChangesTheVersion(t *testing.T) {
+	f := newFixture(5, 9)
+	refund, lowering := f.prepare(1, kv.Add("a", 2)), f.prepare(2, kv.SetMax("a", 6))
+	expectVerdict(t, Waiting, lowering)
+	f.commit(refund)
+	expectVerdict(t, Failed, lowering)
+	f.abort(lowering)
+
+	row, _ := f.PeekRow("a")
+	raising, buyer := f.prepare(3, kv.SetMin("a", 7)), f.prepare(4, kv.Add("a", -1))
+	expectVerdict(t, Granted, raising)
+	expectVerdict(t, Waiting, buyer)
+	f.commit(raising)
+	expectVerdict(t, Failed, buyer, f.prepare(5, kv.CheckVersion("a", row.Version)))
+}
+
 func TestDeltasQueueBehindAnOlderWaiterThatWoundsYoungerHolders(t *testing.T) {
 	f := newFixture(9, math.MaxInt64)
 	older, younger := f.prepare(1, kv.Add("a", -1)), f.prepare(3, kv.Add("a", -1))
@@ -324,6 +340,7 @@ func drawOperation(t *rapid.T) kv.Operation {
 	return rapid.SampledFrom([]kv.Operation{
 		kv.Add(key, number), kv.Add(key, number), kv.Add(key, -1), kv.AddOrCreate(key, number, 0, 8),
 		kv.PutCounter(key, number, 0, 8), kv.Delete(key), kv.CheckExists(key), kv.Put(key, nil),
+		kv.SetMin(key, number), kv.SetMax(key, number+4), kv.SetCounter(key, number+4),
 	}).Draw(t, "operation")
 }
 

@@ -212,11 +212,7 @@ func (c *claim) addStep(stepIndex int32) {
 
 // isBlind reports whether the result of the claim's steps is independent of the existing row.
 func (c *claim) isBlind() bool {
-	if c.firstStep == noStep {
-		return false
-	}
-	kind := c.request.Steps[c.firstStep].Kind
-	return kind.IsWrite() && kind != kv.OperationAdd
+	return c.firstStep != noStep && c.request.Steps[c.firstStep].IsBlind()
 }
 
 // applySteps runs the claim's steps on row, up to the first that fails.

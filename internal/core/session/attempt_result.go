@@ -1,6 +1,7 @@
 package session
 
 import (
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -31,9 +32,12 @@ func (s *Session) commitAttempt(scope callScope, reads *ReadSet, transactionID s
 	if reads.owner == (lock.Owner{}) {
 		reads.owner = s.newOwner()
 	}
+	if !reads.HasReads() {
+		reads.setFingerprintFromOperations(operations)
+	}
 	request := wire.Request{
 		Method: wire.MethodCommit, Owner: reads.owner, TransactionID: transactionID,
-		Operations: operations, Reads: reads.stamps, IsInteractive: true, IsPinned: reads.contentionScore > 0,
+		Operations: operations, Reads: reads.stamps, IsInteractive: true, Fingerprint: reads.fingerprint, IsPinned: reads.contentionScore > 0,
 	}
 	scope.wasUnknown = reads.wasUnknown
 	d := exchangeConfig{callScope: scope, shard: reads.contendedShard, isContinuation: len(reads.stamps) > 0, rerunsConflicts: true}
@@ -88,7 +92,10 @@ func getLookupResult(response *wire.Response, reads *ReadSet, readTimestamp uint
 	switch {
 	case response.Code != wire.CodeOK:
 		return newFailedResult(getError(response), reads)
-	case recorded.Status == kv.StatusAborted, recorded.Status.IsFinal() && recorded.IsInteractive:
+	case recorded.Status == kv.StatusAborted:
+		return attemptResult{outcome: recorded}
+	case recorded.Status.IsFinal() && format.IsRerun(&recorded, reads.fingerprint):
+		recorded.IsRerun = true
 		return attemptResult{outcome: recorded}
 	case recorded.Status.IsFinal():
 		return attemptResult{err: &MismatchError{Outcome: recorded}}

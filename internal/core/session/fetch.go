@@ -30,6 +30,9 @@ type fetchRound struct {
 // until CommitReadSet or ValidateReadSet confirms them. After an error, reads holds no locks and
 // is ready for another attempt. The caller must not modify keys before done runs.
 func (s *Session) Fetch(options Options, reads *ReadSet, keys []string, done RowsCallback) {
+	if !reads.HasReads() {
+		reads.SetFingerprint(keys...)
+	}
 	s.fetchRows(s.newScope(options), reads, keys, wire.LockExclusive, func(rows []kv.Row, err error) { done(clearVersions(rows), err) })
 }
 
@@ -106,7 +109,7 @@ func (f *fetchRound) joinGroup() {
 	if f.policy == wire.LockShared {
 		owner.Priority++
 	}
-	*f.reads = ReadSet{owner: owner, wasUnknown: f.reads.wasUnknown}
+	*f.reads = ReadSet{owner: owner, wasUnknown: f.reads.wasUnknown, fingerprint: f.reads.fingerprint}
 	f.sendRequests(s.config.Clock()+time.Duration(delay)*time.Microsecond, false)
 }
 

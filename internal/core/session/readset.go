@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
@@ -18,6 +19,10 @@ type ReadSet struct {
 	abortCount int
 	// wasUnknown is true if an earlier commit request of the transaction may still take effect.
 	wasUnknown bool
+	// fingerprint distinguishes a rerun from another transaction that reuses the ID. By default it
+	// comes from the keys of the first fetch, the only ones that cannot depend on the rows read. It is
+	// 0 until it is set, and then does not change.
+	fingerprint uint64
 
 	// stamps has one element for each distinct key, from its first fetch.
 	stamps []lock.ReadStamp
@@ -32,7 +37,26 @@ type ReadSet struct {
 
 // restartAttempt discards the reads after a conflict, and keeps the priority.
 func (r *ReadSet) restartAttempt() {
-	*r = ReadSet{owner: r.owner, abortCount: min(r.abortCount+1, math.MaxInt32), wasUnknown: r.wasUnknown}
+	*r = ReadSet{owner: r.owner, abortCount: min(r.abortCount+1, math.MaxInt32), wasUnknown: r.wasUnknown, fingerprint: r.fingerprint}
+}
+
+// SetFingerprint derives the transaction's fingerprint from a set of texts, unless it has one.
+func (r *ReadSet) SetFingerprint(texts ...string) {
+	if r.fingerprint == 0 {
+		distinctTexts, _ := deduplicateKeys(texts)
+		r.fingerprint = format.HashFingerprint(distinctTexts...)
+	}
+}
+
+// setFingerprintFromOperations is SetFingerprint for a transaction that commits without a fetch.
+func (r *ReadSet) setFingerprintFromOperations(operations []kv.Operation) {
+	if r.fingerprint == 0 {
+		keys := make([]string, len(operations))
+		for index := range operations {
+			keys[index] = operations[index].Key
+		}
+		r.SetFingerprint(keys...)
+	}
 }
 
 // HasReads reports whether the current attempt has fetched a key.

@@ -19,7 +19,7 @@ func (r *ReadSet) Encode(clusterID uint64) []byte {
 	token = appendShard(token, &r.contendedShard)
 	token = codec.AppendList(token, r.lockedShards, appendShard)
 	token = codec.AppendList(token, r.stamps, format.AppendReadStamp)
-	return codec.AppendFixed(token, clusterID)
+	return codec.AppendFixed(codec.AppendFixed(token, clusterID), r.fingerprint)
 }
 
 func appendShard(token []byte, shard *keyspace.ShardID) []byte {
@@ -54,7 +54,11 @@ func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, er
 		}
 		reads.stamps = append(reads.stamps, stamp)
 	}
-	if !r.HasMore() || r.ReadFixed() != clusterID {
+	var isOwnToken bool
+	if r.HasMore() {
+		isOwnToken, reads.fingerprint = r.ReadFixed() == clusterID, r.ReadFixed()
+	}
+	if !isOwnToken {
 		reads.invalidateReads()
 	} else if int(highestShard) >= shardCount {
 		r.Fail()

@@ -88,6 +88,7 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 		return
 	}
 	t := a.transaction
+	t.reads.SetFingerprint(newKeys...)
 	// A rerun fetches all the keys of the previous attempt in one round. It then enters all lock
 	// queues together, instead of holding one key while it waits for the next.
 	if len(a.record.Reads) == 0 && len(t.previousReads)+len(newKeys) <= maxPrefetchCount {
@@ -139,6 +140,9 @@ func (a *Attempt) getRows(keys []string) ([]kv.Row, error) {
 	}
 	return clearVersions(rows), nil
 }
+
+// SetFingerprint replaces the default fingerprint, if it is called before the first Fetch.
+func (a *Attempt) SetFingerprint(fingerprint string) { a.transaction.reads.SetFingerprint(fingerprint) }
 
 // Write appends operations to the commit request. Their keys and values must not change afterwards.
 func (a *Attempt) Write(operations ...kv.Operation) {

@@ -201,6 +201,9 @@ func (t *transaction) decideOutcome() {
 	}
 	if t.replyTo.method == wire.MethodCommit {
 		outcome.RequestHash, outcome.IsInteractive = t.requestHash, t.isInteractive
+		if c.log.formatVersion >= format.Version2 {
+			outcome.Fingerprint = t.fingerprint
+		}
 	}
 	if t.isRejectedWithoutLocks() {
 		outcome.Timestamp = t.failureTimestamp
@@ -226,8 +229,11 @@ func (t *transaction) answerDuplicate(outcome kv.Outcome) {
 	t.coordinator.counters.Duplicates++
 	outcome.IsDuplicate, outcome.AttemptCount = true, t.attemptCount
 	response := wire.Response{Outcome: outcome}
-	isRerun := t.isInteractive && outcome.IsInteractive
-	if t.replyTo.method == wire.MethodCommit && outcome.Status != kv.StatusAborted && !isRerun && outcome.RequestHash != t.requestHash {
+	switch {
+	case t.replyTo.method != wire.MethodCommit, outcome.Status == kv.StatusAborted, outcome.RequestHash == t.requestHash:
+	case t.isInteractive && format.IsRerun(&outcome, t.fingerprint):
+		response.Outcome.IsRerun = true
+	default:
 		response.Code = wire.CodeMismatch
 	}
 	t.answerWithoutDecision(&response)

@@ -142,7 +142,7 @@ func (log *batchLog) raiseFormatVersion(version format.Version) {
 // canLogSteps reports whether a prepare record may hold steps.
 func (log *batchLog) canLogSteps(steps []lock.Step) bool {
 	return log.formatVersion == format.CurrentVersion ||
-		!slices.ContainsFunc(steps, func(step lock.Step) bool { return format.GetOperationVersion(step.Kind) > log.formatVersion })
+		!slices.ContainsFunc(steps, func(step lock.Step) bool { return format.GetOperationVersion(&step.Operation) > log.formatVersion })
 }
 
 func (log *batchLog) newFormatError(feature string, version format.Version) error {

@@ -33,6 +33,7 @@ type transaction struct {
 	outcomeShard keyspace.ShardID
 	voters       []voter
 	requestHash  uint64
+	fingerprint  uint64
 	attemptCount int
 
 	attempt
@@ -93,7 +94,7 @@ func (t *transaction) setState(p *voter, state voterState) {
 func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 	t := c.pool.Get()
 	t.coordinator, t.replyTo, t.owner = c, request.replyTo, request.Owner
-	t.isInteractive, t.isPinned = request.IsInteractive, request.IsPinned
+	t.isInteractive, t.fingerprint, t.isPinned = request.IsInteractive, request.Fingerprint, request.IsPinned
 	t.arrivalTime, t.deadline, t.attemptCount = c.now, c.now+request.Timeout, 0
 	t.payload = request.takePayload(t.payload)
 	keyStart := len(t.payload)

@@ -116,6 +116,8 @@ type Request struct {
 	ClusterID uint64
 	// IsInteractive marks a commit from Transact, whose reruns may have other operations.
 	IsInteractive bool
+	// Fingerprint is the same in all those reruns. It is encoded only with IsInteractive.
+	Fingerprint uint64
 	// IsPinned makes the receiver the coordinator, and prevents CodeRedirect.
 	IsPinned bool
 
@@ -161,6 +163,9 @@ func (q *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendBytes(buffer, q.TransactionID)
 	buffer = q.appendOperations(buffer)
 	buffer = codec.AppendList(buffer, q.Reads, format.AppendReadStamp)
+	if q.IsInteractive {
+		buffer = codec.AppendFixed(buffer, q.Fingerprint)
+	}
 	if q.Method == MethodCommit {
 		return buffer
 	}
@@ -197,6 +202,9 @@ func (q *Request) Decode(payload []byte) error {
 	q.Reads = codec.Resize(q.Reads, r.ReadBounded(kv.MaxOperationCount))
 	for index := range q.Reads {
 		q.Reads[index] = format.ReadReadStamp(&r)
+	}
+	if q.IsInteractive {
+		q.Fingerprint = r.ReadFixed()
 	}
 	if method == MethodCommit {
 		return r.Finish()

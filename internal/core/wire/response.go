@@ -70,7 +70,7 @@ func (p *Response) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(append(buffer, byte(KindResponse), byte(p.Method), byte(p.Code)), p.ID)
 	switch {
 	case p.hasOutcome():
-		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate)
+		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate, p.Outcome.IsRerun)
 		return format.AppendOutcome(codec.AppendCount(buffer, p.Outcome.AttemptCount), &p.Outcome)
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
@@ -97,7 +97,7 @@ func (p *Response) Decode(payload []byte) error {
 	switch {
 	case p.hasOutcome():
 		p.Outcome.Refusal = kv.RefusalReason(r.ReadUint8())
-		r.ReadFlags(&p.Outcome.IsDuplicate)
+		r.ReadFlags(&p.Outcome.IsDuplicate, &p.Outcome.IsRerun)
 		p.Outcome.AttemptCount = int(r.ReadUint())
 		format.ReadOutcome(&r, &p.Outcome)
 	case p.Code != CodeOK || p.Method == MethodProbe:

@@ -16,11 +16,11 @@ func getSampleRequests() []Request {
 	return []Request{
 		{
 			Method: MethodCommit, ID: 7, Timeout: time.Second, MinTimestamp: 9, Owner: lock.Owner{Priority: -1, Nonce: 2},
-			TransactionID: "id", IsInteractive: true, IsPinned: true, Reads: reads,
+			TransactionID: "id", IsInteractive: true, Fingerprint: 8, IsPinned: true, Reads: reads,
 			Operations: []kv.Operation{
 				kv.Put("a", []byte("v")), kv.PutCounter("b", -3, math.MinInt64, -1), kv.Add("c", math.MinInt64),
 				kv.AddOrCreate("d", 1, 0, math.MaxInt64), kv.Delete("e"), kv.CheckExists("f"), kv.CheckAbsent("g"),
-				kv.CheckVersion("h", kv.Version{Timestamp: 4, DeltaCount: 5, ClusterID: 6}),
+				kv.CheckVersion("h", kv.Version{Timestamp: 4, DeltaCount: 5, ClusterID: 6}), kv.SetBounds("i", -1, 1), kv.SetMin("j", 2), kv.SetCounter("k", 3),
 			},
 		},
 		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShardRerun: true},
@@ -32,7 +32,7 @@ func getSampleRequests() []Request {
 func getSampleResponses() []Response {
 	counter := kv.Row{Kind: kv.RowCounter, Counter: -1, Min: -2, Max: 3, Version: kv.Version{Timestamp: 4, DeltaCount: 5}}
 	rejection := kv.Outcome{
-		Status: kv.StatusRejected, IsDuplicate: true, IsInteractive: true, Timestamp: 3, RequestHash: math.MaxUint64,
+		Status: kv.StatusRejected, IsDuplicate: true, IsInteractive: true, IsRerun: true, Fingerprint: 4, Timestamp: 3, RequestHash: math.MaxUint64,
 		AttemptCount: 2, Failure: kv.Failure{Reason: kv.FailureBelowMinimum, OperationIndex: 1, Key: "k"},
 	}
 	return []Response{

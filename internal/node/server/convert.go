@@ -34,7 +34,14 @@ func decodeOperation(message *puckettv1.Operation) (kv.Operation, error) {
 		return decodePut(kind.Put)
 	case *puckettv1.Operation_PutCounter:
 		counter := kind.PutCounter
-		return kv.PutCounter(counter.Key, counter.Value, counter.Min, decodeMaximum(counter.Max)), nil
+		operation := kv.PutCounter(counter.Key, counter.Value, counter.Min, decodeMaximum(counter.Max))
+		operation.KeepsMin, operation.KeepsMax = counter.KeepMin, counter.KeepMax
+		return operation, nil
+	case *puckettv1.Operation_SetBounds:
+		bounds := kind.SetBounds
+		operation := kv.SetBounds(bounds.Key, bounds.GetMin(), bounds.GetMax())
+		operation.KeepsMin, operation.KeepsMax = bounds.Min == nil, bounds.Max == nil
+		return operation, nil
 	case *puckettv1.Operation_Add:
 		return decodeAdd(kind.Add)
 	case *puckettv1.Operation_Delete:
@@ -42,7 +49,7 @@ func decodeOperation(message *puckettv1.Operation) (kv.Operation, error) {
 	case *puckettv1.Operation_Check:
 		return decodeCheck(kind.Check)
 	default:
-		return kv.Operation{}, errors.New("expected one of put, put_counter, add, delete and check")
+		return kv.Operation{}, errors.New("expected one of put, put_counter, set_bounds, add, delete and check")
 	}
 }
 
@@ -94,6 +101,7 @@ func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
 	message := &puckettv1.Outcome{
 		Status:       puckettv1.Status(outcome.Status),
 		Duplicate:    outcome.IsDuplicate,
+		Rerun:        outcome.IsRerun,
 		Timestamp:    outcome.Timestamp,
 		AttemptCount: uint32(outcome.AttemptCount),
 		RequestHash:  outcome.RequestHash,

@@ -58,3 +58,36 @@ func TestTransactionIDWithSurroundingWhitespaceGetsNoOutcome(t *testing.T) {
 	}
 	e.expectCall("Read", `{"keys":["charges"]}`, 200, `"value":"1"`)
 }
+
+func TestRerunIsDuplicateAndReuseIsError(t *testing.T) {
+	e := newEndpoint(t, clustertest.Start(t, 2).GetConfig())
+	fetchToken := func(fields string) string {
+		return extractField(t, e.expectCall("Fetch", `{`+fields+`}`, 200), "token")
+	}
+	expectCommit := func(transactionID, token, writtenKey string, expectedCode int, expectedFragments ...string) string {
+		t.Helper()
+		operations := `[{"add":{"key":"` + writtenKey + `","delta":1,"create":true}}]`
+		return e.expectCall("Commit", `{"transaction_id":"`+transactionID+`","token":`+token+`,"operations":`+operations+`}`, expectedCode, expectedFragments...)
+	}
+	firstToken := fetchToken(`"keys":["a","b"]`)
+	expectCommit("id", firstToken, "a", 200, `"status":"committed","duplicate":false`)
+	expectCommit("id", fetchToken(`"keys":["c"]`), "c", 409, `"already_exists"`, `"status":"committed"`)
+	expectCommit("id", fetchToken(`"keys":["a"]`), "a", 409, `"already_exists"`)
+	e.expectCall("Validate", `{"transaction_id":"id","token":`+fetchToken(`"keys":["c"]`)+`}`, 409, `"already_exists"`)
+	expectCommit("id", firstToken, "a", 200, `"status":"committed","duplicate":true`, `"rerun":false`)
+
+	// A rerun reads its own effects, and may then fetch and write other keys.
+	rerunToken := fetchToken(`"keys":["c"],"token":` + fetchToken(`"keys":["b","a","b"]`))
+	expectCommit("id", rerunToken, "c", 200, `"status":"committed","duplicate":true`, `"rerun":true`)
+	e.expectCall("Validate", `{"transaction_id":"id","token":`+rerunToken+`}`, 200, `"status":"committed","duplicate":true`)
+
+	// A retry token keeps the fingerprint of the first attempt, whatever the next one fetches.
+	retryToken := extractField(t, expectCommit("retried", firstToken, "b", 200, `"conflict"`), "retry_token")
+	expectCommit("retried", fetchToken(`"keys":["d"],"token":`+retryToken), "d", 200, `"status":"committed","duplicate":false`)
+	expectCommit("retried", fetchToken(`"keys":["a","b"]`), "b", 200, `"status":"committed","duplicate":true`)
+
+	expectCommit("explicit", fetchToken(`"keys":["e"],"fingerprint":"2 seats"`), "e", 200, `"status":"committed","duplicate":false`)
+	expectCommit("explicit", fetchToken(`"keys":["f"],"fingerprint":"2 seats"`), "f", 200, `"status":"committed","duplicate":true`)
+	expectCommit("explicit", fetchToken(`"keys":["e"],"fingerprint":"3 seats"`), "e", 409, `"already_exists"`)
+	e.expectCall("Read", `{"keys":["a","b","c"]}`, 200, `"value":"1"`, `{"key":"b","exists":false},{"key":"c","exists":false}`)
+}

@@ -170,7 +170,11 @@ func (s *storeService) ResolveOutcome(ctx context.Context, request *puckettv1.Ou
 
 func (s *storeService) Fetch(ctx context.Context, request *puckettv1.FetchRequest) (*puckettv1.FetchResponse, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.FetchResponse, error) {
-		rows, token, err := store.Fetch(ctx, request.Token, request.Keys...)
+		token := request.Token
+		if len(token) == 0 {
+			token = store.NewToken(request.Fingerprint)
+		}
+		rows, token, err := store.Fetch(ctx, token, request.Keys...)
 		if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
 			return &puckettv1.FetchResponse{Token: token, Refusal: new(puckettv1.RefusalReason(refused.Reason))}, nil
 		}

@@ -24,6 +24,7 @@ func TestAPI(t *testing.T) {
 	config := clustertest.Start(t, 2).GetConfig()
 	for name, test := range map[string]func(*testing.T, *clusterfile.Config){
 		"operations and reads": testOperationsAndReads,
+		"bounds":               testBounds,
 		"outcomes":             testOutcomes,
 		"invalid requests":     testInvalidRequests,
 		"largest transaction":  testLargestTransaction,
@@ -61,6 +62,27 @@ func testOperationsAndReads(t *testing.T, config *clusterfile.Config) {
 	e.expectCall("Read", `{"keys":["r/binary"]}`, 200, `"exists":true`)
 }
 
+func testBounds(t *testing.T, config *clusterfile.Config) {
+	e := newEndpoint(t, config)
+	for index, step := range []struct{ operation, expectedOutcome, expectedRow string }{
+		{`"set_bounds":{"key":"bounded","max":9}`, "row_absent", `"exists":false`},
+		{`"put":{"key":"bounded","value":"x"}`, "committed", `"value":"x"`},
+		{`"set_bounds":{"key":"bounded","max":9}`, "not_counter", `"value":"x"`},
+		{`"put_counter":{"key":"bounded","value":5,"min":1,"max":8,"keep_min":true,"keep_max":true}`, "committed", `{"value":"5","min":"1","max":"8"}`},
+		{`"set_bounds":{"key":"bounded","max":4}`, "above_maximum", `{"value":"5","min":"1","max":"8"}`},
+		{`"set_bounds":{"key":"bounded","min":6}`, "below_minimum", `{"value":"5","min":"1","max":"8"}`},
+		{`"set_bounds":{"key":"bounded","max":5}`, "committed", `{"value":"5","min":"1","max":"5"}`},
+		{`"add":{"key":"bounded","delta":1}`, "above_maximum", `{"value":"5","min":"1","max":"5"}`},
+		{`"set_bounds":{"key":"bounded","min":-9}`, "committed", `{"value":"5","min":"-9","max":"5"}`},
+		{`"put_counter":{"key":"bounded","value":6,"keep_max":true}`, "above_maximum", `{"value":"5","min":"-9","max":"5"}`},
+		{`"put_counter":{"key":"bounded","value":-3,"max":-2,"keep_min":true}`, "committed", `{"value":"-3","min":"-9","max":"-2"}`},
+		{`"set_bounds":{"key":"bounded","min":-3,"max":"9223372036854775807"}`, "committed", `{"value":"-3","min":"-3"}`},
+	} {
+		e.expectCommit(fmt.Sprint("bounds-", index), "{"+step.operation+"}", 200, `"`+step.expectedOutcome+`"`)
+		e.expectCall("Read", `{"keys":["bounded"]}`, 200, step.expectedRow)
+	}
+}
+
 func testOutcomes(t *testing.T, config *clusterfile.Config) {
 	const operation = `{"add":{"key":"once","delta":1,"create":true}}`
 	e := newEndpoint(t, config)
@@ -83,6 +105,7 @@ func testInvalidRequests(t *testing.T, config *clusterfile.Config) {
 		`{"add":{"key":"a","delta":1.5}}`:                 "1.5",
 		`{"add":{"key":"a","delta":9223372036854775808}}`: "9223372036854775808",
 		`{"add":{"key":"a","delta":1,"min":0}}`:           "without create",
+		`{"set_bounds":{"key":"a"}}`:                      "set_bounds requires min or max",
 		`{"put":{"key":"a"}}`:                             "put requires value",
 		`{"put":{"value":"a"}}`:                           "key is empty",
 		`{"put_counter":{"key":"a","min":2,"max":1}}`:     "min 2 is greater than max 1",
