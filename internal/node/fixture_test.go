@@ -57,9 +57,13 @@ func startFixture(t *testing.T) *fixture {
 func startFixtureWithLayout(t *testing.T, layout clusterfile.Layout) *fixture {
 	t.Parallel()
 	layout.ShardCount, layout.Tuning = shardCount, smallFiles
+	return startFixtureOnCluster(t, clustertest.StartLayout(t, layout))
+}
+
+func startFixtureOnCluster(t *testing.T, started *cluster.Temporary) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*conditionTimeout)
 	t.Cleanup(cancel)
-	f := &fixture{Temporary: clustertest.StartLayout(t, layout), t: t, ctx: ctx}
+	f := &fixture{Temporary: started, t: t, ctx: ctx}
 	var err error
 	f.client, err = client.Open(f.GetConfig().Path, client.Config{})
 	f.requireSuccess(err)
@@ -76,6 +80,14 @@ func startFixtureWithLayout(t *testing.T, layout clusterfile.Layout) *fixture {
 }
 
 func formatAccountKey(account int) string { return fmt.Sprintf("account/%d", account) }
+
+func formatAccountKeys() []string {
+	keys := make([]string, accountCount)
+	for account := range keys {
+		keys[account] = formatAccountKey(account)
+	}
+	return keys
+}
 
 func (f *fixture) requireSuccess(err error) {
 	f.t.Helper()
@@ -184,14 +196,10 @@ func (f *fixture) verify() {
 	f.requireSuccess(f.WaitUntilServing(f.ctx, f.GetConfig().GetAllNodes()...))
 	f.waitForCommits()
 	f.stopLoad()
-	keys := make([]string, accountCount)
-	for account := range keys {
-		keys[account] = formatAccountKey(account)
-	}
 	var result client.ReadResult
 	f.waitUntil("the accounts are readable", func() bool {
 		var err error
-		result, err = f.client.Read(f.ctx, keys...)
+		result, err = f.client.Read(f.ctx, formatAccountKeys()...)
 		return err == nil
 	})
 	for account, row := range result.Rows {

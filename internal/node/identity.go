@@ -136,5 +136,5 @@ func (n *node) recordHost() error {
 	if current, err := os.ReadFile(path); err == nil && string(current) == content {
 		return nil
 	}
-	return n.fs.retry(func() error { return fileutil.WriteFile(path, []byte(content), 0o600) })
+	return n.fs.retryOperation(func() error { return fileutil.WriteFile(path, []byte(content), 0o600) })
 }

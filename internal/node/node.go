@@ -2,8 +2,8 @@
 // deterministic core (package eventloop) to the transport, the log and the store. Other
 // goroutines serve the HTTP port, and reach the core only by queueing a task for the loop.
 //
-// A full disk stalls a node until there is free space, and corrupt files
-// are quarantined and replaced by a copy from a peer. Any other I/O error ends the process.
+// A shortage of disk space or descriptors stalls a node until it ends, and corrupt files are
+// quarantined and replaced by a copy from a peer. Any other I/O error ends the process.
 package node
 
 import (
@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
@@ -45,6 +46,7 @@ type Config struct {
 type node struct {
 	Config
 	tuning      Tuning
+	descriptors descriptorBudget
 	credentials *clusterfile.Credentials
 	startTime   time.Time
 	directory   dataDirectory
@@ -75,12 +77,13 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := n.listen("HTTP", config.Cluster.Nodes[config.Self].HTTPListenAddress)
+	listener, err := n.openListener("HTTP", config.Cluster.Nodes[config.Self].HTTPListenAddress)
 	if err != nil {
 		return errors.Join(err, n.close())
 	}
 	httpServer := server.New(server.Config{
 		Cluster: config.Cluster, Credentials: n.credentials, Self: config.Self, Node: n, Logger: config.Logger,
+		MaxConnectionCount: n.descriptors.httpConnectionCount,
 	})
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
@@ -111,6 +114,9 @@ func newNode(config Config) (*node, error) {
 	if n.tuning, err = ParseTuning(config.Cluster.Tuning); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Cluster.Path, err)
 	}
+	if n.descriptors, err = readDescriptorBudget(len(config.Cluster.Nodes)); err != nil {
+		return nil, err
+	}
 	if n.credentials, err = config.Cluster.LoadNodeCredentials(); err != nil {
 		return nil, err
 	}
@@ -126,7 +132,7 @@ func newNode(config Config) (*node, error) {
 
 func (n *node) close() error { return errors.Join(n.marker.close(), n.directory.close()) }
 
-func (n *node) listen(portName, address string) (net.Listener, error) {
+func (n *node) openListener(portName, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("open the %s port of node %v: %w", portName, n.Self, err)
@@ -143,11 +149,11 @@ func (n *node) runReplica(ctx context.Context) error {
 		}
 		n.Logger.Error("quarantining corrupt files; a peer will supply the data",
 			"error", err, "directory", n.directory.getPath(CorruptDirectoryName))
-		if err := n.fs.retry(n.directory.quarantineFiles); err != nil {
+		if err := n.fs.retryOperation(n.directory.quarantineFiles); err != nil {
 			return fmt.Errorf("quarantine corrupt files: %w", err)
 		}
-		if n.corruptions.Add(1) > 1 {
-			time.Sleep(corruptionBackoff)
+		if n.corruptions.Add(1) > 1 && retry.Sleep(ctx, corruptionBackoff) != nil {
+			return nil
 		}
 	}
 }
@@ -158,7 +164,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	loop, err := n.openLoop()
+	loop, err := retryWithResult(n.fs, n.openLoop)
 	if err != nil {
 		return err
 	}

@@ -30,15 +30,17 @@ func (n *node) openLoop() (*eventLoop, error) {
 }
 
 func (n *node) openTransport() (*transport.Transport, error) {
-	listener, err := n.listen("binary", n.Cluster.Nodes[n.Self].BinaryListenAddress)
+	listener, err := n.openListener("binary", n.Cluster.Nodes[n.Self].BinaryListenAddress)
 	if err != nil {
 		return nil, err
 	}
-	return transport.New(transport.Config{
+	opened, err := transport.New(transport.Config{
 		ClusterID:            n.Cluster.ClusterID.String(),
 		NodeAddresses:        n.Cluster.GetBinaryAddresses(),
 		Self:                 n.Self,
 		Listener:             listener,
+		MaxClientCount:       n.descriptors.clientCount,
+		MaxHandshakeCount:    n.descriptors.handshakeCount,
 		DialTLS:              n.credentials.DialTLS,
 		ListenTLS:            n.credentials.ListenTLS,
 		Authorize:            n.credentials.GetRole,
@@ -46,6 +48,10 @@ func (n *node) openTransport() (*transport.Transport, error) {
 		Logger:               n.Logger,
 		Options:              n.tuning.Transport,
 	})
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return opened, nil
 }
 
 func (n *node) recoverReplica(loop *eventLoop) (err error) {
@@ -64,7 +70,7 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 	}
 	loop.store, err = storage.Open(storage.Config{
 		FS: n.fs, Directory: n.directory.getPath(StoreDirectoryName), Identity: identity, Options: n.tuning.Storage,
-		Logger: n.Logger, Wake: loop.transport.Wake, OnFatal: loop.stop,
+		Logger: n.Logger, Wake: loop.transport.Wake, OnFatal: loop.stop, MaxOpenTableCount: n.descriptors.tableCount,
 	})
 	if err != nil {
 		return err

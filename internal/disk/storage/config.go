@@ -15,6 +15,9 @@ const (
 	MaxMemoryBytes     = 64 << 30
 )
 
+// MinOpenTableCount is the least capacity of Pebble's file cache.
+const MinOpenTableCount = 64
+
 // maxBufferBytes bounds a write buffer, and with it the log that a restart applies again.
 const maxBufferBytes = 64 << 20
 
@@ -55,6 +58,9 @@ type Config struct {
 	// Identity names the cluster and the replica. Open refuses a store with another identity.
 	Identity string
 	Options  Options
+	// MaxOpenTableCount limits the tables that stay open for reading. It is 0, which selects 1,000, or
+	// at least MinOpenTableCount.
+	MaxOpenTableCount int
 	// Logger receives background events. Nil discards them.
 	Logger *slog.Logger
 	// Wake, if set, is called from any goroutine when Poll has work, or when the result of

@@ -131,6 +131,7 @@ func (s *DiskStore) getDatabaseOptions() *pebble.Options {
 		DisableWAL:         true,
 		DisableTableStats:  true,
 		CacheSize:          int64(s.memory.blockCacheBytes),
+		MaxOpenFiles:       s.config.MaxOpenTableCount,
 		MemTableSize:       memtableBytes,
 		// Pebble compares this threshold with twice the sublevel count.
 		L0CompactionThreshold: 2 * compactionSublevelCount,

@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -134,6 +135,31 @@ func TestPowerLossTearsUnreportedAIOWrite(t *testing.T) {
 		t.Errorf("Poll returned sequence %d and error %v for a torn write, expected neither", sequence, err)
 	}
 	expectRecovery(t, config.Directory, expected)
+}
+
+func TestDescriptorCountDoesNotGrowWithTheLog(t *testing.T) {
+	const segmentCount, maxDescriptorCount = 20, 6
+	config := Config{Directory: t.TempDir()}
+	expectFewDescriptors := func() {
+		t.Helper()
+		links, err := filepath.Glob("/proc/self/fd/*")
+		links = slices.DeleteFunc(links, func(link string) bool {
+			target, _ := os.Readlink(link) // The descriptor of the listing is already closed.
+			return filepath.Dir(target) != config.Directory
+		})
+		if err != nil || len(links) == 0 || len(links) > maxDescriptorCount {
+			t.Errorf("%d open descriptors and error %v, expected 1 to %d", len(links), err, maxDescriptorCount)
+		}
+	}
+	log := openAIOTestLog(t, config)
+	for index := uint64(1); log.GetStatistics().SegmentCount < segmentCount; index++ {
+		log.writeFrame(index, blockSize)
+	}
+	expectFewDescriptors()
+	log.requireClose()
+	log = openAIOTestLog(t, config)
+	defer log.requireClose()
+	expectFewDescriptors()
 }
 
 // BenchmarkSync measures the time from Append until Poll reports the sync, for frames of 12 KiB in

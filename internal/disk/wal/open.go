@@ -47,7 +47,7 @@ func Initialize(directory, identity string) error {
 }
 
 func (l *Log) loadFiles(identity string) error {
-	if err := l.segments.openFiles(); err != nil {
+	if err := l.segments.listSegments(); err != nil {
 		return err
 	}
 	header, err := readHeaderFile(l.segments.fs, l.segments.directory)
@@ -105,8 +105,8 @@ func writeHeaderFile(fs vfs.FS, directory string, header logHeader) error {
 	return errors.Join(syncDirectory(fs, directory), syncDirectory(fs, fs.PathDir(directory)))
 }
 
-// openFiles opens all segment files as spare segments.
-func (s *segmentSet) openFiles() error {
+// listSegments records all segment files as closed spare segments.
+func (s *segmentSet) listSegments() error {
 	if err := s.fs.MkdirAll(s.directory, directoryMode); err != nil {
 		return err
 	}
@@ -119,26 +119,28 @@ func (s *segmentSet) openFiles() error {
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &fileID); err != nil {
 			continue
 		}
-		opened, err := s.openSegment(s.fs.PathJoin(s.directory, name))
+		path := s.fs.PathJoin(s.directory, name)
+		info, err := s.fs.Stat(path)
 		if err != nil {
 			return err
 		}
-		s.spare, s.nextFileID = append(s.spare, opened), max(s.nextFileID, fileID)
+		s.spare, s.nextFileID = append(s.spare, &segment{path: path, size: info.Size()}), max(s.nextFileID, fileID)
 	}
 	return nil
 }
 
-// prepareCurrentSegment creates the first segment if there is none. It syncs the current segment and the
-// directory, because the previous process may have been killed between a write
+// prepareCurrentSegment creates the first segment if there is none. It opens the current segment, and syncs
+// it and the directory, because the previous process may have been killed between a write
 // or a file creation and its sync.
 func (s *segmentSet) prepareCurrentSegment() error {
 	if len(s.live) == 0 {
-		first, err := s.openSegment(s.allocatePath())
-		if err != nil {
-			return err
-		}
+		first := &segment{path: s.allocatePath()}
 		first.resetFrames(1)
 		s.live = append(s.live, first)
 	}
-	return errors.Join(s.live[len(s.live)-1].file.Sync(), syncDirectory(s.fs, s.directory))
+	current := s.live[len(s.live)-1]
+	if err := s.openSegment(current); err != nil {
+		return err
+	}
+	return errors.Join(current.file.Sync(), syncDirectory(s.fs, s.directory))
 }

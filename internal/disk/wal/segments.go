@@ -30,6 +30,8 @@ const (
 // recycling needs no rename.
 type segment struct {
 	path string
+	// file is nil while the segment is closed. Only the current segment and the next spare one need
+	// to be open, so the number of descriptors does not grow with the log.
 	file vfs.File
 	// aioFile is a second descriptor, whose writes are durable on completion. It is nil without AIO
 	// or O_DIRECT. aioObserver is nil unless Config.ObserveAIO is set too.
@@ -42,31 +44,37 @@ type segment struct {
 	boundaries []int64
 }
 
-func (s *segmentSet) openSegment(path string) (*segment, error) {
-	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+// openSegment opens or creates the file of a closed segment. After an error the segment is closed.
+func (s *segmentSet) openSegment(target *segment) error {
+	file, err := s.fs.OpenReadWrite(target.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	opened := &segment{path: path, file: file}
+	target.file = file
 	info, err := file.Stat()
 	if err == nil && enableDirectIO(file) && s.isAIOEnabled {
-		opened.aioFile, err = openForAIO(path)
+		target.aioFile, err = openForAIO(target.path)
 		if err == nil && s.observeAIO != nil {
-			opened.aioObserver, err = s.observeAIO(path, opened.aioFile.Fd())
+			target.aioObserver, err = s.observeAIO(target.path, target.aioFile.Fd())
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(err, opened.close())
+		return errors.Join(err, target.close())
 	}
-	opened.size = info.Size()
-	return opened, nil
+	target.size = info.Size()
+	return nil
 }
 
-func (s *segment) close() error {
-	if s.aioFile == nil {
-		return s.file.Close()
+// close does nothing if the segment is closed.
+func (s *segment) close() (err error) {
+	if s.aioFile != nil {
+		err = s.aioFile.Close()
 	}
-	return errors.Join(s.aioFile.Close(), s.file.Close())
+	if s.file != nil {
+		err = errors.Join(err, s.file.Close())
+	}
+	s.file, s.aioFile, s.aioObserver = nil, nil, nil
+	return err
 }
 
 func (s *segment) resetFrames(firstFrame uint64) {
@@ -79,8 +87,8 @@ func (s *segment) getFrameOffset(frameNumber uint64) int64 {
 
 func (s *segment) getEndOffset() int64 { return s.boundaries[len(s.boundaries)-1] }
 
-// segmentSet assigns frames to segments. A background task, of which at most one runs, creates and
-// removes files.
+// segmentSet assigns frames to segments. A background task, of which at most one runs, creates,
+// opens and removes files.
 type segmentSet struct {
 	fs           vfs.FS
 	directory    string
@@ -106,7 +114,8 @@ type segmentSet struct {
 func (s *segmentSet) allocateFrame(frameNumber uint64, data []byte) writeRequest {
 	s.collectTask()
 	current, size := s.live[len(s.live)-1], int64(len(data))
-	if current.getEndOffset()+size > current.size && current.getEndOffset() > 0 && len(s.spare) > 0 {
+	if current.getEndOffset()+size > current.size && current.getEndOffset() > 0 && len(s.spare) > 0 && s.spare[0].file != nil {
+		_ = current.close() // All its frames are durable, so an error loses nothing.
 		current, s.spare = s.spare[0], s.spare[1:]
 		current.resetFrames(frameNumber)
 		s.live = append(s.live, current)
@@ -141,7 +150,7 @@ func (s *segmentSet) getUsage() (segmentCount int, diskBytes int64) {
 	return segmentCount, diskBytes
 }
 
-// startTask prepares a spare segment if there is none, or removes a surplus or undersized one. A failed
+// startTask prepares or opens the next spare segment, or removes an undersized or surplus one. A failed
 // task is harmless: the log extends its current file, and reports the errors of those writes.
 func (s *segmentSet) startTask() {
 	minimumBytes := s.segmentBytes / segmentGrowthRange
@@ -152,11 +161,24 @@ func (s *segmentSet) startTask() {
 		s.chunkCount = (size + fillChunkBytes - 1) / fillChunkBytes
 		s.unpermittedCount, s.fillPermits = s.chunkCount, make(chan struct{}, s.chunkCount)
 		s.runTask(func() *segment { return s.prepareSegment(path, size) })
-	case len(s.spare) > maxSpareCount || len(s.spare) > 0 && s.spare[0].size < minimumBytes:
-		unused := s.spare[0]
+	case s.spare[0].size < minimumBytes:
+		s.startRemoval(0)
+	case s.spare[0].file == nil:
+		next := s.spare[0]
 		s.spare = s.spare[1:]
-		s.runTask(func() *segment { s.removeSegment(unused); return nil })
+		s.runTask(func() *segment {
+			_ = s.openSegment(next) // The next task repeats a failed attempt.
+			return next
+		})
+	case len(s.spare) > maxSpareCount:
+		s.startRemoval(len(s.spare) - 1)
 	}
+}
+
+func (s *segmentSet) startRemoval(spareIndex int) {
+	unused := s.spare[spareIndex]
+	s.spare = slices.Delete(s.spare, spareIndex, spareIndex+1)
+	s.runTask(func() *segment { s.removeSegment(unused); return nil })
 }
 
 func (s *segmentSet) permitFill(current *segment) {
@@ -179,7 +201,7 @@ func (s *segmentSet) collectTask() {
 
 func (s *segmentSet) waitForTask() {
 	if prepared := <-s.taskResults; prepared != nil {
-		s.spare = append(s.spare, prepared)
+		s.spare = slices.Insert(s.spare, 0, prepared)
 	}
 	s.isTaskRunning = false
 }
@@ -191,12 +213,8 @@ func (s *segmentSet) allocatePath() string {
 
 // prepareSegment returns a new durable file of size zero bytes, or nil if it fails.
 func (s *segmentSet) prepareSegment(path string, size int64) *segment {
-	prepared, err := s.openSegment(path)
-	if err != nil {
-		_ = s.fs.Remove(path) // The file may not have been created.
-		return nil
-	}
-	if s.fillSegment(prepared, size) != nil || prepared.file.Sync() != nil || syncDirectory(s.fs, s.directory) != nil {
+	prepared := &segment{path: path}
+	if s.openSegment(prepared) != nil || s.fillSegment(prepared, size) != nil || prepared.file.Sync() != nil || syncDirectory(s.fs, s.directory) != nil {
 		s.removeSegment(prepared)
 		return nil
 	}

@@ -41,6 +41,9 @@ type Config struct {
 	Self wire.Address
 	// Listener accepts peers and clients. It must yield *net.TCPConn. Close closes it.
 	Listener net.Listener
+	// MaxClientCount limits the connections of clients, and MaxHandshakeCount the incoming connections
+	// whose handshake is pending. At either limit, a new connection replaces an idle one. Zero selects 1,024.
+	MaxClientCount, MaxHandshakeCount int
 	// DialTLS, if set, secures outgoing connections. A node's has its certificate. An empty
 	// ServerName stands for the host of the dialled address.
 	DialTLS *tls.Config

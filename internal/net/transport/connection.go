@@ -14,9 +14,11 @@ type connection struct {
 	input    buffer     // an incomplete frame
 	unsent   buffer     // bytes that the socket has not accepted
 
-	startTime   time.Duration
-	isOutgoing  bool
-	sharesClock bool // whether the peer's timestamps are comparable with readClock
+	startTime time.Duration
+	// gracePeriodEnd is the time from which the connection of a client may be evicted.
+	gracePeriodEnd time.Duration
+	isOutgoing     bool
+	sharesClock    bool // whether the peer's timestamps are comparable with readClock
 
 	hasSentGoodbye, hasReceivedGoodbye bool
 	isClosed                           bool
@@ -99,6 +101,7 @@ func (c *connection) handleFrames(data []byte) (handledBytes int) {
 			c.hasReceivedGoodbye = true
 			c.closeIfRetired()
 		default:
+			c.gracePeriodEnd = now + clientGracePeriod
 			err = c.endpoint.owner.handleFrame(now, c, header, body)
 		}
 		if err != nil {

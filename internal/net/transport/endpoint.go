@@ -16,7 +16,6 @@ const (
 	reducedQueuedBytes  = 64 << 10
 	// maxDialQueuedBytes limits the output that waits for a connection.
 	maxDialQueuedBytes = 4 << 20
-	maxClientCount     = 16_384
 )
 
 // endpointOwner receives an endpoint's events during wait.
@@ -184,7 +183,7 @@ func (e *endpoint) runTasks() {
 
 // adoptConnection takes over the connection of a completed handshake.
 func (e *endpoint) adoptConnection(h *handshake) {
-	if e.ctx.Err() != nil || h.remote.IsClient() && e.counters.clientCount.Load() >= maxClientCount {
+	if e.ctx.Err() != nil || h.remote.IsClient() && int(e.counters.clientCount.Load()) >= e.config.MaxClientCount && !e.evictIdleClient() {
 		e.counters.refusedConnections.Add(1)
 		h.abort()
 		return
@@ -194,6 +193,7 @@ func (e *endpoint) adoptConnection(h *handshake) {
 	}
 	p := e.getPeer(h.remote)
 	c := &connection{endpoint: e, peer: p, tls: h.tls, startTime: readClock(), isOutgoing: h.isOutgoing, sharesClock: h.sharesClock}
+	c.gracePeriodEnd = c.startTime
 	var err error
 	if c.socket, err = e.poller.addSocket(h.conn, e.getScope(p.address), c); err != nil {
 		e.config.Logger.Warn("cannot register connection", "peer", getNode(p.address).String(), "error", err)

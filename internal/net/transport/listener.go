@@ -3,12 +3,22 @@ package transport
 import (
 	"errors"
 	"net"
+	"syscall"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/connlimit"
 )
 
 const (
-	// maxHandshakeCount limits the incoming connections that have not completed their handshake.
-	maxHandshakeCount = 1024
+	// defaultConnectionLimit is the default of Config.MaxClientCount and Config.MaxHandshakeCount.
+	defaultConnectionLimit = 1024
+	// At Config.MaxHandshakeCount, a connection that has sent nothing may be evicted after
+	// silentGracePeriod, and any other after handshakeGracePeriod. The latter is long enough that a
+	// burst of TLS handshakes waits in the listen queue instead of evicting its own members.
+	silentGracePeriod    = 20 * time.Millisecond
+	handshakeGracePeriod = time.Second
+	// clientGracePeriod is the time after its last frame for which a client is not evicted.
+	clientGracePeriod = time.Second
 	// acceptRetryInterval is the pause after a failed accept, such as at the descriptor limit.
 	acceptRetryInterval = 100 * time.Millisecond
 	// refusalLogInterval limits the rate at which a misconfigured peer causes log lines.
@@ -17,7 +27,7 @@ const (
 
 // acceptConnections runs until the listener is closed.
 func (t *Transport) acceptConnections() {
-	semaphore := make(chan struct{}, maxHandshakeCount)
+	limiter := connlimit.New(t.config.MaxHandshakeCount)
 	for {
 		conn, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && t.ctx.Err() != nil {
@@ -28,18 +38,27 @@ func (t *Transport) acceptConnections() {
 			t.sleep(acceptRetryInterval)
 			continue
 		}
-		semaphore <- struct{}{}
-		t.goroutines.Go(func() {
-			t.serveHandshake(conn.(*net.TCPConn))
-			<-semaphore
-		})
+		slot, err := limiter.AcquireSlot(t.ctx, conn, silentGracePeriod)
+		if err != nil {
+			return
+		}
+		t.goroutines.Go(func() { t.serveHandshake(conn.(*net.TCPConn), slot) })
 	}
 }
 
-// serveHandshake passes a connection to the node's or the relay's endpoint, as its hello asks.
-func (t *Transport) serveHandshake(conn *net.TCPConn) {
+// serveHandshake passes a connection to the node's or the relay's endpoint, as its hello asks. The
+// connection holds slot until the endpoint has it, which a stalled loop can delay indefinitely.
+func (t *Transport) serveHandshake(conn *net.TCPConn, slot *connlimit.Slot) {
 	h := &handshake{config: &t.config, conn: conn}
-	if err := runHandshake(t.ctx, h, h.respond); err != nil {
+	err := runHandshake(t.ctx, h, func() error {
+		if err := waitUntilReadable(conn); err != nil {
+			return err
+		}
+		slot.SetGracePeriod(handshakeGracePeriod)
+		return h.respond()
+	})
+	if err != nil {
+		slot.Release()
 		if isRefusal(err) {
 			t.recordRefusal(conn.RemoteAddr(), err)
 		}
@@ -51,11 +70,43 @@ func (t *Transport) serveHandshake(conn *net.TCPConn) {
 		if err != nil {
 			t.config.Logger.Warn("cannot start relay", "error", err)
 			h.abort()
+			slot.Release()
 			return
 		}
 		destination = r.endpoint
 	}
-	destination.post(func() { destination.adoptConnection(h) })
+	destination.post(func() {
+		if slot.Release() {
+			destination.adoptConnection(h)
+		}
+	})
+}
+
+// waitUntilReadable returns once a read from conn would not block. It consumes no data.
+func waitUntilReadable(conn *net.TCPConn) error {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return rawConn.Read(func(descriptor uintptr) (isReadable bool) {
+		_, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+}
+
+// evictIdleClient disconnects the client whose grace period ended earliest, and reports whether there is one.
+func (e *endpoint) evictIdleClient() (isEvicted bool) {
+	var oldest *peer
+	earliestEnd := readClock()
+	for address, p := range e.peers {
+		if address.IsClient() && p.current != nil && p.current.gracePeriodEnd <= earliestEnd {
+			oldest, earliestEnd = p, p.current.gracePeriodEnd
+		}
+	}
+	if oldest != nil {
+		e.disconnect(oldest)
+	}
+	return oldest != nil
 }
 
 func (t *Transport) recordRefusal(remote net.Addr, err error) {

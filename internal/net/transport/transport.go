@@ -78,6 +78,8 @@ func New(config Config) (*Transport, error) {
 	}
 	config.NodeAddresses = slices.Clone(config.NodeAddresses)
 	config.DialTLS, config.ListenTLS = cloneTLSConfig(config.DialTLS), cloneTLSConfig(config.ListenTLS)
+	config.MaxClientCount = cmp.Or(config.MaxClientCount, defaultConnectionLimit)
+	config.MaxHandshakeCount = cmp.Or(config.MaxHandshakeCount, defaultConnectionLimit)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 
 	t := &Transport{shared: &shared{config: config}, clientLinks: map[wire.Address]*link{}}
@@ -91,7 +93,7 @@ func New(config Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	if !config.isClient() {
 		t.goroutines.Go(t.acceptConnections)
-		t.goroutines.Go(func() { growDescriptorTable(maxHandshakeCount + 2*len(config.NodeAddresses)) })
+		t.goroutines.Go(func() { growDescriptorTable(config.MaxHandshakeCount + 2*len(config.NodeAddresses)) })
 	}
 	return t, nil
 }

@@ -5,29 +5,98 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/batchconn"
+	"github.com/puckett-rail/puckett/internal/net/connlimit"
 )
 
-// batchingListener wraps each connection in a batchconn.Conn.
-type batchingListener struct{ net.Listener }
+// At the connection limit, a connection is not evicted until it has transferred no data for its grace period.
+const (
+	// idleGracePeriod applies before and between requests.
+	idleGracePeriod = 100 * time.Millisecond
+	// activeGracePeriod applies while a request is in progress.
+	activeGracePeriod = 10 * time.Second
+)
 
-func (l batchingListener) Accept() (net.Conn, error) {
-	connection, err := l.Listener.Accept()
+// limitingListener limits the open connections, and yields each as a *clientConnection.
+type limitingListener struct {
+	net.Listener
+	limiter *connlimit.Limiter
+	// ctx ends at Close.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newLimitingListener(listener net.Listener, maxConnectionCount int) *limitingListener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &limitingListener{Listener: listener, limiter: connlimit.New(maxConnectionCount), ctx: ctx, cancel: cancel}
+}
+
+func (l *limitingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return batchconn.New(connection), nil
+	slot, err := l.limiter.AcquireSlot(l.ctx, socket, idleGracePeriod)
+	if err != nil {
+		return nil, net.ErrClosed
+	}
+	return &clientConnection{Conn: batchconn.New(&countedSocket{Conn: socket, slot: slot}), slot: slot}, nil
+}
+
+func (l *limitingListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
+// countedSocket reports its activity and its end to slot.
+type countedSocket struct {
+	net.Conn
+	slot *connlimit.Slot
+}
+
+func (s *countedSocket) Read(buffer []byte) (int, error) {
+	defer s.slot.RecordActivity()
+	return s.Conn.Read(buffer)
+}
+
+func (s *countedSocket) Write(data []byte) (int, error) {
+	defer s.slot.RecordActivity()
+	return s.Conn.Write(data)
+}
+
+func (s *countedSocket) Close() error {
+	defer s.slot.Release()
+	return s.Conn.Close()
+}
+
+// clientConnection is an accepted connection, below TLS.
+type clientConnection struct {
+	*batchconn.Conn
+	slot *connlimit.Slot
+}
+
+func getClientConnection(connection net.Conn) *clientConnection {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	return connection.(*clientConnection)
+}
+
+func updateGracePeriod(connection net.Conn, state http.ConnState) {
+	gracePeriod := idleGracePeriod
+	if state == http.StateActive {
+		gracePeriod = activeGracePeriod
+	}
+	getClientConnection(connection).slot.SetGracePeriod(gracePeriod)
 }
 
 type connectionKey struct{}
 
 // attachConnection makes the batchconn.Conn available to batchResponses.
 func attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, connection)
+	return context.WithValue(ctx, connectionKey{}, getClientConnection(connection).Conn)
 }
 
 // batchResponses lets the responses of concurrent unary calls share a write.

@@ -3,9 +3,7 @@ package server
 import (
 	"errors"
 	"io"
-	"net"
 	"net/http"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -17,8 +15,6 @@ const (
 	// maxInFlightBytes limits the bodies of the API calls in progress, plus callOverheadBytes for each.
 	maxInFlightBytes  = 64 << 20
 	callOverheadBytes = 8 << 10
-	// maxConnectionCount limits the connections of the HTTP port.
-	maxConnectionCount = 4096
 )
 
 var errOverloaded = errors.New("this node has too many calls in progress; the request had no effect, so retry it on another node")
@@ -55,18 +51,4 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	}
 	b.acquiredBytes += int64(byteCount)
 	return byteCount, err
-}
-
-// connectionCounter closes the connections beyond maxConnectionCount.
-type connectionCounter struct{ count atomic.Int64 }
-
-func (c *connectionCounter) handleStateChange(connection net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		if c.count.Add(1) > maxConnectionCount {
-			_ = connection.Close() // The server's next read fails, and it reports StateClosed.
-		}
-	case http.StateClosed, http.StateHijacked:
-		c.count.Add(-1)
-	}
 }

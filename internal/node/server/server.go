@@ -32,6 +32,8 @@ type Config struct {
 	Self        wire.Address
 	Node        admin.Node
 	Logger      *slog.Logger
+	// MaxConnectionCount limits the open connections. It must be positive.
+	MaxConnectionCount int
 }
 
 // Server serves the HTTP port of one node.
@@ -62,7 +64,7 @@ func New(config Config) *Server {
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ConnContext:    attachConnection,
-		ConnState:      new(connectionCounter).handleStateChange,
+		ConnState:      updateGracePeriod,
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	return s
@@ -70,7 +72,7 @@ func New(config Config) *Server {
 
 // Serve accepts connections from a plain TCP listener until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	listener = batchingListener{listener}
+	listener = newLimitingListener(listener, s.config.MaxConnectionCount)
 	var err error
 	if s.config.Cluster.IsSecure() {
 		err = s.httpServer.ServeTLS(listener, "", "")

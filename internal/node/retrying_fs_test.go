@@ -25,13 +25,15 @@ func (f *limitedFile) Write(data []byte) (int, error) {
 	return length, nil
 }
 
-func TestOnlyLackOfSpaceIsRetried(t *testing.T) {
+func TestOnlyShortagesAreRetried(t *testing.T) {
 	for _, c := range []struct {
 		writeError, expectedError error
 		expectedContent           string
 	}{
 		{syscall.ENOSPC, nil, "abcde"},
 		{syscall.EDQUOT, nil, "abcde"},
+		{syscall.EMFILE, nil, "abcde"},
+		{syscall.ENFILE, nil, "abcde"},
 		{syscall.EIO, syscall.EIO, "ab"},
 	} {
 		inner, fs := &limitedFile{err: c.writeError}, &retryingFS{logger: slog.New(slog.DiscardHandler)}

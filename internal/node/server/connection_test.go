@@ -1,0 +1,58 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+)
+
+func TestConnectionWithRequestInProgressIsNotEvicted(t *testing.T) {
+	for name, usesHTTP2 := range map[string]bool{"HTTP 1": false, "HTTP 2": true} {
+		t.Run(name, func(t *testing.T) {
+			started, released := make(chan struct{}), make(chan struct{})
+			server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+				close(started)
+				<-released
+			}))
+			server.Listener, server.Config.ConnState, server.EnableHTTP2 = newLimitingListener(server.Listener, 2), updateGracePeriod, usesHTTP2
+			server.StartTLS()
+			defer server.Close()
+			result := make(chan error, 1)
+			go func() {
+				response, err := server.Client().Get(server.URL)
+				if err == nil {
+					err = response.Body.Close()
+				}
+				result <- err
+			}()
+			<-started
+
+			var idle [2]net.Conn
+			for index := range idle {
+				var err error
+				if idle[index], err = net.Dial("tcp", server.Listener.Addr().String()); err != nil {
+					t.Fatal(err)
+				}
+				defer idle[index].Close()
+			}
+			evicted := make(chan error, 1)
+			go func() {
+				_, err := idle[0].Read(make([]byte, 1))
+				evicted <- err
+			}()
+			select {
+			case err := <-result:
+				close(released)
+				t.Fatalf("the request in progress ended with error %v", err)
+			case err := <-evicted:
+				close(released)
+				if requestErr := <-result; !errors.Is(err, io.EOF) || requestErr != nil {
+					t.Errorf("idle connection: error %v, expected EOF; request: error %v, expected none", err, requestErr)
+				}
+			}
+		})
+	}
+}
