@@ -1,5 +1,5 @@
-// Package hashtable indexes objects by a hash that the caller computes. It serves tables with a
-// high turnover whose memory is rarely in the CPU cache. Unlike a Go map, it reads one cache line
+// Package hashtable indexes objects by a hash that the caller computes. It serves tables with frequent
+// inserts and removals whose memory is rarely in the CPU cache. Unlike a Go map, it reads one cache line
 // per operation, shrinks after a burst, and iterates in an order that depends only on the calls made.
 package hashtable
 
@@ -59,7 +59,7 @@ func (t *Table[T]) PrefetchValue(hash uint64) *T {
 // Insert adds a value that is not in the table.
 func (t *Table[T]) Insert(hash uint64, value *T) {
 	if t.count++; t.count*growthRatio > len(t.slots) {
-		t.resize(max(2*len(t.slots), minSlotCount))
+		t.resizeSlots(max(2*len(t.slots), minSlotCount))
 	}
 	t.fillSlot(slot[T]{hash, value})
 }
@@ -89,11 +89,11 @@ func (t *Table[T]) Remove(hash uint64, value *T) {
 	}
 	t.slots[gap] = slot[T]{}
 	if t.count--; t.count*shrinkRatio < len(t.slots) && len(t.slots) > minSlotCount {
-		t.resize(len(t.slots) / 2)
+		t.resizeSlots(len(t.slots) / 2)
 	}
 }
 
-func (t *Table[T]) resize(slotCount int) {
+func (t *Table[T]) resizeSlots(slotCount int) {
 	previous := t.slots
 	t.slots = make([]slot[T], slotCount)
 	for _, s := range previous {

@@ -4,7 +4,7 @@ package pool
 
 import "github.com/puckett-rail/puckett/internal/base/prefetch"
 
-// maxIdleCount bounds the memory that a burst leaves behind.
+// maxIdleCount bounds the memory that the pool retains after a burst.
 const maxIdleCount = 1 << 13
 
 // Pool is a free list. The zero value is empty and ready for use.

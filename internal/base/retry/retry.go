@@ -1,4 +1,4 @@
-// Package retry has the waits that end with their context: one delay, and a repeated attempt.
+// Package retry has a delay and a retry loop that both end when their context is canceled.
 package retry
 
 import (

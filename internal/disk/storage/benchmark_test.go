@@ -25,7 +25,7 @@ const (
 	purchasesPerEntry    = 20
 )
 
-// benchmarkStore is the part of a store that the purchase path uses.
+// benchmarkStore has the methods of a store that the purchase path uses.
 type benchmarkStore interface {
 	Get(key string) (value []byte, found bool)
 	Put(key string, value []byte)
@@ -154,7 +154,7 @@ func (g *entryGenerator) addAccess(keyStart, valueBytes int, isBlind, isFound bo
 	g.clock++
 	valueStart := len(g.data)
 	g.data = binary.LittleEndian.AppendUint32(g.data, uint32(g.clock))
-	// An order has some 40 bytes of text, about as compressible as 28 random ones, and then padding.
+	// An order has about 40 bytes of text, about as compressible as 28 random ones, and then padding.
 	for len(g.data) < valueStart+min(valueBytes, 28) {
 		g.data = binary.LittleEndian.AppendUint64(g.data, g.random.Uint64())
 	}

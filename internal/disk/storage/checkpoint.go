@@ -36,14 +36,14 @@ func (s *DiskStore) NeedsCheckpoint() bool {
 func (s *DiskStore) IsFull() bool { return s.active.getFillPercent() >= 100 }
 
 // BeginCheckpoint implements Store. It exchanges the two write buffers, and a background job writes
-// the frozen one as a table.
+// the immutable one as a table.
 func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	checkCanBeginCheckpoint(s, checkpoint)
 	s.drainWrites()
-	s.active, s.frozen = s.frozen, s.active
+	s.active, s.immutable = s.immutable, s.active
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
 	s.checkpointUrgency.Store(0)
-	records := s.frozen.getSortedRecords()
+	records := s.immutable.getSortedRecords()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
 		tables := s.newTableWriter(writePacer{ctx: ctx, getUrgency: func() int { return int(s.checkpointUrgency.Load()) }})
 		if err := s.ingestRecords(ctx, tables, records, checkpoint); err != nil {
@@ -72,15 +72,15 @@ func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, reco
 	return s.database.Ingest(ctx, tables.paths)
 }
 
-// pollCheckpoint completes the checkpoint in progress if it is durable. Until then the frozen
-// buffer answers for its keys, whether or not Pebble has them yet.
+// pollCheckpoint completes the checkpoint in progress if it is durable. Until then the immutable
+// buffer serves the reads of its keys, whether or not Pebble has them yet.
 func (s *DiskStore) pollCheckpoint() {
 	if !s.checkpointJob.hasSucceeded.Load() {
 		s.checkpointUrgency.Store(int64(s.active.getFillPercent() * 100 / unpacedFillPercent))
 		return
 	}
 	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil
-	s.frozen.removeAllRecords()
+	s.immutable.removeAllRecords()
 	s.generation++
 	s.counts.CheckpointCount++
 }

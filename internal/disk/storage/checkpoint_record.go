@@ -48,7 +48,7 @@ func decodeCheckpointRecord(record []byte, expectedIdentity string) (rowstore.Ch
 	return checkpoint, nil
 }
 
-// readCheckpoint returns the checkpoint of the state that an unbounded iterator sees. Only an
+// readCheckpoint returns the checkpoint of the state that an unbounded iterator reads. Only an
 // empty database has no checkpoint record.
 func readCheckpoint(iterator *pebble.Iterator, identity string) (rowstore.Checkpoint, error) {
 	if !iterator.Last() {

@@ -17,13 +17,13 @@ import (
 const populateThresholdBytes = 512 << 10
 
 // DiskStore is the production Store. Pebble holds the latest checkpoint and is written only by
-// ingesting tables. The current value of a key is in the first of the active buffer, the frozen
+// ingesting tables. The current value of a key is in the first of the active buffer, the immutable
 // buffer and Pebble that has the key. The row cache and the key filter only shorten that search.
 type DiskStore struct {
 	queue  rowBatch
 	active *writeBuffer
-	// frozen has the writes of the checkpoint in progress, and is empty if there is none.
-	frozen              *writeBuffer
+	// immutable has the writes of the checkpoint in progress, and is empty if there is none.
+	immutable           *writeBuffer
 	areBuffersPopulated bool
 	cache               *rowCache
 	// filter has every key written since the last warm-up began. If isFilterComplete is true, it
@@ -79,7 +79,7 @@ func Open(config Config) (*DiskStore, error) {
 		store.cancel()
 		return nil, store.describeError("open", err)
 	}
-	store.active, store.frozen = newWriteBuffer(memory.bufferBytes), newWriteBuffer(memory.bufferBytes)
+	store.active, store.immutable = newWriteBuffer(memory.bufferBytes), newWriteBuffer(memory.bufferBytes)
 	store.cache, store.filter = newRowCache(memory.cacheBytes), newKeyFilter(memory.filterBytes)
 	store.gets = readQueue{store: store, action: "read row", maxWorkerCount: maxGetWorkerCount}
 	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
@@ -97,7 +97,7 @@ func (s *DiskStore) Close() error {
 		s.views[0].Close()
 	}
 	s.active.release()
-	s.frozen.release()
+	s.immutable.release()
 	s.cache.release()
 	s.filter.release()
 	if err := s.database.Close(); err != nil {
@@ -111,7 +111,7 @@ func (s *DiskStore) Poll() {
 	if !s.areBuffersPopulated && len(s.active.records) >= populateThresholdBytes {
 		s.areBuffersPopulated = true
 		s.active.beginPopulate()
-		s.frozen.beginPopulate()
+		s.immutable.beginPopulate()
 	}
 	if s.checkpointJob != nil {
 		s.pollCheckpoint()
@@ -127,13 +127,13 @@ func (s *DiskStore) Poll() {
 // IsWarm reports whether the store has loaded its caches.
 func (s *DiskStore) IsWarm() bool { return s.warmup == nil }
 
-// GetStatistics returns the current statistics. It takes some tens of microseconds.
+// GetStatistics returns the current statistics. It takes tens of microseconds.
 func (s *DiskStore) GetStatistics() Statistics {
 	metrics := s.database.Metrics()
 	total := metrics.Total()
 	statistics := s.counts
 	statistics.CheckpointIndex = s.checkpoint.Index
-	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.frozen.records))
+	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.immutable.records))
 	statistics.CachedRowCount, statistics.EvictionCount = s.cache.rowCount, s.cache.evictionCount
 	statistics.IsWarm = s.IsWarm()
 	statistics.DiskBytes = uint64(total.TablesSize)

@@ -32,7 +32,7 @@ func (s *DiskStore) findInMemory(hash uint64, key string) (value []byte, presenc
 	if s.isFilterComplete && !s.filter.mayContain(hash) || key >= rowstore.KeyLimit {
 		return nil, rowstore.Absent
 	}
-	for _, buffer := range [...]*writeBuffer{s.active, s.frozen} {
+	for _, buffer := range [...]*writeBuffer{s.active, s.immutable} {
 		if offset, isBuffered := buffer.findRecord(hash, key); isBuffered {
 			if value, isDeleted := buffer.records.getValue(offset); !isDeleted {
 				return value, rowstore.Present

@@ -23,7 +23,7 @@ func newKeyFilter(byteCount int) *keyFilter {
 	return &keyFilter{allocateRegion[filterBlock](byteCount / filterBlockBytes)}
 }
 
-// getKeyCapacity returns the key count above which the filter no longer pays.
+// getKeyCapacity returns the key count above which the filter rejects too few absent keys to save time.
 func (f *keyFilter) getKeyCapacity() int { return len(f.mapping) * 8 / minFilterBitsPerKey }
 
 // getFilterMask returns one bit in each 32-bit half of each word.

@@ -46,12 +46,12 @@ func mergeRows(buffered *recordIterator, stored *pebble.Iterator, limit []byte, 
 // BeginDigest implements Store. It copies the buffered writes, which can take 30 ms.
 func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {
 	s.drainWrites()
-	active, frozen := s.active.getSortedRecords().clone(), s.frozen.getSortedRecords().clone()
+	active, immutable := s.active.getSortedRecords().clone(), s.immutable.getSortedRecords().clone()
 	stored := s.openRowIterator()
 	s.startJob("compute digest", func(ctx context.Context) error {
 		digest := rowstore.Digest{AppliedIndex: appliedIndex}
 		pacer := newReadPacer(ctx, func() int { return digestPauseRatio })
-		err := mergeRows(newRecordIterator("", active, frozen), stored, nil, func(key string, value []byte) bool {
+		err := mergeRows(newRecordIterator("", active, immutable), stored, nil, func(key string, value []byte) bool {
 			addRowToDigest(&digest, key, value)
 			return pacer.paceRow(key, value)
 		})

@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// pieceBytes is the unit of background work: about a millisecond of CPU time, and a write that
+	// chunkBytes is the unit of background work: about a millisecond of CPU time, and a write that
 	// a log sync can wait behind.
-	pieceBytes = 256 << 10
-	// maxWriteDelay is the pause after each piece of a table without backlog, for 2 MB/s.
+	chunkBytes = 256 << 10
+	// maxWriteDelay is the pause after each chunk of a table without backlog, for 2 MB/s.
 	maxWriteDelay = 125 * time.Millisecond
-	// maxReadDelay bounds the pause after each piece of a background scan.
+	// maxReadDelay bounds the pause after each chunk of a background scan.
 	maxReadDelay = 60 * time.Millisecond
 )
 
@@ -31,23 +31,23 @@ func waitForDelay(ctx context.Context, delay time.Duration) error {
 // readPacer makes a background scan pause in proportion to the time that it runs.
 type readPacer struct {
 	ctx context.Context
-	// getPauseRatio returns the length of a pause over that of the piece before it.
+	// getPauseRatio returns the length of a pause over that of the chunk before it.
 	getPauseRatio func() int
-	pieceStart    time.Time
+	chunkStart    time.Time
 	byteCount     int
 }
 
 func newReadPacer(ctx context.Context, getPauseRatio func() int) *readPacer {
-	return &readPacer{ctx: ctx, getPauseRatio: getPauseRatio, pieceStart: time.Now()}
+	return &readPacer{ctx: ctx, getPauseRatio: getPauseRatio, chunkStart: time.Now()}
 }
 
 // paceRow accounts for one row, and returns false once the scan is canceled.
 func (p *readPacer) paceRow(key string, value []byte) bool {
-	if p.byteCount += len(key) + len(value); p.byteCount < pieceBytes {
+	if p.byteCount += len(key) + len(value); p.byteCount < chunkBytes {
 		return true
 	}
-	err := waitForDelay(p.ctx, min(time.Since(p.pieceStart)*time.Duration(p.getPauseRatio()), maxReadDelay))
-	p.pieceStart, p.byteCount = time.Now(), 0
+	err := waitForDelay(p.ctx, min(time.Since(p.chunkStart)*time.Duration(p.getPauseRatio()), maxReadDelay))
+	p.chunkStart, p.byteCount = time.Now(), 0
 	return err == nil
 }
 
@@ -60,28 +60,28 @@ type writePacer struct {
 }
 
 func (p writePacer) wrapFile(file vfs.File) vfs.File {
-	return &pacedFile{File: file, pacer: p, piece: make([]byte, 0, pieceBytes)}
+	return &pacedFile{File: file, pacer: p, chunk: make([]byte, 0, chunkBytes)}
 }
 
-func (p writePacer) waitAfterPiece() error {
+func (p writePacer) waitAfterChunk() error {
 	return waitForDelay(p.ctx, maxWriteDelay*time.Duration(100-max(p.getUrgency(), 0))/100)
 }
 
-// pacedFile writes in pieces. It starts the writeback of each piece and then pauses, so that the
-// final sync has little left to write. The last piece is written by Sync or SyncData.
+// pacedFile writes in chunks. It starts the writeback of each chunk and then pauses, so that the
+// final sync has little left to write. The last chunk is written by Sync or SyncData.
 type pacedFile struct {
 	vfs.File
 	pacer        writePacer
-	piece        []byte
+	chunk        []byte
 	writtenBytes int64
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
 	for remaining := data; len(remaining) > 0; {
-		length := min(len(remaining), pieceBytes-len(f.piece))
-		f.piece, remaining = append(f.piece, remaining[:length]...), remaining[length:]
-		if len(f.piece) == pieceBytes {
-			if err := f.writeFullPiece(); err != nil {
+		length := min(len(remaining), chunkBytes-len(f.chunk))
+		f.chunk, remaining = append(f.chunk, remaining[:length]...), remaining[length:]
+		if len(f.chunk) == chunkBytes {
+			if err := f.writeFullChunk(); err != nil {
 				return 0, err
 			}
 		}
@@ -89,28 +89,28 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (f *pacedFile) writeFullPiece() error {
-	if err := f.writePiece(); err != nil {
+func (f *pacedFile) writeFullChunk() error {
+	if err := f.writeChunk(); err != nil {
 		return err
 	}
 	if _, err := f.File.SyncTo(f.writtenBytes); err != nil {
 		return err
 	}
-	return f.pacer.waitAfterPiece()
+	return f.pacer.waitAfterChunk()
 }
 
-func (f *pacedFile) writePiece() error {
-	length, err := f.File.Write(f.piece)
+func (f *pacedFile) writeChunk() error {
+	length, err := f.File.Write(f.chunk)
 	f.writtenBytes += int64(length)
-	f.piece = f.piece[:0]
+	f.chunk = f.chunk[:0]
 	return err
 }
 
-// SyncTo ignores Pebble's own writeback hints, which do not account for the unwritten piece.
+// SyncTo ignores Pebble's own writeback hints, which do not account for the unwritten chunk.
 func (f *pacedFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
 
 func (f *pacedFile) Sync() error {
-	if err := f.writePiece(); err != nil {
+	if err := f.writeChunk(); err != nil {
 		return err
 	}
 	return f.File.Sync()

@@ -112,7 +112,7 @@ func (r *pageReader) readPage(stored *pebble.Iterator) (rowstore.Page, error) {
 func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
 	s.drainWrites()
 	reader := newPageReader(selection)
-	reader.copyBufferedRecords(newRecordIterator(selection.StartKey, s.active.getSortedRecords(), s.frozen.getSortedRecords()))
+	reader.copyBufferedRecords(newRecordIterator(selection.StartKey, s.active.getSortedRecords(), s.immutable.getSortedRecords()))
 	stored, err := s.database.NewIter(reader.getIteratorOptions())
 	s.requireSuccess("open iterator", err)
 	s.submitPage(reader, stored, onDone)

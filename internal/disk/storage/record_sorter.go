@@ -8,13 +8,13 @@ import (
 )
 
 const (
-	// abbreviationBytes is the number of key bytes that one pass of the sort looks at.
+	// abbreviationBytes is the number of key bytes that one pass of the sort compares.
 	abbreviationBytes = 8
-	// minRadixSortCount is the number of entries from which a radix pass beats an insertion sort.
+	// minRadixSortCount is the number of entries from which a radix pass is faster than an insertion sort.
 	minRadixSortCount = 32
 )
 
-// sortEntry stands for a record, so that most steps of the sort do not read the arena.
+// sortEntry represents a record, so that most steps of the sort do not read the arena.
 type sortEntry struct {
 	// abbreviation is 8 bytes of the key in big-endian order, padded with zeros.
 	abbreviation uint64

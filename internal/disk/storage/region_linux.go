@@ -2,7 +2,7 @@ package storage
 
 import "golang.org/x/sys/unix"
 
-// adviseHugePages asks for transparent huge pages, which remove most TLB misses from lookups.
+// adviseHugePages requests transparent huge pages, which remove most TLB misses from lookups.
 func adviseHugePages(mapping []byte) {
 	// A kernel without huge pages rejects the advice, and the mapping works as it is.
 	_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE)

@@ -135,7 +135,7 @@ func (s *DiskStore) installTables(paths []string, checkpoint rowstore.Checkpoint
 	s.checkpoint, s.checkpointJob = checkpoint, nil
 	s.drainWrites()
 	s.active.removeAllRecords()
-	s.frozen.removeAllRecords()
+	s.immutable.removeAllRecords()
 	s.generation++
 	s.cache.removeAllRows()
 	clear(s.filter.elements)

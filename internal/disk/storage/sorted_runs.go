@@ -9,7 +9,7 @@ const (
 	// runLength is the number of records that are sorted together. It bounds the pause of a write
 	// or scan that sorts, and the records are still in the CPU cache at that time.
 	runLength = 4096
-	// maxInsertionCount is the number of new offsets up to which binary insertion beats a sort.
+	// maxInsertionCount is the number of new offsets up to which binary insertion is faster than a sort.
 	maxInsertionCount = 256
 )
 

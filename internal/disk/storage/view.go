@@ -22,7 +22,7 @@ type diskView struct {
 // OpenView implements Store.
 func (s *DiskStore) OpenView() rowstore.View {
 	s.drainWrites()
-	view := &diskView{store: s, stored: s.openRowIterator(), buffers: [2]*bufferCopy{s.active.beginCopy(), s.frozen.beginCopy()}}
+	view := &diskView{store: s, stored: s.openRowIterator(), buffers: [2]*bufferCopy{s.active.beginCopy(), s.immutable.beginCopy()}}
 	s.views = append(s.views, view)
 	return view
 }
@@ -106,7 +106,7 @@ func (c *bufferCopy) finishCopy() sortedRecords {
 
 // pollViews copies one step, and asks for another Poll while a copy is incomplete.
 func (s *DiskStore) pollViews() {
-	for _, buffer := range [...]*writeBuffer{s.frozen, s.active} {
+	for _, buffer := range [...]*writeBuffer{s.immutable, s.active} {
 		if len(buffer.copies) > 0 {
 			buffer.copies[0].copyBytes(copyStepBytes)
 			s.config.Wake()

@@ -10,9 +10,9 @@ import (
 const (
 	// bufferBytesPerSlot sizes the index for rows that average 43 bytes or more.
 	bufferBytesPerSlot = 32
-	// bufferSlackBytes is address space for the log entry that takes a buffer past its bound.
-	bufferSlackBytes = 8 << 20
-	slotOffsetMask   = 1<<32 - 1
+	// bufferHeadroomBytes is address space for the log entry that takes a buffer past its bound.
+	bufferHeadroomBytes = 8 << 20
+	slotOffsetMask      = 1<<32 - 1
 )
 
 // writeBuffer holds the latest write to each key since a checkpoint began. It has a hash index
@@ -36,7 +36,7 @@ type writeBuffer struct {
 func newWriteBuffer(capacityBytes int) *writeBuffer {
 	buffer := &writeBuffer{
 		capacityBytes: capacityBytes,
-		recordRegion:  allocateRegion[byte](capacityBytes + bufferSlackBytes),
+		recordRegion:  allocateRegion[byte](capacityBytes + bufferHeadroomBytes),
 		slotRegion:    allocateRegion[uint64](capacityBytes / bufferBytesPerSlot),
 	}
 	buffer.removeAllRecords()

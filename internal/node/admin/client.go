@@ -37,7 +37,7 @@ func (c Client) GetDigest(ctx context.Context) (Digest, error) {
 
 // ForceRejoin implements Node.
 func (c Client) ForceRejoin(ctx context.Context) error {
-	_, err := c.send(ctx, http.MethodPost, forceRejoinPath, nil)
+	_, err := c.sendRequest(ctx, http.MethodPost, forceRejoinPath, nil)
 	return err
 }
 
@@ -47,13 +47,13 @@ func (c Client) SetFaults(ctx context.Context, faults Faults) error {
 	if err != nil {
 		return fmt.Errorf("encode faults: %w", err)
 	}
-	_, err = c.send(ctx, http.MethodPut, faultsPath, body)
+	_, err = c.sendRequest(ctx, http.MethodPut, faultsPath, body)
 	return err
 }
 
 // ResetConnections implements Node.
 func (c Client) ResetConnections(ctx context.Context) error {
-	_, err := c.send(ctx, http.MethodPost, resetConnectionsPath, nil)
+	_, err := c.sendRequest(ctx, http.MethodPost, resetConnectionsPath, nil)
 	return err
 }
 
@@ -64,12 +64,12 @@ func (c Client) CutPower(ctx context.Context) (diskfault.PowerLoss, error) {
 
 // GetCPUProfile records the node's CPU profile for the given time, and returns it in pprof format.
 func (c Client) GetCPUProfile(ctx context.Context, seconds int) ([]byte, error) {
-	return c.send(ctx, http.MethodGet, fmt.Sprintf("%sprofile?seconds=%d", profilePath, seconds), nil)
+	return c.sendRequest(ctx, http.MethodGet, fmt.Sprintf("%sprofile?seconds=%d", profilePath, seconds), nil)
 }
 
 func queryJSON[T any](ctx context.Context, c Client, method, path string) (T, error) {
 	var result T
-	body, err := c.send(ctx, method, path, nil)
+	body, err := c.sendRequest(ctx, method, path, nil)
 	if err != nil {
 		return result, err
 	}
@@ -79,8 +79,8 @@ func queryJSON[T any](ctx context.Context, c Client, method, path string) (T, er
 	return result, nil
 }
 
-// send returns the body of a successful response.
-func (c Client) send(ctx context.Context, method, path string, requestBody []byte) ([]byte, error) {
+// sendRequest returns the body of a successful response.
+func (c Client) sendRequest(ctx context.Context, method, path string, requestBody []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.BaseURL+path, bytes.NewReader(requestBody))
 	if err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ import (
 var ErrFaultInjectionDisabled = errors.New("fault injection is disabled: the node was started without --enable-fault-injection")
 
 // Status is the state of one node. Counters start at zero with each process. Those outside Process
-// and FaultEvidence also do when a running node sets corrupt files aside.
+// and FaultEvidence also do when a running node quarantines corrupt files.
 type Status struct {
 	ClusterID string       `json:"cluster_id"`
 	Address   wire.Address `json:"address"`
@@ -66,7 +66,7 @@ type Process struct {
 	GCCycles        uint64        `json:"gc_cycles"`
 	// StartedEmpty is true if the process found no data, and so had to copy it from a peer.
 	StartedEmpty bool `json:"started_empty"`
-	// Corruptions counts the times that the node set corrupt files aside.
+	// Corruptions counts the times that the node quarantined corrupt files.
 	Corruptions uint64 `json:"corruptions"`
 	// IsDiskFull is true while a write waits for free space.
 	IsDiskFull bool `json:"is_disk_full"`

@@ -26,7 +26,7 @@ type ReplicaState string
 const (
 	ReplicaLeader   ReplicaState = "leader"
 	ReplicaFollower ReplicaState = "follower"
-	// ReplicaNotReady is a node that rejoins, catches up or knows no leader.
+	// ReplicaNotReady is a node that rejoins, catches up or has no known leader.
 	ReplicaNotReady ReplicaState = "not_ready"
 	// ReplicaDown is a node whose HTTP port does not answer.
 	ReplicaDown ReplicaState = "down"
@@ -91,7 +91,7 @@ type Replica struct {
 	ID    string       `json:"id"`
 	URL   string       `json:"url"`
 	State ReplicaState `json:"state"`
-	// Reason says why the node is down or not ready.
+	// Reason explains why the node is down or not ready.
 	Reason       string `json:"reason,omitempty"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`

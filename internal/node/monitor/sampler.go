@@ -14,11 +14,11 @@ const (
 	minSampleInterval = 800 * time.Millisecond
 	// maxSampleInterval is the longest period over which a rate is averaged.
 	maxSampleInterval = 5 * time.Second
-	// sampleTimeout is the time after which a silent node counts as down.
+	// sampleTimeout is the time after which an unresponsive node counts as down.
 	sampleTimeout = 1500 * time.Millisecond
 )
 
-// nodeSample is the status of one node, or the reason why there is none.
+// nodeSample is the status of one node, or the reason why it is unavailable.
 type nodeSample struct {
 	status admin.Status
 	err    error

@@ -9,7 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 
-// connectivity is what a set of injections leaves of the cluster. It is immutable. A link counts
+// connectivity describes the working nodes and links under a set of injections. It is immutable. A link counts
 // only if it works in both directions, and a slow link or disk still counts.
 type connectivity struct {
 	// candidates has, for each shard, the replicas that could serve: those that are up, and linked to

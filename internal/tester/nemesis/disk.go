@@ -37,11 +37,11 @@ func (i *injection) copyDataDirectories(ctx context.Context) error {
 		}
 		status, _ := node.getStatus(ctx) // A node that does not answer counts as empty.
 		target.copiedIndex = status.LastIndex
-		err = node.attach(controlContext, pause, func() error {
+		err = node.attachInjection(controlContext, pause, func() error {
 			_ = retry.Sleep(controlContext, signalDelay) // controlContext is never canceled.
 			return copyDirectory(source, target.copyDirectory)
 		})
-		return errors.Join(err, node.detach(controlContext, pause))
+		return errors.Join(err, node.detachInjection(controlContext, pause))
 	})
 }
 

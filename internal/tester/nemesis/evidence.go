@@ -13,8 +13,8 @@ import (
 // signalDelay is the time allowed for SIGSTOP to reach every thread of a process.
 const signalDelay = 20 * time.Millisecond
 
-func (i *injection) addEvidence(isShown bool) {
-	if isShown {
+func (i *injection) addEvidence(hasEffect bool) {
+	if hasEffect {
 		i.hasEvidence.Store(true)
 	}
 }

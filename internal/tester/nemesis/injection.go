@@ -29,7 +29,7 @@ type injection struct {
 	hasEvidence atomic.Bool
 }
 
-// targetNode is what an injection knows about one of its nodes.
+// targetNode is the state that an injection keeps for one of its nodes.
 type targetNode struct {
 	// baseline is the status before the injection. It is zero if the node did not answer.
 	baseline admin.Status
@@ -41,9 +41,9 @@ type targetNode struct {
 	damageSeed    uint64
 }
 
-// run injects the fault and undoes it. The record's Error says why it had no effect. The error
+// runInjection injects the fault and undoes it. The record's Error explains why it had no effect. The error
 // reports a failure to control the cluster, which ends the run.
-func (i *injection) run(ctx context.Context) (history.Fault, error) {
+func (i *injection) runInjection(ctx context.Context) (history.Fault, error) {
 	n := i.nemesis
 	record := history.Fault{Kind: string(i.Kind), Target: i.Target.String(), Start: i.scheduledStart, End: i.scheduledStart}
 	i.setNodes(n.drawTarget(ctx, i.Target, i.random))
@@ -118,13 +118,13 @@ func (i *injection) injectAndUndo(ctx context.Context, record *history.Fault) er
 	// A transition is never interrupted, and is undone even if the run is canceled.
 	controlContext := context.WithoutCancel(ctx)
 	err := runOnNodes(i.nodes, func(node *nodeController) error {
-		return node.attach(controlContext, i, func() error { return i.applyOneTimeEffect(controlContext, node) })
+		return node.attachInjection(controlContext, i, func() error { return i.applyOneTimeEffect(controlContext, node) })
 	})
 	if err == nil {
 		err = i.collectEvidence(ctx, record.Start+i.Duration)
 	}
 	record.End = n.getElapsed()
-	return errors.Join(err, runOnNodes(i.nodes, func(node *nodeController) error { return node.detach(controlContext, i) }))
+	return errors.Join(err, runOnNodes(i.nodes, func(node *nodeController) error { return node.detachInjection(controlContext, i) }))
 }
 
 // applyOneTimeEffect performs the part of the fault that is not a state of the node.
@@ -140,7 +140,7 @@ func (i *injection) applyOneTimeEffect(ctx context.Context, node *nodeController
 		i.addEvidence(target.baseline.LastIndex > target.copiedIndex)
 		return replaceDirectory(node.getDataDirectory(), target.copyDirectory)
 	case workload.FaultCorruptDisk:
-		// The first node has every file damaged, so that at least one must notice.
+		// The first node has every file damaged, so that at least one must detect the corruption.
 		return corruptDirectory(node.getDataDirectory(), target.damageSeed, node == i.nodes[0])
 	case workload.FaultResetConnections:
 		// A node that is down or opening its files has no connections. The evidence covers a failure.

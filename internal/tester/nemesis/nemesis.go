@@ -2,7 +2,7 @@
 //
 // Each occurrence of a fault is an injection that is attached to its nodes. A node's state is
 // computed from all its injections, so overlapping faults compose: it is stopped, paused or cut off
-// for as long as any of them says so. An injection counts only if a node shows evidence of it.
+// for as long as any of them requires it. An injection counts only if a node shows evidence of it.
 package nemesis
 
 import (
@@ -38,7 +38,7 @@ type Config struct {
 // Nemesis controls the faults of one run.
 type Nemesis struct {
 	Config
-	// Timeline says which shards the faults leave reachable.
+	// Timeline reports which shards the faults leave reachable.
 	Timeline *Timeline
 
 	origin time.Time
@@ -104,7 +104,7 @@ func (n *Nemesis) runFault(ctx context.Context, faultIndex int) error {
 		random := n.Plan.NewRandom(workload.PurposeFaults, uint64(faultIndex)<<32|occurrence)
 		current := &injection{Fault: fault, nemesis: n, scheduledStart: start, random: random}
 		group.Go(func() error {
-			record, err := current.run(ctx)
+			record, err := current.runInjection(ctx)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if record.Error != "" {

@@ -22,7 +22,7 @@ const (
 	pollInterval   = 100 * time.Millisecond
 )
 
-// nodeController keeps one node in the state that its injections demand.
+// nodeController keeps one node in the state that its injections require.
 type nodeController struct {
 	address    wire.Address
 	supervisor *cluster.Supervisor
@@ -77,24 +77,24 @@ func (c *nodeController) setNetwork(ctx context.Context, network workload.Networ
 	return c.sendFaults(ctx)
 }
 
-// attach adds an injection and brings the node into the resulting state. It then calls action, if
+// attachInjection adds an injection and brings the node into the resulting state. It then calls action, if
 // that is not nil, before any other injection can change the state.
-func (c *nodeController) attach(ctx context.Context, added *injection, action func() error) error {
+func (c *nodeController) attachInjection(ctx context.Context, added *injection, action func() error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.injections = append(c.injections, added)
-	if err := c.reconcile(ctx); err != nil || action == nil {
+	if err := c.reconcileState(ctx); err != nil || action == nil {
 		return err
 	}
 	return action()
 }
 
-// detach removes an injection and brings the node into the resulting state.
-func (c *nodeController) detach(ctx context.Context, removed *injection) error {
+// detachInjection removes an injection and brings the node into the resulting state.
+func (c *nodeController) detachInjection(ctx context.Context, removed *injection) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.injections = slices.DeleteFunc(c.injections, func(other *injection) bool { return other == removed })
-	return c.reconcile(ctx)
+	return c.reconcileState(ctx)
 }
 
 func (c *nodeController) hasInjection(matches func(workload.FaultKind) bool) bool {
@@ -105,7 +105,7 @@ func (c *nodeController) hasKind(kind workload.FaultKind) bool {
 	return c.hasInjection(func(other workload.FaultKind) bool { return other == kind })
 }
 
-func (c *nodeController) reconcile(ctx context.Context) error {
+func (c *nodeController) reconcileState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
 	if err := c.checkProcess(); err != nil {

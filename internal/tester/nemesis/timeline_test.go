@@ -122,10 +122,10 @@ func TestRandomTargets(t *testing.T) {
 
 	n = newTestNemesis(t)
 	stockShard, routeShard := n.Plan.GetHottestShards()
-	spared := slices.Compact([]keyspace.ShardID{stockShard, routeShard})
+	excludedShards := slices.Compact([]keyspace.ShardID{stockShard, routeShard})
 	nodes = newTestInjection(t, n, `kind: kill, target: "random_shards:99"`).nodes
-	isSpared := func(node *nodeController) bool { return slices.Contains(spared, node.address.GetShard()) }
-	if len(nodes) != (testShardCount-len(spared))*keyspace.ReplicaCount || slices.ContainsFunc(nodes, isSpared) {
-		t.Errorf("random_shards drew %d nodes, expected all but those of shards %v", len(nodes), spared)
+	isExcluded := func(node *nodeController) bool { return slices.Contains(excludedShards, node.address.GetShard()) }
+	if len(nodes) != (testShardCount-len(excludedShards))*keyspace.ReplicaCount || slices.ContainsFunc(nodes, isExcluded) {
+		t.Errorf("random_shards drew %d nodes, expected all but those of shards %v", len(nodes), excludedShards)
 	}
 }

@@ -78,7 +78,7 @@ func (r *Report) buildTimeline() *timeline {
 	return t
 }
 
-// getTickStep returns the lowest of 1, 2, 5, 10, 20, ... that divides extent into at most tickCount parts.
+// getTickStep returns the lowest of 1, 2, 5, 10, 20, ... that divides extent into at most tickCount intervals.
 func getTickStep(extent, tickCount float64) float64 {
 	for magnitude := 1.0; ; magnitude *= 10 {
 		for _, factor := range []float64{1, 2, 5} {
@@ -132,7 +132,7 @@ func (t *timeline) buildLatencyChart(r *Report, maxLatency float64) chart {
 }
 
 // formatPath connects the middles of the seconds, with a gap wherever getFraction returns NaN. Each
-// part starts with a segment of length zero, so that an isolated second shows as a dot.
+// subpath starts with a segment of length zero, so that an isolated second shows as a dot.
 func (t *timeline) formatPath(seconds []Second, getFraction func(Second) float64) string {
 	var path strings.Builder
 	format := "M%g %gh0"

@@ -33,12 +33,12 @@ func (c *Costs) getFigures() [][]string {
 	total := c.Leaders.CPUMicroseconds + c.Followers.CPUMicroseconds + c.GeneratorCPUMicroseconds
 	return [][]string{
 		{"CPU per commit", fmt.Sprintf("%.1f us, of which %.1f us in the generator; %.1f cores busy", total, c.GeneratorCPUMicroseconds, c.BusyCores)},
-		{"Leaders per commit", c.Leaders.format()},
-		{"Followers per commit", c.Followers.format()},
+		{"Leaders per commit", c.Leaders.formatCosts()},
+		{"Followers per commit", c.Followers.formatCosts()},
 	}
 }
 
-func (c RoleCosts) format() string {
+func (c RoleCosts) formatCosts() string {
 	return fmt.Sprintf("%.1f us (%.1f system), %.3f packets, %.0f B sent, %.4f syncs, %.0f B logged, %.2f context switches",
 		c.CPUMicroseconds, c.SystemCPUMicroseconds, c.Packets, c.NetworkBytes, c.LogSyncs, c.LogBytes, c.ContextSwitches)
 }

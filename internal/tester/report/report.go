@@ -33,7 +33,7 @@ type Report struct {
 	CPUSeconds          float64 `json:"cpu_seconds"`
 	PeakMemoryBytes     int64   `json:"peak_memory_bytes"`
 	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
-	// HotWriteFraction is the share of writes that hit the busiest 0.01% of the loaded keys.
+	// HotWriteFraction is the fraction of writes that hit the busiest 0.01% of the loaded keys.
 	HotWriteFraction float64 `json:"hot_write_fraction"`
 
 	FaultsInjected        int             `json:"faults_injected"`

@@ -109,7 +109,7 @@ func TestPromiseHasItsWorstVerdict(t *testing.T) {
 	}
 }
 
-func TestTimelinePlacesValuesAndFaults(t *testing.T) {
+func TestTimelinePositionsValuesAndFaults(t *testing.T) {
 	actual := buildReport("k", true).buildTimeline()
 	if path, expected := actual.Charts[1].Series[0].Path, "M172.5 110h0M937.5 10h0"; path != expected {
 		t.Errorf("latency path is %q, expected %q", path, expected)

@@ -12,9 +12,9 @@ import (
 
 // Rule: a participant acknowledges a decision only after an entry appended since has committed.
 //
-// Otherwise the coordinator forgets the decision, and answers the genuine leader's query with an abort.
+// Otherwise the coordinator discards the decision, and answers the current leader's query with an abort.
 func TestRuleAcknowledgementWaitsForAnEntry(t *testing.T) {
-	// In the first schedule the deposed leader has never heard of the attempt.
+	// In the first schedule the deposed leader has no record of the attempt.
 	for name, isPreparedBefore := range map[string]bool{"unknown attempt": false, "prepared attempt": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newDualLeaderConfig(2), func(f *fixture) {
@@ -35,7 +35,7 @@ func TestRuleAcknowledgementWaitsForAnEntry(t *testing.T) {
 
 				f.deliverTo(f.waitForMessage(decisions), deposed)
 				f.RunFor(time.Second)
-				f.require(simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 1, "the coordinator forgot the decision")
+				f.require(simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 1, "the coordinator discarded the decision record")
 				f.Heal()
 				f.requireCounter(seat, 0)
 			})

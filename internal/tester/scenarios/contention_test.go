@@ -10,7 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// One booking reads and writes six rows, each of which is never free of other buyers.
+// One booking reads and writes six rows, each of which always has other transactions in progress.
 func TestCase07GroupBookingIsNotStarved(t *testing.T) {
 	const shardCount, maxAttemptCount = 6, 5
 	singleBuyers := map[string]func(f *fixture, shard keyspace.ShardID, wallet, stock string) *call{
@@ -32,10 +32,10 @@ func TestCase07GroupBookingIsNotStarved(t *testing.T) {
 					stockKeys = append(stockKeys, stock)
 					loads = append(loads, f.startClosedLoop(8, func() *call { return startSingle(f, shard, wallet, stock) }))
 				}
-				wallet, booker := f.createWallet(0), f.AddClient(0)
+				wallet, groupClient := f.createWallet(0), f.AddClient(0)
 				f.RunFor(50 * time.Millisecond)
-				booker.Timeout = 500 * time.Millisecond
-				outcome := f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stockKeys...).startInteractive(booker, time.Millisecond, false), kv.StatusCommitted)
+				groupClient.Timeout = 500 * time.Millisecond
+				outcome := f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stockKeys...).startInteractive(groupClient, time.Millisecond, false), kv.StatusCommitted)
 				f.require(outcome.AttemptCount <= maxAttemptCount, "the booking took %d attempts, the limit is %d", outcome.AttemptCount, maxAttemptCount)
 				for _, l := range loads {
 					commitCount, _ := l.measureCommits(20 * time.Millisecond)

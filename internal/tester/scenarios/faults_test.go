@@ -57,10 +57,10 @@ func (f *fixture) crashLeader(shard keyspace.ShardID) *simcluster.Node {
 }
 
 // deposeLeader cuts the leader of shard off from its followers, and advances their clocks so that
-// they elect another before it notices. It still reaches the clients and the other shards.
+// they elect another before it steps down. It still reaches the clients and the other shards.
 func (f *fixture) deposeLeader(shard keyspace.ShardID) (deposed, successor *simcluster.Node) {
 	f.t.Helper()
-	// An idle moment lets both followers catch up.
+	// An idle interval lets both followers catch up.
 	f.RunFor(40 * time.Millisecond)
 	deposed = f.FindLeader(shard)
 	peers := f.getPeers(deposed)

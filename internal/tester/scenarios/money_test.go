@@ -63,9 +63,9 @@ func TestCase16DeltaOverflow(t *testing.T) {
 	for name, coordinator := range map[string]keyspace.ShardID{"local": 0, "remote": 1} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newConfig(3), func(f *fixture) {
-				counter, witness := f.createCounter("counter/", 0, math.MaxInt64-10), f.createCounter("counter/", 2, 0)
+				counter, remoteCounter := f.createCounter("counter/", 0, math.MaxInt64-10), f.createCounter("counter/", 2, 0)
 				startAdditions := func(additions ...kv.Operation) *call {
-					return f.client.Commit(f.NewTransactionID(coordinator), append(additions, kv.Add(witness, 1))...)
+					return f.client.Commit(f.NewTransactionID(coordinator), append(additions, kv.Add(remoteCounter, 1))...)
 				}
 				calls := []*call{startAdditions(kv.Add(counter, 6)), startAdditions(kv.Add(counter, 6))}
 				committedCount, rejectedCount := f.countStatus(calls, kv.StatusCommitted), f.countStatus(calls, kv.StatusRejected)
@@ -83,7 +83,7 @@ func TestCase16DeltaOverflow(t *testing.T) {
 				}
 				f.requireCounter(counter, math.MaxInt64-4)
 				f.requireCounter(negative, -1)
-				f.requireCounter(witness, 1)
+				f.requireCounter(remoteCounter, 1)
 			})
 		})
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// A replaced leader wakes up to acknowledgements from before its pause, and to new reads.
+// A replaced leader resumes, and receives acknowledgements from before its pause and new reads.
 func TestCase10PausedLeaderServesNoStaleRead(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		wallet, seat := f.createWallet(0), f.createStock(1, 1)
@@ -48,12 +48,12 @@ func (f *fixture) sumTerms() (sum uint64) {
 	return sum
 }
 
-// Each partition leaves a connected majority, which must settle on a leader and keep committing.
+// Each partition leaves a connected majority, which must elect a stable leader and keep committing.
 func TestCase11OneWayAndPartialPartitions(t *testing.T) {
 	partitions := map[string]func(f *fixture) simcluster.Filter{
 		"leader cannot receive":   func(f *fixture) simcluster.Filter { return simcluster.MatchTo(f.FindLeader(1).Address) },
 		"follower cannot receive": func(f *fixture) simcluster.Filter { return simcluster.MatchTo(f.getPeers(f.FindLeader(1))[0].Address) },
-		"two leaders cannot talk": func(f *fixture) simcluster.Filter {
+		"two leaders are disconnected": func(f *fixture) simcluster.Filter {
 			return simcluster.MatchBetween(getAddresses(f.FindLeader(0)), getAddresses(f.FindLeader(1)))
 		},
 	}
@@ -159,7 +159,7 @@ func TestShardWithoutAMajorityIsRefusedPromptly(t *testing.T) {
 	})
 }
 
-// A round trip is longer than the silence after which a nearby shard counts as unavailable.
+// A round trip is longer than the response timeout after which a nearby shard counts as unavailable.
 func TestDistantShardsCommit(t *testing.T) {
 	c := newConfig(3)
 	c.Cluster.NetworkLatency = 100 * time.Millisecond

@@ -34,7 +34,7 @@ func TestCase04PrepareAfterAbort(t *testing.T) {
 	})
 }
 
-// A replica learns an outcome row, a prepare record and a decision record only from a snapshot, and
+// A replica receives an outcome row, a prepare record and a decision record only from a snapshot, and
 // then leads.
 func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 	c := newConfig(3)
@@ -73,26 +73,26 @@ func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 	})
 }
 
-// The stock shard's leader dies between the commit of the last seat and hearing of it.
+// The stock shard's leader crashes after the commit of the last seat, before it receives the decision.
 func TestCase06NewLeaderRestoresReservationFirst(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
-		seat, wallet, rivalWallet := f.createStock(1, 1), f.createWallet(2), f.createWallet(2)
+		seat, wallet, competingWallet := f.createStock(1, 1), f.createWallet(2), f.createWallet(2)
 		lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).start(f.client), kv.StatusCommitted)
 
-		var rivals []*call
+		var competingCalls []*call
 		for index := range 100 {
 			f.Schedule(time.Duration(index)*4*time.Millisecond, func() {
-				rivals = append(rivals, newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), rivalWallet, seat).start(f.client))
+				competingCalls = append(competingCalls, newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), competingWallet, seat).start(f.client))
 			})
 		}
 		f.RunFor(10 * time.Millisecond)
 		f.crashLeader(1)
 		f.RunFor(time.Second)
 		lostDecisions.Remove()
-		rejectedCount := f.countStatus(rivals, kv.StatusRejected)
-		f.require(rejectedCount == 100, "%d of 100 rivals were rejected", rejectedCount)
+		rejectedCount := f.countStatus(competingCalls, kv.StatusRejected)
+		f.require(rejectedCount == 100, "%d of 100 competing purchases were rejected", rejectedCount)
 		f.requireCounter(seat, 0)
-		f.requireCounter(rivalWallet, ampleBalance)
+		f.requireCounter(competingWallet, ampleBalance)
 	})
 }

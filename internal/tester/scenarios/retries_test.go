@@ -8,7 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The last seat is sold, the answer is lost, and the coordinator dies. No retry may call that a failure.
+// The last seat is sold, the answer is lost, and the coordinator crashes. No retry may report a failure.
 func TestCase01AmbiguousCommitIsNeverReportedAsFailure(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(2)
@@ -21,8 +21,8 @@ func TestCase01AmbiguousCommitIsNeverReportedAsFailure(t *testing.T) {
 
 		coordinator := f.FindLeader(0)
 		coordinator.Crash()
-		survivors := f.getPeers(coordinator)
-		f.Drop(simcluster.MatchBetween(getAddresses(survivors[0]), getAddresses(survivors[1])))
+		followers := f.getPeers(coordinator)
+		f.Drop(simcluster.MatchBetween(getAddresses(followers[0]), getAddresses(followers[1])))
 		f.requireStatus(first, kv.StatusUnknown)
 		retrier := f.AddClient(0)
 		retrier.Timeout, retrier.WasUnknown = 3*time.Second, true
@@ -82,14 +82,14 @@ func TestCase03ReusedIDWithOtherOperations(t *testing.T) {
 				calls = append(calls, sales[1].start(f.AddClient(0)))
 				f.Await(calls...)
 
-				winner, loser := 0, 1
+				committedIndex, mismatchedIndex := 0, 1
 				if calls[0].IsMismatch() {
-					winner, loser = 1, 0
+					committedIndex, mismatchedIndex = 1, 0
 				}
-				f.requireStatus(calls[winner], kv.StatusCommitted)
-				f.require(calls[loser].IsMismatch(), "the other purchase ended with %+v, expected a mismatch error", calls[loser].Outcome)
-				f.requireCounter(seats[winner], 0)
-				f.requireCounter(seats[loser], 1)
+				f.requireStatus(calls[committedIndex], kv.StatusCommitted)
+				f.require(calls[mismatchedIndex].IsMismatch(), "the other purchase ended with %+v, expected a mismatch error", calls[mismatchedIndex].Outcome)
+				f.requireCounter(seats[committedIndex], 0)
+				f.requireCounter(seats[mismatchedIndex], 1)
 			})
 		})
 	}

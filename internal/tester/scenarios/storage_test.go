@@ -10,7 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 )
 
-// Every leader loses power in the middle of a write, and later must stand in for another replica.
+// Every leader loses power in the middle of a write, and later must form a majority without another replica.
 // The simulated log is torn between records; TestCase13TornLogFrame tears a real log inside one.
 func TestCase13PowerLossDuringWrite(t *testing.T) {
 	const shardCount = 3

@@ -6,11 +6,11 @@ import (
 	"time"
 )
 
-// Partition is one of Count equal shares of every stream's arrivals. Partitions draw independent
+// Partition is one of Count equal subsets of every stream's arrivals. Partitions draw independent
 // random numbers, so they can run on different threads or machines.
 type Partition struct{ Index, Count int }
 
-// Split returns the partition with the given index among count equal shares of p. Shares of
+// Split returns the partition with the given index among count equal subsets of p. Subsets of
 // different partitions are disjoint even if their counts differ.
 func (p Partition) Split(index, count int) Partition {
 	return Partition{Index: index*p.Count + p.Index, Count: p.Count * count}
@@ -34,8 +34,8 @@ type Arrivals struct {
 	stream     *Stream
 	random     *rand.Rand
 	numberStep RequestNumber
-	// meanGap is in nanoseconds, and set for a stream with a rate.
-	meanGap float64
+	// meanInterval is in nanoseconds, and set for a stream with a rate.
+	meanInterval float64
 	// remainingCount is set for a stream with a count.
 	remainingCount int64
 	// elapsed is the current arrival, in nanoseconds since the stream's start.
@@ -57,7 +57,7 @@ func (w *Workload) NewArrivals(streamIndex int, partition Partition) *Arrivals {
 		remainingCount: (stream.Count + int64(partition.Count-1-partition.Index)) / int64(partition.Count),
 	}
 	if stream.Rate > 0 {
-		arrivals.meanGap = float64(time.Second) * float64(partition.Count) / stream.Rate
+		arrivals.meanInterval = float64(time.Second) * float64(partition.Count) / stream.Rate
 	}
 	arrivals.Time = arrivals.drawTime()
 	return arrivals
@@ -70,7 +70,7 @@ func (a *Arrivals) drawTime() time.Duration {
 	duration := float64(a.stream.Duration)
 	switch {
 	case a.stream.Rate > 0:
-		if a.elapsed += a.random.ExpFloat64() * a.meanGap; a.elapsed >= duration {
+		if a.elapsed += a.random.ExpFloat64() * a.meanInterval; a.elapsed >= duration {
 			return Never
 		}
 	case a.remainingCount > 0:

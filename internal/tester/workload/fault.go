@@ -80,7 +80,7 @@ type Fault struct {
 	IncludesClients bool `yaml:"clients"`
 }
 
-// TargetKind is the part of a target before the colon.
+// TargetKind is the prefix of a target, before the colon.
 type TargetKind string
 
 // The target kinds.

@@ -63,10 +63,10 @@ func getRequestShards(t *testing.T, plan *Plan, request *Request) map[keyspace.S
 	return shards
 }
 
-// checkShare compares a count with its expectation, allowing five standard deviations.
-func checkShare(t *testing.T, name string, count, totalCount int, expectedShare float64) {
+// checkFraction compares a count with its expectation, allowing five standard deviations.
+func checkFraction(t *testing.T, name string, count, totalCount int, expectedFraction float64) {
 	t.Helper()
-	expected := expectedShare * float64(totalCount)
+	expected := expectedFraction * float64(totalCount)
 	if math.Abs(float64(count)-expected) > 5*math.Sqrt(expected) {
 		t.Errorf("%s: %d of %d, expected about %.0f", name, count, totalCount, expected)
 	}
@@ -105,11 +105,11 @@ func TestPurchasesFollowTheirDistributions(t *testing.T) {
 		countIf(&fourSeatCount, request.Legs[0].SeatCount == 4)
 		countIf(&hotWalletCount, request.Wallet < 5)
 	}
-	checkShare(t, "hot requests", hotCount, len(requests), 0.9)
-	checkShare(t, "first legs on the hottest row", hottestCount, len(requests), 0.9/getHarmonicNumber(300)/getHarmonicNumber(10))
-	checkShare(t, "three legs", threeLegCount, len(requests), 0.1)
-	checkShare(t, "four seats", fourSeatCount, len(requests), 0.1)
-	checkShare(t, "hot wallets", hotWalletCount, len(requests), 0.2)
+	checkFraction(t, "hot requests", hotCount, len(requests), 0.9)
+	checkFraction(t, "first legs on the hottest row", hottestCount, len(requests), 0.9/getHarmonicNumber(300)/getHarmonicNumber(10))
+	checkFraction(t, "three legs", threeLegCount, len(requests), 0.1)
+	checkFraction(t, "four seats", fourSeatCount, len(requests), 0.1)
+	checkFraction(t, "hot wallets", hotWalletCount, len(requests), 0.2)
 }
 
 func TestHotRowLimitBoundsTheRows(t *testing.T) {
@@ -203,8 +203,8 @@ streams:
 		if stream.Count > 0 && int64(count) != stream.Count {
 			t.Errorf("%s: %d arrivals, expected %d", stream.Name, count, stream.Count)
 		}
-		checkShare(t, stream.Name, count, 10_000, 1)
-		checkShare(t, stream.Name+" in the first quarter", firstQuarterCount, count, 0.25)
+		checkFraction(t, stream.Name, count, 10_000, 1)
+		checkFraction(t, stream.Name+" in the first quarter", firstQuarterCount, count, 0.25)
 	}
 }
 
@@ -221,7 +221,7 @@ func TestTransactionIDsAreUniqueAndUnordered(t *testing.T) {
 			ascendingCount++
 		}
 	}
-	checkShare(t, "IDs above their predecessor", ascendingCount, len(texts), 0.5)
+	checkFraction(t, "IDs above their predecessor", ascendingCount, len(texts), 0.5)
 	if distinctCount := len(slices.Compact(slices.Sorted(slices.Values(texts)))); distinctCount != len(texts) {
 		t.Errorf("%d distinct IDs among %d", distinctCount, len(texts))
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// hotSet is the part of the hot rows that one stream uses. A row's weight is the product of the
+// hotSet is the subset of the hot rows that one stream uses. A row's weight is the product of the
 // Zipf weights of its train's rank and of its index in the train, so the rows in use are always the
 // first rows of their trains.
 type hotSet struct {

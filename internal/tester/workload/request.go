@@ -11,7 +11,7 @@ import (
 // noRoute is the Request.Route of a request without a route counter.
 const noRoute = -1
 
-// Request is the content of one request in numbers. The stream's kind says which fields apply.
+// Request is the content of one request in numbers. The stream's kind determines which fields apply.
 type Request struct {
 	Stream *Stream
 	Number RequestNumber

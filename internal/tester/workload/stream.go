@@ -73,7 +73,7 @@ type Stream struct {
 // Weights maps each possible value to its relative frequency.
 type Weights map[int64]float64
 
-// HotWallets is a set of wallets that a share of the requests has in common.
+// HotWallets is a set of wallets that a fraction of the requests has in common.
 type HotWallets struct {
 	Count    int64   `yaml:"count"`
 	Fraction float64 `yaml:"fraction"`

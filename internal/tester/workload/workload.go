@@ -55,7 +55,7 @@ type Network struct {
 type Clients struct {
 	// Timeout limits one request, including its retries.
 	Timeout time.Duration `yaml:"timeout"`
-	// DuplicateFraction is the share of transactions that are sent twice with one ID.
+	// DuplicateFraction is the fraction of transactions that are sent twice with one ID.
 	DuplicateFraction float64 `yaml:"duplicate_fraction"`
 	// DuplicateDelay is the longest delay of the second copy.
 	DuplicateDelay time.Duration `yaml:"duplicate_delay"`

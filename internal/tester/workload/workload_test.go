@@ -113,9 +113,9 @@ func TestInvalidWorkloadsNameTheirFields(t *testing.T) {
 		if err == nil {
 			_, err = NewPlan(parsed, 4)
 		}
-		for part := range strings.SplitSeq(testCase.expected, "|") {
-			if err == nil || !strings.Contains(err.Error(), part) {
-				t.Errorf("error is %v, expected it to contain %q, for:\n%s", err, part, testCase.text)
+		for substring := range strings.SplitSeq(testCase.expected, "|") {
+			if err == nil || !strings.Contains(err.Error(), substring) {
+				t.Errorf("error is %v, expected it to contain %q, for:\n%s", err, substring, testCase.text)
 			}
 		}
 	}
