@@ -61,7 +61,10 @@ func createBackup(command *cobra.Command, directory string, flags *clientFlags, 
 
 func printManifest(output io.Writer, manifest *backup.Manifest, isJSON bool) error {
 	if isJSON {
-		return printJSON(output, manifest)
+		return printJSON(output, struct {
+			*backup.Manifest
+			Timestamp jsonInteger[uint64] `json:"timestamp"`
+		}{manifest, newJSONInteger(manifest.Timestamp)})
 	}
 	totals := manifest.GetTotals()
 	_, err := fmt.Fprintf(output, "Verified backup of %s: %d rows and %d outcomes from %d shards, %.1f MiB, at timestamp %d.\n",
@@ -88,7 +91,8 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Restored %d rows and %d outcomes.\n", totals.RowCount, totals.OutcomeCount)
+			fmt.Fprintf(command.OutOrStdout(), "Restored %d rows and %d outcomes. Commits after the restore point, %s, may be missing.\n",
+				totals.RowCount, totals.OutcomeCount, config.RestorePoint.Format(time.RFC3339))
 			printCreatedCluster(command.OutOrStdout(), config, arguments[1])
 			return nil
 		},

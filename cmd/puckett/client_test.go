@@ -11,11 +11,14 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
+// commandStep is one command. expected is a regular expression for its output, followed by "error: "
+// and the error if there is one.
+type commandStep struct{ arguments, input, expected string }
+
 func TestClientCommands(t *testing.T) {
 	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 2).GetConfig().Path)
 	exportPath := filepath.Join(t.TempDir(), "rows.csv")
-	// expected is a regular expression for the output, followed by "error: " and the error if there is one.
-	steps := []struct{ arguments, input, expected string }{
+	runSteps(t, []commandStep{
 		{"put s/1 2 --counter --max 10", "", `^committed id=\w+ timestamp=\d+\n$`},
 		{"add w/a 50 --create --min -20", "", `^committed`},
 		{"commit --id buy add s/1 -2 add w/a -70 put order/{buy} paid", "", `^committed id=buy timestamp=\d+\n$`},
@@ -46,7 +49,63 @@ func TestClientCommands(t *testing.T) {
 		{"commit add s/1", "", `^error: operations\[0]: 1 arguments, expected 'add KEY DELTA'`},
 		{"get", "", `^error: 0 arguments, expected 'puckett get KEY...'`},
 		{"commit --help", "", `check_version KEY VERSION`},
-	}
+	})
+}
+
+func TestCommandsDestroyNothingQuietly(t *testing.T) {
+	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 2).GetConfig().Path)
+	const overwrite, wallets = "import - --format csv --overwrite", "key,counter\nw/a,100\nw/b,200\n"
+	runSteps(t, []commandStep{
+		{"put s/1 400 --counter --min -5 --max 500", "", `^committed`},
+		{"put s/1 450 --counter --id restock", "", `^committed`},
+		{"put s/1 450 --counter --id restock", "", `^committed .* duplicate`},
+		{"put s/1 451 --counter --id restock", "", `error: transaction ID was already used`},
+		{"put s/1 550 --counter", "", `^error: VALUE is 550, but key "s/1" keeps min -5 and max 500`},
+		{"put s/1 450", "", `^error: .* key "s/1" is a counter, and would become a bytes row`},
+		{overwrite, "key,counter,min\ns/1,1,0\n", `^error: line 2: .* key "s/1" would lose its max of 500`},
+		{overwrite, "key,counter,max\ns/1,1,9\n", `^error: line 2: .* key "s/1" would lose its min of -5`},
+		{overwrite, "key,value\nnew,1\ns/1,1\n", `^error: line 3: .* would become a bytes row.*nothing was imported`},
+		{"get s/1 new", "", "^s/1\t450\tmin=-5\tmax=500\nnew\tabsent"},
+		{"put s/1 550 --counter --max 600", "", `^committed`},
+		{"get s/1", "", "^s/1\t550\tmin=-5\tmax=600\n$"},
+		{"put s/1 text --redefine", "", `^committed`},
+		{"put s/1 450 --counter", "", `^error: .* is a bytes row, and would become a counter`},
+		// The ID has an outcome, so the error must not say that nothing was written.
+		{"put s/1 450 --counter --id restock", "", `error: transaction ID was already used`},
+		{overwrite + " --redefine", "key,counter\ns/1,1\n", `Wrote 1 rows`},
+
+		{overwrite + " --dry-run", wallets, `^This is a new import.\n.* Wrote 0 rows`},
+		{overwrite, wallets, `^This is a new import.\n.* Wrote 2 rows`},
+		{"add w/a -30", "", `^committed`},
+		{overwrite, wallets, `^This repeats a completed import.*\n.* Wrote 0 rows`},
+		{overwrite + " --json", "Counter;Key\r\n200;w/b\r\n100;w/a", `"kind":"repeat","written":0`},
+		{"get w/a", "", "^w/a\t70\n$"},
+		{overwrite + " --id reset", wallets, `^This is a new import.\n.* Wrote 2 rows`},
+		{"add w/a -1", "", `^committed`},
+		{overwrite + " --id reset", wallets, `^This repeats`},
+		{"get w/a", "", "^w/a\t99\n$"},
+	})
+}
+
+func TestCommandsChangeNoData(t *testing.T) {
+	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 1).GetConfig().Path)
+	const withTotal = "key,counter\na,1\nb,2\nSumme,3\n"
+	runSteps(t, []commandStep{
+		{"import - --format csv", withTotal, `^error: -: line 4: key "Summe" has 3, the sum of lines 2 to 3.*--allow-totals.*nothing was imported`},
+		{"import - --format csv", "key,counter\nSumme,3\na,1\nb,2\n", `^error: -: line 2: key "Summe"`},
+		{"import - --format csv --allow-totals", withTotal, `Wrote 3 rows`},
+		{"import - --format csv", "key,counter\n1.23457E+15,3\n", `^error: -: line 2: .* rounded`},
+		{"import - --format csv", "key,value\r\nnote,\"a\r\nb\nc\"\r\n", `Wrote 1 rows`},
+		{"get --raw note", "", "^a\r\nb\nc$"},
+		{"put w/large 9007199254740993 --counter", "", `^committed`},
+		{"get w/large --json", "", `"counter":"9007199254740993","min":0`},
+		{"get w/large --json --bounds", "", `"lowest":"9007199254740993","highest":"9007199254740993"`},
+		{"export --prefix w/", "", `"counter":"9007199254740993"`},
+	})
+}
+
+func runSteps(t *testing.T, steps []commandStep) {
+	t.Helper()
 	for _, step := range steps {
 		var output bytes.Buffer
 		root := newRootCommand()

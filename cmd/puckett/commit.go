@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -58,7 +59,9 @@ func withBounds(build func(key string, number, minimum, maximum int64) kv.Operat
 
 func newCommitCommand() *cobra.Command {
 	command := newWriteCommand("commit OPERATION...", "Apply several operations atomically and in order", cobra.MinimumNArgs(1),
-		func(_ *cobra.Command, words []string) ([]kv.Operation, error) { return parseOperations(words) })
+		func(_ *cobra.Command, _ *client.Client, words []string) ([]kv.Operation, error) {
+			return parseOperations(words)
+		})
 	lines := []string{command.Short + ". MAX may be 'none'. The operations are:\n"}
 	for _, syntax := range getOperationSyntaxes() {
 		lines = append(lines, "  "+syntax.usage)

@@ -62,16 +62,16 @@ func printRows(output io.Writer, keys []string, rows []kv.Row, isRaw, isJSON boo
 }
 
 type boundsJSON struct {
-	Key          jsonText `json:"key"`
-	MayBeCounter bool     `json:"may_be_counter"`
-	MayBeMissing bool     `json:"may_be_missing"`
-	Lowest       int64    `json:"lowest"`
-	Highest      int64    `json:"highest"`
+	Key          jsonText           `json:"key"`
+	MayBeCounter bool               `json:"may_be_counter"`
+	MayBeMissing bool               `json:"may_be_missing"`
+	Lowest       jsonInteger[int64] `json:"lowest"`
+	Highest      jsonInteger[int64] `json:"highest"`
 }
 
 func printBounds(output io.Writer, key string, bounds kv.Bounds, isJSON bool) error {
 	if isJSON {
-		return printJSON(output, boundsJSON{jsonText(key), bounds.MayBeCounter, bounds.MayBeMissing, bounds.Lowest, bounds.Highest})
+		return printJSON(output, boundsJSON{jsonText(key), bounds.MayBeCounter, bounds.MayBeMissing, newJSONInteger(bounds.Lowest), newJSONInteger(bounds.Highest)})
 	}
 	description := fmt.Sprintf("%d..%d", bounds.Lowest, bounds.Highest)
 	if !bounds.MayBeCounter {

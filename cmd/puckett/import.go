@@ -18,10 +18,10 @@ const bulkLoopCount = 4
 
 type importFlags struct {
 	clientFlags
-	formatName string
-	columns    map[string]string
-	overwrites bool
-	isDryRun   bool
+	formatName   string
+	columns      map[string]string
+	options      bulk.ImportOptions
+	allowsTotals bool
 }
 
 func newImportCommand() *cobra.Command {
@@ -38,6 +38,12 @@ func newImportCommand() *cobra.Command {
 			}
 			defer file.Close()
 			source, err := bulk.Inspect(command.Context(), file, rowfile.Options{Format: format, Columns: flags.columns})
+			if err == nil && !flags.allowsTotals {
+				err = source.CheckTotals(command.Context())
+			}
+			if _, isTotal := errors.AsType[*rowfile.TotalError](err); isTotal {
+				err = fmt.Errorf("%w: delete the row, or pass --allow-totals to store it", err)
+			}
 			if err != nil {
 				return fmt.Errorf("%s: %w; nothing was imported", formatWord(arguments[0]), err)
 			}
@@ -46,28 +52,51 @@ func newImportCommand() *cobra.Command {
 	command.Long = command.Short + `.
 
 The fields are key, and either counter (with optional min and max) or value. A CSV file starts with
-a header. The whole file is checked before anything is written. After an interruption, run the same
-command again to resume.`
+a header. The whole file is checked before anything is written.
+
+The same rows are imported at most once: the same command resumes an interrupted import, and writes
+nothing after a completed one. To import them again, pass an --id that is new.`
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension)")
 	command.Flags().StringToStringVar(&flags.columns, "column", nil, "NAME=FIELD reads a CSV column as a field, and NAME=ignore skips it")
-	command.Flags().BoolVar(&flags.overwrites, "overwrite", false, "replace existing rows, live balances included (default: keep them)")
-	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "only check the file")
+	command.Flags().StringVar(&flags.options.ID, "id", "", "name of this import; the same rows are imported once for each name")
+	command.Flags().BoolVar(&flags.options.Overwrite, "overwrite", false, "replace existing rows, live balances included (default: keep them)")
+	command.Flags().BoolVar(&flags.options.Redefine, "redefine", false, "with --overwrite: also change the kind of a row, or drop a bound that the file omits")
+	command.Flags().BoolVar(&flags.allowsTotals, "allow-totals", false, "store rows that equal the sum of the rows beside them")
+	command.Flags().BoolVar(&flags.options.IsDryRun, "dry-run", false, "only check the file, and say whether the import is new, a resume or a repeat")
 	return command
 }
 
-func importSource(command *cobra.Command, c *client.Client, source *bulk.Source, flags *importFlags) error {
-	var result bulk.ImportResult
-	if !flags.isDryRun {
-		advance, stop := startRowProgress(command.ErrOrStderr(), "Importing", source.RowCount)
-		var err error
-		result, err = bulk.Import(command.Context(), c, source, bulk.ImportOptions{Overwrite: flags.overwrites, OnProgress: advance})
-		stop()
-		if err != nil {
-			return fmt.Errorf("import stopped after writing at least %d rows; run the same command again to resume: %w", result.WrittenCount, err)
-		}
+func describeImportKind(kind bulk.ImportKind) string {
+	switch kind {
+	case bulk.ImportResume:
+		return "This resumes an interrupted import: the rows that it finished are not written again."
+	case bulk.ImportRepeat:
+		return "This repeats a completed import, so nothing is written. To import the rows again, pass an --id that is new."
+	default:
+		return "This is a new import."
 	}
-	output := command.OutOrStdout()
-	if flags.isJSON {
+}
+
+func importSource(command *cobra.Command, c *client.Client, source *bulk.Source, flags *importFlags) error {
+	if flags.options.Redefine && !flags.options.Overwrite {
+		return errors.New("--redefine needs --overwrite")
+	}
+	output, options := command.OutOrStdout(), flags.options
+	advance, stop := startRowProgress(command.ErrOrStderr(), "Importing", source.RowCount)
+	options.OnProgress = advance
+	if !flags.isJSON {
+		options.OnStart = func(kind bulk.ImportKind) { fmt.Fprintln(output, describeImportKind(kind)) }
+	}
+	result, err := bulk.Import(command.Context(), c, source, options)
+	stop()
+	switch {
+	case errors.Is(err, bulk.ErrRedefinition):
+		return fmt.Errorf("%w: correct the file, or pass --redefine; nothing was imported", err)
+	case errors.Is(err, bulk.ErrCannotResume):
+		return fmt.Errorf("%w: resume it with its own file, or pass an --id that is new to import all rows; nothing was imported", err)
+	case err != nil:
+		return fmt.Errorf("import stopped after writing at least %d rows; run the same command again to resume: %w", result.WrittenCount, err)
+	case flags.isJSON:
 		return printJSON(output, struct {
 			RowCount     int `json:"rows"`
 			CounterCount int `json:"counters"`
@@ -76,7 +105,7 @@ func importSource(command *cobra.Command, c *client.Client, source *bulk.Source,
 	}
 	fmt.Fprintf(output, "The file has %d counters and %d bytes rows. Wrote %d rows.\n", source.CounterCount, source.RowCount-source.CounterCount, result.WrittenCount)
 	if result.ResumedCount > 0 {
-		fmt.Fprintf(output, "Skipped %d rows that an interrupted run had finished.\n", result.ResumedCount)
+		fmt.Fprintf(output, "Skipped %d rows that the interrupted import had finished.\n", result.ResumedCount)
 	}
 	if result.KeptCount > 0 {
 		fmt.Fprintf(output, "Kept %d existing rows unchanged; --overwrite replaces them.\n", result.KeptCount)

@@ -42,6 +42,15 @@ func (t jsonText) MarshalJSON() ([]byte, error) { //nolint:unparam // The signat
 	return rowfile.AppendJSONString(nil, string(t)), nil
 }
 
+// jsonInteger is a number whose JSON no parser rounds.
+type jsonInteger[T int64 | uint64] struct{ number T }
+
+func newJSONInteger[T int64 | uint64](number T) jsonInteger[T] { return jsonInteger[T]{number} }
+
+func (i jsonInteger[T]) MarshalJSON() ([]byte, error) {
+	return rowfile.AppendJSONInteger(nil, i.number), nil
+}
+
 func printJSON[T any](output io.Writer, value T) error { return json.NewEncoder(output).Encode(value) }
 
 // printEntry prints a counter as a number and a bytes row as a quoted string.
@@ -74,12 +83,12 @@ func formatLimits(row *kv.Row) (text string) {
 }
 
 type outcomeJSON struct {
-	TransactionID jsonText     `json:"transaction_id"`
-	Status        string       `json:"status"`
-	IsDuplicate   bool         `json:"duplicate"`
-	Timestamp     uint64       `json:"timestamp,omitempty"`
-	Refusal       string       `json:"refusal,omitempty"`
-	Failure       *failureJSON `json:"failure,omitempty"`
+	TransactionID jsonText            `json:"transaction_id"`
+	Status        string              `json:"status"`
+	IsDuplicate   bool                `json:"duplicate"`
+	Timestamp     jsonInteger[uint64] `json:"timestamp,omitzero"`
+	Refusal       string              `json:"refusal,omitempty"`
+	Failure       *failureJSON        `json:"failure,omitempty"`
 }
 
 type failureJSON struct {
@@ -92,7 +101,7 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 	printed := outcomeJSON{TransactionID: jsonText(transactionID), Status: outcome.Status.String(), IsDuplicate: outcome.IsDuplicate}
 	line := fmt.Sprintf("%v id=%s", outcome.Status, formatWord(transactionID))
 	if outcome.Status.IsFinal() {
-		printed.Timestamp = outcome.Timestamp
+		printed.Timestamp = newJSONInteger(outcome.Timestamp)
 		line += fmt.Sprintf(" timestamp=%d", outcome.Timestamp)
 	}
 	switch failure := outcome.Failure; outcome.Status {

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 
 	"github.com/spf13/cobra"
@@ -15,14 +14,14 @@ import (
 )
 
 // buildOperations converts the arguments of a write command.
-type buildOperations func(command *cobra.Command, arguments []string) ([]kv.Operation, error)
+type buildOperations func(command *cobra.Command, c *client.Client, arguments []string) ([]kv.Operation, error)
 
 // newWriteCommand returns a command that commits one transaction, and fails unless it is committed.
 func newWriteCommand(use, summary string, checkArguments cobra.PositionalArgs, build buildOperations) *cobra.Command {
 	var flags clientFlags
 	var transactionID string
 	command := newClientCommand(use, summary, checkArguments, &flags, func(command *cobra.Command, c *client.Client, arguments []string) error {
-		operations, err := build(command, arguments)
+		operations, err := build(command, c, arguments)
 		if err != nil {
 			return err
 		}
@@ -68,46 +67,10 @@ func (f *counterFlags) hasUnusedBounds(command *cobra.Command) bool {
 	return !f.isEnabled && (command.Flags().Changed("min") || command.Flags().Changed("max"))
 }
 
-func newPutCommand() *cobra.Command {
-	var counter counterFlags
-	var guards guardFlags
-	command := newWriteCommand("put KEY VALUE", "Store a value or a counter; VALUE - reads standard input", cobra.ExactArgs(2),
-		func(command *cobra.Command, arguments []string) ([]kv.Operation, error) {
-			if counter.hasUnusedBounds(command) {
-				return nil, errors.New("--min and --max need --counter")
-			}
-			put, err := buildPut(command.InOrStdin(), arguments[0], arguments[1], counter)
-			if err != nil {
-				return nil, err
-			}
-			return guards.guardOperation(command, put)
-		})
-	counter.addFlags(command, "counter", "store VALUE as a counter")
-	guards.addVersionFlag(command)
-	command.Flags().BoolVar(&guards.requiresAbsent, "if-absent", false, "reject if the row exists")
-	return command
-}
-
-func buildPut(input io.Reader, key, text string, counter counterFlags) (kv.Operation, error) {
-	switch {
-	case counter.isEnabled:
-		value, err := parseInteger("VALUE", text)
-		return kv.PutCounter(key, value, counter.minimum, counter.maximum), err
-	case text == "-":
-		value, err := io.ReadAll(io.LimitReader(input, kv.MaxValueBytes+1))
-		if len(value) > kv.MaxValueBytes {
-			err = fmt.Errorf("standard input exceeds the value limit of %d bytes", kv.MaxValueBytes)
-		}
-		return kv.Put(key, value), err
-	default:
-		return kv.Put(key, []byte(text)), nil
-	}
-}
-
 func newAddCommand() *cobra.Command {
 	var counter counterFlags
 	command := newWriteCommand("add KEY DELTA", "Add to a counter, unless the result is outside its bounds", cobra.ExactArgs(2),
-		func(command *cobra.Command, arguments []string) ([]kv.Operation, error) {
+		func(command *cobra.Command, _ *client.Client, arguments []string) ([]kv.Operation, error) {
 			if counter.hasUnusedBounds(command) {
 				return nil, errors.New("--min and --max need --create")
 			}
@@ -124,7 +87,7 @@ func newAddCommand() *cobra.Command {
 func newDeleteCommand() *cobra.Command {
 	var guards guardFlags
 	command := newWriteCommand("delete KEY", "Delete a row", cobra.ExactArgs(1),
-		func(command *cobra.Command, arguments []string) ([]kv.Operation, error) {
+		func(command *cobra.Command, _ *client.Client, arguments []string) ([]kv.Operation, error) {
 			return guards.guardOperation(command, kv.Delete(arguments[0]))
 		})
 	guards.addVersionFlag(command)

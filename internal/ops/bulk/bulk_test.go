@@ -44,6 +44,7 @@ func TestBulk(t *testing.T) {
 	t.Run("load", func(t *testing.T) { testLoad(t, c) })
 	t.Run("import keeps existing rows", func(t *testing.T) { testImportKeepsRows(t, c) })
 	t.Run("resumed overwrite applies no batch twice", func(t *testing.T) { testResumedOverwrite(t, c) })
+	t.Run("import completed in format 1 is not repeated", func(t *testing.T) { testFormat1Import(t, c) })
 }
 
 func testLoad(t *testing.T, c *client.Client) {
@@ -70,8 +71,8 @@ func testImportKeepsRows(t *testing.T, c *client.Client) {
 		t.Fatal(err)
 	}
 	clienttest.Commit(t, c, kv.PutCounter("keep/0042", 3, 0, 1<<63-1))
-	for _, expected := range []bulk.ImportResult{{WrittenCount: rowCount - 1, KeptCount: 1}, {KeptCount: rowCount}} {
-		if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{}); err != nil || result != expected {
+	for index, expected := range []bulk.ImportResult{{Kind: bulk.ImportNew, WrittenCount: rowCount - 1, KeptCount: 1}, {Kind: bulk.ImportNew, KeptCount: rowCount}} {
+		if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{ID: fmt.Sprint(index)}); err != nil || result != expected {
 			t.Fatalf("result %+v, error %v; expected %+v", result, err, expected)
 		}
 	}
@@ -95,16 +96,42 @@ func testResumedOverwrite(t *testing.T, c *client.Client) {
 	}
 	liveKey := page.Entries[0].Key
 	clienttest.Commit(t, c, kv.Add(liveKey, -1))
+	resaved, err := inspectText(strings.ReplaceAll(text, "\n", "\r\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := bulk.Import(t.Context(), c, resaved, bulk.ImportOptions{Overwrite: true}); !errors.Is(err, bulk.ErrCannotResume) {
+		t.Fatalf("file with other batches: error %v, expected ErrCannotResume", err)
+	}
 	result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true})
-	if err != nil || result.ResumedCount == 0 || result.ResumedCount+result.WrittenCount != rowCount {
+	if err != nil || result.Kind != bulk.ImportResume || result.ResumedCount == 0 || result.ResumedCount+result.WrittenCount != rowCount {
 		t.Fatalf("result %+v, error %v; expected %d rows, some of them resumed", result, err, rowCount)
+	}
+	for _, repeated := range []*bulk.Source{source, resaved} {
+		if result, err := bulk.Import(t.Context(), c, repeated, bulk.ImportOptions{Overwrite: true}); err != nil || result != (bulk.ImportResult{Kind: bulk.ImportRepeat}) {
+			t.Fatalf("result %+v, error %v; expected a repeat", result, err)
+		}
 	}
 	requireExport(t, c, "resume/", strings.Replace(text, liveKey+",100", liveKey+",99", 1))
 
-	if _, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil {
+	if _, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{ID: "again", Overwrite: true}); err != nil {
 		t.Fatal(err)
 	}
 	requireExport(t, c, "resume/", text)
+}
+
+// testFormat1Import has the end marker that the release of format 1 committed for this file on three shards.
+func testFormat1Import(t *testing.T, c *client.Client) {
+	if outcome, err := c.Commit(t.Context(), "{bulk4}import-7a8cf21db53b75c82e05e9f0-3-true-0-end"); outcome.Status != kv.StatusCommitted {
+		t.Fatalf("outcome %+v, error %v", outcome, err)
+	}
+	source, err := bulk.Inspect(t.Context(), strings.NewReader("key,counter\nold/1,100\n"), rowfile.Options{Format: rowfile.FormatCSV})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.Kind != bulk.ImportRepeat {
+		t.Fatalf("result %+v, error %v; expected a repeat", result, err)
+	}
 }
 
 func TestInspectReportsFirstBadLine(t *testing.T) {

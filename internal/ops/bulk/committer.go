@@ -36,10 +36,13 @@ func newCommitter(c *client.Client) *committer {
 	return &committer{client: c, tags: tags}
 }
 
-// commitBatch commits operations at most once for shard and batchName, and retries until they are
-// committed or rejected.
+// commitBatch commits operations at most once for shard and batchName.
 func (c *committer) commitBatch(ctx context.Context, shard keyspace.ShardID, batchName string, operations []kv.Operation) (kv.Outcome, error) {
-	transactionID := c.tags[shard] + batchName
+	return c.commitUntilFinal(ctx, c.tags[shard]+batchName, operations)
+}
+
+// commitUntilFinal retries until operations are committed or rejected, for up to batchTimeout.
+func (c *committer) commitUntilFinal(ctx context.Context, transactionID string, operations []kv.Operation) (kv.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	for {
@@ -48,7 +51,7 @@ func (c *committer) commitBatch(ctx context.Context, shard keyspace.ShardID, bat
 			return outcome, err
 		}
 		if deadline, _ := ctx.Deadline(); time.Until(deadline) < 2*retryDelay || outcome.Status == kv.StatusAborted {
-			return outcome, fmt.Errorf("batch %q for shard %d ended %v (refusal: %v)", transactionID, shard, outcome.Status, outcome.Refusal)
+			return outcome, fmt.Errorf("transaction %q ended %v (refusal: %v)", transactionID, outcome.Status, outcome.Refusal)
 		}
 		time.Sleep(retryDelay)
 	}

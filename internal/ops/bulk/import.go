@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -15,116 +16,119 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The suffixes of the transaction IDs that mark a run.
-const (
-	startMarker      = "-start"
-	completionMarker = "-end"
-)
-
 var errFileChanged = errors.New("the file changed during the import")
 
 // ImportOptions configures Import.
 type ImportOptions struct {
+	// ID tells imports of the same rows apart. It may be empty.
+	ID string
 	// Overwrite replaces existing rows. By default they are kept.
 	Overwrite bool
+	// Redefine lets Overwrite make the changes that CheckRedefinition reports.
+	Redefine bool
+	// IsDryRun stops before the first write.
+	IsDryRun bool
+	// OnStart is called once the checks have passed, before any row is written.
+	OnStart func(ImportKind)
 	// OnProgress receives the row count of each finished batch, from one goroutine at a time.
 	OnProgress func(rowCount int)
 }
 
 // ImportResult counts the rows of an import.
 type ImportResult struct {
-	WrittenCount int `json:"written"`
+	Kind         ImportKind `json:"kind"`
+	WrittenCount int        `json:"written"`
 	// KeptCount rows already existed, and were not changed.
 	KeptCount int `json:"kept"`
-	// ResumedCount rows belong to batches that an interrupted run had finished.
+	// ResumedCount rows belong to batches that an earlier call had finished.
 	ResumedCount int `json:"resumed"`
 }
 
 type importer struct {
-	*committer
+	importState
 	options ImportOptions
-	runID   string
-	// isResumed is true if an earlier call started the run. Otherwise a duplicate outcome only means
-	// that the client had to send the batch twice.
-	isResumed bool
-	mutex     sync.Mutex
-	result    ImportResult
+	mutex   sync.Mutex
+	result  ImportResult
 }
 
-// Import stores the rows of source. The transaction ID of each batch is derived from the file's
-// content, so a second Import after an interruption resumes: it never applies a batch twice, even
-// with Overwrite. Once an import has completed, another of the same file starts afresh.
+// importBatch is the records of one transaction.
+type importBatch struct {
+	shard keyspace.ShardID
+	// name is unique among the batches of a shard.
+	name    string
+	records []rowfile.Record
+}
+
+// Import stores each row of source at most once for options.ID and options.Overwrite. The
+// transaction ID of each batch is derived from the file's content, so a call after an interruption
+// resumes, and a call after the completion writes nothing.
 func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (ImportResult, error) {
-	i := &importer{committer: newCommitter(c), options: options}
-	if err := i.startRun(ctx, source); err != nil {
+	i := &importer{importState: newImportState(c, source, options), options: options}
+	kind, err := i.getKind(ctx)
+	if err != nil {
 		return ImportResult{}, err
 	}
-	chunkCount := 0
-	err := source.visitChunks(ctx, chunkWorkerCount, func(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
-		if xxhash.Sum64(chunk.GetText()) != source.chunkHashes[chunk.Index] {
-			return errFileChanged
-		}
-		i.mutex.Lock()
-		chunkCount++
-		i.mutex.Unlock()
-		return i.importChunk(ctx, reader, chunk)
-	})
-	if err == nil && chunkCount != len(source.chunkHashes) {
-		err = errFileChanged
+	i.result.Kind = kind
+	if kind == ImportNew && options.Overwrite && !options.Redefine {
+		err = i.checkRedefinitions(ctx, source)
 	}
-	if err == nil {
-		err = i.commitMarker(ctx, completionMarker)
+	isWriting := kind != ImportRepeat && !options.IsDryRun
+	if err == nil && isWriting {
+		err = i.markStart(ctx)
+	}
+	if err != nil {
+		return i.result, err
+	}
+	if options.OnStart != nil {
+		options.OnStart(kind)
+	}
+	if isWriting {
+		err = i.writeRows(ctx, source)
 	}
 	return i.result, err
 }
 
-// startRun starts or resumes the first run of this import that has not completed. Two empty
-// transactions mark the start and the completion of a run.
-func (i *importer) startRun(ctx context.Context, source *Source) (err error) {
-	for runNumber, isComplete := 0, true; isComplete && err == nil; runNumber++ {
-		i.runID = fmt.Sprintf("import-%s-%d-%t-%d", source.digest, i.client.GetShardCount(), i.options.Overwrite, runNumber)
-		isComplete, err = i.hasMarker(ctx, completionMarker)
-	}
-	if err == nil {
-		i.isResumed, err = i.hasMarker(ctx, startMarker)
-	}
-	if err != nil {
+func (i *importer) writeRows(ctx context.Context, source *Source) error {
+	if err := i.visitBatches(ctx, source, i.writeBatch); err != nil {
 		return err
 	}
-	return i.commitMarker(ctx, startMarker)
+	return i.markEnd(ctx)
 }
 
-func (i *importer) hasMarker(ctx context.Context, marker string) (bool, error) {
-	outcome, err := i.client.GetOutcome(ctx, i.tags[0]+i.runID+marker)
-	if err == nil && outcome.Status == kv.StatusRefused {
-		err = &client.RefusedError{Reason: outcome.Refusal}
+// visitBatches calls visit concurrently for the batches of source, which are the same in every call.
+func (i *importer) visitBatches(ctx context.Context, source *Source, visit func(context.Context, *importBatch) error) error {
+	var chunkCount atomic.Int64
+	err := source.visitChunks(ctx, chunkWorkerCount, func(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
+		if xxhash.Sum64(chunk.GetText()) != source.chunkHashes[chunk.Index] {
+			return errFileChanged
+		}
+		chunkCount.Add(1)
+		return i.visitChunkBatches(ctx, reader, chunk, visit)
+	})
+	if err == nil && chunkCount.Load() != int64(len(source.chunkHashes)) {
+		return errFileChanged
 	}
-	return outcome.Status.IsFinal(), err
-}
-
-func (i *importer) commitMarker(ctx context.Context, marker string) error {
-	_, err := i.commitBatch(ctx, 0, i.runID+marker, nil)
 	return err
 }
 
-func (i *importer) importChunk(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
+func (i *importer) visitChunkBatches(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk, visit func(context.Context, *importBatch) error) error {
 	shardMap := keyspace.Map{ShardCount: i.client.GetShardCount()}
-	shardPuts := make([][]kv.Operation, shardMap.ShardCount)
-	err := reader.ParseChunk(chunk, func(_ int, operation kv.Operation) error {
-		shard := shardMap.GetShard(operation.Key)
-		shardPuts[shard] = append(shardPuts[shard], operation)
+	shardRecords := make([][]rowfile.Record, shardMap.ShardCount)
+	err := reader.ParseChunk(chunk, func(record *rowfile.Record) error {
+		shard := shardMap.GetShard(record.Operation.Key)
+		shardRecords[shard] = append(shardRecords[shard], *record)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
 	shards, ctx := errgroup.WithContext(ctx)
-	for shard, puts := range shardPuts {
+	for shard, records := range shardRecords {
 		shards.Go(func() error {
-			for start := 0; start < len(puts); {
-				end := start + getBatchLength(puts[start:])
-				batchName := fmt.Sprintf("%s-%d-%d", i.runID, chunk.Index, start)
-				if err := i.importBatch(ctx, keyspace.ShardID(shard), batchName, puts[start:end]); err != nil {
+			for start := 0; start < len(records); {
+				end := start + getBatchLength(records[start:])
+				name := fmt.Sprintf("%s-%d-%d", i.batchPrefix, chunk.Index, start)
+				if err := visit(ctx, &importBatch{shard: keyspace.ShardID(shard), name: name, records: records[start:end]}); err != nil {
 					return err
 				}
 				start = end
@@ -135,22 +139,22 @@ func (i *importer) importChunk(ctx context.Context, reader *rowfile.Reader, chun
 	return shards.Wait()
 }
 
-// getBatchLength returns how many of puts fit in one batch.
-func getBatchLength(puts []kv.Operation) int {
+// getBatchLength returns how many of records fit in one batch.
+func getBatchLength(records []rowfile.Record) int {
 	length, byteCount := 0, 0
-	for length < min(len(puts), defaultBatchRowCount) && byteCount < maxBatchBytes {
-		byteCount += len(puts[length].Key) + len(puts[length].Value)
+	for length < min(len(records), defaultBatchRowCount) && byteCount < maxBatchBytes {
+		byteCount += len(records[length].Operation.Key) + len(records[length].Operation.Value)
 		length++
 	}
 	return length
 }
 
-// importBatch commits puts. If a row exists, it drops the puts of all existing rows and tries again.
-func (i *importer) importBatch(ctx context.Context, shard keyspace.ShardID, batchName string, puts []kv.Operation) error {
-	rowCount := len(puts)
+// writeBatch commits b. If a row exists, it drops the records of all existing rows and tries again.
+func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
+	records := b.records
 	for attempt := 0; ; attempt++ {
-		outcome, err := i.commitBatch(ctx, shard, fmt.Sprintf("%s-%d", batchName, attempt), i.addGuards(puts))
-		// An interrupted run may have found other rows to exist.
+		outcome, err := i.commitBatch(ctx, b.shard, fmt.Sprintf("%s-%d", b.name, attempt), i.buildOperations(records))
+		// An earlier call may have found other rows to exist.
 		if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 			outcome, err = mismatch.Outcome, nil
 			outcome.IsDuplicate = true
@@ -158,52 +162,61 @@ func (i *importer) importBatch(ctx context.Context, shard keyspace.ShardID, batc
 		switch {
 		case err != nil:
 			return err
-		case outcome.Status == kv.StatusCommitted && outcome.IsDuplicate && i.isResumed:
-			i.addResult(ImportResult{ResumedCount: rowCount})
+		// In a new import, a duplicate only means that the client had to send the batch twice.
+		case outcome.Status == kv.StatusCommitted && outcome.IsDuplicate && i.result.Kind == ImportResume:
+			i.addResult(ImportResult{ResumedCount: len(b.records)})
 			return nil
 		case outcome.Status == kv.StatusCommitted:
-			i.addResult(ImportResult{WrittenCount: len(puts), KeptCount: rowCount - len(puts)})
+			i.addResult(ImportResult{WrittenCount: len(records), KeptCount: len(b.records) - len(records)})
 			return nil
 		}
-		if puts, err = i.selectAbsent(ctx, puts); err != nil {
+		if records, err = i.selectAbsent(ctx, records); err != nil {
 			return err
 		}
 	}
 }
 
-func (i *importer) addGuards(puts []kv.Operation) []kv.Operation {
-	if i.options.Overwrite {
-		return puts
-	}
-	operations := make([]kv.Operation, 0, 2*len(puts))
-	for _, put := range puts {
-		operations = append(operations, kv.CheckAbsent(put.Key), put)
+func (i *importer) buildOperations(records []rowfile.Record) []kv.Operation {
+	operations := make([]kv.Operation, 0, 2*len(records))
+	for index := range records {
+		if !i.options.Overwrite {
+			operations = append(operations, kv.CheckAbsent(records[index].Operation.Key))
+		}
+		operations = append(operations, records[index].Operation)
 	}
 	return operations
 }
 
-// selectAbsent returns the puts whose rows do not exist. It halves a read whose values exceed kv.MaxReadBytes.
-func (i *importer) selectAbsent(ctx context.Context, puts []kv.Operation) ([]kv.Operation, error) {
-	if len(puts) == 0 {
-		return nil, nil
+// selectAbsent returns the records whose rows do not exist.
+func (i *importer) selectAbsent(ctx context.Context, records []rowfile.Record) (absent []rowfile.Record, _ error) {
+	rows, err := i.readRows(ctx, records)
+	if err != nil {
+		return nil, err
 	}
-	keys := make([]string, len(puts))
-	for index := range puts {
-		keys[index] = puts[index].Key
-	}
-	result, err := i.client.Read(ctx, keys...)
-	if errors.Is(err, kv.ErrInvalid) && len(puts) > 1 {
-		firstHalf, firstErr := i.selectAbsent(ctx, puts[:len(puts)/2])
-		secondHalf, secondErr := i.selectAbsent(ctx, puts[len(puts)/2:])
-		return append(firstHalf, secondHalf...), errors.Join(firstErr, secondErr)
-	}
-	var absent []kv.Operation
-	for index, row := range result.Rows {
+	for index, row := range rows {
 		if !row.Exists() {
-			absent = append(absent, puts[index])
+			absent = append(absent, records[index])
 		}
 	}
-	return absent, err
+	return absent, nil
+}
+
+// readRows returns the current row of each record. It halves a read whose values exceed kv.MaxReadBytes.
+func (i *importer) readRows(ctx context.Context, records []rowfile.Record) ([]kv.Row, error) {
+	if len(records) == 0 {
+		return nil, nil
+	}
+	keys := make([]string, len(records))
+	for index := range records {
+		keys[index] = records[index].Operation.Key
+	}
+	result, err := i.client.Read(ctx, keys...)
+	if errors.Is(err, kv.ErrInvalid) && len(records) > 1 {
+		firstHalf, firstErr := i.readRows(ctx, records[:len(records)/2])
+		secondHalf, secondErr := i.readRows(ctx, records[len(records)/2:])
+		return append(firstHalf, secondHalf...), errors.Join(firstErr, secondErr)
+	}
+	return result.Rows, err
 }
 
 func (i *importer) addResult(batch ImportResult) {

@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -25,8 +26,13 @@ const chunkWorkerCount = 8
 type Source struct {
 	input   io.ReadSeeker
 	options rowfile.Options
-	// digest identifies the content and the options.
-	digest string
+	// fileDigest identifies the text of the chunks and the options. Stored transaction IDs contain
+	// it and rowDigest, so neither definition may change.
+	fileDigest string
+	// rowDigest identifies the set of rows, in any order and format.
+	rowDigest uint64
+	// mayHaveTotal is true if a record has rowfile.Record.MayBeLabel.
+	mayHaveTotal bool
 	// chunkHashes detect a change of the file after the inspection.
 	chunkHashes map[int]uint64
 	// RowCount is the number of records, of which CounterCount are counters.
@@ -86,10 +92,14 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 	var partitions [256][]uint64
 	err := s.visitChunks(ctx, chunkWorkerCount, func(_ context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
 		var hashes []uint64
-		counterCount := 0
-		err := reader.ParseChunk(chunk, func(_ int, operation kv.Operation) error {
-			hashes = append(hashes, xxhash.Sum64String(operation.Key))
-			if operation.Kind == kv.OperationPutCounter {
+		var encoded []byte
+		var rowDigest uint64
+		counterCount, hasLabel := 0, false
+		err := reader.ParseChunk(chunk, func(record *rowfile.Record) error {
+			hashes = append(hashes, xxhash.Sum64String(record.Operation.Key))
+			encoded = format.AppendOperation(encoded[:0], &record.Operation)
+			rowDigest, hasLabel = rowDigest+xxhash.Sum64(encoded), hasLabel || record.MayBeLabel
+			if record.Operation.Kind == kv.OperationPutCounter {
 				counterCount++
 			}
 			return nil
@@ -101,6 +111,7 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 			partitions[hash>>56] = append(partitions[hash>>56], hash)
 		}
 		s.RowCount, s.CounterCount, s.chunkHashes[chunk.Index] = s.RowCount+len(hashes), s.CounterCount+counterCount, chunkHash
+		s.rowDigest, s.mayHaveTotal = s.rowDigest+rowDigest, s.mayHaveTotal || hasLabel
 		return err
 	})
 	if err != nil {
@@ -110,7 +121,7 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 		return nil, err
 	}
 	digest := sha256.Sum256(fmt.Append(nil, options, s.chunkHashes))
-	s.digest = hex.EncodeToString(digest[:12])
+	s.fileDigest = hex.EncodeToString(digest[:12])
 	return s, nil
 }
 
@@ -137,15 +148,36 @@ func (s *Source) checkDistinctKeys(ctx context.Context, repeatedHashes map[uint6
 		return nil
 	}
 	firstLines := map[string]int{}
-	return s.visitChunks(ctx, 1, func(_ context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
-		return reader.ParseChunk(chunk, func(line int, operation kv.Operation) error {
-			if firstLine, found := firstLines[operation.Key]; found {
-				return fmt.Errorf("key %q repeats line %d", operation.Key, firstLine)
-			}
-			if repeatedHashes[xxhash.Sum64String(operation.Key)] {
-				firstLines[operation.Key] = line
-			}
-			return nil
-		})
+	return s.visitRecords(ctx, func(record *rowfile.Record) error {
+		key := record.Operation.Key
+		if firstLine, found := firstLines[key]; found {
+			return fmt.Errorf("key %q repeats line %d", key, firstLine)
+		}
+		if repeatedHashes[xxhash.Sum64String(key)] {
+			firstLines[key] = record.Line
+		}
+		return nil
+	})
+}
+
+// CheckTotals fails with a *rowfile.TotalError if a row may be a spreadsheet's total of others.
+func (s *Source) CheckTotals(ctx context.Context) error {
+	if !s.mayHaveTotal {
+		return nil
+	}
+	var detector rowfile.TotalDetector
+	if err := s.visitRecords(ctx, detector.CheckRecord); err != nil {
+		return err
+	}
+	return detector.CheckEnd()
+}
+
+// visitRecords calls visit for one record at a time, in the order of the file.
+func (s *Source) visitRecords(ctx context.Context, visit func(*rowfile.Record) error) error {
+	return s.visitChunks(ctx, 1, func(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return reader.ParseChunk(chunk, visit)
 	})
 }

@@ -1,13 +1,13 @@
 package rowfile
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,14 +31,10 @@ type csvHeader struct {
 	delimiter rune
 	// isPadded is true if spaces follow the delimiters of the header, and so those of every line.
 	isPadded bool
+	// isQuoted is true if the key column's name is in quotes, as from a program that quotes all text.
+	isQuoted bool
 	names    []string
 	columns  []field
-}
-
-func newCSVReader(data []byte, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(data))
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
-	return reader
 }
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
@@ -46,7 +42,8 @@ func normalizeName(name string) string { return strings.ToLower(strings.TrimSpac
 // parseCSVHeader returns nil if no cell of line names the key column, as in a title above the header.
 func parseCSVHeader(line []byte, renames map[string]string) (*csvHeader, error) {
 	for _, delimiter := range delimiters {
-		names, err := newCSVReader(line, delimiter).Read()
+		reader := newCellReader(line, delimiter)
+		names, err := reader.readCells()
 		if err != nil {
 			continue
 		}
@@ -57,9 +54,9 @@ func parseCSVHeader(line []byte, renames map[string]string) (*csvHeader, error) 
 				targets[index] = target
 			}
 		}
-		if slices.Contains(targets, fieldNames[fieldKey]) {
+		if keyIndex := slices.Index(targets, fieldNames[fieldKey]); keyIndex >= 0 {
 			isPadded := delimiter != '\t' && len(names) > 1 && strings.HasPrefix(names[1], " ")
-			header := &csvHeader{delimiter: delimiter, isPadded: isPadded, names: names}
+			header := &csvHeader{delimiter: delimiter, isPadded: isPadded, isQuoted: reader.isQuoted(keyIndex), names: names}
 			return header, header.assignColumns(targets)
 		}
 	}
@@ -93,11 +90,11 @@ func (h *csvHeader) hasValueColumn() bool {
 }
 
 func (h *csvHeader) parseChunk(chunk Chunk, visit visitRecord) error {
-	reader := newCSVReader(chunk.data, h.delimiter)
+	reader := newCellReader(chunk.data, h.delimiter)
 	reader.TrimLeadingSpace = h.isPadded
-	r := record{allowsEmptyValue: h.hasValueColumn()}
+	r := recordText{allowsEmptyValue: h.hasValueColumn()}
 	for {
-		cells, err := reader.Read()
+		cells, err := reader.readCells()
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -109,37 +106,35 @@ func (h *csvHeader) parseChunk(chunk Chunk, visit visitRecord) error {
 		}
 		line, _ := reader.FieldPos(0)
 		line += chunk.firstLine - 1
-		if err = h.fillRecord(&r, cells); err == nil {
+		if err = h.fillRecord(&r, cells, reader); err == nil {
 			err = visit(line, &r)
 		}
 		if err != nil {
-			return &LineError{Line: line, Err: err}
+			return wrapLineError(line, err)
 		}
 	}
 }
 
 func isSameName(cell, name string) bool { return strings.TrimSpace(cell) == strings.TrimSpace(name) }
 
-// isTotalLabel reports whether key is what a spreadsheet calls a row of sums.
-func isTotalLabel(key string) bool {
-	return slices.ContainsFunc([]string{"total", "totals", "subtotal", "grand total", "sum"}, func(label string) bool {
-		return strings.EqualFold(strings.TrimSuffix(key, ":"), label)
-	})
-}
-
 func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }
 
-// fillRecord trims every cell but the value. A spreadsheet may omit empty cells at the end of a row.
-func (h *csvHeader) fillRecord(r *record, cells []string) error {
+// fillRecord trims numbers and base64. A spreadsheet may omit empty cells at the end of a row.
+func (h *csvHeader) fillRecord(r *recordText, cells []string, reader *cellReader) error {
 	if len(cells) == 1 {
 		return fmt.Errorf("%.40q is a single cell, expected %d separated by %q", cells[0], len(h.columns), h.delimiter)
 	}
 	clear(r.fields[:])
+	r.mayBeLabel = false
 	for index, cell := range cells {
 		switch {
 		case index >= len(h.columns) || h.columns[index] == columnUnnamed:
 			if hasText(cell) {
 				return fmt.Errorf("cell %d (%.40q) has no column name; quote a cell that contains %q", index+1, cell, h.delimiter)
+			}
+		case h.columns[index] == fieldKey:
+			if err := h.fillKey(r, cell, reader.isQuoted(index)); err != nil {
+				return err
 			}
 		case h.columns[index] == fieldValue:
 			r.fields[fieldValue] = cell
@@ -147,13 +142,35 @@ func (h *csvHeader) fillRecord(r *record, cells []string) error {
 			r.fields[h.columns[index]] = strings.TrimSpace(cell)
 		}
 	}
-	if key := r.fields[fieldKey]; isTotalLabel(key) {
-		return fmt.Errorf("key %q looks like a row of sums: delete the row, or give the key in key_base64 if it is one", key)
-	}
 	if r.fields[fieldCounter] != "" && !hasText(r.fields[fieldValue]) {
 		r.fields[fieldValue] = ""
 	}
 	return nil
+}
+
+// fillKey trims a key unless it is in quotes. Quotes that neither the syntax nor the writing
+// program required mark it as data, which is how an export keeps a key from passing for a label.
+func (h *csvHeader) fillKey(r *recordText, key string, isQuoted bool) error {
+	if !isQuoted {
+		key = strings.TrimSpace(key)
+	}
+	if isExponentNotation(key) {
+		return fmt.Errorf("key %q is a number that a spreadsheet has rounded: format the column as text and enter the keys again, or use key_base64 if the key is right", key)
+	}
+	isMarked := isQuoted && !h.isQuoted && !needsQuotes(key, h.delimiter)
+	r.fields[fieldKey], r.mayBeLabel = key, key != "" && !isMarked && !isPathKey(key)
+	return nil
+}
+
+var exponentPattern = regexp.MustCompile(`^\s*[+-]?\d+([.,]\d+)?[Ee][+-]\d{2,3}\s*$`)
+
+// isExponentNotation reports whether text is like 1.23457E+15.
+func isExponentNotation(text string) bool {
+	return strings.ContainsAny(text, "+-") && exponentPattern.MatchString(text)
+}
+
+func needsQuotes(text string, delimiter rune) bool {
+	return strings.ContainsRune(text, delimiter) || strings.ContainsAny(text, "\"\r\n")
 }
 
 // isPlainCell reports whether text reads back unchanged, and is not a formula to a spreadsheet.
@@ -161,8 +178,8 @@ func isPlainCell(text string) bool {
 	return utf8.ValidString(text) && strings.IndexAny(text, "=+-@") != 0 && !strings.ContainsFunc(text, isControlCharacter)
 }
 
-func appendCell(buffer []byte, text string) []byte {
-	if !strings.ContainsAny(text, `,"`) {
+func appendCell(buffer []byte, text string, forcesQuotes bool) []byte {
+	if text == "" || !forcesQuotes && !needsQuotes(text, ',') {
 		return append(buffer, text...)
 	}
 	return append(append(append(buffer, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
@@ -178,9 +195,12 @@ func splitText(text string, isPlain bool) (plain, encoded string) {
 
 // appendCSVCells appends the cells in the order of fieldNames.
 func appendCSVCells(buffer []byte, entry *kv.Entry) []byte {
-	key, keyBase64 := splitText(entry.Key, strings.TrimSpace(entry.Key) == entry.Key && !isTotalLabel(entry.Key))
+	// A key that could pass for a label is marked as fillKey expects, or else encoded.
+	mayBeLabel := !isPathKey(entry.Key)
+	isPlainKey := !mayBeLabel || strings.TrimSpace(entry.Key) == entry.Key && !isExponentNotation(entry.Key) && !needsQuotes(entry.Key, ',')
+	key, keyBase64 := splitText(entry.Key, isPlainKey)
 	value, valueBase64 := splitText(string(entry.Row.Value), true)
-	buffer = append(appendCell(buffer, key), ',')
+	buffer = append(appendCell(buffer, key, mayBeLabel), ',')
 	if row := &entry.Row; row.Kind == kv.RowCounter {
 		buffer = append(strconv.AppendInt(buffer, row.Counter, 10), ',')
 		buffer = append(strconv.AppendInt(buffer, row.Min, 10), ',')
@@ -192,7 +212,7 @@ func appendCSVCells(buffer []byte, entry *kv.Entry) []byte {
 		buffer = append(buffer, ",,"...)
 	}
 	for _, cell := range []string{value, keyBase64, valueBase64} {
-		buffer = appendCell(append(buffer, ','), cell)
+		buffer = appendCell(append(buffer, ','), cell, false)
 	}
 	return buffer
 }

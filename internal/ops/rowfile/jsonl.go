@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 	"unicode/utf8"
 
@@ -37,23 +39,26 @@ func parseJSONLines(chunk Chunk, visit visitRecord) error {
 			err = visit(line, &r)
 		}
 		if err != nil {
-			return &LineError{Line: line, Err: err}
+			return wrapLineError(line, err)
 		}
 	}
 	return nil
 }
 
-func parseJSONRecord(text []byte) (record, error) {
+func parseJSONRecord(text []byte) (recordText, error) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	var parsed jsonRecord
 	if err := decoder.Decode(&parsed); err != nil {
-		return record{}, fmt.Errorf("expected one JSON object per line, with key and either counter or a string value: %w", err)
+		return recordText{}, fmt.Errorf("expected one JSON object per line, with key and either counter or a string value: %w", err)
 	}
 	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
-		return record{}, errors.New("text follows the JSON object; expected one object per line")
+		return recordText{}, errors.New("text follows the JSON object; expected one object per line")
 	}
-	r := record{allowsEmptyValue: parsed.Value != nil, fields: [fieldCount]string{
+	if hasUnpairedSurrogate(text) {
+		return recordText{}, errors.New(`a \u escape is an unpaired surrogate, which has no UTF-8 form: give binary data in value_base64`)
+	}
+	r := recordText{allowsEmptyValue: parsed.Value != nil, fields: [fieldCount]string{
 		fieldKey: parsed.Key, fieldCounter: string(parsed.Counter), fieldMin: string(parsed.Min), fieldMax: string(parsed.Max),
 		fieldKeyBase64: parsed.KeyBase64, fieldValueBase64: parsed.ValueBase64,
 	}}
@@ -63,6 +68,27 @@ func parseJSONRecord(text []byte) (record, error) {
 	return r, nil
 }
 
+// escapePattern matches one escape sequence of a JSON string, or a surrogate pair. Its group is an
+// unpaired surrogate.
+var escapePattern = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(ud[89a-f])|.)`)
+
+// hasUnpairedSurrogate reports whether valid JSON has an escape that encoding/json replaces by U+FFFD.
+func hasUnpairedSurrogate(text []byte) bool {
+	return bytes.Contains(text, []byte(`\u`)) && slices.ContainsFunc(escapePattern.FindAllSubmatch(text, -1), func(match [][]byte) bool { return match[1] != nil })
+}
+
+// maxSafeInteger is the highest integer that a parser with 64-bit floats, as in JavaScript and jq,
+// tells from its neighbors.
+const maxSafeInteger = 1<<53 - 1
+
+// AppendJSONInteger appends number as a JSON number, or as a string if a parser could round it.
+func AppendJSONInteger[T int64 | uint64](buffer []byte, number T) []byte {
+	if number > maxSafeInteger || int64(number) < -maxSafeInteger {
+		return fmt.Appendf(buffer, `"%d"`, number)
+	}
+	return strconv.AppendInt(buffer, int64(number), 10)
+}
+
 // AppendJSONFields appends the members of entry's JSON object, without the braces. An absent row
 // has only a key.
 func AppendJSONFields(buffer []byte, entry *kv.Entry) []byte {
@@ -70,10 +96,10 @@ func AppendJSONFields(buffer []byte, entry *kv.Entry) []byte {
 	row := &entry.Row
 	switch {
 	case row.Kind == kv.RowCounter:
-		buffer = strconv.AppendInt(append(buffer, `,"counter":`...), row.Counter, 10)
-		buffer = strconv.AppendInt(append(buffer, `,"min":`...), row.Min, 10)
+		buffer = AppendJSONInteger(append(buffer, `,"counter":`...), row.Counter)
+		buffer = AppendJSONInteger(append(buffer, `,"min":`...), row.Min)
 		if row.Max != math.MaxInt64 {
-			buffer = strconv.AppendInt(append(buffer, `,"max":`...), row.Max, 10)
+			buffer = AppendJSONInteger(append(buffer, `,"max":`...), row.Max)
 		}
 	case row.Kind == kv.RowBytes && utf8.Valid(row.Value):
 		buffer = AppendJSONString(append(buffer, `,"value":`...), string(row.Value))

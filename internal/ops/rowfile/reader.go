@@ -53,7 +53,7 @@ type Reader struct {
 	chunkCount int
 }
 
-type visitRecord func(line int, r *record) error
+type visitRecord func(line int, text *recordText) error
 
 // NewReader reads UTF-8, or UTF-16 with a byte order mark. For CSV it finds the header and the delimiter.
 func NewReader(input io.Reader, options Options) (*Reader, error) {
@@ -124,15 +124,16 @@ func (r *Reader) ReadChunk() (Chunk, error) {
 	return chunk, nil
 }
 
-// ParseChunk calls visit with the put or put_counter of each record. An error, from visit too, is a
-// *LineError. It is safe for concurrent use, also with ReadChunk.
-func (r *Reader) ParseChunk(chunk Chunk, visit func(line int, operation kv.Operation) error) error {
-	visitOperation := func(line int, parsed *record) error {
-		operation, err := parsed.getOperation()
-		if err != nil {
+// ParseChunk calls visit with each record, which is valid only during the call. An error, from visit
+// too, is a *LineError. It is safe for concurrent use, also with ReadChunk.
+func (r *Reader) ParseChunk(chunk Chunk, visit func(*Record) error) error {
+	var record Record
+	visitOperation := func(line int, text *recordText) (err error) {
+		record = Record{Line: line, HasMin: text.fields[fieldMin] != "", HasMax: text.fields[fieldMax] != "", MayBeLabel: text.mayBeLabel}
+		if record.Operation, err = text.getOperation(); err != nil {
 			return err
 		}
-		return visit(line, operation)
+		return visit(&record)
 	}
 	if r.header == nil {
 		return parseJSONLines(chunk, visitOperation)

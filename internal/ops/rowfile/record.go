@@ -55,9 +55,22 @@ const (
 
 var fieldNames = [fieldCount]string{"key", "counter", "min", "max", "value", "key_base64", "value_base64"}
 
-// record is the text of one row. A missing field is empty.
-type record struct {
-	fields [fieldCount]string
+// Record is a parsed row of a file.
+type Record struct {
+	// Line is the number of the record's first line, from 1.
+	Line int
+	// Operation is the put or put_counter that stores the row.
+	Operation kv.Operation
+	// HasMin and HasMax are false for a bound of Operation that is the default, not the file's.
+	HasMin, HasMax bool
+	// MayBeLabel is true if the key could be text that a spreadsheet user put beside a total.
+	MayBeLabel bool
+}
+
+// recordText is the text of one row. A missing field is empty.
+type recordText struct {
+	fields     [fieldCount]string
+	mayBeLabel bool
 	// allowsEmptyValue is true if a record without a counter or a value is an empty bytes row.
 	allowsEmptyValue bool
 }
@@ -68,6 +81,14 @@ type LineError struct {
 	Err  error
 }
 
+// wrapLineError gives err the number of line, unless it has one.
+func wrapLineError(line int, err error) error {
+	if _, hasLine := errors.AsType[*LineError](err); hasLine {
+		return err
+	}
+	return &LineError{Line: line, Err: err}
+}
+
 // Error names the line and the cause.
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 
@@ -75,7 +96,7 @@ func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e
 func (e *LineError) Unwrap() error { return e.Err }
 
 // getOperation returns the put or put_counter that stores the record.
-func (r *record) getOperation() (kv.Operation, error) {
+func (r *recordText) getOperation() (kv.Operation, error) {
 	key, err := r.getText(fieldKey, fieldKeyBase64)
 	if err != nil {
 		return kv.Operation{}, err
@@ -101,7 +122,7 @@ func (r *record) getOperation() (kv.Operation, error) {
 	return kv.Put(key, []byte(value)), nil
 }
 
-func (r *record) getText(plain, encoded field) (string, error) {
+func (r *recordText) getText(plain, encoded field) (string, error) {
 	if r.fields[encoded] == "" {
 		return r.fields[plain], nil
 	}
@@ -115,7 +136,7 @@ func (r *record) getText(plain, encoded field) (string, error) {
 	return string(data), nil
 }
 
-func (r *record) getCounterOperation(key string) (kv.Operation, error) {
+func (r *recordText) getCounterOperation(key string) (kv.Operation, error) {
 	counter, counterErr := r.getInteger(fieldCounter, 0)
 	minimum, minimumErr := r.getInteger(fieldMin, 0)
 	maximum, maximumErr := r.getInteger(fieldMax, math.MaxInt64)
@@ -130,7 +151,7 @@ func (r *record) getCounterOperation(key string) (kv.Operation, error) {
 
 // getInteger accepts only digits and a sign: 1.000 and 12.50 mean different amounts in different
 // locales and units, and 1.2E+15 has lost digits.
-func (r *record) getInteger(index field, defaultValue int64) (int64, error) {
+func (r *recordText) getInteger(index field, defaultValue int64) (int64, error) {
 	text := r.fields[index]
 	if text == "" {
 		return defaultValue, nil

@@ -17,14 +17,17 @@ import (
 
 func parseAll(text string, options Options) (operations []kv.Operation, err error) {
 	reader, err := NewReader(strings.NewReader(text), options)
+	var totals TotalDetector
 	for err == nil {
 		var chunk Chunk
 		if chunk, err = reader.ReadChunk(); errors.Is(err, io.EOF) {
-			return operations, nil
+			if err = totals.CheckEnd(); err == nil {
+				return operations, nil
+			}
 		} else if err == nil {
-			err = reader.ParseChunk(chunk, func(_ int, operation kv.Operation) error {
-				operations = append(operations, operation)
-				return nil
+			err = reader.ParseChunk(chunk, func(record *Record) error {
+				operations = append(operations, record.Operation)
+				return totals.CheckRecord(record)
 			})
 		}
 	}
@@ -40,7 +43,7 @@ func TestSpreadsheetFormsGiveTheSameRows(t *testing.T) {
 	}
 	forms := map[string]string{
 		"clean":                 clean,
-		"byte order mark, CRLF": "\ufeff" + strings.ReplaceAll(clean, "\n", "\r\n"),
+		"byte order mark, CRLF": "\ufeff" + strings.NewReplacer("\nc", "\nc", "\n", "\r\n").Replace(clean),
 		"spaces after commas":   strings.NewReplacer(", ", ", ", ",", ", ").Replace(clean),
 		"UTF-16":                utf16Text,
 		"title and empty rows":  "Stock for 12\" tickets,,,\n,,,\n" + clean + ",,,\n\n",
@@ -67,7 +70,10 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{FormatCSV, "key,counter\na,1,000\n", "line 2: cell 3"},
 		{FormatCSV, "key,counter\na,9223372036854775808\n", "line 2: counter \"9223372036854775808\" does not fit"},
 		{FormatCSV, "key,counter\na,-1\n", "line 2: counter -1 of key \"a\" is outside min 0"},
-		{FormatCSV, "key,counter\na,1\nTotal,1\n", `line 3: key "Total" looks like a row of sums`},
+		{FormatCSV, "key,counter\n1.23457E+15,1\n", `line 2: key "1.23457E+15" is a number that a spreadsheet has rounded`},
+		{FormatCSV, "key;counter\n1,23457E+15;1\n", `line 2: key "1,23457E+15" is a number`},
+		{FormatCSV, "key,counter\n\"1e+15\",1\n", `line 2: key "1e+15" is a number`},
+		{FormatJSONLines, `{"key":"a","value":"\ud83d\ude00\\ud83d\ud83d"}`, `line 1: a \u escape is an unpaired surrogate`},
 		{FormatCSV, "key,counter\na,\n", "line 2: key \"a\" has neither"},
 		{FormatCSV, "key,value\na,\"1\n2\"\n,x\n", "line 4: invalid request: key is empty"},
 		{FormatCSV, "key,value\na,\"open\nb,c\n", "line 2: extraneous or missing \""},
@@ -86,25 +92,93 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 	}
 }
 
-func TestWrittenRowsArePrintableAndReadBack(t *testing.T) {
-	text := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{"key", "Total", " a", "=1+1", "a\r\nb", "\x1b[2J", "\u009b", `"`, "a;b"}))
-	rapid.Check(t, func(r *rapid.T) {
-		operation := kv.Put(text.Filter(func(key string) bool { return kv.ValidateKey(key) == nil }).Draw(r, "key"), nil)
-		if rapid.Bool().Draw(r, "is counter") {
-			counter := rapid.Int64().Draw(r, "counter")
-			operation = kv.PutCounter(operation.Key, counter, rapid.Int64Max(counter).Draw(r, "min"), rapid.Int64Min(counter).Draw(r, "max"))
-		} else {
-			operation.Value = append([]byte(text.Draw(r, "value")), rapid.SliceOfN(rapid.Byte(), 0, 1).Draw(r, "suffix")...)
+func TestTotalsAreFoundByValue(t *testing.T) {
+	// Each text follows the header key;counter;value. An empty expectation means that it is data.
+	for text, expected := range map[string]string{
+		"w/a;100\nw/b;250\nSumme;350\n":                       `line 4: key "Summe" has 350, the sum of lines 2 to 3`,
+		"alice;100\nbob;250\n\n合計;350\n":                      `line 5: key "合計"`,
+		"w/a;100\nTotal/Somme;100\n":                          `line 3: key "Total/Somme"`,
+		"1001;100\n1002;250\nTotal 2027;350\n":                `line 4: key "Total 2027"`,
+		"w/a;100\nw/b;250\n\"Summe; netto\";350\n":            `line 4: key "Summe; netto"`,
+		"w/a;;100\nnote;;text\nw/b;;250\nИтого;;350\n":        `line 5: key "Итого"`,
+		"Summe;350\nalice;100\nbob;250\n":                     `line 2: key "Summe" has 350, the sum of lines 3 to 4`,
+		"s/1;7\nw/a;100\nw/b;250\nWallets;350\ns/2;9\n":       `line 5: key "Wallets" has 350, the sum of lines 3 to 4`,
+		"s/1;7\nWallets;350\nw/a;100\nw/b;250\ns/2;9\n":       `line 3: key "Wallets" has 350, the sum of lines 4 to 5`,
+		"zoe;7\n;\nalice;100\nbob;250\nSubtotal;350\nyan;9\n": `line 6: key "Subtotal" has 350, the sum of lines 4 to 5`,
+		"w/a;100\nw/b;250\nw/c;350\n":                         "",
+		"user1;100\nuser2;250\nuser3;350\n":                   "",
+		"User:a;100\nUser:b;250\nUser:c;350\n":                "",
+		"alice;100\nbob;100\n":                                "",
+		"w/a;0\nw/b;0\nrevenue;0\n":                           "",
+		"w/a;100\nw/b;250\ntotal;7\n":                         "",
+		"alice;100\nbob;250\n\"carol\";350\n":                 "",
+	} {
+		_, err := parseAll("key;counter;value\n"+text, Options{Format: FormatCSV, ChunkBytes: 1})
+		if (err == nil) != (expected == "") || err != nil && !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("%q: error %v, expected %q", text, err, expected)
 		}
-		entry := kv.Entry{Key: operation.Key}
-		entry.Row.Apply(&operation, 1)
+	}
+	_, err := parseAll("\"key\",\"counter\"\n\"a\",1\n\"b\",2\n\"Summe\",3\n", Options{Format: FormatCSV})
+	if _, isTotal := errors.AsType[*TotalError](err); !isTotal {
+		t.Errorf("file that quotes all text: error %v, expected a TotalError", err)
+	}
+}
+
+func TestQuotedFieldsAreReadByteForByte(t *testing.T) {
+	text := rapid.StringOfN(rapid.SampledFrom([]rune("a ,\"\r\n\té")), 0, 8, -1)
+	rapid.Check(t, func(r *rapid.T) {
+		lineEnd := rapid.SampledFrom([]string{"\n", "\r\n"}).Draw(r, "line end")
+		file := []byte("key,value")
+		var expected []kv.Operation
+		for range rapid.IntRange(1, 3).Draw(r, "row count") {
+			key, value := text.Draw(r, "key prefix")+"k"+text.Draw(r, "key suffix"), text.Draw(r, "value")
+			file = appendCell(append(appendCell(append(file, lineEnd...), key, true), ','), value, true)
+			expected = append(expected, kv.Put(key, []byte(value)))
+		}
+		options := Options{Format: FormatCSV, ChunkBytes: rapid.IntRange(1, 50).Draw(r, "chunk bytes")}
+		if actual, err := parseAll(string(file), options); err != nil || !reflect.DeepEqual(actual, expected) {
+			r.Fatalf("%q gives %v with error %v, expected %v", file, actual, err, expected)
+		}
+	})
+}
+
+func TestJSONIntegersSurviveFloatingPoint(t *testing.T) {
+	entry := kv.Entry{Key: "k", Row: kv.Row{Kind: kv.RowCounter, Counter: 1<<53 - 1, Min: -1 << 53, Max: 1<<53 + 1}}
+	const expected = `{"key":"k","counter":9007199254740991,"min":"-9007199254740992","max":"9007199254740993"}` + "\n"
+	if actual := string(FormatJSONLines.AppendLine(nil, &entry)); actual != expected {
+		t.Errorf("line is %s, expected %s", actual, expected)
+	}
+}
+
+// drawOperation favors small counters, so that a row often has the sum of others.
+func drawOperation(r *rapid.T) kv.Operation {
+	text := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{
+		"key", "Total", " a", "=1+1", "a\r\nb", "\x1b[2J", "\u009b", `"`, "a;b", "a,b", "w/a", "w/a,b", "1.23457E+15", "1", "2", `\ud800`,
+	}))
+	key := text.Filter(func(key string) bool { return kv.ValidateKey(key) == nil }).Draw(r, "key")
+	if rapid.Bool().Draw(r, "is counter") {
+		counter := rapid.OneOf(rapid.Int64Range(1, 3), rapid.Int64()).Draw(r, "counter")
+		return kv.PutCounter(key, counter, rapid.Int64Max(counter).Draw(r, "min"), rapid.Int64Min(counter).Draw(r, "max"))
+	}
+	return kv.Put(key, append([]byte(text.Draw(r, "value")), rapid.SliceOfN(rapid.Byte(), 0, 1).Draw(r, "suffix")...))
+}
+
+func TestWrittenRowsArePrintableAndReadBack(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		operations := rapid.SliceOfN(rapid.Custom(drawOperation), 1, 6).Draw(r, "operations")
 		for _, format := range []Format{FormatCSV, FormatJSONLines} {
-			line := string(format.AppendLine(nil, &entry))
-			if !utf8.ValidString(line) || strings.IndexFunc(line, isControlCharacter) != len(line)-1 {
-				r.Fatalf("%s line %q is not printable", format, line)
+			file := format.GetHeader()
+			for _, operation := range operations {
+				entry := kv.Entry{Key: operation.Key}
+				entry.Row.Apply(&operation, 1)
+				line := string(format.AppendLine(nil, &entry))
+				if !utf8.ValidString(line) || strings.IndexFunc(line, isControlCharacter) != len(line)-1 {
+					r.Fatalf("%s line %q is not printable", format, line)
+				}
+				file += line
 			}
-			if actual, err := parseAll(format.GetHeader()+line, Options{Format: format, ChunkBytes: 1}); err != nil || !reflect.DeepEqual(actual, []kv.Operation{operation}) {
-				r.Fatalf("%s line %q gives %v with error %v, expected %v", format, line, actual, err, operation)
+			if actual, err := parseAll(file, Options{Format: format, ChunkBytes: 1}); err != nil || !reflect.DeepEqual(actual, operations) {
+				r.Fatalf("%s file %q gives %v with error %v, expected %v", format, file, actual, err, operations)
 			}
 		}
 	})
