@@ -64,3 +64,23 @@ The scenarios found no safety bug. They showed two inefficiencies, in simulated 
   the baseline within 10 s), and requires at least the baseline during the surge.
 - **Opposite lock order in separate fetches** (`TestCase08`). 1,000 buyers took 20 s, with 2.5 attempts each and 2,800
   revocations after a grace period of 8 ms. The test's clients have a timeout of 60 s; the default is 10 s.
+
+## Scenarios that were weaker than their cases
+
+| case | weakness | now | result |
+|---|---|---|---|
+| 8 | One seed, and a timeout of 60 s. | Six seeds, and the default 10 s. | Failed in all 12 runs. Fixed in the lock table ([hot-keys.md](hot-keys.md)). |
+| 9 | Memory was not asserted. | A leader retains at most 64 KiB and 4 KiB for each open call, and no refused request is prepared. | 1.9 KB a call, through 16,000 refusals. |
+| 12 | The clock never went back. | A node's timer clock in the simulator, and the wall clock of real nodes, go forward and back. | See below. |
+| 13 | The log tore only between records. | Real nodes lose power until a frame is half written, and must keep their files. | Passed. |
+| 14 | 50 purchases a second. | Also 1,000 a second, on a row that the leader reports as hot. | Passed. |
+| 16 | The negative quantity stopped at `Order.Validate`. | It goes through `rail.Service` on real nodes, and past validation into the store. | Passed. |
+
+The Go heap cannot measure case 9, because it also holds the history and the simulated disks. The test adds up the objects
+that the engine references.
+
+When the timer clock of a leader goes back 8 hours, its followers elect another and commit at the full rate, and the history
+passes. That node then applies nothing until it restarts, because its timers are 8 hours late. A real node reads Go's monotonic
+clock, which does not go back, so the core has no code for this and the scenario restarts the node before its last checks.
+
+The store cannot tell a negative quantity from a restock. It rejects one only at a row's `max`; `rail.Service` rejects all.

@@ -53,8 +53,8 @@ func (m *memoryMeter) addReferences(value reflect.Value) {
 			}
 		}
 	case reflect.Struct:
-		for index := range value.NumField() {
-			m.addReferences(value.Field(index))
+		for _, field := range value.Fields() {
+			m.addReferences(field)
 		}
 	}
 }
