@@ -18,6 +18,20 @@ A paced leader sleeps in `nanosleep`, where no packet wakes it. If a commit is s
 that, it waits for up to one more pace on an epoll set that has only its followers and its log, and
 holds its output meanwhile, so that the commit's answers share packets with it.
 
+## One loop for the node and the simulator
+
+The simulator had its own loop, with no pacing, commit wait, authorization or warm-up. It also started a log sync inside
+`Sync`, where the node starts it at the end of an iteration, and only after it has polled the previous one.
+
+The node's loop blocks, and the simulator is a queue of events. Running the blocking loop as a coroutine would have kept
+its shape, but every simulated crash would have had to unwind a goroutine, and every test to close its cluster. Instead
+`eventloop.Loop.Advance` never blocks and returns a `Wait`. The node performs it with `nanosleep` and epoll, and the
+simulator by queueing input. The transport calls the loop directly, so a message passes no more functions than before. A
+client's request now reaches `GetRole` through an interface.
+
+A simulated cluster has at most four shards and would never pace, so a third of the seeds set the test option `min_pace`.
+The change broke one replica test, which had assumed that a particular follower was the eager one.
+
 ## What sets the pace
 
 Three signals were rejected on paper:

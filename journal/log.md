@@ -45,6 +45,31 @@ file system without O_DIRECT, other operating systems, an injected disk fault, a
 failed write. `io_submit` can still block if the kernel's request queue is full. The loop then stops
 sending heartbeats and the followers elect another leader, which is the right result for such a disk.
 
+## Which flag makes the write durable
+
+The first release set `RWF_DSYNC` on each AIO write. gVisor's `io_submit` (`getAIOCallback`) passes empty write options
+to the file system, so it accepts the flag and drops it. Its gofer file system does sync a write whose descriptor has
+`O_DSYNC`, and its AIO implements `IOCB_CMD_FDSYNC`. Under Debian's runsc 0.0~20221219.0, `perf stat` counted the host's
+`fsync` calls during 600 log writes: 12 with `RWF_DSYNC` (for new files), and 611 with `O_DSYNC`.
+
+`go test ./internal/disk/wal -bench Sync`, 8,000 writes of 12 KiB, three runs. The five variants ran at the same time,
+so that other work on the disk affected them equally. Run one after another, the p99 of one variant ranged from 0.4 to 8 ms.
+
+| variant | p50 us | p99 us |
+|---|---|---|
+| AIO with `RWF_DSYNC` | 426, 411, 447 | 1,024, 1,082, 1,916 |
+| AIO on a descriptor with `O_DSYNC` (chosen) | 424, 408, 442 | 1,041, 1,044, 1,822 |
+| the same, observed by the fault injector | 426, 407, 448 | 1,038, 1,027, 1,795 |
+| AIO write, then `IOCB_CMD_FDSYNC` | 405, 395, 432 | 1,097, 1,129, 1,941 |
+| `pwrite` and `fdatasync` on a goroutine | 450, 429, 467 | 1,269, 1,352, 1,964 |
+
+I expected the second command to be slower here, and its median was not. It still loses: the loop must wake between the
+two commands, and a paced leader sleeps for up to 2 ms, which this benchmark does not do. Both cannot be submitted at
+once, because AIO does not order commands.
+
+`fcntl` cannot set `O_DSYNC`, and the zeros that fill a new segment should not be synced one chunk at a time, so an open
+segment has two descriptors. Only the current segment and the next are open (`descriptors.md`).
+
 ## Format
 
 - **One frame for each sync, padded to 4 KiB.** Packing records would save 2 KiB a sync, but rewrites
@@ -120,7 +145,13 @@ checker passed.
 
 Holding unsynced writes in process memory would change the write path of every node that might lose
 power. The injector lets writes through and only records what is unsynced. `CutPower` blocks all syncs,
-lets writes continue for 50 ms, and then truncates, removes and tears what was not synced. A node without
-a scheduled fault thus runs the production path, AIO included. The price is that a paused node cannot
+lets writes continue for 50 ms, and then truncates, removes and tears what was not synced. The first version sent the
+writes of those 50 ms through the goroutine, and assumed that earlier AIO writes were durable, so it never tested their
+sync. Now the log reports each AIO write to the injector, which counts it as synced only if `F_GETFL` shows `O_DSYNC`:
+the rule of gVisor, the stricter system. The mutation `aio-write-never-syncs` then loses every log at the power loss, and
+the run fails. The goroutine's sync is now too rare in a cluster to be hit, so the log's own tests detect
+`blocking-write-never-syncs`.
+
+The price is that a paused node cannot
 be told to lose power, and that unsynced renames and removals always survive. The model test of the log,
 on Pebble's crashable memory file system, loses directory changes too.

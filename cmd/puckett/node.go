@@ -47,6 +47,7 @@ directory is empty, outdated or corrupt copies the data from its peers by itself
 	flags.StringVar(&nodeID, "id", "", "the node, as `SHARD.REPLICA`")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
+	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")
 	flags.BoolVar(&isJSON, "log-json", false, "log JSON objects instead of key=value lines")
 	return command
 }

@@ -34,7 +34,7 @@ func formatFormat1Identity(cluster *clusterfile.Config, self wire.Address) strin
 // CheckStart verifies the tuning, the credentials and the data directories with which nodes would
 // start on this machine. It changes nothing, and the nodes may be running.
 func CheckStart(cluster *clusterfile.Config, nodes []wire.Address) error {
-	if _, err := ParseTuning(cluster.Tuning); err != nil {
+	if _, err := ParseTuning(cluster.Tuning, nil); err != nil {
 		return fmt.Errorf("%s: %w", cluster.Path, err)
 	}
 	if _, err := cluster.LoadNodeCredentials(); err != nil {

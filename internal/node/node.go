@@ -39,7 +39,9 @@ type Config struct {
 	// EnableFaultInjection lets an administrator inject network, disk and clock faults. It is for
 	// test clusters only, because one of those faults discards unsynced writes and stops the node.
 	EnableFaultInjection bool
-	Logger               *slog.Logger
+	// TestOptions sets the test options of Tuning, by name.
+	TestOptions map[string]string
+	Logger      *slog.Logger
 }
 
 // node has the state that lasts as long as the process. It implements admin.Node.
@@ -111,8 +113,14 @@ func newNode(config Config) (*node, error) {
 		n.fs.FS = n.injector
 	}
 	var err error
-	if n.tuning, err = ParseTuning(config.Cluster.Tuning); err != nil {
+	if n.tuning, err = ParseTuning(config.Cluster.Tuning, config.TestOptions); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Cluster.Path, err)
+	}
+	if len(config.TestOptions) > 0 {
+		n.Logger.Warn("running with test options", "test_options", config.TestOptions)
+	}
+	if _, ignored := SplitTuning(config.Cluster.Tuning); len(ignored) > 0 {
+		n.Logger.Warn("ignoring test options in the cluster file; remove them", "file", config.Cluster.Path, "options", ignored)
 	}
 	if n.descriptors, err = readDescriptorBudget(len(config.Cluster.Nodes)); err != nil {
 		return nil, err

@@ -18,8 +18,15 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
-// Tuning has the options of every component of a node. The zero value selects the defaults. The
-// name of a switch is the yaml tag of its field.
+const (
+	// switchTag marks a field that the cluster file sets. docs/operations.md lists these.
+	switchTag = "yaml"
+	// testOptionTag marks a field that only reproduces a failure or serves a test. Config.TestOptions sets it.
+	testOptionTag = "test"
+)
+
+// Tuning has the options of every component of a node. The zero value selects the defaults. Each
+// field of the options is a tuning switch or a test option, and switchTag or testOptionTag has its name.
 type Tuning struct {
 	Txn       txn.Options
 	Replica   replica.Options
@@ -29,42 +36,70 @@ type Tuning struct {
 	Pacing    eventloop.PacingOptions
 }
 
-// ParseTuning converts the tuning map of a cluster file. An unknown name or a bad value is an error.
-func ParseTuning(switches map[string]string) (Tuning, error) {
+// ParseTuning converts the tuning map of a cluster file and the test options of a node. An unknown
+// name or a bad value is an error. It ignores a test option in fileTuning, where format 1 allowed one.
+func ParseTuning(fileTuning, testOptions map[string]string) (Tuning, error) {
 	var tuning Tuning
-	fields := tuning.getFields()
-	for _, name := range slices.Sorted(maps.Keys(switches)) {
-		field, found := fields[name]
-		if !found {
-			return Tuning{}, fmt.Errorf("tuning: unknown switch %q, expected one of %s",
-				name, strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
-		}
-		if err := parseSwitch(field, switches[name]); err != nil {
-			return Tuning{}, fmt.Errorf("tuning: %s is %q, %w", name, switches[name], err)
-		}
-	}
-	if err := tuning.validate(); err != nil {
+	switches, _ := SplitTuning(fileTuning)
+	err := errors.Join(setFields(tuning.getFields(switchTag), switches), setFields(tuning.getFields(testOptionTag), testOptions))
+	if err = errors.Join(err, tuning.validateValues()); err != nil {
 		return Tuning{}, fmt.Errorf("tuning: %w", err)
 	}
 	return tuning, nil
 }
 
-// getFields returns the settable field of every switch.
-func (t *Tuning) getFields() map[string]reflect.Value {
+// CheckNewTuning verifies the tuning map of a new cluster file, which may not have a test option.
+func CheckNewTuning(fileTuning map[string]string) error {
+	if _, testOptions := SplitTuning(fileTuning); len(testOptions) > 0 {
+		return fmt.Errorf("tuning: a cluster file cannot set the test options %v; use puckett run --tune or puckett node --test-option",
+			slices.Sorted(maps.Keys(testOptions)))
+	}
+	_, err := ParseTuning(fileTuning, nil)
+	return err
+}
+
+// SplitTuning separates the test options in values from all other names.
+func SplitTuning(values map[string]string) (switches, testOptions map[string]string) {
+	switches, testOptions = map[string]string{}, map[string]string{}
+	testFields := new(Tuning).getFields(testOptionTag)
+	for name, value := range values {
+		if _, isTestOption := testFields[name]; isTestOption {
+			testOptions[name] = value
+		} else {
+			switches[name] = value
+		}
+	}
+	return switches, testOptions
+}
+
+// getFields returns the settable fields that have tag, by name.
+func (t *Tuning) getFields(tag string) map[string]reflect.Value {
 	fields := map[string]reflect.Value{}
 	for _, options := range reflect.ValueOf(t).Elem().Fields() {
 		for description, field := range options.Fields() {
-			name := description.Tag.Get("yaml")
-			if name == "-" {
-				continue
-			}
-			if _, isTaken := fields[name]; isTaken || name == "" {
+			name := description.Tag.Get(tag)
+			if _, isDuplicate := fields[name]; isDuplicate || description.Tag == "" {
 				panic(fmt.Sprintf("tuning: %v.%s has the missing or duplicate name %q", options.Type(), description.Name, name))
 			}
-			fields[name] = field
+			if name != "" {
+				fields[name] = field
+			}
 		}
 	}
 	return fields
+}
+
+func setFields(fields map[string]reflect.Value, values map[string]string) error {
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		field, found := fields[name]
+		if !found {
+			return fmt.Errorf("unknown switch %q, expected one of %s", name, strings.Join(slices.Sorted(maps.Keys(fields)), ", "))
+		}
+		if err := parseSwitch(field, values[name]); err != nil {
+			return fmt.Errorf("%s is %q, %w", name, values[name], err)
+		}
+	}
+	return nil
 }
 
 func parseSwitch(field reflect.Value, text string) error {
@@ -93,7 +128,7 @@ func parseSwitch(field reflect.Value, text string) error {
 	return nil
 }
 
-func (t *Tuning) validate() error {
+func (t *Tuning) validateValues() error {
 	modes := []txn.ConcurrencyMode{txn.ConcurrencyAdaptive, txn.ConcurrencyOptimistic, txn.ConcurrencyLocking}
 	if mode := t.Txn.Concurrency; mode != "" && !slices.Contains(modes, mode) {
 		return fmt.Errorf("concurrency is %q, expected one of %v", mode, modes)

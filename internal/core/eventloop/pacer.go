@@ -29,7 +29,7 @@ type PacingOptions struct {
 	DisablePacing bool `yaml:"disable_pacing"`
 	// MinPace is a test option. It makes a replica pause whatever its fan-in, so that a small
 	// simulated cluster paces.
-	MinPace time.Duration `yaml:"-"`
+	MinPace time.Duration `test:"min_pace"`
 }
 
 // pacer spaces the iterations of a leader. An iteration costs a packet and a wake-up for each shard

@@ -16,12 +16,13 @@ const (
 )
 
 // Options are the switches of the transaction layer. The zero value selects the defaults.
+// A field with the tag "test" is a test option, which a cluster file cannot set.
 type Options struct {
-	Concurrency ConcurrencyMode `yaml:"concurrency"`
+	Concurrency ConcurrencyMode `test:"concurrency"`
 	// DisableInDoubtRefusal makes requests wait for in-doubt holders. They then survive a short
 	// partition without a retry, but one waiting reader stalls all deltas on its row. Turn it on
 	// only to reproduce that stall (journal/hot-keys.md).
-	DisableInDoubtRefusal bool `yaml:"disable_in_doubt_refusal"`
+	DisableInDoubtRefusal bool `test:"disable_in_doubt_refusal"`
 	// DisableEarlyHandoff makes each reader in a lock queue wait for the durable decision of the
 	// previous writer. It avoids cascading aborts and reads of undecided values, at a fraction of the
 	// read-then-write rate on one row. Turn it on if most such transactions are rejected

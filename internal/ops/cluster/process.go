@@ -90,6 +90,9 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 	if s.options.EnableFaultInjection {
 		command.Args = append(command.Args, "--enable-fault-injection")
 	}
+	for name, value := range s.options.TestOptions {
+		command.Args = append(command.Args, "--test-option", name+"="+value)
+	}
 	command.Env = append(append([]string(nil), nodeEnvironment...), os.Environ()...)
 	command.Dir = s.config.GetDirectory()
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}

@@ -29,6 +29,8 @@ type Options struct {
 	Executable string
 	// EnableFaultInjection starts the nodes with --enable-fault-injection.
 	EnableFaultInjection bool
+	// TestOptions has the values of the nodes' --test-option flag, by name.
+	TestOptions map[string]string
 	// IsDetached lets the nodes outlive the supervisor's process.
 	IsDetached bool
 	// OnLockWait, if set, is called when an operation has to wait for another that holds lockPath.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
 )
 
 // Temporary is a local cluster on free ports, whose processes and files end with Close.
@@ -20,8 +21,13 @@ type Temporary struct {
 
 // CreateTemporary initializes a cluster in a new subdirectory of parentDirectory, or of the
 // system's temporary directory if that is empty. It chooses layout.BasePort, and starts nothing.
-// It first removes the clusters that killed processes have left there.
+// It first removes the clusters that killed processes have left there. The test options in
+// layout.Tuning replace options.TestOptions, and stay out of the cluster file.
 func CreateTemporary(parentDirectory string, layout clusterfile.Layout, options Options) (*Temporary, error) {
+	layout.Tuning, options.TestOptions = node.SplitTuning(layout.Tuning)
+	if _, err := node.ParseTuning(nil, options.TestOptions); err != nil {
+		return nil, err
+	}
 	parentDirectory = cmp.Or(parentDirectory, os.TempDir())
 	removeAbandonedClusters(parentDirectory)
 	if len(layout.Hosts) == 0 {

@@ -172,9 +172,6 @@ func (n *Node) GetStatus() replica.Status {
 	return n.Replica.GetStatus(n.GetClock())
 }
 
-// GetLoopStatistics returns the counters of the event loop of a running node.
-func (n *Node) GetLoopStatistics() eventloop.Statistics { return n.loopHandler.loop.GetStatistics() }
-
 // traceWriter adds the log records of a node to the trace.
 type traceWriter struct{ node *Node }
 
