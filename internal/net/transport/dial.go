@@ -54,13 +54,14 @@ func (e *endpoint) startDial(p *peer) {
 
 // dial blocks until the handshake with remote has completed.
 func (e *endpoint) dial(remote wire.Address) (*handshake, error) {
-	hostPort := (*e.nodeAddresses.Load())[getNode(remote)]
+	nodeAddresses := *e.nodeAddresses.Load()
+	hostPort := nodeAddresses[getNode(remote)]
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(e.ctx, "tcp", hostPort)
 	if err != nil {
 		return nil, err
 	}
-	h := &handshake{config: &e.config, conn: conn.(*net.TCPConn), local: e.self, remote: remote, isOutgoing: true}
+	h := &handshake{config: &e.config, nodeAddresses: nodeAddresses, conn: conn.(*net.TCPConn), local: e.self, remote: remote, isOutgoing: true}
 	if conn.LocalAddr().String() == conn.RemoteAddr().String() {
 		// With no listener, the kernel can pick the dialed port as the source port. A reset frees
 		// it at once for the node that owns it.

@@ -18,7 +18,7 @@ import (
 //  1. Preambles, in plaintext so that a mismatch can be named: protocol versions, cluster ID,
 //     node count and whether TLS follows.
 //  2. The TLS handshake, if configured.
-//  3. A hello with both addresses and the token, answered by a welcome that may be a refusal.
+//  3. A hello with both addresses, and the token or the dialer's host, answered by a welcome that may be a refusal.
 const (
 	maxHandshakeBytes = 4 << 10
 	handshakeTimeout  = 3 * time.Second
@@ -43,6 +43,8 @@ type hello struct {
 	// from is wire.FirstClientAddress for a client.
 	from, to       wire.Address
 	token, clockID string
+	// host is that of a node in its own cluster file, and empty for a client.
+	host string
 }
 
 type welcome struct {
@@ -53,9 +55,11 @@ type welcome struct {
 // handshake is a connection on its way to an endpoint.
 type handshake struct {
 	config *Config
-	conn   *net.TCPConn
-	stream io.ReadWriter // conn, or the TLS session
-	tls    *tlsStream
+	// nodeAddresses is the current list, in which hosts may have been replaced since the start.
+	nodeAddresses []string
+	conn          *net.TCPConn
+	stream        io.ReadWriter // conn, or the TLS session
+	tls           *tlsStream
 
 	local, remote wire.Address
 	role          wire.Role
@@ -106,7 +110,11 @@ func (h *handshake) initiate(serverName string) error {
 	if err := h.startTLS(tlsConfig, tls.Client); err != nil {
 		return err
 	}
-	if err := h.writeBlock(encodeHello(hello{h.local, h.remote, h.config.Token, hostClockID})); err != nil {
+	request := hello{from: h.local, to: h.remote, token: h.config.Token, clockID: hostClockID}
+	if !h.local.IsClient() {
+		request.host = getHost(h.nodeAddresses[getNode(h.local)])
+	}
+	if err := h.writeBlock(encodeHello(request)); err != nil {
 		return err
 	}
 	block, err := h.readBlock()
@@ -147,7 +155,7 @@ func (h *handshake) respond() error {
 	}
 	h.local, h.remote = request.to, request.from
 	h.compareClocks(request.clockID)
-	code, reason := h.authorize(request.token)
+	code, reason := h.authorizePeer(&request)
 	err = h.writeBlock(encodeWelcome(welcome{code, reason, hostClockID}))
 	if code != codeAccepted {
 		return fmt.Errorf("%w: %s", refusalErrors[code], reason)
@@ -155,13 +163,13 @@ func (h *handshake) respond() error {
 	return err
 }
 
-// authorize checks a hello, and sets the role of a client.
-func (h *handshake) authorize(token string) (code uint8, reason string) {
+// authorizePeer checks a hello, and sets the role of a client.
+func (h *handshake) authorizePeer(request *hello) (code uint8, reason string) {
 	switch {
 	case h.remote.IsClient():
 		h.role = wire.RoleAdmin
 		if h.config.Authorize != nil {
-			h.role = h.config.Authorize(token)
+			h.role = h.config.Authorize(request.token)
 		}
 		if h.role == wire.RoleNone {
 			return codeUnauthenticated, "the token is missing or not valid for this cluster"
@@ -170,6 +178,10 @@ func (h *handshake) authorize(token string) (code uint8, reason string) {
 		return codeUnauthenticated, fmt.Sprintf("node %v presented no certificate", getNode(h.remote))
 	case int(getNode(h.remote)) >= len(h.config.NodeAddresses):
 		return codeWrongCluster, fmt.Sprintf("node %v is outside a cluster of %d nodes", getNode(h.remote), len(h.config.NodeAddresses))
+	case request.host != getHost(h.nodeAddresses[getNode(h.remote)]):
+		// A replaced machine that comes back would otherwise take the connections of its replacement.
+		return codeWrongCluster, fmt.Sprintf("node %v is on host %q in its own cluster file, and on host %q in that of node %v",
+			getNode(h.remote), request.host, getHost(h.nodeAddresses[getNode(h.remote)]), h.config.Self)
 	}
 	if getNode(h.local) != h.config.Self || h.remote.IsClient() && isRelay(h.local) {
 		return codeWrongCluster, fmt.Sprintf("reached node %v, expected node %v", h.config.Self, getNode(h.local))
@@ -237,14 +249,14 @@ func (h *handshake) readBlock() ([]byte, error) {
 func encodeHello(message hello) []byte {
 	block := codec.AppendUint(nil, uint64(message.from))
 	block = codec.AppendUint(block, uint64(message.to))
-	return codec.AppendBytes(codec.AppendBytes(block, message.token), message.clockID)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(block, message.token), message.clockID), message.host)
 }
 
 func decodeHello(block []byte) (hello, error) {
 	reader := codec.NewReader(block)
 	message := hello{
 		from: wire.Address(reader.ReadUint()), to: wire.Address(reader.ReadUint()),
-		token: reader.ReadString(), clockID: reader.ReadString(),
+		token: reader.ReadString(), clockID: reader.ReadString(), host: reader.ReadString(),
 	}
 	return message, reader.Finish()
 }

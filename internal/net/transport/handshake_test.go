@@ -53,6 +53,9 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		{"client with another shard count", false, func(c *Config) {
 			c.NodeAddresses = slices.Repeat(c.NodeAddresses, 2)
 		}, ErrWrongCluster, "the peer has shard_count 1, and the local cluster file has shard_count 2"},
+		{"node on a replaced host", true, func(c *Config) {
+			c.NodeAddresses = []string{c.NodeAddresses[0], c.NodeAddresses[1], "127.0.0.9:7401"}
+		}, ErrWrongCluster, `node 0.2 is on host "127.0.0.9" in its own cluster file, and on host "127.0.0.1" in that of node 0.0`},
 		{"wrong token", false, func(c *Config) { c.Token = "wrong" }, ErrUnauthenticated, "token"},
 		{"client without TLS", false, func(c *Config) { c.DialTLS = nil }, ErrUnauthenticated, "TLS"},
 		{"untrusted server", false, func(c *Config) { c.DialTLS = otherTLS }, ErrUnauthenticated, "certificate"},
