@@ -44,6 +44,7 @@ var (
 	simulatorDetector = detector{"simulator", getSimulatorCommand, summarizeSimulation}
 	scenarioDetector  = detector{"scenarios", getScenarioCommand, summarizeTests}
 	logDetector       = detector{"log tests", getLogTestCommand, summarizeTests}
+	clockDetector     = detector{"wrong clocks", getClockCommand, summarizeViolations}
 	processDetector   = detector{"processes", getProcessCommand, summarizeViolations}
 )
 
@@ -67,6 +68,11 @@ func getProcessCommand(ctx context.Context, v *variant, _ *settings) ([]string, 
 	binaryPath, err := v.buildBinary(ctx, "./cmd/puckett", "build")
 	workloadPath := v.getPath("workload.yaml")
 	return []string{binaryPath, "run", workloadPath, "--shards", "3"}, errors.Join(err, os.WriteFile(workloadPath, processWorkload, 0o600))
+}
+
+func getClockCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
+	binaryPath, err := v.buildBinary(ctx, "./cmd/puckett", "build")
+	return []string{binaryPath, "run", "clocks", "--shards", "2", "--tls"}, err
 }
 
 func (d *detector) run(ctx context.Context, v *variant, s *settings) (detection, error) {

@@ -74,9 +74,12 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 	trials := []*trial{control}
 	for _, m := range selected {
 		t := &trial{mutation: m, done: make(chan struct{})}
-		if m.needsLogTests {
+		switch {
+		case m.needsLogTests:
 			t.detectors = []*detector{&logDetector}
-		} else if !m.needsProcesses {
+		case m.needsWrongClocks:
+			t.detectors = []*detector{&clockDetector}
+		case !m.needsProcesses:
 			t.detectors = []*detector{&simulatorDetector, &scenarioDetector}
 		}
 		if m.needsProcesses || s.usesProcesses {
