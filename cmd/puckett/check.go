@@ -46,7 +46,7 @@ func checkHistoryFiles(paths []string) (*report.Report, error) {
 		parts = append(parts, part)
 	}
 	merged, start := history.Merge(parts...), time.Now()
-	checked := checker.Check(merged, checker.Options{})
+	checked := checker.Check(merged, checker.Options{CrossCheck: true})
 	result := &report.Report{Workload: merged.Metadata.Name}
 	result.SetCheckResult(merged, checked, time.Since(start))
 	return result, nil

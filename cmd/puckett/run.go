@@ -65,7 +65,6 @@ func newRunCommand() *cobra.Command {
 	flags.IntVar(&f.options.WorkerCount, "workers", 0, "goroutines that generate requests (default: by the peak rate)")
 	flags.TextVar(&f.options.Protocol, "protocol", f.options.Protocol, "send one-request transactions as http (JSON) or grpc calls instead of through the Go SDK")
 	flags.IntVar(&f.options.APINodeCount, "api-nodes", 12, "with --protocol: number of nodes that receive the calls")
-	flags.BoolVar(&f.options.OmitsMinTimestamp, "omit-min-timestamp", false, "check the history without timestamp hints; for small workloads only")
 	flags.DurationSliceVar(&f.options.BackupTimes, "backup-at", nil, "take a backup at each of these times, and check that it is a prefix of the serial order")
 	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
 	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")

@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -38,10 +37,9 @@ type Options struct {
 }
 
 // Load calls produce once for each producer, concurrently, and commits what they write. Batches may
-// commit in any order, so each key should be written once. It returns the highest commit timestamp.
-func Load(ctx context.Context, c *client.Client, options Options, produce func(producerIndex int, w *Writer) error) (highestTimestamp uint64, err error) {
+// commit in any order, so each key should be written once.
+func Load(ctx context.Context, c *client.Client, options Options, produce func(producerIndex int, w *Writer) error) error {
 	committer, runID := newCommitter(c), options.IDPrefix+rand.Text()[:16]
-	var mutex sync.Mutex
 	var batchCount atomic.Uint64
 	commit := func(ctx context.Context, shard keyspace.ShardID, operations []kv.Operation) error {
 		outcome, err := committer.commitBatch(ctx, shard, fmt.Sprintf("%s-%d", runID, batchCount.Add(1)), operations)
@@ -54,9 +52,6 @@ func Load(ctx context.Context, c *client.Client, options Options, produce func(p
 		if options.OnProgress != nil {
 			options.OnProgress(len(operations))
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		highestTimestamp = max(highestTimestamp, outcome.Timestamp)
 		return nil
 	}
 	pipeline := StartPipeline(ctx, c.GetShardCount(), cmp.Or(options.BatchRowCount, defaultBatchRowCount), commit)
@@ -71,8 +66,5 @@ func Load(ctx context.Context, c *client.Client, options Options, produce func(p
 		})
 	}
 	producerErr := producers.Wait()
-	if err := cmp.Or(pipeline.Close(), producerErr); err != nil {
-		return 0, err
-	}
-	return highestTimestamp, nil
+	return cmp.Or(pipeline.Close(), producerErr)
 }

@@ -48,17 +48,17 @@ func TestBulk(t *testing.T) {
 }
 
 func testLoad(t *testing.T, c *client.Client) {
-	timestamp, err := bulk.Load(t.Context(), c, bulk.Options{ProducerCount: 2, BatchRowCount: 100}, func(producer int, w *bulk.Writer) (err error) {
+	err := bulk.Load(t.Context(), c, bulk.Options{ProducerCount: 2, BatchRowCount: 100}, func(producer int, w *bulk.Writer) (err error) {
 		for index := producer; index < rowCount && err == nil; index += 2 {
 			err = w.Write(kv.PutCounter(fmt.Sprintf("load/%04d", index), 7, 0, 1<<63-1))
 		}
 		return err
 	})
-	if err != nil || timestamp == 0 {
-		t.Fatalf("timestamp %d, error %v", timestamp, err)
+	if err != nil {
+		t.Fatal(err)
 	}
 	requireExport(t, c, "load/", formatFile("load/", 7))
-	_, err = bulk.Load(t.Context(), c, bulk.Options{}, func(_ int, w *bulk.Writer) error { return w.Write(kv.Add("load/absent", 1)) })
+	err = bulk.Load(t.Context(), c, bulk.Options{}, func(_ int, w *bulk.Writer) error { return w.Write(kv.Add("load/absent", 1)) })
 	if err == nil || !strings.Contains(err.Error(), "row_absent") {
 		t.Fatalf("error %v, expected the rejection", err)
 	}

@@ -102,7 +102,7 @@ type limitedEndpoint struct {
 // Client spreads calls round-robin over some nodes, and retries on the next after a failure. It is
 // safe for concurrent use.
 type Client struct {
-	encodeRequest func(transactionID string, operations []kv.Operation, minTimestamp uint64) ([]byte, error)
+	encodeRequest func(transactionID string, operations []kv.Operation) ([]byte, error)
 	endpoints     []limitedEndpoint
 	nextIndex     atomic.Uint64
 	slots         *semaphore.Weighted
@@ -150,7 +150,7 @@ func selectNodes(config *clusterfile.Config, nodeCount int) []wire.Address {
 
 // CommitAsync has the contract of client.Client.CommitAsync, except that its errors have no type.
 func (c *Client) CommitAsync(options client.CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error)) {
-	request, err := c.encodeRequest(transactionID, operations, options.MinTimestamp)
+	request, err := c.encodeRequest(transactionID, operations)
 	if err != nil {
 		done(kv.Outcome{}, fmt.Errorf("encode transaction %q: %w", transactionID, err))
 		return

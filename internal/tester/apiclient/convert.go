@@ -13,9 +13,9 @@ import (
 )
 
 // encodeGRPCRequest returns a length-prefixed message.
-func encodeGRPCRequest(transactionID string, operations []kv.Operation, minTimestamp uint64) ([]byte, error) {
+func encodeGRPCRequest(transactionID string, operations []kv.Operation) ([]byte, error) {
 	request := &puckettv1.CommitRequest{
-		TransactionId: transactionID, MinTimestamp: minTimestamp, Operations: make([]*puckettv1.Operation, len(operations)),
+		TransactionId: transactionID, Operations: make([]*puckettv1.Operation, len(operations)),
 	}
 	for index := range operations {
 		request.Operations[index] = buildOperationMessage(&operations[index])
@@ -56,9 +56,9 @@ func buildOperationMessage(operation *kv.Operation) *puckettv1.Operation {
 }
 
 // encodeJSONRequest formats the text directly, which is several times faster than package protojson.
-func encodeJSONRequest(transactionID string, operations []kv.Operation, minTimestamp uint64) ([]byte, error) {
+func encodeJSONRequest(transactionID string, operations []kv.Operation) ([]byte, error) {
 	const typicalRequestBytes = 512
-	text := fmt.Appendf(make([]byte, 0, typicalRequestBytes), `{"transaction_id":%s,"min_timestamp":%d,"operations":[`, quoteJSON(transactionID), minTimestamp)
+	text := fmt.Appendf(make([]byte, 0, typicalRequestBytes), `{"transaction_id":%s,"operations":[`, quoteJSON(transactionID))
 	for index := range operations {
 		if index > 0 {
 			text = append(text, ',')

@@ -24,11 +24,11 @@ type anomaly struct {
 var purchase = []kv.Operation{kv.Add("seat", -1), kv.AddOrCreate("sold", 1, 0, math.MaxInt64)}
 
 var serializabilityAnomalies = []anomaly{
-	{"stale read with a later timestamp", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+	{"stale read with a later timestamp", []Property{PropertySerializability, PropertyCrossCheck}, `transaction "t"`, func(b *builder) {
 		b.addTransfer()
 		b.addRead(30, 40, 11, beforeDebit)
 	}},
-	{"stale read with an earlier timestamp", []Property{PropertyRealTimeOrder, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+	{"stale read with an earlier timestamp", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, `transaction "t"`, func(b *builder) {
 		b.addTransfer()
 		b.addRead(30, 40, 9, beforeDebit)
 	}},
@@ -38,54 +38,77 @@ var serializabilityAnomalies = []anomaly{
 		b.addRead(30, 40, 9, beforeDebit)
 		b.setFinalRows(afterDebit, afterCredit)
 	}},
-	{"read from the future", []Property{PropertyRealTimeOrder, PropertyHintFreeOrder}, "read", func(b *builder) {
+	{"long fork", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, "3 calls depend on each other", func(b *builder) {
+		b.addPut(10, 20, "first", 30)
+		b.addPut(30, 40, "second", 11)
+		b.addRead(5, 50, 20, kv.Entry{Key: "first"}, kv.Entry{Key: "second", Row: newBytes("", 11)})
+	}},
+	{"debit completes before the credit that it needs", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, `precedes, on key "wallet/1",`, func(b *builder) {
+		b.addCommit(2, 3, "debit", newCommitted(11), kv.Add("wallet/1", -130), kv.Add("wallet/0", 130))
+		b.addTransfer()
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(200, 0, 2)}, kv.Entry{Key: "wallet/1", Row: newCounter(0, 0, 2)})
+	}},
+	{"rejection ignores an acknowledged credit", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, `transaction "r"`, func(b *builder) {
+		b.addTransfer()
+		b.addCommit(30, 40, "r", newRejected(9, kv.FailureBelowMinimum, 0, "wallet/1"), kv.Add("wallet/1", -130))
+	}},
+	{"stale bounds with an earlier timestamp", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, "71..100", func(b *builder) {
+		b.addTransfer()
+		b.addBounds(30, 40, "wallet/0", false, newRange(71, 100, 9))
+	}},
+	{"bounds see half of a transfer", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, "3 calls depend on each other", func(b *builder) {
+		b.addTransfer()
+		b.addBounds(11, 12, "wallet/0", false, newRange(70, 70, 11))
+		b.addBounds(13, 14, "wallet/1", false, newRange(100, 100, 9))
+	}},
+	{"read from the future", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, "read", func(b *builder) {
 		b.addRead(2, 3, 11, afterDebit)
 		b.addTransfer()
 	}},
-	{"fractured read", []Property{PropertySerializability, PropertyHintFreeOrder}, "wallet/1", func(b *builder) {
+	{"fractured read", []Property{PropertySerializability, PropertyCrossCheck}, "wallet/1", func(b *builder) {
 		b.addTransfer()
 		b.addRead(10, 20, 11, afterDebit, beforeCredit)
 	}},
-	{"dirty read of a rejected transaction", []Property{PropertySerializability, PropertyHintFreeOrder}, "wallet/0", func(b *builder) {
+	{"dirty read of a rejected transaction", []Property{PropertySerializability, PropertyCrossCheck}, "wallet/0", func(b *builder) {
 		b.addCommit(10, 20, "t", newRejected(10, kv.FailureBelowMinimum, 1, "seat"), kv.Add("wallet/0", -30), kv.Add("seat", -2))
 		b.addRead(10, 20, 11, afterDebit)
 	}},
-	{"write skew", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+	{"write skew", []Property{PropertySerializability, PropertyCrossCheck}, `transaction "b"`, func(b *builder) {
 		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "x"}}, kv.Put("y", []byte("1")))
 		b.addTransact(10, 20, "b", newCommitted(11), []kv.Entry{{Key: "y"}}, kv.Put("x", []byte("1")))
 		b.setFinalRows(kv.Entry{Key: "x", Row: newBytes("1", 11)}, kv.Entry{Key: "y", Row: newBytes("1", 10)})
 	}},
-	{"write skew hidden by equal timestamps", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+	{"write skew hidden by equal timestamps", []Property{PropertySerializability, PropertyCrossCheck}, `transaction "b"`, func(b *builder) {
 		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "x"}}, kv.Put("y", nil))
 		b.addTransact(10, 20, "b", newCommitted(10), []kv.Entry{{Key: "y"}}, kv.Put("x", nil))
 		b.setFinalRows(kv.Entry{Key: "x", Row: newBytes("", 10)}, kv.Entry{Key: "y", Row: newBytes("", 10)})
 	}},
-	{"lost list append", []Property{PropertySerializability, PropertyHintFreeOrder, PropertyListAppend}, "read a value overwritten by", func(b *builder) {
+	{"lost list append", []Property{PropertySerializability, PropertyCrossCheck, PropertyListAppend}, "read a value overwritten by", func(b *builder) {
 		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("a")))
 		b.addTransact(10, 20, "b", newCommitted(11), []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("b")))
 		b.setFinalRows(kv.Entry{Key: "list/0", Row: newBytes("b", 11)})
 	}},
-	{"stale list read", []Property{PropertyRealTimeOrder, PropertyHintFreeOrder, PropertyListAppend}, "completed before the invocation of", func(b *builder) {
+	{"stale list read", []Property{PropertyRealTimeOrder, PropertyCrossCheck, PropertyListAppend}, "completed before the invocation of", func(b *builder) {
 		b.addTransact(10, 20, "a", newCommitted(10), []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("a")))
 		b.addRead(30, 40, 5, kv.Entry{Key: "list/0"})
 		b.setFinalRows(kv.Entry{Key: "list/0", Row: newBytes("a", 10)})
 	}},
-	{"aborted list read", []Property{PropertySerializability, PropertyHintFreeOrder, PropertyListAppend}, "no committed transaction wrote", func(b *builder) {
+	{"aborted list read", []Property{PropertySerializability, PropertyCrossCheck, PropertyListAppend}, "no committed transaction wrote", func(b *builder) {
 		b.addTransact(10, 20, "a", refusedOutcome, []kv.Entry{{Key: "list/0"}}, kv.Put("list/0", []byte("a")))
 		b.addRead(30, 40, 11, kv.Entry{Key: "list/0", Row: newBytes("a", 10)})
 	}},
-	{"wrong version", []Property{PropertySerializability, PropertyHintFreeOrder}, "version 0+2", func(b *builder) {
+	{"wrong version", []Property{PropertySerializability, PropertyCrossCheck}, "version 0+2", func(b *builder) {
 		b.addTransfer()
 		b.addRead(30, 40, 11, kv.Entry{Key: "wallet/0", Row: newCounter(70, 0, 2)})
 	}},
-	{"initial version changes", []Property{PropertySerializability, PropertyHintFreeOrder}, "version 8+0", func(b *builder) {
+	{"initial version changes", []Property{PropertySerializability, PropertyCrossCheck}, "version 8+0", func(b *builder) {
 		b.addRead(10, 20, 10, kv.Entry{Key: "seat", Row: newCounter(1, 7, 0)})
 		b.addRead(30, 40, 11, kv.Entry{Key: "seat", Row: newCounter(1, 8, 0)})
 	}},
-	{"ignored check", []Property{PropertySerializability, PropertyHintFreeOrder}, "check_absent seat", func(b *builder) {
+	{"ignored check", []Property{PropertySerializability, PropertyCrossCheck}, "check_absent seat", func(b *builder) {
 		b.addCommit(10, 20, "t", newCommitted(10), kv.CheckAbsent("seat"))
 	}},
-	{"bounds exclude the value", []Property{PropertySerializability, PropertyHintFreeOrder}, "80..100", func(b *builder) {
+	{"bounds exclude the value", []Property{PropertySerializability, PropertyCrossCheck}, "80..100", func(b *builder) {
 		b.addTransfer()
 		b.addBounds(30, 40, "wallet/0", false, kv.Bounds{MayBeCounter: true, Lowest: 80, Highest: 100, Timestamp: 11})
 	}},
@@ -115,14 +138,14 @@ var serializabilityAnomalies = []anomaly{
 }
 
 var stateAnomalies = []anomaly{
-	{"partial commit", []Property{PropertyAtomicity, PropertyConservation, PropertyHintFreeOrder}, `may have been lost: 0.010000s to 0.020000s: transaction "t"`, func(b *builder) {
+	{"partial commit", []Property{PropertyAtomicity, PropertyConservation, PropertyCrossCheck}, `may have been lost: 0.010000s to 0.020000s: transaction "t"`, func(b *builder) {
 		b.addTransfer()
 		b.setFinalRows(beforeCredit)
 	}},
-	{"lost commit", []Property{PropertyAtomicity, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+	{"lost commit", []Property{PropertyAtomicity, PropertyCrossCheck}, `transaction "t"`, func(b *builder) {
 		b.addCommit(10, 20, "t", newCommitted(10), transfer...)
 	}},
-	{"double charge", []Property{PropertyAtomicity, PropertyConservation, PropertyHintFreeOrder}, "may have been applied twice", func(b *builder) {
+	{"double charge", []Property{PropertyAtomicity, PropertyConservation, PropertyCrossCheck}, "may have been applied twice", func(b *builder) {
 		b.addTransfer()
 		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(40, 0, 2)})
 	}},
@@ -136,33 +159,33 @@ var stateAnomalies = []anomaly{
 	{"row that nothing wrote", []Property{PropertyAtomicity}, "phantom", func(b *builder) {
 		b.setFinalRows(kv.Entry{Key: "phantom", Row: newBytes("a value longer than a digest", 5)})
 	}},
-	{"oversold seat", []Property{PropertyCounterBounds, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+	{"oversold seat", []Property{PropertyCounterBounds, PropertyCrossCheck}, `transaction "b"`, func(b *builder) {
 		b.addCommit(10, 20, "a", newCommitted(10), purchase...)
 		b.addCommit(10, 20, "b", newCommitted(11), purchase...)
 		b.setFinalRows(kv.Entry{Key: "seat", Row: newCounter(-1, 0, 2)}, kv.Entry{Key: "sold", Row: newCounter(2, 10, 1)})
 	}},
-	{"overflow", []Property{PropertyCounterBounds, PropertyHintFreeOrder}, `transaction "t"`, func(b *builder) {
+	{"overflow", []Property{PropertyCounterBounds, PropertyCrossCheck}, `transaction "t"`, func(b *builder) {
 		b.addCommit(10, 20, "t", newCommitted(10), kv.Add("seat", math.MaxInt64))
 	}},
 	{"undeclared inflow", []Property{PropertyConservation}, "money is 205, which is +5", func(b *builder) {
 		b.addCommit(10, 20, "t", newCommitted(10), kv.Add("wallet/0", 5))
 		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(105, 0, 1)})
 	}},
-	{"sold out for reserved units", []Property{PropertyTrueRejections, PropertyHintFreeOrder}, `transaction "b"`, func(b *builder) {
+	{"sold out for reserved units", []Property{PropertyTrueRejections, PropertyCrossCheck}, `transaction "b"`, func(b *builder) {
 		b.addCommit(10, 20, "a", refusedOutcome, purchase...)
 		b.addCommit(12, 14, "b", newRejected(10, kv.FailureBelowMinimum, 0, "seat"), purchase...)
 	}},
-	{"rejection for another reason", []Property{PropertyTrueRejections, PropertyHintFreeOrder}, "row_absent", func(b *builder) {
+	{"rejection for another reason", []Property{PropertyTrueRejections, PropertyCrossCheck}, "row_absent", func(b *builder) {
 		b.addCommit(10, 20, "t", newRejected(10, kv.FailureRowAbsent, 0, "seat"), kv.Add("seat", -2))
 	}},
 	{"rejection names no operation", []Property{PropertyTrueRejections}, "does not have", func(b *builder) {
 		b.addCommit(10, 20, "t", newRejected(10, kv.FailureBelowMinimum, 1, "seat"), kv.Add("seat", -2))
 	}},
-	{"rejection based on a stale read", []Property{PropertySerializability, PropertyHintFreeOrder}, `transaction "u"`, func(b *builder) {
+	{"rejection based on a stale read", []Property{PropertySerializability, PropertyCrossCheck}, `transaction "u"`, func(b *builder) {
 		b.addTransfer()
 		b.addTransact(30, 40, "u", newRejected(11, kv.FailureBelowMinimum, 0, "wallet/1"), []kv.Entry{beforeCredit}, kv.PutCounter("wallet/1", -20, 0, math.MaxInt64))
 	}},
-	{"leftover reservation", []Property{PropertyLockRelease, PropertyHintFreeOrder}, "0..1", func(b *builder) {
+	{"leftover reservation", []Property{PropertyLockRelease, PropertyCrossCheck}, "0..1", func(b *builder) {
 		b.addBounds(30, 40, "seat", true, kv.Bounds{MayBeCounter: true, Highest: 1, Timestamp: 11})
 	}},
 	{"leftover lock", []Property{PropertyLockRelease}, "node 3.1 has 2 locks", func(b *builder) {
@@ -186,6 +209,41 @@ var stateAnomalies = []anomaly{
 	{"backup omits an acknowledged commit", []Property{PropertyBackups}, "before the backup began", func(b *builder) {
 		b.addBackup(30, 9, b.finalRows)
 		b.addTransfer()
+	}},
+	{"backup has the first and third commit of one client", []Property{PropertyBackups}, `missing: 0.030000s to 0.040000s: transaction "101"`, func(b *builder) {
+		b.addPut(10, 20, "100", 10)
+		b.addPut(30, 40, "101", 30)
+		b.addPut(50, 60, "102", 11)
+		b.addBackup(5, 20, b.getRowsWithout("101"), "100", "102")
+	}},
+	{"backup has a commit that follows a read of a missing one", []Property{PropertyBackups}, "4 calls depend on each other", func(b *builder) {
+		b.addPut(10, 90, "101", 30)
+		b.addRead(30, 40, 31, kv.Entry{Key: "101", Row: newBytes("", 30)})
+		b.addPut(50, 60, "102", 11)
+		b.addBackup(5, 20, b.getRowsWithout("101"), "102")
+	}},
+	{"backup has a commit that follows bounds with a missing one", []Property{PropertyBackups}, "70..70", func(b *builder) {
+		b.addPut(50, 60, "102", 11)
+		b.addBackup(5, 20, b.finalRows, "102")
+		b.addCommit(10, 90, "t", newCommitted(30), transfer...)
+		b.addBounds(30, 40, "wallet/0", false, newRange(70, 70, 31))
+		b.setFinalRows(afterDebit, afterCredit)
+	}},
+	{"backup has a commit that follows a missing rejection", []Property{PropertyBackups}, `transaction "r"`, func(b *builder) {
+		b.addCommit(10, 20, "r", newRejected(5, kv.FailureBelowMinimum, 0, "seat"), kv.Add("seat", -2))
+		b.addPut(30, 40, "102", 11)
+		b.addBackup(5, 20, b.finalRows, "102")
+	}},
+	{"backup has a commit that overwrites what a read saw after a missing abort", []Property{PropertyBackups}, `lacks {0.010000s to 0.020000s: resolve_outcome "t"`, func(b *builder) {
+		b.addQuery(10, 20, true, kv.Outcome{Status: kv.StatusAborted, Timestamp: 30})
+		b.addRead(30, 40, 9, kv.Entry{Key: "102"})
+		b.addPut(6, 60, "102", 11)
+		b.addBackup(5, 20, b.finalRows, "102")
+	}},
+	{"backup omits a commit that was read before it began", []Property{PropertyBackups}, "3 calls depend on each other", func(b *builder) {
+		b.addPut(10, 90, "101", 30)
+		b.addRead(30, 40, 31, kv.Entry{Key: "101", Row: newBytes("", 30)})
+		b.addBackup(50, 20, b.getRowsWithout("101"))
 	}},
 }
 
@@ -250,7 +308,7 @@ func TestEveryAnomalyIsReported(t *testing.T) {
 	isCovered := [propertyCount]bool{PropertyNodeSurvival: true}
 	for _, c := range slices.Concat(serializabilityAnomalies, stateAnomalies, outcomeAnomalies) {
 		t.Run(c.name, func(t *testing.T) {
-			b := newBuilder(history.Config{})
+			b := newBuilder()
 			c.build(b)
 			result := Check(b.finishHistory(), Options{CrossCheck: true})
 			expected := slices.Sorted(slices.Values(c.expected))
@@ -267,14 +325,5 @@ func TestEveryAnomalyIsReported(t *testing.T) {
 	}
 	if index := slices.Index(isCovered[:], false); index >= 0 {
 		t.Errorf("no anomaly violates property %v", Property(index))
-	}
-}
-
-func TestStaleReadIsFoundWithoutMinTimestamp(t *testing.T) {
-	b := newBuilder(history.Config{OmitsMinTimestamp: true})
-	b.addTransfer()
-	b.addRead(30, 40, 9, beforeDebit)
-	if actual := getViolatedProperties(Check(b.finishHistory(), Options{})); !slices.Equal(actual, []Property{PropertyHintFreeOrder}) {
-		t.Errorf("violated properties are %v, expected only %v", actual, PropertyHintFreeOrder)
 	}
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"math"
 	"strings"
 	"time"
@@ -17,14 +18,15 @@ type builder struct {
 	recorder *history.Recorder
 	// finalRows starts as the initial state.
 	finalRows map[string]kv.Row
+	// outcomes has the last answer that addCommit recorded for each ID.
+	outcomes map[string]kv.Outcome
 }
 
-func newBuilder(config history.Config) *builder {
-	config.ListPrefix, config.GetAssets = "list/", getTestAssets
-	b := &builder{History: history.New(config), finalRows: map[string]kv.Row{
+func newBuilder() *builder {
+	b := &builder{History: history.New(history.Config{ListPrefix: "list/", GetAssets: getTestAssets}), finalRows: map[string]kv.Row{
 		"seat": newCounter(1, 0, 0), "wallet/0": newCounter(100, 0, 0), "wallet/1": newCounter(100, 0, 0), "unrelated": newBytes("", 1),
 	}}
-	b.recorder = b.NewRecorder()
+	b.recorder, b.outcomes = b.NewRecorder(), map[string]kv.Outcome{}
 	if err := b.AddInitialRange(newCounter(100, 0, 0), "wallet/%d", 2); err != nil {
 		panic(err)
 	}
@@ -82,6 +84,7 @@ func (b *builder) addCommit(invoked, completed int, transactionID string, outcom
 	if !outcome.IsDuplicate {
 		outcome.RequestHash, _ = format.HashRequest(nil, operations, nil)
 	}
+	b.outcomes[transactionID] = outcome
 	b.recorder.RecordCommit(&history.Commit{Interval: newInterval(invoked, completed), TransactionID: transactionID, Operations: operations, Outcome: outcome})
 }
 
@@ -113,13 +116,15 @@ func (b *builder) addScan(invoked, completed int, prefix string, entries ...kv.E
 	b.recorder.RecordScan(&history.Scan{Interval: newInterval(invoked, completed), Prefix: prefix, Entries: entries})
 }
 
-// addBackup records a backup of rows, with the outcome of the unrelated commit.
-func (b *builder) addBackup(invoked int, timestamp uint64, rows map[string]kv.Row) {
+// addBackup records a backup of rows, with the outcomes of the unrelated commit and of transactionIDs.
+func (b *builder) addBackup(invoked int, timestamp uint64, rows map[string]kv.Row, transactionIDs ...string) {
 	b.AddBackup(history.Backup{Timestamp: timestamp, Invoked: newInterval(invoked, invoked).Invoked})
 	for key, row := range rows {
 		b.recorder.RecordBackupRow(timestamp, key, row)
 	}
-	b.recorder.RecordBackupOutcome(timestamp, "unrelated", new(newRecorded(newCommitted(1), kv.Put("unrelated", nil))))
+	for _, transactionID := range append(transactionIDs, "unrelated") {
+		b.recorder.RecordBackupOutcome(timestamp, transactionID, new(b.outcomes[transactionID]))
+	}
 }
 
 // The transfer and its results.
@@ -144,4 +149,21 @@ func (b *builder) setFinalRows(entries ...kv.Entry) {
 func (b *builder) addTransfer() {
 	b.addCommit(10, 20, "t", newCommitted(10), transfer...)
 	b.setFinalRows(afterDebit, afterCredit)
+}
+
+// addPut records a transaction that creates the row whose key is its ID, and the effect.
+func (b *builder) addPut(invoked, completed int, transactionID string, timestamp uint64) {
+	b.addCommit(invoked, completed, transactionID, newCommitted(timestamp), kv.Put(transactionID, nil))
+	b.finalRows[transactionID] = newBytes("", timestamp)
+}
+
+// getRowsWithout returns the final rows other than key.
+func (b *builder) getRowsWithout(key string) map[string]kv.Row {
+	rows := maps.Clone(b.finalRows)
+	delete(rows, key)
+	return rows
+}
+
+func newRange(lowest, highest int64, timestamp uint64) kv.Bounds {
+	return kv.Bounds{MayBeCounter: true, Lowest: lowest, Highest: highest, Timestamp: timestamp}
 }

@@ -1,9 +1,9 @@
 // Package checker decides whether a history keeps the store's promises.
 //
-// The store's timestamps are a hint. The checker orders all operations by (timestamp, position in
-// the history), verifies that this total order agrees with real time, and replays it on a sequential
-// model. A wrong hint can therefore cause a false alarm, but never a pass. Once the order is fixed,
-// each key replays independently of the others, so the work is parallel and nothing is sampled.
+// It searches for one total order of all operations, verifies that this order agrees with real time,
+// and replays it on a sequential model. The store's timestamps only guide the search, so a wrong
+// timestamp can cause a false alarm, but never a pass. Once the order is fixed, each key replays
+// independently of the others, so that work is parallel and nothing is sampled.
 //
 // The checker uses the types of package kv, and none of the store's logic.
 package checker
@@ -24,9 +24,9 @@ const (
 type Options struct {
 	// WorkerCount limits the goroutines. The default is GOMAXPROCS, or fewer for a small history.
 	WorkerCount int
-	// CrossCheck also runs Porcupine on a history that has min_timestamp. It is off by default
-	// because the search is exponential and a passing replay is already a proof; turn it on for
-	// small histories, to test the replay itself. See journal/checker.md.
+	// CrossCheck also runs Porcupine, which uses neither the timestamps nor the scheduler, if the
+	// history is small enough. It is off by default because that search is exponential and a passing
+	// replay is already a proof. See journal/checker.md.
 	CrossCheck bool
 }
 
@@ -40,11 +40,22 @@ type check struct {
 	maxEventCount int
 
 	initialRanges []*initialRange
-	// snapshotTimestamps are those of the backups in ascending order, and then finalTimestamp.
-	snapshotTimestamps []uint64
-	scanPages          []*scanPage
+	backups       []backup
+	scanPages     []*scanPage
 	// inferredSteps has the transactions that took effect without being told so.
 	inferredSteps map[history.Position]inferredStep
+	answers       []answer
+
+	nodes           []node
+	firstBackupNode nodeIndex
+	itemCount       int
+	// chunkNodeStarts has the index of the first node of each chunk, and then firstBackupNode.
+	chunkNodeStarts []int
+	// deadlines has those of each generator in order of time.
+	deadlines           [][]deadline
+	totalBacktrackCount int
+	// snapshotRanks are those of backups, and then finalRank if the history has a final state.
+	snapshotRanks []rank
 
 	inconclusiveReasons []string
 }
@@ -57,8 +68,11 @@ type worker struct {
 	// callBuffer holds the records of the current transaction ID.
 	callBuffer       []history.Record
 	newInferredSteps []inferredStep
-	completionBuffer []completion
+	newAnswers       []answer
+	// partialBackups are check.backups with the cuts of the IDs that this worker has visited.
+	partialBackups   []backup
 	prefetchChecksum byte
+	builder          queueBuilder
 	replay           keyReplay
 }
 
@@ -74,19 +88,17 @@ func newCheck(recorded *history.History, options Options) *check {
 		workerCount = min(runtime.GOMAXPROCS(0), 1+recorded.GetRecordCount()/recordsPerWorker)
 	}
 	for range workerCount {
-		c.workers = append(c.workers, &worker{check: c})
+		c.workers = append(c.workers, &worker{check: c, partialBackups: newBackups(c.metadata)})
 	}
 	c.initialRanges = newInitialRanges(c.metadata.InitialRanges)
-	c.snapshotTimestamps = getSnapshotTimestamps(c.metadata)
+	c.backups = newBackups(c.metadata)
 	return c
 }
 
 func (c *check) run(options Options) *Result {
 	c.checkOutcomes()
 	c.workers[0].checkAudits()
-	if !c.metadata.OmitsMinTimestamp {
-		c.checkRealTimeOrder()
-	}
+	c.checkCuts()
 	// Without every outcome there is no serial order to compare anything with.
 	if unresolvedCount := c.sumTotals().unresolvedCount; unresolvedCount > 0 {
 		c.addInconclusiveReason("%d transaction IDs ended unknown and were never resolved, so the history cannot be replayed", unresolvedCount)
@@ -98,6 +110,10 @@ func (c *check) run(options Options) *Result {
 }
 
 func (c *check) checkSerialOrder(options Options) {
+	c.loadNodes()
+	if c.rankNodes(c.loadAccesses()) {
+		c.verifyRanks()
+	}
 	c.loadScanPages()
 	c.replayKeys()
 	if c.metadata.HasFinalState {
@@ -107,10 +123,8 @@ func (c *check) checkSerialOrder(options Options) {
 	if c.metadata.ListPrefix != "" {
 		c.checkListAppends()
 	}
-	if options.CrossCheck || c.metadata.OmitsMinTimestamp {
-		if err := c.workers[0].checkHintFreeOrder(); err != nil && c.metadata.OmitsMinTimestamp {
-			c.addInconclusiveReason("the history has no min_timestamp, and %v", err)
-		}
+	if options.CrossCheck {
+		c.workers[0].runCrossCheck()
 	}
 }
 

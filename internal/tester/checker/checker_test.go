@@ -77,8 +77,45 @@ var validHistories = map[string]func(b *builder){
 	"backups before and at a commit": func(b *builder) {
 		b.addBackup(5, 9, maps.Clone(b.finalRows))
 		b.addTransfer()
-		b.addBackup(5, 10, b.finalRows)
-		b.recorder.RecordBackupOutcome(10, "t", new(newRecorded(newCommitted(10), transfer...)))
+		b.addBackup(5, 10, b.finalRows, "t")
+	},
+	"backup lacks a commit that overlaps a later one": func(b *builder) {
+		b.addPut(10, 35, "101", 30)
+		b.addPut(30, 40, "102", 11)
+		b.addBackup(5, 20, b.getRowsWithout("101"), "102")
+	},
+	"backup lacks an unanswered rejection that precedes one of its writes": func(b *builder) {
+		b.addCommit(10, 50, "r", newRejected(5, kv.FailureRowAbsent, 0, "102"), kv.CheckExists("102"))
+		b.addPut(30, 40, "102", 11)
+		b.addBackup(5, 20, b.finalRows, "102")
+	},
+	"read above the timestamp of a backup precedes one of its commits": func(b *builder) {
+		b.addRead(10, 20, 30, beforeDebit)
+		b.addPut(30, 40, "102", 11)
+		b.addBackup(5, 20, b.finalRows, "102")
+	},
+	"timestamps of unrelated keys reverse real time": func(b *builder) {
+		b.addPut(10, 20, "a", 30)
+		b.addPut(30, 40, "b", 11)
+		b.addRead(50, 60, 2, beforeDebit)
+	},
+	"timestamps of two additions reverse real time": func(b *builder) {
+		b.addCommit(10, 20, "a", newCommitted(30), transfer...)
+		b.addCommit(30, 40, "b", newCommitted(11), transfer...)
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(40, 0, 2)}, kv.Entry{Key: "wallet/1", Row: newCounter(160, 0, 2)})
+	},
+	"bounds cover an acknowledged addition with a later timestamp": func(b *builder) {
+		b.addTransfer()
+		b.addBounds(30, 40, "wallet/0", false, newRange(70, 100, 9))
+	},
+	"bounds cover an acknowledged deletion with a later timestamp": func(b *builder) {
+		b.addCommit(10, 20, "t", newCommitted(30), kv.Delete("unrelated"))
+		b.addBounds(30, 40, "unrelated", false, kv.Bounds{MayBeMissing: true, Timestamp: 9})
+		delete(b.finalRows, "unrelated")
+	},
+	"rejection holds with an acknowledged addition of a later timestamp": func(b *builder) {
+		b.addTransfer()
+		b.addCommit(30, 40, "r", newRejected(9, kv.FailureBelowMinimum, 0, "wallet/1"), kv.Add("wallet/1", -131))
 	},
 	"listed initial row overrides its range": func(b *builder) {
 		b.recorder.RecordInitialRow("wallet/1", newCounter(math.MaxInt32, 0, 0))
@@ -89,7 +126,7 @@ var validHistories = map[string]func(b *builder){
 func TestValidHistoriesPass(t *testing.T) {
 	for name, build := range validHistories {
 		t.Run(name, func(t *testing.T) {
-			b := newBuilder(history.Config{})
+			b := newBuilder()
 			build(b)
 			if err := Check(b.finishHistory(), Options{CrossCheck: true}).Err(); err != nil {
 				t.Error(err)
@@ -118,12 +155,9 @@ func TestIncompleteRunsAreInconclusive(t *testing.T) {
 			empty.MarkFinalStateComplete()
 			return empty
 		},
-		"needs one generator": func(b *builder) *history.History {
-			return history.Merge(b.finishHistory(), history.New(history.Config{OmitsMinTimestamp: true}))
-		},
 	}
 	for reason, build := range incompleteRuns {
-		result := Check(build(newBuilder(history.Config{})), Options{})
+		result := Check(build(newBuilder()), Options{})
 		if result.Verdict != VerdictInconclusive || !strings.Contains(result.Err().Error(), reason) {
 			t.Errorf("result is %v, expected inconclusive because of %q", result.Err(), reason)
 		}
@@ -131,7 +165,7 @@ func TestIncompleteRunsAreInconclusive(t *testing.T) {
 }
 
 func TestResolutionTimeExcludesFaultsAndClientPauses(t *testing.T) {
-	b := newBuilder(history.Config{})
+	b := newBuilder()
 	b.AddFault(history.Fault{Kind: "partition", End: 20 * time.Second})
 	b.AddFault(history.Fault{Kind: "kill", Start: 15 * time.Second, End: 30 * time.Second})
 	b.addCommit(10, 20, "t", unknownOutcome, transfer...)
@@ -145,13 +179,14 @@ func TestResolutionTimeExcludesFaultsAndClientPauses(t *testing.T) {
 }
 
 func TestRealTimeOrderHoldsOnlyWithinAGenerator(t *testing.T) {
-	first, second := newBuilder(history.Config{}), &builder{History: history.New(history.Config{})}
+	first, second := newBuilder(), &builder{History: history.New(history.Config{})}
 	second.recorder = second.NewRecorder()
 	first.addTransfer()
 	second.addRead(30, 40, 9, beforeDebit)
 	if err := Check(history.Merge(first.finishHistory(), second.History), Options{}).Err(); err != nil {
 		t.Fatal(err)
 	}
+	second.addRead(42, 45, 11, afterDebit)
 	second.addRead(50, 60, 8, beforeDebit)
 	if result := Check(history.Merge(first.History, second.History), Options{}); result.Properties[PropertyRealTimeOrder].ViolationCount != 1 {
 		t.Errorf("result is %v, expected one violation of real-time order", result.Err())
@@ -159,12 +194,15 @@ func TestRealTimeOrderHoldsOnlyWithinAGenerator(t *testing.T) {
 }
 
 func TestCollidingNamesAreSeparated(t *testing.T) {
-	b := newBuilder(history.Config{})
+	b := newBuilder()
 	b.addTransfer()
 	c := newCheck(b.finishHistory(), Options{})
+	c.loadNodes()
+	c.rankNodes(c.loadAccesses())
+	c.snapshotRanks = []rank{finalRank}
 	var events []event
 	w := c.workers[0]
-	collide := grouping{kinds: stepKinds | history.RowKinds, emit: (*worker).emitKeyEvents, visit: (*worker).replayKey}
+	collide := newReplayGrouping()
 	(&partitioning{grouping: collide, partitionCount: 1, stripeCounts: make([][]int, 1)}).visitStripe(w, 0, func(_ int, e event) {
 		e.hash = 0
 		events = append(events, e)

@@ -53,6 +53,19 @@ func (f *findings) reportFinal(property Property, format string, arguments ...an
 	f.report(property, history.Interval{Invoked: endOfTime, Completed: endOfTime}, fmt.Sprintf(format, arguments...), nil)
 }
 
+// realTimeRelation relates a call of a cycle to the next one by real time.
+const realTimeRelation = "completed before the invocation of"
+
+// reportCycle reports every call of a cycle, each with its relation to the next.
+func (f *findings) reportCycle(property Property, interval history.Interval, descriptions, relations []string) {
+	f.report(property, interval, fmt.Sprintf("%d calls depend on each other in a cycle", len(descriptions)), func() (lines []string) {
+		for index, description := range descriptions {
+			lines = append(lines, fmt.Sprintf("(%d) %s; it %s (%d)", index+1, description, relations[index], (index+1)%len(descriptions)+1))
+		}
+		return lines
+	})
+}
+
 func compareViolations(a, b Violation) int {
 	return cmp.Or(cmp.Compare(a.End, b.End), cmp.Compare(a.Property, b.Property), cmp.Compare(a.Summary, b.Summary))
 }
@@ -86,8 +99,8 @@ func (c *check) buildResult() *Result {
 		Verdict: VerdictPass, InconclusiveReasons: c.inconclusiveReasons,
 		OperationCount: sum.operationCount, FinalRowCount: sum.finalRowCount,
 		CommittedCount: sum.committedCount, RejectedCount: sum.rejectedCount,
-		MaxResolveAfterHeal: sum.maxResolveAfterHeal,
-		InitialAssets:       sum.initialAssets, InflowAssets: sum.inflowAssets, FinalAssets: sum.finalAssets,
+		BacktrackCount: c.totalBacktrackCount, MaxResolveAfterHeal: sum.maxResolveAfterHeal,
+		InitialAssets: sum.initialAssets, InflowAssets: sum.inflowAssets, FinalAssets: sum.finalAssets,
 	}
 	for property := range propertyCount {
 		result.Properties = append(result.Properties, sum.buildPropertyResult(property))

@@ -20,36 +20,46 @@ const (
 	prefetchCount       = 32
 )
 
-// event says that one item of a record concerns the key or transaction ID with hash.
-type event struct {
-	hash, timestamp uint64
-	// location is the record's position, followed by itemBits bits of item index.
-	location uint64
+// location is the position of a record, followed by itemBits bits of item index.
+type location uint64
+
+func newLocation(position history.Position, item int) location {
+	return location(position)<<itemBits | location(item)
 }
 
-func (e event) getPosition() history.Position { return history.Position(e.location >> itemBits) }
+func (l location) getPosition() history.Position { return history.Position(l >> itemBits) }
 
-func (e event) getItem() int { return int(e.location % (1 << itemBits)) }
+func (l location) getItem() int { return int(l % (1 << itemBits)) }
+
+// event says that one item of a record concerns the key or transaction ID with hash.
+type event struct {
+	hash uint64
+	// sortKey orders the events of one name.
+	sortKey uint64
+	location
+}
 
 func compareEvents(a, b event) int {
 	switch {
 	case a.hash != b.hash:
 		return cmp.Compare(a.hash, b.hash)
-	case a.timestamp != b.timestamp:
-		return cmp.Compare(a.timestamp, b.timestamp)
+	case a.sortKey != b.sortKey:
+		return cmp.Compare(a.sortKey, b.sortKey)
 	}
 	return cmp.Compare(a.location, b.location)
 }
 
 // emitter receives the events of the current record.
-type emitter func(name string, timestamp uint64, item int)
+type emitter func(name string, sortKey uint64, item int)
 
 // grouping is a parallel group-by over the history.
 type grouping struct {
 	kinds history.KindSet
 	// emit produces the events of w.record. It runs several times for each record.
 	emit func(w *worker, emit emitter)
-	// visit processes the events that have the name of the first, in serial order. It returns the
+	// minGroupSize is the number of events below which a name is not visited.
+	minGroupSize int
+	// visit processes the events that have the name of the first, in sorted order. It returns the
 	// others, which share only its hash.
 	visit func(w *worker, events []event) (collisions []event)
 }
@@ -117,10 +127,10 @@ func (c *check) groupEvents(g grouping) {
 }
 
 func (p *partitioning) visitStripe(w *worker, stripe int, visit func(partition int, e event)) {
-	emit := func(name string, timestamp uint64, item int) {
+	emit := func(name string, sortKey uint64, item int) {
 		hash := xxhash.Sum64String(name)
 		partition, _ := bits.Mul64(hash, uint64(p.partitionCount))
-		visit(int(partition), event{hash: hash, timestamp: timestamp, location: uint64(w.record.Position)<<itemBits | uint64(item)})
+		visit(int(partition), event{hash: hash, sortKey: sortKey, location: newLocation(w.record.Position, item)})
 	}
 	for chunkIndex := stripe; chunkIndex < w.history.GetChunkCount(); chunkIndex += len(p.stripeCounts) {
 		w.history.VisitChunk(chunkIndex, p.kinds, &w.record, func() { p.emit(w, emit) })
@@ -176,12 +186,15 @@ func (c *check) runRound(p *partitioning, first int, starts []int) {
 func (g *grouping) visitPartition(w *worker, events []event) {
 	slices.SortFunc(events, compareEvents)
 	for start, end, prefetchEnd := 0, 0, 0; start < len(events); start = end {
+		for end < len(events) && events[end].hash == events[start].hash {
+			end++
+		}
+		if end-start < g.minGroupSize {
+			continue
+		}
 		if start >= prefetchEnd {
 			w.prefetchRecords(events[start:])
 			prefetchEnd = start + prefetchCount
-		}
-		for end < len(events) && events[end].hash == events[start].hash {
-			end++
 		}
 		for group := events[start:end]; len(group) > 0; {
 			group = g.visit(w, group)

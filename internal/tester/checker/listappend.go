@@ -42,7 +42,7 @@ func (c *check) checkListAppends() {
 		addRealTimeEdges(dependencies, accesses, generator)
 	}
 	if cycle := dependencies.findCycle(); cycle != nil {
-		w.reportCycle(cycle, accesses)
+		w.reportListCycle(cycle, accesses)
 	}
 }
 
@@ -105,7 +105,6 @@ func (w *worker) addListDependencies(dependencies *graph, accesses []listAccess)
 // addRealTimeEdges links the accesses of generator through a chain of one auxiliary node per
 // completion, which needs a linear number of edges.
 func addRealTimeEdges(dependencies *graph, accesses []listAccess, generator int) {
-	const label = "completed before the invocation of"
 	var nodes []int
 	for node := range accesses {
 		if accesses[node].generator == generator {
@@ -115,24 +114,24 @@ func addRealTimeEdges(dependencies *graph, accesses []listAccess, generator int)
 	slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(accesses[a].Completed, accesses[b].Completed) })
 	chainStart := dependencies.addNodes(len(nodes))
 	for index, node := range nodes {
-		dependencies.addEdge(node, chainStart+index, label)
+		dependencies.addEdge(node, chainStart+index, realTimeRelation)
 		if index > 0 {
-			dependencies.addEdge(chainStart+index-1, chainStart+index, label)
+			dependencies.addEdge(chainStart+index-1, chainStart+index, realTimeRelation)
 		}
 		if earlierCount := sort.Search(len(nodes), func(other int) bool { return accesses[nodes[other]].Completed >= accesses[node].Invoked }); earlierCount > 0 {
-			dependencies.addEdge(chainStart+earlierCount-1, node, label)
+			dependencies.addEdge(chainStart+earlierCount-1, node, realTimeRelation)
 		}
 	}
 }
 
-func (w *worker) reportCycle(cycle []edge, accesses []listAccess) {
+func (w *worker) reportListCycle(cycle []edge, accesses []listAccess) {
 	cycle = slices.DeleteFunc(cycle, func(e edge) bool { return e.from >= len(accesses) })
 	interval := accesses[cycle[0].from].Interval
-	var lines []string
-	for index, e := range cycle {
+	var descriptions, relations []string
+	for _, e := range cycle {
 		access := accesses[e.from]
 		interval = history.Interval{Invoked: min(interval.Invoked, access.Invoked), Completed: max(interval.Completed, access.Completed)}
-		lines = append(lines, fmt.Sprintf("(%d) %s; it %s (%d)", index+1, describeCall(w.readStep(access.position).Record), e.label, (index+1)%len(cycle)+1))
+		descriptions, relations = append(descriptions, describeCall(w.readStep(access.position).Record)), append(relations, e.label)
 	}
-	w.report(PropertyListAppend, interval, fmt.Sprintf("%d calls depend on each other in a cycle", len(cycle)), func() []string { return abbreviateList(lines) })
+	w.reportCycle(PropertyListAppend, interval, descriptions, relations)
 }

@@ -19,6 +19,7 @@ func (c *check) checkOutcomes() {
 	})
 	c.inferredSteps = make(map[history.Position]inferredStep)
 	for _, w := range c.workers {
+		c.answers = append(c.answers, w.newAnswers...)
 		for _, inferred := range w.newInferredSteps {
 			c.inferredSteps[inferred.position] = inferred
 		}
@@ -162,6 +163,18 @@ func (t *transactionCalls) checkDecision() {
 	}
 	if request != nil && len(t.calls) > 1 {
 		t.checkMismatchErrors(request)
+		t.addAnswers(decider)
+	}
+}
+
+// addAnswers records the calls that may have revealed the decision before the decider's own answer did.
+func (t *transactionCalls) addAnswers(decider *history.Record) {
+	for index := range t.calls {
+		call := &t.calls[index]
+		isLater := isExecution(decider) && call.Generator == decider.Generator && call.Completed >= decider.Completed
+		if call != decider && isDecided(&call.Outcome) && !isLater {
+			t.newAnswers = append(t.newAnswers, answer{callTime: getCompletion(call), decider: decider.Position})
+		}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 // The search gives up at these limits. They are counts, not times, so that the verdict is repeatable.
 const (
-	maxSearchRecordCount     = 100_000
+	maxSearchNodeCount       = 5000
 	maxSearchTransitionCount = 500_000
 )
 
@@ -33,7 +33,7 @@ type searchItem struct {
 	item int
 }
 
-// search is the hint-free check of a set of keys that no operation connects to any other key.
+// search is the cross-check of a set of keys that no operation connects to any other key.
 type search struct {
 	operations []*searchOperation
 	// keyIndexes maps a key to its row in a state.
@@ -43,14 +43,21 @@ type search struct {
 	latestFailure   *searchOperation
 }
 
-// checkHintFreeOrder searches for a strictly serializable order. It returns an error if it gives up.
-func (w *worker) checkHintFreeOrder() error {
-	if recordCount := w.history.GetRecordCount(); recordCount > maxSearchRecordCount || w.metadata.GeneratorCount > 1 {
-		return fmt.Errorf("the search needs one generator and at most %d records, not %d and %d", maxSearchRecordCount, w.metadata.GeneratorCount, recordCount)
+// runCrossCheck searches for a strictly serializable order without the store's timestamps. It checks
+// nothing where the search exceeds its limits.
+func (w *worker) runCrossCheck() {
+	if len(w.nodes) > maxSearchNodeCount || w.metadata.GeneratorCount > 1 {
+		return
 	}
-	isAnyKey := func(string) bool { return true }
-	initialRows, finalRows := w.loadListedRows(history.KindInitialRow, isAnyKey), w.loadListedRows(history.KindFinalRow, isAnyKey)
-	for _, s := range splitSearches(w.collectSearchOperations()) {
+	searches, isAccessed := splitSearches(w.collectSearchOperations()), make(map[string]bool)
+	for _, s := range searches {
+		for key := range s.keyIndexes {
+			isAccessed[key] = true
+		}
+	}
+	isSelected := func(key string) bool { return isAccessed[key] }
+	initialRows, finalRows := w.loadListedRows(history.KindInitialRow, isSelected), w.loadListedRows(history.KindFinalRow, isSelected)
+	for _, s := range searches {
 		for index, key := range slices.Sorted(maps.Keys(s.keyIndexes)) {
 			s.keyIndexes[key] = index
 			s.initialState = append(s.initialState, w.getInitialRow(initialRows, key))
@@ -60,14 +67,13 @@ func (w *worker) checkHintFreeOrder() error {
 		}
 		isValid := s.run()
 		if s.transitionCount > maxSearchTransitionCount {
-			return fmt.Errorf("the search gave up on %d operations after %d transitions", len(s.operations), maxSearchTransitionCount)
+			continue
 		}
-		w.checkedCounts[PropertyHintFreeOrder] += int64(len(s.operations))
+		w.checkedCounts[PropertyCrossCheck] += int64(len(s.operations))
 		if !isValid {
 			w.reportSearch(s)
 		}
 	}
-	return nil
 }
 
 func (c *check) collectSearchOperations() []*searchOperation {
@@ -194,7 +200,7 @@ func (w *worker) reportSearch(s *search) {
 		}
 	}
 	summary := fmt.Sprintf("no strictly serializable order exists for the %d operations connected to key %q", len(s.operations), blockedOperation.items[0].key)
-	w.report(PropertyHintFreeOrder, blockedOperation.getInterval(), summary, func() []string {
+	w.report(PropertyCrossCheck, blockedOperation.getInterval(), summary, func() []string {
 		if blockedOperation.finalRow != nil {
 			return []string{"the search stops at the final row: " + describeRow(*blockedOperation.finalRow)}
 		}

@@ -9,7 +9,7 @@ type Property int
 const (
 	PropertySerializability Property = iota
 	PropertyRealTimeOrder
-	PropertyHintFreeOrder
+	PropertyCrossCheck
 	PropertyListAppend
 	PropertyScans
 	PropertyReplicaAgreement
@@ -35,7 +35,7 @@ var propertyDefinitions = [propertyCount]struct {
 }{
 	PropertySerializability:  {"serializability", 1, "Every read, bound and guard matches one serial order"},
 	PropertyRealTimeOrder:    {"real_time_order", 1, "That order agrees with real time"},
-	PropertyHintFreeOrder:    {"hint_free_order", 1, "Porcupine finds such an order without the store's timestamps"},
+	PropertyCrossCheck:       {"cross_check", 1, "Porcupine finds such an order without the store's timestamps"},
 	PropertyListAppend:       {"list_append", 1, "List appends and reads have no dependency cycle"},
 	PropertyScans:            {"scans", 1, "A scan returns only committed rows, and all acknowledged ones"},
 	PropertyReplicaAgreement: {"replica_agreement", 1, "The replicas of each shard end with the same rows"},

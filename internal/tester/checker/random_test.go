@@ -16,8 +16,7 @@ type randomConfig struct {
 	seed                uint64
 	callCount, keyCount int
 	// corruptionPeriod, if not 0, is the number of calls between wrong reads.
-	corruptionPeriod  int
-	omitsMinTimestamp bool
+	corruptionPeriod int
 }
 
 // randomStore executes random calls one at a time with kv.Row.Apply, which the checker's model does
@@ -31,7 +30,7 @@ type randomStore struct {
 }
 
 func generateRandomHistory(config randomConfig) *history.History {
-	recorded := history.New(history.Config{OmitsMinTimestamp: config.omitsMinTimestamp})
+	recorded := history.New(history.Config{})
 	s := &randomStore{randomConfig: config, random: rand.New(rand.NewPCG(config.seed, 0)), recorder: recorded.NewRecorder(), rows: map[string]kv.Row{}}
 	for s.timestamp = 1; s.timestamp <= uint64(config.callCount); s.timestamp++ {
 		isCorrupt := config.corruptionPeriod > 0 && s.timestamp%uint64(config.corruptionPeriod) == 0
@@ -110,9 +109,9 @@ func (s *randomStore) executeOperations(operations []kv.Operation) kv.Outcome {
 
 func TestRandomSerialHistoriesPass(t *testing.T) {
 	for seed := range uint64(300) {
-		result := Check(generateRandomHistory(randomConfig{seed: seed, callCount: 200, keyCount: 4, omitsMinTimestamp: seed%2 == 0}), Options{CrossCheck: true})
-		if err := result.Err(); err != nil || result.Properties[PropertyHintFreeOrder].Verdict != VerdictPass {
-			t.Fatalf("seed %d: hint-free verdict %s; %v", seed, result.Properties[PropertyHintFreeOrder].Verdict, err)
+		result := Check(generateRandomHistory(randomConfig{seed: seed, callCount: 200, keyCount: 4}), Options{CrossCheck: true})
+		if err := result.Err(); err != nil || result.Properties[PropertyCrossCheck].Verdict != VerdictPass {
+			t.Fatalf("seed %d: cross-check verdict %s; %v", seed, result.Properties[PropertyCrossCheck].Verdict, err)
 		}
 	}
 }
@@ -120,7 +119,7 @@ func TestRandomSerialHistoriesPass(t *testing.T) {
 func TestReplayAndPorcupineBothFindAWrongRead(t *testing.T) {
 	for seed := range uint64(100) {
 		result := Check(generateRandomHistory(randomConfig{seed: seed, callCount: 200, keyCount: 4, corruptionPeriod: 150}), Options{CrossCheck: true})
-		if actual, expected := getViolatedProperties(result), []Property{PropertySerializability, PropertyHintFreeOrder}; !slices.Equal(actual, expected) {
+		if actual, expected := getViolatedProperties(result), []Property{PropertySerializability, PropertyCrossCheck}; !slices.Equal(actual, expected) {
 			t.Fatalf("seed %d: violated properties are %v, expected %v", seed, actual, expected)
 		}
 	}

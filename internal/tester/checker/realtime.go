@@ -1,120 +1,118 @@
 package checker
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
 )
 
-// completion is an answer that revealed timestamp at time.
-type completion struct {
-	time      time.Duration
-	timestamp uint64
-	position  history.Position
-}
+// nodesPerTask is the share of the nodes that a worker verifies at a time.
+const nodesPerTask = 1 << 16
 
-// frontier has the completions of one generator that raised the highest timestamp, in order of time.
-type frontier []completion
-
-// newFrontier reuses the memory of completions.
-func newFrontier(completions []completion) frontier {
-	slices.SortFunc(completions, func(a, b completion) int {
-		if a.time != b.time {
-			return cmp.Compare(a.time, b.time)
-		}
-		return cmp.Or(cmp.Compare(b.timestamp, a.timestamp), cmp.Compare(a.position, b.position))
-	})
-	raising := completions[:0]
-	for _, next := range completions {
-		if len(raising) == 0 || next.timestamp > raising[len(raising)-1].timestamp {
-			raising = append(raising, next)
-		}
-	}
-	return raising
-}
-
-// findHighestBefore returns the completion with the highest timestamp before invoked, or a zero one.
-func (f frontier) findHighestBefore(invoked time.Duration) (highest completion, found bool) {
-	index := sort.Search(len(f), func(index int) bool { return f[index].time >= invoked })
-	if index == 0 {
-		return completion{}, false
-	}
-	return f[index-1], true
-}
-
-// getTimestampRange returns the lowest and the highest timestamp in the answer to call. It returns
-// lowest > highest if there is none.
-func getTimestampRange(call *history.Record) (lowest, highest uint64) {
-	lowest = math.MaxUint64
-	switch {
-	case call.Kind == history.KindRead:
-		return call.Timestamp, call.Timestamp
-	case call.Kind == history.KindBounds:
-		for index := range call.Bounds {
-			lowest, highest = min(lowest, call.Bounds[index].Timestamp), max(highest, call.Bounds[index].Timestamp)
-		}
-	case isDecided(&call.Outcome):
-		return call.Outcome.Timestamp, call.Outcome.Timestamp
-	}
-	return lowest, highest
-}
-
-// checkRealTimeOrder verifies that each step has a higher timestamp than every answer, duplicates
-// and queries included, that was received before the step was invoked.
-func (c *check) checkRealTimeOrder() {
-	frontiers := c.buildFrontiers()
-	c.runTasks(c.history.GetChunkCount(), func(w *worker, chunkIndex int) {
-		c.history.VisitChunk(chunkIndex, stepKinds, &w.record, func() {
-			if s, isStep := c.getStep(&w.record); isStep {
-				w.checkStepOrder(s, frontiers[s.Generator])
+// verifyRanks verifies that each node ranks after every node that an answer, duplicates and queries
+// included, revealed before its invocation, and on the correct side of each backup. It relies on
+// nothing that the scheduler computed other than the ranks.
+func (c *check) verifyRanks() {
+	// highestNodes has, for each deadline, the node of highest rank up to it.
+	highestNodes := make([][]nodeIndex, len(c.deadlines))
+	c.runTasks(len(c.deadlines), func(_ *worker, generator int) {
+		highest := make([]nodeIndex, len(c.deadlines[generator]))
+		for index, d := range c.deadlines[generator] {
+			if highest[index] = d.node; index > 0 && c.nodes[highest[index-1]].rank > c.nodes[d.node].rank {
+				highest[index] = highest[index-1]
 			}
-		})
-	})
-	for _, backup := range c.metadata.Backups {
-		if earlier, _ := frontiers[backup.Generator].findHighestBefore(backup.Invoked); earlier.timestamp > backup.Timestamp {
-			summary := fmt.Sprintf("the backup at timestamp %d omits a call that completed before the backup began", backup.Timestamp)
-			c.workers[0].report(PropertyBackups, history.Interval{Invoked: earlier.time, Completed: backup.Invoked}, summary, func() []string {
-				return []string{c.describePosition(earlier.position)}
-			})
 		}
-	}
-}
-
-func (c *check) buildFrontiers() []frontier {
-	chunkFrontiers := make([]frontier, c.history.GetChunkCount())
-	generators := make([]int, len(chunkFrontiers))
-	c.runTasks(len(chunkFrontiers), func(w *worker, chunkIndex int) {
-		completions := w.completionBuffer[:0]
-		c.history.VisitChunk(chunkIndex, stepKinds|history.QueryKinds, &w.record, func() {
-			if lowest, highest := getTimestampRange(&w.record); lowest <= highest {
-				completions = append(completions, completion{time: w.record.Completed, timestamp: highest, position: w.record.Position})
-				generators[chunkIndex] = w.record.Generator
-			}
-		})
-		chunkFrontiers[chunkIndex], w.completionBuffer = slices.Clone(newFrontier(completions)), completions
+		highestNodes[generator] = highest
 	})
-	parts, frontiers := make([][]frontier, c.metadata.GeneratorCount), make([]frontier, c.metadata.GeneratorCount)
-	for chunkIndex, generator := range generators {
-		parts[generator] = append(parts[generator], chunkFrontiers[chunkIndex])
-	}
-	c.runTasks(len(frontiers), func(_ *worker, generator int) { frontiers[generator] = newFrontier(slices.Concat(parts[generator]...)) })
-	return frontiers
+	c.runTasks((len(c.nodes)+nodesPerTask-1)/nodesPerTask, func(w *worker, task int) {
+		for index := nodeIndex(task * nodesPerTask); int(index) < min((task+1)*nodesPerTask, len(c.nodes)); index++ {
+			n := &c.nodes[index]
+			deadlines := c.deadlines[n.generator]
+			w.checkedCounts[PropertyRealTimeOrder]++
+			if earlierCount := sort.Search(len(deadlines), func(index int) bool { return deadlines[index].time >= n.invoked }); earlierCount > 0 {
+				w.verifyPrecedence(PropertyRealTimeOrder, highestNodes[n.generator][earlierCount-1], index)
+			}
+			for backup := c.firstBackupNode; int(backup) < len(c.nodes) && n.kind != nodeRead; backup++ {
+				if n.timestamp <= c.nodes[backup].timestamp && index != backup {
+					w.verifyPrecedence(PropertyBackups, index, backup)
+				} else if n.kind == nodeCommit {
+					w.verifyPrecedence(PropertyBackups, backup, index)
+				}
+			}
+		}
+	})
 }
 
-func (w *worker) checkStepOrder(s step, completions frontier) {
-	w.checkedCounts[PropertyRealTimeOrder]++
-	lowest, _ := getTimestampRange(s.Record)
-	earlier, found := completions.findHighestBefore(s.Invoked)
-	if !found || lowest > earlier.timestamp {
+func (w *worker) verifyPrecedence(property Property, earlier, later nodeIndex) {
+	if w.nodes[earlier].rank < w.nodes[later].rank {
 		return
 	}
-	summary := fmt.Sprintf("a call has timestamp %d, but was invoked after one with timestamp %d had completed", lowest, earlier.timestamp)
-	w.report(PropertyRealTimeOrder, history.Interval{Invoked: earlier.time, Completed: s.Completed}, summary, func() []string {
-		return []string{w.describePosition(earlier.position), describeCall(s.Record)}
+	interval := history.Interval{Invoked: w.nodes[earlier].invoked, Completed: max(w.nodes[earlier].invoked, w.nodes[later].invoked)}
+	w.report(property, interval, "the serial order reverses two calls", func() []string {
+		return []string{w.describeNode(earlier), "must precede: " + w.describeNode(later)}
 	})
+}
+
+// reportCycle follows the obstacles from start until one repeats.
+func (s *scheduler) reportCycle(start nodeIndex) {
+	var path []nodeIndex
+	// relations has, for each node of path, the reason why the next one precedes it.
+	var relations []string
+	index := start
+	for ; !slices.Contains(path, index); index, relations = s.appendObstacle(index, relations) {
+		path = append(path, index)
+	}
+	first := slices.Index(path, index)
+	path, relations = path[first:], relations[first:]
+	slices.Reverse(path)
+	slices.Reverse(relations)
+	property, interval := PropertyRealTimeOrder, history.Interval{Invoked: endOfTime, Completed: startOfTime}
+	var descriptions []string
+	for _, index := range path {
+		n := &s.nodes[index]
+		if n.kind == nodeBackup {
+			property = PropertyBackups
+		}
+		interval = history.Interval{Invoked: min(interval.Invoked, n.invoked), Completed: max(interval.Completed, n.invoked)}
+		descriptions = append(descriptions, s.describeNode(index))
+	}
+	s.workers[0].reportCycle(property, interval, descriptions, append(relations[1:], relations[0]))
+}
+
+// appendObstacle returns an unscheduled node that must precede the one at index, and appends the reason.
+func (s *scheduler) appendObstacle(index nodeIndex, relations []string) (nodeIndex, []string) {
+	if generator := int(s.nodes[index].generator); !s.isInvoked(index) {
+		due := s.deadlines[generator][s.cursors[generator]]
+		return due.node, append(relations, s.describeDeadline(generator, due))
+	}
+	_, o := s.assessMove(index)
+	switch {
+	case s.nodes[index].kind == nodeBackup:
+		return o.node, append(relations, "is contained in")
+	case s.nodes[o.node].kind == nodeBackup:
+		return o.node, append(relations, "lacks")
+	}
+	return o.node, append(relations, fmt.Sprintf("precedes, on key %q,", s.getQueue(o.reference).key))
+}
+
+func (c *check) describeDeadline(generator int, due deadline) string {
+	if c.nodes[due.node].kind == nodeBackup {
+		excluded := c.backups[due.node-c.firstBackupNode].cuts[generator].firstExcluded
+		return fmt.Sprintf("lacks {%s}, which %s", c.describePosition(excluded.position), realTimeRelation)
+	}
+	for _, a := range c.answers {
+		if a.generator == generator && a.time == due.time && a.decider == c.nodes[due.node].location.getPosition() {
+			return fmt.Sprintf("was revealed by {%s}, which %s", c.describePosition(a.position), realTimeRelation)
+		}
+	}
+	return realTimeRelation
+}
+
+func (c *check) describeNode(index nodeIndex) string {
+	if n := &c.nodes[index]; n.kind == nodeBackup {
+		return fmt.Sprintf("from %.6fs: backup at timestamp %d", n.invoked.Seconds(), n.timestamp)
+	}
+	return describeCall(c.readStep(c.nodes[index].location.getPosition()).Record)
 }

@@ -17,7 +17,7 @@ type keyReplay struct {
 	initial, row history.Row
 	// initialAssets are those of initial.
 	initialAssets history.Assets
-	// snapshotRows has the recorded row for each of check.snapshotTimestamps. Those before
+	// snapshotRows has the recorded row for each of check.snapshotRanks. Those before
 	// nextSnapshot have been compared.
 	snapshotRows []history.Row
 	nextSnapshot int
@@ -32,51 +32,78 @@ type keyReplay struct {
 
 // replayKeys replays the steps of each key in serial order, and compares every observation of the key.
 func (c *check) replayKeys() {
-	c.groupEvents(grouping{
-		kinds: stepKinds | history.RowKinds | 1<<history.KindScan,
-		emit:  (*worker).emitKeyEvents,
-		visit: (*worker).replayKey,
+	for _, n := range c.nodes[c.firstBackupNode:] {
+		c.snapshotRanks = append(c.snapshotRanks, n.rank)
+	}
+	if c.metadata.HasFinalState {
+		c.snapshotRanks = append(c.snapshotRanks, finalRank)
+	}
+	c.groupEvents(newReplayGrouping())
+}
+
+func newReplayGrouping() grouping {
+	return grouping{kinds: stepKinds | history.RowKinds | 1<<history.KindScan, emit: (*worker).emitRankedEvents, visit: (*worker).replayKey}
+}
+
+func (w *worker) emitRankedEvents(emit emitter) {
+	itemRank := unranked
+	w.emitKeyEvents(emit, func(_ uint64, item int) uint64 {
+		if itemRank == unranked || w.record.Kind == history.KindBounds {
+			itemRank = w.nodes[w.findNode(newLocation(w.record.Position, item))].rank
+		}
+		return uint64(itemRank)
 	})
 }
 
-// emitKeyEvents gives steps their timestamp plus one, so that rows and scans, which have 0, sort first.
-func (w *worker) emitKeyEvents(emit emitter) {
+// emitKeyEvents gives rows and scans the sort key 0. getSortKey returns a higher one for an item of a step.
+func (w *worker) emitKeyEvents(emit emitter, getSortKey func(timestamp uint64, item int) uint64) {
 	if !stepKinds.Contains(w.record.Kind) {
 		for item := range w.record.Entries {
 			emit(w.record.Entries[item].Key, 0, item)
 		}
 	} else if s, isStep := w.getStep(&w.record); isStep {
-		s.visitItems(func(key string, timestamp uint64, item int) { emit(key, max(timestamp+1, timestamp), item) })
+		s.visitItems(func(key string, timestamp uint64, item int) { emit(key, getSortKey(timestamp, item), item) })
 	}
 }
 
-func (w *worker) replayKey(events []event) (collisions []event) {
-	previous := event{location: ^uint64(0)}
+// visitKeyEvents decodes the events of emitKeyEvents that have the key of the first, and returns the
+// others. It visits a transaction once, and any other step once for each item.
+func (w *worker) visitKeyEvents(events []event, begin func(key string), visitRow func(*history.Record), visitStep func(step, event)) (collisions []event) {
+	var firstKey string
+	previous := ^location(0)
 	for index, e := range events {
 		if index > 0 && index%prefetchCount == 0 {
 			w.prefetchRecords(events[index:])
 		}
 		s := step{Record: &w.record}
 		w.history.ReadRecord(e.getPosition(), s.Record)
-		if e.timestamp > 0 {
+		if e.sortKey > 0 {
 			s, _ = w.getStep(s.Record)
 		}
 		key := s.getItemKey(e.getItem())
 		if index == 0 {
-			w.beginReplay(key)
+			firstKey = key
+			begin(key)
 		}
 		switch {
-		case key != w.replay.key:
+		case key != firstKey:
 			collisions = append(collisions, e)
 			continue
-		case e.timestamp == 0:
-			w.loadRow(s.Record)
+		case e.sortKey == 0:
+			visitRow(s.Record)
 		case s.request == nil || e.getPosition() != previous.getPosition():
-			w.compareSnapshots(e.timestamp-1, events)
-			w.replayStep(s, e.getItem())
+			visitStep(s, e)
 		}
-		previous = e
+		previous = e.location
 	}
+	return collisions
+}
+
+func (w *worker) replayKey(events []event) (collisions []event) {
+	collisions = w.visitKeyEvents(events, w.beginReplay, w.loadRow, func(s step, e event) {
+		w.compareSnapshots(rank(e.sortKey), events)
+		w.replayStep(s, e.getItem())
+	})
 	w.compareAllSnapshots(events)
 	w.checkScans()
 	return collisions
@@ -91,7 +118,7 @@ func (w *worker) beginReplay(key string) {
 		r.initial, r.initialAssets = initial.row, initial.assets
 	}
 	r.row = r.initial
-	r.snapshotRows = append(r.snapshotRows[:0], make([]history.Row, len(w.snapshotTimestamps))...)
+	r.snapshotRows = append(r.snapshotRows[:0], make([]history.Row, len(w.snapshotRanks))...)
 }
 
 func (w *worker) replayStep(s step, item int) {
@@ -113,7 +140,7 @@ func (w *worker) replayStep(s step, item int) {
 	if s.request == nil || s.Outcome.Status != kv.StatusCommitted {
 		return
 	}
-	if isWrite, isAddition := classifyWrites(s.request, r.key); isWrite {
+	if summary := summarizeOperations(s.request.Operations, r.key); summary.isWrite {
 		r.recentWrites[r.writeCount%recentWriteCount] = s.Position
 		r.writeCount++
 		if r.row.Kind == kv.RowCounter {
@@ -122,7 +149,7 @@ func (w *worker) replayStep(s step, item int) {
 		if len(w.scanPages) > 0 {
 			r.changes = append(r.changes, rowChange{
 				Interval: s.Interval, generator: s.Generator, before: before, after: r.row,
-				isAddition: isAddition && before.Kind == kv.RowCounter,
+				isAddition: !summary.hasOtherWrite && before.Kind == kv.RowCounter,
 			})
 		}
 	}
@@ -136,17 +163,6 @@ func (w *worker) countStep(s step, item int) {
 	case s.request != nil && s.Outcome.Status == kv.StatusRejected && s.Outcome.Failure.Key == s.getItemKey(item):
 		w.checkedCounts[PropertyTrueRejections]++
 	}
-}
-
-// classifyWrites reports whether request writes key, and whether all those writes are additions.
-func classifyWrites(request *history.Request, key string) (isWrite, isAddition bool) {
-	isAddition = true
-	for index := range request.Operations {
-		if operation := &request.Operations[index]; operation.Kind.IsWrite() && operation.Key == key {
-			isWrite, isAddition = true, isAddition && operation.Kind == kv.OperationAdd
-		}
-	}
-	return isWrite, isAddition
 }
 
 // reportKey reports a violation on the current key. The evidence starts with its last writes.

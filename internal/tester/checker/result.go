@@ -71,6 +71,8 @@ type Result struct {
 	OperationCount, FinalRowCount int64
 	// CommittedCount and RejectedCount count transaction IDs.
 	CommittedCount, RejectedCount int64
+	// BacktrackCount is the number of times that the search for the serial order undid a guess.
+	BacktrackCount int
 	// MaxResolveAfterHeal is the longest fault-free time spent resolving one unknown outcome.
 	MaxResolveAfterHeal time.Duration
 	// InitialAssets, InflowAssets and FinalAssets are the totals of the conservation check.

@@ -2,28 +2,13 @@ package checker
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// A snapshot is a complete listing of the rows at one timestamp: a backup, or the final state.
-
-const finalTimestamp = math.MaxUint64
-
-func getSnapshotTimestamps(metadata *history.Metadata) []uint64 {
-	var timestamps []uint64
-	for _, backup := range metadata.Backups {
-		timestamps = append(timestamps, backup.Timestamp)
-	}
-	if metadata.HasFinalState {
-		timestamps = append(timestamps, finalTimestamp)
-	}
-	slices.Sort(timestamps)
-	return slices.Compact(timestamps)
-}
+// A snapshot is a complete listing of the rows at one rank: a backup, or the final state.
 
 // loadRow takes note of an initial, final or backup row of the current key.
 func (w *worker) loadRow(record *history.Record) {
@@ -34,9 +19,11 @@ func (w *worker) loadRow(record *history.Record) {
 		w.initialAssets.Add(record.Assets, 1)
 		r.initial, r.row, r.initialAssets = row, row, record.Assets
 	case history.KindBackupRow:
-		w.loadSnapshotRow(record.Timestamp, row)
+		if index := slices.IndexFunc(w.backups, func(b backup) bool { return b.Timestamp == record.Timestamp }); index >= 0 {
+			w.loadSnapshotRow(index, row)
+		}
 	case history.KindFinalRow:
-		if !w.loadSnapshotRow(finalTimestamp, row) {
+		if !w.metadata.HasFinalState || !w.loadSnapshotRow(len(w.backups), row) {
 			return
 		}
 		w.finalRowCount++
@@ -48,12 +35,8 @@ func (w *worker) loadRow(record *history.Record) {
 	}
 }
 
-// loadSnapshotRow reports whether row is the first of the current key in a complete snapshot.
-func (w *worker) loadSnapshotRow(timestamp uint64, row history.Row) bool {
-	index := slices.Index(w.snapshotTimestamps, timestamp)
-	if index < 0 {
-		return false
-	}
+// loadSnapshotRow reports whether row is the first of the current key in the snapshot at index.
+func (w *worker) loadSnapshotRow(index int, row history.Row) bool {
 	previous := &w.replay.snapshotRows[index]
 	if previous.Kind == kv.RowAbsent {
 		*previous = row
@@ -67,9 +50,9 @@ func (w *worker) loadSnapshotRow(timestamp uint64, row history.Row) bool {
 	return false
 }
 
-// compareSnapshots compares the current row with each remaining snapshot below timestamp.
-func (w *worker) compareSnapshots(timestamp uint64, events []event) {
-	for r := &w.replay; r.nextSnapshot < len(r.snapshotRows) && w.snapshotTimestamps[r.nextSnapshot] < timestamp; {
+// compareSnapshots compares the current row with each remaining snapshot below stepRank.
+func (w *worker) compareSnapshots(stepRank rank, events []event) {
+	for r := &w.replay; r.nextSnapshot < len(r.snapshotRows) && w.snapshotRanks[r.nextSnapshot] < stepRank; {
 		w.compareNextSnapshot(events)
 	}
 }
@@ -82,10 +65,10 @@ func (w *worker) compareAllSnapshots(events []event) {
 
 func (w *worker) compareNextSnapshot(events []event) {
 	r := &w.replay
-	timestamp, observed := w.snapshotTimestamps[r.nextSnapshot], r.snapshotRows[r.nextSnapshot]
+	index, observed := r.nextSnapshot, r.snapshotRows[r.nextSnapshot]
 	r.nextSnapshot++
 	found := wrongBackupRow
-	if timestamp == finalTimestamp {
+	if index == len(w.backups) {
 		found = wrongFinalRow
 	}
 	w.checkedCounts[found.property]++
@@ -101,7 +84,7 @@ func (w *worker) compareNextSnapshot(events []event) {
 	w.reportKey(found, interval, func() []string {
 		actual := "final row: "
 		if found == wrongBackupRow {
-			actual = fmt.Sprintf("row in the backup at timestamp %d: ", timestamp)
+			actual = fmt.Sprintf("row in the backup at timestamp %d: ", w.backups[index].Timestamp)
 		}
 		return append([]string{"expected row: " + describeRow(r.row), actual + describeRow(observed)}, w.describeCandidateCommits(events, observed)...)
 	})
@@ -121,7 +104,7 @@ func (w *worker) describeCandidateCommits(events []event, observed history.Row) 
 	}
 	var lines []string
 	for _, e := range events {
-		if e.timestamp == 0 {
+		if e.sortKey == 0 {
 			continue
 		}
 		s := w.readStep(e.getPosition())
@@ -135,33 +118,4 @@ func (w *worker) describeCandidateCommits(events []event, observed history.Row) 
 		}
 	}
 	return lines
-}
-
-// checkBackupOutcomes compares the ID's outcome with its outcome row in each backup. A rejection or
-// an abort near the timestamp of a backup may be either in it or not.
-func (t *transactionCalls) checkBackupOutcomes(outcomeRows []history.Record) {
-	for _, backup := range t.metadata.Backups {
-		t.checkedCounts[PropertyBackups]++
-		index := slices.IndexFunc(outcomeRows, func(row history.Record) bool { return row.Timestamp == backup.Timestamp })
-		var problem string
-		switch {
-		case t.final == nil:
-			if index >= 0 && !t.hasCall(mayHaveEffect) && isDecided(&outcomeRows[index].Outcome) {
-				problem = "was only refused, but has an outcome in"
-			}
-		case index >= 0 && !isSameOutcome(&outcomeRows[index].Outcome, &t.final.Outcome):
-			problem = "has another outcome in"
-		case t.final.Outcome.Status != kv.StatusCommitted:
-			if index < 0 && t.final.Generator == backup.Generator && t.final.Completed < backup.Invoked {
-				problem = "was final earlier, but is missing from"
-			}
-		case index < 0 && t.final.Outcome.Timestamp <= backup.Timestamp:
-			problem = "committed earlier, but is missing from"
-		case index >= 0 && t.final.Outcome.Timestamp > backup.Timestamp:
-			problem = "committed later, but is in"
-		}
-		if problem != "" {
-			t.reportCalls(PropertyBackups, fmt.Sprintf("%s the backup at timestamp %d", problem, backup.Timestamp))
-		}
-	}
 }

@@ -40,6 +40,12 @@ func (h *History) addChunk(previous *chunk, recordBytes int) *chunk {
 // Position locates a record in its History. It fits in 48 bits.
 type Position uint64
 
+// GetChunkIndex returns the index of the record's chunk.
+func (p Position) GetChunkIndex() int { return int(p >> offsetBits) }
+
+// GetChunkGenerator returns the generator that recorded a chunk.
+func (h *History) GetChunkGenerator(chunkIndex int) int { return h.chunks[chunkIndex].generator }
+
 // GetChunkCount returns the number of chunks, which can be visited concurrently.
 func (h *History) GetChunkCount() int { return len(h.chunks) }
 
@@ -80,7 +86,7 @@ func (h *History) ReadRecord(position Position, record *Record) {
 // misses, whereas decoding waits for each.
 func (h *History) Prefetch(position Position) byte {
 	const cacheLineBytes = 64
-	data := h.chunks[position>>offsetBits].data[position%maxChunkBytes:]
+	data := h.chunks[position.GetChunkIndex()].data[position%maxChunkBytes:]
 	return data[0] + data[min(cacheLineBytes, len(data)-1)] + data[min(2*cacheLineBytes, len(data)-1)]
 }
 
@@ -104,7 +110,7 @@ func (h *History) decodeChunk(chunkIndex int, kinds KindSet, record *Record, vis
 // decodeAt returns the stored size of the record at position. It sets record.Kind, and the other
 // fields if kinds contains that kind.
 func (h *History) decodeAt(position Position, kinds KindSet, record *Record) (byteCount int, err error) {
-	chunkIndex, offset := int(position>>offsetBits), int(position%maxChunkBytes)
+	chunkIndex, offset := position.GetChunkIndex(), int(position%maxChunkBytes)
 	source := h.chunks[chunkIndex]
 	data := source.data[offset:]
 	length, prefixBytes := binary.Uvarint(data)

@@ -31,9 +31,6 @@ func (a *Assets) Add(other Assets, multiplier int64) {
 type Config struct {
 	// Name identifies the run in reports.
 	Name string
-	// OmitsMinTimestamp is true if clients do not send min_timestamp. Timestamps then need not follow
-	// real-time order, and the checker searches for a valid order, which only a small history allows.
-	OmitsMinTimestamp bool
 	// ListPrefix, if not empty, starts the keys of append-only lists: each write to one follows a
 	// read of it in the same Transact, and stores a value that the key never had before.
 	ListPrefix string
@@ -82,11 +79,10 @@ type Backup struct {
 
 // Metadata is the part of a history that is not in chunks.
 type Metadata struct {
-	Name              string `json:"name"`
-	OmitsMinTimestamp bool   `json:"omits_min_timestamp"`
-	ListPrefix        string `json:"list_prefix"`
-	HasAssets         bool   `json:"has_assets"`
-	HasFinalState     bool   `json:"has_final_state"`
+	Name          string `json:"name"`
+	ListPrefix    string `json:"list_prefix"`
+	HasAssets     bool   `json:"has_assets"`
+	HasFinalState bool   `json:"has_final_state"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`
 	InitialRanges  []InitialRange `json:"initial_ranges"`
@@ -109,11 +105,10 @@ type History struct {
 func New(config Config) *History {
 	return &History{
 		Metadata: Metadata{
-			Name:              config.Name,
-			OmitsMinTimestamp: config.OmitsMinTimestamp,
-			ListPrefix:        config.ListPrefix,
-			HasAssets:         config.GetAssets != nil,
-			GeneratorCount:    1,
+			Name:           config.Name,
+			ListPrefix:     config.ListPrefix,
+			HasAssets:      config.GetAssets != nil,
+			GeneratorCount: 1,
 		},
 		getAssets: config.GetAssets,
 	}
@@ -168,7 +163,6 @@ func (m *Metadata) merge(part *Metadata) {
 	if m.GeneratorCount == 0 {
 		m.Name, m.ListPrefix, m.HasAssets = part.Name, part.ListPrefix, part.HasAssets
 	}
-	m.OmitsMinTimestamp = m.OmitsMinTimestamp || part.OmitsMinTimestamp
 	m.HasFinalState = m.HasFinalState || part.HasFinalState
 	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)
 	m.Faults = slices.Concat(m.Faults, part.Faults)

@@ -11,8 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// Interval is the duration of one client call. A client that sends min_timestamp reads it after
-// taking Invoked, and raises it to the answer's timestamps before taking Completed.
+// Interval is the duration of one client call.
 type Interval struct{ Invoked, Completed time.Duration }
 
 // Commit is one call of Commit, through all its retries.

@@ -60,9 +60,7 @@ func newCall(w *worker) *call {
 
 func (w *worker) submitCall(c *call) {
 	options := client.CallOptions{Timeout: w.plan.Clients.Timeout}
-	if c.interval.Invoked, options.MinTimestamp = w.clock.beginCall(); w.omitsMinTimestamp {
-		options.MinTimestamp = 0
-	}
+	c.interval.Invoked = w.clock.getElapsed()
 	request := &c.request
 	switch {
 	case c.role == roleResolution:
@@ -126,24 +124,16 @@ func (c *call) handleOutcome(outcome kv.Outcome, err error) {
 		}
 	}
 	c.outcome, c.err = outcome, err
-	c.interval.Completed = c.worker.clock.endCall(outcome.Timestamp)
+	c.interval.Completed = c.worker.clock.getElapsed()
 	c.worker.queueCompletion(c)
 }
 
 func (c *call) handleBounds(bounds []kv.Bounds, err error) {
 	c.bounds = append(c.bounds[:0], bounds...)
-	c.handleOutcome(kv.Outcome{Status: kv.StatusCommitted, Timestamp: getHighestTimestamp(bounds), AttemptCount: 1}, err)
+	c.handleOutcome(kv.Outcome{Status: kv.StatusCommitted, AttemptCount: 1}, err)
 }
 
 func (c *call) handleRead(result client.ReadResult, err error) {
 	c.rows = result.Rows
 	c.handleOutcome(kv.Outcome{Status: kv.StatusCommitted, Timestamp: result.Timestamp, AttemptCount: result.AttemptCount}, err)
-}
-
-func getHighestTimestamp(bounds []kv.Bounds) uint64 {
-	var highest uint64
-	for index := range bounds {
-		highest = max(highest, bounds[index].Timestamp)
-	}
-	return highest
 }

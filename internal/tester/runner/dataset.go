@@ -36,12 +36,11 @@ func (r *run) loadDataset(ctx context.Context) error {
 		return nil
 	}
 	advanceBar, stopBar := r.StartProgressBar("loading", int(rowCount))
-	timestamp, err := bulk.Load(ctx, r.bulkClient, bulk.Options{ProducerCount: producerCount, OnProgress: advanceBar}, writeRows)
+	err := bulk.Load(ctx, r.bulkClient, bulk.Options{ProducerCount: producerCount, OnProgress: advanceBar}, writeRows)
 	stopBar()
 	if err != nil {
 		return fmt.Errorf("load the dataset: %w", err)
 	}
-	r.clock.observeTimestamp(timestamp)
 	r.report.LoadSeconds = time.Since(start).Seconds()
 	r.logger.Printf("loaded %d rows in %.1f s", rowCount, r.report.LoadSeconds)
 	return recordInitialState(r.history, layout)

@@ -117,11 +117,9 @@ func (r *run) recordIdleBounds(ctx context.Context) error {
 	}
 	for batch := range slices.Chunk(keys, boundsBatchCount) {
 		err := retryFinalRead(ctx, func(ctx context.Context) (err error) {
-			read := history.BoundsRead{Keys: batch, IsIdle: true}
-			var options client.CallOptions
-			read.Invoked, options.MinTimestamp = r.clock.beginCall()
-			if read.Bounds, err = r.client.WithOptions(options).GetBounds(ctx, batch...); err == nil {
-				read.Completed = r.clock.endCall(getHighestTimestamp(read.Bounds))
+			read := history.BoundsRead{Interval: history.Interval{Invoked: r.clock.getElapsed()}, Keys: batch, IsIdle: true}
+			if read.Bounds, err = r.client.GetBounds(ctx, batch...); err == nil {
+				read.Completed = r.clock.getElapsed()
 				recorder.RecordBounds(&read)
 			}
 			return err

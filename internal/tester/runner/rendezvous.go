@@ -40,7 +40,6 @@ const (
 type rendezvous struct {
 	client    *client.Client
 	generator workload.Partition
-	clock     *clock
 	// number is set by claimRunNumber in generator 0, and by the first barrier in the others.
 	number workload.RunNumber
 }
@@ -92,8 +91,7 @@ func formatArrivalKey(barrier string, generatorIndex int) string {
 
 func formatReleaseKey(token []byte) string { return controlPrefix + "release/" + string(token) }
 
-// passBarrier returns once all generators have called it. It carries timestamps from generator 0
-// to the others and back.
+// passBarrier returns once all generators have called it.
 func (z *rendezvous) passBarrier(ctx context.Context, barrier string) error {
 	if z.generator.Count == 1 {
 		return nil
@@ -122,7 +120,6 @@ func (z *rendezvous) releaseGenerators(ctx context.Context, barrier string) erro
 	if err != nil {
 		return err
 	}
-	z.clock.observeTimestamp(result.Timestamp)
 	var operations []kv.Operation
 	for index, row := range result.Rows {
 		if !row.Exists() {
@@ -140,7 +137,6 @@ func (z *rendezvous) checkRelease(ctx context.Context, barrier string, token []b
 		return err
 	}
 	if release := result.Rows[0]; release.Exists() {
-		z.clock.observeTimestamp(result.Timestamp)
 		z.number = workload.RunNumber(release.Counter)
 		return nil
 	}
@@ -154,11 +150,11 @@ func (z *rendezvous) checkRelease(ctx context.Context, barrier string, token []b
 func (z *rendezvous) commit(ctx context.Context, operations ...kv.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	transactionID, caller := controlPrefix+rand.Text(), z.client.WithOptions(client.CallOptions{MinTimestamp: z.clock.highestTimestamp.Load()})
+	transactionID := controlPrefix + rand.Text()
 	var callErr error
 	err := retry.RunUntilSuccess(ctx, rendezvousPollInterval, func() error {
 		var outcome kv.Outcome
-		if outcome, callErr = caller.Commit(ctx, transactionID, operations...); callErr == nil && outcome.Status != kv.StatusCommitted {
+		if outcome, callErr = z.client.Commit(ctx, transactionID, operations...); callErr == nil && outcome.Status != kv.StatusCommitted {
 			return fmt.Errorf("status is %v", outcome.Status)
 		}
 		return nil

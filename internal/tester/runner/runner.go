@@ -1,6 +1,6 @@
 // Package runner runs a workload against real node processes: it loads the dataset, generates the
 // request streams in an open loop, has package nemesis inject the faults, reads the final state, and
-// has package checker judge the recorded history.
+// has package checker check the recorded history.
 package runner
 
 import (
@@ -44,12 +44,8 @@ type Options struct {
 	// HasExternalFaults declares that faults come from outside while the streams run. The time to
 	// resolve an unknown outcome then counts from the end of the streams.
 	HasExternalFaults bool
-	// OmitsMinTimestamp records a history without min_timestamp, which the checker must order
-	// without hints. It tests that the hint hides no anomaly. It is off because that search is
-	// exponential; turn it on for a few thousand requests. See journal/load-generator.md.
-	OmitsMinTimestamp bool
 	// BackupTimes are the times from the start of the streams at which a backup is taken. The checker
-	// compares each with the serial order at its timestamp.
+	// verifies that each is a prefix of the serial order.
 	BackupTimes []time.Duration
 
 	// ProfileDirectory, if set, receives CPU profiles from the middle of the run.
@@ -121,10 +117,8 @@ func (r *run) execute(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.bulkClient.Close()
-	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator, clock: &r.clock}
-	r.history = history.New(history.Config{
-		Name: r.plan.Name, OmitsMinTimestamp: r.OmitsMinTimestamp, ListPrefix: workload.ListPrefix, GetAssets: getAssets,
-	})
+	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator}
+	r.history = history.New(history.Config{Name: r.plan.Name, ListPrefix: workload.ListPrefix, GetAssets: getAssets})
 	r.nemesis = nemesis.New(nemesis.Config{Plan: r.plan, Supervisor: r.supervisor, History: r.history, Logger: r.logger})
 	if r.Generator.Index > 0 {
 		r.logger.Printf("generator %d of %d waits for generator 0 to load the dataset", r.Generator.Index, r.Generator.Count)
@@ -153,7 +147,7 @@ func (r *run) checkHistory(runErr error) {
 	result := &checker.Result{Verdict: checker.VerdictInconclusive}
 	if r.Generator.Count == 1 {
 		r.logger.Printf("checking %d records", r.history.GetRecordCount())
-		result = checker.Check(r.history, checker.Options{})
+		result = checker.Check(r.history, checker.Options{CrossCheck: true})
 	}
 	r.report.SetCheckResult(r.history, result, time.Since(start))
 	r.report.HotWriteFraction = computeHotWriteFraction(r.history, &r.plan.Dataset)

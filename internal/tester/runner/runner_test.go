@@ -117,16 +117,15 @@ streams:
 	}
 }
 
-func TestHistoryWithoutMinTimestampIsCheckedWithoutHints(t *testing.T) {
+func TestSmallHistoryIsCrossChecked(t *testing.T) {
 	t.Parallel()
 	options := newOptions(t, 2)
-	options.OmitsMinTimestamp = true
 	result := runToVerdict(t, `
 streams:
   - {name: buyers, kind: purchase, duration: 2s, count: 60, hot_fraction: 1}
   - {name: auditors, kind: strict_read, duration: 2s, count: 20, hot_fraction: 1}
   - {name: lists, kind: list_append, duration: 2s, count: 20, keys: 3}`, options, checker.VerdictPass)
-	checkPropertiesPassed(t, result, checker.PropertyHintFreeOrder)
+	checkPropertiesPassed(t, result, checker.PropertyCrossCheck)
 }
 
 // TestAcknowledgedPurchasesSurviveRestarts kills one replica of every shard, and later all nodes.

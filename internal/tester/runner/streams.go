@@ -41,13 +41,12 @@ type committer interface {
 
 // load is what the workers of one generator share.
 type load struct {
-	plan              *workload.Plan
-	number            workload.RunNumber
-	client            *client.Client
-	committer         committer
-	clock             *clock
-	timeline          *nemesis.Timeline
-	omitsMinTimestamp bool
+	plan      *workload.Plan
+	number    workload.RunNumber
+	client    *client.Client
+	committer committer
+	clock     *clock
+	timeline  *nemesis.Timeline
 	// orders is nil if the workload has no refunds.
 	orders *orderPool
 	// answered is done once every scheduled request has its answer.
@@ -84,7 +83,7 @@ func (r *run) runStreams(ctx context.Context) error {
 	r.connectToLeaders(ctx)
 	shared := &load{
 		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, clock: &r.clock,
-		timeline: r.nemesis.Timeline, omitsMinTimestamp: r.OmitsMinTimestamp, orders: newOrderPool(r.plan.Workload),
+		timeline: r.nemesis.Timeline, orders: newOrderPool(r.plan.Workload),
 	}
 	if r.Protocol != "" {
 		apiClient, err := apiclient.New(r.supervisor.GetConfig(), r.Protocol, r.APINodeCount)

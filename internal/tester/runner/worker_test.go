@@ -13,10 +13,10 @@ import (
 )
 
 // committerFunc is a committer that ignores the content of its requests.
-type committerFunc func(minTimestamp uint64, done func(kv.Outcome, error))
+type committerFunc func(options client.CallOptions, done func(kv.Outcome, error))
 
 func (f committerFunc) CommitAsync(options client.CallOptions, _ string, _ []kv.Operation, done func(kv.Outcome, error)) {
-	f(options.MinTimestamp, done)
+	f(options, done)
 }
 
 // newTestWorker returns a worker that sends requestCount purchases of the full dataset at once.
@@ -38,7 +38,7 @@ func newTestWorker(tb testing.TB, requestCount int, commit committerFunc) *worke
 func TestWorkerDoesNotWaitForAnswers(t *testing.T) {
 	const requestCount = 2000
 	var callbacks []func(kv.Outcome, error)
-	w := newTestWorker(t, requestCount, func(_ uint64, done func(kv.Outcome, error)) {
+	w := newTestWorker(t, requestCount, func(_ client.CallOptions, done func(kv.Outcome, error)) {
 		if callbacks = append(callbacks, done); len(callbacks) == requestCount {
 			for _, done := range callbacks {
 				done(kv.Outcome{Status: kv.StatusCommitted}, nil)
@@ -50,17 +50,14 @@ func TestWorkerDoesNotWaitForAnswers(t *testing.T) {
 	}
 }
 
-func TestRequestCarriesHighestReceivedTimestamp(t *testing.T) {
-	var highest uint64
+func TestRequestsSetOnlyTheTimeout(t *testing.T) {
 	var answerCount uint64
-	w := newTestWorker(t, 100, func(minTimestamp uint64, done func(kv.Outcome, error)) {
-		if minTimestamp != highest {
-			t.Errorf("min_timestamp is %d, expected %d", minTimestamp, highest)
+	w := newTestWorker(t, 100, func(options client.CallOptions, done func(kv.Outcome, error)) {
+		if options != (client.CallOptions{Timeout: options.Timeout}) {
+			t.Errorf("options are %+v, expected only a timeout", options)
 		}
 		answerCount++
-		timestamp := answerCount * 37 % 101
-		highest = max(highest, timestamp)
-		done(kv.Outcome{Status: kv.StatusCommitted, Timestamp: timestamp}, nil)
+		done(kv.Outcome{Status: kv.StatusCommitted, Timestamp: answerCount}, nil)
 	})
 	if err := w.run(t.Context()); err != nil || answerCount != 100 {
 		t.Errorf("%d answers, expected 100, error %v", answerCount, err)
@@ -69,8 +66,8 @@ func TestRequestCarriesHighestReceivedTimestamp(t *testing.T) {
 
 // BenchmarkWorker measures everything that the generator does for a purchase outside the SDK.
 func BenchmarkWorker(b *testing.B) {
-	w := newTestWorker(b, b.N, func(minTimestamp uint64, done func(kv.Outcome, error)) {
-		done(kv.Outcome{Status: kv.StatusCommitted, Timestamp: minTimestamp + 1}, nil)
+	w := newTestWorker(b, b.N, func(_ client.CallOptions, done func(kv.Outcome, error)) {
+		done(kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1}, nil)
 	})
 	b.ReportAllocs()
 	b.ResetTimer()

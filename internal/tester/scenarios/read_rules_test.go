@@ -101,8 +101,8 @@ func TestRuleBoundsAndRejectionsAreConfirmedAfterTheirEvaluation(t *testing.T) {
 
 // Rule: min_timestamp only advances clocks, and never affects execution.
 //
-// Otherwise the hint could repair the anomalies that the checker looks for. The same contended calls
-// with and without it must take the same time and number of attempts, and give the same results.
+// The same contended calls with and without it must take the same time and number of attempts, and
+// give the same results.
 func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 	type result struct {
 		endTime      time.Duration
@@ -111,13 +111,14 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 		counters     []int64
 	}
 	const shardCount = 3
-	getResults := func(omitsMinTimestamp bool) (results []result, highestTimestamp uint64) {
-		c := newConfig(shardCount)
-		c.History.OmitsMinTimestamp = omitsMinTimestamp
-		runOnce(t, c, func(f *fixture) {
+	getResults := func(sendsMinTimestamp bool) (results []result, highestTimestamp uint64) {
+		runOnce(t, newConfig(shardCount), func(f *fixture) {
 			keys := []string{f.createCounter("counter/", 0, 20), f.createCounter("counter/", 1, 20), f.createCounter("counter/", 2, 20)}
 			for round := range 30 {
 				first, second := keys[round%shardCount], keys[(round+1)%shardCount]
+				if sendsMinTimestamp {
+					f.client.MinTimestamp = highestTimestamp + 100
+				}
 				// These calls leave one shard's clock far ahead of the others.
 				f.Await(f.client.GetBounds(second, second, second), f.client.GetBounds(first, first, first, first, first, first))
 				calls := []*call{
@@ -139,8 +140,8 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 		})
 		return results, highestTimestamp
 	}
-	hinted, hintedTimestamp := getResults(false)
-	plain, plainTimestamp := getResults(true)
+	hinted, hintedTimestamp := getResults(true)
+	plain, plainTimestamp := getResults(false)
 	if !reflect.DeepEqual(hinted, plain) {
 		t.Errorf("results with min_timestamp are\n%+v\nand without it\n%+v", hinted, plain)
 	}

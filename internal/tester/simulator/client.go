@@ -19,6 +19,8 @@ type Client struct {
 	Timeout time.Duration
 	// WasUnknown is session.Options.WasUnknown for those calls.
 	WasUnknown bool
+	// MinTimestamp is session.Options.MinTimestamp for those calls. Only tests of that option set it.
+	MinTimestamp uint64
 	// Inflow is what the transactions that start while it is set add to the total assets.
 	Inflow   history.Assets
 	scenario *Scenario
@@ -77,15 +79,12 @@ func (c *Client) beginCall(name string) (*Call, session.Options) {
 	s := c.scenario
 	call := &Call{name: name, interval: history.Interval{Invoked: s.takeHistoryTime()}}
 	c.pending = append(c.pending, call)
-	options := session.Options{Timeout: c.Timeout, WasUnknown: c.WasUnknown}
-	if !s.config.History.OmitsMinTimestamp {
-		options.MinTimestamp = s.highestTimestamp
-	}
+	options := session.Options{Timeout: c.Timeout, WasUnknown: c.WasUnknown, MinTimestamp: c.MinTimestamp}
 	c.Wake()
 	return call, options
 }
 
-func (c *Client) endCall(call *Call, err error, timestamps ...uint64) {
+func (c *Client) endCall(call *Call, err error) {
 	s := c.scenario
 	if call.IsDone {
 		s.Fail(fmt.Errorf("%s ended twice", call.name))
@@ -93,9 +92,6 @@ func (c *Client) endCall(call *Call, err error, timestamps ...uint64) {
 	}
 	if errors.Is(err, kv.ErrInvalid) {
 		s.Fail(fmt.Errorf("%s: %w", call.name, err))
-	}
-	for _, timestamp := range timestamps {
-		s.highestTimestamp = max(s.highestTimestamp, timestamp)
 	}
 	call.IsDone, call.Err, call.interval.Completed = true, err, s.takeHistoryTime()
 	c.pending = slices.DeleteFunc(c.pending, func(other *Call) bool { return other == call })
@@ -120,7 +116,7 @@ func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.
 		if !s.statuses[transactionID].IsFinal() && (outcome.Status.IsFinal() || outcome.Status == kv.StatusUnknown) {
 			s.statuses[transactionID] = outcome.Status
 		}
-		c.endCall(call, err, outcome.Timestamp)
+		c.endCall(call, err)
 	}
 }
 
@@ -251,7 +247,7 @@ func (c *Client) Read(keys ...string) *Call {
 	})
 	c.session.Read(options, keys, func(result session.ReadResult, err error) {
 		call.Rows, call.Outcome.Timestamp, call.Outcome.AttemptCount = result.Rows, result.Timestamp, result.AttemptCount
-		c.endCall(call, err, result.Timestamp)
+		c.endCall(call, err)
 	})
 	return call
 }
@@ -265,11 +261,7 @@ func (c *Client) readBounds(keys []string, isIdle bool) *Call {
 	})
 	c.session.GetBounds(options, keys, func(bounds []kv.Bounds, err error) {
 		call.Bounds = slices.Clone(bounds)
-		var highest uint64
-		for _, keyBounds := range bounds {
-			highest = max(highest, keyBounds.Timestamp)
-		}
-		c.endCall(call, err, highest)
+		c.endCall(call, err)
 	})
 	return call
 }

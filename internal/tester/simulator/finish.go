@@ -34,7 +34,7 @@ func (s *Scenario) checkHistory() error {
 		return err
 	}
 	s.recordAudits()
-	return checker.Check(s.history, checker.Options{WorkerCount: 1}).Err()
+	return checker.Check(s.history, checker.Options{WorkerCount: 1, CrossCheck: s.config.CrossCheck}).Err()
 }
 
 func (s *Scenario) recoverFromFaults() {
@@ -105,8 +105,7 @@ func (s *Scenario) recordFinalState() {
 		}
 	}
 	s.history.MarkFinalStateComplete()
-	// Each key would be one more concurrent operation in the search for an order without timestamps.
-	if len(counterKeys) > 0 && !s.config.History.OmitsMinTimestamp {
+	if len(counterKeys) > 0 {
 		s.expectAnswers(client.readBounds(counterKeys, true))
 	}
 }

@@ -84,9 +84,8 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableEarlyHandoff:   random.IntN(4) == 0,
 			DisableReadGroups:     random.IntN(8) == 0,
 		},
-		History: history.Config{
-			Name: fmt.Sprint("simulation ", seed), OmitsMinTimestamp: random.IntN(6) == 0, ListPrefix: listPrefix, GetAssets: getAssets,
-		},
+		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
+		CrossCheck: random.IntN(6) == 0,
 	}
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
 	return config
@@ -99,8 +98,8 @@ func (r *run) execute() error {
 		r.activeClients = append(r.activeClients, r.addSkewedClient())
 	}
 	burstCount, maxBurstSize := 5+r.random.IntN(30), simcluster.DrawOne(r.random, 3, 8, 20)
-	if r.config.History.OmitsMinTimestamp {
-		burstCount, maxBurstSize = 12, maxHintFreeConcurrency
+	if r.config.CrossCheck {
+		burstCount, maxBurstSize = 12, maxCrossCheckConcurrency
 	}
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
 	for range burstCount {
@@ -134,9 +133,9 @@ func (r *run) startCall(client *Client) *Call {
 	return r.workload.startCall(client)
 }
 
-// maxHintFreeConcurrency limits the open calls of a run without min_timestamp, because the search
-// for their order is exponential.
-const maxHintFreeConcurrency = 5
+// maxCrossCheckConcurrency limits the open calls of a run that Porcupine checks, because its
+// search is exponential.
+const maxCrossCheckConcurrency = 5
 
 // countOpenCalls returns the unfinished calls, plus the unknown transactions that may still commit.
 func (r *run) countOpenCalls() (count int) {
@@ -159,7 +158,7 @@ func (r *run) startBurst(maxSize int) {
 	spread := maxBurstSpread >> r.random.IntN(6)
 	for range 1 + r.random.IntN(maxSize) {
 		r.Schedule(r.drawDuration(spread), func() {
-			if r.config.History.OmitsMinTimestamp && r.countOpenCalls() >= maxHintFreeConcurrency {
+			if r.config.CrossCheck && r.countOpenCalls() >= maxCrossCheckConcurrency {
 				return
 			}
 			client := simcluster.DrawOne(r.random, r.activeClients...)

@@ -23,6 +23,8 @@ type Config struct {
 	Cluster     simcluster.Config
 	Transaction txn.Options
 	History     history.Config
+	// CrossCheck is checker.Options.CrossCheck.
+	CrossCheck bool
 }
 
 // Scenario is a simulated cluster whose clients record a history. A test starts calls through
@@ -36,12 +38,10 @@ type Scenario struct {
 	clients  []*Client
 	// transactionIDs has the IDs in order of first use, and statuses the final answer of each, or
 	// else kv.StatusUnknown if any call ended so.
-	transactionIDs []string
-	statuses       map[string]kv.Status
-	// highestTimestamp is the highest that any client has received.
-	highestTimestamp uint64
-	lastHistoryTime  time.Duration
-	nameCount        int
+	transactionIDs  []string
+	statuses        map[string]kv.Status
+	lastHistoryTime time.Duration
+	nameCount       int
 }
 
 // NewScenario returns a scenario whose nodes have just started. See AwaitReadiness.

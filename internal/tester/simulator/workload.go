@@ -303,7 +303,7 @@ func (w *workload) queryOutcome(client *Client) *Call {
 
 // takeBackup is usually a read, because overlapping backups cancel each other.
 func (w *workload) takeBackup(client *Client) *Call {
-	if w.scenario.config.History.OmitsMinTimestamp || w.random.IntN(4) > 0 {
+	if w.random.IntN(4) > 0 {
 		return w.readKeys(client)
 	}
 	return client.Backup()

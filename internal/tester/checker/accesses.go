@@ -1,0 +1,317 @@
+package checker
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// This file replays each key in the order of the timestamps, and reduces its steps to what the
+// scheduler needs. An error here can cause a false alarm, but not a pass.
+
+type accessKind uint8
+
+const (
+	// accessExclusive is any write other than accessDelta.
+	accessExclusive accessKind = iota
+	// accessShared depends on the exact row.
+	accessShared
+	// accessDelta is additions of one sign to an existing counter.
+	accessDelta
+	// accessRejectedDelta is such additions in a transaction that they caused to be rejected.
+	accessRejectedDelta
+	accessBounds
+	accessKindCount
+)
+
+// conflicts says which pairs of accesses keep the order of their timestamps. The others may be
+// exchanged if the counter permits it.
+var conflicts = [accessKindCount][accessKindCount]bool{
+	accessExclusive:     {accessExclusive: true, accessShared: true, accessDelta: true, accessRejectedDelta: true},
+	accessShared:        {accessExclusive: true, accessDelta: true},
+	accessDelta:         {accessExclusive: true, accessShared: true},
+	accessRejectedDelta: {accessExclusive: true},
+}
+
+// headroomFactor is how many more additions of its size a counter must permit for an addition to
+// count as far from the limit.
+const headroomFactor = 64
+
+// counterState is a row as far as bounds and additions can distinguish it.
+type counterState struct {
+	value     int64
+	isCounter bool
+}
+
+func getCounterState(row *history.Row) counterState {
+	return counterState{value: row.Counter, isCounter: row.Kind == kv.RowCounter}
+}
+
+// access is what one node requires of one key, and what it does to it.
+type access struct {
+	// lowest and highest delimit the counters that the access accepts.
+	lowest, highest int64
+	// number is the sum of an accessDelta modulo 2^64, or the counter after an accessExclusive.
+	number int64
+	node   nodeIndex
+	kind   accessKind
+	flags  accessFlags
+}
+
+type accessFlags uint8
+
+const (
+	flagAcceptsNonCounter accessFlags = 1 << iota
+	flagLeavesCounter
+	flagDecrease
+	flagNearLimit
+	flagScheduled
+)
+
+func (a *access) hasFlag(flag accessFlags) bool { return a.flags&flag != 0 }
+
+func (a *access) setFlag(flag accessFlags, isSet bool) {
+	if a.flags &^= flag; isSet {
+		a.flags |= flag
+	}
+}
+
+func (a *access) isWrite() bool { return a.kind == accessExclusive || a.kind == accessDelta }
+
+func (a *access) acceptsState(state counterState) bool {
+	if !state.isCounter {
+		return a.hasFlag(flagAcceptsNonCounter)
+	}
+	return a.lowest <= state.value && state.value <= a.highest
+}
+
+func (a *access) getNextState(state counterState) counterState {
+	switch a.kind {
+	case accessExclusive:
+		return counterState{value: a.number, isCounter: a.hasFlag(flagLeavesCounter)}
+	case accessDelta:
+		state.value += a.number
+	default:
+	}
+	return state
+}
+
+// keyQueue has the accesses of one key in the order of their timestamps.
+//
+// Invariant: starting from state, the unscheduled accesses are valid in that order.
+type keyQueue struct {
+	key      string
+	accesses []access
+	// head is the index of the first unscheduled access. No access from end on has ever been scheduled.
+	head, end uint32
+	state     counterState
+}
+
+// accessReference locates the access of an item. It is zero if the item has none.
+type accessReference struct {
+	// queueNumber is the index of the queue plus one.
+	queueNumber, index uint32
+}
+
+// accessTable has the accesses of all keys on which the order matters.
+type accessTable struct {
+	mutex  sync.Mutex
+	queues []keyQueue
+	// references has one element for each item of each node.
+	references []accessReference
+}
+
+// queueBuilder is the state of the reduction of one key.
+type queueBuilder struct {
+	key          string
+	initial, row history.Row
+	accesses     []access
+	// items has the index in accessTable.references for each of accesses.
+	items []uint32
+	// isSequential is true while each access was invoked after the previous one had completed.
+	isSequential bool
+	previous     callTime
+}
+
+func (c *check) loadAccesses() *accessTable {
+	table := &accessTable{references: history.Allocate[accessReference](c.itemCount)}
+	c.groupEvents(grouping{
+		kinds: stepKinds | 1<<history.KindInitialRow,
+		emit: func(w *worker, emit emitter) {
+			w.emitKeyEvents(emit, func(timestamp uint64, _ int) uint64 { return max(timestamp+1, timestamp) })
+		},
+		minGroupSize: 2,
+		visit: func(w *worker, events []event) (collisions []event) {
+			collisions = w.visitKeyEvents(events, w.beginQueue, w.loadInitialRow, w.addAccess)
+			if w.builder.dependsOnOrder() {
+				table.addQueue(&w.builder)
+			}
+			return collisions
+		},
+	})
+	return table
+}
+
+func (w *worker) beginQueue(key string) {
+	b := &w.builder
+	*b = queueBuilder{key: key, accesses: b.accesses[:0], items: b.items[:0], isSequential: true}
+	if initial, _ := w.findInitialRange(key); initial != nil {
+		b.initial, b.row = initial.row, initial.row
+	}
+}
+
+func (w *worker) loadInitialRow(record *history.Record) {
+	w.builder.initial, w.builder.row = record.Entries[0].Row, record.Entries[0].Row
+}
+
+func (w *worker) addAccess(s step, e event) {
+	b := &w.builder
+	index, before := w.findNode(e.location), b.row
+	a := access{lowest: math.MinInt64, highest: math.MaxInt64, node: index, kind: accessShared, flags: flagAcceptsNonCounter}
+	switch {
+	case s.apply(b.key, e.getItem(), &b.row) != nil:
+		// The step keeps its position, where the final replay reports it.
+		a.setExclusive(&b.row)
+	case s.Kind == history.KindBounds:
+		a.setBounds(&s.Bounds[e.getItem()].Bounds)
+	case s.request != nil && !a.setTransaction(s, b.key, &before, &b.row):
+		return
+	}
+	if count := len(b.accesses); count > 0 && b.accesses[count-1].node == index {
+		// A read names the key twice.
+		return
+	}
+	if len(b.accesses) > 0 && (s.Generator != b.previous.generator || s.Invoked <= b.previous.time) {
+		b.isSequential = false
+	}
+	b.previous = callTime{time: s.Completed, generator: s.Generator}
+	n := &w.nodes[index]
+	b.accesses, b.items = append(b.accesses, a), append(b.items, n.firstItem+uint32(e.location-n.location))
+}
+
+func (a *access) setExclusive(after *history.Row) {
+	a.kind, a.number = accessExclusive, after.Counter
+	a.setFlag(flagLeavesCounter, after.Kind == kv.RowCounter)
+}
+
+func (a *access) setBounds(bounds *kv.Bounds) {
+	a.kind, a.lowest, a.highest = accessBounds, bounds.Lowest, bounds.Highest
+	if !bounds.MayBeCounter {
+		a.lowest, a.highest = math.MaxInt64, math.MinInt64
+	}
+	a.setFlag(flagAcceptsNonCounter, bounds.MayBeMissing)
+}
+
+// setTransaction classifies what a transaction does to key. It returns false if the transaction is
+// valid with any row.
+func (a *access) setTransaction(s step, key string, before, after *history.Row) bool {
+	operations, isCommitted := s.request.Operations, s.Outcome.Status == kv.StatusCommitted
+	if !isCommitted {
+		if !isValidFailure(&s.Outcome.Failure, s.request) || s.Outcome.Failure.Key != key {
+			return true
+		}
+		operations = operations[:s.Outcome.Failure.OperationIndex+1]
+	}
+	isRead := slices.ContainsFunc(s.request.Reads, func(read history.Entry) bool { return read.Key == key })
+	summary := summarizeOperations(operations, key)
+	isDelta := summary.isAddition && summary.hasIncrease != summary.hasDecrease && !isRead && before.Kind == kv.RowCounter
+	switch {
+	case isDelta && isCommitted:
+		a.setDelta(&summary, before, after)
+	case isDelta:
+		a.setRejectedDelta(&summary, before)
+	case isCommitted && summary.isWrite:
+		a.setExclusive(after)
+	}
+	return isCommitted || isRead || !summary.isBlind
+}
+
+func (a *access) setDelta(summary *operationSummary, before, after *history.Row) {
+	a.kind, a.number = accessDelta, after.Counter-before.Counter
+	headroom := uint64(after.Max - after.Counter)
+	a.lowest, a.highest = before.Min, before.Max-a.number
+	if summary.hasDecrease {
+		headroom = uint64(after.Counter - after.Min)
+		a.lowest, a.highest = before.Min-a.number, before.Max
+	}
+	a.setFlag(flagDecrease, summary.hasDecrease)
+	a.setFlag(flagNearLimit, headroom/headroomFactor < summary.magnitude)
+}
+
+func (a *access) setRejectedDelta(summary *operationSummary, row *history.Row) {
+	a.kind = accessRejectedDelta
+	span := int64(min(summary.magnitude-1, uint64(row.Max-row.Min)))
+	if summary.hasDecrease {
+		a.highest = row.Min + span
+	} else {
+		a.lowest = row.Max - span
+	}
+}
+
+// operationSummary describes the operations of one request on one key.
+type operationSummary struct {
+	// isAddition is true if all are additions, and hasOtherWrite if one is any other write.
+	isWrite, isAddition, hasOtherWrite bool
+	// isBlind is true if the first replaces the row.
+	isBlind                  bool
+	hasIncrease, hasDecrease bool
+	// magnitude is the saturating sum of the absolute values of the additions.
+	magnitude uint64
+}
+
+func summarizeOperations(operations []history.Operation, key string) operationSummary {
+	summary, isFirst := operationSummary{isAddition: true}, true
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Key != key {
+			continue
+		}
+		kind := operation.Kind
+		if isFirst {
+			summary.isBlind, isFirst = kind == kv.OperationPut || kind == kv.OperationPutCounter || kind == kv.OperationDelete, false
+		}
+		summary.isWrite = summary.isWrite || kind.IsWrite()
+		if kind != kv.OperationAdd {
+			summary.isAddition, summary.hasOtherWrite = false, summary.hasOtherWrite || kind.IsWrite()
+			continue
+		}
+		magnitude := uint64(operation.Number)
+		if operation.Number < 0 {
+			summary.hasDecrease, magnitude = true, -magnitude
+		} else {
+			summary.hasIncrease = true
+		}
+		sum, carry := bits.Add64(summary.magnitude, magnitude, 0)
+		summary.magnitude = sum | -carry
+	}
+	return summary
+}
+
+// dependsOnOrder is false if every order that agrees with real time is valid on the key.
+func (b *queueBuilder) dependsOnOrder() bool {
+	if b.isSequential {
+		return false
+	}
+	first := &b.accesses[0]
+	return slices.ContainsFunc(b.accesses, func(a access) bool {
+		if first.kind == accessDelta {
+			return a.kind != accessDelta || a.hasFlag(flagDecrease) != first.hasFlag(flagDecrease)
+		}
+		return a.isWrite()
+	})
+}
+
+func (t *accessTable) addQueue(b *queueBuilder) {
+	queue := keyQueue{key: b.key, accesses: slices.Clone(b.accesses), state: getCounterState(&b.initial)}
+	t.mutex.Lock()
+	t.queues = append(t.queues, queue)
+	queueNumber := uint32(len(t.queues))
+	t.mutex.Unlock()
+	for index, item := range b.items {
+		t.references[item] = accessReference{queueNumber: queueNumber, index: uint32(index)}
+	}
+}

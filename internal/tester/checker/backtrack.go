@@ -1,0 +1,87 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+)
+
+// backtrack undoes the moves that may have caused the last speculation to fail, and changes the
+// preferences of their nodes at random. It returns false if there are none, or too many attempts failed.
+func (s *scheduler) backtrack() bool {
+	if len(s.order) > s.furthestCount {
+		s.furthestCount, s.backtrackCount = len(s.order), 0
+	}
+	s.backtrackCount++
+	suspects := s.findSuspects()
+	if len(suspects) == 0 || s.backtrackCount > maxBacktrackCount {
+		return false
+	}
+	s.totalBacktrackCount++
+	scheduledCount := len(s.order)
+	for _, index := range suspects {
+		scheduledCount = min(scheduledCount, int(s.nodes[index].rank)-1)
+	}
+	for _, index := range slices.Concat(suspects, slices.Sorted(maps.Keys(s.attemptedNodes))) {
+		s.searches[index].isDeferred, s.searches[index].isOrderly = s.random.IntN(2) == 0, s.random.IntN(2) == 0
+	}
+	for len(s.order) > scheduledCount {
+		s.unscheduleLastNode()
+	}
+	for generator, deadlines := range s.deadlines {
+		for s.cursors[generator] > 0 && int(deadlines[s.cursors[generator]-1].scheduledCount) > scheduledCount {
+			s.cursors[generator]--
+		}
+	}
+	s.backupCursor = 0
+	s.epoch++
+	return true
+}
+
+// findSuspects returns the nodes that have overtaken an unscheduled access to a key of the attempted
+// nodes. After several failed attempts it extends that to the keys of those nodes, and so on.
+func (s *scheduler) findSuspects() []nodeIndex {
+	const backtracksPerDistance, maxDistance = 8, 4
+	suspects, sources := make(map[nodeIndex]bool), s.attemptedNodes
+	for distance := range 1 + s.backtrackCount/backtracksPerDistance%maxDistance {
+		for _, index := range slices.Collect(maps.Keys(sources)) {
+			for _, reference := range s.getReferences(index) {
+				if reference.queueNumber == 0 {
+					continue
+				}
+				queue := s.getQueue(reference)
+				start := max(int(min(queue.head, reference.index))-distance, 0)
+				for _, a := range queue.accesses[start:queue.end] {
+					if a.hasFlag(flagScheduled) {
+						suspects[a.node] = true
+					}
+				}
+			}
+		}
+		sources = suspects
+	}
+	return slices.Sorted(maps.Keys(suspects))
+}
+
+func (s *scheduler) unscheduleLastNode() {
+	index := s.order[len(s.order)-1]
+	s.order, s.nodes[index].rank = s.order[:len(s.order)-1], unranked
+	if s.nodes[index].kind == nodeBackup {
+		s.nextBackup = index
+	}
+	for _, reference := range slices.Backward(s.getReferences(index)) {
+		if reference.queueNumber == 0 {
+			continue
+		}
+		queue := s.getQueue(reference)
+		a := &queue.accesses[reference.index]
+		a.setFlag(flagScheduled, false)
+		queue.head = min(queue.head, reference.index)
+		switch last := len(s.overwrittenStates) - 1; a.kind {
+		case accessExclusive:
+			queue.state, s.overwrittenStates = s.overwrittenStates[last], s.overwrittenStates[:last]
+		case accessDelta:
+			queue.state.value -= a.number
+		default:
+		}
+	}
+}
