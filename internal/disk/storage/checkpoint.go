@@ -42,10 +42,10 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.drainWrites()
 	s.active, s.immutable = s.immutable, s.active
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
-	s.checkpointUrgency.Store(0)
+	s.checkpointBacklogPercent.Store(0)
 	records := s.immutable.getSortedRecords()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
-		tables := s.newTableWriter(writePacer{ctx: ctx, getUrgency: func() int { return int(s.checkpointUrgency.Load()) }})
+		tables := s.newTableWriter(writePacer{ctx: ctx, getBacklogPercent: func() int { return int(s.checkpointBacklogPercent.Load()) }})
 		if err := s.ingestRecords(ctx, tables, records, checkpoint); err != nil {
 			return errors.Join(err, tables.discardTables())
 		}
@@ -76,7 +76,7 @@ func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, reco
 // buffer serves the reads of its keys, whether or not Pebble has them yet.
 func (s *DiskStore) pollCheckpoint() {
 	if !s.checkpointJob.hasSucceeded.Load() {
-		s.checkpointUrgency.Store(int64(s.active.getFillPercent() * 100 / unpacedFillPercent))
+		s.checkpointBacklogPercent.Store(int64(s.active.getFillPercent() * 100 / unpacedFillPercent))
 		return
 	}
 	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil

@@ -20,7 +20,7 @@ type modelState struct {
 	checkpoint rowstore.Checkpoint
 }
 
-func (m modelState) clone() modelState { return modelState{maps.Clone(m.rows), m.checkpoint} }
+func (m modelState) cloneState() modelState { return modelState{maps.Clone(m.rows), m.checkpoint} }
 
 // contractRun applies random operations to a store and to a model, and compares them.
 type contractRun struct {
@@ -43,7 +43,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 				t.Parallel()
 				empty := modelState{rows: map[string]string{}}
-				run := &contractRun{t: t, random: rand.New(rand.NewPCG(seed, 1)), subject: newSubject(t), current: empty.clone(), durable: empty}
+				run := &contractRun{t: t, random: rand.New(rand.NewPCG(seed, 1)), subject: newSubject(t), current: empty.cloneState(), durable: empty}
 				for range 120 {
 					run.runStep()
 				}
@@ -73,7 +73,7 @@ func (r *contractRun) runStep() {
 		r.subject.crashStore()
 		r.view, r.pendingGetCount = nil, 0
 		r.observeCheckpoint()
-		r.current = r.durable.clone()
+		r.current = r.durable.cloneState()
 	case 11:
 		r.replaceView()
 	case 9:
@@ -136,7 +136,7 @@ func (r *contractRun) replaceView() {
 		r.checkScan(r.view, r.viewed, "", rowstore.KeyLimit)
 		r.view.Close()
 	}
-	r.view, r.viewed = r.subject.getStore().OpenView(), r.current.clone()
+	r.view, r.viewed = r.subject.getStore().OpenView(), r.current.cloneState()
 }
 
 // beginGets starts lookups that complete during later steps.
@@ -176,7 +176,7 @@ func (r *contractRun) installSnapshot() {
 		return
 	}
 	writer.Install()
-	r.current, r.durable = source.clone(), source
+	r.current, r.durable = source.cloneState(), source
 	r.observeCheckpoint()
 }
 

@@ -126,7 +126,7 @@ func classifyOpenError(err error) error {
 func (s *DiskStore) getDatabaseOptions() *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
 	options := &pebble.Options{
-		FS:                 &pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, getUrgency: s.getCompactionUrgency}},
+		FS:                 &pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, getBacklogPercent: s.getCompactionBacklogPercent}},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,
@@ -158,7 +158,7 @@ func (s *DiskStore) getDatabaseOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 1
-	// The default scheduler wakes an idle process ten times a second to notice a changed
+	// The default scheduler wakes an idle process ten times a second to detect a changed
 	// concurrency limit. The limit here is constant.
 	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EnsureDefaults()
@@ -174,7 +174,7 @@ func (s *DiskStore) getSublevelCount() int {
 	return int(database.Metrics().Levels[0].Sublevels)
 }
 
-func (s *DiskStore) getCompactionUrgency() int {
+func (s *DiskStore) getCompactionBacklogPercent() int {
 	return (s.getSublevelCount() - maxCompactionSublevelCount) * 100 / (unpacedSublevelCount - maxCompactionSublevelCount)
 }
 

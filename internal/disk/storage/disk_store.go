@@ -47,13 +47,13 @@ type DiskStore struct {
 	checkpointPercent int
 
 	// Background jobs use only the fields below.
-	config            Config
-	memory            memoryBudget
-	database          *pebble.DB
-	openedDatabase    atomic.Pointer[pebble.DB]
-	tableOptions      sstable.WriterOptions
-	tableWriterCount  atomic.Uint64
-	checkpointUrgency atomic.Int64
+	config                   Config
+	memory                   memoryBudget
+	database                 *pebble.DB
+	openedDatabase           atomic.Pointer[pebble.DB]
+	tableOptions             sstable.WriterOptions
+	tableWriterCount         atomic.Uint64
+	checkpointBacklogPercent atomic.Int64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.
 	hasRecentWrite atomic.Bool
 	// nextPageTime belongs to the one worker of scans.
@@ -96,10 +96,10 @@ func (s *DiskStore) Close() error {
 	for len(s.views) > 0 {
 		s.views[0].Close()
 	}
-	s.active.release()
-	s.immutable.release()
-	s.cache.release()
-	s.filter.release()
+	s.active.releaseMemory()
+	s.immutable.releaseMemory()
+	s.cache.releaseMemory()
+	s.filter.releaseMemory()
 	if err := s.database.Close(); err != nil {
 		return s.describeError("close", err)
 	}

@@ -46,7 +46,7 @@ func mergeRows(buffered *recordIterator, stored *pebble.Iterator, limit []byte, 
 // BeginDigest implements Store. It copies the buffered writes, which can take 30 ms.
 func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {
 	s.drainWrites()
-	active, immutable := s.active.getSortedRecords().clone(), s.immutable.getSortedRecords().clone()
+	active, immutable := s.active.getSortedRecords().cloneRecords(), s.immutable.getSortedRecords().cloneRecords()
 	stored := s.openRowIterator()
 	s.startJob("compute digest", func(ctx context.Context) error {
 		digest := rowstore.Digest{AppliedIndex: appliedIndex}

@@ -55,8 +55,8 @@ func (p *readPacer) paceRow(key string, value []byte) bool {
 // delay each other's log syncs with bursts.
 type writePacer struct {
 	ctx context.Context
-	// getUrgency returns 0 for the longest pauses, up to 100 or more for none.
-	getUrgency func() int
+	// getBacklogPercent returns 0 for the longest pauses, up to 100 or more for none.
+	getBacklogPercent func() int
 }
 
 func (p writePacer) wrapFile(file vfs.File) vfs.File {
@@ -64,7 +64,7 @@ func (p writePacer) wrapFile(file vfs.File) vfs.File {
 }
 
 func (p writePacer) waitAfterChunk() error {
-	return waitForDelay(p.ctx, maxWriteDelay*time.Duration(100-max(p.getUrgency(), 0))/100)
+	return waitForDelay(p.ctx, maxWriteDelay*time.Duration(100-max(p.getBacklogPercent(), 0))/100)
 }
 
 // pacedFile writes in chunks. It starts the writeback of each chunk and then pauses, so that the

@@ -42,8 +42,8 @@ func (r *region[T]) beginPopulate(byteCount int) {
 	}()
 }
 
-// release unmaps the region, if it is allocated. No slice of it may be used afterwards.
-func (r *region[T]) release() {
+// releaseMemory unmaps the region, if it is allocated. No slice of it may be used afterwards.
+func (r *region[T]) releaseMemory() {
 	if r.mapping == nil {
 		return
 	}

@@ -102,9 +102,9 @@ func (c *rowCache) allocateBuckets(sizeShift int) region[cacheBucket] {
 	return allocateRegion[cacheBucket](max(c.maxBucketCount>>sizeShift, 1))
 }
 
-func (c *rowCache) release() {
-	c.buckets.release()
-	c.nextBuckets.release()
+func (c *rowCache) releaseMemory() {
+	c.buckets.releaseMemory()
+	c.nextBuckets.releaseMemory()
 }
 
 // isCacheableKey excludes outcome rows, which are written once and seldom read.
@@ -200,7 +200,7 @@ func (c *rowCache) growBuckets() {
 			offset += int(size)
 		}
 	}
-	previous.release()
+	previous.releaseMemory()
 }
 
 func (c *rowCache) removeAllRows() {

@@ -134,7 +134,7 @@ func (s *DiskStore) cacheStoredRows(records recordArena, rows []batchRow) {
 func (s *DiskStore) endWarmup() {
 	if s.warmup != nil {
 		s.warmup.job.stopJob()
-		s.warmup.filter.release()
+		s.warmup.filter.releaseMemory()
 		s.warmup = nil
 	}
 }

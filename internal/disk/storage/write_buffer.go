@@ -48,9 +48,9 @@ func (b *writeBuffer) beginPopulate() {
 	b.recordRegion.beginPopulate(b.capacityBytes)
 }
 
-func (b *writeBuffer) release() {
-	b.recordRegion.release()
-	b.slotRegion.release()
+func (b *writeBuffer) releaseMemory() {
+	b.recordRegion.releaseMemory()
+	b.slotRegion.releaseMemory()
 }
 
 func (b *writeBuffer) removeAllRecords() {
@@ -143,7 +143,7 @@ type sortedRecords struct {
 	offsets []uint32
 }
 
-// clone returns a copy that does not depend on the buffer.
-func (s sortedRecords) clone() sortedRecords {
+// cloneRecords returns a copy that does not depend on the buffer.
+func (s sortedRecords) cloneRecords() sortedRecords {
 	return sortedRecords{records: slices.Clone(s.records), offsets: slices.Clone(s.offsets)}
 }

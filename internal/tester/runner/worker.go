@@ -108,7 +108,7 @@ func (w *worker) submitArrivals(now time.Duration) (next time.Duration, err erro
 			if err := w.submitArrival(arrivals); err != nil {
 				return 0, err
 			}
-			arrivals.Advance()
+			arrivals.AdvanceToNext()
 		}
 		next = min(next, arrivals.Time)
 	}
@@ -118,7 +118,7 @@ func (w *worker) submitArrivals(now time.Duration) (next time.Duration, err erro
 func (w *worker) submitArrival(arrivals *workload.Arrivals) error {
 	c := w.acquireCall(roleScheduled, arrivals.Time)
 	request := &c.request
-	if err := w.generator.Generate(arrivals.Number, request); err != nil {
+	if err := w.generator.GenerateRequest(arrivals.Number, request); err != nil {
 		return err
 	}
 	if request.Stream.Kind == workload.KindRefund {

@@ -63,8 +63,8 @@ func (w *Workload) NewArrivals(streamIndex int, partition Partition) *Arrivals {
 	return arrivals
 }
 
-// Advance moves to the next arrival.
-func (a *Arrivals) Advance() { a.Time, a.Number = a.drawTime(), a.Number+a.numberStep }
+// AdvanceToNext moves to the next arrival.
+func (a *Arrivals) AdvanceToNext() { a.Time, a.Number = a.drawTime(), a.Number+a.numberStep }
 
 func (a *Arrivals) drawTime() time.Duration {
 	duration := float64(a.stream.Duration)

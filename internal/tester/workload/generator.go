@@ -43,9 +43,9 @@ func (p *Plan) NewGenerator(run RunNumber) *Generator {
 	return generator
 }
 
-// Generate overwrites request, reusing the capacity of its legs. A refund has only its ID until
+// GenerateRequest overwrites request, reusing the capacity of its legs. A refund has only its ID until
 // AttachOrder. The error reports a `shards` value that the dataset cannot satisfy.
-func (g *Generator) Generate(number RequestNumber, request *Request) error {
+func (g *Generator) GenerateRequest(number RequestNumber, request *Request) error {
 	g.source.Seed(g.plan.deriveSeeds(PurposeRequests, uint64(number)))
 	g.stream, g.request = &g.plan.streams[number.GetStreamIndex()], request
 	isHot := g.random.Float64() < g.stream.HotFraction
@@ -64,7 +64,7 @@ func (g *Generator) Generate(number RequestNumber, request *Request) error {
 // AttachOrder makes refund reverse the purchase with the given number.
 func (g *Generator) AttachOrder(refund *Request, purchase RequestNumber) error {
 	order := Request{Legs: refund.Legs}
-	err := g.Generate(purchase, &order)
+	err := g.GenerateRequest(purchase, &order)
 	refund.OrderID, refund.Legs, refund.Wallet, refund.Route, refund.Amount = order.ID, order.Legs, order.Wallet, order.Route, order.Amount
 	return err
 }

@@ -27,9 +27,9 @@ func generateRequests(t *testing.T, plan *Plan) []Request {
 	t.Helper()
 	var requests []Request
 	generator := plan.NewGenerator(0)
-	for arrivals := plan.NewArrivals(0, Partition{Count: 1}); arrivals.Time != Never; arrivals.Advance() {
+	for arrivals := plan.NewArrivals(0, Partition{Count: 1}); arrivals.Time != Never; arrivals.AdvanceToNext() {
 		var request Request
-		if err := generator.Generate(arrivals.Number, &request); err != nil {
+		if err := generator.GenerateRequest(arrivals.Number, &request); err != nil {
 			t.Fatal(err)
 		}
 		requests = append(requests, request)
@@ -190,7 +190,7 @@ streams:
 		var count, firstQuarterCount int
 		for _, partition := range partitions {
 			previous := stream.Start
-			for arrivals := parsed.NewArrivals(streamIndex, partition); arrivals.Time != Never; arrivals.Advance() {
+			for arrivals := parsed.NewArrivals(streamIndex, partition); arrivals.Time != Never; arrivals.AdvanceToNext() {
 				if arrivals.Time < previous || arrivals.Time > stream.GetEnd() || numbers[arrivals.Number] || arrivals.Number.GetStreamIndex() != streamIndex {
 					t.Fatalf("%s: arrival %d at %v follows %v", stream.Name, arrivals.Number, arrivals.Time, previous)
 				}
@@ -237,11 +237,11 @@ func TestPurchaseDoesNotAllocate(t *testing.T) {
 	generator, builder, arrivals := plan.NewGenerator(0), plan.NewBuilder(), plan.NewArrivals(0, Partition{Count: 1})
 	var request Request
 	allocationCount := testing.AllocsPerRun(1000, func() {
-		if err := generator.Generate(arrivals.Number, &request); err != nil {
+		if err := generator.GenerateRequest(arrivals.Number, &request); err != nil {
 			t.Fatal(err)
 		}
 		builder.BuildTransaction(&request)
-		arrivals.Advance()
+		arrivals.AdvanceToNext()
 	})
 	if allocationCount != 0 {
 		t.Errorf("%v allocations per purchase, expected 0", allocationCount)
@@ -257,10 +257,10 @@ func BenchmarkGeneratePurchase(b *testing.B) {
 	generator, builder, arrivals := plan.NewGenerator(0), plan.NewBuilder(), plan.NewArrivals(0, Partition{Count: 1})
 	var request Request
 	for b.Loop() {
-		if err := generator.Generate(arrivals.Number, &request); err != nil {
+		if err := generator.GenerateRequest(arrivals.Number, &request); err != nil {
 			b.Fatal(err)
 		}
 		builder.BuildTransaction(&request)
-		arrivals.Advance()
+		arrivals.AdvanceToNext()
 	}
 }

@@ -43,7 +43,7 @@ func checkChoice[T ~string](field string, value T, choices ...T) error {
 	return fmt.Errorf("%s is %q, expected one of %q", field, value, choices)
 }
 
-func (w *Workload) validate() error {
+func (w *Workload) validateFields() error {
 	if w.Name == "" {
 		return errors.New("name is required")
 	}
@@ -55,12 +55,12 @@ func (w *Workload) validate() error {
 		if slices.ContainsFunc(w.Streams[:index], func(other Stream) bool { return other.Name == stream.Name }) {
 			return fmt.Errorf("streams[%d]: name %q is used twice", index, stream.Name)
 		}
-		if err := stream.validate(&w.Dataset); err != nil {
+		if err := stream.validateFields(&w.Dataset); err != nil {
 			return fmt.Errorf("streams[%d] (%s): %w", index, stream.Name, err)
 		}
 	}
 	for index := range w.Faults {
-		if err := w.Faults[index].validate(); err != nil {
+		if err := w.Faults[index].validateFields(); err != nil {
 			return fmt.Errorf("faults[%d] (%s): %w", index, w.Faults[index].Kind, err)
 		}
 	}
@@ -78,7 +78,7 @@ func (w *Workload) validateSettings() error {
 		checkRange("dataset.routes", d.RouteCount, 1, maxCount),
 		checkRange("dataset.wallets", d.WalletCount, 1, maxCount),
 		checkRange("dataset.wallet_balance", d.WalletBalance, 0, maxBalance),
-		d.Price.validate("dataset.price", 0),
+		d.Price.validateFields("dataset.price", 0),
 		checkRange("dataset.hot_trains", d.HotTrainCount, 0, d.TrainCount),
 		checkRange("dataset.hot_rows_per_train", d.HotRowsPerTrain, 0, d.RowsPerTrain),
 		checkRange("dataset.hot_trains x dataset.hot_rows_per_train", d.HotTrainCount*d.HotRowsPerTrain, 0, maxHotRowCount),
@@ -92,11 +92,11 @@ func (w *Workload) validateSettings() error {
 	)
 }
 
-func (r Range) validate(field string, minimum int64) error {
+func (r Range) validateFields(field string, minimum int64) error {
 	return cmp.Or(checkRange(field+".min", r.Min, minimum, maxPrice), checkRange(field+".max", r.Max, r.Min, maxPrice))
 }
 
-func (w Weights) validate(field string, maxValue int64) error {
+func (w Weights) validateFields(field string, maxValue int64) error {
 	for _, value := range slices.Sorted(maps.Keys(w)) {
 		err := cmp.Or(
 			checkRange("a key of "+field, value, 1, maxValue),
@@ -112,7 +112,7 @@ func (w Weights) validate(field string, maxValue int64) error {
 	return nil
 }
 
-func (s *Stream) validate(dataset *Dataset) error {
+func (s *Stream) validateFields(dataset *Dataset) error {
 	if s.Name == "" {
 		return errors.New("name is required")
 	}
@@ -123,9 +123,9 @@ func (s *Stream) validate(dataset *Dataset) error {
 		checkRange("hot_fraction", s.HotFraction, 0, 1),
 		checkRange("hot_zipf", s.HotZipf, 0, maxZipfExponent),
 		checkRange("hot_row_limit", s.HotRowLimit, 0, maxCount),
-		s.Legs.validate("legs", maxLegCount),
-		s.Seats.validate("seats", maxSeatCount),
-		s.Amount.validate("amount", 0),
+		s.Legs.validateFields("legs", maxLegCount),
+		s.Seats.validateFields("seats", maxSeatCount),
+		s.Amount.validateFields("amount", 0),
 		checkRange("keys", s.ListCount, 1, maxListCount),
 		s.validateWallets(dataset),
 		s.validateShardSpan(),
@@ -206,7 +206,7 @@ func (s *Stream) validateLegs(dataset *Dataset) error {
 	)
 }
 
-func (f *Fault) validate() error {
+func (f *Fault) validateFields() error {
 	if f.Target.Kind == "" {
 		return errors.New("target is required")
 	}

@@ -79,7 +79,7 @@ func Parse(text []byte) (*Workload, error) {
 	dataset := &workload.Dataset
 	dataset.HotTrainCount = min(dataset.HotTrainCount, dataset.TrainCount)
 	dataset.HotRowsPerTrain = min(dataset.HotRowsPerTrain, dataset.RowsPerTrain)
-	if err := workload.validate(); err != nil {
+	if err := workload.validateFields(); err != nil {
 		return nil, err
 	}
 	return workload, nil
@@ -112,7 +112,7 @@ func (w *Workload) ScaleRates(factor float64) error {
 			stream.Count = int64(min(max(1, math.Round(float64(stream.Count)*factor)), math.MaxInt64/2))
 		}
 	}
-	return w.validate()
+	return w.validateFields()
 }
 
 // SetDuration makes the streams end at duration. Streams that ran to the old end run to the new
@@ -143,5 +143,5 @@ func (w *Workload) SetDuration(duration time.Duration) error {
 		}
 	}
 	w.Streams, w.Faults = streams, faults
-	return w.validate()
+	return w.validateFields()
 }
