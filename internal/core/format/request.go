@@ -8,12 +8,22 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+// ForeignTermFlag marks the term of a read token from another cluster. No leader has such a term, so
+// the read is stale. HashRequest ignores the flag: a retry after a restore is the same request.
+const ForeignTermFlag = 1 << 63
+
 // HashRequest returns the kv.Outcome.RequestHash of a commit. It overwrites scratch and returns it
 // for reuse.
 func HashRequest(scratch []byte, operations []kv.Operation, reads []lock.ReadStamp) (uint64, []byte) {
 	scratch = codec.AppendList(scratch[:0], operations, AppendOperation)
-	scratch = codec.AppendList(scratch, reads, AppendReadStamp)
+	scratch = codec.AppendList(scratch, reads, appendHashedRead)
 	return xxhash.Sum64(scratch), scratch
+}
+
+func appendHashedRead(buffer []byte, read *lock.ReadStamp) []byte {
+	hashed := *read
+	hashed.Token.Term &^= ForeignTermFlag
+	return AppendReadStamp(buffer, &hashed)
 }
 
 // HashFingerprint returns the kv.Outcome.Fingerprint of a set of distinct strings, in any order. It is never 0.

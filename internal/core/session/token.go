@@ -7,7 +7,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -69,11 +68,10 @@ func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, er
 	return reads, nil
 }
 
-// invalidateReads makes every read fail validation, since no leader has term 0, and discards all
-// state that refers to shards.
+// invalidateReads makes every read fail validation, and discards all state that refers to shards.
 func (r *ReadSet) invalidateReads() {
 	for index := range r.stamps {
-		r.stamps[index].Token = lock.ReadToken{}
+		r.stamps[index].Token.Term |= format.ForeignTermFlag
 	}
 	r.highestClock, r.contendedShard, r.contentionScore, r.lockedShards = 0, 0, 0, nil
 }

@@ -52,17 +52,18 @@ func testForeignVersion(t *testing.T, source, target endpoint) {
 
 func testForeignTransactionToken(t *testing.T, source, target endpoint) {
 	const fetchRequest = `{"keys":["k/1","absent"]}`
-	formatCommit := func(transactionID, token string) string {
-		return `{"transaction_id":"` + transactionID + `","token":` + token + `,"operations":[{"put":{"key":"written","value":""}}]}`
+	formatCommit := func(token string) string {
+		return `{"transaction_id":"token","token":` + token + `,"operations":[{"put":{"key":"written","value":""}}]}`
 	}
 	foreignToken := extractField(t, source.expectCall("Fetch", fetchRequest, 200), "token")
 	target.expectCall("Validate", `{"transaction_id":"token","token":`+foreignToken+`}`, 200, `"valid":false`, `"conflict"`)
 	extendedToken := extractField(t, target.expectCall("Fetch", `{"keys":["k/2"],"token":`+foreignToken+`}`, 200), "token")
-	target.expectCall("Commit", formatCommit("token", extendedToken), 200, `"refusal":"conflict"`)
-	retryToken := extractField(t, target.expectCall("Commit", formatCommit("token", foreignToken), 200, `"refusal":"conflict"`), "retry_token")
+	target.expectCall("Commit", formatCommit(extendedToken), 200, `"refusal":"conflict"`)
+	retryToken := extractField(t, target.expectCall("Commit", formatCommit(foreignToken), 200, `"refusal":"conflict"`), "retry_token")
 	ownToken := extractField(t, target.expectCall("Fetch", `{"keys":["k/1","absent"],"token":`+retryToken+`}`, 200), "token")
-	target.expectCall("Commit", formatCommit("token", ownToken), 200, `"status":"committed","duplicate":false`)
-	target.expectCall("Commit", formatCommit("token", foreignToken), 200, `"status":"committed","duplicate":true`)
+	target.expectCall("Commit", formatCommit(ownToken), 200, `"status":"committed","duplicate":false`)
+	// The tokens differ only in their cluster, so this equals the retry of a commit after a restore.
+	target.expectCall("Commit", formatCommit(foreignToken), 200, `"status":"committed","duplicate":true`, `"rerun":false`)
 }
 
 func testForeignPageToken(t *testing.T, source, target endpoint) {
