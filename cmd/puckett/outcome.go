@@ -27,8 +27,15 @@ func newOutcomeCommand() *cobra.Command {
 			if err := printOutcome(command.OutOrStdout(), arguments[0], outcome, flags.isJSON); err != nil {
 				return err
 			}
-			if outcome.Status == kv.StatusRefused || outcome.Status == kv.StatusUnknown {
-				return fmt.Errorf("the query received no answer, which says nothing about the transaction: %s", describeRefusal(outcome.Refusal))
+			if !outcome.RestorePoint.IsZero() && !flags.isJSON {
+				fmt.Fprintln(command.ErrOrStderr(), "This cluster was restored from a backup. The original cluster may have committed this ID after restore_point.")
+			}
+			switch {
+			case outcome.Status == kv.StatusUnknown:
+				return fmt.Errorf("the query received no response, so the outcome is unknown: %s", describeRefusal(outcome.Refusal))
+			case outcome.Status == kv.StatusAborted:
+				// Format 1 aborted a miscopied ID, which says nothing about the intended one.
+				return kv.ValidateUnusedTransactionID(arguments[0])
 			}
 			return nil
 		})

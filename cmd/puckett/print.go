@@ -89,6 +89,7 @@ type outcomeJSON struct {
 	Timestamp     jsonInteger[uint64] `json:"timestamp,omitzero"`
 	Refusal       string              `json:"refusal,omitempty"`
 	Failure       *failureJSON        `json:"failure,omitempty"`
+	RestorePoint  time.Time           `json:"restore_point,omitzero"`
 }
 
 type failureJSON struct {
@@ -111,6 +112,9 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 	case kv.StatusRefused:
 		printed.Refusal = outcome.Refusal.String()
 		line += " reason=" + printed.Refusal
+	}
+	if printed.RestorePoint = outcome.RestorePoint.UTC(); !printed.RestorePoint.IsZero() {
+		line += " restore_point=" + printed.RestorePoint.Format(time.RFC3339)
 	}
 	if isJSON {
 		return printJSON(output, printed)

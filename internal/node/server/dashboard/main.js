@@ -2,19 +2,12 @@
 // as text nodes.
 
 import { drawChart, WINDOW_MS } from "./chart.js";
+import { fetchJSON } from "./request.js";
+import { initializeLookup } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 8000;
 const PROBLEM_LIMIT = 6;
 const REPLICA_SYMBOLS = { leader: "L", follower: "", not_ready: "…", down: "×" };
-const OUTCOME_DESCRIPTIONS = {
-  committed: () => "Committed: the transaction took effect, exactly once.",
-  rejected: ({ failure }) => `Rejected, so nothing was charged: ${failure.key} failed with ${failure.reason}.`,
-  aborted: () => "Aborted: nothing was charged, and this ID can never commit.",
-  pending: () => "Pending: an attempt is undecided. Look it up again shortly.",
-  not_found: () => "Not found: nothing was charged so far, but a delayed request can still commit. 'puckett outcome --resolve' makes it final.",
-  refused: ({ refusal }) => `No answer from the ID's shard (${refusal}). Look it up again shortly.`,
-};
 
 let samples = [];
 
@@ -26,14 +19,6 @@ function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
   return element;
-}
-
-async function fetchJSON(path, options = {}) {
-  // A relative URL would inherit credentials from the page's address, which fetch refuses.
-  const response = await fetch(location.origin + path, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
 }
 
 function setHealth(state, text) {
@@ -130,25 +115,5 @@ async function pollOverview() {
   setTimeout(pollOverview, POLL_INTERVAL_MS);
 }
 
-async function lookUpTransaction() {
-  const setResult = (className, textContent) => Object.assign(getElement("lookup-result"), { className, textContent });
-  setResult("", "Looking up…");
-  try {
-    const outcome = await fetchJSON("/puckett.v1.StoreService/GetOutcome", {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify({ transaction_id: getElement("transaction-id").value }),
-    });
-    setResult(outcome.status, OUTCOME_DESCRIPTIONS[outcome.status]?.(outcome) ?? outcome.status);
-  } catch (error) {
-    setResult("refused", `The look-up failed: ${error.message}`);
-  }
-}
-
-getElement("lookup-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  lookUpTransaction();
-});
-getElement("transaction-id").value = new URLSearchParams(location.search).get("transaction_id") ?? "";
-if (getElement("transaction-id").value) lookUpTransaction();
+initializeLookup(getElement("lookup-form"));
 pollOverview();

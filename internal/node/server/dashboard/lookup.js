@@ -1,0 +1,80 @@
+// The "Was I charged?" form. A result names its ID, and is removed when the input changes.
+
+import { fetchJSON } from "./request.js";
+
+// The whitespace with which a new transaction ID cannot begin or end.
+const PADDING = /^[\s\u0085\u200b]+|[\s\u0085\u200b]+$/g;
+const OUTCOME_DESCRIPTIONS = {
+  committed: () => "Committed: the transaction took effect, exactly once.",
+  rejected: ({ failure }) => `Rejected, so nothing was charged: ${failure.key} failed with ${failure.reason}.`,
+  aborted: () => "Aborted: nothing was charged, and this ID can never commit.",
+  pending: () => "Pending: an attempt is undecided. Look it up again shortly.",
+  not_found: () => "Not found: nothing was charged so far, but a delayed request can still commit. 'puckett outcome --resolve' makes it final.",
+};
+
+function describeOutcome(outcome) {
+  if (!outcome.restore_point) return OUTCOME_DESCRIPTIONS[outcome.status]?.(outcome) ?? outcome.status;
+  return `${outcome.status === "aborted" ? "Aborted" : "Not found"} in this cluster, which was restored from a backup. ` +
+    `The original cluster may have committed it after ${outcome.restore_point}, and told the customer so.`;
+}
+
+async function fetchOutcome(transactionID, signal) {
+  const outcome = await fetchJSON("/puckett.v1.StoreService/GetOutcome", {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify({ transaction_id: transactionID }),
+    signal,
+  });
+  return { transactionID, outcome };
+}
+
+// Padding usually comes from copying, and is removed. But format 1 accepted padded IDs, so a
+// transaction that ran under the exact text takes precedence.
+async function findOutcome(text, signal) {
+  const trimmed = text.replace(PADDING, "");
+  if (trimmed !== text) {
+    try {
+      const exact = await fetchOutcome(text, signal);
+      if (["committed", "rejected"].includes(exact.outcome.status)) return exact;
+    } catch (error) {
+      if (error.code !== "invalid_argument") throw error;
+    }
+  }
+  return fetchOutcome(trimmed, signal);
+}
+
+export function initializeLookup(form) {
+  const input = form.querySelector("input");
+  const output = form.querySelector("output");
+  let controller = new AbortController();
+
+  function discardLookup() {
+    controller.abort();
+    controller = new AbortController();
+    Object.assign(output, { className: "", textContent: "" });
+  }
+
+  async function lookUpTransaction() {
+    discardLookup();
+    const { signal } = controller;
+    const text = input.value;
+    const showResult = (className, transactionID, description) => {
+      if (!signal.aborted) Object.assign(output, { className, textContent: `${JSON.stringify(transactionID)}: ${description}` });
+    };
+    showResult("", text, "Looking up…");
+    try {
+      const { transactionID, outcome } = await findOutcome(text, signal);
+      showResult(outcome.restore_point ? "restored" : outcome.status, transactionID, describeOutcome(outcome));
+    } catch (error) {
+      showResult("unavailable", text, `The lookup failed, so the outcome is unknown: ${error.message}`);
+    }
+  }
+
+  input.addEventListener("input", discardLookup);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    lookUpTransaction();
+  });
+  input.value = new URLSearchParams(location.search).get("transaction_id") ?? "";
+  if (input.value) lookUpTransaction();
+}
