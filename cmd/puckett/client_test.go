@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -28,6 +29,7 @@ func TestClientCommands(t *testing.T) {
 		{"get s/1 w/a order/{buy} none", "", "^s/1\t0\tmax=10\nw/a\t-20\tmin=-20\norder/{buy}\t\"paid\"\nnone\tabsent\nerror: key \"none\" is absent$"},
 		{"get w/a --bounds", "", "^w/a\t-20..-20\n$"},
 		{"outcome buy", "", `^committed id=buy`},
+		{"outcome buy\u00a0 --resolve", "", `^error: .* whitespace`},
 		{"outcome other", "", `^not_found id=other\n$`},
 		{"outcome other --resolve", "", `^aborted id=other`},
 		{"put t\x1b[2J -", "\x1b]0;title\a\u009b", `^committed`},
@@ -60,18 +62,26 @@ func TestCommandsDestroyNothingQuietly(t *testing.T) {
 		{"put s/1 450 --counter --id restock", "", `^committed`},
 		{"put s/1 450 --counter --id restock", "", `^committed .* duplicate`},
 		{"put s/1 451 --counter --id restock", "", `error: transaction ID was already used`},
-		{"put s/1 550 --counter", "", `^error: VALUE is 550, but key "s/1" keeps min -5 and max 500`},
+		{"put s/1 550 --counter", "", `^error: .* key "s/1" has max 500, which is below the new value 550`},
 		{"put s/1 450", "", `^error: .* key "s/1" is a counter, and would become a bytes row`},
-		{overwrite, "key,counter,min\ns/1,1,0\n", `^error: line 2: .* key "s/1" would lose its max of 500`},
-		{overwrite, "key,counter,max\ns/1,1,9\n", `^error: line 2: .* key "s/1" would lose its min of -5`},
+		{overwrite, "key,counter\ns/1,501\n", `^error: line 2: .* key "s/1" has max 500`},
+		{overwrite, "key,counter\ns/1,450\n", `Wrote 1 rows`},
 		{overwrite, "key,value\nnew,1\ns/1,1\n", `^error: line 3: .* would become a bytes row.*nothing was imported`},
 		{"get s/1 new", "", "^s/1\t450\tmin=-5\tmax=500\nnew\tabsent"},
 		{"put s/1 550 --counter --max 600", "", `^committed`},
 		{"get s/1", "", "^s/1\t550\tmin=-5\tmax=600\n$"},
+		{"set-bounds s/1 --max 549", "", `^rejected .* reason=above_maximum`},
+		{"set-bounds s/1", "", `^error: .* requires min or max`},
+		{"set-bounds s/1 --max none", "", `^committed`},
+		{"get s/1", "", "^s/1\t550\tmin=-5\n$"},
+		{"commit set_bounds s/1 -9 700 set_counter s/1 -7", "", `^committed`},
+		{"get s/1", "", "^s/1\t-7\tmin=-9\tmax=700\n$"},
+		{"put s/1 1 --counter --redefine", "", `^committed`},
+		{"get s/1", "", "^s/1\t1\n$"},
 		{"put s/1 text --redefine", "", `^committed`},
 		{"put s/1 450 --counter", "", `^error: .* is a bytes row, and would become a counter`},
 		// The ID has an outcome, so the error must not say that nothing was written.
-		{"put s/1 450 --counter --id restock", "", `error: transaction ID was already used`},
+		{"put s/1 450 --counter --id restock", "", `^committed .* duplicate`},
 		{overwrite + " --redefine", "key,counter\ns/1,1\n", `Wrote 1 rows`},
 
 		{overwrite + " --dry-run", wallets, `^This is a new import.\n.* Wrote 0 rows`},
@@ -120,4 +130,16 @@ func runSteps(t *testing.T, steps []commandStep) {
 			t.Errorf("puckett %q printed %q, expected %q", step.arguments, &output, step.expected)
 		}
 	}
+}
+
+func TestOutcomeShowsRestorePoint(t *testing.T) {
+	layout := clusterfile.Layout{ShardCount: 1, RestorePoint: time.Date(2020, 1, 2, 3, 4, 5, 0, time.UTC)}
+	t.Setenv(clusterfile.PathVariable, clustertest.StartLayout(t, layout).GetConfig().Path)
+	runSteps(t, []commandStep{
+		{"outcome lost", "", `^not_found id=lost restore_point=2020-01-02T03:04:05Z\nThis cluster was restored`},
+		{"outcome lost --resolve", "", `^aborted id=lost timestamp=\d+ restore_point=2020-01-02T03:04:05Z\nThis cluster was restored`},
+		{"outcome lost --json", "", `^{.*"restore_point":"2020-01-02T03:04:05Z"}\n$`},
+		{"put k v --id new", "", `^committed id=new timestamp=\d+\n$`},
+		{"outcome new", "", `^committed id=new timestamp=\d+\n$`},
+	})
 }

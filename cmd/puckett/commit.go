@@ -30,10 +30,12 @@ func getOperationSyntaxes() []operationSyntax {
 			return kv.Put(key, []byte(arguments[0])), nil
 		}},
 		{"put_counter KEY VALUE MIN MAX", withBounds(kv.PutCounter)},
-		{"add KEY DELTA", func(key string, arguments []string) (kv.Operation, error) {
-			delta, err := parseInteger("DELTA", arguments[0])
-			return kv.Add(key, delta), err
+		{"set_counter KEY VALUE", withInteger("VALUE", kv.SetCounter)},
+		{"set_bounds KEY MIN MAX", func(key string, arguments []string) (kv.Operation, error) {
+			minimum, maximum, err := parseBounds(arguments)
+			return kv.SetBounds(key, minimum, maximum), err
 		}},
+		{"add KEY DELTA", withInteger("DELTA", kv.Add)},
 		{"add_or_create KEY DELTA MIN MAX", withBounds(kv.AddOrCreate)},
 		{"delete KEY", withKey(kv.Delete)},
 		{"check_exists KEY", withKey(kv.CheckExists)},
@@ -48,13 +50,33 @@ func getOperationSyntaxes() []operationSyntax {
 func withBounds(build func(key string, number, minimum, maximum int64) kv.Operation) func(string, []string) (kv.Operation, error) {
 	return func(key string, arguments []string) (kv.Operation, error) {
 		number, numberErr := parseInteger("the number", arguments[0])
-		minimum, minimumErr := parseInteger("MIN", arguments[1])
-		maximum, maximumErr := parseInteger("MAX", arguments[2])
-		if arguments[2] == "none" {
-			maximum, maximumErr = math.MaxInt64, nil
-		}
-		return build(key, number, minimum, maximum), cmp.Or(numberErr, minimumErr, maximumErr)
+		minimum, maximum, boundsErr := parseBounds(arguments[1:])
+		return build(key, number, minimum, maximum), cmp.Or(numberErr, boundsErr)
 	}
+}
+
+func withInteger(name string, build func(key string, number int64) kv.Operation) func(string, []string) (kv.Operation, error) {
+	return func(key string, arguments []string) (kv.Operation, error) {
+		number, err := parseInteger(name, arguments[0])
+		return build(key, number), err
+	}
+}
+
+// parseBounds converts the arguments MIN and MAX.
+func parseBounds(arguments []string) (minimum, maximum int64, _ error) {
+	minimum, minimumErr := parseInteger("MIN", arguments[0])
+	maximum, maximumErr := parseMaximum(arguments[1])
+	return minimum, maximum, cmp.Or(minimumErr, maximumErr)
+}
+
+// noMaximum is the MAX of a counter without an upper bound.
+const noMaximum = "none"
+
+func parseMaximum(text string) (int64, error) {
+	if text == noMaximum {
+		return math.MaxInt64, nil
+	}
+	return parseInteger("MAX", text)
 }
 
 func newCommitCommand() *cobra.Command {
@@ -62,7 +84,7 @@ func newCommitCommand() *cobra.Command {
 		func(_ *cobra.Command, _ *client.Client, words []string) ([]kv.Operation, error) {
 			return parseOperations(words)
 		})
-	lines := []string{command.Short + ". MAX may be 'none'. The operations are:\n"}
+	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. The operations are:\n"}
 	for _, syntax := range getOperationSyntaxes() {
 		lines = append(lines, "  "+syntax.usage)
 	}

@@ -42,7 +42,7 @@ func buildPut(input io.Reader, key, text string, counter counterFlags) (kv.Opera
 	switch {
 	case counter.isEnabled:
 		value, err := parseInteger("VALUE", text)
-		return kv.PutCounter(key, value, counter.minimum, counter.maximum), err
+		return kv.PutCounter(key, value, counter.minimum, int64(counter.maximum)), err
 	case text == "-":
 		value, err := io.ReadAll(io.LimitReader(input, kv.MaxValueBytes+1))
 		if len(value) > kv.MaxValueBytes {
@@ -54,15 +54,18 @@ func buildPut(input io.Reader, key, text string, counter counterFlags) (kv.Opera
 	}
 }
 
-// keepDefinition gives put the existing counter's bounds that the flags omit, and fails if put does
-// not fit the existing row. It reads before the commit, not in client.Transact, whose reruns cannot
-// be told from a reuse of --id with another value.
+// keepDefinition makes put keep the bounds that the flags omit, and fails if it does not fit the
+// existing row. It reads before the commit, not in client.Transact, whose reruns cannot be told from
+// a reuse of --id with another value.
 func keepDefinition(command *cobra.Command, c *client.Client, put *kv.Operation) error {
+	if put.Kind == kv.OperationPutCounter {
+		put.KeepsMin, put.KeepsMax = !command.Flags().Changed("min"), !command.Flags().Changed("max")
+	}
 	result, err := c.Read(command.Context(), put.Key)
 	if err != nil {
 		return err
 	}
-	if err = fitToRow(put, &result.Rows[0], command.Flags().Changed("min"), command.Flags().Changed("max")); err == nil {
+	if err = bulk.CheckRedefinition(&result.Rows[0], put); err == nil {
 		return nil
 	}
 	// The row may have changed since an earlier request with this ID. Its commit reports the outcome.
@@ -71,24 +74,5 @@ func keepDefinition(command *cobra.Command, c *client.Client, put *kv.Operation)
 			return outcomeErr
 		}
 	}
-	return err
-}
-
-func fitToRow(put *kv.Operation, existing *kv.Row, hasMin, hasMax bool) error {
-	if existing.Kind == kv.RowCounter && put.Kind == kv.OperationPutCounter {
-		if !hasMin {
-			put.Min = existing.Min
-		}
-		if !hasMax {
-			put.Max = existing.Max
-		}
-		if !hasMin && put.Number < put.Min || !hasMax && put.Number > put.Max {
-			return fmt.Errorf("VALUE is %d, but key %q keeps min %d and max %d: pass --min or --max to change a bound, or --redefine to drop both",
-				put.Number, put.Key, put.Min, put.Max)
-		}
-	}
-	if err := bulk.CheckRedefinition(existing, put, hasMin, hasMax); err != nil {
-		return fmt.Errorf("%w: add or remove --counter, or pass --redefine", err)
-	}
-	return nil
+	return fmt.Errorf("%w: check --counter, --min and --max, or pass --redefine to replace its kind and bounds", err)
 }

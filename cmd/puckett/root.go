@@ -27,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(),
 		newPutCommand(),
 		newAddCommand(),
+		newSetBoundsCommand(),
 		newDeleteCommand(),
 		newScanCommand(),
 		newCommitCommand(),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -51,16 +52,47 @@ func getOutcomeError(transactionID string, outcome kv.Outcome) error {
 	}
 }
 
+// maximumFlag is the value of --max.
+type maximumFlag int64
+
+func (f *maximumFlag) Set(text string) error {
+	maximum, err := parseMaximum(text)
+	*f = maximumFlag(maximum)
+	return err
+}
+
+func (f *maximumFlag) String() string {
+	if *f == math.MaxInt64 {
+		return noMaximum
+	}
+	return strconv.FormatInt(int64(*f), 10)
+}
+
+func (*maximumFlag) Type() string { return "int" }
+
+// boundFlags are --min and --max.
+type boundFlags struct {
+	minimum int64
+	maximum maximumFlag
+}
+
+func (f *boundFlags) addFlags(command *cobra.Command, usagePrefix string) {
+	f.maximum = math.MaxInt64
+	command.Flags().Int64Var(&f.minimum, "min", 0, usagePrefix+"lowest value of the counter")
+	command.Flags().Var(&f.maximum, "max", usagePrefix+"highest value of the counter, or "+noMaximum)
+	// The default depends on the row.
+	command.Flags().Lookup("max").DefValue = ""
+}
+
 // counterFlags are the bounds of a counter that a command creates if its flag isEnabled is set.
 type counterFlags struct {
-	isEnabled        bool
-	minimum, maximum int64
+	boundFlags
+	isEnabled bool
 }
 
 func (f *counterFlags) addFlags(command *cobra.Command, name, usage string) {
 	command.Flags().BoolVar(&f.isEnabled, name, false, usage)
-	command.Flags().Int64Var(&f.minimum, "min", 0, "with --"+name+": lowest value of the counter")
-	command.Flags().Int64Var(&f.maximum, "max", math.MaxInt64, "with --"+name+": highest value of the counter")
+	f.boundFlags.addFlags(command, "with --"+name+": ")
 }
 
 func (f *counterFlags) hasUnusedBounds(command *cobra.Command) bool {
@@ -76,11 +108,25 @@ func newAddCommand() *cobra.Command {
 			}
 			delta, err := parseInteger("DELTA", arguments[1])
 			if counter.isEnabled {
-				return []kv.Operation{kv.AddOrCreate(arguments[0], delta, counter.minimum, counter.maximum)}, err
+				return []kv.Operation{kv.AddOrCreate(arguments[0], delta, counter.minimum, int64(counter.maximum))}, err
 			}
 			return []kv.Operation{kv.Add(arguments[0], delta)}, err
 		})
 	counter.addFlags(command, "create", "start an absent counter from 0")
+	return command
+}
+
+func newSetBoundsCommand() *cobra.Command {
+	var bounds boundFlags
+	var guards guardFlags
+	command := newWriteCommand("set-bounds KEY", "Change --min or --max of a counter, and keep its value", cobra.ExactArgs(1),
+		func(command *cobra.Command, _ *client.Client, arguments []string) ([]kv.Operation, error) {
+			operation := kv.SetBounds(arguments[0], bounds.minimum, int64(bounds.maximum))
+			operation.KeepsMin, operation.KeepsMax = !command.Flags().Changed("min"), !command.Flags().Changed("max")
+			return guards.guardOperation(command, operation)
+		})
+	bounds.addFlags(command, "new ")
+	guards.addVersionFlag(command)
 	return command
 }
 

@@ -88,7 +88,7 @@ func requireFixtureContent(t *testing.T, c *client.Client) {
 		t.Errorf("rows are %+v, expected %+v", rows, expected)
 	}
 	statuses := map[string]kv.Status{"order-2": kv.StatusRejected, "order-3": kv.StatusAborted, "order-4": kv.StatusNotFound}
-	for _, transactionID := range strings.Fields("stock deposit large order-1 binary empty create delete counters") {
+	for transactionID := range strings.FieldsSeq("stock deposit large order-1 binary empty create delete counters") {
 		statuses[transactionID] = kv.StatusCommitted
 	}
 	for transactionID, expected := range statuses {

@@ -44,6 +44,7 @@ func TestBulk(t *testing.T) {
 	t.Run("load", func(t *testing.T) { testLoad(t, c) })
 	t.Run("import keeps existing rows", func(t *testing.T) { testImportKeepsRows(t, c) })
 	t.Run("resumed overwrite applies no batch twice", func(t *testing.T) { testResumedOverwrite(t, c) })
+	t.Run("bound that changes during an overwrite", func(t *testing.T) { testBoundChange(t, c) })
 	t.Run("import completed in format 1 is not repeated", func(t *testing.T) { testFormat1Import(t, c) })
 }
 
@@ -118,6 +119,22 @@ func testResumedOverwrite(t *testing.T, c *client.Client) {
 		t.Fatal(err)
 	}
 	requireExport(t, c, "resume/", text)
+}
+
+func testBoundChange(t *testing.T, c *client.Client) {
+	source, err := inspectText("key,counter\nbound/1,100\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := bulk.ImportOptions{Overwrite: true, OnStart: func(bulk.ImportKind) { clienttest.Commit(t, c, kv.PutCounter("bound/1", 5, 0, 10)) }}
+	if _, err := bulk.Import(t.Context(), c, source, options); err == nil || !strings.Contains(err.Error(), `"bound/1" was rejected with above_maximum`) {
+		t.Fatalf("error %v, expected the rejection", err)
+	}
+	clienttest.Commit(t, c, kv.SetMax("bound/1", 200))
+	if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.WrittenCount != 1 {
+		t.Fatalf("result %+v, error %v; expected one written row", result, err)
+	}
+	requireExport(t, c, "bound/", rowfile.FormatCSV.GetHeader()+"bound/1,100,0,200,,,\n")
 }
 
 // testFormat1Import has the end marker that the release of format 1 committed for this file on three shards.

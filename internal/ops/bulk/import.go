@@ -24,7 +24,7 @@ type ImportOptions struct {
 	ID string
 	// Overwrite replaces existing rows. By default they are kept.
 	Overwrite bool
-	// Redefine lets Overwrite make the changes that CheckRedefinition reports.
+	// Redefine lets Overwrite change the kind of a row, and reset the bounds that its record omits.
 	Redefine bool
 	// IsDryRun stops before the first write.
 	IsDryRun bool
@@ -149,7 +149,8 @@ func getBatchLength(records []rowfile.Record) int {
 	return length
 }
 
-// writeBatch commits b. If a row exists, it drops the records of all existing rows and tries again.
+// writeBatch commits b. If a row exists and must be kept, it drops the records of all existing rows
+// and tries again.
 func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 	records := b.records
 	for attempt := 0; ; attempt++ {
@@ -169,9 +170,13 @@ func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 		case outcome.Status == kv.StatusCommitted:
 			i.addResult(ImportResult{WrittenCount: len(records), KeptCount: len(b.records) - len(records)})
 			return nil
-		}
-		if records, err = i.selectAbsent(ctx, records); err != nil {
-			return err
+		case !i.options.Overwrite:
+			if records, err = i.selectAbsent(ctx, records); err != nil {
+				return err
+			}
+		// After the rejection of an earlier call, the operator may have changed the bound.
+		case !outcome.IsDuplicate:
+			return fmt.Errorf("key %q was rejected with %v: change its bounds first", outcome.Failure.Key, outcome.Failure.Reason)
 		}
 	}
 }
@@ -182,9 +187,17 @@ func (i *importer) buildOperations(records []rowfile.Record) []kv.Operation {
 		if !i.options.Overwrite {
 			operations = append(operations, kv.CheckAbsent(records[index].Operation.Key))
 		}
-		operations = append(operations, records[index].Operation)
+		operations = append(operations, i.buildPut(&records[index]))
 	}
 	return operations
+}
+
+func (i *importer) buildPut(record *rowfile.Record) kv.Operation {
+	put := record.Operation
+	if put.Kind == kv.OperationPutCounter && i.options.Overwrite && !i.options.Redefine {
+		put.KeepsMin, put.KeepsMax = !record.HasMin, !record.HasMax
+	}
+	return put
 }
 
 // selectAbsent returns the records whose rows do not exist.

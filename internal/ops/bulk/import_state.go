@@ -63,13 +63,8 @@ func (s *importState) getKind(ctx context.Context) (ImportKind, error) {
 // hasMarker also finds the markers in data of format 1, which have the prefix of shard 0's batches.
 func (s *importState) hasMarker(ctx context.Context, suffix string) (bool, error) {
 	for _, transactionID := range []string{s.markerPrefix + suffix, s.tags[0] + s.batchPrefix + suffix} {
-		switch outcome, err := s.client.GetOutcome(ctx, transactionID); {
-		case err != nil:
-			return false, err
-		case outcome.Status.IsFinal():
-			return true, nil
-		case outcome.Status != kv.StatusNotFound && outcome.Status != kv.StatusPending:
-			return false, &client.RefusedError{Reason: outcome.Refusal}
+		if outcome, err := s.client.GetOutcome(ctx, transactionID); err != nil || outcome.Status.IsFinal() {
+			return err == nil, err
 		}
 	}
 	return false, nil

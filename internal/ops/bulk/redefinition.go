@@ -10,25 +10,25 @@ import (
 )
 
 // ErrRedefinition is wrapped by the errors of CheckRedefinition.
-var ErrRedefinition = errors.New("the write would redefine a row")
+var ErrRedefinition = errors.New("the write does not fit the existing row")
 
-// CheckRedefinition fails if put would change the kind of the existing row, or replace one of its
-// bounds by a default. hasMin and hasMax are false for a bound of put that the user did not give.
-func CheckRedefinition(existing *kv.Row, put *kv.Operation, hasMin, hasMax bool) error {
-	var change string
+// CheckRedefinition fails if put would change the kind of the existing row, or if its value is
+// outside a bound that it keeps.
+func CheckRedefinition(existing *kv.Row, put *kv.Operation) error {
+	var conflict string
 	switch isCounter := existing.Kind == kv.RowCounter; {
 	case isCounter && put.Kind == kv.OperationPut:
-		change = "is a counter, and would become a bytes row"
+		conflict = "is a counter, and would become a bytes row"
 	case existing.Kind == kv.RowBytes && put.Kind == kv.OperationPutCounter:
-		change = "is a bytes row, and would become a counter"
-	case isCounter && !hasMin && existing.Min != put.Min:
-		change = fmt.Sprintf("would lose its min of %d", existing.Min)
-	case isCounter && !hasMax && existing.Max != put.Max:
-		change = fmt.Sprintf("would lose its max of %d", existing.Max)
+		conflict = "is a bytes row, and would become a counter"
+	case isCounter && put.KeepsMin && put.Number < existing.Min:
+		conflict = fmt.Sprintf("has min %d, which is above the new value %d", existing.Min, put.Number)
+	case isCounter && put.KeepsMax && put.Number > existing.Max:
+		conflict = fmt.Sprintf("has max %d, which is below the new value %d", existing.Max, put.Number)
 	default:
 		return nil
 	}
-	return fmt.Errorf("%w: key %q %s", ErrRedefinition, put.Key, change)
+	return fmt.Errorf("%w: key %q %s", ErrRedefinition, put.Key, conflict)
 }
 
 // checkRedefinitions applies CheckRedefinition to every record of source.
@@ -39,9 +39,9 @@ func (i *importer) checkRedefinitions(ctx context.Context, source *Source) error
 			return err
 		}
 		for index := range rows {
-			record := &b.records[index]
-			if err := CheckRedefinition(&rows[index], &record.Operation, record.HasMin, record.HasMax); err != nil {
-				return &rowfile.LineError{Line: record.Line, Err: err}
+			put := i.buildPut(&b.records[index])
+			if err := CheckRedefinition(&rows[index], &put); err != nil {
+				return &rowfile.LineError{Line: b.records[index].Line, Err: err}
 			}
 		}
 		return nil
