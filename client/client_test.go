@@ -23,6 +23,7 @@ func TestClient(t *testing.T) {
 	t.Run("ID commits once", func(t *testing.T) { testRepeatedID(t, c) })
 	t.Run("concurrent increments", func(t *testing.T) { testConcurrentIncrements(t, c) })
 	t.Run("function error", func(t *testing.T) { testFunctionError(t, c) })
+	t.Run("rerun and reuse", func(t *testing.T) { testRerunAndReuse(t, c) })
 	t.Run("canceled transaction", func(t *testing.T) { testCanceledTransact(t, c) })
 	t.Run("stateless transaction", func(t *testing.T) { testStatelessTransaction(t, c) })
 	t.Run("scan", func(t *testing.T) { testScan(t, c) })
@@ -92,6 +93,37 @@ func testFunctionError(t *testing.T, c *client.Client) {
 	}
 	if _, err := c.Transact(t.Context(), "second", takeSeat); !errors.Is(err, errTaken) {
 		t.Fatalf("error %v, expected %v", err, errTaken)
+	}
+}
+
+func testRerunAndReuse(t *testing.T, c *client.Client) {
+	// takeFirstFreeSeat reads and writes other keys in a rerun, which sees its own commit.
+	takeFirstFreeSeat := func(train string) func(*client.Txn) error {
+		return func(txn *client.Txn) error {
+			for seat := 0; ; seat++ {
+				key := fmt.Sprint(train, "/", seat)
+				if row, err := txn.Get(key); err != nil || !row.Exists() {
+					txn.Put(key, nil)
+					return err
+				}
+			}
+		}
+	}
+	writeWithoutReading := func(key string) func(*client.Txn) error {
+		return func(txn *client.Txn) error { txn.Put(key, nil); return nil }
+	}
+	for transactionID, newFunction := range map[string]func(string) func(*client.Txn) error{"reading": takeFirstFreeSeat, "blind": writeWithoutReading} {
+		for _, expectedDuplicate := range []bool{false, true} {
+			outcome, err := c.Transact(t.Context(), transactionID, newFunction("train-1"))
+			expectedRerun := expectedDuplicate && transactionID == "reading"
+			if err != nil || outcome.Status != kv.StatusCommitted || outcome.IsDuplicate != expectedDuplicate || outcome.IsRerun != expectedRerun {
+				t.Errorf("%s: outcome %+v, error %v; expected committed with IsDuplicate %t and IsRerun %t", transactionID, outcome, err, expectedDuplicate, expectedRerun)
+			}
+		}
+		_, err := c.Transact(t.Context(), transactionID, newFunction("train-2"))
+		if mismatch, found := errors.AsType[*client.MismatchError](err); !found || mismatch.Outcome.Status != kv.StatusCommitted {
+			t.Errorf("%s: error %v for other keys, expected a mismatch", transactionID, err)
+		}
 	}
 }
 
