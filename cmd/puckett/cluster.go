@@ -127,7 +127,7 @@ func newHostCommand(name, summary string, options *cluster.Options, action hostA
 }
 
 func addSupervisorFlags(command *cobra.Command, options *cluster.Options) {
-	options.IsDetached = true
+	options.IsDetached, options.Credentials = true, cluster.NodeCredentials
 	command.Flags().BoolVar(&options.EnableFaultInjection, "enable-fault-injection", false, "let 'puckett run --cluster' inject faults; never use it in production")
 }
 
@@ -158,7 +158,7 @@ func newClusterUpCommand() *cobra.Command {
 }
 
 func newClusterDownCommand() *cobra.Command {
-	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{SkipsCredentials: true},
+	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{Credentials: cluster.NoCredentials},
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
 			stoppedCount, err := supervisor.Down(command.Context(), nodes)
 			if err == nil {

@@ -31,11 +31,14 @@ func formatFormat1Identity(cluster *clusterfile.Config, self wire.Address) strin
 	return fmt.Sprintf("node %v of cluster %v", self, cluster.ClusterID)
 }
 
-// CheckStart verifies the tuning, the credentials and the data directories with which nodes would
-// start on this machine. It changes nothing, and the nodes may be running.
+// CheckStart verifies the tuning, the descriptor limit, the credentials and the data directories
+// with which nodes would start on this machine. It changes nothing, and the nodes may be running.
 func CheckStart(cluster *clusterfile.Config, nodes []wire.Address) error {
 	if _, err := ParseTuning(cluster.Tuning, nil); err != nil {
 		return fmt.Errorf("%s: %w", cluster.Path, err)
+	}
+	if _, err := readDescriptorBudget(len(cluster.Nodes)); err != nil {
+		return err
 	}
 	if _, err := cluster.LoadNodeCredentials(); err != nil {
 		return err

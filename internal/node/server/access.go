@@ -30,7 +30,7 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 			writeError(writer, request, connect.CodePermissionDenied, err)
 			return
 		}
-		switch role := s.config.Credentials.GetRole(getToken(request)); {
+		switch role := s.getRole(request); {
 		case role == wire.RoleNone:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="Puckett: enter a token as the password"`)
 			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing or invalid token: send the header 'Authorization: Bearer TOKEN'"))
@@ -41,6 +41,15 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 			handler.ServeHTTP(writer, request)
 		}
 	})
+}
+
+// getRole gives the holder of the node key every role without a token, so that a rolling restart
+// can observe the nodes that still have the previous tokens.
+func (s *Server) getRole(request *http.Request) wire.Role {
+	if request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
+		return wire.RoleAdmin
+	}
+	return s.config.Credentials.GetRole(getToken(request))
 }
 
 // getToken returns the bearer token or, for a browser, the password of basic authentication.

@@ -51,6 +51,8 @@ func New(config Config) *Server {
 		service: &storeService{clusterPath: config.Cluster.Path, token: config.Credentials.Token},
 		monitor: monitor.New(config.Cluster, config.Credentials),
 	}
+	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.
+	_, _ = s.service.getClient(context.Background(), 0)
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)

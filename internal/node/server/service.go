@@ -30,7 +30,7 @@ type storeService struct {
 	clusterPath, token string
 
 	mutex sync.Mutex
-	// client is opened by the first call: most nodes of a large cluster receive none.
+	// client is nil until it has been opened. It connects to nothing before its first call.
 	client   *client.Client
 	isClosed bool
 }

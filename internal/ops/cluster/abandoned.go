@@ -37,7 +37,7 @@ func removeAbandonedClusters(parentDirectory string) {
 			continue
 		}
 		if config, err := clusterfile.Load(directory); err == nil {
-			if supervisor, err := NewSupervisor(config, Options{SkipsCredentials: true}); err == nil {
+			if supervisor, err := NewSupervisor(config, Options{Credentials: NoCredentials}); err == nil {
 				_ = supervisor.destroyCluster() // A failure affects only the old cluster, and the next call tries again.
 			}
 		}

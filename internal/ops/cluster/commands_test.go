@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -241,4 +242,36 @@ func TestSwappedHostsDoNotServeUnusedDirectories(t *testing.T) {
 		first.expectFailure("hosts are swapped", "up", "--host", first.config.Nodes[node].Host)
 	}
 	expectNoneRunning(t, first.processes)
+}
+
+func TestRestartChangesAllTokens(t *testing.T) {
+	i := newInstallation(t, 1, 1, "--tls")
+	i.mustRun("up")
+	for _, role := range []string{"read", "write", "admin"} {
+		requireNoError(t, os.WriteFile(filepath.Join(i.config.CredentialsDirectory, role+".token"), []byte("the-new-token-for-"+role), 0o600))
+	}
+	i.mustRun("restart", "--timeout", "10s")
+	i.mustRun("status")
+}
+
+func TestRunningNodeServesWhateverItsClusterFileBecomes(t *testing.T) {
+	i := newInstallation(t, 1, 1)
+	i.mustRun("up")
+	i.editFile("cluster.yaml", i.config.ClusterID.String(), (i.config.ClusterID ^ 1).String())
+	response, err := http.Post(i.config.GetURL(0)+"/puckett.v1.StoreService/Read", "application/json", strings.NewReader(`{"keys":["key"]}`))
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("the first call of the API has status %s, expected 200", response.Status)
+	}
+}
+
+func TestRestartChecksTheDescriptorLimit(t *testing.T) {
+	i := newInstallation(t, 1, 1)
+	i.mustRun("up")
+	command := exec.CommandContext(newContext(t), "sh", "-c", `ulimit -n 128 && exec "$0" cluster restart "$1"`, clustertest.GetExecutable(t), i.directory)
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "no node was stopped") {
+		t.Errorf("restart ended with %v and %q, expected a refusal", err, output)
+	}
+	i.expectAllRunning()
 }

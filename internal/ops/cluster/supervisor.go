@@ -23,6 +23,29 @@ const (
 	exitPollInterval = 10 * time.Millisecond
 )
 
+// CredentialsKind selects how a Supervisor authenticates its requests to nodes.
+type CredentialsKind int
+
+const (
+	// ClientCredentials is a token.
+	ClientCredentials CredentialsKind = iota
+	// NodeCredentials is the node certificate, which also reaches nodes that have earlier tokens.
+	NodeCredentials
+	// NoCredentials is for signalling processes, which must be possible while the credentials are invalid.
+	NoCredentials
+)
+
+func (k CredentialsKind) loadCredentials(config *clusterfile.Config) (*clusterfile.Credentials, error) {
+	switch k {
+	case NodeCredentials:
+		return config.LoadNodeCredentials()
+	case NoCredentials:
+		return &clusterfile.Credentials{}, nil
+	default:
+		return config.LoadClientCredentials()
+	}
+}
+
 // Options configure a Supervisor.
 type Options struct {
 	// Executable is the puckett binary. The default is the running program.
@@ -34,10 +57,8 @@ type Options struct {
 	// IsDetached lets the nodes outlive the supervisor's process.
 	IsDetached bool
 	// OnLockWait, if set, is called when an operation has to wait for another that holds lockPath.
-	OnLockWait func(lockPath string)
-	// SkipsCredentials is for a supervisor that only signals processes, which must be possible while
-	// the credentials are invalid. Its status requests to a cluster with TLS fail.
-	SkipsCredentials bool
+	OnLockWait  func(lockPath string)
+	Credentials CredentialsKind
 }
 
 // Supervisor controls the local node processes of one cluster, including those that another
@@ -56,12 +77,9 @@ type Supervisor struct {
 
 // NewSupervisor returns a supervisor for config. It starts nothing.
 func NewSupervisor(config *clusterfile.Config, options Options) (*Supervisor, error) {
-	var err error
-	credentials := &clusterfile.Credentials{}
-	if !options.SkipsCredentials {
-		if credentials, err = config.LoadClientCredentials(); err != nil {
-			return nil, err
-		}
+	credentials, err := options.Credentials.loadCredentials(config)
+	if err != nil {
+		return nil, err
 	}
 	if options.Executable == "" {
 		if options.Executable, err = os.Executable(); err != nil {
