@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"reflect"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -84,10 +83,15 @@ func (c *Config) Reload() *Config {
 // CheckFileMatches fails unless a process that loads the cluster file now gets the content of c.
 func (c *Config) CheckFileMatches() error {
 	current, err := Load(c.Path)
-	if err == nil && !reflect.DeepEqual(current.document, c.document) {
-		return fmt.Errorf("cluster file %s has changed since this command read it", c.Path)
+	if err != nil {
+		return err
 	}
-	return err
+	actual, actualErr := current.encodeDocument()
+	expected, expectedErr := c.encodeDocument()
+	if err := errors.Join(actualErr, expectedErr); err != nil || bytes.Equal(actual, expected) {
+		return err
+	}
+	return fmt.Errorf("cluster file %s has changed since this command read it", c.Path)
 }
 
 func parseConfig(path string, content []byte) (*Config, error) {
@@ -104,18 +108,26 @@ func parseConfig(path string, content []byte) (*Config, error) {
 
 // Save writes the cluster file to c.Path, replacing an existing one atomically.
 func (c *Config) Save() error {
+	content, err := c.encodeDocument()
+	if err != nil {
+		return err
+	}
+	return fileutil.WriteFile(c.Path, content, publicFileMode)
+}
+
+func (c *Config) encodeDocument() ([]byte, error) {
 	var root yaml.Node
 	if err := root.Encode(c.document); err != nil {
-		return fmt.Errorf("encode cluster file: %w", err)
+		return nil, fmt.Errorf("encode cluster file: %w", err)
 	}
 	setFlowStyle(&root)
 	var content bytes.Buffer
 	encoder := yaml.NewEncoder(&content)
 	encoder.SetIndent(2)
 	if err := errors.Join(encoder.Encode(&root), encoder.Close()); err != nil {
-		return fmt.Errorf("encode cluster file: %w", err)
+		return nil, fmt.Errorf("encode cluster file: %w", err)
 	}
-	return fileutil.WriteFile(c.Path, content.Bytes(), publicFileMode)
+	return content.Bytes(), nil
 }
 
 // setFlowStyle puts each node entry below element on one line.
