@@ -58,7 +58,8 @@ func CheckNewTuning(fileTuning map[string]string) error {
 	return err
 }
 
-// SplitTuning separates the test options in values from all other names.
+// SplitTuning separates the test options in values from all other names. Without other names, switches
+// is nil, as in a cluster file that was read from disk.
 func SplitTuning(values map[string]string) (switches, testOptions map[string]string) {
 	switches, testOptions = map[string]string{}, map[string]string{}
 	testFields := new(Tuning).getFields(testOptionTag)
@@ -68,6 +69,9 @@ func SplitTuning(values map[string]string) (switches, testOptions map[string]str
 		} else {
 			switches[name] = value
 		}
+	}
+	if len(switches) == 0 {
+		switches = nil
 	}
 	return switches, testOptions
 }
