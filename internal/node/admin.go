@@ -17,7 +17,7 @@ import (
 // statusTimeout is how long GetStatus waits for the event loop.
 const statusTimeout = time.Second
 
-// GetStatus implements admin.Node. It answers even if the event loop does not, and then says why.
+// GetStatus implements admin.Node. It answers even if the event loop does not, and then reports the reason.
 func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	loopContext, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()

@@ -18,7 +18,7 @@ const (
 	// minConnectionCount is the least number of descriptors that a node requires for its clients.
 	minConnectionCount = 64
 
-	// The limits of a descriptorBudget where descriptors are plentiful. They bound memory.
+	// The limits of a descriptorBudget where descriptors are not scarce. They bound memory.
 	maxTableCount          = 1000
 	maxHTTPConnectionCount = 4096
 	maxClientCount         = 16_384

@@ -40,7 +40,7 @@ func startLimitedFixture(t *testing.T) *fixture {
 	err := os.WriteFile(executable, []byte(script), 0o700)
 	syscall.ForkLock.RUnlock()
 	requireSuccess(t, err)
-	layout := clusterfile.Layout{ShardCount: shardCount, Tuning: smallFiles}
+	layout := clusterfile.Layout{ShardCount: shardCount, Tuning: smallFileTuning}
 	started, err := cluster.StartTemporary(t.Context(), t.TempDir(), layout, cluster.Options{Executable: executable})
 	requireSuccess(t, err)
 	t.Cleanup(func() { requireSuccess(t, started.Close()) })
@@ -109,7 +109,7 @@ func TestIdleConnectionsDoNotExhaustDescriptors(t *testing.T) {
 			if f.hasLogged(node, "too many open files") {
 				t.Errorf("the node exhausted its descriptors: %v", f.DescribeExit(node))
 			}
-			f.verify()
+			f.verifyBalances()
 		})
 	}
 }
@@ -150,5 +150,5 @@ func TestTransientDescriptorShortageDoesNotEndTheNode(t *testing.T) {
 	f.waitForStatus(node, "writes two checkpoints", func(status admin.Status) bool {
 		return status.Storage.CheckpointCount >= initial.Storage.CheckpointCount+2
 	})
-	f.verify()
+	f.verifyBalances()
 }

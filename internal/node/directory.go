@@ -29,7 +29,7 @@ const (
 const directoryMode = 0o700
 
 // InitializeDirectory creates the data directory of a replica of a new, empty shard. A directory
-// that a node creates for itself stands for lost data instead, which it must copy from a peer.
+// that a node creates for itself indicates lost data instead, which it must copy from a peer.
 func InitializeDirectory(cluster *clusterfile.Config, self wire.Address) error {
 	directory := cluster.Nodes[self].DataDirectory
 	if err := os.MkdirAll(directory, directoryMode); err != nil {

@@ -31,8 +31,8 @@ const (
 	pollInterval     = 10 * time.Millisecond
 )
 
-// smallFiles makes a short test recycle log segments, write checkpoints and send snapshots.
-var smallFiles = map[string]string{
+// smallFileTuning makes a short test recycle log segments, write checkpoints and send snapshots.
+var smallFileTuning = map[string]string{
 	"segment_bytes": "262144", "checkpoint_log_bytes": "32768", "retained_log_bytes": "65536", "memory_bytes": "4194304",
 }
 
@@ -56,7 +56,7 @@ func startFixture(t *testing.T) *fixture {
 
 func startFixtureWithLayout(t *testing.T, layout clusterfile.Layout) *fixture {
 	t.Parallel()
-	layout.ShardCount, layout.Tuning = shardCount, smallFiles
+	layout.ShardCount, layout.Tuning = shardCount, smallFileTuning
 	return startFixtureOnCluster(t, clustertest.StartLayout(t, layout))
 }
 
@@ -98,7 +98,7 @@ func (f *fixture) requireSuccess(err error) {
 
 func (f *fixture) commitUntilFinal(transactionID string, operations ...kv.Operation) error {
 	for f.ctx.Err() == nil {
-		outcome, _ := f.client.Commit(f.ctx, transactionID, operations...) // The status tells the error.
+		outcome, _ := f.client.Commit(f.ctx, transactionID, operations...) // outcome.Status reports the error.
 		switch {
 		case outcome.Status == kv.StatusCommitted:
 			return nil
@@ -122,7 +122,7 @@ func (f *fixture) startLoad() {
 		workers.Go(func() {
 			random := rand.New(rand.NewPCG(1, uint64(worker)))
 			for sequence := 0; !isStopping.Load(); sequence++ {
-				if err := f.transfer(fmt.Sprintf("%d-%d", worker, sequence), random); err != nil {
+				if err := f.commitTransfer(fmt.Sprintf("%d-%d", worker, sequence), random); err != nil {
 					if !errors.Is(err, context.Canceled) { // The test has already failed otherwise.
 						f.t.Error(err)
 					}
@@ -133,7 +133,7 @@ func (f *fixture) startLoad() {
 	}
 }
 
-func (f *fixture) transfer(transactionID string, random *rand.Rand) error {
+func (f *fixture) commitTransfer(transactionID string, random *rand.Rand) error {
 	from, amount := random.IntN(accountCount), 1+random.Int64N(9)
 	to := (from + 1 + random.IntN(accountCount-1)) % accountCount
 	err := f.commitUntilFinal(transactionID, kv.Add(formatAccountKey(from), -amount), kv.Add(formatAccountKey(to), amount))
@@ -189,9 +189,9 @@ func (f *fixture) getDataDirectory(node wire.Address) string {
 	return f.GetConfig().Nodes[node].DataDirectory
 }
 
-// verify checks that the cluster still commits, that it kept exactly the acknowledged transfers, and
+// verifyBalances checks that the cluster still commits, that it kept exactly the acknowledged transfers, and
 // that the replicas of each shard agree.
-func (f *fixture) verify() {
+func (f *fixture) verifyBalances() {
 	f.t.Helper()
 	f.requireSuccess(f.WaitUntilServing(f.ctx, f.GetConfig().GetAllNodes()...))
 	f.waitForCommits()

@@ -14,7 +14,7 @@ import (
 const taskQueueLength = 64
 
 // eventLoop runs an eventloop.Loop on real sockets, files and time. Other goroutines may use only
-// tasks, stopped, stop and the methods of transport that allow it.
+// tasks, stopped, requestStop and the methods of transport that allow it.
 type eventLoop struct {
 	*eventloop.Loop
 	transport *transport.Transport
@@ -23,20 +23,20 @@ type eventLoop struct {
 	getTime   func() time.Duration
 
 	tasks chan func()
-	// stopReason points to the first argument of stop.
+	// stopReason points to the first argument of requestStop.
 	stopReason atomic.Pointer[error]
 	stopped    chan struct{}
 }
 
-// stop makes run return err, which may be nil. Any goroutine may call it.
-func (l *eventLoop) stop(err error) {
+// requestStop makes runIterations return err, which may be nil. Any goroutine may call it.
+func (l *eventLoop) requestStop(err error) {
 	l.stopReason.CompareAndSwap(nil, &err)
 	l.transport.Wake()
 }
 
-// run iterates until ctx ends or the disk fails.
-func (l *eventLoop) run(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { l.stop(nil) })()
+// runIterations iterates until ctx ends or the disk fails.
+func (l *eventLoop) runIterations(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { l.requestStop(nil) })()
 	return l.recoverReadFailure(func() error {
 		for l.stopReason.Load() == nil {
 			for range len(l.tasks) {
@@ -69,7 +69,7 @@ func (l *eventLoop) pollInput(wait eventloop.Wait) {
 	if wait.IsForCommit {
 		l.transport.PollUrgent(wait.PauseEnd-now, l.Loop)
 	} else if wait.PauseEnd > now {
-		sleep(wait.PauseEnd - now)
+		sleepPrecisely(wait.PauseEnd - now)
 		now = l.getTime()
 	}
 	l.transport.Poll(max(wait.Deadline-now, 0), l.Loop)

@@ -20,7 +20,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		processorCount := scaler.chooseCount(n.getUptime(), readCPUTime())
+		processorCount := scaler.computeProcessorCount(n.getUptime(), readCPUTime())
 		if loop, err := n.getLoop(); err == nil && loop.transport.HasRelay() {
 			processorCount++
 		}

@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -203,10 +204,8 @@ func (n *node) waitForLastShard(ctx context.Context) error {
 		if n.migrationReason.Store(&reason); isFirstWait {
 			n.Logger.Info("waiting to migrate the data directory from format 1", "reason", reason)
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(peerPollInterval):
+		if err := retry.Sleep(ctx, peerPollInterval); err != nil {
+			return err
 		}
 		observer.ReloadConfig()
 	}

@@ -160,8 +160,8 @@ func (n *node) runReplica(ctx context.Context) error {
 		if err := n.fs.retryOperation(n.directory.quarantineFiles); err != nil {
 			return fmt.Errorf("quarantine corrupt files: %w", err)
 		}
-		if n.corruptions.Add(1) > 1 && retry.Sleep(ctx, corruptionBackoff) != nil {
-			return nil
+		if n.corruptions.Add(1) > 1 {
+			_ = retry.Sleep(ctx, corruptionBackoff) // The next runLoop returns if ctx has ended.
 		}
 	}
 }
@@ -178,7 +178,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	}
 	if err = n.publishLoop(loop); err == nil {
 		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty, "uptime", n.getUptime())
-		err = loop.run(ctx)
+		err = loop.runIterations(ctx)
 	}
 	return errors.Join(err, n.publishLoop(nil), loop.close())
 }

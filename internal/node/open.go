@@ -70,7 +70,7 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 	}
 	loop.store, err = storage.Open(storage.Config{
 		FS: n.fs, Directory: n.directory.getPath(StoreDirectoryName), Identity: identity, Options: n.tuning.Storage,
-		Logger: n.Logger, Wake: loop.transport.Wake, OnFatal: loop.stop, MaxOpenTableCount: n.descriptors.tableCount,
+		Logger: n.Logger, Wake: loop.transport.Wake, OnFatal: loop.requestStop, MaxOpenTableCount: n.descriptors.tableCount,
 	})
 	if err != nil {
 		return err
@@ -79,7 +79,7 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 		Engine:  txn.Config{Self: n.Self, ShardCount: n.Cluster.ShardCount, Options: n.tuning.Txn},
 		Replica: n.tuning.Replica, Pacing: n.tuning.Pacing,
 		Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker), Marker: n.marker, Logger: n.Logger,
-		Transport: loop.transport, Log: replicaLog{loop.log, loop.stop}, Store: loop.store, GetTime: n.getUptime,
+		Transport: loop.transport, Log: replicaLog{loop.log, loop.requestStop}, Store: loop.store, GetTime: n.getUptime,
 	})
 	return err
 }
@@ -99,14 +99,14 @@ func describeRecovered(log *wal.Log, marker *marker) replica.Recovered {
 // replicaLog adapts a log to eventloop.Log, whose reads cannot return an error.
 type replicaLog struct {
 	*wal.Log
-	stop func(error)
+	requestStop func(error)
 }
 
 // Read reports a failure as the store does: it stops the loop, and unwinds it with a panic.
 func (l replicaLog) Read(index uint64) []byte {
 	data, err := l.ReadData(index)
 	if err != nil {
-		l.stop(err)
+		l.requestStop(err)
 		panic(err)
 	}
 	return data

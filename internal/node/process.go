@@ -43,8 +43,8 @@ func newProcessorScaler() *processorScaler {
 	return &processorScaler{minCount: count, maxCount: max(count, runtime.NumCPU()), count: count}
 }
 
-// chooseCount returns the processor count for the CPU use since the previous call.
-func (s *processorScaler) chooseCount(now, cpuTime time.Duration) int {
+// computeProcessorCount returns the processor count for the CPU use since the previous call.
+func (s *processorScaler) computeProcessorCount(now, cpuTime time.Duration) int {
 	usedCores := float64(cpuTime-s.lastCPUTime) / float64(now-s.lastTime)
 	s.lastTime, s.lastCPUTime = now, cpuTime
 	switch otherCount := max(s.count-1, 1); {

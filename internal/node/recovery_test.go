@@ -29,7 +29,7 @@ func TestKilledZoneAndKilledClusterLoseNothing(t *testing.T) {
 	all := f.GetConfig().GetAllNodes()
 	f.requireSuccess(f.Kill(all...))
 	f.requireSuccess(f.Start(all...))
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestMarkerLetsNodeRestartWithOnePeerDown(t *testing.T) {
@@ -38,7 +38,7 @@ func TestMarkerLetsNodeRestartWithOnePeerDown(t *testing.T) {
 	f.requireSuccess(f.Start(1))
 	f.waitForCommits()
 	f.requireSuccess(f.Start(2))
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestNodeWithoutMarkerWaitsForBothPeersUntilForced(t *testing.T) {
@@ -52,7 +52,7 @@ func TestNodeWithoutMarkerWaitsForBothPeersUntilForced(t *testing.T) {
 	f.requireSuccess(f.GetClient(1).ForceRejoin(f.ctx))
 	f.waitForCommits()
 	f.requireSuccess(f.Start(2))
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestPausedLeaderIsReplaced(t *testing.T) {
@@ -61,7 +61,7 @@ func TestPausedLeaderIsReplaced(t *testing.T) {
 	f.requireSuccess(f.Pause(leader))
 	f.waitForCommits()
 	f.requireSuccess(f.Resume(leader))
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestTerminatedLeaderHandsOverFirst(t *testing.T) {
@@ -74,7 +74,7 @@ func TestTerminatedLeaderHandsOverFirst(t *testing.T) {
 		t.Errorf("the leader stopped before it knew a successor:\n%s", output)
 	}
 	f.requireSuccess(f.Start(leader))
-	f.verify()
+	f.verifyBalances()
 }
 
 func (f *fixture) cutPower(nodes ...wire.Address) (tornCount int64) {
@@ -111,7 +111,7 @@ func TestTornLogWriteIsDroppedWithoutRepair(t *testing.T) {
 	f.requireSuccess(f.Kill(1))
 	f.waitForCommits()
 	f.requireSuccess(f.Start(1))
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestPowerLossOfAllNodesLosesNothing(t *testing.T) {
@@ -123,7 +123,7 @@ func TestPowerLossOfAllNodesLosesNothing(t *testing.T) {
 		f.waitForCommits()
 		f.requireSuccess(f.WaitUntilServing(f.ctx, all...))
 	}
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestWipedLeaderCopiesItsData(t *testing.T) {
@@ -135,7 +135,7 @@ func TestWipedLeaderCopiesItsData(t *testing.T) {
 	if !f.waitUntilReady(leader).Process.StartedEmpty {
 		t.Error("StartedEmpty is false")
 	}
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestOldDiskIsNotTrusted(t *testing.T) {
@@ -154,7 +154,7 @@ func TestOldDiskIsNotTrusted(t *testing.T) {
 	if actual := f.waitUntilReady(0).Incarnation; actual <= incarnation {
 		t.Errorf("incarnation %d, expected a handshake to raise it above %d", actual, incarnation)
 	}
-	f.verify()
+	f.verifyBalances()
 }
 
 // damageFiles overwrites, in place, the start of the files of a node that match pattern.
@@ -187,7 +187,7 @@ func TestCorruptFilesAreSetAsideAtStart(t *testing.T) {
 		_, err := os.Stat(filepath.Join(f.getDataDirectory(0), node.CorruptDirectoryName, node.LogDirectoryName))
 		f.requireSuccess(err)
 	}
-	f.verify()
+	f.verifyBalances()
 }
 
 func TestCorruptionWhileRunningIsRepairedInProcess(t *testing.T) {
@@ -202,7 +202,7 @@ func TestCorruptionWhileRunningIsRepairedInProcess(t *testing.T) {
 		}
 		return status.Process.Corruptions > 0
 	})
-	f.verify()
+	f.verifyBalances()
 	if actual := f.waitUntilReady(leader).Process.PID; actual != processID {
 		t.Errorf("PID %d, expected %d", actual, processID)
 	}
@@ -224,7 +224,7 @@ func TestFailingDiskCostsOnlyItsReplica(t *testing.T) {
 			})
 			f.waitForCommits()
 			f.requireSuccess(f.GetClient(leader).SetFaults(f.ctx, admin.Faults{}))
-			f.verify()
+			f.verifyBalances()
 		})
 	}
 }

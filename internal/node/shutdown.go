@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -69,13 +71,19 @@ func (n *node) runShutdownStep(action string, timeout time.Duration, step func(c
 
 // waitForReplica calls start on the loop, and then polls isDone there.
 func (n *node) waitForReplica(ctx context.Context, start func(*replica.Replica), isDone func(*eventLoop) bool) error {
-	hasEnded, err := callOnLoop(ctx, n, func(loop *eventLoop) bool {
+	if _, err := callOnLoop(ctx, n, func(loop *eventLoop) struct{} {
 		start(loop.Replica)
-		return isDone(loop)
-	})
-	for err == nil && !hasEnded {
-		time.Sleep(shutdownPollInterval)
-		hasEnded, err = callOnLoop(ctx, n, isDone)
+		return struct{}{}
+	}); err != nil {
+		return err
 	}
-	return err
+	return retry.RunUntilSuccess(ctx, shutdownPollInterval, func() error {
+		switch hasEnded, err := callOnLoop(ctx, n, isDone); {
+		case err != nil:
+			return retry.MarkPermanent(err)
+		case !hasEnded:
+			return errors.New("the replica has not finished")
+		}
+		return nil
+	})
 }

@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sleep pauses for at most a few milliseconds. Unlike time.Sleep it has microsecond resolution, and
+// sleepPrecisely pauses for at most a few milliseconds. Unlike time.Sleep it has microsecond resolution, and
 // wakes no other thread. A signal ends it early, so it does not delay the garbage collector.
-func sleep(duration time.Duration) {
+func sleepPrecisely(duration time.Duration) {
 	if duration > 0 {
 		timeout := unix.NsecToTimespec(int64(duration))
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)

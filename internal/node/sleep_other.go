@@ -4,4 +4,4 @@ package node
 
 import "time"
 
-func sleep(duration time.Duration) { time.Sleep(duration) }
+func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }

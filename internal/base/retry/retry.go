@@ -3,6 +3,7 @@ package retry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -18,14 +19,22 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 	return context.Cause(ctx)
 }
 
-// RunUntilSuccess calls attempt at the given interval until it returns nil. If ctx ends first, the
-// result includes the last error of attempt.
+type permanentError struct{ error }
+
+// MarkPermanent wraps err for an attempt to return, which makes RunUntilSuccess return err at once.
+func MarkPermanent(err error) error { return permanentError{err} }
+
+// RunUntilSuccess calls attempt at the given interval until it returns nil or a result of
+// MarkPermanent. If ctx ends first, the result includes the last error of attempt.
 func RunUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
 	var lastErr error
 	for {
 		err := attempt()
 		if err == nil {
 			return nil
+		}
+		if permanent, isPermanent := errors.AsType[permanentError](err); isPermanent {
+			return permanent.error
 		}
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err

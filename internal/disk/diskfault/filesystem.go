@@ -116,9 +116,9 @@ func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
 	return length, err
 }
 
-func (f *file) Sync() error { return f.syncWith(f.File.Sync) }
+func (f *file) Sync() error { return f.runFileSync(f.File.Sync) }
 
-func (f *file) SyncData() error { return f.syncWith(f.File.SyncData) }
+func (f *file) SyncData() error { return f.runFileSync(f.File.SyncData) }
 
 // SyncTo forwards the writeback hint, and guarantees no durability.
 func (f *file) SyncTo(length int64) (isFullSync bool, err error) {
@@ -126,7 +126,7 @@ func (f *file) SyncTo(length int64) (isFullSync bool, err error) {
 	return false, err
 }
 
-func (f *file) syncWith(syncFile func() error) error {
+func (f *file) runFileSync(syncFile func() error) error {
 	return f.injector.runSync(func() error {
 		appendedBytes := f.changes.appendedBytes.Load()
 		err := syncFile()

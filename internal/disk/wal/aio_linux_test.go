@@ -22,16 +22,16 @@ type aioTestLog struct {
 	onReady func()
 }
 
-func openAIOTestLog(t testing.TB, config Config) *aioTestLog {
+func openAIOTestLog(tb testing.TB, config Config) *aioTestLog {
 	log := &aioTestLog{}
 	config.WatchDescriptor = func(descriptor int, onReady func()) error {
 		log.eventFD, log.onReady = descriptor, onReady
 		return nil
 	}
-	log.testLog = openTestLog(t, config)
+	log.testLog = openTestLog(tb, config)
 	if log.writer.aio == nil || log.segments.live[0].aioFile == nil {
 		log.requireClose()
-		t.Skip("this system has no AIO or no O_DIRECT")
+		tb.Skip("this system has no AIO or no O_DIRECT")
 	}
 	return log
 }
@@ -67,10 +67,10 @@ func (l *aioTestLog) waitForAIO() {
 }
 
 // newInjectedConfig returns the configuration of a log whose writes a new injector observes, as in a node.
-func newInjectedConfig(t testing.TB) (Config, *diskfault.Injector) {
+func newInjectedConfig(tb testing.TB) (Config, *diskfault.Injector) {
 	injector := diskfault.NewInjector(vfs.Default)
 	return Config{
-		FS: injector, Directory: filepath.Join(t.TempDir(), "log"),
+		FS: injector, Directory: filepath.Join(tb.TempDir(), "log"),
 		ObserveAIO: func(path string, descriptor uintptr) (AIOObserver, error) {
 			return injector.ObserveAIO(path, descriptor)
 		},

@@ -33,7 +33,7 @@ func (x *entryIndex) addEntry(index uint64, location entryLocation) {
 	x.locations = append(x.locations[:index-x.baseIndex-1], location)
 }
 
-func (x *entryIndex) truncate(baseIndex uint64) {
+func (x *entryIndex) truncatePrefix(baseIndex uint64) {
 	x.locations = x.locations[baseIndex-x.baseIndex:]
 	x.baseIndex = baseIndex
 }

@@ -155,7 +155,7 @@ func (l *Log) Truncate(index uint64) {
 	case index >= l.index.getLastIndex():
 		l.Reset()
 	case index > l.index.baseIndex:
-		l.index.truncate(index)
+		l.index.truncatePrefix(index)
 		l.pending.hasChanges = true
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -42,17 +43,21 @@ func (c *committer) commitBatch(ctx context.Context, shard keyspace.ShardID, bat
 }
 
 // commitUntilFinal retries until operations are committed or rejected, for up to batchTimeout.
-func (c *committer) commitUntilFinal(ctx context.Context, transactionID string, operations []kv.Operation) (kv.Outcome, error) {
+func (c *committer) commitUntilFinal(ctx context.Context, transactionID string, operations []kv.Operation) (outcome kv.Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
-	for {
-		outcome, err := c.client.Commit(ctx, transactionID, operations...)
-		if err != nil || outcome.Status == kv.StatusCommitted || outcome.Status == kv.StatusRejected {
-			return outcome, err
+	err = retry.RunUntilSuccess(ctx, retryDelay, func() (err error) {
+		if outcome, err = c.client.Commit(ctx, transactionID, operations...); err != nil {
+			return retry.MarkPermanent(err)
 		}
-		if deadline, _ := ctx.Deadline(); time.Until(deadline) < 2*retryDelay || outcome.Status == kv.StatusAborted {
-			return outcome, fmt.Errorf("transaction %q ended %v (refusal: %v)", transactionID, outcome.Status, outcome.Refusal)
+		if outcome.Status == kv.StatusCommitted || outcome.Status == kv.StatusRejected {
+			return nil
 		}
-		time.Sleep(retryDelay)
-	}
+		err = fmt.Errorf("transaction %q ended %v (refusal: %v)", transactionID, outcome.Status, outcome.Refusal)
+		if outcome.Status == kv.StatusAborted {
+			return retry.MarkPermanent(err)
+		}
+		return err
+	})
+	return outcome, err
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -59,10 +60,8 @@ func (s *Supervisor) acquireLock(ctx context.Context, name string) (*os.File, er
 		if isFirstAttempt && s.options.OnLockWait != nil {
 			s.options.OnLockWait(path)
 		}
-		select {
-		case <-ctx.Done():
-			return nil, errors.Join(fmt.Errorf("wait for the command that holds %s: %w", path, ctx.Err()), file.Close())
-		case <-time.After(lockPollInterval):
+		if err := retry.Sleep(ctx, lockPollInterval); err != nil {
+			return nil, errors.Join(fmt.Errorf("wait for the command that holds %s: %w", path, err), file.Close())
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
@@ -25,28 +26,24 @@ func (s *Supervisor) WaitUntilListening(ctx context.Context, nodes ...wire.Addre
 
 // waitForNodes polls one node at a time until checkNode has passed for each.
 func (s *Supervisor) waitForNodes(ctx context.Context, nodes []wire.Address, checkNode func(context.Context, wire.Address) error) error {
-	var reason error
-	for len(nodes) > 0 {
-		err := checkNode(ctx, nodes[0])
-		if err == nil {
-			nodes, reason = nodes[1:], nil
-			continue
-		}
-		if errors.Is(err, monitor.ErrIncompatible) {
-			return err
-		}
-		if reason == nil || ctx.Err() == nil {
-			reason = err
-		}
-		for _, node := range nodes {
-			if process := s.getChild(node); process != nil && !s.IsRunning(node) {
-				return s.DescribeExit(node)
+	for index, pending := range nodes {
+		err := retry.RunUntilSuccess(ctx, statusPollInterval, func() error {
+			err := checkNode(ctx, pending)
+			if err == nil {
+				return nil
 			}
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait for node %v: %w: %w", nodes[0], ctx.Err(), reason)
-		case <-time.After(statusPollInterval):
+			if errors.Is(err, monitor.ErrIncompatible) {
+				return retry.MarkPermanent(err)
+			}
+			for _, node := range nodes[index:] {
+				if process := s.getChild(node); process != nil && !s.IsRunning(node) {
+					return retry.MarkPermanent(s.DescribeExit(node))
+				}
+			}
+			return fmt.Errorf("wait for node %v: %w", pending, err)
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -13,12 +13,12 @@ type faultKind func(*faultInjector) (undo func())
 
 var faultKinds = []faultKind{
 	(*faultInjector).crashNode, (*faultInjector).crashAtMessage, (*faultInjector).crashAtMessage,
-	(*faultInjector).crashZone, (*faultInjector).crashGroup, (*faultInjector).handOver,
+	(*faultInjector).crashZone, (*faultInjector).crashGroup, (*faultInjector).transferLeadership,
 	(*faultInjector).pauseNode, (*faultInjector).jumpClock,
 	(*faultInjector).isolateNode, (*faultInjector).isolateFromGroup, (*faultInjector).isolateFromShards,
-	(*faultInjector).cutOneWay, (*faultInjector).splitNodes, (*faultInjector).splitShards,
+	(*faultInjector).partitionOneWay, (*faultInjector).partitionNodes, (*faultInjector).partitionShards,
 	(*faultInjector).holdMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
-	(*faultInjector).stallDisk, (*faultInjector).slowDisk, (*faultInjector).loseData, (*faultInjector).loseData,
+	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 }
 
@@ -88,7 +88,7 @@ func (f *faultInjector) runUndo(index int) {
 	}
 }
 
-// drawAnyNode favors one shard, so that the faults of a group overlap.
+// drawAnyNode is biased towards one shard, so that the faults of a group overlap.
 func (f *faultInjector) drawAnyNode() *Node {
 	if f.random.IntN(2) == 0 {
 		return DrawOne(f.random, f.GetGroup(keyspace.ShardID(f.config.Seed%uint64(f.config.ShardCount)))...)
@@ -96,7 +96,7 @@ func (f *faultInjector) drawAnyNode() *Node {
 	return DrawOne(f.random, f.nodes...)
 }
 
-// drawNode favors leaders.
+// drawNode is biased towards leaders.
 func (f *faultInjector) drawNode() *Node {
 	node := f.drawAnyNode()
 	if leader := f.FindLeader(node.Address.GetShard()); leader != nil && f.random.IntN(2) == 0 {
@@ -170,10 +170,10 @@ func (f *faultInjector) crashAtMessage() func() {
 	}, f.matchRandomStep()).Remove
 }
 
-func (f *faultInjector) handOver() func() {
+func (f *faultInjector) transferLeadership() func() {
 	node := f.drawNode()
 	if node.IsRunning() && !node.isPaused {
-		f.Logf("%v hands over", node.Address)
+		f.Logf("%v transfers leadership", node.Address)
 		node.Replica.BeginHandOver()
 		node.Wake()
 		f.scheduleUndoAfter(time.Duration(f.random.IntN(30))*time.Millisecond, func() {
@@ -197,32 +197,32 @@ func (f *faultInjector) jumpClock() func() {
 
 func (f *faultInjector) isolateNode() func() { return f.Isolate(f.drawNode().Address).Remove }
 
-// cutLinks cuts a node off from its own group or from all others, but not from the clients.
-func (f *faultInjector) cutLinks(isOwnGroup bool) (undo func()) {
+// partitionNode disconnects a node from its own group or from all others, but not from the clients.
+func (f *faultInjector) partitionNode(isOwnGroup bool) (undo func()) {
 	address := f.drawNode().Address
 	others := f.selectAddresses(func(a wire.Address) bool { return (a.GetShard() == address.GetShard()) == isOwnGroup })
 	return f.Drop(MatchBetween([]wire.Address{address}, others)).Remove
 }
 
-func (f *faultInjector) isolateFromGroup() func() { return f.cutLinks(true) }
+func (f *faultInjector) isolateFromGroup() func() { return f.partitionNode(true) }
 
-func (f *faultInjector) isolateFromShards() func() { return f.cutLinks(false) }
+func (f *faultInjector) isolateFromShards() func() { return f.partitionNode(false) }
 
-func (f *faultInjector) cutOneWay() func() {
+func (f *faultInjector) partitionOneWay() func() {
 	if f.random.IntN(2) == 0 {
 		return f.Drop(MatchFrom(f.drawNode().Address)).Remove
 	}
 	return f.Drop(MatchTo(f.drawNode().Address)).Remove
 }
 
-func (f *faultInjector) splitNodes() func() {
+func (f *faultInjector) partitionNodes() func() {
 	drawSide := func() []wire.Address {
 		return f.selectAddresses(func(wire.Address) bool { return f.random.IntN(3) == 0 })
 	}
 	return f.Drop(MatchBetween(drawSide(), drawSide())).Remove
 }
 
-func (f *faultInjector) splitShards() func() {
+func (f *faultInjector) partitionShards() func() {
 	shard := f.drawAnyNode().Address.GetShard()
 	return f.Drop(func(m *Message) bool {
 		return !m.From.IsClient() && !m.To.IsClient() && (m.From.GetShard() == shard) != (m.To.GetShard() == shard)
@@ -248,7 +248,7 @@ func (f *faultInjector) replayMessages() func() {
 }
 
 // deposeLeader leaves a leader serving clients and other shards after its group has replaced it.
-// The pause keeps it from noticing that its followers are silent.
+// The pause prevents it from detecting that its followers are silent.
 func (f *faultInjector) deposeLeader() func() {
 	node := f.drawNode()
 	group := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == node.Address.GetShard() })
@@ -279,7 +279,7 @@ func (f *faultInjector) stallDisk() func() {
 	return func() { node.SetDiskStalled(false) }
 }
 
-func (f *faultInjector) slowDisk() func() {
+func (f *faultInjector) delaySyncs() func() {
 	node := f.drawNode()
 	node.SetSyncDelay(time.Second >> f.random.IntN(7))
 	return func() { node.SetSyncDelay(0) }

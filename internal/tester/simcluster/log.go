@@ -137,8 +137,8 @@ func (l *simulatedLog) persistOperations(count int) {
 	l.unsynced = slices.Delete(l.unsynced, 0, count)
 }
 
-// crash keeps the first keptCount unsynced operations. They stay unsynced, as in a page cache.
-func (l *simulatedLog) crash(keptCount int) {
+// discardUnsynced keeps the first keptCount unsynced operations. They stay unsynced, as in a page cache.
+func (l *simulatedLog) discardUnsynced(keptCount int) {
 	kept := l.unsynced[:keptCount]
 	*l = simulatedLog{node: l.node, durable: l.durable, current: l.durable.clone()}
 	for _, operation := range kept {
@@ -162,7 +162,7 @@ func (n *Node) scheduleDiskWork(latency time.Duration, complete func()) {
 		switch {
 		case !n.IsRunning() || n.startCount != startCount:
 		case n.isDiskStalled:
-			n.stalledWork = append(n.stalledWork, complete)
+			n.stalledCompletions = append(n.stalledCompletions, complete)
 		default:
 			complete()
 		}
@@ -179,9 +179,9 @@ func (n *Node) SetDiskStalled(isStalled bool) {
 	}
 	n.isDiskStalled = isStalled
 	if !isStalled {
-		for _, complete := range n.stalledWork {
+		for _, complete := range n.stalledCompletions {
 			complete()
 		}
-		n.stalledWork = nil
+		n.stalledCompletions = nil
 	}
 }

@@ -91,7 +91,7 @@ func (e *monitoredEngine) SetLeader(now time.Duration, term uint64, leader int, 
 		e.checkEntries(nil)
 		node.servingTerm = term
 	} else if leader == node.Address.GetReplica() {
-		if previous, isTaken := leaders[term]; isTaken {
+		if previous, hasLeader := leaders[term]; hasLeader {
 			node.cluster.Fail(fmt.Errorf("node %v won term %d, which node %v won before", node.Address, term, previous))
 		}
 		leaders[term] = node.Address

@@ -144,8 +144,8 @@ func (r *Rule) isMatch(message *Message) bool {
 	return true
 }
 
-// transmit applies the rules and the noise to a message that a process has sent.
-func (c *Cluster) transmit(message *Message) {
+// transmitMessage applies the rules and the noise to a message that a process has sent.
+func (c *Cluster) transmitMessage(message *Message) {
 	var scratch [24]byte
 	_, _ = c.traceDigest.Write(codec.AppendFixed(codec.AppendFixed(scratch[:0], uint64(c.now)), uint64(message.From)<<32|uint64(message.To)))
 	_, _ = c.traceDigest.Write(message.Payload)

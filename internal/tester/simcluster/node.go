@@ -34,9 +34,9 @@ type Node struct {
 	// servingTerm is 0 unless the engine is serving.
 	servingTerm uint64
 
-	syncDelay     time.Duration
-	isDiskStalled bool
-	stalledWork   []func()
+	syncDelay          time.Duration
+	isDiskStalled      bool
+	stalledCompletions []func()
 }
 
 type markerFile []byte
@@ -83,7 +83,7 @@ func (n *Node) Start() {
 		return
 	}
 	n.Replica, n.loopHandler = handler.loop.Replica, handler
-	n.start(handler)
+	n.startHandler(handler)
 }
 
 // wrapEngine adds the monitor to the engine, or to its substitute from Config.NewEngine.
@@ -104,7 +104,7 @@ func (n *Node) Crash() {
 	}
 }
 
-// LosePower stops the machine without notice. It loses the restart marker and all unsynced writes.
+// LosePower stops the machine without closing its connections. It loses the restart marker and all unsynced writes.
 func (n *Node) LosePower() {
 	n.cluster.Logf("%v loses power", n.Address)
 	n.stopProcess(false, 0)
@@ -118,10 +118,10 @@ func (n *Node) LosePowerWhileWriting() {
 }
 
 func (n *Node) stopProcess(isConnectionRefused bool, keptOperationCount int) {
-	n.stop(isConnectionRefused)
-	n.log.crash(keptOperationCount)
+	n.stopHandler(isConnectionRefused)
+	n.log.discardUnsynced(keptOperationCount)
 	n.Replica, n.Engine, n.Store = nil, nil, n.Store.CloneDurable()
-	n.servingTerm, n.loopHandler, n.stalledWork = 0, nil, nil
+	n.servingTerm, n.loopHandler, n.stalledCompletions = 0, nil, nil
 }
 
 // CopyDisk returns a crash-consistent copy of the data directory.

@@ -19,7 +19,7 @@ type Handler interface {
 }
 
 // process schedules the code of a node or a client. It passes input to the handler as it
-// arrives, advances the handler a little later, and then sends the handler's messages.
+// arrives, advances the handler after up to Config.MaxStepDelay, and then sends the handler's messages.
 type process struct {
 	// Address is the process's address on the network.
 	Address wire.Address
@@ -29,25 +29,25 @@ type process struct {
 	// isConnectionRefused is true if the machine of a stopped process is up.
 	isConnectionRefused bool
 	// clockOrigin is the cluster's time at which the process's clock read 0.
-	clockOrigin time.Duration
-	isPaused    bool
-	backlog     []func()
-	outbox      []*Message
+	clockOrigin  time.Duration
+	isPaused     bool
+	pausedInputs []func()
+	outbox       []*Message
 	// dueTime is when the handler must advance, and timerTime that of the earliest timer event.
 	dueTime, timerTime time.Duration
 	timerAction        func()
-	// scratch holds the payload during HandleMessage, and is overwritten afterwards to expose a
+	// payloadBuffer holds the payload during HandleMessage, and is overwritten afterwards to expose a
 	// handler that retains it.
-	scratch []byte
+	payloadBuffer []byte
 }
 
-func (p *process) start(handler Handler) {
+func (p *process) startHandler(handler Handler) {
 	p.handler, p.timerTime, p.dueTime, p.timerAction = handler, never, never, p.handleTimer
 	p.Wake()
 }
 
-func (p *process) stop(isConnectionRefused bool) {
-	p.handler, p.isConnectionRefused, p.isPaused, p.backlog, p.outbox = nil, isConnectionRefused, false, nil, nil
+func (p *process) stopHandler(isConnectionRefused bool) {
+	p.handler, p.isConnectionRefused, p.isPaused, p.pausedInputs, p.outbox = nil, isConnectionRefused, false, nil, nil
 	if !isConnectionRefused {
 		return
 	}
@@ -97,9 +97,9 @@ func (p *process) Resume() {
 		return
 	}
 	p.cluster.Logf("%v resumes", p.Address)
-	backlog := p.backlog
-	p.isPaused, p.backlog = false, nil
-	for _, input := range backlog {
+	pausedInputs := p.pausedInputs
+	p.isPaused, p.pausedInputs = false, nil
+	for _, input := range pausedInputs {
 		input()
 	}
 	p.Wake()
@@ -115,7 +115,7 @@ func (p *process) Wake() {
 func (p *process) receiveInput(input func()) {
 	switch {
 	case p.isPaused:
-		p.backlog = append(p.backlog, input)
+		p.pausedInputs = append(p.pausedInputs, input)
 	case p.IsRunning():
 		input()
 		p.Wake()
@@ -124,12 +124,12 @@ func (p *process) receiveInput(input func()) {
 
 func (p *process) receiveMessage(message *Message) {
 	if p.isPaused {
-		p.backlog = append(p.backlog, func() { p.receiveMessage(message) })
+		p.pausedInputs = append(p.pausedInputs, func() { p.receiveMessage(message) })
 		return
 	}
-	p.scratch = append(p.scratch[:0], message.Payload...)
-	p.handler.HandleMessage(message.From, p.scratch)
-	clear(p.scratch)
+	p.payloadBuffer = append(p.payloadBuffer[:0], message.Payload...)
+	p.handler.HandleMessage(message.From, p.payloadBuffer)
+	clear(p.payloadBuffer)
 	p.Wake()
 }
 
@@ -164,7 +164,7 @@ func (p *process) runStep() {
 		p.setDueTime(min(p.dueTime, max(next+p.clockOrigin, p.cluster.now+minStepInterval)))
 	}
 	for index := 0; index < len(p.outbox); index++ { //nolint:intrange // A rule may stop the process, which empties the outbox.
-		p.cluster.transmit(p.outbox[index])
+		p.cluster.transmitMessage(p.outbox[index])
 	}
 	p.outbox = p.outbox[:0]
 }
@@ -180,12 +180,12 @@ type Client struct {
 func (c *Cluster) AddClient(newHandler func(*Client) Handler) *Client {
 	client := &Client{process{Address: wire.FirstClientAddress + wire.Address(len(c.clients)), cluster: c}, wire.RoleAdmin}
 	c.clients = append(c.clients, client)
-	client.start(newHandler(client))
+	client.startHandler(newHandler(client))
 	return client
 }
 
 // Stop ends the client. Unless isSilent, the nodes see its connections close.
 func (c *Client) Stop(isSilent bool) {
 	c.cluster.Logf("%v stops", c.Address)
-	c.stop(!isSilent)
+	c.stopHandler(!isSilent)
 }
