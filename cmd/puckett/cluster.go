@@ -138,7 +138,7 @@ func newClusterUpCommand() *cobra.Command {
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			absentHosts, err := supervisor.Up(ctx, nodes)
+			absentHosts, err := supervisor.StartHostNodes(ctx, nodes)
 			if err != nil {
 				return err
 			}
@@ -160,7 +160,7 @@ func newClusterUpCommand() *cobra.Command {
 func newClusterDownCommand() *cobra.Command {
 	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{Credentials: cluster.NoCredentials},
 		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
-			stoppedCount, err := supervisor.Down(command.Context(), nodes)
+			stoppedCount, err := supervisor.StopHostNodes(command.Context(), nodes)
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", stoppedCount)
 			}

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// minBatchedCallCount is the number of concurrent calls from which writes are delayed. A lone
+	// minBatchedCallCount is the number of concurrent calls from which writes are delayed. A single
 	// call, and any HTTP/1.1 call, is never delayed.
 	minBatchedCallCount = 4
 	flushDelay          = 500 * time.Microsecond
@@ -61,7 +61,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 		return 0, c.writeErr
 	}
 	if c.flushTimer == nil {
-		c.flushTimer = time.AfterFunc(flushDelay, c.flush)
+		c.flushTimer = time.AfterFunc(flushDelay, c.flushPending)
 	} else if len(c.pending) == 0 {
 		c.flushTimer.Reset(flushDelay)
 	}
@@ -73,12 +73,12 @@ func (c *Conn) Write(data []byte) (int, error) {
 func (c *Conn) Close() error {
 	const closeTimeout = 100 * time.Millisecond
 	if c.SetWriteDeadline(time.Now().Add(closeTimeout)) == nil {
-		c.flush()
+		c.flushPending()
 	}
 	return c.Conn.Close()
 }
 
-func (c *Conn) flush() {
+func (c *Conn) flushPending() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.writePending()

@@ -46,7 +46,7 @@ func TestDelayedWriteReportsErrorLater(t *testing.T) {
 	if _, err := connection.Write([]byte("delayed")); err != nil {
 		t.Fatalf("delayed write: error %v, expected none", err)
 	}
-	connection.flush()
+	connection.flushPending()
 	if _, err := connection.Write([]byte("next")); err == nil {
 		t.Error("the write after a failed one succeeded")
 	}

@@ -59,7 +59,7 @@ func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQue
 		Seed:            rand.Uint64(),
 		MaxQueuedBytes:  maxQueuedBytes,
 	})
-	go l.run()
+	go l.runIterations()
 	return l
 }
 
@@ -72,7 +72,7 @@ func (l *Loop) getTime() time.Duration {
 
 func (l *Loop) updateClock() { l.now, l.isClockStale = time.Since(l.startTime), false }
 
-func (l *Loop) run() {
+func (l *Loop) runIterations() {
 	defer close(l.stopped)
 	for !l.startSubmissions() {
 		dueTime := l.session.Advance()

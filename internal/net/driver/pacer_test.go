@@ -15,7 +15,7 @@ func TestPacerPausesOnlyUnderLoad(t *testing.T) {
 		{1, time.Second, 0, 0},
 		{1000, rateWindow, pacingInterval / 4, 3 * pacingInterval / 4},
 		{1000, rateWindow, pacingInterval, 0},
-		// A lone request after an idle period.
+		// A single request after an idle period.
 		{1, time.Second, 0, 0},
 	}
 	var now time.Duration

@@ -36,7 +36,7 @@ type batch struct {
 
 func (b *batch) getByteCount() int { return len(b.requests) + len(b.submissions)*submissionBytes }
 
-func (b *batch) reset() {
+func (b *batch) clearSubmissions() {
 	if b.getByteCount() > maxRetainedBatchBytes {
 		*b = batch{}
 	}
@@ -46,22 +46,22 @@ func (b *batch) reset() {
 
 // Post runs run on the loop's goroutine, unless it returns ErrClosed. run must not block.
 func (l *Loop) Post(run func(*session.Session)) error {
-	return l.submit(submission{run: run}, nil)
+	return l.submitCall(submission{run: run}, nil)
 }
 
 // Commit submits session.Session.Commit with valid arguments, which it copies. If it returns
 // ErrClosed or a *session.RefusedError, done is not called.
 func (l *Loop) Commit(options session.Options, transactionID string, operations []kv.Operation, done session.OutcomeCallback) error {
 	request := wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations}
-	return l.submit(submission{onOutcome: done, options: options}, &request)
+	return l.submitCall(submission{onOutcome: done, options: options}, &request)
 }
 
 // GetBounds submits session.Session.GetBounds, in the way of Commit.
 func (l *Loop) GetBounds(options session.Options, keys []string, done session.BoundsCallback) error {
-	return l.submit(submission{onBounds: done, options: options}, &wire.Request{Method: wire.MethodBounds, Keys: keys})
+	return l.submitCall(submission{onBounds: done, options: options}, &wire.Request{Method: wire.MethodBounds, Keys: keys})
 }
 
-func (l *Loop) submit(call submission, request *wire.Request) error {
+func (l *Loop) submitCall(call submission, request *wire.Request) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {
@@ -101,7 +101,7 @@ func (l *Loop) startSubmissions() (isClosed bool) {
 		}
 	}
 	l.pacer.eventCount += len(l.running.submissions)
-	l.running.reset()
+	l.running.clearSubmissions()
 	return isClosed
 }
 

@@ -18,14 +18,14 @@ type buffer struct {
 	storage *[]byte
 }
 
-// reserve makes room to append byteCount bytes to b.data without an allocation.
-func (b *buffer) reserve(byteCount int) {
+// reserveCapacity ensures that appending byteCount bytes to b.data needs no allocation.
+func (b *buffer) reserveCapacity(byteCount int) {
 	if cap(b.data)-len(b.data) < byteCount {
-		b.grow(byteCount)
+		b.growCapacity(byteCount)
 	}
 }
 
-func (b *buffer) grow(byteCount int) {
+func (b *buffer) growCapacity(byteCount int) {
 	// The extra half amortizes the copy when a nearly full queue is consumed and refilled.
 	class := max(bits.Len(uint(len(b.data)*3/2+byteCount-1)), minBufferClass)
 	storage, found := bufferPools[class].Get().(*[]byte)
@@ -33,24 +33,24 @@ func (b *buffer) grow(byteCount int) {
 		storage = new(make([]byte, 0, 1<<class))
 	}
 	data := append(*storage, b.data...)
-	b.release()
+	b.releaseStorage()
 	b.data, b.storage = data, storage
 }
 
-func (b *buffer) append(data []byte) {
-	b.reserve(len(data))
+func (b *buffer) appendBytes(data []byte) {
+	b.reserveCapacity(len(data))
 	b.data = append(b.data, data...)
 }
 
-// consume removes the first byteCount bytes.
-func (b *buffer) consume(byteCount int) {
+// discardPrefix removes the first byteCount bytes.
+func (b *buffer) discardPrefix(byteCount int) {
 	if b.data = b.data[byteCount:]; len(b.data) == 0 {
-		b.release()
+		b.releaseStorage()
 	}
 }
 
-// release empties the buffer. Slices of its content become invalid.
-func (b *buffer) release() {
+// releaseStorage empties the buffer. Slices of its content become invalid.
+func (b *buffer) releaseStorage() {
 	if b.storage != nil {
 		bufferPools[bits.Len(uint(cap(*b.storage)-1))].Put(b.storage)
 	}

@@ -150,8 +150,8 @@ func (c *testCluster) waitForDisconnect(member *testMember, peer wire.Address) {
 	c.waitUntil("the disconnection is reported", func() bool { return slices.Contains(member.disconnects, peer) })
 }
 
-// connect returns the address under which node knows member.
-func (c *testCluster) connect(member *testMember, node wire.Address) wire.Address {
+// connectMember returns the address under which node knows member.
+func (c *testCluster) connectMember(member *testMember, node wire.Address) wire.Address {
 	c.t.Helper()
 	member.Send(node, makeMessage(wire.KindRequest, 0))
 	c.waitForMessages(c.nodes[node], 1)

@@ -81,7 +81,7 @@ type Options struct {
 
 func (c *Config) isClient() bool { return c.Listener == nil }
 
-func (c *Config) check() error {
+func (c *Config) validateFields() error {
 	if !c.isClient() && uint64(c.Self) >= uint64(len(c.NodeAddresses)) {
 		return fmt.Errorf("node %v is outside a cluster of %d nodes", c.Self, len(c.NodeAddresses))
 	}

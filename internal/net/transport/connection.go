@@ -26,11 +26,11 @@ type connection struct {
 	isBroken bool
 }
 
-// write sends encoded frames, and keeps what the socket does not accept.
-func (c *connection) write(frames []byte) {
+// writeFrames sends encoded frames, and keeps what the socket does not accept.
+func (c *connection) writeFrames(frames []byte) {
 	if c.tls != nil {
-		records, err := c.tls.encrypt(frames)
-		defer records.release()
+		records, err := c.tls.encryptRecords(frames)
+		defer records.releaseStorage()
 		if err != nil {
 			c.handleError(err)
 			return
@@ -41,7 +41,7 @@ func (c *connection) write(frames []byte) {
 		frames = frames[c.writeSocket(frames):]
 	}
 	if !c.isClosed {
-		c.unsent.append(frames)
+		c.unsent.appendBytes(frames)
 		c.endpoint.unsentBytes += len(frames)
 	}
 }
@@ -65,7 +65,7 @@ func (c *connection) handleWritable() {
 }
 
 func (c *connection) discardUnsent(byteCount int) {
-	c.unsent.consume(byteCount)
+	c.unsent.discardPrefix(byteCount)
 	c.endpoint.unsentBytes -= byteCount
 }
 
@@ -75,14 +75,14 @@ func (c *connection) handleData(data []byte) {
 	var err error
 	switch {
 	case c.tls != nil:
-		err = c.tls.decrypt(data, &c.input)
+		err = c.tls.decryptRecords(data, &c.input)
 	case len(c.input.data) > 0:
-		c.input.append(data)
+		c.input.appendBytes(data)
 	default:
-		c.input.append(data[c.handleFrames(data):])
+		c.input.appendBytes(data[c.handleFrames(data):])
 		return
 	}
-	c.input.consume(c.handleFrames(c.input.data))
+	c.input.discardPrefix(c.handleFrames(c.input.data))
 	if err != nil {
 		c.handleError(err)
 	}
@@ -119,16 +119,16 @@ func (c *connection) handleError(err error) {
 	if errors.Is(err, errCorruptFrame) {
 		c.endpoint.config.Logger.Warn("closing connection", "peer", getNode(c.peer.address).String(), "error", err)
 	}
-	c.endpoint.disconnect(c.peer)
+	c.endpoint.disconnectPeer(c.peer)
 }
 
-// retire sends the last frame. The connection closes without loss once the peer has done the same.
-func (c *connection) retire() {
+// sendGoodbye sends the last frame. The connection closes without loss once the peer has done the same.
+func (c *connection) sendGoodbye() {
 	var goodbye buffer
-	defer goodbye.release()
+	defer goodbye.releaseStorage()
 	appendFrame(&goodbye, &frameHeader{flags: flagGoodbye}, nil)
 	c.hasSentGoodbye = true
-	c.write(goodbye.data)
+	c.writeFrames(goodbye.data)
 	c.closeIfRetired()
 }
 
@@ -139,7 +139,7 @@ func (c *connection) closeIfRetired() {
 	}
 }
 
-// close leaves c.input alone, because a handler may be reading from it.
+// close does not release c.input, because a handler may be reading from it.
 func (c *connection) close() {
 	c.isClosed = true
 	c.socket.close()

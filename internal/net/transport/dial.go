@@ -45,15 +45,15 @@ func (e *endpoint) startDial(p *peer) {
 	e.goroutines.Go(func() {
 		var h *handshake
 		err := errDialUnneeded
-		if e.sleep(backoff); !p.isConnected.Load() {
-			h, err = e.dial(p.address)
+		if e.sleepUnlessClosed(backoff); !p.isConnected.Load() {
+			h, err = e.dialPeer(p.address)
 		}
-		e.post(func() { e.finishDial(p, h, err) })
+		e.postTask(func() { e.finishDial(p, h, err) })
 	})
 }
 
-// dial blocks until the handshake with remote has completed.
-func (e *endpoint) dial(remote wire.Address) (*handshake, error) {
+// dialPeer blocks until the handshake with remote has completed.
+func (e *endpoint) dialPeer(remote wire.Address) (*handshake, error) {
 	nodeAddresses := *e.nodeAddresses.Load()
 	hostPort := nodeAddresses[getNode(remote)]
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
@@ -67,7 +67,7 @@ func (e *endpoint) dial(remote wire.Address) (*handshake, error) {
 		// it at once for the node that owns it.
 		return nil, errors.Join(fmt.Errorf("dial %s: connected to itself", hostPort), h.conn.SetLinger(0), conn.Close())
 	}
-	if err := runHandshake(e.ctx, h, func() error { return h.initiate(getHost(hostPort)) }); err != nil {
+	if err := runHandshake(e.ctx, h, func() error { return h.runDialerSide(getHost(hostPort)) }); err != nil {
 		return nil, fmt.Errorf("connect to node %v at %s: %w", getNode(remote), hostPort, err)
 	}
 	return h, nil
@@ -84,9 +84,9 @@ func (e *endpoint) finishDial(p *peer, h *handshake, err error) {
 			e.config.Logger.Warn("connection refused", "error", err)
 		}
 		p.refusal = err
-		e.disconnect(p)
+		e.disconnectPeer(p)
 	default:
 		p.refusal = nil
-		e.disconnect(p)
+		e.disconnectPeer(p)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	maxDialQueuedBytes = 4 << 20
 )
 
-// endpointOwner receives an endpoint's events during wait.
+// endpointOwner receives an endpoint's events during waitForEvents.
 type endpointOwner interface {
 	// handleFrame returns an error to close the connection. header and body are valid during the call.
 	handleFrame(now time.Duration, from *connection, header *frameHeader, body []byte) error
@@ -103,7 +103,7 @@ func (e *endpoint) sendFrame(p *peer, header *frameHeader, body []byte) {
 	if e.isFull(p) {
 		e.counters.overflowDrops.Add(1)
 		if p.address.IsClient() && p.current != nil {
-			e.disconnect(p)
+			e.disconnectPeer(p)
 		}
 		return
 	}
@@ -118,8 +118,8 @@ func (e *endpoint) markUnflushed(p *peer) {
 	}
 }
 
-// flush writes the queued frames, with one write for each peer.
-func (e *endpoint) flush() {
+// flushPeers writes the queued frames, with one write for each peer.
+func (e *endpoint) flushPeers() {
 	for _, p := range e.unflushed {
 		p.isUnflushed = false
 		switch {
@@ -130,25 +130,25 @@ func (e *endpoint) flush() {
 			output := p.output
 			p.output = buffer{}
 			if p.current != nil {
-				p.current.write(output.data)
+				p.current.writeFrames(output.data)
 			}
-			output.release()
+			output.releaseStorage()
 		}
 	}
 	clear(e.unflushed)
 	e.unflushed = e.unflushed[:0]
 }
 
-// wait flushes, and then is poller.wait that also runs posted tasks and reports disconnections.
-func (e *endpoint) wait(timeout time.Duration, waitScope scope) (isWoken bool) {
-	e.flush()
+// waitForEvents flushes, and then is poller.waitForEvents that also runs posted tasks and reports disconnections.
+func (e *endpoint) waitForEvents(timeout time.Duration, waitScope scope) (isWoken bool) {
+	e.flushPeers()
 	if len(e.disconnected) > 0 {
 		timeout = 0
 	}
 	if timeout > 0 {
 		e.counters.waits.Add(1)
 	}
-	isWoken = e.poller.wait(timeout, waitScope)
+	isWoken = e.poller.waitForEvents(timeout, waitScope)
 	e.runTasks()
 	for len(e.disconnected) > 0 { // the owner may cause more
 		address := e.disconnected[0]
@@ -158,8 +158,8 @@ func (e *endpoint) wait(timeout time.Duration, waitScope scope) (isWoken bool) {
 	return isWoken
 }
 
-// post makes the endpoint's goroutine run task. Any goroutine may call it.
-func (e *endpoint) post(task func()) {
+// postTask makes the endpoint's goroutine run task. Any goroutine may call it.
+func (e *endpoint) postTask(task func()) {
 	e.taskMutex.Lock()
 	e.tasks = append(e.tasks, task)
 	e.hasTasks.Store(true)
@@ -181,11 +181,11 @@ func (e *endpoint) runTasks() {
 	}
 }
 
-// adoptConnection takes over the connection of a completed handshake.
+// adoptConnection takes ownership of the connection of a completed handshake.
 func (e *endpoint) adoptConnection(h *handshake) {
 	if e.ctx.Err() != nil || h.remote.IsClient() && int(e.counters.clientCount.Load()) >= e.config.MaxClientCount && !e.evictIdleClient() {
 		e.counters.refusedConnections.Add(1)
-		h.abort()
+		h.closeConnection()
 		return
 	}
 	if h.remote.IsClient() {
@@ -197,7 +197,7 @@ func (e *endpoint) adoptConnection(h *handshake) {
 	var err error
 	if c.socket, err = e.poller.addSocket(h.conn, e.getScope(p.address), c); err != nil {
 		e.config.Logger.Warn("cannot register connection", "peer", getNode(p.address).String(), "error", err)
-		e.disconnect(p)
+		e.disconnectPeer(p)
 		return
 	}
 	e.counters.connectionCount.Add(1)
@@ -221,27 +221,27 @@ func (e *endpoint) allocateClientAddress() wire.Address {
 }
 
 // installConnection adds c to p. If both ends dialed at the same time, both keep the connection
-// that the lower address dialed. Any other new connection means that the peer gave up the old one.
+// that the lower address dialed. Any other new connection means that the peer has closed the old one.
 func (e *endpoint) installConnection(p *peer, c *connection) {
 	old := p.current
 	switch {
 	case old == nil:
 		p.current = c
 	case old.isOutgoing == c.isOutgoing || p.retired != nil || c.startTime-old.startTime > dialTimeout+handshakeTimeout:
-		e.disconnect(p)
+		e.disconnectPeer(p)
 		p.current = c
 	case c.isOutgoing == (e.self < p.address):
 		p.current, p.retired = c, old
-		old.retire()
+		old.sendGoodbye()
 	default:
 		p.retired = c
-		c.retire()
+		c.sendGoodbye()
 	}
 	p.isConnected.Store(p.current != nil)
 }
 
-// disconnect closes the connections to p, drops its output, and queues the report to the owner.
-func (e *endpoint) disconnect(p *peer) {
+// disconnectPeer closes the connections to p, drops its output, and queues the report to the owner.
+func (e *endpoint) disconnectPeer(p *peer) {
 	for _, c := range []*connection{p.current, p.retired} {
 		if c != nil {
 			c.isBroken = true
@@ -251,7 +251,7 @@ func (e *endpoint) disconnect(p *peer) {
 	}
 	p.current, p.retired = nil, nil
 	p.isConnected.Store(false)
-	p.output.release()
+	p.output.releaseStorage()
 	if p.address.IsClient() {
 		delete(e.peers, p.address)
 		e.counters.clientCount.Add(-1)
@@ -263,7 +263,7 @@ func (e *endpoint) disconnect(p *peer) {
 func (e *endpoint) disconnectIf(matches func(wire.Address) bool) (peerCount uint64) {
 	for address, p := range e.peers {
 		if p.current != nil && matches(address) {
-			e.disconnect(p)
+			e.disconnectPeer(p)
 			peerCount++
 		}
 	}

@@ -18,10 +18,10 @@ var errFaultInjectionDisabled = errors.New("fault injection is not enabled")
 // Faults is the complete set of injected network faults of one node. The zero value is none.
 type Faults struct {
 	// RoundTrip is the latency between all nodes and to clients. Every node must have the same
-	// value. Each message is delayed by half of RoundTrip plus a random share of half of Jitter.
+	// value. Each message is delayed by half of RoundTrip plus a random fraction of half of Jitter.
 	RoundTrip time.Duration `json:"round_trip,omitempty"`
 	Jitter    time.Duration `json:"jitter,omitempty"`
-	// Delay, plus a random share of DelayJitter, is added to each message that this node sends or
+	// Delay, plus a random fraction of DelayJitter, is added to each message that this node sends or
 	// receives.
 	Delay       time.Duration `json:"delay,omitempty"`
 	DelayJitter time.Duration `json:"delay_jitter,omitempty"`
@@ -100,20 +100,20 @@ func newDropFilter(nodes []wire.Address, clients bool, nodeCount int) dropFilter
 	return filter
 }
 
-// matches treats a relay as the node that runs it.
-func (f *dropFilter) matches(address wire.Address) bool {
+// matchesAddress treats a relay as the node that runs it.
+func (f *dropFilter) matchesAddress(address wire.Address) bool {
 	if address.IsClient() {
 		return f.clients
 	}
 	return f.nodes != nil && f.nodes[getNode(address)]
 }
 
-func (f *faultInjector) dropsInbound(from wire.Address) bool { return f.drops(&f.inbound, from) }
+func (f *faultInjector) dropsInbound(from wire.Address) bool { return f.dropsFrame(&f.inbound, from) }
 
-func (f *faultInjector) dropsOutbound(to wire.Address) bool { return f.drops(&f.outbound, to) }
+func (f *faultInjector) dropsOutbound(to wire.Address) bool { return f.dropsFrame(&f.outbound, to) }
 
-func (f *faultInjector) drops(filter *dropFilter, address wire.Address) bool {
-	isDropped := filter.matches(address)
+func (f *faultInjector) dropsFrame(filter *dropFilter, address wire.Address) bool {
+	isDropped := filter.matchesAddress(address)
 	if isDropped {
 		f.counters.faultDrops.Add(1)
 	}
@@ -123,7 +123,7 @@ func (f *faultInjector) drops(filter *dropFilter, address wire.Address) bool {
 // getMinLatency returns the least delay of any frame.
 func (f *faultInjector) getMinLatency() time.Duration { return f.faults.RoundTrip / 2 }
 
-// drawLatency returns one frame's share of the round trip.
+// drawLatency returns the one-way latency of one frame.
 func (f *faultInjector) drawLatency() time.Duration {
 	latency := drawDuration(f.getMinLatency(), f.faults.Jitter/2)
 	if latency > 0 {

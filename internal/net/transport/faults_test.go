@@ -50,7 +50,7 @@ func TestInjectedLatencyIsLowerBoundAndKeepsOrder(t *testing.T) {
 		config.EnableFaultInjection = true
 		c := newTestCluster(t, 3, config)
 		client := c.startMember(func(config *Config) { config.EnableFaultInjection = false })
-		clientAddress := c.connect(client, 0)
+		clientAddress := c.connectMember(client, 0)
 		faults := Faults{RoundTrip: 10 * time.Millisecond, Jitter: 10 * time.Millisecond}
 		requireNoError(t, c.nodes[1].SetFaults(faults))
 		for _, faults.Delay = range []time.Duration{0, 15 * time.Millisecond} {
@@ -94,7 +94,7 @@ func TestPartitionDropsOneDirection(t *testing.T) {
 			if testCase.isClient {
 				other = c.startClient()
 			}
-			otherAddress := c.connect(other, 0)
+			otherAddress := c.connectMember(other, 0)
 			blocked, unblocked := other, target
 			if testCase.isInbound {
 				blocked, unblocked = target, other
@@ -116,7 +116,7 @@ func TestPartitionDropsOneDirection(t *testing.T) {
 func TestResetConnectionsLosesFramesInFlight(t *testing.T) {
 	c := newTestCluster(t, 3, Config{EnableFaultInjection: true})
 	sender, receiver := c.nodes[0], c.nodes[1]
-	c.connect(sender, 1)
+	c.connectMember(sender, 1)
 	requireNoError(t, receiver.SetFaults(Faults{Delay: 500 * time.Millisecond}))
 	sender.Send(1, makeMessage(wire.FirstGroupKind, 1))
 	c.waitUntil("the frame is held", func() bool { return receiver.GetStatistics().FaultDelays == 1 })

@@ -57,7 +57,7 @@ type frameHeader struct {
 
 // appendFrame appends the encoding of a frame to output.
 func appendFrame(output *buffer, header *frameHeader, body []byte) {
-	output.reserve(frameHeaderBytes + len(body))
+	output.reserveCapacity(frameHeaderBytes + len(body))
 	start := len(output.data)
 	output.data = append(output.data[:start+frameHeaderBytes], body...)
 	frame := output.data[start:]
@@ -109,7 +109,7 @@ func decodeFrame(data []byte, header *frameHeader) (body []byte, size int, err e
 
 // appendMessage appends one message to a body.
 func appendMessage(body *buffer, payload []byte) {
-	body.reserve(binary.MaxVarintLen32 + len(payload))
+	body.reserveCapacity(binary.MaxVarintLen32 + len(payload))
 	body.data = codec.AppendBytes(body.data, payload)
 }
 

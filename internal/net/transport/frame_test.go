@@ -31,10 +31,10 @@ func TestNoBitFlipYieldsFrame(t *testing.T) {
 func TestCorruptFrameClosesConnection(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 3, config)
-		c.connect(c.nodes[0], 1)
+		c.connectMember(c.nodes[0], 1)
 		frame := makeTestFrame()
 		frame[len(frame)-1] ^= 1
-		c.nodes[0].getLink(1).peer.current.write(frame)
+		c.nodes[0].getLink(1).peer.current.writeFrames(frame)
 		c.waitForDisconnect(c.nodes[1], 0)
 		requireNumbers(t, c.nodes[1])
 	})

@@ -67,11 +67,11 @@ type handshake struct {
 	sharesClock   bool
 }
 
-// runHandshake runs exchange, which is handshake.initiate or handshake.respond, and closes h.conn
+// runHandshake runs exchange, which is handshake.runDialerSide or runListenerSide, and closes h.conn
 // if it fails or ctx ends first.
 func runHandshake(ctx context.Context, h *handshake, exchange func() error) error {
 	h.stream = h.conn
-	stopClosing := context.AfterFunc(ctx, h.abort)
+	stopClosing := context.AfterFunc(ctx, h.closeConnection)
 	defer stopClosing()
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: keepAliveInterval}
 	err := errors.Join(h.conn.SetDeadline(time.Now().Add(handshakeTimeout)),
@@ -83,19 +83,19 @@ func runHandshake(ctx context.Context, h *handshake, exchange func() error) erro
 		err = h.conn.SetDeadline(time.Time{})
 	}
 	if err != nil {
-		h.abort()
+		h.closeConnection()
 		return err
 	}
 	if h.tls != nil {
-		h.tls.detach()
+		h.tls.detachConnection()
 	}
 	return nil
 }
 
-func (h *handshake) abort() { _ = h.conn.Close() }
+func (h *handshake) closeConnection() { _ = h.conn.Close() }
 
-// initiate is the dialer's side.
-func (h *handshake) initiate(serverName string) error {
+// runDialerSide is the dialer's side.
+func (h *handshake) runDialerSide(serverName string) error {
 	tlsConfig := h.config.DialTLS
 	if err := h.writePreamble(tlsConfig != nil); err != nil {
 		return err
@@ -132,8 +132,8 @@ func (h *handshake) initiate(serverName string) error {
 	return nil
 }
 
-// respond is the listener's side.
-func (h *handshake) respond() error {
+// runListenerSide is the listener's side.
+func (h *handshake) runListenerSide() error {
 	tlsConfig := h.config.ListenTLS
 	err := h.readPreamble(tlsConfig != nil)
 	if err == nil || isRefusal(err) {
@@ -222,7 +222,7 @@ func classifyTLSError(err error) error {
 
 func (h *handshake) writeBlock(block []byte) error {
 	var output buffer
-	defer output.release()
+	defer output.releaseStorage()
 	appendFrame(&output, &frameHeader{}, block)
 	_, err := h.stream.Write(output.data)
 	return err

@@ -27,7 +27,7 @@ func TestTokenDeterminesRole(t *testing.T) {
 		client := c.startMember(func(config *Config) {
 			config.Token, config.DialTLS = token, &tls.Config{RootCAs: config.DialTLS.RootCAs}
 		})
-		if role := c.nodes[0].GetRole(c.connect(client, 0)); role != expected {
+		if role := c.nodes[0].GetRole(c.connectMember(client, 0)); role != expected {
 			t.Errorf("token %q has role %d, expected %d", token, role, expected)
 		}
 	}

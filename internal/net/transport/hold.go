@@ -22,13 +22,13 @@ type holdQueue struct {
 	byteCount int
 }
 
-// add copies body, and reports whether the queue had room.
-func (q *holdQueue) add(dueTime time.Duration, source *link, from *connection, body []byte) bool {
+// addFrame copies body, and reports whether the queue was below maxHeldBytes.
+func (q *holdQueue) addFrame(dueTime time.Duration, source *link, from *connection, body []byte) bool {
 	if q.byteCount >= maxHeldBytes {
 		return false
 	}
 	frame := heldFrame{dueTime: max(dueTime, source.lastDueTime), source: source, connection: from}
-	frame.body.append(body)
+	frame.body.appendBytes(body)
 	source.lastDueTime = frame.dueTime
 	source.heldCount++
 	q.byteCount += cap(frame.body.data)
@@ -47,15 +47,15 @@ func (q *holdQueue) getNextDueTime() time.Duration {
 	return q.frames[0].dueTime
 }
 
-// release removes the frames that are due, and passes each to deliver.
-func (q *holdQueue) release(now time.Duration, deliver func(*heldFrame)) {
+// releaseDueFrames removes the frames that are due, and passes each to deliver.
+func (q *holdQueue) releaseDueFrames(now time.Duration, deliver func(*heldFrame)) {
 	dueCount := 0
 	for ; dueCount < len(q.frames) && q.frames[dueCount].dueTime <= now; dueCount++ {
 		frame := &q.frames[dueCount]
 		deliver(frame)
 		frame.source.heldCount--
 		q.byteCount -= cap(frame.body.data)
-		frame.body.release()
+		frame.body.releaseStorage()
 	}
 	if dueCount > 0 {
 		q.frames = slices.Delete(q.frames, 0, dueCount)

@@ -42,35 +42,35 @@ type sentSegment struct {
 	bodyLength int
 }
 
-// add retains a segment, and sets its header's sequence fields.
-func (w *sendWindow) add(now time.Duration, header *frameHeader, body []byte) {
+// addSegment retains a segment, and sets its header's sequence fields.
+func (w *sendWindow) addSegment(now time.Duration, header *frameHeader, body []byte) {
 	if len(w.segments) == 0 {
 		header.flags |= flagOldest
 	}
 	header.sequence = w.firstSequence + uint32(len(w.segments))
 	w.segments = append(w.segments, sentSegment{now, len(body)})
-	w.bodies.append(body)
+	w.bodies.appendBytes(body)
 }
 
-// acknowledge drops the segments up to sequence, and returns the send time of the last of them.
-func (w *sendWindow) acknowledge(sequence uint32) (sendTime time.Duration, isNew bool) {
+// acknowledgeSegments drops the segments up to sequence, and returns the send time of the last of them.
+func (w *sendWindow) acknowledgeSegments(sequence uint32) (sendTime time.Duration, isNew bool) {
 	lastIndex := sequence - w.firstSequence
 	if lastIndex >= uint32(len(w.segments)) {
 		return 0, false
 	}
 	sendTime = w.segments[lastIndex].sendTime
 	for _, segment := range w.segments[:lastIndex+1] {
-		w.bodies.consume(segment.bodyLength)
+		w.bodies.discardPrefix(segment.bodyLength)
 	}
 	w.segments = slices.Delete(w.segments, 0, int(lastIndex+1))
 	w.firstSequence, w.isVerified = sequence+1, true
 	return sendTime, true
 }
 
-// reset drops all segments. The numbering restarts at random, so that acknowledgements for an
+// resetRoute drops all segments. The numbering restarts at random, so that acknowledgements for an
 // earlier route or an earlier process fall outside the window.
-func (w *sendWindow) reset(newRoute route) {
-	w.bodies.release()
+func (w *sendWindow) resetRoute(newRoute route) {
+	w.bodies.releaseStorage()
 	*w = sendWindow{route: newRoute, firstSequence: rand.Uint32(), segments: w.segments[:0]}
 }
 
@@ -82,7 +82,7 @@ type receiveWindow struct {
 	firstArrivalTime time.Duration
 }
 
-func (w *receiveWindow) add(now time.Duration, header *frameHeader) {
+func (w *receiveWindow) recordSegment(now time.Duration, header *frameHeader) {
 	if header.flags&flagOldest == 0 && header.sequence != w.lastSequence+1 {
 		return
 	}
@@ -92,7 +92,7 @@ func (w *receiveWindow) add(now time.Duration, header *frameHeader) {
 	}
 }
 
-// attachAcknowledgement puts an owed acknowledgement in the header of an outgoing frame.
+// attachAcknowledgement puts a pending acknowledgement in the header of an outgoing frame.
 func (w *receiveWindow) attachAcknowledgement(header *frameHeader) {
 	if w.firstArrivalTime != 0 {
 		header.flags |= flagAcknowledgement

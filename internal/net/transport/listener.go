@@ -35,7 +35,7 @@ func (t *Transport) acceptConnections() {
 		}
 		if err != nil {
 			t.config.Logger.Warn("cannot accept connection", "error", err)
-			t.sleep(acceptRetryInterval)
+			t.sleepUnlessClosed(acceptRetryInterval)
 			continue
 		}
 		slot, err := limiter.AcquireSlot(t.ctx, conn, silentGracePeriod)
@@ -55,7 +55,7 @@ func (t *Transport) serveHandshake(conn *net.TCPConn, slot *connlimit.Slot) {
 			return err
 		}
 		slot.SetGracePeriod(handshakeGracePeriod)
-		return h.respond()
+		return h.runListenerSide()
 	})
 	if err != nil {
 		slot.Release()
@@ -69,13 +69,13 @@ func (t *Transport) serveHandshake(conn *net.TCPConn, slot *connlimit.Slot) {
 		r, err := t.startRelay()
 		if err != nil {
 			t.config.Logger.Warn("cannot start relay", "error", err)
-			h.abort()
+			h.closeConnection()
 			slot.Release()
 			return
 		}
 		destination = r.endpoint
 	}
-	destination.post(func() {
+	destination.postTask(func() {
 		if slot.Release() {
 			destination.adoptConnection(h)
 		}
@@ -104,7 +104,7 @@ func (e *endpoint) evictIdleClient() (isEvicted bool) {
 		}
 	}
 	if oldest != nil {
-		e.disconnect(oldest)
+		e.disconnectPeer(oldest)
 	}
 	return oldest != nil
 }

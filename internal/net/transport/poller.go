@@ -23,9 +23,9 @@ type poller interface {
 	// addSocket takes ownership of conn, also if it fails.
 	addSocket(conn *net.TCPConn, socketScope scope, handler socketHandler) (socket, error)
 	watchDescriptor(descriptor int, onReady func()) error
-	// wait blocks for at most timeout until a source in waitScope is ready, and calls the handlers
+	// waitForEvents blocks for at most timeout until a source in waitScope is ready, and calls the handlers
 	// of those that are. It reports whether wake was called or a watched descriptor was ready.
-	wait(timeout time.Duration, waitScope scope) (isWoken bool)
+	waitForEvents(timeout time.Duration, waitScope scope) (isWoken bool)
 	// wake ends the current or next wait. Any goroutine may call it, also after close.
 	wake()
 	// close frees the poller. All its sockets must be closed.
@@ -35,7 +35,7 @@ type poller interface {
 // socket is a non-blocking byte stream.
 type socket interface {
 	// write returns how many bytes it accepted. After a short write, the handler's handleWritable
-	// is called once there is room.
+	// is called once the socket is writable.
 	write(data []byte) (int, error)
 	// close ends the stream after the accepted bytes. The handler receives no more calls.
 	close()

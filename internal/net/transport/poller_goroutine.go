@@ -53,16 +53,16 @@ func (p *goroutinePoller) watchDescriptor(descriptor int, _ func()) error {
 	return fmt.Errorf("watch descriptor %d with the goroutine poller: %w", descriptor, errors.ErrUnsupported)
 }
 
-func (p *goroutinePoller) wait(timeout time.Duration, waitScope scope) (isWoken bool) {
+func (p *goroutinePoller) waitForEvents(timeout time.Duration, waitScope scope) (isWoken bool) {
 	var events [scopeCount]chan socketEvent
 	copy(events[:waitScope+1], p.events[:])
 	if timeout > 0 {
 		p.timer.Reset(timeout)
 		select {
 		case event := <-events[scopeUrgent]:
-			event.dispatch()
+			event.callHandler()
 		case event := <-events[scopeAll]:
-			event.dispatch()
+			event.callHandler()
 		case <-p.wakeSignal:
 			isWoken = true
 		case <-p.timer.C:
@@ -71,7 +71,7 @@ func (p *goroutinePoller) wait(timeout time.Duration, waitScope scope) (isWoken 
 	for _, channel := range events {
 		for range len(channel) {
 			event := <-channel
-			event.dispatch()
+			event.callHandler()
 		}
 	}
 	select {
@@ -96,7 +96,7 @@ func sendSignal(signal chan<- struct{}) {
 	}
 }
 
-func (e *socketEvent) dispatch() {
+func (e *socketEvent) callHandler() {
 	switch {
 	case e.socket.isClosed:
 	case e.err != nil:
@@ -106,7 +106,7 @@ func (e *socketEvent) dispatch() {
 	default:
 		e.socket.handler.handleWritable()
 	}
-	e.data.release()
+	e.data.releaseStorage()
 }
 
 type goroutineSocket struct {
@@ -126,7 +126,7 @@ func (s *goroutineSocket) write(data []byte) (int, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	acceptedBytes := min(len(data), goroutineWriteBytes-len(s.output.data))
-	s.output.append(data[:acceptedBytes])
+	s.output.appendBytes(data[:acceptedBytes])
 	s.hasShortWrite = acceptedBytes < len(data)
 	sendSignal(s.writeSignal)
 	return acceptedBytes, nil
@@ -138,8 +138,8 @@ func (s *goroutineSocket) close() {
 	close(s.closed)
 }
 
-// post queues an event unless the socket is closed.
-func (s *goroutineSocket) post(event socketEvent) {
+// postEvent queues an event unless the socket is closed.
+func (s *goroutineSocket) postEvent(event socketEvent) {
 	event.socket = s
 	select {
 	case s.events <- event:
@@ -153,11 +153,11 @@ func (s *goroutineSocket) runReader() {
 		size, err := s.conn.Read(data)
 		if size > 0 {
 			var event socketEvent
-			event.data.append(data[:size])
-			s.post(event)
+			event.data.appendBytes(data[:size])
+			s.postEvent(event)
 		}
 		if err != nil {
-			s.post(socketEvent{err: err})
+			s.postEvent(socketEvent{err: err})
 			return
 		}
 	}
@@ -184,9 +184,9 @@ func (s *goroutineSocket) writeOutput() error {
 	output, hasShortWrite := s.output, s.hasShortWrite
 	s.output, s.hasShortWrite = buffer{}, false
 	s.mutex.Unlock()
-	defer output.release()
+	defer output.releaseStorage()
 	if hasShortWrite {
-		s.post(socketEvent{})
+		s.postEvent(socketEvent{})
 	}
 	_, err := s.conn.Write(output.data)
 	return err

@@ -59,14 +59,14 @@ func newSystemPoller() (poller, error) {
 		sets: [scopeCount]int{-1, -1, -1}, wakeDescriptor: -1, sources: map[int32]*epollSource{},
 		events: make([]unix.EpollEvent, epollEventCapacity), readBuffer: make([]byte, epollReadBytes),
 	}
-	if err := p.open(); err != nil {
+	if err := p.openDescriptors(); err != nil {
 		p.close()
 		return nil, fmt.Errorf("create epoll poller: %w", err)
 	}
 	return p, nil
 }
 
-func (p *epollPoller) open() (err error) {
+func (p *epollPoller) openDescriptors() (err error) {
 	for index := range p.sets {
 		if p.sets[index], err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 			return err
@@ -108,14 +108,14 @@ func (p *epollPoller) watchDescriptor(descriptor int, onReady func()) error {
 
 func (p *epollPoller) addSource(source *epollSource) error {
 	p.sources[int32(source.descriptor)] = source
-	return source.control(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
+	return source.controlSets(unix.EPOLL_CTL_ADD, unix.EPOLLIN)
 }
 
-func (p *epollPoller) wait(timeout time.Duration, waitScope scope) (isWoken bool) {
+func (p *epollPoller) waitForEvents(timeout time.Duration, waitScope scope) (isWoken bool) {
 	if timeout > 0 && !p.state.CompareAndSwap(stateRunning, stateWaiting) {
 		timeout = 0
 	}
-	eventCount := p.waiter.wait(p.sets[waitScope], p.events, timeout)
+	eventCount := p.waiter.waitForSet(p.sets[waitScope], p.events, timeout)
 	isWoken = p.state.Swap(stateRunning) == stateWoken
 	for _, event := range p.events[:eventCount] {
 		source := p.sources[event.Fd]
@@ -155,8 +155,8 @@ func (p *epollPoller) close() {
 	p.wakeDescriptor = -1
 }
 
-// control applies an epoll_ctl operation to every set whose scope includes the source.
-func (s *epollSource) control(operation int, events uint32) (err error) {
+// controlSets applies an epoll_ctl operation to every set whose scope includes the source.
+func (s *epollSource) controlSets(operation int, events uint32) (err error) {
 	for _, set := range s.poller.sets[s.scope:] {
 		err = errors.Join(err, controlEpoll(set, operation, s.descriptor, events))
 	}
@@ -201,15 +201,15 @@ func (s *epollSource) write(data []byte) (int, error) {
 		return size, nil
 	}
 	if s.isBlocked = !s.isBlocked; s.isBlocked {
-		return size, s.control(unix.EPOLL_CTL_MOD, unix.EPOLLIN|unix.EPOLLOUT)
+		return size, s.controlSets(unix.EPOLL_CTL_MOD, unix.EPOLLIN|unix.EPOLLOUT)
 	}
-	return size, s.control(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
+	return size, s.controlSets(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
 }
 
 func (s *epollSource) close() {
 	s.isClosed = true
 	delete(s.poller.sources, int32(s.descriptor))
 	// Closing alone leaves the socket in the sets while a forked child has a copy of the descriptor.
-	_ = s.control(unix.EPOLL_CTL_DEL, 0)
+	_ = s.controlSets(unix.EPOLL_CTL_DEL, 0)
 	closeDescriptors(s.descriptor)
 }

@@ -30,7 +30,7 @@ func TestWatchedDescriptorIsReportedOncePerWrite(t *testing.T) {
 
 func TestPeerThatStopsReadingIsDisconnected(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
-	c.connect(c.nodes[0], 1)
+	c.connectMember(c.nodes[0], 1)
 	c.nodes[1].isPaused = true
 	c.nodes[0].Send(1, make([]byte, wire.MaxMessageBytes))
 	c.waitForDisconnect(c.nodes[0], 1)

@@ -94,9 +94,9 @@ func (h *handshake) getPreamble(usesTLS bool) *preamble {
 
 func (h *handshake) writePreamble(usesTLS bool) error {
 	var output buffer
-	defer output.release()
+	defer output.releaseStorage()
 	message := h.getPreamble(usesTLS)
-	output.append(append([]byte(protocolMagic), message.versions.Min))
+	output.appendBytes(append([]byte(protocolMagic), message.versions.Min))
 	appendFrame(&output, &frameHeader{}, message.encodeBlock())
 	_, err := h.stream.Write(output.data)
 	return err

@@ -14,7 +14,7 @@ import (
 // encodeFirstReleasePreamble returns what a node or client of the first release sends first.
 func encodeFirstReleasePreamble(clusterID string) []byte {
 	var output buffer
-	output.append([]byte(protocolMagic + "\x01"))
+	output.appendBytes([]byte(protocolMagic + "\x01"))
 	appendFrame(&output, &frameHeader{}, codec.AppendFlags(codec.AppendBytes(nil, clusterID), false))
 	return output.data
 }

@@ -9,15 +9,15 @@ import (
 
 // Poll waits at most timeout for any event, delivers all that is ready, and returns. It may return
 // early without an event. A timeout of 0 or less does not block; math.MaxInt64 waits without limit.
-func (t *Transport) Poll(timeout time.Duration, handler Handler) { t.poll(timeout, scopeAll, handler) }
+func (t *Transport) Poll(timeout time.Duration, handler Handler) { t.pollSources(timeout, scopeAll, handler) }
 
 // PollUrgent is Poll restricted to urgent sources: the replicas of this node's shard, watched
 // descriptors and Wake. Other sockets accumulate, without waking the process, until the next Poll.
 func (t *Transport) PollUrgent(timeout time.Duration, handler Handler) {
-	t.poll(timeout, scopeUrgent, handler)
+	t.pollSources(timeout, scopeUrgent, handler)
 }
 
-func (t *Transport) poll(timeout time.Duration, pollScope scope, handler Handler) {
+func (t *Transport) pollSources(timeout time.Duration, pollScope scope, handler Handler) {
 	t.handler, t.hasDelivered = handler, false
 	now := readClock()
 	deadline := addTimeout(now, timeout)
@@ -29,10 +29,10 @@ func (t *Transport) poll(timeout time.Duration, pollScope scope, handler Handler
 			// the process.
 			waitScope = scopeLocal
 		}
-		isWoken := t.endpoint.wait(waitTimeout, waitScope)
+		isWoken := t.endpoint.waitForEvents(waitTimeout, waitScope)
 		now = readClock()
 		for index := range pollScope + 1 {
-			t.held[index].release(now, t.deliverHeldFrame)
+			t.held[index].releaseDueFrames(now, t.deliverHeldFrame)
 		}
 		if pollScope == scopeAll {
 			t.router.scanLinks(readTime, now)
@@ -75,9 +75,9 @@ func (t *Transport) handleFrame(now time.Duration, from *connection, header *fra
 		delay -= header.sendTime.getAge(now)
 	}
 	if delay <= 0 && l.heldCount == 0 {
-		return t.deliver(source, body)
+		return t.deliverBody(source, body)
 	}
-	if !t.held[t.endpoint.getScope(source)].add(now+delay, l, from, body) {
+	if !t.held[t.endpoint.getScope(source)].addFrame(now+delay, l, from, body) {
 		t.counters.overflowDrops.Add(1)
 	}
 	return nil
@@ -96,7 +96,7 @@ func (t *Transport) drawInboundDelay(faults *faultInjector, source wire.Address,
 	}
 }
 
-func (t *Transport) deliver(source wire.Address, body []byte) error {
+func (t *Transport) deliverBody(source wire.Address, body []byte) error {
 	t.hasDelivered = true
 	messageCount, err := deliverMessages(body, source, t.handler)
 	t.counters.messagesReceived.Add(messageCount)
@@ -108,7 +108,7 @@ func (t *Transport) deliverHeldFrame(frame *heldFrame) {
 	if frame.connection.isBroken && !isRelay(frame.connection.peer.address) {
 		return
 	}
-	if err := t.deliver(frame.source.address, frame.body.data); err != nil {
+	if err := t.deliverBody(frame.source.address, frame.body.data); err != nil {
 		frame.connection.handleError(err)
 	}
 }

@@ -35,7 +35,7 @@ func (t *Transport) startRelay() (*relay, error) {
 		return nil, err
 	}
 	t.relay = r
-	go r.run()
+	go r.runLoop()
 	return r, nil
 }
 
@@ -49,25 +49,25 @@ func (t *Transport) getRelay() *relay {
 	return t.relay
 }
 
-func (r *relay) run() {
+func (r *relay) runLoop() {
 	defer close(r.stopped)
 	e := r.endpoint
 	interval := cmp.Or(e.config.Options.RelayInterval, defaultRelayInterval)
 	for !r.isStopping.Load() {
-		e.wait(interval, scopeAll)
+		e.waitForEvents(interval, scopeAll)
 		for r.forwardedCount == 0 && !r.isStopping.Load() {
-			e.wait(never, scopeAll)
+			e.waitForEvents(never, scopeAll)
 		}
 		nextCycleTime := readClock() + interval
-		e.flush()
+		e.flushPeers()
 		e.counters.forwardedSegments.Add(r.forwardedCount)
 		r.forwardedCount = 0
-		e.wait(nextCycleTime-readClock(), scopeLocal)
+		e.waitForEvents(nextCycleTime-readClock(), scopeLocal)
 	}
 }
 
-// stop waits until the relay's goroutine has exited.
-func (r *relay) stop() {
+// stopLoop waits until the relay's goroutine has exited.
+func (r *relay) stopLoop() {
 	r.isStopping.Store(true)
 	r.endpoint.poller.wake()
 	<-r.stopped

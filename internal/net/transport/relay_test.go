@@ -94,7 +94,7 @@ func TestRelayFailureLosesNoMessage(t *testing.T) {
 	failures := map[string]func(*relayTest, *testMember){
 		"kill": func(r *relayTest, node *testMember) { r.stopMember(node) },
 		"pause": func(r *relayTest, node *testMember) {
-			node.getRelay().endpoint.post(func() { <-r.t.Context().Done() })
+			node.getRelay().endpoint.postTask(func() { <-r.t.Context().Done() })
 		},
 		"inbound partition": func(r *relayTest, node *testMember) {
 			requireNoError(r.t, node.SetFaults(Faults{DropInbound: allNodes}))
@@ -226,14 +226,14 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 	sender.firstSequence = 1<<32 - 2
 	for index := range 5 {
 		var header frameHeader
-		if sender.add(1, &header, []byte{byte(index)}); index != 3 {
-			receiver.add(1, &header)
+		if sender.addSegment(1, &header, []byte{byte(index)}); index != 3 {
+			receiver.recordSegment(1, &header)
 		}
 	}
 	var reply frameHeader
 	receiver.attachAcknowledgement(&reply)
 	for _, expected := range []bool{true, false} {
-		if _, isNew := sender.acknowledge(reply.acknowledged); isNew != expected || !slices.Equal(sender.bodies.data, []byte{3, 4}) {
+		if _, isNew := sender.acknowledgeSegments(reply.acknowledged); isNew != expected || !slices.Equal(sender.bodies.data, []byte{3, 4}) {
 			t.Errorf("isNew %t and retained %v, expected %t and [3 4]", isNew, sender.bodies.data, expected)
 		}
 	}

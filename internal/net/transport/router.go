@@ -8,7 +8,7 @@ import (
 
 const (
 	// Relays are used from startRelayRate frames a second to other shards, until the rate is below
-	// half of that. At lower rates they save little CPU time and would delay a lone request.
+	// half of that. At lower rates they save little CPU time and would delay a single request.
 	startRelayRate = 2000
 	rateInterval   = 50 * time.Millisecond
 	// maxSegmentBytes is the size above which a frame fills its own packets, and goes directly.
@@ -69,7 +69,7 @@ func (r *router) sendPending(now time.Duration, l *link) {
 	} else {
 		r.sendDirectly(now, l, body)
 	}
-	l.pending.release()
+	l.pending.releaseStorage()
 }
 
 // prepareRoute reports whether the next frame of l can be relayed, and probes its route if needed.
@@ -86,7 +86,7 @@ func (r *router) prepareRoute(now time.Duration, l *link) bool {
 		if len(window.segments) > 0 {
 			return false // they are acknowledged or time out on the old route first
 		}
-		window.reset(currentRoute)
+		window.resetRoute(currentRoute)
 	}
 	if !window.isVerified && len(window.segments) == 0 && now >= window.nextProbeTime {
 		r.sendSegment(now, l, nil)
@@ -115,7 +115,7 @@ func (r *router) sendDirectly(now time.Duration, l *link, body []byte) {
 func (r *router) sendSegment(now time.Duration, l *link, body []byte) {
 	header := r.makeSegmentHeader(l)
 	header.flags |= flagSequenced
-	l.outbound.add(now, &header, body)
+	l.outbound.addSegment(now, &header, body)
 	r.sendFrame(now, l, r.endpoint.getPeer(l.outbound.route.entry.address), &header, body)
 	r.endpoint.counters.relayedSegments.Add(1)
 	r.scheduleScan(now)
@@ -140,14 +140,14 @@ func (r *router) sendFrame(now time.Duration, l *link, firstHop *peer, header *f
 // latency does not count against a segment's timeout.
 func (r *router) handleHeader(now time.Duration, l *link, header *frameHeader) {
 	if header.flags&flagSequenced != 0 {
-		l.inbound.add(now, header)
+		l.inbound.recordSegment(now, header)
 		r.scheduleScan(now)
 	}
 	if header.flags&flagAcknowledgement == 0 {
 		return
 	}
-	if sendTime, isNew := l.outbound.acknowledge(header.acknowledged); isNew {
-		l.outbound.route.confirm(sendTime)
+	if sendTime, isNew := l.outbound.acknowledgeSegments(header.acknowledged); isNew {
+		l.outbound.route.confirmDelivery(sendTime)
 		r.routes.getHost(l.address).recordDelay(now - sendTime)
 	}
 }
@@ -240,6 +240,6 @@ func (r *router) fallBack(now time.Duration, l *link) {
 		r.endpoint.counters.relayFallbacks.Add(uint64(len(window.segments)))
 		r.sendDirectly(now, l, window.bodies.data)
 	}
-	window.reset(window.route)
+	window.resetRoute(window.route)
 	window.nextProbeTime = now + probeInterval
 }

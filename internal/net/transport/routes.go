@@ -30,7 +30,7 @@ type relayState struct {
 // are the same.
 type route struct{ entry, exit *relayState }
 
-func (r route) confirm(sendTime time.Duration) {
+func (r route) confirmDelivery(sendTime time.Duration) {
 	r.entry.confirmedTime, r.exit.confirmedTime = max(r.entry.confirmedTime, sendTime), max(r.exit.confirmedTime, sendTime)
 }
 

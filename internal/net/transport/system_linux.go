@@ -53,7 +53,7 @@ func identifyHostClock(origin time.Time) (clockID string, offset time.Duration) 
 	return string(bootID) + timeNamespace, offset
 }
 
-// growDescriptorTable makes room for descriptorCount descriptors, if the process's limit allows it.
+// growDescriptorTable preallocates the table for descriptorCount descriptors, if the process's limit allows it.
 // Otherwise each doubling of the table would stall a new connection, or the loop, for an RCU grace
 // period: tens of milliseconds, just when load begins.
 func growDescriptorTable(descriptorCount int) {

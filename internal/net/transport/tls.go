@@ -42,7 +42,7 @@ func (c *recordConn) Write(data []byte) (int, error) {
 	if !c.isDetached {
 		return c.Conn.Write(data)
 	}
-	c.output.append(data)
+	c.output.appendBytes(data)
 	return len(data), nil
 }
 
@@ -69,22 +69,22 @@ func cloneTLSConfig(config *tls.Config) *tls.Config {
 	return config
 }
 
-// detach switches from the connection to memory.
-func (s *tlsStream) detach() { s.records.isDetached = true }
+// detachConnection switches from the connection to memory.
+func (s *tlsStream) detachConnection() { s.records.isDetached = true }
 
-// encrypt returns the records for plaintext. The caller releases them.
-func (s *tlsStream) encrypt(plaintext []byte) (buffer, error) {
+// encryptRecords returns the records for plaintext. The caller releases them.
+func (s *tlsStream) encryptRecords(plaintext []byte) (buffer, error) {
 	_, err := s.session.Write(plaintext)
 	records := s.records.output
 	s.records.output = buffer{}
 	return records, err
 }
 
-// decrypt appends the content of all complete records to plaintext, and keeps an incomplete one.
-func (s *tlsStream) decrypt(records []byte, plaintext *buffer) error {
+// decryptRecords appends the content of all complete records to plaintext, and keeps an incomplete one.
+func (s *tlsStream) decryptRecords(records []byte, plaintext *buffer) error {
 	s.records.input = records
 	for {
-		plaintext.reserve(min(len(records)+1, maxRecordBytes))
+		plaintext.reserveCapacity(min(len(records)+1, maxRecordBytes))
 		length := len(plaintext.data)
 		size, err := s.session.Read(plaintext.data[length:cap(plaintext.data)])
 		plaintext.data = plaintext.data[:length+size]

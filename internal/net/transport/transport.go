@@ -36,8 +36,8 @@ func (s *shared) isNode(address wire.Address) bool {
 	return uint64(address) < uint64(len(s.config.NodeAddresses))
 }
 
-// sleep returns early at Close.
-func (s *shared) sleep(duration time.Duration) {
+// sleepUnlessClosed returns early at Close.
+func (s *shared) sleepUnlessClosed(duration time.Duration) {
 	if duration > 0 {
 		select {
 		case <-time.After(duration):
@@ -70,7 +70,7 @@ type Transport struct {
 
 // New starts a transport. It dials nothing until Send or IsConnected needs a connection.
 func New(config Config) (*Transport, error) {
-	if err := config.check(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return nil, fmt.Errorf("configure transport: %w", err)
 	}
 	if config.isClient() {
@@ -138,12 +138,12 @@ func (t *Transport) Send(to wire.Address, payload []byte) {
 }
 
 // Flush writes what Send has queued, with one write for each first hop.
-func (t *Transport) Flush() { t.flush(scopeAll) }
+func (t *Transport) Flush() { t.flushLinks(scopeAll) }
 
 // FlushUrgent is Flush restricted to the replicas of this node's shard.
-func (t *Transport) FlushUrgent() { t.flush(scopeUrgent) }
+func (t *Transport) FlushUrgent() { t.flushLinks(scopeUrgent) }
 
-func (t *Transport) flush(flushScope scope) {
+func (t *Transport) flushLinks(flushScope scope) {
 	for index, links := range t.unflushed[:flushScope+1] {
 		if len(links) == 0 {
 			continue
@@ -159,7 +159,7 @@ func (t *Transport) flush(flushScope scope) {
 	}
 	t.counters.messagesSent.Add(t.messageCount)
 	t.messageCount = 0
-	t.endpoint.flush()
+	t.endpoint.flushPeers()
 }
 
 // WatchDescriptor makes an eventfd an urgent source: when it has been written to, Poll and
@@ -207,11 +207,11 @@ func (t *Transport) Close() {
 	}
 	// A running relay can start a dial, and a running handshake can start the relay.
 	if r := t.getRelay(); r != nil {
-		r.stop()
+		r.stopLoop()
 	}
 	t.goroutines.Wait()
 	if r := t.getRelay(); r != nil {
-		r.stop()
+		r.stopLoop()
 		r.endpoint.close()
 	}
 	t.endpoint.close()
@@ -234,7 +234,7 @@ func (t *Transport) SetNodeAddresses(nodeAddresses []string) error {
 	if slices.Equal(previous, current) {
 		return nil
 	}
-	t.endpoint.post(t.router.updateTopology)
+	t.endpoint.postTask(t.router.updateTopology)
 	t.postToEndpoints(func(e *endpoint) {
 		e.disconnectIf(func(address wire.Address) bool {
 			return !address.IsClient() && previous[getNode(address)] != current[getNode(address)]
@@ -245,8 +245,8 @@ func (t *Transport) SetNodeAddresses(nodeAddresses []string) error {
 
 // postToEndpoints runs task on the loop, and on the relay's goroutine if there is one.
 func (t *Transport) postToEndpoints(task func(*endpoint)) {
-	t.endpoint.post(func() { task(t.endpoint) })
+	t.endpoint.postTask(func() { task(t.endpoint) })
 	if r := t.getRelay(); r != nil {
-		r.endpoint.post(func() { task(r.endpoint) })
+		r.endpoint.postTask(func() { task(r.endpoint) })
 	}
 }

@@ -14,7 +14,7 @@ import (
 func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 3, config)
-		c.connect(c.nodes[0], 1)
+		c.connectMember(c.nodes[0], 1)
 		random := rand.NewChaCha8([32]byte{1})
 		var payloads [][]byte
 		for _, size := range []int{1, 127, 128, maxRecordBytes, targetBodyBytes - 1, wire.MaxMessageBytes, 2, 1 << 20, 3} {
@@ -38,8 +38,8 @@ func TestMessagesOfAllSizesArriveInOrder(t *testing.T) {
 func TestFlushWritesOncePerDestination(t *testing.T) {
 	c := newTestCluster(t, 6, Config{})
 	sender := c.nodes[0]
-	c.connect(sender, 1)
-	c.connect(sender, 3)
+	c.connectMember(sender, 1)
+	c.connectMember(sender, 3)
 	initialWrites := sender.GetStatistics().Writes
 	for number := range 100 {
 		sender.Send(1, makeMessage(wire.FirstGroupKind, number))
@@ -83,7 +83,7 @@ func TestRestartedNodeIsReconnected(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 3, config)
 		sender := c.nodes[0]
-		c.connect(sender, 1)
+		c.connectMember(sender, 1)
 		c.stopMember(c.nodes[1])
 		c.waitForDisconnect(sender, 1)
 
@@ -104,10 +104,10 @@ func TestRestartedNodeIsReconnected(t *testing.T) {
 // A host that lost power closes no connection, so its successor's dial must replace the old one.
 func TestNewConnectionReplacesHalfOpenConnection(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
-	c.connect(c.nodes[1], 0)
+	c.connectMember(c.nodes[1], 0)
 	c.nodes[1].isPaused = true
 	successor := c.startNode(1, openListener(t, "127.0.0.1:0"))
-	c.connect(successor, 0)
+	c.connectMember(successor, 0)
 	c.waitForDisconnect(c.nodes[0], 1)
 	c.nodes[0].Send(1, makeMessage(wire.FirstGroupKind, 7))
 	c.waitForMessages(successor, 1)
@@ -117,8 +117,8 @@ func TestNewConnectionReplacesHalfOpenConnection(t *testing.T) {
 func TestSetNodeAddressesMovesConnection(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
 	sender := c.nodes[0]
-	c.connect(sender, 1)
-	c.connect(sender, 2)
+	c.connectMember(sender, 1)
+	c.connectMember(sender, 2)
 	listener := openListener(t, "127.0.0.1:0")
 	replacement := c.startNode(1, listener)
 	addresses := slices.Clone(c.config.NodeAddresses)
@@ -141,7 +141,7 @@ func TestClientExchangesMessagesAndDisconnects(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 3, config)
 		node, client := c.nodes[2], c.startClient()
-		address := c.connect(client, 2)
+		address := c.connectMember(client, 2)
 		if !address.IsClient() || node.GetRole(address) != wire.RoleAdmin {
 			t.Fatalf("client has address %v and role %d, expected a client with RoleAdmin", address, node.GetRole(address))
 		}
@@ -163,8 +163,8 @@ func TestPausedPeerHasBoundedQueue(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 3, config)
 		sender, client := c.nodes[0], c.startClient()
-		c.connect(sender, 1)
-		clientAddress := c.connect(client, 0)
+		c.connectMember(sender, 1)
+		clientAddress := c.connectMember(client, 0)
 		c.nodes[1].isPaused, client.isPaused = true, true
 		payload := make([]byte, 1<<20)
 		for _, to := range []wire.Address{1, clientAddress} {
@@ -177,7 +177,7 @@ func TestPausedPeerHasBoundedQueue(t *testing.T) {
 			}
 		}
 		c.waitForDisconnect(sender, clientAddress)
-		c.connect(sender, 2)
+		c.connectMember(sender, 2)
 		if sender.GetStatistics().OverflowDrops == 0 {
 			t.Error("OverflowDrops is 0, expected more")
 		}
@@ -188,8 +188,8 @@ func TestPollUrgentLeavesOtherShardsUnread(t *testing.T) {
 	runWithEachConfig(t, func(t *testing.T, config Config) {
 		c := newTestCluster(t, 6, config)
 		receiver := c.nodes[0]
-		c.connect(c.nodes[1], 0)
-		c.connect(c.nodes[3], 0)
+		c.connectMember(c.nodes[1], 0)
+		c.connectMember(c.nodes[3], 0)
 		receiver.isPaused = true
 		c.nodes[3].Send(0, makeMessage(wire.FirstShardKind, 3))
 		c.nodes[3].Flush()

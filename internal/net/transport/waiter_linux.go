@@ -66,8 +66,8 @@ func newWaiter(sets []int) (*waiter, error) {
 	return w, nil
 }
 
-// wait is epoll_wait on set. It can return 0 early.
-func (w *waiter) wait(set int, events []unix.EpollEvent, timeout time.Duration) int {
+// waitForSet is epoll_wait on set. It can return 0 early.
+func (w *waiter) waitForSet(set int, events []unix.EpollEvent, timeout time.Duration) int {
 	now := readClock()
 	if now-w.resumeTime > monitorInterval {
 		// sysmon sleeps once all Ps are idle, and a goroutine that resumes from the network poller
@@ -81,10 +81,10 @@ func (w *waiter) wait(set int, events []unix.EpollEvent, timeout time.Duration) 
 	if timeout <= maxRawTimeout && now-w.resumeTime < parkInterval {
 		return waitEpollRaw(set, events, timeout)
 	}
-	return w.park(set, events, addTimeout(now, timeout))
+	return w.parkGoroutine(set, events, addTimeout(now, timeout))
 }
 
-func (w *waiter) park(set int, events []unix.EpollEvent, deadline time.Duration) int {
+func (w *waiter) parkGoroutine(set int, events []unix.EpollEvent, deadline time.Duration) int {
 	w.events, w.deadline, w.hasParked = events, deadline, false
 	if err := errors.Join(w.enableInnerSet(set), w.outerConn.Read(w.onPoll)); err != nil {
 		panic(fmt.Sprintf("wait for epoll set %d: %v", set, err))

@@ -70,7 +70,7 @@ func startRestored(t *testing.T, opened *backup.Backup, shardCount int) *cluster
 	requireNoError(t, err)
 	nodes := config.GetAllNodes()
 	t.Cleanup(func() { requireNoError(t, errors.Join(supervisor.Kill(nodes...), supervisor.RemoveMarkers(nodes...))) })
-	_, err = supervisor.Up(t.Context(), nodes)
+	_, err = supervisor.StartHostNodes(t.Context(), nodes)
 	requireNoError(t, err)
 	return supervisor
 }
@@ -126,7 +126,7 @@ func TestRestoredRowsSurviveTheLossOfEachDisk(t *testing.T) {
 	config := supervisor.GetConfig()
 	for _, node := range config.GetAllNodes() {
 		requireNoError(t, errors.Join(supervisor.Kill(node), os.RemoveAll(config.Nodes[node].DataDirectory)))
-		_, err := supervisor.Up(t.Context(), []wire.Address{node})
+		_, err := supervisor.StartHostNodes(t.Context(), []wire.Address{node})
 		requireNoError(t, err)
 	}
 	requireFixtureContent(t, clienttest.Open(t, config.Path))

@@ -92,7 +92,7 @@ func TestUpNamesPortInUse(t *testing.T) {
 	listener, err := net.Listen("tcp", address)
 	requireNoError(t, err)
 	defer listener.Close()
-	if _, err := temporary.Up(newContext(t), nodes); err == nil || !strings.Contains(err.Error(), address+" is already in use") {
+	if _, err := temporary.StartHostNodes(newContext(t), nodes); err == nil || !strings.Contains(err.Error(), address+" is already in use") {
 		t.Errorf("error is %v, expected one that names %s", err, address)
 	}
 	expectNoneRunning(t, temporary.Supervisor)
@@ -103,7 +103,7 @@ func TestUpReportsNodeOnAnotherNodesDirectory(t *testing.T) {
 	locations := temporary.GetConfig().Nodes
 	requireNoError(t, os.RemoveAll(locations[1].DataDirectory))
 	requireNoError(t, os.CopyFS(locations[1].DataDirectory, os.DirFS(locations[2].DataDirectory)))
-	_, err := temporary.Up(newContext(t), nodes)
+	_, err := temporary.StartHostNodes(newContext(t), nodes)
 	if err == nil || !strings.Contains(err.Error(), "node 0.1: data directory") || !strings.Contains(err.Error(), "belongs to node 0.2") {
 		t.Errorf("error is %v, expected a refusal of node 0.1 that names node 0.2", err)
 	}
@@ -114,7 +114,7 @@ func TestCancelledUpLeavesNoProcess(t *testing.T) {
 	temporary, nodes := createCluster(t, clusterfile.Layout{ShardCount: 1})
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := temporary.Up(ctx, nodes); !errors.Is(err, context.Canceled) {
+	if _, err := temporary.StartHostNodes(ctx, nodes); !errors.Is(err, context.Canceled) {
 		t.Errorf("error is %v, expected context.Canceled", err)
 	}
 	expectNoneRunning(t, temporary.Supervisor)
@@ -127,7 +127,7 @@ func TestDownIgnoresReusedPID(t *testing.T) {
 	pidPath := filepath.Join(temporary.GetConfig().GetDirectory(), "run", "0.0.pid")
 	requireNoError(t, os.Mkdir(filepath.Dir(pidPath), 0o700))
 	requireNoError(t, os.WriteFile(pidPath, fmt.Appendln(nil, unrelated.Process.Pid), 0o600))
-	if stoppedCount, err := temporary.Down(t.Context(), nodes); stoppedCount != 0 || err != nil {
+	if stoppedCount, err := temporary.StopHostNodes(t.Context(), nodes); stoppedCount != 0 || err != nil {
 		t.Errorf("stopped %d nodes with error %v, expected none", stoppedCount, err)
 	}
 	requireNoError(t, errors.Join(temporary.Kill(nodes...), unrelated.Process.Signal(syscall.SIGINT)))
@@ -144,7 +144,7 @@ func TestAnotherSupervisorStopsPausedNodes(t *testing.T) {
 	}
 	requireNoError(t, temporary.Pause(0))
 	other := newSupervisor(t, temporary.GetConfig())
-	if stoppedCount, err := other.Down(t.Context(), nodes); stoppedCount != len(nodes) || err != nil {
+	if stoppedCount, err := other.StopHostNodes(t.Context(), nodes); stoppedCount != len(nodes) || err != nil {
 		t.Errorf("stopped %d nodes with error %v, expected %d", stoppedCount, err, len(nodes))
 	}
 	expectNoneRunning(t, other)
@@ -296,7 +296,7 @@ func TestReplacedHostCopiesDataAndLeads(t *testing.T) {
 	requireNoError(t, err)
 	supervisor := newSupervisor(t, replaced)
 	commitCount += runUnderLoad(t, store, "during-", func() error {
-		_, err := supervisor.Up(ctx, movedNodes)
+		_, err := supervisor.StartHostNodes(ctx, movedNodes)
 		return err
 	})
 

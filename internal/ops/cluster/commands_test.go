@@ -43,7 +43,7 @@ func newInstallation(t *testing.T, shardCount, hostCount int, flags ...string) *
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
 	directory := t.TempDir()
-	(&installation{t: t, directory: directory}).mustRun("init", append(flags,
+	(&installation{t: t, directory: directory}).requireCommand("init", append(flags,
 		"--shards", strconv.Itoa(shardCount), "--hosts", strings.Join(hosts, ","), "--base-port", strconv.Itoa(ports.BasePort))...)
 	return openInstallation(t, directory)
 }
@@ -58,22 +58,22 @@ func openInstallation(t *testing.T, directory string) *installation {
 	return i
 }
 
-func (i *installation) run(subcommand string, arguments ...string) (output string, err error) {
+func (i *installation) runCommand(subcommand string, arguments ...string) (output string, err error) {
 	arguments = append([]string{"cluster", subcommand, i.directory}, arguments...)
 	content, err := exec.CommandContext(newContext(i.t), clustertest.GetExecutable(i.t), arguments...).CombinedOutput()
 	return string(content), err
 }
 
-func (i *installation) mustRun(subcommand string, arguments ...string) {
+func (i *installation) requireCommand(subcommand string, arguments ...string) {
 	i.t.Helper()
-	if output, err := i.run(subcommand, arguments...); err != nil {
+	if output, err := i.runCommand(subcommand, arguments...); err != nil {
 		i.t.Fatalf("cluster %s %q: %v\n%s", subcommand, arguments, err, output)
 	}
 }
 
 func (i *installation) expectFailure(expectedText, subcommand string, arguments ...string) {
 	i.t.Helper()
-	if output, err := i.run(subcommand, arguments...); err == nil || !strings.Contains(output, expectedText) {
+	if output, err := i.runCommand(subcommand, arguments...); err == nil || !strings.Contains(output, expectedText) {
 		i.t.Errorf("cluster %s %q ended with %v and %q, expected a failure with %q", subcommand, arguments, err, output, expectedText)
 	}
 }
@@ -109,20 +109,20 @@ func TestConcurrentUpCommandsAllSucceed(t *testing.T) {
 		var commands sync.WaitGroup
 		for range 4 {
 			commands.Go(func() {
-				if output, err := i.run("up"); err != nil {
+				if output, err := i.runCommand("up"); err != nil {
 					t.Errorf("cluster up: %v\n%s", err, output)
 				}
 			})
 		}
 		commands.Wait()
 		i.expectAllRunning()
-		i.mustRun("down")
+		i.requireCommand("down")
 	}
 }
 
 func TestHangupEndsACommandOnlyWithoutNohup(t *testing.T) {
 	i := newInstallation(t, 1, 1)
-	i.mustRun("up")
+	i.requireCommand("up")
 	requireNoError(t, i.processes.Stop(0))
 	ctx, arguments := newContext(t), []string{clustertest.GetExecutable(t), "node", "--cluster", i.directory, "--id", "0.0"}
 	node := exec.CommandContext(ctx, "nohup", arguments...)
@@ -174,7 +174,7 @@ func TestRestartStopsNoNodeThatCouldNotStart(t *testing.T) {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
 			i := newInstallation(t, 1, 1, "--tls")
-			i.mustRun("up")
+			i.requireCommand("up")
 			expectedPIDs := i.readPIDFiles()
 			testCase.breakStart(i)
 			i.expectFailure(testCase.expectedText, "restart")
@@ -188,15 +188,15 @@ func TestRestartStopsNoNodeThatCouldNotStart(t *testing.T) {
 
 func TestDownNeedsNoCredentials(t *testing.T) {
 	i := newInstallation(t, 1, 1, "--tls")
-	i.mustRun("up")
+	i.requireCommand("up")
 	requireNoError(t, os.RemoveAll(i.config.CredentialsDirectory))
-	i.mustRun("down")
+	i.requireCommand("down")
 	expectNoneRunning(t, i.processes)
 }
 
 func TestReplaceHostRefusesHostThatAnswers(t *testing.T) {
 	i := newInstallation(t, 1, 3)
-	i.mustRun("up")
+	i.requireCommand("up")
 	i.expectFailure("127.0.0.3 still answers", "replace-host", "127.0.0.3", "127.0.0.4")
 	requireNoError(t, i.processes.Pause(2))
 	i.expectFailure("127.0.0.3 still answers", "replace-host", "127.0.0.3", "127.0.0.4", "--accept-data-loss")
@@ -205,9 +205,9 @@ func TestReplaceHostRefusesHostThatAnswers(t *testing.T) {
 
 func TestReplaceHostWaitsForThePreviousReplacement(t *testing.T) {
 	i := newInstallation(t, 1, 3)
-	i.mustRun("up")
+	i.requireCommand("up")
 	requireNoError(t, errors.Join(i.processes.Kill(2), i.processes.RemoveMarkers(2), os.RemoveAll(i.config.Nodes[2].DataDirectory)))
-	i.mustRun("replace-host", "127.0.0.3", "127.0.0.4")
+	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
 	requireNoError(t, i.processes.Kill(1))
 	i.expectFailure("peer 0.2 on 127.0.0.4 does not answer", "replace-host", "127.0.0.2", "127.0.0.5")
 
@@ -217,9 +217,9 @@ func TestReplaceHostWaitsForThePreviousReplacement(t *testing.T) {
 	requireNoError(t, i.processes.WaitUntilListening(newContext(t), 2))
 	i.expectFailure("peer 0.2 on 127.0.0.4 has not caught up", "replace-host", "127.0.0.2", "127.0.0.5")
 
-	i.mustRun("up")
-	i.mustRun("down", "--host", "127.0.0.2")
-	i.mustRun("replace-host", "127.0.0.2", "127.0.0.5")
+	i.requireCommand("up")
+	i.requireCommand("down", "--host", "127.0.0.2")
+	i.requireCommand("replace-host", "127.0.0.2", "127.0.0.5")
 }
 
 func TestSwappedHostsDoNotServeUnusedDirectories(t *testing.T) {
@@ -246,17 +246,17 @@ func TestSwappedHostsDoNotServeUnusedDirectories(t *testing.T) {
 
 func TestRestartChangesAllTokens(t *testing.T) {
 	i := newInstallation(t, 1, 1, "--tls")
-	i.mustRun("up")
+	i.requireCommand("up")
 	for _, role := range []string{"read", "write", "admin"} {
 		requireNoError(t, os.WriteFile(filepath.Join(i.config.CredentialsDirectory, role+".token"), []byte("the-new-token-for-"+role), 0o600))
 	}
-	i.mustRun("restart", "--timeout", "10s")
-	i.mustRun("status")
+	i.requireCommand("restart", "--timeout", "10s")
+	i.requireCommand("status")
 }
 
 func TestRunningNodeServesWhateverItsClusterFileBecomes(t *testing.T) {
 	i := newInstallation(t, 1, 1)
-	i.mustRun("up")
+	i.requireCommand("up")
 	i.editFile("cluster.yaml", i.config.ClusterID.String(), (i.config.ClusterID ^ 1).String())
 	response, err := http.Post(i.config.GetURL(0)+"/puckett.v1.StoreService/Read", "application/json", strings.NewReader(`{"keys":["key"]}`))
 	requireNoError(t, err)
@@ -268,7 +268,7 @@ func TestRunningNodeServesWhateverItsClusterFileBecomes(t *testing.T) {
 
 func TestRestartChecksTheDescriptorLimit(t *testing.T) {
 	i := newInstallation(t, 1, 1)
-	i.mustRun("up")
+	i.requireCommand("up")
 	command := exec.CommandContext(newContext(t), "sh", "-c", `ulimit -n 128 && exec "$0" cluster restart "$1"`, clustertest.GetExecutable(t), i.directory)
 	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "no node was stopped") {
 		t.Errorf("restart ended with %v and %q, expected a refusal", err, output)

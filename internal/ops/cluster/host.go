@@ -13,7 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
-// peerStartTimeout is how long Up waits for other hosts before it reports them as absent.
+// peerStartTimeout is how long StartHostNodes waits for other hosts before it reports them as absent.
 const peerStartTimeout = 10 * time.Second
 
 // SelectLocalNodes returns the nodes of host or, if host is empty, of every host whose address
@@ -33,11 +33,11 @@ func SelectLocalNodes(config *clusterfile.Config, host string) ([]wire.Address, 
 	}), nil
 }
 
-// Up starts those of nodes that are not running, and waits until all of nodes serve. If they
+// StartHostNodes starts those of nodes that are not running, and waits until all of nodes serve. If they
 // cannot because other hosts are down, it leaves them running and returns those hosts. After any
 // other failure, and when ctx is cancelled, it kills the nodes that it started. When ctx reaches
 // its deadline they keep running, because a node can need a long time to copy its data.
-func (s *Supervisor) Up(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
+func (s *Supervisor) StartHostNodes(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
 	unlock, err := s.lockHosts(ctx, nodes)
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (s *Supervisor) Up(ctx context.Context, nodes []wire.Address) (absentHosts 
 	if err := s.Start(launched...); err != nil {
 		return nil, err
 	}
-	absentHosts, err = s.waitUntilUp(ctx, nodes)
+	absentHosts, err = s.waitUntilStarted(ctx, nodes)
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("%w; the nodes keep running", err)
 	} else if err != nil {
@@ -59,7 +59,7 @@ func (s *Supervisor) Up(ctx context.Context, nodes []wire.Address) (absentHosts 
 	return absentHosts, nil
 }
 
-func (s *Supervisor) waitUntilUp(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
+func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address) (absentHosts []string, err error) {
 	if err := s.WaitUntilListening(ctx, nodes...); err != nil {
 		return nil, err
 	}
@@ -99,8 +99,8 @@ func (s *Supervisor) findAbsentHosts(ctx context.Context, nodes []wire.Address) 
 	return absentHosts
 }
 
-// Down stops nodes, and returns how many of them were running.
-func (s *Supervisor) Down(ctx context.Context, nodes []wire.Address) (stoppedCount int, err error) {
+// StopHostNodes stops nodes, and returns how many of them were running.
+func (s *Supervisor) StopHostNodes(ctx context.Context, nodes []wire.Address) (stoppedCount int, err error) {
 	unlock, err := s.lockHosts(ctx, nodes)
 	if err != nil {
 		return 0, err

@@ -17,8 +17,8 @@ import (
 const lockPollInterval = 20 * time.Millisecond
 
 // lockHosts excludes other commands from the hosts of nodes until unlock is called. Without it, a
-// second Up finds the nodes of the first half started, fails, and kills those that it launched.
-// Each host has its own lock, because the Up of one host can wait for the Up of another.
+// second StartHostNodes finds the nodes of the first half started, fails, and kills those that it launched.
+// Each host has its own lock, because the start of one host can wait for that of another.
 func (s *Supervisor) lockHosts(ctx context.Context, nodes []wire.Address) (unlock func(), err error) {
 	var files []*os.File
 	unlock = func() {

@@ -138,7 +138,7 @@ func (s *Supervisor) Kill(nodes ...wire.Address) error {
 }
 
 // Stop sends SIGTERM to nodes, which hand over leadership and exit, and waits until they have
-// ended. It kills those that outlast stopTimeout.
+// ended. It kills those that still run after stopTimeout.
 func (s *Supervisor) Stop(nodes ...wire.Address) error {
 	err := errors.Join(s.sendSignal(nodes, syscall.SIGTERM), s.Resume(nodes...))
 	return errors.Join(err, s.Kill(s.waitForExit(nodes, stopTimeout)...))

@@ -61,12 +61,12 @@ type report struct {
 	Latencies     []time.Duration
 }
 
-func must[T any](value T, err error) T {
-	check(err)
+func requireValue[T any](value T, err error) T {
+	requireNoError(err)
 	return value
 }
 
-func check(err error) {
+func requireNoError(err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -75,7 +75,7 @@ func check(err error) {
 func main() {
 	flag.Parse()
 	if *self >= 0 {
-		check(json.NewEncoder(os.Stdout).Encode(runNode()))
+		requireNoError(json.NewEncoder(os.Stdout).Encode(runNode()))
 		return
 	}
 	printSummary(runCluster())
@@ -88,9 +88,9 @@ func runCluster() []report {
 		// Runs of three shards share three hosts, so that each host has leaders.
 		shardGroup := node / (keyspace.ReplicaCount * keyspace.ReplicaCount)
 		host := (shardGroup*keyspace.ReplicaCount + node%keyspace.ReplicaCount) % *hostCount
-		listener := must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(1+host))}))
-		addresses, listeners = append(addresses, listener.Addr().String()), append(listeners, must(listener.File()))
-		check(listener.Close())
+		listener := requireValue(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, byte(1+host))}))
+		addresses, listeners = append(addresses, listener.Addr().String()), append(listeners, requireValue(listener.File()))
+		requireNoError(listener.Close())
 	}
 	start := strconv.FormatInt(time.Now().Add(warmUpDuration).UnixNano(), 10)
 	var decoders []*json.Decoder
@@ -99,12 +99,12 @@ func runCluster() []report {
 			"-node", strconv.Itoa(node), "-addresses", strings.Join(addresses, ","), "-start", start)...)
 		command.Env = append([]string{"GOMAXPROCS=2"}, os.Environ()...)
 		command.ExtraFiles, command.Stderr = []*os.File{listener}, os.Stderr
-		decoders = append(decoders, json.NewDecoder(must(command.StdoutPipe())))
-		check(command.Start())
+		decoders = append(decoders, json.NewDecoder(requireValue(command.StdoutPipe())))
+		requireNoError(command.Start())
 	}
 	reports := make([]report, len(decoders))
 	for node, decoder := range decoders {
-		check(decoder.Decode(&reports[node]))
+		requireNoError(decoder.Decode(&reports[node]))
 	}
 	return reports
 }
@@ -143,27 +143,27 @@ func getLeader(shard keyspace.ShardID) wire.Address {
 func runNode() report {
 	n := &node{address: wire.Address(*self)}
 	n.isLeader = n.address == getLeader(n.address.GetShard())
-	n.transport = must(transport.New(transport.Config{
+	n.transport = requireValue(transport.New(transport.Config{
 		NodeAddresses: strings.Split(*nodeAddresses, ","), Self: n.address, EnableFaultInjection: true,
-		Listener: must(net.FileListener(os.NewFile(3, "listener"))),
+		Listener: requireValue(net.FileListener(os.NewFile(3, "listener"))),
 		Options: transport.Options{
 			UseGoroutinePoller: *useGoroutines, DisableRelays: *disableRelays,
 			RelayCount: *relayCount, RelayInterval: *relayInterval,
 		},
 	}))
-	check(n.transport.SetFaults(transport.Faults{RoundTrip: *roundTrip}))
+	requireNoError(n.transport.SetFaults(transport.Faults{RoundTrip: *roundTrip}))
 	start := time.Unix(0, *startTime)
 	n.runUntil(start)
-	n.report.Before, n.isMeasuring = n.measure(), true
+	n.report.Before, n.isMeasuring = n.measureCost(), true
 	n.runUntil(start.Add(*duration))
-	n.report.After, n.isMeasuring = n.measure(), false
+	n.report.After, n.isMeasuring = n.measureCost(), false
 	n.runUntil(time.Now().Add(200 * time.Millisecond)) // until the others have measured
 	return n.report
 }
 
-func (n *node) measure() result {
+func (n *node) measureCost() result {
 	var usage syscall.Rusage
-	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	requireNoError(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return result{time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Nvcsw + usage.Nivcsw, n.transport.GetStatistics()}
 }
 
