@@ -16,6 +16,38 @@ clusters at once. None of them may signal a wrong process, take another's ports,
 
 A signal goes through a pidfd that is opened between two checks of the lock. Only the chosen option was built.
 
+## Concurrent commands
+
+The PID lock keeps a node from starting twice, but the command that lost a race for one node then killed those that it had
+won. With four `cluster up` at once on 6 nodes, three rounds left 2, 0 and 0 nodes running, and no command succeeded.
+
+| Option | Verdict |
+|---|---|
+| Treat "already running" as success | The port check races too, and a cancelled command would kill nodes that another has reported as serving. |
+| One lock for the directory | Hosts that share a directory wait for each other's nodes, so each `up` would first time out. |
+| One lock for each host, held for the whole command | Chosen. A `down` can wait for a slow `up`, and says so. |
+
+## Checks before a stop
+
+`restart` lost a node to each of eight faults that it could have seen first: a bad node key, a missing token, an unknown
+switch, another node's directory, a directory that is a file, a port in use, a log file that cannot be opened, and a low
+descriptor limit. It now checks them with the node's own code, for all nodes before the first stop and again for each
+batch. A running node holds its ports, so the supervisor records the addresses with which it started each process, and
+probes only the others. Starting the old configuration again after a failure was rejected: its files are gone by then.
+
+Two relatives turned up. `down` failed without `ca.pem`, although it only sends signals. And the documented way to change
+the admin token could not work, because `restart` presented the new token to nodes that had the old one; it now presents the
+node certificate.
+
+## Replacing a host
+
+A status request would take a paused process for a dead one, so the test for "still answers" is a TCP connection. It cannot
+see a machine that only the operator's is cut off from, or one that boots later, so peers also refuse a dialer whose host
+differs from their cluster file's.
+
+Requiring both peers to be *ready* would be simplest, but a peer that has rebooted can be waiting for the dead machine,
+and the replacement is what ends that wait. So a peer passes if it has rejoined, or is in its handshake with its own data.
+
 ## Leaving nothing behind
 
 Nodes have their own process group, so Ctrl-C reaches only the supervisor, which then cleans up in order. It ignores a

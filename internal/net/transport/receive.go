@@ -9,7 +9,9 @@ import (
 
 // Poll waits at most timeout for any event, delivers all that is ready, and returns. It may return
 // early without an event. A timeout of 0 or less does not block; math.MaxInt64 waits without limit.
-func (t *Transport) Poll(timeout time.Duration, handler Handler) { t.pollSources(timeout, scopeAll, handler) }
+func (t *Transport) Poll(timeout time.Duration, handler Handler) {
+	t.pollSources(timeout, scopeAll, handler)
+}
 
 // PollUrgent is Poll restricted to urgent sources: the replicas of this node's shard, watched
 // descriptors and Wake. Other sockets accumulate, without waking the process, until the next Poll.
