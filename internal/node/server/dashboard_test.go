@@ -95,7 +95,7 @@ func TestLookupInBrowser(t *testing.T) {
 	requireChromium(t)
 	layout := clusterfile.Layout{ShardCount: 1, RestorePoint: time.Date(2020, 1, 2, 3, 4, 5, 0, time.UTC)}
 	e := newEndpoint(t, clustertest.StartLayout(t, layout).GetConfig())
-	e.expectCommit("paid", `{"check_absent":{"key":"seats"}}`, 200, `"committed"`)
+	e.expectCommit("paid", `{"add":{"key":"wallet","delta":1,"create":true}}`, 200, `"committed"`)
 	e.expectCommit("slow", `{"add":{"key":"seats","delta":-1}}`, 200, `"rejected"`)
 	e.expectCall("ResolveOutcome", `{"transaction_id":"resolved"}`, 200, `"aborted"`)
 	document := renderPage(t, startScriptedPage(t, e))
