@@ -49,35 +49,68 @@ func WriteFile(path string, content []byte, mode fs.FileMode) error {
 	return nil
 }
 
-// FillDirectory calls fill once path is an empty, durable directory. It creates path if it is
-// absent, and refuses one that has entries. If fill fails, path is again absent or empty.
+// lockFileName exists in a directory during FillDirectory, and after a crash in it.
+const lockFileName = "INCOMPLETE"
+
+// FillDirectory calls fill once path is an empty, durable directory that no other call is filling.
+// It creates path if it is absent, and refuses one that has entries. If fill fails, path is again
+// absent or empty.
 func FillDirectory(path string, mode fs.FileMode, fill func() error) error {
-	undo := removeEntries
-	switch entries, err := os.ReadDir(path); {
-	case errors.Is(err, fs.ErrNotExist):
-		if err := os.MkdirAll(path, mode); err != nil {
-			return err
-		}
-		undo = os.RemoveAll
-	case err != nil:
+	_, statErr := os.Lstat(path)
+	if err := os.MkdirAll(path, mode); err != nil {
 		return err
-	case len(entries) > 0:
-		return fmt.Errorf("directory %s is not empty: it contains %q", path, entries[0].Name())
 	}
-	err := SyncDirectory(filepath.Join(path, ".."))
-	if err == nil {
+	lockPath := filepath.Join(path, lockFileName)
+	lockFile, err := os.OpenFile(lockPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("directory %s contains %s: another command is writing it, or was killed, in which case delete the directory", path, lockFileName)
+	} else if err != nil {
+		return err
+	}
+	if err = lockFile.Close(); err == nil {
+		err = fillLockedDirectory(path, fill)
+	}
+	if err = errors.Join(err, os.Remove(lockPath)); err == nil {
+		return SyncDirectory(path)
+	}
+	if errors.Is(statErr, fs.ErrNotExist) {
+		return errors.Join(err, os.Remove(path))
+	}
+	return err
+}
+
+func fillLockedDirectory(path string, fill func() error) error {
+	names, err := listEntries(path)
+	if err != nil {
+		return err
+	}
+	if len(names) > 0 {
+		return fmt.Errorf("directory %s is not empty: it contains %q", path, names[0])
+	}
+	if err = SyncDirectory(filepath.Join(path, "..")); err == nil {
 		err = fill()
 	}
 	if err != nil {
-		return errors.Join(err, undo(path))
+		return errors.Join(err, removeEntries(path))
 	}
 	return nil
 }
 
-func removeEntries(directory string) error {
+// listEntries returns the names in directory other than lockFileName.
+func listEntries(directory string) (names []string, _ error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
+		if entry.Name() != lockFileName {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func removeEntries(directory string) error {
+	names, err := listEntries(directory)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
 	}
 	return err
 }

@@ -63,3 +63,19 @@ func TestFillRefusesADirectoryWithEntries(t *testing.T) {
 	}
 	requireEntryCount(t, directory, 1)
 }
+
+// Two backups into one directory would overwrite each other's files, and the one that failed would
+// delete the other.
+func TestFillRefusesADirectoryThatIsBeingFilled(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "absent")
+	err := FillDirectory(directory, 0o700, func() error {
+		if err := FillDirectory(directory, 0o700, func() error { return nil }); err == nil {
+			t.Error("the concurrent fill succeeded, expected an error")
+		}
+		return WriteFile(filepath.Join(directory, "file"), nil, 0o600)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireEntryCount(t, directory, 1)
+}
