@@ -30,10 +30,10 @@ func newOutcomeCommand() *cobra.Command {
 			if !outcome.RestorePoint.IsZero() && !flags.isJSON {
 				fmt.Fprintln(command.ErrOrStderr(), "This cluster was restored from a backup. The original cluster may have committed this ID after restore_point.")
 			}
-			switch {
-			case outcome.Status == kv.StatusUnknown:
+			switch outcome.Status {
+			case kv.StatusUnknown:
 				return fmt.Errorf("the query received no response, so the outcome is unknown: %s", describeRefusal(outcome.Refusal))
-			case outcome.Status == kv.StatusAborted:
+			case kv.StatusAborted:
 				// Format 1 aborted a miscopied ID, which says nothing about the intended one.
 				return kv.ValidateUnusedTransactionID(arguments[0])
 			}

@@ -47,7 +47,7 @@ type jsonInteger[T int64 | uint64] struct{ number T }
 
 func newJSONInteger[T int64 | uint64](number T) jsonInteger[T] { return jsonInteger[T]{number} }
 
-func (i jsonInteger[T]) MarshalJSON() ([]byte, error) {
+func (i jsonInteger[T]) MarshalJSON() ([]byte, error) { //nolint:unparam // The signature is that of json.Marshaler.
 	return rowfile.AppendJSONInteger(nil, i.number), nil
 }
 

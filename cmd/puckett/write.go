@@ -44,12 +44,16 @@ func getOutcomeError(transactionID string, outcome kv.Outcome) error {
 	case kv.StatusCommitted:
 		return nil
 	case kv.StatusRefused:
-		return fmt.Errorf("the request had no effect: %s", describeRefusal(outcome.Refusal))
+		return fmt.Errorf("this request had no effect (%s), but an earlier one with its ID may have committed: %s", describeRefusal(outcome.Refusal), describeRetry(transactionID))
 	case kv.StatusUnknown:
-		return fmt.Errorf("the transaction may still commit: repeat it with --id %[1]s, or run 'puckett outcome --resolve %[1]s'", formatWord(transactionID))
+		return fmt.Errorf("the transaction may still commit: %s", describeRetry(transactionID))
 	default:
 		return fmt.Errorf("the transaction was %v, and changed nothing", outcome.Status)
 	}
+}
+
+func describeRetry(transactionID string) string {
+	return fmt.Sprintf("repeat it with --id %[1]s, or run 'puckett outcome --resolve %[1]s'", formatWord(transactionID))
 }
 
 // maximumFlag is the value of --max.
