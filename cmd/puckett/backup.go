@@ -14,13 +14,13 @@ import (
 func newBackupCommand() *cobra.Command {
 	var flags clientFlags
 	var options backup.Options
-	var verifies bool
+	var isVerifyOnly bool
 	command := &cobra.Command{
 		Use:   "backup DIR",
 		Short: "Write a transactionally consistent copy of a running cluster to DIR",
 		Args:  requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if !verifies {
+			if !isVerifyOnly {
 				if err := createBackup(command, arguments[0], &flags, options); err != nil {
 					return explainRefusal(err)
 				}
@@ -33,7 +33,7 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().BoolVar(&verifies, "verify", false, "only check the existing backup in DIR")
+	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only check the existing backup in DIR")
 	command.Flags().IntVar(&options.MaxRowsPerSecond, "rate", 0, "highest number of rows read per second, or 0 for no limit")
 	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of attempts at a cut")
 	return command
@@ -51,9 +51,9 @@ func createBackup(command *cobra.Command, directory string, flags *clientFlags, 
 	if err != nil {
 		return err
 	}
-	advance, stop := startRowProgress(command.ErrOrStderr(), "Copying", -1)
-	defer stop()
-	options.OnProgress = advance
+	reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Copying", -1)
+	defer stopProgress()
+	options.OnProgress = reportProgress
 	options.OnRestart = func(cause error) { fmt.Fprintf(command.ErrOrStderr(), "Restarting the backup: %v\n", cause) }
 	_, err = backup.Create(command.Context(), config, directory, options)
 	return err
@@ -84,10 +84,10 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			totals := opened.Manifest.GetTotals()
-			advance, stop := startRowProgress(command.ErrOrStderr(), "Restoring", totals.RowCount+totals.OutcomeCount)
-			options.OnProgress = advance
+			reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Restoring", totals.RowCount+totals.OutcomeCount)
+			options.OnProgress = reportProgress
 			config, err := opened.Restore(command.Context(), arguments[1], options)
-			stop()
+			stopProgress()
 			if err != nil {
 				return err
 			}

@@ -16,30 +16,30 @@ import (
 
 // operationSyntax is one kind of operation on the command line of 'puckett commit'.
 type operationSyntax struct {
-	// usage is the name followed by one word for each argument.
+	// usage is the name followed by one placeholder for each argument.
 	usage string
 	build func(key string, arguments []string) (kv.Operation, error)
 }
 
 func getOperationSyntaxes() []operationSyntax {
-	withKey := func(build func(string) kv.Operation) func(string, []string) (kv.Operation, error) {
+	newKeyBuilder := func(build func(string) kv.Operation) func(string, []string) (kv.Operation, error) {
 		return func(key string, _ []string) (kv.Operation, error) { return build(key), nil }
 	}
 	return []operationSyntax{
 		{"put KEY VALUE", func(key string, arguments []string) (kv.Operation, error) {
 			return kv.Put(key, []byte(arguments[0])), nil
 		}},
-		{"put_counter KEY VALUE MIN MAX", withBounds(kv.PutCounter)},
-		{"set_counter KEY VALUE", withInteger("VALUE", kv.SetCounter)},
+		{"put_counter KEY VALUE MIN MAX", newBoundedCounterBuilder(kv.PutCounter)},
+		{"set_counter KEY VALUE", newIntegerBuilder("VALUE", kv.SetCounter)},
 		{"set_bounds KEY MIN MAX", func(key string, arguments []string) (kv.Operation, error) {
 			minimum, maximum, err := parseBounds(arguments)
 			return kv.SetBounds(key, minimum, maximum), err
 		}},
-		{"add KEY DELTA", withInteger("DELTA", kv.Add)},
-		{"add_or_create KEY DELTA MIN MAX", withBounds(kv.AddOrCreate)},
-		{"delete KEY", withKey(kv.Delete)},
-		{"check_exists KEY", withKey(kv.CheckExists)},
-		{"check_absent KEY", withKey(kv.CheckAbsent)},
+		{"add KEY DELTA", newIntegerBuilder("DELTA", kv.Add)},
+		{"add_or_create KEY DELTA MIN MAX", newBoundedCounterBuilder(kv.AddOrCreate)},
+		{"delete KEY", newKeyBuilder(kv.Delete)},
+		{"check_exists KEY", newKeyBuilder(kv.CheckExists)},
+		{"check_absent KEY", newKeyBuilder(kv.CheckAbsent)},
 		{"check_version KEY VERSION", func(key string, arguments []string) (kv.Operation, error) {
 			version, err := parseVersion(arguments[0])
 			return kv.CheckVersion(key, version), err
@@ -47,7 +47,7 @@ func getOperationSyntaxes() []operationSyntax {
 	}
 }
 
-func withBounds(build func(key string, number, minimum, maximum int64) kv.Operation) func(string, []string) (kv.Operation, error) {
+func newBoundedCounterBuilder(build func(key string, number, minimum, maximum int64) kv.Operation) func(string, []string) (kv.Operation, error) {
 	return func(key string, arguments []string) (kv.Operation, error) {
 		number, numberErr := parseInteger("the number", arguments[0])
 		minimum, maximum, boundsErr := parseBounds(arguments[1:])
@@ -55,7 +55,7 @@ func withBounds(build func(key string, number, minimum, maximum int64) kv.Operat
 	}
 }
 
-func withInteger(name string, build func(key string, number int64) kv.Operation) func(string, []string) (kv.Operation, error) {
+func newIntegerBuilder(name string, build func(key string, number int64) kv.Operation) func(string, []string) (kv.Operation, error) {
 	return func(key string, arguments []string) (kv.Operation, error) {
 		number, err := parseInteger(name, arguments[0])
 		return build(key, number), err
@@ -81,8 +81,8 @@ func parseMaximum(text string) (int64, error) {
 
 func newCommitCommand() *cobra.Command {
 	command := newWriteCommand("commit OPERATION...", "Apply several operations atomically and in order", cobra.MinimumNArgs(1),
-		func(_ *cobra.Command, _ *client.Client, words []string) ([]kv.Operation, error) {
-			return parseOperations(words)
+		func(_ *cobra.Command, _ *client.Client, tokens []string) ([]kv.Operation, error) {
+			return parseOperations(tokens)
 		})
 	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. The operations are:\n"}
 	for _, syntax := range getOperationSyntaxes() {
@@ -93,23 +93,23 @@ func newCommitCommand() *cobra.Command {
 	return command
 }
 
-func parseOperations(words []string) (operations []kv.Operation, err error) {
+func parseOperations(tokens []string) (operations []kv.Operation, err error) {
 	syntaxes := getOperationSyntaxes()
-	for len(words) > 0 {
-		index := slices.IndexFunc(syntaxes, func(syntax operationSyntax) bool { return strings.Fields(syntax.usage)[0] == words[0] })
+	for len(tokens) > 0 {
+		index := slices.IndexFunc(syntaxes, func(syntax operationSyntax) bool { return strings.Fields(syntax.usage)[0] == tokens[0] })
 		if index < 0 {
-			return nil, fmt.Errorf("operations[%d]: %q is not an operation; see 'puckett commit --help'", len(operations), words[0])
+			return nil, fmt.Errorf("operations[%d]: %q is not an operation; see 'puckett commit --help'", len(operations), tokens[0])
 		}
 		syntax := syntaxes[index]
-		wordCount := len(strings.Fields(syntax.usage))
-		if len(words) < wordCount {
-			return nil, fmt.Errorf("operations[%d]: %d arguments, expected '%s'", len(operations), len(words)-1, syntax.usage)
+		tokenCount := len(strings.Fields(syntax.usage))
+		if len(tokens) < tokenCount {
+			return nil, fmt.Errorf("operations[%d]: %d arguments, expected '%s'", len(operations), len(tokens)-1, syntax.usage)
 		}
-		operation, err := syntax.build(words[1], words[2:wordCount])
+		operation, err := syntax.build(tokens[1], tokens[2:tokenCount])
 		if err != nil {
 			return nil, fmt.Errorf("operations[%d] (%s): %w", len(operations), syntax.usage, err)
 		}
-		operations, words = append(operations, operation), words[wordCount:]
+		operations, tokens = append(operations, operation), tokens[tokenCount:]
 	}
 	return operations, nil
 }

@@ -43,8 +43,8 @@ type clientAction func(command *cobra.Command, c *client.Client, arguments []str
 // negative number for an argument, not for a flag.
 func newClientCommand(use, summary string, checkArguments cobra.PositionalArgs, flags *clientFlags, action clientAction) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, DisableFlagParsing: true}
-	command.RunE = func(command *cobra.Command, words []string) error {
-		arguments, err := parseFlags(command, words)
+	command.RunE = func(command *cobra.Command, tokens []string) error {
+		arguments, err := parseFlags(command, tokens)
 		if err != nil {
 			return command.FlagErrorFunc()(command, err)
 		}
@@ -77,23 +77,23 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 	return client.Open(path, client.Config{Timeout: f.timeout, LoopCount: f.loopCount})
 }
 
-// parseFlags sets the command's flags from words, and returns the other words.
-func parseFlags(command *cobra.Command, words []string) (arguments []string, err error) {
-	for len(words) > 0 && err == nil {
-		word, wordCount := words[0], 1
-		_, numberErr := strconv.ParseFloat(word, 64)
+// parseFlags sets the command's flags from tokens, and returns the other tokens.
+func parseFlags(command *cobra.Command, tokens []string) (arguments []string, err error) {
+	for len(tokens) > 0 && err == nil {
+		token, tokenCount := tokens[0], 1
+		_, numberErr := strconv.ParseFloat(token, 64)
 		switch {
-		case word == "--":
-			return append(arguments, words[1:]...), nil
-		case word == "-" || !strings.HasPrefix(word, "-") || numberErr == nil:
-			arguments = append(arguments, word)
+		case token == "--":
+			return append(arguments, tokens[1:]...), nil
+		case token == "-" || !strings.HasPrefix(token, "-") || numberErr == nil:
+			arguments = append(arguments, token)
 		default:
-			if flag := command.Flags().Lookup(strings.TrimPrefix(word, "--")); flag != nil && flag.NoOptDefVal == "" {
-				wordCount = min(2, len(words))
+			if flag := command.Flags().Lookup(strings.TrimPrefix(token, "--")); flag != nil && flag.NoOptDefVal == "" {
+				tokenCount = min(2, len(tokens))
 			}
-			err = command.Flags().Parse(words[:wordCount])
+			err = command.Flags().Parse(tokens[:tokenCount])
 		}
-		words = words[wordCount:]
+		tokens = tokens[tokenCount:]
 	}
 	return arguments, err
 }

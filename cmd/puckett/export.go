@@ -50,23 +50,23 @@ func exportToFile(command *cobra.Command, c *client.Client, path string, flags *
 		return err
 	}
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file: redirect standard output instead", formatWord(path))
+		return fmt.Errorf("%s is not a regular file: redirect standard output instead", quoteIfNeeded(path))
 	} else if err == nil && !flags.overwrites {
-		return fmt.Errorf("%s exists: pass --overwrite to replace it", formatWord(path))
+		return fmt.Errorf("%s exists: pass --overwrite to replace it", quoteIfNeeded(path))
 	}
-	advance, stop := startRowProgress(command.ErrOrStderr(), "Exporting", -1)
+	reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Exporting", -1)
 	var rowCount int
 	err = fileutil.ReplaceFile(path, exportFileMode, func(output io.Writer) (err error) {
-		rowCount, err = bulk.Export(command.Context(), c, output, bulk.ExportOptions{Format: format, Prefix: flags.prefix, OnProgress: advance})
+		rowCount, err = bulk.Export(command.Context(), c, output, bulk.ExportOptions{Format: format, Prefix: flags.prefix, OnProgress: reportProgress})
 		return err
 	})
-	stop()
+	stopProgress()
 	switch {
 	case err != nil:
 		return err
 	case flags.isJSON:
 		return printJSON(command.OutOrStdout(), map[string]int{"rows": rowCount})
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Exported %d rows to %s.\n", rowCount, formatWord(path))
+	fmt.Fprintf(command.OutOrStdout(), "Exported %d rows to %s.\n", rowCount, quoteIfNeeded(path))
 	return nil
 }

@@ -79,6 +79,6 @@ func printBounds(output io.Writer, key string, bounds kv.Bounds, isJSON bool) er
 	} else if bounds.MayBeMissing {
 		description += " or no counter"
 	}
-	_, err := fmt.Fprintf(output, "%s\t%s\n", formatWord(key), description)
+	_, err := fmt.Fprintf(output, "%s\t%s\n", quoteIfNeeded(key), description)
 	return err
 }

@@ -45,7 +45,7 @@ func newImportCommand() *cobra.Command {
 				err = fmt.Errorf("%w: delete the row, or pass --allow-totals to store it", err)
 			}
 			if err != nil {
-				return fmt.Errorf("%s: %w; nothing was imported", formatWord(arguments[0]), err)
+				return fmt.Errorf("%s: %w; nothing was imported", quoteIfNeeded(arguments[0]), err)
 			}
 			return importSource(command, c, source, &flags)
 		})
@@ -82,13 +82,13 @@ func importSource(command *cobra.Command, c *client.Client, source *bulk.Source,
 		return errors.New("--redefine needs --overwrite")
 	}
 	output, options := command.OutOrStdout(), flags.options
-	advance, stop := startRowProgress(command.ErrOrStderr(), "Importing", source.RowCount)
-	options.OnProgress = advance
+	reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Importing", source.RowCount)
+	options.OnProgress = reportProgress
 	if !flags.isJSON {
 		options.OnStart = func(kind bulk.ImportKind) { fmt.Fprintln(output, describeImportKind(kind)) }
 	}
 	result, err := bulk.Import(command.Context(), c, source, options)
-	stop()
+	stopProgress()
 	switch {
 	case errors.Is(err, bulk.ErrRedefinition):
 		return fmt.Errorf("%w: correct the file, or pass --redefine; nothing was imported", err)

@@ -11,11 +11,11 @@ import (
 
 func newOutcomeCommand() *cobra.Command {
 	var flags clientFlags
-	var resolves bool
+	var isResolving bool
 	command := newClientCommand("outcome ID", "Look up whether a transaction committed", cobra.ExactArgs(1), &flags,
 		func(command *cobra.Command, c *client.Client, arguments []string) error {
 			query := c.GetOutcome
-			if resolves {
+			if isResolving {
 				query = c.ResolveOutcome
 			}
 			outcome, err := query(command.Context(), arguments[0])
@@ -39,6 +39,6 @@ func newOutcomeCommand() *cobra.Command {
 			}
 			return nil
 		})
-	command.Flags().BoolVar(&resolves, "resolve", false, "make the outcome final: abort the ID unless it already has one")
+	command.Flags().BoolVar(&isResolving, "resolve", false, "make the outcome final: abort the ID unless it already has one")
 	return command
 }

@@ -22,9 +22,9 @@ func isTerminal(output io.Writer) bool {
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
-// formatWord quotes text unless it is one printable word, so that it cannot control a terminal or
-// pass for other output.
-func formatWord(text string) string {
+// quoteIfNeeded quotes text unless it is one printable token, so that it cannot control a terminal or
+// be mistaken for other output.
+func quoteIfNeeded(text string) string {
 	if quoted := strconv.Quote(text); text == "" || strings.Contains(text, " ") || len(quoted) != len(text)+2 {
 		return quoted
 	}
@@ -62,17 +62,17 @@ func printEntry(output io.Writer, entry *kv.Entry, isJSON bool) (err error) {
 	case isJSON:
 		_, err = fmt.Fprintf(output, "{%s,\"absent\":true}\n", rowfile.AppendJSONFields(nil, entry))
 	case row.Kind == kv.RowCounter:
-		_, err = fmt.Fprintf(output, "%s\t%d%s\n", formatWord(entry.Key), row.Counter, formatLimits(row))
+		_, err = fmt.Fprintf(output, "%s\t%d%s\n", quoteIfNeeded(entry.Key), row.Counter, formatBounds(row))
 	case row.Kind == kv.RowBytes:
-		_, err = fmt.Fprintf(output, "%s\t%q\n", formatWord(entry.Key), row.Value)
+		_, err = fmt.Fprintf(output, "%s\t%q\n", quoteIfNeeded(entry.Key), row.Value)
 	default:
-		_, err = fmt.Fprintf(output, "%s\tabsent\n", formatWord(entry.Key))
+		_, err = fmt.Fprintf(output, "%s\tabsent\n", quoteIfNeeded(entry.Key))
 	}
 	return err
 }
 
-// formatLimits returns the bounds of a counter that differ from the defaults.
-func formatLimits(row *kv.Row) (text string) {
+// formatBounds returns the bounds of a counter that differ from the defaults.
+func formatBounds(row *kv.Row) (text string) {
 	if row.Min != 0 {
 		text += fmt.Sprintf("\tmin=%d", row.Min)
 	}
@@ -100,7 +100,7 @@ type failureJSON struct {
 
 func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, isJSON bool) error {
 	printed := outcomeJSON{TransactionID: jsonText(transactionID), Status: outcome.Status.String(), IsDuplicate: outcome.IsDuplicate}
-	line := fmt.Sprintf("%v id=%s", outcome.Status, formatWord(transactionID))
+	line := fmt.Sprintf("%v id=%s", outcome.Status, quoteIfNeeded(transactionID))
 	if outcome.Status.IsFinal() {
 		printed.Timestamp = newJSONInteger(outcome.Timestamp)
 		line += fmt.Sprintf(" timestamp=%d", outcome.Timestamp)
@@ -108,7 +108,7 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 	switch failure := outcome.Failure; outcome.Status {
 	case kv.StatusRejected:
 		printed.Failure = &failureJSON{Reason: failure.Reason.String(), Key: jsonText(failure.Key), OperationIndex: failure.OperationIndex}
-		line += fmt.Sprintf(" reason=%v key=%s", failure.Reason, formatWord(failure.Key))
+		line += fmt.Sprintf(" reason=%v key=%s", failure.Reason, quoteIfNeeded(failure.Key))
 	case kv.StatusRefused:
 		printed.Refusal = outcome.Refusal.String()
 		line += " reason=" + printed.Refusal
@@ -138,8 +138,8 @@ func describeRefusal(reason kv.RefusalReason) string {
 }
 
 // startRowProgress shows a progress bar if output is a terminal. rowCount is -1 if it is not known.
-// advance is safe for concurrent use.
-func startRowProgress(output io.Writer, description string, rowCount int) (advance func(rowCount int), stop func()) {
+// reportProgress is safe for concurrent use.
+func startRowProgress(output io.Writer, description string, rowCount int) (reportProgress func(rowCount int), stopProgress func()) {
 	if !isTerminal(output) || rowCount == 0 {
 		return func(int) {}, func() {}
 	}

@@ -47,7 +47,7 @@ func scanRows(command *cobra.Command, c *client.Client, request client.ScanReque
 		}
 		request.StartAfter = page.NextStartAfter
 		if rowCount += len(page.Entries); rowCount == limit {
-			fmt.Fprintf(command.ErrOrStderr(), "Stopped at --limit %d. Continue with --start-after %s\n", limit, formatWord(request.StartAfter))
+			fmt.Fprintf(command.ErrOrStderr(), "Stopped at --limit %d. Continue with --start-after %s\n", limit, quoteIfNeeded(request.StartAfter))
 			return nil
 		}
 	}

@@ -14,11 +14,11 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// buildOperations converts the arguments of a write command.
-type buildOperations func(command *cobra.Command, c *client.Client, arguments []string) ([]kv.Operation, error)
+// operationBuilder converts the arguments of a write command.
+type operationBuilder func(command *cobra.Command, c *client.Client, arguments []string) ([]kv.Operation, error)
 
 // newWriteCommand returns a command that commits one transaction, and fails unless it is committed.
-func newWriteCommand(use, summary string, checkArguments cobra.PositionalArgs, build buildOperations) *cobra.Command {
+func newWriteCommand(use, summary string, checkArguments cobra.PositionalArgs, build operationBuilder) *cobra.Command {
 	var flags clientFlags
 	var transactionID string
 	command := newClientCommand(use, summary, checkArguments, &flags, func(command *cobra.Command, c *client.Client, arguments []string) error {
@@ -53,7 +53,7 @@ func getOutcomeError(transactionID string, outcome kv.Outcome) error {
 }
 
 func describeRetry(transactionID string) string {
-	return fmt.Sprintf("repeat it with --id %[1]s, or run 'puckett outcome --resolve %[1]s'", formatWord(transactionID))
+	return fmt.Sprintf("repeat it with --id %[1]s, or run 'puckett outcome --resolve %[1]s'", quoteIfNeeded(transactionID))
 }
 
 // maximumFlag is the value of --max.

@@ -20,7 +20,7 @@ import (
 const (
 	defaultBatchRowCount = 2000
 	maxBatchBytes        = 512 << 10
-	// maxInFlightCount is the number of unanswered batches per shard.
+	// maxInFlightCount is the number of outstanding batches per shard.
 	maxInFlightCount = 3
 )
 
@@ -54,11 +54,11 @@ func Load(ctx context.Context, c *client.Client, options Options, produce func(p
 		}
 		return nil
 	}
-	pipeline := StartPipeline(ctx, c.GetShardCount(), cmp.Or(options.BatchRowCount, defaultBatchRowCount), commit)
+	pipeline := startPipeline(ctx, c.GetShardCount(), cmp.Or(options.BatchRowCount, defaultBatchRowCount), commit)
 	var producers errgroup.Group
 	for producerIndex := range max(options.ProducerCount, 1) {
 		producers.Go(func() error {
-			writer := pipeline.NewWriter()
+			writer := pipeline.newWriter()
 			if err := produce(producerIndex, writer); err != nil {
 				return err
 			}

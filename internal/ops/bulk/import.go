@@ -20,7 +20,7 @@ var errFileChanged = errors.New("the file changed during the import")
 
 // ImportOptions configures Import.
 type ImportOptions struct {
-	// ID tells imports of the same rows apart. It may be empty.
+	// ID distinguishes imports of the same rows. It may be empty.
 	ID string
 	// Overwrite replaces existing rows. By default they are kept.
 	Overwrite bool

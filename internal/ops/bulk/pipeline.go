@@ -11,8 +11,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// CommitFunc stores one batch of a shard. operations are valid only during the call.
-type CommitFunc func(ctx context.Context, shard keyspace.ShardID, operations []kv.Operation) error
+// commitFunc stores one batch of a shard. operations are valid only during the call.
+type commitFunc func(ctx context.Context, shard keyspace.ShardID, operations []kv.Operation) error
 
 // batch owns the keys and values of its operations.
 type batch struct {
@@ -20,8 +20,8 @@ type batch struct {
 	data       []byte
 }
 
-// Pipeline passes the batches of its writers to a few workers per shard.
-type Pipeline struct {
+// pipeline passes the batches of its writers to maxInFlightCount workers per shard.
+type pipeline struct {
 	ctx           context.Context
 	workers       *errgroup.Group
 	shardMap      keyspace.Map
@@ -30,9 +30,9 @@ type Pipeline struct {
 	freeBatches   sync.Pool
 }
 
-// StartPipeline starts the workers. The first error of commit stops them all. Call Close.
-func StartPipeline(ctx context.Context, shardCount, batchRowCount int, commit CommitFunc) *Pipeline {
-	p := &Pipeline{shardMap: keyspace.Map{ShardCount: shardCount}, batchRowCount: batchRowCount}
+// startPipeline starts the workers. The first error of commit stops them all. Call Close.
+func startPipeline(ctx context.Context, shardCount, batchRowCount int, commit commitFunc) *pipeline {
+	p := &pipeline{shardMap: keyspace.Map{ShardCount: shardCount}, batchRowCount: batchRowCount}
 	p.workers, p.ctx = errgroup.WithContext(ctx)
 	p.freeBatches.New = func() any { return &batch{} }
 	for shard := range keyspace.ShardID(shardCount) {
@@ -45,7 +45,7 @@ func StartPipeline(ctx context.Context, shardCount, batchRowCount int, commit Co
 	return p
 }
 
-func (p *Pipeline) commitBatches(shard keyspace.ShardID, queue <-chan *batch, commit CommitFunc) error {
+func (p *pipeline) commitBatches(shard keyspace.ShardID, queue <-chan *batch, commit commitFunc) error {
 	for b := range queue {
 		if err := commit(p.ctx, shard, b.operations); err != nil {
 			return err
@@ -57,7 +57,7 @@ func (p *Pipeline) commitBatches(shard keyspace.ShardID, queue <-chan *batch, co
 }
 
 // Close waits for the flushed batches, and returns the first error. No writer may be in use.
-func (p *Pipeline) Close() error {
+func (p *pipeline) Close() error {
 	for _, queue := range p.queues {
 		close(queue)
 	}
@@ -66,16 +66,16 @@ func (p *Pipeline) Close() error {
 
 // Writer groups operations into batches. It is not safe for concurrent use.
 type Writer struct {
-	pipeline *Pipeline
+	pipeline *pipeline
 	batches  []*batch
 }
 
-// NewWriter returns a writer for one goroutine.
-func (p *Pipeline) NewWriter() *Writer {
+// newWriter returns a writer for one goroutine.
+func (p *pipeline) newWriter() *Writer {
 	return &Writer{pipeline: p, batches: make([]*batch, len(p.queues))}
 }
 
-// Write copies operation into its shard's batch. It blocks while that shard is behind.
+// Write copies operation into its shard's batch. It blocks while the queue of that shard is full.
 func (w *Writer) Write(operation kv.Operation) error {
 	shard := w.pipeline.shardMap.GetShard(operation.Key)
 	if w.batches[shard] == nil {

@@ -89,7 +89,7 @@ func (h *csvHeader) hasValueColumn() bool {
 	return slices.Contains(h.columns, fieldValue) || slices.Contains(h.columns, fieldValueBase64)
 }
 
-func (h *csvHeader) parseChunk(chunk Chunk, visit visitRecord) error {
+func (h *csvHeader) parseChunk(chunk Chunk, visit recordVisitor) error {
 	reader := newCellReader(chunk.data, h.delimiter)
 	reader.TrimLeadingSpace = h.isPadded
 	r := recordText{allowsEmptyValue: h.hasValueColumn()}
@@ -149,7 +149,7 @@ func (h *csvHeader) fillRecord(r *recordText, cells []string, reader *cellReader
 }
 
 // fillKey trims a key unless it is in quotes. Quotes that neither the syntax nor the writing
-// program required mark it as data, which is how an export keeps a key from passing for a label.
+// program required mark it as data, which is how an export keeps a key from being taken for a label.
 func (h *csvHeader) fillKey(r *recordText, key string, isQuoted bool) error {
 	if !isQuoted {
 		key = strings.TrimSpace(key)
@@ -195,7 +195,7 @@ func splitText(text string, isPlain bool) (plain, encoded string) {
 
 // appendCSVCells appends the cells in the order of fieldNames.
 func appendCSVCells(buffer []byte, entry *kv.Entry) []byte {
-	// A key that could pass for a label is marked as fillKey expects, or else encoded.
+	// A key that could be taken for a label is marked as fillKey expects, or else encoded.
 	mayBeLabel := !isPathKey(entry.Key)
 	isPlainKey := !mayBeLabel || strings.TrimSpace(entry.Key) == entry.Key && !isExponentNotation(entry.Key) && !needsQuotes(entry.Key, ',')
 	key, keyBase64 := splitText(entry.Key, isPlainKey)

@@ -27,7 +27,7 @@ type jsonRecord struct {
 	Version string `json:"version"`
 }
 
-func parseJSONLines(chunk Chunk, visit visitRecord) error {
+func parseJSONLines(chunk Chunk, visit recordVisitor) error {
 	line := chunk.firstLine - 1
 	for text := range bytes.Lines(chunk.data) {
 		line++
@@ -78,7 +78,7 @@ func hasUnpairedSurrogate(text []byte) bool {
 }
 
 // maxSafeInteger is the highest integer that a parser with 64-bit floats, as in JavaScript and jq,
-// tells from its neighbors.
+// distinguishes from its neighbors.
 const maxSafeInteger = 1<<53 - 1
 
 // AppendJSONInteger appends number as a JSON number, or as a string if a parser could round it.

@@ -32,7 +32,7 @@ type Options struct {
 	ChunkBytes int
 }
 
-// Chunk is a run of whole records. The chunks of a file depend only on its content and the options.
+// Chunk is a sequence of whole records. The chunks of a file depend only on its content and the options.
 type Chunk struct {
 	// Index counts the chunks of a file from 0.
 	Index     int
@@ -53,7 +53,7 @@ type Reader struct {
 	chunkCount int
 }
 
-type visitRecord func(line int, text *recordText) error
+type recordVisitor func(line int, text *recordText) error
 
 // NewReader reads UTF-8, or UTF-16 with a byte order mark. For CSV it finds the header and the delimiter.
 func NewReader(input io.Reader, options Options) (*Reader, error) {

@@ -36,7 +36,7 @@ func SelectFormat(name, path string) (Format, error) {
 	if name != "" {
 		return "", fmt.Errorf("format is %q, expected csv or jsonl", name)
 	}
-	return "", fmt.Errorf("cannot tell the format of %q from its extension: pass --format csv or --format jsonl, and save a workbook as CSV first", path)
+	return "", fmt.Errorf("cannot determine the format of %q from its extension: pass --format csv or --format jsonl, and save a workbook as CSV first", path)
 }
 
 // field is the index of a field in a record.

@@ -108,7 +108,7 @@ async function pollOverview() {
       renderOverview(await fetchJSON("/dashboard/overview"));
       document.querySelector("main").classList.remove("stale");
     } catch (error) {
-      setHealth("unavailable", `This node does not answer (${error.message}). Any other node serves this page too.`);
+      setHealth("unavailable", `This node does not respond (${error.message}). Any other node serves this page too.`);
       document.querySelector("main").classList.add("stale");
     }
   }
