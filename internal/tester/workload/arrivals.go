@@ -10,9 +10,9 @@ import (
 // random numbers, so they can run on different threads or machines.
 type Partition struct{ Index, Count int }
 
-// Split returns the partition with the given index among count equal subsets of p. Subsets of
+// GetSubpartition returns the partition with the given index among count equal subsets of p. Subsets of
 // different partitions are disjoint even if their counts differ.
-func (p Partition) Split(index, count int) Partition {
+func (p Partition) GetSubpartition(index, count int) Partition {
 	return Partition{Index: index*p.Count + p.Index, Count: p.Count * count}
 }
 

@@ -184,7 +184,7 @@ streams:
   - {name: counted, kind: top_up, start: 1s, duration: 4s, count: 10001}
   - {name: poisson, kind: top_up, start: 1s, duration: 4s, rate: 2500}`)
 	first, second := Partition{Index: 0, Count: 2}, Partition{Index: 1, Count: 2}
-	partitions := []Partition{first.Split(0, 3), first.Split(1, 3), first.Split(2, 3), second.Split(0, 2), second.Split(1, 2)}
+	partitions := []Partition{first.GetSubpartition(0, 3), first.GetSubpartition(1, 3), first.GetSubpartition(2, 3), second.GetSubpartition(0, 2), second.GetSubpartition(1, 2)}
 	numbers := map[RequestNumber]bool{}
 	for streamIndex, stream := range parsed.Streams {
 		var count, firstQuarterCount int
