@@ -256,7 +256,7 @@ func (a *access) setRejectedDelta(summary *operationSummary, row *history.Row) {
 type operationSummary struct {
 	// isAddition is true if all are additions, and hasOtherWrite if one is any other write.
 	isWrite, isAddition, hasOtherWrite bool
-	// isBlind is true if the first replaces the row.
+	// isBlind is true if the result of the first is independent of the row.
 	isBlind                  bool
 	hasIncrease, hasDecrease bool
 	// magnitude is the saturating sum of the absolute values of the additions.
@@ -272,7 +272,8 @@ func summarizeOperations(operations []history.Operation, key string) operationSu
 		}
 		kind := operation.Kind
 		if isFirst {
-			summary.isBlind, isFirst = kind == kv.OperationPut || kind == kv.OperationPutCounter || kind == kv.OperationDelete, false
+			isReplacement := kind == kv.OperationPut || kind == kv.OperationPutCounter || kind == kv.OperationDelete
+			summary.isBlind, isFirst = isReplacement && !operation.KeepsMin && !operation.KeepsMax, false
 		}
 		summary.isWrite = summary.isWrite || kind.IsWrite()
 		if kind != kv.OperationAdd {

@@ -5,15 +5,22 @@ import (
 	"slices"
 )
 
+// The attempts to get past one deadline end at either limit. They are counts, not times, so that the
+// verdict is repeatable.
+const (
+	maxBacktrackCount = 1000
+	maxUndoneCount    = 1 << 24
+)
+
 // backtrack undoes the moves that may have caused the last speculation to fail, and changes the
 // preferences of their nodes at random. It returns false if there are none, or too many attempts failed.
 func (s *scheduler) backtrack() bool {
 	if len(s.order) > s.furthestCount {
-		s.furthestCount, s.backtrackCount = len(s.order), 0
+		s.furthestCount, s.backtrackCount, s.undoneCount = len(s.order), 0, 0
 	}
 	s.backtrackCount++
 	suspects := s.findSuspects()
-	if len(suspects) == 0 || s.backtrackCount > maxBacktrackCount {
+	if len(suspects) == 0 || s.backtrackCount > maxBacktrackCount || s.undoneCount > maxUndoneCount {
 		return false
 	}
 	s.totalBacktrackCount++
@@ -24,7 +31,7 @@ func (s *scheduler) backtrack() bool {
 	for _, index := range slices.Concat(suspects, slices.Sorted(maps.Keys(s.attemptedNodes))) {
 		s.searches[index].isDeferred, s.searches[index].isOrderly = s.random.IntN(2) == 0, s.random.IntN(2) == 0
 	}
-	for len(s.order) > scheduledCount {
+	for ; len(s.order) > scheduledCount; s.undoneCount++ {
 		s.unscheduleLastNode()
 	}
 	for generator, deadlines := range s.deadlines {
@@ -40,7 +47,8 @@ func (s *scheduler) backtrack() bool {
 // findSuspects returns the nodes that have overtaken an unscheduled access to a key of the attempted
 // nodes. After several failed attempts it extends that to the keys of those nodes, and so on.
 func (s *scheduler) findSuspects() []nodeIndex {
-	const backtracksPerDistance, maxDistance = 8, 4
+	// On a cold key the neighbouring accesses are far in the past. maxAge leaves those alone.
+	const backtracksPerDistance, maxDistance, maxAge = 8, 4, 4096
 	suspects, sources := make(map[nodeIndex]bool), s.attemptedNodes
 	for distance := range 1 + s.backtrackCount/backtracksPerDistance%maxDistance {
 		for _, index := range slices.Collect(maps.Keys(sources)) {
@@ -49,9 +57,8 @@ func (s *scheduler) findSuspects() []nodeIndex {
 					continue
 				}
 				queue := s.getQueue(reference)
-				start := max(int(min(queue.head, reference.index))-distance, 0)
-				for _, a := range queue.accesses[start:queue.end] {
-					if a.hasFlag(flagScheduled) {
+				for _, a := range queue.accesses[max(int(queue.head)-distance, 0):queue.end] {
+					if a.hasFlag(flagScheduled) && (distance == 0 || len(s.order)-int(s.nodes[a.node].rank) < maxAge) {
 						suspects[a.node] = true
 					}
 				}

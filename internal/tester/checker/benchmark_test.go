@@ -13,8 +13,9 @@ import (
 )
 
 var (
-	purchaseCount = flag.Int("purchases", 1_000_000, "purchases in the history of BenchmarkCheckPurchases")
-	walletCount   = flag.Int("wallets", 3_000_000, "wallets in that history, which has 4 stock rows per 15 wallets")
+	purchaseCount   = flag.Int("purchases", 1_000_000, "purchases in the history of BenchmarkCheckPurchases")
+	walletCount     = flag.Int("wallets", 3_000_000, "wallets in that history, which has 4 stock rows per 15 wallets")
+	escrowSeedCount = flag.Uint64("escrow-seeds", 150, "histories of TestConcurrentAdditionsNearTheirLimitsPass")
 )
 
 // counterRange is the state of one initial range of counters.

@@ -1,9 +1,14 @@
 package checker
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"reflect"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -220,5 +225,68 @@ func TestResultDoesNotDependOnWorkersOrRounds(t *testing.T) {
 	c.maxEventCount = 10000
 	if actual := c.run(Options{}); expected.Verdict != VerdictFail || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("result with 5 workers and several rounds is\n%+v\nexpected the failure\n%+v", actual, expected)
+	}
+}
+
+// TestVerificationRefutesAWrongOrder replaces the scheduler, whose errors must never cause a pass.
+func TestVerificationRefutesAWrongOrder(t *testing.T) {
+	for _, testCase := range []struct {
+		// ranks are those of the transactions "unrelated", "a" and "b", and of the backup.
+		ranks    []rank
+		expected []Property
+	}{
+		{[]rank{1, 2, 4, 3}, nil},
+		{[]rank{2, 1, 4, 3}, []Property{PropertyRealTimeOrder}},
+		{[]rank{1, 3, 4, 2}, []Property{PropertyBackups}},
+		{[]rank{1, 2, 3, 4}, []Property{PropertyBackups}},
+	} {
+		b := newBuilder()
+		b.addPut(10, 40, "a", 10)
+		b.addPut(10, 40, "b", 30)
+		b.addBackup(5, 20, b.getRowsWithout("b"), "a")
+		c := newCheck(b.finishHistory(), Options{})
+		c.loadNodes()
+		for index, r := range testCase.ranks {
+			c.nodes[index].rank = r
+		}
+		c.verifyRanks()
+		if actual := getViolatedProperties(c.buildResult()); !slices.Equal(actual, testCase.expected) {
+			t.Errorf("ranks %v violate %v, expected %v", testCase.ranks, actual, testCase.expected)
+		}
+	}
+}
+
+func TestCounterexampleNamesEveryCallOfALongCycle(t *testing.T) {
+	const copyCount = 3 * maxListLength
+	b := newBuilder()
+	b.addPut(80, 90, "0", 10)
+	for index := 1; index <= copyCount; index++ {
+		source, key, timestamp := strconv.Itoa(index-1), strconv.Itoa(index), uint64(10+index)
+		completed := 100
+		if index == copyCount {
+			completed = 70
+		}
+		b.addCommit(10, completed, key, newCommitted(timestamp), kv.CheckExists(source), kv.Put(key, nil))
+		b.setFinalRows(kv.Entry{Key: key, Row: newBytes("", timestamp)})
+	}
+	text := fmt.Sprint(Check(b.finishHistory(), Options{}).Err())
+	for index := range copyCount + 1 {
+		if !strings.Contains(text, fmt.Sprintf(`transaction "%d"`, index)) {
+			t.Fatalf("the counterexample lacks transaction %d:\n%s", index, text)
+		}
+	}
+}
+
+func TestSortInParallel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, distinctCount := range []int{1, 3, math.MaxInt} {
+		elements := make([]int, 5*minParallelSortLength)
+		for index := range elements {
+			elements[index] = random.IntN(distinctCount)
+		}
+		expected := slices.Sorted(slices.Values(elements))
+		if sortInParallel(elements, cmp.Compare[int]); !slices.Equal(elements, expected) {
+			t.Errorf("%d distinct values: the result differs from that of slices.Sorted", distinctCount)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -100,7 +101,9 @@ func describeOperation(operation history.Operation) string {
 	case operation.Kind == kv.OperationPut:
 		return text + " " + describeValue(operation.Value)
 	case operation.Kind == kv.OperationPutCounter:
-		return fmt.Sprintf("%s %d%s", text, operation.Number, describeLimits(operation.Min, operation.Max))
+		return fmt.Sprintf("%s %d%s", text, operation.Number, describeNewLimits(operation))
+	case operation.Kind == kv.OperationSetBounds:
+		return text + cmp.Or(describeNewLimits(operation), " to the defaults")
 	case operation.Create:
 		return fmt.Sprintf("%s %+d or create%s", text, operation.Number, describeLimits(operation.Min, operation.Max))
 	case operation.Kind == kv.OperationAdd:
@@ -134,6 +137,19 @@ func describeLimits(minimum, maximum int64) string {
 		return ""
 	}
 	return fmt.Sprintf(" in %d..%d", minimum, maximum)
+}
+
+// describeNewLimits describes the limits of a put_counter or set_bounds.
+func describeNewLimits(operation history.Operation) string {
+	switch {
+	case operation.KeepsMin && operation.KeepsMax:
+		return " in its current limits"
+	case operation.KeepsMin:
+		return fmt.Sprintf(" with maximum %d", operation.Max)
+	case operation.KeepsMax:
+		return fmt.Sprintf(" with minimum %d", operation.Min)
+	}
+	return describeLimits(operation.Min, operation.Max)
 }
 
 func describeValue(value history.Value) string {

@@ -119,23 +119,37 @@ func applyOperation(row *history.Row, operation *history.Operation, timestamp ui
 	case kind == kv.OperationDelete:
 		*row = history.Row{}
 	case kind == kv.OperationPutCounter, operation.Create && !exists:
-		return storeCounter(row, history.Row{Kind: kv.RowCounter, Counter: operation.Number, Min: operation.Min, Max: operation.Max, Version: created})
+		return replaceCounter(row, operation, operation.Number, created)
 	case kind == kv.OperationCheckAbsent:
 		if exists {
 			return kv.FailureRowExists
 		}
 	case !exists:
 		return kv.FailureRowAbsent
+	case (kind == kv.OperationAdd || kind == kv.OperationSetBounds) && row.Kind != kv.RowCounter:
+		return kv.FailureNotCounter
 	case kind == kv.OperationAdd:
 		return addDelta(row, operation.Number)
+	case kind == kv.OperationSetBounds:
+		return replaceCounter(row, operation, row.Counter, created)
 	}
 	return kv.FailureNone
 }
 
+// replaceCounter stores value with the bounds that operation sets, or keeps from an existing counter.
+func replaceCounter(row *history.Row, operation *history.Operation, value int64, version kv.Version) kv.FailureReason {
+	counter := history.Row{Kind: kv.RowCounter, Counter: value, Min: operation.Min, Max: operation.Max, Version: version}
+	if row.Kind == kv.RowCounter && operation.KeepsMin {
+		counter.Min = row.Min
+	}
+	if row.Kind == kv.RowCounter && operation.KeepsMax {
+		counter.Max = row.Max
+	}
+	return storeCounter(row, counter)
+}
+
 func addDelta(row *history.Row, delta int64) kv.FailureReason {
 	switch {
-	case row.Kind != kv.RowCounter:
-		return kv.FailureNotCounter
 	case delta > 0 && row.Counter > math.MaxInt64-delta:
 		return kv.FailureAboveMaximum
 	case delta < 0 && row.Counter < math.MinInt64-delta:

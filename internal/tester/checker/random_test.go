@@ -61,6 +61,7 @@ func (s *randomStore) drawOperation() kv.Operation {
 	choices := []kv.Operation{
 		kv.Put(key, fmt.Appendf(nil, "%0*d", s.random.IntN(16), s.timestamp)), kv.PutCounter(key, number, -3, 5), kv.Add(key, number), kv.Add(key, -number),
 		kv.AddOrCreate(key, number, 0, 6), kv.Delete(key), kv.CheckExists(key), kv.CheckAbsent(key), kv.CheckVersion(key, s.rows[key].Version),
+		kv.SetCounter(key, number), kv.SetBounds(key, -2, 4), kv.SetMin(key, number), kv.SetMax(key, number),
 	}
 	return choices[s.random.IntN(len(choices))]
 }

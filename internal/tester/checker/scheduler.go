@@ -52,9 +52,6 @@ type nodeSearch struct {
 	isDeferred, isOrderly bool
 }
 
-// maxBacktrackCount limits the attempts to get past one deadline.
-const maxBacktrackCount = 1000
-
 type scheduler struct {
 	*check
 	*accessTable
@@ -72,8 +69,9 @@ type scheduler struct {
 	attemptedNodes map[nodeIndex]bool
 
 	random *rand.Rand
-	// backtrackCount counts the attempts to schedule more than furthestCount nodes.
-	backtrackCount, furthestCount int
+	// backtrackCount counts the attempts to schedule more than furthestCount nodes, and undoneCount the
+	// moves that they undid.
+	backtrackCount, undoneCount, furthestCount int
 }
 
 // rankNodes gives every node a rank. If it finds no order that agrees with real time, it reports a

@@ -12,8 +12,13 @@ import (
 // MaxItemCount limits the keys of a read or scan, and the reads and the operations of a request.
 const MaxItemCount = 1<<15 - 1
 
-// createFlag is set in the kind byte of an addition that may create its counter.
-const createFlag = 0x80
+// These flags share the kind byte of an operation.
+const (
+	createFlag     = 0x80
+	keepsMinFlag   = 0x40
+	keepsMaxFlag   = 0x20
+	operationFlags = createFlag | keepsMinFlag | keepsMaxFlag
+)
 
 // resizeUncleared returns length elements with unspecified contents, reusing those of elements.
 func resizeUncleared[T any](elements []T, length int) []T {
@@ -134,12 +139,21 @@ func appendOperation(buffer []byte, operation *kv.Operation) []byte {
 	if create {
 		tag |= createFlag
 	}
+	setsBounds := operation.Kind == kv.OperationPutCounter || operation.Kind == kv.OperationSetBounds
+	if setsBounds && operation.KeepsMin {
+		tag |= keepsMinFlag
+	}
+	if setsBounds && operation.KeepsMax {
+		tag |= keepsMaxFlag
+	}
 	buffer = codec.AppendBytes(append(buffer, tag), operation.Key)
 	switch {
 	case operation.Kind == kv.OperationPut:
 		return appendValue(buffer, operation.Value)
 	case operation.Kind == kv.OperationPutCounter || create:
 		return appendLimits(codec.AppendInt(buffer, operation.Number), operation.Min, operation.Max)
+	case operation.Kind == kv.OperationSetBounds:
+		return appendLimits(buffer, operation.Min, operation.Max)
 	case operation.Kind == kv.OperationAdd:
 		return codec.AppendInt(buffer, operation.Number)
 	case operation.Kind == kv.OperationCheckVersion:
@@ -150,12 +164,17 @@ func appendOperation(buffer []byte, operation *kv.Operation) []byte {
 
 func readOperation(r *codec.Reader, operation *Operation) {
 	tag := r.ReadUint8()
-	*operation = Operation{Kind: kv.OperationKind(tag &^ createFlag), Create: tag&createFlag != 0, Key: r.ReadString()}
+	*operation = Operation{
+		Kind: kv.OperationKind(tag &^ operationFlags), Key: r.ReadString(),
+		Create: tag&createFlag != 0, KeepsMin: tag&keepsMinFlag != 0, KeepsMax: tag&keepsMaxFlag != 0,
+	}
 	switch {
 	case operation.Kind == kv.OperationPut:
 		operation.Value = readValue(r)
 	case operation.Kind == kv.OperationPutCounter || operation.Create:
 		operation.Number = r.ReadInt()
+		operation.Min, operation.Max = readLimits(r)
+	case operation.Kind == kv.OperationSetBounds:
 		operation.Min, operation.Max = readLimits(r)
 	case operation.Kind == kv.OperationAdd:
 		operation.Number = r.ReadInt()

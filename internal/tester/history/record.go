@@ -81,12 +81,13 @@ type Entry struct {
 
 // Operation is a kv.Operation in comparable form. The fields that its Kind does not use are zero.
 type Operation struct {
-	Kind             kv.OperationKind
-	Create           bool
-	Key              string
-	Value            Value
-	Number, Min, Max int64
-	Version          kv.Version
+	Kind               kv.OperationKind
+	Create             bool
+	KeepsMin, KeepsMax bool
+	Key                string
+	Value              Value
+	Number, Min, Max   int64
+	Version            kv.Version
 }
 
 // Request is the content of a Commit call, or of one Attempt.

@@ -39,8 +39,7 @@ func (r *run) runBackups(ctx context.Context, waitUntilAnswered func()) (err err
 		if err := retry.Sleep(ctx, startTime-r.clock.getElapsed()); err != nil {
 			return err
 		}
-		invocationTimes[index] = r.clock.getElapsed()
-		if err := r.createBackup(ctx, getDirectory(index)); err != nil {
+		if invocationTimes[index], err = r.createBackup(ctx, getDirectory(index)); err != nil {
 			return fmt.Errorf("backup at %v: %w", startTime, err)
 		}
 	}
@@ -53,20 +52,20 @@ func (r *run) runBackups(ctx context.Context, waitUntilAnswered func()) (err err
 	return nil
 }
 
-// createBackup restarts the backup for as long as faults interrupt it.
-func (r *run) createBackup(ctx context.Context, directory string) error {
+// createBackup restarts the backup for as long as faults interrupt it. It returns the start of the last attempt.
+func (r *run) createBackup(ctx context.Context, directory string) (time.Duration, error) {
 	ctx, cancel := context.WithDeadline(ctx, r.clock.origin.Add(r.plan.GetDuration()+backupTimeout))
 	defer cancel()
 	attemptCount, attemptTime := 1, r.clock.getElapsed()
 	options := backup.Options{MaxAttemptCount: math.MaxInt, OnRestart: func(error) { attemptCount, attemptTime = attemptCount+1, r.clock.getElapsed() }}
 	manifest, err := backup.Create(ctx, r.supervisor.GetConfig(), directory, options)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	totals := manifest.GetTotals()
 	r.logger.Printf("backed up %d rows and %d outcomes in attempt %d, from %.1f s to %.1f s",
 		totals.RowCount, totals.OutcomeCount, attemptCount, attemptTime.Seconds(), r.clock.getElapsed().Seconds())
-	return nil
+	return attemptTime, nil
 }
 
 func (r *run) recordBackup(directory string, invoked time.Duration) error {

@@ -98,6 +98,15 @@ func (c *Cluster) Hold(filters ...Filter) *Rule {
 	})
 }
 
+// Delay delivers messages after delay instead of the network's latency, and without noise.
+func (c *Cluster) Delay(delay time.Duration, filters ...Filter) *Rule {
+	return c.addRule(filters, func(_ *Rule, m *Message) bool {
+		c.lastDelayedArrival = max(c.lastDelayedArrival, c.now+delay)
+		c.events.pushEvent(event{time: c.now + delay, message: m})
+		return false
+	})
+}
+
 // Observe records messages in Rule.Messages, and lets them pass.
 func (c *Cluster) Observe(filters ...Filter) *Rule {
 	return c.addRule(filters, func(rule *Rule, m *Message) bool {
@@ -187,7 +196,7 @@ func (c *Cluster) applyNoise(message *Message, arrivalTime time.Duration) bool {
 	return false
 }
 
-// AwaitDelayedMessages runs until the messages that Noise has delayed so far have arrived.
+// AwaitDelayedMessages runs until the messages that Noise or Delay has delayed so far have arrived.
 func (c *Cluster) AwaitDelayedMessages() { c.RunFor(max(c.lastDelayedArrival-c.now, 0)) }
 
 // Deliver passes message to its receiver now, without applying rules.

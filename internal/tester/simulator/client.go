@@ -43,6 +43,8 @@ type Call struct {
 	interval   history.Interval
 	// record adds the finished call to the history.
 	record func()
+	// onDone, if not nil, runs after record.
+	onDone func()
 }
 
 // clusterID is not 0, so that a version that loses its cluster ID fails its check.
@@ -99,6 +101,9 @@ func (c *Client) endCall(call *Call, err error) {
 		s.Logf("%v ends %s: error %v, outcome %+v, rows %v, bounds %v", c.Address, call.name, err, call.Outcome, call.Rows, call.Bounds)
 	}
 	call.record()
+	if call.onDone != nil {
+		call.onDone()
+	}
 }
 
 // beginOutcomeCall is beginCall for a method that returns the outcome of transactionID.

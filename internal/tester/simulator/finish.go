@@ -27,6 +27,8 @@ func (s *Scenario) checkHistory() error {
 	}
 	s.resolveTransactions()
 	s.AwaitDelayedMessages()
+	// The last of them has arrived, but its receiver may not have processed it.
+	s.RunFor(pollInterval)
 	s.pollNodes(s.checkIdleness)
 	s.recordFinalState()
 	s.pollNodes(s.checkIdleness)

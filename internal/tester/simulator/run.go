@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
@@ -52,6 +53,8 @@ type run struct {
 	// activeClients has a running client in each element.
 	activeClients []*Client
 	totals        Totals
+	// isHealing is true once sequences may start no further call.
+	isHealing bool
 }
 
 // Run executes one seed. A trace that is not nil receives every message, fault and call.
@@ -105,8 +108,12 @@ func (r *run) execute() error {
 	for range burstCount {
 		r.Schedule(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })
 	}
+	for range simcluster.DrawOne(r.random, 0, 0, 1, 4) {
+		r.Schedule(r.drawDuration(duration), r.startUnevenBackup)
+	}
 	r.totals.FaultCount = r.RunWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))
 	r.RunFor(maxBurstSpread)
+	r.isHealing = true
 	r.recoverFromFaults()
 
 	r.RunFor(settlingTime)
@@ -172,5 +179,35 @@ func (r *run) startBurst(maxSize int) {
 			r.activeClients[index].Kill(r.random.IntN(2) == 0)
 			r.activeClients[index] = r.addSkewedClient()
 		})
+	}
+}
+
+// maxSequenceLength limits the calls that one client makes in turn during a backup.
+const maxSequenceLength = 30
+
+// startUnevenBackup takes a backup whose requests reach some shards late, while a client makes one call
+// after another. Only real time orders those calls, so a wrong cut has a later one without an earlier one.
+func (r *run) startUnevenBackup() {
+	client := r.addSkewedClient()
+	// A delay of this request alone is one that the earlier rounds have not measured.
+	filters := simcluster.DrawOne(r.random, nil, []simcluster.Filter{simcluster.MatchName("cut-advance-request")})
+	for shard := range keyspace.ShardID(r.shards.ShardCount) {
+		if delay := simcluster.DrawOne(r.random, 0, 0, 10*time.Millisecond, 80*time.Millisecond, 400*time.Millisecond); delay > 0 {
+			isToShard := func(m *simcluster.Message) bool { return m.From == client.Address && m.To.GetShard() == shard }
+			r.Delay(delay, append([]simcluster.Filter{isToShard}, filters...)...)
+		}
+	}
+	r.totals.CallCount++
+	r.continueSequence(r.addSkewedClient(), client.Backup(), maxSequenceLength)
+}
+
+func (r *run) continueSequence(client *Client, backup *Call, remainingCount int) {
+	if remainingCount == 0 || backup.IsDone || r.isHealing {
+		return
+	}
+	r.totals.CallCount++
+	start := simcluster.DrawOne(r.random, (*workload).commitInsert, (*workload).startCall)
+	start(r.workload, client).onDone = func() {
+		r.Schedule(r.drawDuration(10*time.Millisecond), func() { r.continueSequence(client, backup, remainingCount-1) })
 	}
 }

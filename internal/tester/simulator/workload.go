@@ -14,8 +14,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The key families. Wallets change only by transfers, stock only by additions, and lists only by
-// appends. A mixed key gets every operation.
+// The key families. Wallets change only by transfers, stock only by additions and new
+// maxima, and lists only by appends. A mixed key gets every operation.
 const (
 	walletPrefix = "wallet/"
 	stockPrefix  = "stock/"
@@ -41,7 +41,7 @@ type callKind func(*workload, *Client) *Call
 var (
 	writeKinds = []callKind{
 		(*workload).commitPurchase, (*workload).commitPurchase, (*workload).commitTransfer, (*workload).commitMixed, (*workload).commitToggle,
-		(*workload).transactTransfer, (*workload).transactStock, (*workload).transactAppend, (*workload).transactMixed,
+		(*workload).commitResize, (*workload).transactTransfer, (*workload).transactStock, (*workload).transactAppend, (*workload).transactMixed,
 	}
 	otherKinds = []callKind{
 		(*workload).readKeys, (*workload).readKeys, (*workload).readBounds, (*workload).scanPrefix,
@@ -130,7 +130,7 @@ func (w *workload) newValue() []byte {
 
 func (w *workload) drawMixedOperation() kv.Operation {
 	key := w.drawKey(mixedPrefix)
-	switch w.random.IntN(14) {
+	switch w.random.IntN(17) {
 	case 0:
 		return kv.Put(key, w.newValue())
 	case 1, 2:
@@ -146,6 +146,11 @@ func (w *workload) drawMixedOperation() kv.Operation {
 	case 12, 13:
 		// Two of these additions overflow.
 		return kv.AddOrCreate(key, simcluster.DrawOne[int64](w.random, math.MinInt64, math.MaxInt64-2, math.MaxInt64), math.MinInt64, math.MaxInt64)
+	case 14:
+		return kv.SetCounter(key, w.random.Int64N(8))
+	case 15, 16:
+		minimum, maximum := w.random.Int64N(5)-2, 2+w.random.Int64N(6)
+		return simcluster.DrawOne(w.random, kv.SetBounds(key, minimum, maximum), kv.SetMin(key, minimum), kv.SetMax(key, maximum))
 	case 10:
 		if len(w.reads) > 0 {
 			if read := drawRecent(w.random, w.reads); len(read.call.Rows) > 0 && read.call.Rows[0].Exists() {
@@ -194,7 +199,7 @@ func (w *workload) transact(client *Client, keys []string, decide func([]kv.Row)
 }
 
 func (w *workload) commitPurchase(client *Client) *Call {
-	operations := []kv.Operation{kv.Put("order/{"+w.getNextTransactionID()+"}", w.newValue())}
+	operations := []kv.Operation{w.newOrder()}
 	for range 1 + w.random.IntN(3) {
 		operations = append(operations, kv.Add(w.drawKey(stockPrefix), w.drawDelta()))
 	}
@@ -214,6 +219,18 @@ func (w *workload) commitMixed(client *Client) *Call {
 func (w *workload) commitToggle(client *Client) *Call {
 	key := w.getKey(mixedPrefix, 0)
 	return w.commit(client, simcluster.DrawOne(w.random, kv.Put(key, w.newValue()), kv.Delete(key), kv.Delete(key)))
+}
+
+// commitResize changes the maximum of a stock row, while additions to it are undecided.
+func (w *workload) commitResize(client *Client) *Call {
+	return w.commit(client, kv.SetMax(w.drawKey(stockPrefix), initialStock+w.random.Int64N(maxStock)))
+}
+
+// commitInsert writes only on the shard of its ID, so that it does not advance any other clock.
+func (w *workload) commitInsert(client *Client) *Call { return w.commit(client, w.newOrder()) }
+
+func (w *workload) newOrder() kv.Operation {
+	return kv.Put("order/{"+w.getNextTransactionID()+"}", w.newValue())
 }
 
 // transactTransfer overwrites both balances, so that a lost update changes the total.
@@ -301,10 +318,4 @@ func (w *workload) queryOutcome(client *Client) *Call {
 	return client.queryOutcome(w.drawTransaction(client).id, w.random.IntN(2) == 0)
 }
 
-// takeBackup is usually a read, because overlapping backups cancel each other.
-func (w *workload) takeBackup(client *Client) *Call {
-	if w.random.IntN(4) > 0 {
-		return w.readKeys(client)
-	}
-	return client.Backup()
-}
+func (w *workload) takeBackup(client *Client) *Call { return client.Backup() }
