@@ -59,4 +59,6 @@ restarted with 800296e and the original with the new build. Their exports had th
 their initial sum. With the count edited to 3 and the directories of shard 3 removed, `cluster up` named both counts and
 migrated none of the 9 directories. Old nodes, an old command and the old binary on a migrated directory were each refused by name.
 
+With 48 shards, killed after 6 s of `crush`, 144 nodes migrated and served in 4.4 s (one run, on a busy machine).
+
 A node used to read the cluster file again at its first API call, so an edit while it ran broke its API. It now opens its client at the start.

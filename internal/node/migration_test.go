@@ -160,3 +160,20 @@ func TestEditedShardCountIsRefusedByNodesAndClients(t *testing.T) {
 		t.Errorf("expected both shard counts in: %s", exit)
 	}
 }
+
+func TestUnusedFormat1DirectoryBesideOneOfAnotherMachineIsRefused(t *testing.T) {
+	// No node starts, so nothing connects to the documentation addresses.
+	config, err := clusterfile.New(t.TempDir(), clusterfile.Layout{ShardCount: 1, Hosts: []string{"127.0.0.1", "192.0.2.1", "192.0.2.2"}})
+	f := &fixture{t: t}
+	f.requireSuccess(err)
+	f.requireSuccess(config.CreateCredentials())
+	for _, location := range config.Nodes {
+		identity := fmt.Sprintf("node %v of cluster %v", location.Address, config.ClusterID)
+		f.requireSuccess(errors.Join(os.MkdirAll(location.DataDirectory, 0o700), wal.Initialize(filepath.Join(location.DataDirectory, "log"), identity)))
+	}
+	f.requireSuccess(node.CheckStart(config, []wire.Address{0}))
+	f.requireSuccess(os.Mkdir(filepath.Join(config.Nodes[1].DataDirectory, "store"), 0o700))
+	if err := node.CheckStart(config, []wire.Address{0}); err == nil || !strings.Contains(err.Error(), "hosts are swapped") {
+		t.Errorf("error is %v, expected one about swapped hosts", err)
+	}
+}

@@ -275,3 +275,18 @@ func TestRestartChecksTheDescriptorLimit(t *testing.T) {
 	}
 	i.expectAllRunning()
 }
+
+func TestReplaceHostAcceptsPeerThatWaitsForTheDeadHost(t *testing.T) {
+	i := newInstallation(t, 1, 3)
+	i.requireCommand("up")
+	// Both machines lose power together, and only the second one boots again.
+	requireNoError(t, errors.Join(i.processes.Kill(1, 2), i.processes.RemoveMarkers(1, 2), os.RemoveAll(i.config.Nodes[2].DataDirectory)))
+	requireNoError(t, i.processes.Start(1))
+	ctx := newContext(t)
+	waitUntil(ctx, t, func() bool {
+		status, err := i.processes.GetStatus(ctx, 1)
+		return err == nil && status.HasOpenedFiles
+	})
+	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
+	openInstallation(t, i.directory).requireCommand("up")
+}
