@@ -14,3 +14,6 @@ Both forms read the existing row, whereas the lock table treated every write but
 
 The flags use spare bits of the kind byte, so the encodings and request hashes of format 1 are unchanged. Only a prepare record
 holds operations, and a participant below format version 2 refuses these.
+
+The simulator detects three mutations of these rules within 18 seeds: a delta lock for `set_bounds`, an unchanged version, and a
+blind put that keeps bounds.

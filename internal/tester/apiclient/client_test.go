@@ -43,7 +43,8 @@ func TestProtocols(t *testing.T) {
 func testMatchesSDK(t *testing.T, apiClient *apiclient.Client, config *clusterfile.Config) {
 	operations := []kv.Operation{
 		kv.CheckAbsent("a\"\n"), kv.Put("a\"\n", []byte(strings.Repeat("\xff", 40000))), kv.Put("empty", nil), kv.PutCounter("b", 2, -1, 9), kv.Add("b", -1),
-		kv.AddOrCreate("c", 1, -3, 4), kv.CheckExists("c"), kv.Delete("d"), kv.CheckVersion("e", kv.Version{Timestamp: 5, DeltaCount: 6}),
+		kv.AddOrCreate("c", 1, -3, 4), kv.CheckExists("c"), kv.Delete("d"), kv.CheckVersion("e", kv.Version{Timestamp: 5, DeltaCount: 6, ClusterID: 7}),
+		kv.SetCounter("f", 1), kv.SetMin("f", -1), kv.SetMax("f", 2),
 	}
 	actual, err := commit(t, apiClient, "all", operations...)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
@@ -29,13 +30,24 @@ func encodeGRPCRequest(transactionID string, operations []kv.Operation) ([]byte,
 
 func buildOperationMessage(operation *kv.Operation) *puckettv1.Operation {
 	key, message := operation.Key, new(puckettv1.Operation)
+	//exhaustive:enforce
 	switch operation.Kind {
 	case kv.OperationPut:
 		content := &puckettv1.Put_BinaryValue{BinaryValue: operation.Value}
 		message.Kind = &puckettv1.Operation_Put{Put: &puckettv1.Put{Key: key, Content: content}}
 	case kv.OperationPutCounter:
 		counter := &puckettv1.PutCounter{Key: key, Value: operation.Number, Min: operation.Min, Max: &operation.Max}
+		counter.KeepMin, counter.KeepMax = operation.KeepsMin, operation.KeepsMax
 		message.Kind = &puckettv1.Operation_PutCounter{PutCounter: counter}
+	case kv.OperationSetBounds:
+		bounds := &puckettv1.SetBounds{Key: key}
+		if !operation.KeepsMin {
+			bounds.Min = &operation.Min
+		}
+		if !operation.KeepsMax {
+			bounds.Max = &operation.Max
+		}
+		message.Kind = &puckettv1.Operation_SetBounds{SetBounds: bounds}
 	case kv.OperationAdd:
 		add := &puckettv1.Add{Key: key, Delta: &operation.Number, Create: operation.Create}
 		if operation.Create {
@@ -73,6 +85,10 @@ func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
 	switch kind := operation.Kind; {
 	case kind == kv.OperationPut:
 		return fmt.Appendf(text, `{"put":{"key":%s,"binary_value":"%s"}}`, key, base64.StdEncoding.EncodeToString(operation.Value))
+	case kind == kv.OperationSetBounds, operation.KeepsMin, operation.KeepsMax:
+		// These are rare, so the slower encoder suffices. It fails only for a key that is not UTF-8.
+		text, _ = protojson.MarshalOptions{}.MarshalAppend(text, buildOperationMessage(operation))
+		return text
 	case kind == kv.OperationPutCounter:
 		return fmt.Appendf(text, `{"put_counter":{"key":%s,"value":%d,"min":%d,"max":%d}}`, key, number, minimum, maximum)
 	case kind == kv.OperationAdd && operation.Create:

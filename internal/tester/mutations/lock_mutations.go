@@ -57,6 +57,21 @@ var lockMutations = []mutation{
 		replacement: "case false:",
 	},
 	{
+		name: "set-bounds-takes-delta-lock", promise: 2, path: "internal/core/lock/request.go",
+		original:    "case step.Kind == kv.OperationAdd && c.read == nil",
+		replacement: "case (step.Kind == kv.OperationAdd || step.Kind == kv.OperationSetBounds) && c.read == nil",
+	},
+	{
+		name: "set-bounds-keeps-version", promise: 1, path: "kv/apply.go",
+		original:    "r.storeCounter(operation, r.Counter, timestamp)",
+		replacement: "r.storeCounter(operation, r.Counter, r.Version.Timestamp)",
+	},
+	{
+		name: "put-that-keeps-bounds-is-blind", promise: 2, path: "kv/operation.go",
+		original:    "return !o.KeepsMin && !o.KeepsMax",
+		replacement: "return true",
+	},
+	{
 		name: "handoff-survives-abort", promise: 1, path: "internal/core/lock/handoff.go",
 		original:    "successor.request.isInvalidated = true",
 		replacement: "",

@@ -6,4 +6,9 @@ var sessionMutations = []mutation{
 		original:    "(e.wasUnknown || e.unansweredSends != 0)",
 		replacement: "e.wasUnknown",
 	},
+	{
+		name: "reused-id-is-a-rerun", promise: 4, path: "internal/core/session/attempt_result.go",
+		original:    "Fingerprint: reads.fingerprint,",
+		replacement: "",
+	},
 }

@@ -1,0 +1,29 @@
+package scenarios
+
+import (
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Rule: a Transact is a duplicate only of one with the same fingerprint, under every leader.
+func TestRuleReusedIDIsNotARerun(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		transactionID, firstKey, otherKey := f.NewTransactionID(0), f.NewKey("row/", 1), f.NewKey("row/", 1)
+		rewriteRow := func(key string) *simulator.Call {
+			return f.client.Transact(transactionID, simulator.Transaction{
+				Rounds: [][]string{{key}},
+				Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Put(key, nil)} },
+			})
+		}
+		f.requireStatus(rewriteRow(firstKey), kv.StatusCommitted)
+		f.crashLeader(0)
+		rerun := rewriteRow(firstKey)
+		f.requireStatus(rerun, kv.StatusCommitted)
+		f.require(rerun.Err == nil && rerun.Outcome.IsRerun, "the rerun returned %+v with error %v, expected IsRerun", rerun.Outcome, rerun.Err)
+		reuse := rewriteRow(otherKey)
+		f.Await(reuse)
+		f.require(reuse.IsMismatch(), "the call with another key returned %+v with error %v, expected a mismatch", reuse.Outcome, reuse.Err)
+	})
+}
