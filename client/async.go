@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -28,7 +30,12 @@ type (
 func (c *Client) CommitAsync(options CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error)) {
 	err := cmp.Or(kv.ValidateTransactionID(transactionID), kv.ValidateOperations(operations))
 	if err == nil {
-		err = c.getTransactionLoop(transactionID).Commit(c.applyDefaults(options), transactionID, operations, done)
+		shard := c.shardMap.GetTransactionShard(transactionID)
+		if retryDelay := c.checkShardOverload(options, shard); retryDelay > 0 {
+			done(kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay, AttemptCount: 1}, nil)
+			return
+		}
+		err = c.pool.GetLoop(shard).Commit(c.applyDefaults(options), transactionID, operations, done)
 	}
 	if err == nil {
 		return
@@ -38,6 +45,19 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 	} else {
 		done(kv.Outcome{}, err)
 	}
+}
+
+// CheckOverload returns the RetryAfter with which a commit of transactionID would now be refused as
+// overloaded, or 0. It sends nothing, so a caller can shed load before it builds the transaction.
+func (c *Client) CheckOverload(options CallOptions, transactionID string) time.Duration {
+	return c.checkShardOverload(options, c.shardMap.GetTransactionShard(transactionID))
+}
+
+func (c *Client) checkShardOverload(options CallOptions, shard keyspace.ShardID) time.Duration {
+	if options.WasUnknown {
+		return 0
+	}
+	return c.pool.GetLoop(shard).CheckOverload(shard, c.applyDefaults(options).Timeout)
 }
 
 // GetBoundsAsync is GetBounds with a callback. It copies keys and does not allocate. The bounds are

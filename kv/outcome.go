@@ -103,6 +103,8 @@ type Outcome struct {
 	IsRerun bool
 	// Refusal is set for StatusRefused. An outcome query with StatusUnknown may have its cause here.
 	Refusal RefusalReason
+	// RetryAfter is set for RefusalOverloaded. An earlier retry would probably be refused again.
+	RetryAfter time.Duration
 	// Timestamp is the position of a final outcome in the serial order.
 	Timestamp uint64
 	// RequestHash identifies the operations and reads that were committed or rejected.

@@ -8,7 +8,7 @@ type RowSource interface {
 	GetCachedRow(key string) (row kv.Row, isCached bool)
 	// BeginLoad starts to read the row from the disk. It never calls onDone before it returns.
 	BeginLoad(key string, onDone func(kv.Row))
-	// GetRow waits for the disk if it must. It serves only rows that LoadRows could not foresee.
+	// GetRow waits for the disk if it must. It serves only rows that BeginLoads could not foresee.
 	GetRow(key string) kv.Row
 }
 
@@ -29,21 +29,34 @@ func (t *Table) BuildLoad(r *Request, keys []string) {
 	}
 }
 
-// LoadRows returns true if a built request has all the rows that it reads. Otherwise it starts to
-// load them, and Dispatch calls Handler.HandleLoaded when they have arrived. Meanwhile the request
-// holds nothing and is in no queue, so it delays no other request, and Release ends it.
-func (t *Table) LoadRows(r *Request) bool {
+// needsLoad reports whether the claim reads a row that the entry does not have.
+func (c *claim) needsLoad() bool { return !c.entry.isLoaded && (c.read != nil || !c.isBlind()) }
+
+// LoadCachedRows reports whether a built request has all the rows that it reads, after taking those
+// that are in memory.
+func (t *Table) LoadCachedRows(r *Request) (isComplete bool) {
+	isComplete = true
 	for index := range r.claims {
-		c := &r.claims[index]
-		if entry := c.entry; entry.isLoaded || c.read == nil && c.isBlind() {
+		if c := &r.claims[index]; !c.needsLoad() {
 			continue
-		} else if row, isCached := t.rows.GetCachedRow(entry.Key); isCached {
-			entry.setLoadedRow(row)
-			continue
+		} else if row, isCached := t.rows.GetCachedRow(c.entry.Key); isCached {
+			c.entry.setLoadedRow(row)
+		} else {
+			isComplete = false
 		}
-		t.beginLoad(r, c.entry)
 	}
-	return r.state != stateLoading
+	return isComplete
+}
+
+// BeginLoads starts to read the rows that LoadCachedRows has just found missing. Dispatch calls
+// Handler.HandleLoaded when they have arrived. Meanwhile the request holds nothing and is in no
+// queue, so it delays no other request, and Release ends it.
+func (t *Table) BeginLoads(r *Request) {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.needsLoad() {
+			t.beginLoad(r, c.entry)
+		}
+	}
 }
 
 func (t *Table) beginLoad(r *Request, entry *Entry) {
@@ -74,9 +87,6 @@ func (t *Table) finishLoad(entry *Entry, row kv.Row) {
 	delete(t.loads, entry)
 	t.Unpin(entry)
 }
-
-// GetLoadCount returns the number of rows that are being read from the disk.
-func (t *Table) GetLoadCount() int { return len(t.loads) }
 
 // dispatchLoaded continues the request that has waited longest since its rows arrived.
 func (t *Table) dispatchLoaded() {

@@ -11,9 +11,10 @@ func TestLoadDelaysOnlyItsRequestAndKeepsALaterWrite(t *testing.T) {
 	f := &fixture{Table: NewTable(1, source)}
 	loading, released := newTestRequest(1, kv.Add("a", 1), kv.Add("b", 1)), newTestRequest(2, kv.Add("a", 1))
 	for _, r := range []*testRequest{loading, released} {
-		if f.Build(&r.Request); f.LoadRows(&r.Request) {
-			t.Fatal("LoadRows returned true for rows that are not cached")
+		if f.Build(&r.Request); f.LoadCachedRows(&r.Request) {
+			t.Fatal("LoadCachedRows returned true for rows that are not cached")
 		}
+		f.BeginLoads(&r.Request)
 	}
 	f.Release(&released.Request)
 	blind := f.prepare(3, kv.PutCounter("a", 7, 0, 9))

@@ -34,7 +34,7 @@ type Handler interface {
 	HandleVerdict(verdict Verdict)
 	// HandleWound reports, once, that an older request is waiting for this holder.
 	HandleWound()
-	// HandleLoaded ends the wait that Table.LoadRows began.
+	// HandleLoaded ends the wait that Table.BeginLoads began.
 	HandleLoaded()
 }
 

@@ -172,7 +172,7 @@ func (t *Table) Acquire(r *Request, now time.Duration) Verdict {
 }
 
 // Restore gives a built request the locks that it held under an earlier leader. Its Failure must
-// be that of the original grant. It replaces the call of HandleLoaded that LoadRows may have left due.
+// be that of the original grant. It replaces the call of HandleLoaded that BeginLoads may have left due.
 func (t *Table) Restore(r *Request) {
 	for index := range r.claims {
 		c := &r.claims[index]

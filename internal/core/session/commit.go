@@ -19,6 +19,7 @@ func getOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome, e
 		outcome = response.Outcome
 	case wire.CodeRefused:
 		outcome = NewRefusedOutcome(response.Outcome.Refusal, wasUnknown)
+		outcome.RetryAfter = response.Outcome.RetryAfter
 	case wire.CodeMismatch:
 		return kv.Outcome{}, getError(response)
 	default:

@@ -6,20 +6,21 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
-	// maxInFlightBytes limits the unanswered requests of one shard, so that they fit in the send
-	// queue of its connection. Further requests are parked.
-	maxInFlightBytes = 8 << 20
 	// maxResponseMargin limits the fraction of a timeout that is reserved for the response, so that
 	// the server's refusal of an expired commit arrives before the client must report it as unknown.
 	maxResponseMargin   = 100 * time.Millisecond
 	minBackoff          = 8 * time.Millisecond
 	maxBackoffDoublings = 5
+	// Each exchange adds 1 to the retry budget, and each retry takes retryCost. Without budget a retry
+	// has the longest backoff, so quick retries add at most a tenth to the load.
+	retryCost, maxRetryBudget = 10, 10_000
 )
 
 type exchangeState uint8
@@ -66,6 +67,10 @@ type exchange struct {
 	exchangeConfig
 	previous, next *exchange
 	generation     uint64
+	// timeout is the time from the start of the exchange to its deadline.
+	timeout time.Duration
+	// sendTime is that of the latest copy.
+	sendTime time.Duration
 	// payload is the encoded request. It can be sent unchanged only in startExchange.
 	payload   []byte
 	slotIndex int32
@@ -94,7 +99,8 @@ func (e *exchange) isUnknown() bool {
 func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 	now, route := s.config.Clock(), &s.routes[d.shard]
 	e := s.exchanges.allocateExchange()
-	e.exchangeConfig, e.method, e.state = d, request.Method, stateBackoff
+	e.exchangeConfig, e.method, e.state, e.timeout = d, request.Method, stateBackoff, d.deadline-now
+	s.retryBudget = min(s.retryBudget+1, maxRetryBudget)
 	request.ID, request.Timeout = e.getRequestID(0), getServerTimeout(d.deadline-now)
 	request.MinTimestamp, request.ClusterID = max(request.MinTimestamp, d.minTimestamp), s.config.ClusterID
 	s.buffer = request.Append(s.buffer[:0])
@@ -107,7 +113,7 @@ func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 		s.failExchange(e, kv.RefusalUnavailable)
 	case now >= d.deadline:
 		s.failExchange(e, kv.RefusalTimeout)
-	case !d.isContinuation && s.isFull(route):
+	case !d.isContinuation && e.method != wire.MethodResolve && s.isFull(route):
 		s.failExchange(e, kv.RefusalOverloaded)
 	case now < d.startTime:
 		s.exchanges.setDueTime(e, d.startTime)
@@ -116,7 +122,7 @@ func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 	case route.canSendNow(e):
 		s.sendPayload(route, e, e.payload)
 	default:
-		s.parkExchange(route, e)
+		s.parkNewExchange(route, e)
 	}
 }
 
@@ -125,43 +131,22 @@ func (s *Session) sendDirect(e *exchange) {
 	s.config.Sender.Send(wire.GetNodeAddress(e.shard, int(e.groupIndex)), e.payload)
 }
 
-// isFull reports whether new calls exceed the memory limit. A shard without a leader gets half of
-// it, so that it cannot cause the refusal of calls to other shards.
-func (s *Session) isFull(route *route) bool {
-	return s.queuedBytes > s.config.MaxQueuedBytes || !route.isServing && route.parked.byteCount > s.config.MaxQueuedBytes/2
-}
-
 func getServerTimeout(remaining time.Duration) time.Duration {
 	return max(remaining-min(remaining/8, maxResponseMargin), time.Millisecond)
 }
 
-func (r *route) canSendNow(e *exchange) bool {
-	return r.isServing && (e.isContinuation || r.parked.first == nil && r.inFlight.byteCount < maxInFlightBytes)
-}
-
 // detachExchange removes e from its list.
 func (s *Session) detachExchange(e *exchange) {
-	switch e.state {
+	switch route := &s.routes[e.shard]; e.state {
 	case stateParked:
-		s.routes[e.shard].parked.removeExchange(e)
+		route.unparkExchange(s.config.Clock(), e, false)
 	case stateInFlight:
-		s.routes[e.shard].inFlight.removeExchange(e)
+		if route.inFlight.removeExchange(e); e.isNewCommit() {
+			route.window.EndRequest()
+		}
 	default:
 	}
 	e.state = stateBackoff
-}
-
-func (s *Session) parkExchange(route *route, e *exchange) {
-	if !route.isServing {
-		s.startDiscovery(route)
-	}
-	if route.isUnreachable && !e.isUnknown() {
-		s.failExchange(e, kv.RefusalUnreachable)
-		return
-	}
-	e.state = stateParked
-	route.parked.pushExchange(e)
-	s.exchanges.setDueTime(e, Never)
 }
 
 // requeueExchange sends e again as soon as its shard has a leader.
@@ -171,14 +156,6 @@ func (s *Session) requeueExchange(e *exchange) {
 		s.resendExchange(route, e)
 	} else {
 		s.parkExchange(route, e)
-	}
-}
-
-func (s *Session) sendParked(route *route) {
-	for route.isServing && route.parked.first != nil && route.inFlight.byteCount < maxInFlightBytes {
-		e := route.parked.first
-		s.detachExchange(e)
-		s.resendExchange(route, e)
 	}
 }
 
@@ -206,9 +183,11 @@ func (s *Session) resendExchange(route *route, e *exchange) {
 
 func (s *Session) sendPayload(route *route, e *exchange, payload []byte) {
 	now := s.config.Clock()
-	e.state = stateInFlight
+	e.state, e.sendTime = stateInFlight, now
 	e.unansweredSends |= 1 << e.sendNumber
-	route.inFlight.pushExchange(e)
+	if route.inFlight.pushExchange(e); e.isNewCommit() {
+		route.window.BeginRequest()
+	}
 	s.exchanges.setDueTime(e, now+s.config.ResendDelay<<e.resendCount)
 	s.expectResponse(route, now)
 	s.config.Sender.Send(wire.GetNodeAddress(route.shard, route.leader), payload)
@@ -216,11 +195,12 @@ func (s *Session) sendPayload(route *route, e *exchange, payload []byte) {
 
 func (s *Session) handleDueExchange(e *exchange) {
 	route := &s.routes[e.shard]
-	if s.config.Clock() >= e.deadline {
+	switch {
+	case s.config.Clock() >= e.deadline:
 		s.expireExchange(e)
-	} else if e.isDirect {
+	case e.isDirect:
 		s.sendDirect(e)
-	} else {
+	default:
 		if e.state == stateInFlight {
 			e.resendCount = min(e.resendCount+1, maxBackoffDoublings)
 		}
@@ -240,6 +220,9 @@ func (s *Session) handleResponse(route *route, replica int, response *wire.Respo
 	}
 	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
 	isPending := e.awaitsDecision && response.Outcome.Status == kv.StatusPending
+	if isLatestCopy && e.isNewCommit() {
+		route.window.RecordResponse(response.IsCongested, s.config.Clock()-e.sendTime)
+	}
 	switch {
 	case e.isDirect, response.Code == wire.CodeMismatch, response.Code == wire.CodeOK && !isPending:
 		s.finishExchange(e, response)
@@ -276,6 +259,10 @@ func (s *Session) redirectExchange(e *exchange, shard keyspace.ShardID) {
 // delayExchange retries e after an exponential backoff with jitter.
 func (s *Session) delayExchange(e *exchange) {
 	s.detachExchange(e)
+	if s.retryBudget < retryCost {
+		e.retryCount = maxBackoffDoublings
+	}
+	s.retryBudget = max(s.retryBudget-retryCost, 0)
 	backoff := minBackoff << e.retryCount
 	e.retryCount = min(e.retryCount+1, maxBackoffDoublings)
 	s.exchanges.setDueTime(e, s.config.Clock()+backoff/2+time.Duration(s.random.Int64N(int64(backoff/2))))
@@ -297,6 +284,9 @@ func (s *Session) finishExchange(e *exchange, response *wire.Response) {
 	s.detachExchange(e)
 	s.queuedBytes -= int(e.size)
 	response.Outcome.AttemptCount = int(e.attemptCount)
+	if response.Outcome.Refusal == kv.RefusalOverloaded {
+		response.Outcome.RetryAfter = max(response.Outcome.RetryAfter, flow.MinRetryDelay)
+	}
 	if status := response.Outcome.Status; status == kv.StatusNotFound || status == kv.StatusAborted {
 		response.Outcome.RestorePoint = s.config.RestorePoint
 	}

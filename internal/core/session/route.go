@@ -39,8 +39,9 @@ type route struct {
 	// isResponseDue is true if a request was sent after the leader's last message.
 	isResponseDue bool
 
-	parked, inFlight exchangeList
-	lastUseTime      time.Duration
+	parking
+	inFlight    exchangeList
+	lastUseTime time.Duration
 
 	// dueTime is the time of the next probe round, or Never.
 	dueTime       time.Duration
@@ -151,6 +152,9 @@ func (s *Session) handleProbeResponse(route *route, replica int, response *wire.
 			route.isServing = false
 			s.parkInFlight(route)
 		}
+		if !route.isServing {
+			route.backlog.ResumeService(s.config.Clock())
+		}
 		route.leader, route.term, route.isServing = replica, response.Term, true
 		route.probeInterval = maxProbeInterval
 		s.recordResponse(route, replica)
@@ -194,17 +198,8 @@ func (s *Session) runProbeRound(route *route, now time.Duration) {
 
 // isIdle reports whether probing can stop.
 func (r *route) isIdle(now time.Duration) bool {
-	if r.parked.first != nil || r.inFlight.first != nil {
+	if r.hasParkedExchanges() || r.inFlight.first != nil {
 		return false
 	}
 	return r.isServing && !r.isResponseDue || now-r.lastUseTime > idleTimeout
-}
-
-// visitParked calls visit once for each exchange that is parked now. visit must detach it.
-func (r *route) visitParked(visit func(*exchange)) {
-	for last, isDone := r.parked.last, r.parked.last == nil; !isDone; {
-		e := r.parked.first
-		isDone = e == last
-		visit(e)
-	}
 }

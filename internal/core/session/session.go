@@ -88,6 +88,7 @@ type Session struct {
 	exchanges     exchangeTable
 	// queuedBytes is the sum of the sizes of all exchanges.
 	queuedBytes int
+	retryBudget int
 
 	boundsCallPool pool.Pool[boundsCall]
 	request        wire.Request
@@ -107,6 +108,7 @@ func New(config Config) *Session {
 		routesDueTime: Never,
 		exchanges:     exchangeTable{sweepTime: Never},
 	}
+	s.retryBudget = maxRetryBudget
 	s.nonce = s.random.Uint64()
 	for index := range s.routes {
 		s.routes[index] = newRoute(keyspace.ShardID(index))

@@ -1,19 +1,24 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// Limits of one leader. Past them a request is refused as overloaded before it prepares anything.
+// Fixed limits of one leader. Past them a request waits, or is refused as overloaded before it
+// prepares anything.
 const (
-	// maxActiveCount and maxActiveBytes limit the undecided transactions. They keep the work in
-	// progress small enough to finish in a fraction of a second at capacity.
-	maxActiveCount = 1024
-	maxActiveBytes = 8 << 20
-	// priorityHeadroom multiplies those limits for transactions that skip the queue.
+	// Started transactions that wait for a lock or for the disk use no CPU time, so the adaptive limit
+	// does not count them. These limits do.
+	maxLockWaitCount = 1024
+	maxDiskWaitCount = 8192
+	maxActiveBytes   = 8 << 20
+	// priorityHeadroom multiplies the limits for transactions that go first.
 	priorityHeadroom = 4
 	maxQueuedCount   = 1 << 18
 	maxQueuedBytes   = 64 << 20
@@ -25,59 +30,253 @@ const (
 	maxWaiterCount = 1 << 16
 )
 
-// admissionQueue holds the transactions that have not started, in arrival order.
-type admissionQueue struct {
-	waiting                  []*transaction
-	queuedBytes, activeBytes int
+// A transaction of bulkBytes or more delays every other one that shares its log entries. While
+// smaller ones arrive at most smallArrivalGap apart, bulk transactions run one at a time, each
+// followed by a pause of bulkPauseRatio times its duration.
+const (
+	bulkBytes       = 16 << 10
+	smallArrivalGap = 100 * time.Millisecond
+	bulkPauseRatio  = 2
+)
+
+// timeoutWindow is the period over which a leader remembers the longest timeout of its clients.
+const timeoutWindow = 2 * time.Second
+
+// admission decides when a transaction starts. It affects no outcome: a queued transaction holds
+// nothing, and a refused one has had no effect.
+//
+// A transaction needs room in the leader's limit, and in that of each participant. Both follow
+// measured latency. One that lacks room at a participant waits in that participant's queue, so it
+// does not delay transactions for other shards.
+type admission struct {
+	*environment
+	peers *peerTable
+	log   *batchLog
+
+	// limit counts the transactions of classRunning from their start until their answer's batch is applied.
+	limit flow.Limit
+	// classCounts has the number of started transactions of each class.
+	classCounts [ticketClassCount]int
+	// activeBytes sums the payloads of started transactions, and queuedBytes those of the others.
+	activeBytes, queuedBytes int
+	queuedCount              int
+
+	// priority has the transactions that may hold advisory locks or end an earlier request.
+	priority, ordinary, bulk transactionQueue
+	// peerQueues has a queue for each shard, and blockedShards lists those that are not empty.
+	peerQueues    []transactionQueue
+	blockedShards []keyspace.ShardID
+
+	// longestTimeout is that of a request which arrived at longestTimeoutTime.
+	longestTimeout, longestTimeoutTime time.Duration
+	// bulkPacingEnd follows the last small transaction or prepare, and nextBulkStart the last bulk one.
+	bulkPacingEnd, nextBulkStart time.Duration
 }
 
-func (c *coordinator) hasCapacity(headroom int) bool {
-	return c.transactions.Len() < headroom*maxActiveCount && c.admission.activeBytes < headroom*maxActiveBytes &&
-		len(c.log.sealed) < headroom*maxSealedCount
+// transactionQueue holds transactions that have not started, in arrival order.
+type transactionQueue struct {
+	waiting []*transaction
+	backlog flow.Backlog
 }
 
-func (c *coordinator) submitTransaction(request *clientRequest) {
-	queue := &c.admission
-	// A transaction with reads may hold advisory locks, and a resolution ends an earlier request.
-	// Both are work in progress.
-	isInProgress := len(request.Reads) > 0 || request.Method == wire.MethodResolve
+// admissionTicket is what admission knows of a started transaction.
+type admissionTicket struct {
+	arrivalTime, startTime time.Duration
+	class                  ticketClass
+}
+
+type ticketClass uint8
+
+const (
+	classRunning ticketClass = iota
+	// classLockWait and classDiskWait have waited for a lock or the disk, so their latency says
+	// nothing about the load.
+	classLockWait
+	classDiskWait
+	classBulk
+	ticketClassCount
+)
+
+func (a *admission) getTarget() time.Duration { return flow.GetTarget(a.longestTimeout) }
+
+func (a *admission) hasRoom(headroom int) bool {
+	return a.limit.GetCount() < headroom*a.limit.GetLimit() &&
+		a.classCounts[classLockWait] < headroom*maxLockWaitCount && a.classCounts[classDiskWait] < headroom*maxDiskWaitCount &&
+		a.activeBytes < headroom*maxActiveBytes && len(a.log.sealed) < headroom*maxSealedCount
+}
+
+func (a *admission) hasBulkRoom() bool {
+	return a.hasRoom(1) && (a.now >= a.bulkPacingEnd || a.classCounts[classBulk] == 0 && a.now >= a.nextBulkStart)
+}
+
+// recordArrival notes a commit request or a prepare of byteCount bytes.
+func (a *admission) recordArrival(byteCount int) {
+	if byteCount < bulkBytes/16 {
+		a.bulkPacingEnd = a.now + smallArrivalGap
+	}
+}
+
+// submitTransaction starts t, queues it or refuses it.
+func (a *admission) submitTransaction(t *transaction) {
+	if timeout := t.deadline - a.now; timeout >= a.longestTimeout || a.now >= a.longestTimeoutTime+timeoutWindow {
+		a.longestTimeout, a.longestTimeoutTime = timeout, a.now
+	}
 	switch {
-	case len(queue.waiting) == 0 && c.hasCapacity(1) || isInProgress && c.hasCapacity(priorityHeadroom):
-		c.newTransaction(request).startExecution()
-	case len(queue.waiting) >= maxQueuedCount || queue.queuedBytes >= maxQueuedBytes || c.getQueueDelay() > request.Timeout/3:
-		c.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
+	case t.hasReads() || t.replyTo.method == wire.MethodResolve:
+		a.startOrQueue(t, &a.priority, a.hasRoom(priorityHeadroom))
+	case t.ticket.class == classBulk:
+		a.startOrQueue(t, &a.bulk, a.hasBulkRoom())
+	case len(a.ordinary.waiting) == 0 && a.hasRoom(1):
+		a.passPeerLimits(t)
 	default:
-		t := c.newTransaction(request)
-		queue.waiting = append(queue.waiting, t)
-		queue.queuedBytes += len(t.payload)
+		a.queueTransaction(t, &a.ordinary)
 	}
 }
 
-// getQueueDelay returns the age of the oldest queued transaction. A burst finds it low and is
-// queued whole, while sustained overload raises it until arrivals are refused.
-func (c *coordinator) getQueueDelay() time.Duration {
-	if len(c.admission.waiting) == 0 {
-		return 0
+// acceptsInteractiveCall refuses the first fetch of a Transact, and returns false, if the leader
+// could not run its commit in time.
+func (a *admission) acceptsInteractiveCall(request *clientRequest) bool {
+	retryDelay := max(a.ordinary.backlog.CheckArrival(a.now, request.Timeout), a.priority.backlog.CheckArrival(a.now, request.Timeout))
+	if retryDelay > 0 {
+		a.sendOverloaded(request.replyTo, retryDelay, false)
 	}
-	return c.now - c.admission.waiting[0].arrivalTime
+	return retryDelay == 0
 }
 
-func (c *coordinator) admitTransactions() {
-	queue := &c.admission
-	for len(queue.waiting) > 0 {
-		t := queue.waiting[0]
-		isExpired := c.now > t.getLatestStart()
-		if !isExpired && !c.hasCapacity(1) {
+func (a *admission) startOrQueue(t *transaction, queue *transactionQueue, hasRoom bool) {
+	if hasRoom && len(queue.waiting) == 0 {
+		a.startTransaction(t)
+	} else {
+		a.queueTransaction(t, queue)
+	}
+}
+
+// hasPeerRoom is true for a silent shard, whose transactions are refused as soon as they start.
+func (a *admission) hasPeerRoom(shard keyspace.ShardID) bool {
+	p := a.peers.getPeer(shard)
+	return p.voteLimit.HasRoom() || p.refusal != kv.RefusalNone
+}
+
+// passPeerLimits starts t, unless it must wait for one of its participants.
+func (a *admission) passPeerLimits(t *transaction) {
+	for index := range t.voters {
+		if shard := t.voters[index].shard; !a.hasPeerRoom(shard) {
+			if a.queueTransaction(t, &a.peerQueues[shard]); !slices.Contains(a.blockedShards, shard) {
+				a.blockedShards = append(a.blockedShards, shard)
+			}
 			return
 		}
+	}
+	a.startTransaction(t)
+}
+
+func (a *admission) startTransaction(t *transaction) {
+	a.activeBytes += len(t.payload)
+	a.classCounts[t.ticket.class]++
+	if t.ticket.startTime = a.now; t.ticket.class == classRunning {
+		a.limit.BeginWork()
+	}
+	t.startExecution()
+}
+
+func (a *admission) queueTransaction(t *transaction, queue *transactionQueue) {
+	retryDelay := queue.backlog.CheckArrival(a.now, t.deadline-a.now)
+	if a.queuedCount >= maxQueuedCount || a.queuedBytes >= maxQueuedBytes {
+		retryDelay = max(retryDelay, a.getTarget())
+	}
+	if retryDelay > 0 {
+		a.refuseTransaction(t, queue, retryDelay)
+		return
+	}
+	queue.waiting = append(queue.waiting, t)
+	queue.backlog.AddItem(a.now)
+	a.queuedCount, a.queuedBytes = a.queuedCount+1, a.queuedBytes+len(t.payload)
+}
+
+func (a *admission) refuseTransaction(t *transaction, queue *transactionQueue, retryDelay time.Duration) {
+	a.sendOverloaded(t.replyTo, retryDelay, queue == &a.ordinary)
+	t.returnToPool()
+}
+
+// takeTransaction refuses the expired transactions at the head of queue. If hasRoom, it removes and
+// returns the next one.
+func (a *admission) takeTransaction(queue *transactionQueue, hasRoom bool) *transaction {
+	// A transaction that expires after it has prepared wastes the work of all its shards.
+	usefulTimeout := min(a.limit.GetLatency(), a.getTarget()) * 3 / 2
+	for len(queue.waiting) > 0 {
+		t := queue.waiting[0]
+		isExpired := a.now > min(t.getLatestStart(), t.deadline-usefulTimeout)
+		if !isExpired && !hasRoom {
+			break
+		}
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		queue.queuedBytes -= len(t.payload)
-		if isExpired {
-			c.sendRefusal(t.replyTo, kv.RefusalOverloaded, 0)
-			t.returnToPool()
-		} else {
-			t.startExecution()
-			c.locks.Dispatch()
+		queue.backlog.RemoveItem(a.now, !isExpired)
+		a.queuedCount, a.queuedBytes = a.queuedCount-1, a.queuedBytes-len(t.payload)
+		if !isExpired {
+			return t
+		}
+		a.refuseTransaction(t, queue, a.getTarget())
+	}
+	return nil
+}
+
+// admitNext starts or moves one queued transaction, and returns false if none can proceed.
+func (a *admission) admitNext() bool {
+	if t := a.takeTransaction(&a.priority, a.hasRoom(priorityHeadroom)); t != nil {
+		a.startTransaction(t)
+		return true
+	}
+	if t := a.takeTransaction(&a.bulk, a.hasBulkRoom()); t != nil {
+		a.startTransaction(t)
+		return true
+	}
+	a.blockedShards = slices.DeleteFunc(a.blockedShards, func(shard keyspace.ShardID) bool { return len(a.peerQueues[shard].waiting) == 0 })
+	for _, shard := range a.blockedShards {
+		if t := a.takeTransaction(&a.peerQueues[shard], a.hasRoom(1) && a.hasPeerRoom(shard)); t != nil {
+			a.passPeerLimits(t)
+			return true
+		}
+	}
+	t := a.takeTransaction(&a.ordinary, a.hasRoom(1))
+	if t != nil {
+		t.isCongested = a.now-t.ticket.arrivalTime > a.getTarget()/2
+		a.passPeerLimits(t)
+	}
+	return t != nil
+}
+
+// suspendTransaction moves a running transaction out of the adaptive limit, to class.
+func (a *admission) suspendTransaction(ticket *admissionTicket, class ticketClass) {
+	if ticket.class == classRunning {
+		ticket.class = class
+		a.classCounts[classRunning]--
+		a.classCounts[class]++
+		a.limit.EndWork()
+	}
+}
+
+// returnTicket ends a transaction that has been answered, or whose decision has been applied.
+func (a *admission) returnTicket(ticket *admissionTicket, isDecided bool) {
+	if a.classCounts[ticket.class]--; isDecided {
+		a.commitLatency.Record(a.now - ticket.arrivalTime)
+	}
+	switch latency := a.now - ticket.startTime; {
+	case ticket.class == classBulk:
+		a.nextBulkStart = a.now + bulkPauseRatio*min(latency, smallArrivalGap)
+	case ticket.class != classRunning:
+	case isDecided || latency > a.getTarget() && !a.peers.isProbing:
+		a.limit.RecordLatency(latency, a.getTarget())
+		fallthrough
+	default:
+		a.limit.EndWork()
+	}
+}
+
+// stepDown sends the clients of all queued transactions to the next leader.
+func (a *admission) stepDown() {
+	for _, queue := range append([]transactionQueue{a.priority, a.ordinary, a.bulk}, a.peerQueues...) {
+		for _, t := range queue.waiting {
+			a.sendNotLeader(t.replyTo)
 		}
 	}
 }

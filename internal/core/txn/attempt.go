@@ -13,10 +13,8 @@ import (
 
 // startExecution runs an admitted transaction.
 func (t *transaction) startExecution() {
-	t.coordinator.admission.activeBytes += len(t.payload)
 	t.requestHash, t.coordinator.scratch = format.HashRequest(t.coordinator.scratch, t.operations, t.reads)
 	t.clearForeignVersions()
-	t.findVoters()
 	t.beginAttempt()
 }
 
@@ -41,8 +39,15 @@ func (t *transaction) beginAttempt() {
 	c.transactions.Insert(t.id.getHash(), t)
 	c.nextExpiry = min(c.nextExpiry, t.getLatestStart())
 	t.buildLocks()
-	if c.locks.LoadRows(&t.locks) {
+	switch {
+	case c.locks.LoadCachedRows(&t.locks):
 		t.HandleLoaded()
+	case !c.loader.acceptsLoad(t.deadline - c.now):
+		t.refuseRequest(kv.RefusalOverloaded)
+	default:
+		if c.locks.BeginLoads(&t.locks); c.loader.isQueueLong() {
+			c.admission.suspendTransaction(&t.ticket, classDiskWait)
+		}
 	}
 }
 
@@ -50,6 +55,8 @@ func (t *transaction) beginAttempt() {
 func (t *transaction) HandleLoaded() {
 	if verdict := t.coordinator.locks.Acquire(&t.locks, t.coordinator.now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
+	} else {
+		t.coordinator.admission.suspendTransaction(&t.ticket, classLockWait)
 	}
 }
 
@@ -137,15 +144,24 @@ func (t *transaction) sendPrepares() bool {
 func (t *transaction) sendPrepare(p *voter) {
 	c := t.coordinator
 	p.sendTime = c.now
-	c.sendMessage(c.peers.getPeer(p.shard).leader, t.appendBranchRequest(codec.AppendUint(c.beginMessage(kindPrepare, t.id), c.log.clock), p.shard))
+	message := codec.AppendUint(codec.AppendUint(c.beginMessage(kindPrepare, t.id), c.log.clock), uint64(max(t.deadline-c.now, 0)>>timeoutShift))
+	c.sendMessage(c.peers.getPeer(p.shard).leader, t.appendBranchRequest(message, p.shard))
 }
 
 func (t *transaction) countVote(p *voter, v *vote) {
-	if v.kind == voteBlocked {
-		if p.state = voterBlocked; t.isWounded {
+	if v.kind == voteBlocked || v.kind == voteLoading {
+		class := classLockWait
+		if v.kind == voteLoading {
+			class = classDiskWait
+		}
+		t.coordinator.admission.suspendTransaction(&t.ticket, class)
+		if t.setState(p, voterBlocked); t.isWounded {
 			t.HandleWound()
 		}
 		return
+	}
+	if p.state == voterAsked && t.ticket.class != classBulk {
+		t.coordinator.peers.recordVoteDelay(p.shard, t.coordinator.now-p.sendTime, t.coordinator.admission.getTarget())
 	}
 	t.setState(p, voterFinished)
 	switch v.kind {
@@ -187,7 +203,7 @@ func (t *transaction) decideIfReady() {
 func (t *transaction) decideOutcome() {
 	c := t.coordinator
 	timestamp := c.log.takeTimestamp()
-	response := wire.Response{Outcome: kv.Outcome{Timestamp: timestamp, AttemptCount: t.attemptCount, Failure: t.failure}}
+	response := wire.Response{IsCongested: t.isCongested, Outcome: kv.Outcome{Timestamp: timestamp, AttemptCount: t.attemptCount, Failure: t.failure}}
 	outcome := &response.Outcome
 	switch {
 	case t.replyTo.method == wire.MethodResolve:
@@ -216,11 +232,11 @@ func (t *transaction) decideOutcome() {
 	c.outcomeScratch = format.AppendOutcome(c.outcomeScratch[:0], outcome)
 	result := decisionResult{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: c.outcomeScratch}
 	c.log.respondAfterBatch(t.replyTo, &response)
-	c.log.measureLatency(t.arrivalTime)
+	c.log.open.tickets = append(c.log.open.tickets, t.ticket)
 	c.decisions.addDecision(t, &result)
 	c.writer.applyDecision(&t.locks, &result, true)
 	c.transactions.Remove(t.id.getHash(), t)
-	t.finishRequest()
+	t.releaseMemory()
 	c.log.sealIfFull()
 }
 
@@ -285,7 +301,13 @@ func (t *transaction) abortVoter(p *voter, isLastAttempt bool) {
 	t.setState(p, voterIdle)
 }
 
+// finishRequest ends a transaction without a decision.
 func (t *transaction) finishRequest() {
+	t.coordinator.admission.returnTicket(&t.ticket, false)
+	t.releaseMemory()
+}
+
+func (t *transaction) releaseMemory() {
 	t.coordinator.admission.activeBytes -= len(t.payload)
 	t.returnToPool()
 }
@@ -301,7 +323,7 @@ func (t *transaction) checkVoters() kv.RefusalReason {
 		if reason := c.peers.getPeer(p.shard).refusal; reason != kv.RefusalNone {
 			return reason
 		}
-		if c.peers.getPeer(p.shard).isResendDue(c.now, p.sendTime) {
+		if c.peers.isResendDue(c.peers.getPeer(p.shard), p.sendTime) {
 			c.counters.Resends++
 			t.sendPrepare(p)
 		}

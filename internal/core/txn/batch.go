@@ -35,8 +35,8 @@ type batch struct {
 	// messages holds the address and payload pairs that wait for the batch.
 	messages  []byte
 	callbacks []batchCallback
-	// arrivalTimes are those of the transactions that the batch decides.
-	arrivalTimes []time.Duration
+	// tickets are those of the transactions that the batch decides.
+	tickets []admissionTicket
 	// dueTime is when the batch must be proposed, or never while it is empty.
 	dueTime time.Duration
 }
@@ -85,7 +85,7 @@ func (log *batchLog) openBatch(sequence uint64) {
 	b := log.pool.Get()
 	*b = batch{
 		sequence: sequence, dueTime: never,
-		data: appendBatchHeader(b.data[:0], 0, 0, 0), entries: b.entries[:0], messages: b.messages[:0], arrivalTimes: b.arrivalTimes[:0],
+		data: appendBatchHeader(b.data[:0], 0, 0, 0), entries: b.entries[:0], messages: b.messages[:0], tickets: b.tickets[:0],
 	}
 	log.open = b
 }
@@ -179,11 +179,6 @@ func (log *batchLog) runAfterBatch(replyTo replyAddress, run func()) {
 	log.scheduleBatch(0)
 }
 
-// measureLatency records the time from arrivalTime until the open batch is applied.
-func (log *batchLog) measureLatency(arrivalTime time.Duration) {
-	log.open.arrivalTimes = append(log.open.arrivalTimes, arrivalTime)
-}
-
 // sealIfFull closes a large open batch. It is called only between transactions, because the rows
 // and records of one transaction must be in one entry.
 func (log *batchLog) sealIfFull() {
@@ -219,18 +214,20 @@ func (log *batchLog) takeBatch() []byte {
 	return b.data
 }
 
-// finishBatch releases what waited for the oldest batch, which has just been applied.
-func (log *batchLog) finishBatch(term, sequence uint64) {
+// takeAppliedBatch removes the oldest batch, which has just been applied.
+func (log *batchLog) takeAppliedBatch(term, sequence uint64) *batch {
 	if term != log.term || log.takenCount == 0 || log.sealed[0].sequence != sequence {
 		panic(fmt.Sprintf("leader of term %d with %d proposed batches applied batch %d of term %d", log.term, log.takenCount, sequence, term))
 	}
 	b := log.sealed[0]
 	log.sealed = append(log.sealed[:0], log.sealed[1:]...)
 	log.takenCount--
+	return b
+}
+
+// releaseBatch sends the messages that waited for an applied batch, and reuses its memory.
+func (log *batchLog) releaseBatch(b *batch) {
 	b.visitMessages(func(to wire.Address, payload []byte) { log.hold.sendOrHold(b.clock, to, payload) })
-	for _, arrivalTime := range b.arrivalTimes {
-		log.commitLatency.Record(log.now - arrivalTime)
-	}
 	for _, entry := range b.entries {
 		log.locks.Unpin(entry)
 	}

@@ -18,13 +18,14 @@ import (
 // same batch as the coordinator's own writes, and is revealed only once that batch is applied.
 type coordinator struct {
 	*environment
-	peers  *peerTable
-	locks  *lock.Table
-	log    *batchLog
-	writer *rowWriter
-	reader *reader
+	peers     *peerTable
+	locks     *lock.Table
+	log       *batchLog
+	writer    *rowWriter
+	reader    *reader
+	loader    *rowLoader
+	admission *admission
 
-	admission admissionQueue
 	// transactions are the undecided transactions, by the ID of their current attempt. An attempt is
 	// in at most one of transactions and decisions.
 	transactions hashtable.Table[transaction]
@@ -43,7 +44,7 @@ func (c *coordinator) findTransaction(id attemptID) *transaction {
 }
 
 func (c *coordinator) hasWork() bool {
-	return c.transactions.Len()+c.decisions.unacknowledged.Len()+len(c.admission.waiting) > 0
+	return c.transactions.Len()+c.decisions.unacknowledged.Len() > 0
 }
 
 func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reader) {
@@ -105,9 +106,6 @@ func (c *coordinator) sweepTransactions() {
 
 // stepDown aborts every undecided transaction, and sends its client to the next leader.
 func (c *coordinator) stepDown() {
-	for _, t := range c.admission.waiting {
-		c.sendNotLeader(t.replyTo)
-	}
 	for _, t := range c.transactions.Select(nil) {
 		t.abortVoters(true)
 		c.sendNotLeader(t.replyTo)

@@ -113,7 +113,7 @@ func (table *decisionTable) sweepDecisions() {
 	for _, d := range table.unacknowledged.Select(func(d *decision) bool { return table.log.isApplied(d.batch) }) {
 		sendTime := d.sendTime
 		for _, shard := range d.pendingShards {
-			if table.peers.getPeer(shard).isResendDue(table.now, sendTime) {
+			if table.peers.isResendDue(table.peers.getPeer(shard), sendTime) {
 				table.counters.Resends++
 				table.sendDecision(table.peers.getPeer(shard).leader, d)
 				d.sendTime = table.now

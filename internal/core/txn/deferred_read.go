@@ -10,9 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// maxLoadCount limits the rows that one leader reads from the disk at a time. Requests that need
-// another are refused, so that those whose rows are in memory are not delayed.
-const maxLoadCount = 2 * kv.MaxOperationCount
+const maxDeferredReadCount = 1 << 13
 
 // deferredRead is a read request that waits for rows from the disk. It is evaluated only once they
 // are all in memory, so to the protocol the wait is a network delay.
@@ -46,7 +44,7 @@ func (r *reader) handleRead(request *clientRequest) {
 	switch {
 	case !slices.ContainsFunc(keys, func(key string) bool { return !r.locks.IsRowInMemory(key) }):
 		r.evaluateRead(request)
-	case r.locks.GetLoadCount() >= maxLoadCount || len(r.deferredReads) >= maxLoadCount:
+	case len(r.deferredReads) >= maxDeferredReadCount || !r.loader.acceptsLoad(request.Timeout):
 		r.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 	default:
 		d := &deferredRead{reader: r, request: *request, arrivalTime: r.now}
@@ -54,8 +52,10 @@ func (r *reader) handleRead(request *clientRequest) {
 		d.rows.Handler = d
 		r.locks.BuildLoad(&d.rows, keys)
 		r.deferredReads = append(r.deferredReads, d)
-		if r.locks.LoadRows(&d.rows) {
+		if r.locks.LoadCachedRows(&d.rows) {
 			d.HandleLoaded()
+		} else {
+			r.locks.BeginLoads(&d.rows)
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (e *Engine) Apply(now time.Duration, data []byte) {
 		panic(fmt.Sprintf("apply batch %d of term %d: %v", sequence, term, err))
 	}
 	if e.leader != nil {
-		e.leader.log.finishBatch(term, sequence)
+		e.leader.finishBatch(term, sequence)
 	}
 }
 

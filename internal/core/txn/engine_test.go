@@ -85,22 +85,23 @@ func TestSilentShardIsRefusedAndThenUsedAgain(t *testing.T) {
 }
 
 func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
-	h := newStockedHarness(t, 4*maxActiveCount)
+	const burstCount = 1024
+	h := newStockedHarness(t, 4*burstCount)
 	var ids []uint64
-	for index := range 3 * maxActiveCount {
+	for index := range 3 * burstCount {
 		ids = append(ids, h.sendCommit(getKey(strconv.Itoa(index)+"-", 0), kv.Add(stockKey, -1)))
 	}
 	expiredID := h.send(0, wire.Request{
 		Method: wire.MethodCommit, TransactionID: getKey("late", 0), Timeout: time.Millisecond, Operations: []kv.Operation{kv.Add(stockKey, -1)},
 	})
-	if status := h.engines[0].GetStatus(h.now); status.ActiveCount != maxActiveCount {
-		t.Errorf("%d active transactions, expected %d", status.ActiveCount, maxActiveCount)
+	if status := h.engines[0].GetStatus(h.now); status.ActiveCount != status.AdmissionLimit || status.ActiveCount >= burstCount {
+		t.Errorf("%d active transactions, expected the limit of %d", status.ActiveCount, status.AdmissionLimit)
 	}
 	for _, id := range ids {
 		h.expectStatus(id, kv.StatusCommitted)
 	}
 	h.expectStatus(expiredID, kv.StatusRefused)
-	h.expectCounter(stockKey, maxActiveCount)
+	h.expectCounter(stockKey, burstCount)
 	h.expectIdle()
 }
 

@@ -71,6 +71,13 @@ func (e *environment) sendRefusal(to replyAddress, reason kv.RefusalReason, atte
 	e.sendResponse(to, &wire.Response{Code: wire.CodeRefused, Outcome: outcome})
 }
 
+// sendOverloaded refuses a request that has not started, and asks for a retry after retryDelay.
+func (e *environment) sendOverloaded(to replyAddress, retryDelay time.Duration, isCongested bool) {
+	e.counters.Refused++
+	outcome := kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay}
+	e.sendResponse(to, &wire.Response{Code: wire.CodeRefused, Outcome: outcome, IsCongested: isCongested})
+}
+
 func (e *environment) sendInvalid(to replyAddress, err error) {
 	e.sendResponse(to, newInvalidResponse(err))
 }

@@ -28,6 +28,7 @@ type leader struct {
 	log         batchLog
 	writer      rowWriter
 	reader      reader
+	admission   admission
 	coordinator coordinator
 	participant participant
 	scanner     scanner
@@ -39,20 +40,25 @@ type leader struct {
 }
 
 func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *replicatedState) *leader {
-	locks := lock.NewTable(env.term, rowDecoder{rows})
+	loader := &rowLoader{environment: env, rows: rows}
+	locks := lock.NewTable(env.term, loader)
 	l := &leader{environment: env, peers: peers, locks: locks}
-	log, writer := &l.log, &l.writer
+	log, writer, admission := &l.log, &l.writer, &l.admission
+	l.admission.environment, l.admission.peers, l.admission.log = env, peers, log
+	l.admission.peerQueues = make([]transactionQueue, env.shards.ShardCount)
 	l.log = batchLog{
 		environment: env, locks: locks, clock: state.clock, formatVersion: state.getFormatVersion(),
 		indexCount: recordIndex(len(state.records)), hold: answerHold{environment: env, timestamp: noHoldTimestamp},
 	}
 	l.writer = rowWriter{locks: locks, log: log}
-	l.reader = reader{environment: env, locks: locks, log: log, ownerFetches: map[lock.Owner][]*fetch{}}
+	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, ownerFetches: map[lock.Owner][]*fetch{}}
 	l.coordinator = coordinator{
-		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader,
+		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission,
 		decisions: decisionTable{environment: env, peers: peers, log: log},
 	}
-	l.participant = participant{environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader}
+	l.participant = participant{
+		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader,
+	}
 	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
 	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
 	l.cuts.restoreOpenCuts(state.openCuts)
@@ -88,8 +94,15 @@ func (l *leader) handleRequest(request *clientRequest) {
 	case wire.MethodProbe:
 		l.sendResponse(request.replyTo, &wire.Response{Leader: l.leaderReplica, Term: l.term})
 	case wire.MethodCommit, wire.MethodResolve:
-		l.coordinator.submitTransaction(request)
-	case wire.MethodFetch, wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome:
+		l.admission.recordArrival(len(request.payload))
+		l.admission.submitTransaction(l.coordinator.newTransaction(request))
+	case wire.MethodFetch:
+		// The first fetch of a call starts new work, which would overtake the queued transactions.
+		if request.MayDefer && request.Lock == wire.LockExclusive && !l.admission.acceptsInteractiveCall(request) {
+			return
+		}
+		l.reader.handleRead(request)
+	case wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome:
 		l.reader.handleRead(request)
 	case wire.MethodRelease:
 		l.reader.cancelOwnerFetches(request.Owner)
@@ -116,6 +129,9 @@ func (l *leader) handleShardMessage(from wire.Address, payload []byte) {
 		l.peers.sendPong(from, r.ReadUint(), l.log.clock)
 	case kindPong:
 		l.log.advanceClock(l.peers.handlePong(from, &r))
+	case kindPrepare:
+		l.admission.recordArrival(len(payload))
+		fallthrough
 	default:
 		l.handleAttemptMessage(from, kind, &r)
 	}
@@ -153,6 +169,15 @@ func (l *leader) handleAttemptMessage(from wire.Address, kind wire.Kind, r *code
 	}
 }
 
+// finishBatch releases what waited for the oldest batch, which has just been applied.
+func (l *leader) finishBatch(term, sequence uint64) {
+	b := l.log.takeAppliedBatch(term, sequence)
+	for index := range b.tickets {
+		l.admission.returnTicket(&b.tickets[index], true)
+	}
+	l.log.releaseBatch(b)
+}
+
 // advanceTime runs the due timers, and returns the time of the next one.
 func (l *leader) advanceTime() time.Duration {
 	l.handleInbox()
@@ -170,7 +195,9 @@ func (l *leader) advanceTime() time.Duration {
 	l.locks.DecayContention(l.now)
 	l.scanner.advancePages()
 	l.cuts.advanceCuts()
-	l.coordinator.admitTransactions()
+	for l.admission.queuedCount > 0 && l.admission.admitNext() {
+		l.locks.Dispatch()
+	}
 	return l.getNextDeadline()
 }
 
@@ -189,7 +216,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	switch {
 	case l.locks.HasWaiters():
 		next = min(l.nextWound, l.nextTick)
-	case l.coordinator.hasWork() || l.participant.branches.Len()+len(l.reader.fetches)+len(l.cuts.armedCuts) > 0 || l.peers.isProbing:
+	case l.coordinator.hasWork() || l.admission.queuedCount+l.participant.branches.Len()+len(l.reader.fetches)+len(l.cuts.armedCuts) > 0 || l.peers.isProbing:
 		next = l.nextTick
 	case l.locks.HasContention() || len(l.cuts.openCuts) > 0:
 		next = l.now + lock.DecayInterval
@@ -203,6 +230,7 @@ func (l *leader) getNextDeadline() time.Duration {
 
 // stepDown answers every waiting client. The environment already has the new term and leader.
 func (l *leader) stepDown() {
+	l.admission.stepDown()
 	l.coordinator.stepDown()
 	l.reader.stepDown()
 	l.scanner.stepDown()

@@ -14,7 +14,7 @@ const (
 	kindPing = wire.FirstShardKind + iota
 	// kindPong has the ping's time, the sender's term and clock, its shard's leader, and whether the sender serves.
 	kindPong
-	// kindPrepare has the coordinator's clock and a branch request.
+	// kindPrepare has the coordinator's clock, the time until the client's deadline, and a branch request.
 	kindPrepare
 	kindVote
 	// kindDecision has a decisionResult, which is durable in the coordinator's group.
@@ -28,6 +28,9 @@ const (
 	kindWound
 )
 
+// timeoutShift makes the unit of the timeout in a prepare about 17 ms, so that it fits in two bytes.
+const timeoutShift = 24
+
 type voteKind uint8
 
 const (
@@ -40,8 +43,9 @@ const (
 	voteRefused
 	// voteRedirect asks to coordinate, because the attempt needs a hot key.
 	voteRedirect
-	// voteBlocked is not final: the prepare is in a wait queue.
+	// voteBlocked and voteLoading are not final: the prepare waits for a lock, or long for the disk.
 	voteBlocked
+	voteLoading
 )
 
 // canDecideOutcome reports whether a final outcome can follow from a vote of this kind.
@@ -70,7 +74,7 @@ func (v *vote) append(buffer []byte) []byte {
 }
 
 func (v *vote) read(r *codec.Reader) {
-	switch v.kind = voteKind(r.ReadBounded(int(voteBlocked))); v.kind {
+	switch v.kind = voteKind(r.ReadBounded(int(voteLoading))); v.kind {
 	case votePrepared, voteFailed:
 		v.timestamp, v.failure = r.ReadUint(), format.ReadFailure(r)
 	case voteDuplicate:

@@ -24,6 +24,7 @@ type participant struct {
 	log    *batchLog
 	writer *rowWriter
 	reader *reader
+	loader *rowLoader
 
 	// branches are waiting or prepared. One that holds its locks has a prepare record.
 	branches hashtable.Table[branch]
@@ -68,7 +69,7 @@ func (p *participant) addBranch(b *branch) {
 }
 
 func (p *participant) handlePrepare(from wire.Address, id attemptID, r *codec.Reader) {
-	coordinatorClock, request := r.ReadUint(), r.ReadRest()
+	coordinatorClock, timeout, request := r.ReadUint(), time.Duration(r.ReadUint()<<timeoutShift), r.ReadRest()
 	p.peers.recordLeader(from, id.getTerm())
 	if b := p.findBranch(id); b != nil {
 		b.coordinator = from
@@ -83,10 +84,17 @@ func (p *participant) handlePrepare(from wire.Address, id attemptID, r *codec.Re
 	b.coordinator = from
 	p.addBranch(b)
 	p.log.advanceClock(coordinatorClock)
-	if !p.log.canLogSteps(b.locks.Steps) {
+	switch {
+	case !p.log.canLogSteps(b.locks.Steps):
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
-	} else if p.locks.LoadRows(&b.locks) {
+	case p.locks.LoadCachedRows(&b.locks):
 		b.HandleLoaded()
+	case !p.loader.acceptsLoad(timeout):
+		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})
+	default:
+		if p.locks.BeginLoads(&b.locks); p.loader.isQueueLong() {
+			b.sendVote(&vote{kind: voteLoading})
+		}
 	}
 }
 
@@ -202,13 +210,15 @@ func (p *participant) restoreBranch(index recordIndex, body []byte) {
 	b.voteTimestamp, b.locks.Failure = voteTimestamp, failure
 	b.recordIndex, b.queryTime = index, p.now-resendInterval
 	p.addBranch(b)
-	p.locks.LoadRows(&b.locks)
+	if !p.locks.LoadCachedRows(&b.locks) {
+		p.locks.BeginLoads(&b.locks)
+	}
 	p.restoredBranches = append(p.restoredBranches, b)
 }
 
 // restoreLocks gives the restored branches their locks and returns true, unless rows are still being loaded.
 func (p *participant) restoreLocks() bool {
-	if p.locks.GetLoadCount() > 0 {
+	if p.loader.backlog.GetCount() > 0 {
 		return false
 	}
 	for _, b := range p.restoredBranches {
@@ -272,7 +282,7 @@ func (p *participant) sweepBranches() {
 			b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
 			continue
 		}
-		if coordinator.isResendDue(p.now, b.queryTime) {
+		if p.peers.isResendDue(coordinator, b.queryTime) {
 			b.sendQuery()
 		}
 	}

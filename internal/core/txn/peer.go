@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -23,6 +24,8 @@ const (
 	unreachableSilence = 2 * time.Second
 	// maxRoundTrip bounds the effect of one slow answer on later failure detection.
 	maxRoundTrip = time.Second
+	// voteDelayWeight is the inverse weight of a sample in the moving average.
+	voteDelayWeight = 32
 	// resendInterval is the period of retransmission to a shard that shows no sign of loss.
 	resendInterval = 500 * time.Millisecond
 )
@@ -36,6 +39,8 @@ type peerTable struct {
 	hasChanged bool
 	// isProbing is true while some shard has not answered a probe.
 	isProbing bool
+	// voteDelay is the moving average of the time from a prepare to its vote, over all shards.
+	voteDelay time.Duration
 	// nextPingAllTime limits the rate of pingAllLeaders.
 	nextPingAllTime time.Duration
 }
@@ -84,6 +89,9 @@ type peerWatch struct {
 	// receives our messages. Other traffic from the shard proves nothing under a one-way partition.
 	replyTime time.Duration
 
+	// voteLimit counts the prepares that have no answer.
+	voteLimit flow.Limit
+
 	isProbed                 bool
 	probeStart, nextPingTime time.Duration
 	// refusal is the reason to refuse work that needs the shard, or RefusalNone.
@@ -126,8 +134,17 @@ func getSilenceRefusal(silence time.Duration) kv.RefusalReason {
 func (t *peerTable) recordLoss(p *peer) { p.lossTime, t.hasChanged = t.now, true }
 
 // isResendDue reports whether a message sent at sendTime should be repeated.
-func (p *peer) isResendDue(now, sendTime time.Duration) bool {
-	return !p.isProbed && (now-sendTime >= resendInterval+2*p.roundTrip || p.lossTime >= sendTime && now > sendTime)
+func (t *peerTable) isResendDue(p *peer, sendTime time.Duration) bool {
+	return !p.isProbed && (t.now-sendTime >= resendInterval+t.getAllowance(p) || p.lossTime >= sendTime && t.now > sendTime)
+}
+
+// getAllowance returns the time by which every timeout of p is extended. A distant shard, or any
+// shard on machines that are short of CPU time, is slow and not dead.
+func (t *peerTable) getAllowance(p *peer) time.Duration { return 2 * max(p.roundTrip, t.voteDelay) }
+
+func (t *peerTable) recordVoteDelay(shard keyspace.ShardID, delay, target time.Duration) {
+	t.peers[shard].voteLimit.RecordLatency(delay, target)
+	t.voteDelay += (min(delay, maxRoundTrip) - t.voteDelay) / voteDelayWeight
 }
 
 // recordLeader records that leader leads its shard in term.
@@ -194,13 +211,13 @@ func (t *peerTable) watchPeers() {
 	t.isProbing = false
 	for index := range t.peers {
 		p := &t.peers[index]
-		if !p.isProbed && p.workCount > 0 && t.now-p.replyTime >= overdueAge+2*p.roundTrip {
+		if !p.isProbed && p.workCount > 0 && t.now-p.replyTime >= overdueAge+t.getAllowance(p) {
 			p.isProbed, p.probeStart, p.nextPingTime = true, t.now, t.now
 		}
 		if !p.isProbed {
 			continue
 		}
-		refusal := getSilenceRefusal(t.now - p.probeStart - 2*p.roundTrip)
+		refusal := getSilenceRefusal(t.now - p.probeStart - t.getAllowance(p))
 		t.isProbing, t.hasChanged, p.refusal = true, t.hasChanged || refusal != p.refusal, refusal
 		if t.now >= p.nextPingTime {
 			t.sendPings(p)

@@ -27,8 +27,9 @@ const (
 // provisional fetch is answered at once, since its caller validates it later.
 type reader struct {
 	*environment
-	locks *lock.Table
-	log   *batchLog
+	locks  *lock.Table
+	log    *batchLog
+	loader *rowLoader
 
 	// fetches wait for advisory locks or hold them. ownerFetches has the same fetches by owner.
 	fetches       []*fetch

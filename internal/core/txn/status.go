@@ -63,9 +63,13 @@ type Status struct {
 	PreparedCount int `json:"prepared_count"`
 	DecisionCount int `json:"decision_count"`
 	// ActiveCount and QueuedCount are the transactions that this leader runs and has yet to admit.
-	ActiveCount  int `json:"active_count"`
-	QueuedCount  int `json:"queued_count"`
-	InDoubtCount int `json:"in_doubt_count"`
+	ActiveCount int `json:"active_count"`
+	QueuedCount int `json:"queued_count"`
+	// AdmissionLimit is the number of transactions that this leader currently runs at once.
+	AdmissionLimit int `json:"admission_limit"`
+	// LoadingRowCount is the number of rows that requests wait for the disk to read.
+	LoadingRowCount int `json:"loading_row_count"`
+	InDoubtCount    int `json:"in_doubt_count"`
 	// InDoubt lists the oldest in-doubt attempts.
 	InDoubt           []InDoubtAttempt   `json:"in_doubt"`
 	UnreachableShards []keyspace.ShardID `json:"unreachable_shards"`
@@ -82,7 +86,8 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		return status
 	}
 	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards()
-	status.ActiveCount, status.QueuedCount = l.coordinator.transactions.Len(), len(l.coordinator.admission.waiting)
+	status.ActiveCount, status.QueuedCount = l.coordinator.transactions.Len(), l.admission.queuedCount
+	status.AdmissionLimit, status.LoadingRowCount = l.admission.limit.GetLimit(), l.reader.loader.backlog.GetCount()
 	inDoubt := l.participant.branches.Select(func(b *branch) bool { return b.locks.GetDoubt() != kv.RefusalNone })
 	slices.SortStableFunc(inDoubt, func(a, b *branch) int { return cmp.Compare(a.startTime, b.startTime) })
 	status.InDoubtCount = len(inDoubt)

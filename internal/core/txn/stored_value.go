@@ -8,7 +8,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -43,30 +42,6 @@ func mustDecodeStoredValue(key string, value []byte) kv.Row {
 		panic(fmt.Sprintf("stored value %x of key %q: %v", value, key, err))
 	}
 	return row
-}
-
-// rowDecoder implements lock.RowSource.
-type rowDecoder struct{ rows rowstore.Rows }
-
-func decodeFoundValue(key string, value []byte, found bool) kv.Row {
-	if !found {
-		return kv.Row{}
-	}
-	return mustDecodeStoredValue(key, value)
-}
-
-func (d rowDecoder) GetCachedRow(key string) (row kv.Row, isCached bool) {
-	value, presence := d.rows.GetCached(key)
-	return decodeFoundValue(key, value, presence == rowstore.Present), presence != rowstore.NotCached
-}
-
-func (d rowDecoder) BeginLoad(key string, onDone func(kv.Row)) {
-	d.rows.BeginGet(key, func(value []byte, found bool) { onDone(decodeFoundValue(key, value, found)) })
-}
-
-func (d rowDecoder) GetRow(key string) kv.Row {
-	value, found := d.rows.Get(key)
-	return decodeFoundValue(key, value, found)
 }
 
 // getOutcome decodes an outcome row, which was validated when it was loaded or written.

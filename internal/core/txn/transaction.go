@@ -20,13 +20,16 @@ type transaction struct {
 	replyTo     replyAddress
 	owner       lock.Owner
 	// payload is the memory of the keys and values.
-	payload               []byte
-	outcomeKey            string
-	operations            []kv.Operation
-	reads                 []lock.ReadStamp
-	isInteractive         bool
-	isPinned              bool
-	arrivalTime, deadline time.Duration
+	payload       []byte
+	outcomeKey    string
+	operations    []kv.Operation
+	reads         []lock.ReadStamp
+	isInteractive bool
+	isPinned      bool
+	// isCongested is true if the transaction waited long for the leader's own limit.
+	isCongested bool
+	deadline    time.Duration
+	ticket      admissionTicket
 
 	// keyShards has the shard of each operation, and then of each read.
 	keyShards    []keyspace.ShardID
@@ -79,9 +82,14 @@ func (p *voter) isPending() bool {
 
 // setState keeps count of the votes that the transaction and the leader wait for.
 func (t *transaction) setState(p *voter, state voterState) {
-	wasPending := p.isPending()
-	p.state = state
-	if watch := t.coordinator.peers.getPeer(p.shard); p.isPending() && !wasPending {
+	watch, wasPending := t.coordinator.peers.getPeer(p.shard), p.isPending()
+	if p.state == voterAsked {
+		watch.voteLimit.EndWork()
+	}
+	if p.state = state; state == voterAsked {
+		watch.voteLimit.BeginWork()
+	}
+	if p.isPending() && !wasPending {
 		t.pendingVoteCount++
 		watch.beginWork(t.coordinator.now)
 	} else if wasPending && !p.isPending() {
@@ -95,7 +103,11 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 	t := c.pool.Get()
 	t.coordinator, t.replyTo, t.owner = c, request.replyTo, request.Owner
 	t.isInteractive, t.fingerprint, t.isPinned = request.IsInteractive, request.Fingerprint, request.IsPinned
-	t.arrivalTime, t.deadline, t.attemptCount = c.now, c.now+request.Timeout, 0
+	t.deadline, t.attemptCount, t.isCongested = c.now+request.Timeout, 0, false
+	t.ticket = admissionTicket{arrivalTime: c.now}
+	if len(request.payload) >= bulkBytes {
+		t.ticket.class = classBulk
+	}
 	t.payload = request.takePayload(t.payload)
 	keyStart := len(t.payload)
 	t.payload = append(append(t.payload, keyspace.OutcomePrefix...), request.TransactionID...)
@@ -105,6 +117,7 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 		t.operations, request.Operations = request.Operations, t.operations
 		t.reads, request.Reads = request.Reads, t.reads
 	}
+	t.findVoters()
 	return t
 }
 
@@ -117,7 +130,7 @@ func (t *transaction) returnToPool() {
 // getLatestStart returns the time after which the transaction sends no prepare. With under a quarter
 // of its timeout left it would probably finish too late, and only delay others.
 func (t *transaction) getLatestStart() time.Duration {
-	return t.deadline - (t.deadline-t.arrivalTime)/4
+	return t.deadline - (t.deadline-t.ticket.arrivalTime)/4
 }
 
 // findVoters assigns every key to its shard.

@@ -44,12 +44,14 @@ type Response struct {
 	Code   Code
 	ID     uint64
 
-	Outcome    kv.Outcome
-	Timestamp  uint64
-	Fetched    []lock.FetchedRow
-	Bounds     []kv.Bounds
-	Entries    []kv.Entry
-	StoredRows []StoredRow
+	Outcome kv.Outcome
+	// IsCongested marks the answer to a commit that waited long in the leader's queue.
+	IsCongested bool
+	Timestamp   uint64
+	Fetched     []lock.FetchedRow
+	Bounds      []kv.Bounds
+	Entries     []kv.Entry
+	StoredRows  []StoredRow
 	// NextKey is the StartKey of the next page, or empty after the last.
 	NextKey string
 
@@ -70,7 +72,10 @@ func (p *Response) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(append(buffer, byte(KindResponse), byte(p.Method), byte(p.Code)), p.ID)
 	switch {
 	case p.hasOutcome():
-		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate, p.Outcome.IsRerun)
+		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate, p.Outcome.IsRerun, p.IsCongested)
+		if p.Code == CodeRefused {
+			buffer = appendTimeout(buffer, p.Outcome.RetryAfter)
+		}
 		return format.AppendOutcome(codec.AppendCount(buffer, p.Outcome.AttemptCount), &p.Outcome)
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
@@ -97,7 +102,10 @@ func (p *Response) Decode(payload []byte) error {
 	switch {
 	case p.hasOutcome():
 		p.Outcome.Refusal = kv.RefusalReason(r.ReadUint8())
-		r.ReadFlags(&p.Outcome.IsDuplicate, &p.Outcome.IsRerun)
+		r.ReadFlags(&p.Outcome.IsDuplicate, &p.Outcome.IsRerun, &p.IsCongested)
+		if p.Code == CodeRefused {
+			p.Outcome.RetryAfter = readTimeout(&r)
+		}
 		p.Outcome.AttemptCount = int(r.ReadUint())
 		format.ReadOutcome(&r, &p.Outcome)
 	case p.Code != CodeOK || p.Method == MethodProbe:

@@ -26,6 +26,9 @@ type Loop struct {
 	network        *transport.Transport
 	maxQueuedBytes int
 	stopped        chan struct{}
+	startTime      time.Time
+	// gates has an element for each shard.
+	gates []overloadGate
 
 	mutex   sync.Mutex
 	pending batch
@@ -34,12 +37,11 @@ type Loop struct {
 	isClosed  bool
 
 	// The remaining fields belong to the loop's goroutine.
-	session   *session.Session
-	running   batch
-	request   wire.Request
-	pacer     pacer
-	startTime time.Time
-	now       time.Duration
+	session *session.Session
+	running batch
+	request wire.Request
+	pacer   pacer
+	now     time.Duration
 	// isClockStale is true from the start of Poll, which may block, until its first event.
 	isClockStale bool
 
@@ -49,6 +51,7 @@ type Loop struct {
 
 func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQueuedBytes int) *Loop {
 	l := &Loop{cluster: cluster, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
+	l.gates = make([]overloadGate, cluster.ShardCount)
 	l.session = session.New(session.Config{
 		ShardCount:      cluster.ShardCount,
 		ClusterID:       uint64(cluster.ClusterID),
@@ -76,6 +79,7 @@ func (l *Loop) runIterations() {
 	defer close(l.stopped)
 	for !l.startSubmissions() {
 		dueTime := l.session.Advance()
+		l.publishOverload()
 		l.network.Flush()
 		timeout := session.Never
 		if pause := l.pacer.getPause(l.now, time.Since(l.startTime)); pause > 0 {

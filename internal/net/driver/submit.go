@@ -1,7 +1,9 @@
 package driver
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -25,6 +27,8 @@ type submission struct {
 	onOutcome session.OutcomeCallback
 	onBounds  session.BoundsCallback
 	options   session.Options
+	// submitTime is on the loop's clock. The timeout in options runs from then.
+	submitTime time.Duration
 	// requestEnd is the offset in batch.requests after this submission's request.
 	requestEnd int
 }
@@ -62,6 +66,7 @@ func (l *Loop) GetBounds(options session.Options, keys []string, done session.Bo
 }
 
 func (l *Loop) submitCall(call submission, request *wire.Request) error {
+	call.submitTime = time.Since(l.startTime)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch {
@@ -113,6 +118,7 @@ func (l *Loop) startSubmission(call *submission, payload []byte) {
 	if err := l.request.Decode(payload); err != nil {
 		panic(fmt.Sprintf("decode submitted request of %d bytes: %v", len(payload), err))
 	}
+	call.options.Timeout = cmp.Or(cmp.Or(call.options.Timeout, session.DefaultTimeout)-(l.now-call.submitTime), -1)
 	if call.onOutcome != nil {
 		l.session.Commit(call.options, l.request.TransactionID, l.request.Operations, call.onOutcome)
 	} else {

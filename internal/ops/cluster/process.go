@@ -110,9 +110,15 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 
 // runProcess starts command, reports that to started, and reaps the process.
 func (s *Supervisor) runProcess(node wire.Address, command *exec.Cmd, started chan<- error) {
-	// Linux sends the parent-death signal when the forking thread ends, so that thread is kept.
+	// Linux sends the parent-death signal when the forking thread ends, so that thread is kept. It
+	// ends with this goroutine, because the node inherits its priority.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if s.options.HasLowPriority {
+		if err := lowerThreadPriority(); err != nil {
+			started <- fmt.Errorf("lower the priority: %w", err)
+			return
+		}
+	}
 	if err := command.Start(); err != nil {
 		started <- err
 		return

@@ -53,7 +53,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "participant-never-asks", promise: 3, path: "internal/core/txn/participant.go",
-		original:    "if coordinator.isResendDue(p.now, b.queryTime) {",
+		original:    "if p.peers.isResendDue(coordinator, b.queryTime) {",
 		replacement: "if false {",
 	},
 	{

@@ -36,7 +36,11 @@ func (w *worker) processAnswer(c *call) error {
 	}
 	if c.role == roleScheduled {
 		w.unansweredCount--
-		w.statistics.addAnswer(c, w.shards, w.timeline.IsReachable(w.shards, c.dueTime, c.interval.Completed))
+		// A repeated refund would draw another order.
+		mayRetry := c.outcome.RetryAfter > 0 && c.outcome.Status == kv.StatusRefused && c.request.Stream.Kind != workload.KindRefund
+		if !mayRetry || !w.scheduleRetry(c.request.Number, c.dueTime, c.interval.Completed+c.outcome.RetryAfter) {
+			w.statistics.addAnswer(c, w.shards, w.timeline.IsReachable(w.shards, c.dueTime, c.interval.Completed))
+		}
 	}
 	isNewOrder := c.outcome.Status == kv.StatusCommitted && c.request.Stream.Kind == workload.KindPurchase && c.role != roleDuplicate
 	if isNewOrder && w.orders != nil {

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -61,6 +62,10 @@ func newCall(w *worker) *call {
 func (w *worker) submitCall(c *call) {
 	options := client.CallOptions{Timeout: w.plan.Clients.Timeout}
 	c.interval.Invoked = w.clock.getElapsed()
+	if c.role != roleResolution {
+		// The timeout runs from the scheduled arrival. A negative one has expired, and 0 is the default.
+		options.Timeout = cmp.Or(c.dueTime+options.Timeout-c.interval.Invoked, -1)
+	}
 	request := &c.request
 	switch {
 	case c.role == roleResolution:

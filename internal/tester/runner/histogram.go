@@ -15,12 +15,12 @@ const (
 // latencyHistogram counts latencies in microseconds. The zero value is empty and uses no memory.
 type latencyHistogram struct{ counts *hdrhistogram.Histogram }
 
-func (h *latencyHistogram) addLatency(latency time.Duration, digitCount int) {
+func (h *latencyHistogram) addLatencies(latency time.Duration, count int64, digitCount int) {
 	const maxLatency = 2 * time.Hour
 	if h.counts == nil {
 		h.counts = hdrhistogram.New(1, maxLatency.Microseconds(), digitCount)
 	}
-	_ = h.counts.RecordValue(min(latency, maxLatency).Microseconds()) // It fails only above the maximum.
+	_ = h.counts.RecordValues(min(latency, maxLatency).Microseconds(), count) // It fails only above the maximum.
 }
 
 // merge adds the latencies of other, which must not be used afterwards.

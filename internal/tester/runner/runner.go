@@ -162,6 +162,10 @@ func (r *run) checkHistory(runErr error) {
 	} else if runErr != nil {
 		r.report.MarkInconclusive("the run ended early: " + runErr.Error())
 	}
+	// The requests that the generator submitted that late say more about it than about the store.
+	if lagMS := r.report.MaxGeneratorLagMS; lagMS > report.ToMilliseconds(r.plan.Clients.Timeout/2) {
+		r.report.MarkInconclusive(fmt.Sprintf("the generator fell %.0f ms behind its schedule, more than half of clients.timeout; it lacked CPU time or workers", lagMS))
+	}
 }
 
 // addNote reports a deviation from the workload, at once and in the report.

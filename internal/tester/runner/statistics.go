@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -23,7 +22,7 @@ type statistics struct {
 type streamStatistics struct {
 	statusCounts                  [kv.StatusPending + 1]int64
 	refusalCounts                 map[kv.RefusalReason]int64
-	skippedCount                  int64
+	skippedCount, unbuiltCount    int64
 	reachableCommitCount          int64
 	attemptSum, shardSum          int64
 	maxAttempts                   int
@@ -37,6 +36,8 @@ type streamStatistics struct {
 type secondStatistics struct {
 	latencies   latencyHistogram
 	commitCount int64
+	// unbuiltCount requests were refused before they were built, and are not in latencies yet.
+	unbuiltCount int64
 }
 
 func newStatistics(plan *workload.Plan) *statistics {
@@ -60,12 +61,12 @@ func (s *statistics) addAnswer(c *call, shards []keyspace.ShardID, isReachable b
 	if !isAnswered {
 		latency = max(latency, s.timeout)
 	}
-	s.maxLag, s.lastAnswerTime = max(s.maxLag, c.interval.Invoked-c.dueTime), max(s.lastAnswerTime, c.interval.Completed)
+	s.lastAnswerTime = max(s.lastAnswerTime, c.interval.Completed)
 	stream.statusCounts[status]++
 	stream.attemptSum += int64(max(c.outcome.AttemptCount, 1))
 	stream.maxAttempts = max(stream.maxAttempts, c.outcome.AttemptCount, 1)
 	stream.shardSum += int64(len(shards))
-	stream.addLatency(c.dueTime, latency, isReachable)
+	stream.addLatencies(c.dueTime, latency, 1, isReachable)
 	switch status {
 	case kv.StatusCommitted:
 		stream.addCommit(c.interval.Completed, isReachable)
@@ -88,12 +89,33 @@ func (s *statistics) addAnswer(c *call, shards []keyspace.ShardID, isReachable b
 	}
 }
 
-func (s *streamStatistics) addLatency(arrival, latency time.Duration, isReachable bool) {
+// addUnbuiltRefusal counts a request that the SDK refused by its ID alone.
+func (s *statistics) addUnbuiltRefusal(streamIndex int, arrival time.Duration) {
+	s.streams[streamIndex].getSecond(int(arrival/time.Second)).unbuiltCount++
+}
+
+// flushUnbuiltRefusals adds those requests to the other figures, as reachable ones.
+func (s *statistics) flushUnbuiltRefusals() {
+	for streamIndex := range s.streams {
+		stream := &s.streams[streamIndex]
+		for index, second := range stream.seconds {
+			if count := second.unbuiltCount; count > 0 {
+				stream.seconds[index].unbuiltCount, stream.unbuiltCount = 0, stream.unbuiltCount+count
+				stream.statusCounts[kv.StatusRefused] += count
+				stream.refusalCounts[kv.RefusalOverloaded] += count
+				stream.attemptSum += count
+				stream.addLatencies(time.Duration(index)*time.Second, s.timeout, count, true)
+			}
+		}
+	}
+}
+
+func (s *streamStatistics) addLatencies(arrival, latency time.Duration, count int64, isReachable bool) {
 	s.maxLatency = max(s.maxLatency, latency)
-	s.latencies.addLatency(latency, totalDigitCount)
-	s.getSecond(int(arrival/time.Second)).latencies.addLatency(latency, secondDigitCount)
+	s.latencies.addLatencies(latency, count, totalDigitCount)
+	s.getSecond(int(arrival/time.Second)).latencies.addLatencies(latency, count, secondDigitCount)
 	if isReachable {
-		s.reachableLatencies.addLatency(latency, totalDigitCount)
+		s.reachableLatencies.addLatencies(latency, count, totalDigitCount)
 	}
 }
 
@@ -131,6 +153,7 @@ func (s *streamStatistics) merge(other *streamStatistics) {
 		s.refusalCounts[reason] += count
 	}
 	s.skippedCount += other.skippedCount
+	s.unbuiltCount += other.unbuiltCount
 	s.reachableCommitCount += other.reachableCommitCount
 	s.attemptSum += other.attemptSum
 	s.shardSum += other.shardSum
@@ -161,7 +184,7 @@ func (s *streamStatistics) summarize(stream *workload.Stream) *report.Stream {
 		CommittedPerSecond: computeRatio(float64(committed), max(stream.Duration, s.lastCommitTime-stream.Start).Seconds()),
 		P50MS:              getPercentile(s.latencies, 50), P99MS: getPercentile(s.latencies, 99), P999MS: getPercentile(s.latencies, 99.9), MaxMS: maxMS,
 		MeanAttempts: computeRatio(float64(s.attemptSum), float64(offered)), MaxAttempts: s.maxAttempts,
-		MeanShards:       computeRatio(float64(s.shardSum), float64(offered)),
+		MeanShards:       computeRatio(float64(s.shardSum), float64(offered-s.unbuiltCount)),
 		ReachableOffered: s.reachableLatencies.getCount(), ReachableCommitted: s.reachableCommitCount,
 		ReachableP99MS: getPercentile(s.reachableLatencies, 99),
 		Refusals:       map[string]int64{},
@@ -186,12 +209,10 @@ func computeRatio(dividend, divisor float64) float64 {
 	return dividend / divisor
 }
 
-// maxExpectedLag is the generator lag above which a run measures the generator as well as the store.
-const maxExpectedLag = time.Second
-
 func (r *run) reportStatistics(workers []*worker) {
 	total := newStatistics(r.plan)
 	for _, current := range workers {
+		current.statistics.flushUnbuiltRefusals()
 		total.merge(current.statistics)
 	}
 	r.report.Streams = map[string]*report.Stream{}
@@ -200,10 +221,6 @@ func (r *run) reportStatistics(workers []*worker) {
 		r.report.Streams[stream.Name] = total.streams[index].summarize(stream)
 	}
 	r.report.MaxGeneratorLagMS = report.ToMilliseconds(total.maxLag)
-	if total.maxLag > maxExpectedLag {
-		r.addNote(fmt.Sprintf("the generator fell %v behind its schedule, which is part of the latencies; it lacked CPU time or workers",
-			total.maxLag.Round(time.Millisecond)))
-	}
 	longest := findLongestStall(total.shards, total.lastAnswerTime, r.nemesis.Timeline.IsReachable)
 	r.report.MaxShardStallMS = report.ToMilliseconds(longest.duration)
 	r.report.StalledShard, r.report.StallStartSeconds = int(longest.shard), longest.start.Seconds()

@@ -43,8 +43,8 @@ func TestLatencyCountsFromScheduledArrival(t *testing.T) {
 	first.merge(second)
 	actual := first.streams[0].summarize(stream)
 	isNear := func(actual, expected float64) bool { return actual >= expected && actual <= 1.01*expected }
-	if !isNear(actual.P50MS, 200) || !isNear(actual.ReachableP99MS, 200) || actual.MaxMS != 5000 || first.maxLag != 199*time.Millisecond {
-		t.Errorf("latencies are %+v with a lag of %v", actual, first.maxLag)
+	if !isNear(actual.P50MS, 200) || !isNear(actual.ReachableP99MS, 200) || actual.MaxMS != 5000 {
+		t.Errorf("latencies are %+v", actual)
 	}
 	if actual.Offered != 3 || actual.Rejected != 1 || actual.Refused != 1 || actual.ReachableOffered != 2 || actual.CommittedPerSecond != 0.5 {
 		t.Errorf("counts are %+v", actual)

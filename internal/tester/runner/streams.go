@@ -49,6 +49,8 @@ type load struct {
 	timeline  *nemesis.Timeline
 	// orders is nil if the workload has no refunds.
 	orders *orderPool
+	// commitsThroughSDK is true if committer is client.
+	commitsThroughSDK bool
 	// answered is done once every scheduled request has its answer.
 	answered sync.WaitGroup
 	// isAbandoned makes the workers stop resolving unknown outcomes.
@@ -83,7 +85,7 @@ func (r *run) runStreams(ctx context.Context) error {
 	r.connectToLeaders(ctx)
 	shared := &load{
 		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, clock: &r.clock,
-		timeline: r.nemesis.Timeline, orders: newOrderPool(r.plan.Workload),
+		timeline: r.nemesis.Timeline, commitsThroughSDK: r.Protocol == "", orders: newOrderPool(r.plan.Workload),
 	}
 	if r.Protocol != "" {
 		apiClient, err := apiclient.New(r.supervisor.GetConfig(), r.Protocol, r.APINodeCount)

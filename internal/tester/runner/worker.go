@@ -38,6 +38,10 @@ type worker struct {
 	arrivals   []*workload.Arrivals
 	statistics *statistics
 
+	// retries are in order of refusal.
+	retries  []pendingRetry
+	idBuffer []byte
+
 	freeCalls []*call
 	// liveCount counts the calls that are not free, and unansweredCount the scheduled requests among them.
 	liveCount, unansweredCount int
@@ -87,6 +91,11 @@ func (w *worker) run(ctx context.Context) error {
 		if err := w.processCompletions(); err != nil {
 			return err
 		}
+		nextRetry, err := w.submitRetries(now)
+		if err != nil {
+			return err
+		}
+		nextArrival = min(nextArrival, nextRetry)
 		nextDelayed := w.submitDelayedCalls(now)
 		if nextArrival == workload.Never && w.unansweredCount == 0 {
 			if markAnswered(); w.liveCount == 0 {
@@ -105,7 +114,8 @@ func (w *worker) submitArrivals(now time.Duration) (next time.Duration, err erro
 	next = workload.Never
 	for _, arrivals := range w.arrivals {
 		for count := 0; arrivals.Time <= now && count < maxArrivalsPerTurn; count++ {
-			if err := w.submitArrival(arrivals); err != nil {
+			w.statistics.maxLag = max(w.statistics.maxLag, now-arrivals.Time)
+			if err := w.submitRequest(arrivals.Number, arrivals.Time, now, false); err != nil {
 				return 0, err
 			}
 			arrivals.AdvanceToNext()
@@ -115,10 +125,13 @@ func (w *worker) submitArrivals(now time.Duration) (next time.Duration, err erro
 	return next, nil
 }
 
-func (w *worker) submitArrival(arrivals *workload.Arrivals) error {
-	c := w.acquireCall(roleScheduled, arrivals.Time)
+func (w *worker) submitRequest(number workload.RequestNumber, arrival, now time.Duration, isRetry bool) error {
+	if w.refuseUnbuilt(number, arrival, now) {
+		return nil
+	}
+	c := w.acquireCall(roleScheduled, arrival)
 	request := &c.request
-	if err := w.generator.GenerateRequest(arrivals.Number, request); err != nil {
+	if err := w.generator.GenerateRequest(number, request); err != nil {
 		return err
 	}
 	if request.Stream.Kind == workload.KindRefund {
@@ -132,8 +145,8 @@ func (w *worker) submitArrival(arrivals *workload.Arrivals) error {
 			return err
 		}
 	}
-	if request.IsDuplicated {
-		duplicate := w.acquireCall(roleDuplicate, arrivals.Time+request.DuplicateDelay)
+	if request.IsDuplicated && !isRetry {
+		duplicate := w.acquireCall(roleDuplicate, arrival+request.DuplicateDelay)
 		duplicate.request = *request
 		duplicate.request.Legs = slices.Clone(request.Legs)
 		w.delayCall(duplicate)

@@ -165,9 +165,12 @@ func TestCase09AdmissionBoundsWorkInProgress(t *testing.T) {
 	c.Cluster.SyncLatency = 4 * time.Millisecond
 	runOnce(t, c, func(f *fixture) {
 		operations := []kv.Operation{kv.Put(f.NewKey("row/", 0), nil), kv.Put(f.NewKey("row/", 1), nil)}
-		f.client.Timeout = 250 * time.Millisecond
-		for range callCount {
-			f.client.Commit(f.NewTransactionID(0), operations...)
+		// One client would keep half of the calls in its own queue.
+		clients := []*simulator.Client{f.client, f.AddClient(0)}
+		for index := range callCount {
+			client := clients[index%len(clients)]
+			client.Timeout = 250 * time.Millisecond
+			client.Commit(f.NewTransactionID(0), operations...)
 		}
 		f.RunFor(50 * time.Millisecond)
 		status := simulator.GetEngineStatus(f.FindLeader(0))

@@ -61,6 +61,14 @@ func (g *Generator) GenerateRequest(number RequestNumber, request *Request) erro
 		g.stream.Name, g.stream.ShardCount, maxRequestDraws, g.plan.Keyspace.ShardCount)
 }
 
+// PredictCommitID returns the ID of a one-request transaction without generating it. It returns false
+// for other requests, and if the ID depends on the request's keys.
+func (g *Generator) PredictCommitID(number RequestNumber) (TransactionID, bool) {
+	stream := g.plan.streams[number.GetStreamIndex()].Stream
+	request := Request{Stream: stream}
+	return newTransactionID(g.run, number, 0), stream.ShardCount == 0 && !stream.Kind.IsRead() && !request.IsInteractive()
+}
+
 // AttachOrder makes refund reverse the purchase with the given number.
 func (g *Generator) AttachOrder(refund *Request, purchase RequestNumber) error {
 	order := Request{Legs: refund.Legs}

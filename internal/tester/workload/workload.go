@@ -55,6 +55,8 @@ type Network struct {
 type Clients struct {
 	// Timeout limits one request, including its retries.
 	Timeout time.Duration `yaml:"timeout"`
+	// RetriesRefusals repeats a request that was refused as overloaded, after the delay that the refusal asks for.
+	RetriesRefusals bool `yaml:"retry_refusals"`
 	// DuplicateFraction is the fraction of transactions that are sent twice with one ID.
 	DuplicateFraction float64 `yaml:"duplicate_fraction"`
 	// DuplicateDelay is the longest delay of the second copy.

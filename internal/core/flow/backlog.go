@@ -1,0 +1,127 @@
+package flow
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// rateInterval is the busy time over which a Backlog measures its service rate.
+	rateInterval = 200 * time.Millisecond
+	// minRefusalCount is the shortest queue whose service rate says anything about the capacity.
+	minRefusalCount = 32
+	maxRateGrowth   = 2
+	// maxWaitSeconds bounds the predicted wait of a queue that serves nothing.
+	maxWaitSeconds = 1e6
+	// Overload is sustained once refusals have continued for sustainedTime, with no gap that long.
+	sustainedTime = time.Second
+	// sustainedWait is the longest predicted wait under sustained overload. It keeps the queue from
+	// running empty, and lets it drain at once when the overload ends.
+	sustainedWait = 200 * time.Millisecond
+)
+
+// The bounds of the delay that a refused client is asked to wait.
+const MinRetryDelay, MaxRetryDelay = 100 * time.Millisecond, time.Second
+
+// Backlog decides which arrivals a FIFO queue accepts. The zero value is an empty queue.
+//
+// A queue's length cannot tell a burst, which must be served, from overload, which must be refused.
+// So it accepts everything until it has been busy for a third of the arrival's timeout. After that it
+// refuses an arrival that would wait for more than half of its timeout at the measured service rate.
+type Backlog struct {
+	count int
+	// busyStart is when the queue was last empty.
+	busyStart time.Duration
+	// servedCount items left the queue in the busy time since intervalStart.
+	intervalStart time.Duration
+	servedCount   int
+	// rate is in items per second.
+	rate float64
+	// emptyStart is when the queue last became empty.
+	emptyStart time.Duration
+	// refusalStart and refusalEnd bound the current series of refusals.
+	refusalStart, refusalEnd time.Duration
+}
+
+// GetCount returns the length of the queue.
+func (b *Backlog) GetCount() int { return b.count }
+
+// AddItem counts an arrival.
+func (b *Backlog) AddItem(now time.Duration) {
+	if b.count++; b.count == 1 {
+		b.busyStart, b.intervalStart = now, b.intervalStart+now-b.emptyStart
+	}
+}
+
+// RemoveItem counts a departure. wasServed is false for an item that expired or was canceled.
+func (b *Backlog) RemoveItem(now time.Duration, wasServed bool) {
+	if wasServed {
+		b.servedCount++
+	}
+	b.updateRate(now)
+	if b.count--; b.count == 0 {
+		b.emptyStart = now
+	}
+}
+
+// ResumeService discards the measurements of a time in which the queue had no server.
+func (b *Backlog) ResumeService(now time.Duration) {
+	*b = Backlog{count: b.count, busyStart: now, intervalStart: now, emptyStart: now}
+}
+
+func (b *Backlog) updateRate(now time.Duration) {
+	if elapsed := now - b.intervalStart; elapsed >= rateInterval {
+		sample := float64(b.servedCount) / elapsed.Seconds()
+		b.rate = (cmp.Or(b.rate, sample) + sample) / 2
+		b.intervalStart, b.servedCount = now, 0
+	}
+}
+
+// CheckArrival returns 0 if the queue should accept an item that has this timeout left. Otherwise it
+// records a refusal, and returns the delay after which the client may try again.
+func (b *Backlog) CheckArrival(now, timeout time.Duration) (retryDelay time.Duration) {
+	if b.count < minRefusalCount || timeout >= b.GetMinTimeout(now) {
+		return 0
+	}
+	b.RecordRefusal(now)
+	return b.GetRetryDelay(now)
+}
+
+// GetMinTimeout returns the shortest timeout with which an arrival is accepted.
+func (b *Backlog) GetMinTimeout(now time.Duration) time.Duration {
+	if b.count < minRefusalCount {
+		return 0
+	}
+	b.updateRate(now)
+	wait := time.Duration(min(float64(b.count)/b.rate, maxWaitSeconds) * float64(time.Second))
+	switch {
+	case !b.IsRefusing(now) && now-b.busyStart < 2*rateInterval:
+		return min(2*wait, 3*(now-b.busyStart))
+	case !b.IsRefusing(now) && b.rate > 0:
+		// The rate may still be rising with the limits, but not by more than a few times.
+		return min(2*wait, max(3*(now-b.busyStart), wait/maxRateGrowth))
+	case !b.IsRefusing(now):
+		return 3 * (now - b.busyStart)
+	case now-b.refusalStart >= sustainedTime && wait > sustainedWait:
+		return math.MaxInt64
+	default:
+		return 2 * wait
+	}
+}
+
+// IsRefusing reports whether a series of refusals is in progress.
+func (b *Backlog) IsRefusing(now time.Duration) bool { return now < b.refusalEnd }
+
+// RecordRefusal begins or continues a series of refusals.
+func (b *Backlog) RecordRefusal(now time.Duration) {
+	if !b.IsRefusing(now) {
+		b.refusalStart = now
+	}
+	b.refusalEnd = now + sustainedTime
+}
+
+// GetRetryDelay returns a delay that grows with the duration of the overload.
+func (b *Backlog) GetRetryDelay(now time.Duration) time.Duration {
+	return min(max(now-b.refusalStart, MinRetryDelay), MaxRetryDelay)
+}

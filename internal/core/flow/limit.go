@@ -1,0 +1,89 @@
+// Package flow has the controllers that keep a cluster at its capacity when demand exceeds it. They
+// are deterministic, take constant time, and affect only when work starts or is refused.
+//
+// Work waits where waiting is cheapest. A Limit keeps the transactions in progress few enough to
+// finish well within their timeouts. The rest queue before it. A Window moves that queue from the
+// leader to its clients. A Backlog refuses the arrivals that a queue could not serve in time.
+// See journal/overload.md.
+package flow
+
+import "time"
+
+const (
+	// The latency target is a fraction of the clients' timeout within these bounds.
+	minTarget, maxTarget = 40 * time.Millisecond, 600 * time.Millisecond
+	targetsPerTimeout    = 4
+	// baseLatencyFactor keeps the target above what a distant or slow shard needs without any queue.
+	baseLatencyFactor = 2.5
+	// baseCount is the highest concurrency at which latency counts as free of queueing.
+	baseCount = 16
+	// smoothingWeight is the inverse weight of a sample in the moving average.
+	smoothingWeight = 16
+
+	// A limit stays between minLimit and maxLimit. It exceeds twice its use by at most spareLimit, so
+	// that a surge meets a limit that the cluster has recently carried.
+	minLimit, maxLimit = 8, 1 << 14
+	spareLimit         = 64
+	// A sample changes the limit by at most maxIncrease or maxDecrease, so one round of samples can
+	// double or halve it.
+	maxIncrease, maxDecrease = 1, 0.5
+	// unusedWeight is the inverse of the share of an unused limit that one sample removes.
+	unusedWeight = 1024
+)
+
+// GetTarget returns the latency that a Limit should hold for clients with this timeout.
+func GetTarget(timeout time.Duration) time.Duration {
+	return min(max(timeout/targetsPerTimeout, minTarget), maxTarget)
+}
+
+// Limit bounds the work in progress so that its latency stays near a target. Latency is work in
+// progress over throughput, so the limit follows the throughput. The zero value is ready for use.
+type Limit struct {
+	// count is the work in progress. The limit is spareLimit + offset.
+	count  int
+	offset float64
+	// Work begins and ends in batches, so the use of the limit is the highest count of this round
+	// and the one before. A round is as many samples as that use.
+	peakCount, previousPeakCount, roundSampleCount int
+	// latency is the moving average of the samples, and baseLatency its value without queueing.
+	latency, baseLatency time.Duration
+}
+
+// GetCount returns the work in progress.
+func (l *Limit) GetCount() int { return l.count }
+
+// GetLimit returns the count from which HasRoom is false.
+func (l *Limit) GetLimit() int { return int(spareLimit + l.offset) }
+
+// GetLatency returns the moving average of the samples.
+func (l *Limit) GetLatency() time.Duration { return l.latency }
+
+// HasRoom reports whether more work may begin.
+func (l *Limit) HasRoom() bool { return l.count < l.GetLimit() }
+
+// BeginWork counts one unit of work, even above the limit.
+func (l *Limit) BeginWork() {
+	l.count++
+	l.peakCount = max(l.peakCount, l.count)
+}
+
+// EndWork undoes one BeginWork.
+func (l *Limit) EndWork() { l.count-- }
+
+// RecordLatency adjusts the limit for work that has just been completed, and has yet to call EndWork.
+func (l *Limit) RecordLatency(latency, target time.Duration) {
+	usedCount := max(l.peakCount, l.previousPeakCount)
+	if l.roundSampleCount++; l.roundSampleCount >= usedCount {
+		l.peakCount, l.previousPeakCount, l.roundSampleCount = l.count, l.peakCount, 0
+	}
+	l.latency += (latency - l.latency) / smoothingWeight
+	if usedCount <= baseCount || l.latency < l.baseLatency {
+		l.baseLatency = l.latency
+	}
+	step := 1 - float64(latency)/max(float64(target), baseLatencyFactor*float64(l.baseLatency))
+	if excess := l.offset - 2*float64(usedCount); step > 0 && excess > 0 {
+		l.offset -= excess / unusedWeight
+		return
+	}
+	l.offset = min(max(l.offset+min(max(step, -maxDecrease), maxIncrease), minLimit-spareLimit), maxLimit)
+}

@@ -1,0 +1,50 @@
+package flow
+
+import "time"
+
+const (
+	// A window stays between minWindow and maxWindow, and exceeds twice its use by at most spareWindow.
+	minWindow, maxWindow = 8, 1 << 15
+	spareWindow          = 1024
+	// windowStep is the change for one response, so a round of responses changes a window by a quarter.
+	windowStep = 0.25
+	// fairIncrease is added in every round, which lets a small window gain on a large one.
+	fairIncrease = 2
+)
+
+// Window is a client's limit on its unanswered commits at one leader. The leader marks the responses
+// that waited long in its queue, and the window settles where half of them are marked. The zero
+// value is ready for use.
+type Window struct {
+	// count is the number of unanswered commits. The limit is spareWindow + offset.
+	count  int
+	offset float64
+	// latency is the moving average of the time to a response.
+	latency time.Duration
+}
+
+// HasRoom reports whether another commit may be sent.
+func (w *Window) HasRoom() bool { return float64(w.count) < spareWindow+w.offset }
+
+// GetLatency returns the typical time from sending a commit to its outcome.
+func (w *Window) GetLatency() time.Duration { return w.latency }
+
+// BeginRequest counts a commit that has been sent.
+func (w *Window) BeginRequest() { w.count++ }
+
+// EndRequest undoes one BeginRequest.
+func (w *Window) EndRequest() { w.count-- }
+
+// RecordResponse adjusts the window for a commit that has yet to call EndRequest.
+func (w *Window) RecordResponse(isCongested bool, latency time.Duration) {
+	w.latency += (latency - w.latency) / smoothingWeight
+	size, count := spareWindow+w.offset, float64(w.count)
+	if isCongested {
+		size = min(size, count) - windowStep
+	} else if w.offset < 2*count {
+		size += windowStep
+	} else {
+		return
+	}
+	w.offset = min(max(size+fairIncrease/size, minWindow), maxWindow) - spareWindow
+}

@@ -1,0 +1,133 @@
+package session
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// maxInFlightBytes limits the unanswered requests of one shard, so that they fit in the send queue
+// of its connection.
+const maxInFlightBytes = 8 << 20
+
+// parking holds the exchanges of one shard that wait for a leader or for room in flight. They have
+// had no effect there, so under overload they are refused without any cost to the cluster.
+type parking struct {
+	// commits are subject to window and backlog. others go first.
+	commits, others exchangeList
+	window          flow.Window
+	backlog         flow.Backlog
+}
+
+// isNewCommit reports whether e starts a transaction. Other exchanges continue one, or are cheap.
+func (e *exchange) isNewCommit() bool { return e.method == wire.MethodCommit && !e.isContinuation }
+
+func (p *parking) hasParkedExchanges() bool { return p.commits.first != nil || p.others.first != nil }
+
+func (r *route) canSendNow(e *exchange) bool {
+	switch {
+	case !r.isServing || e.isContinuation:
+		return r.isServing
+	case e.isNewCommit():
+		return !r.hasParkedExchanges() && r.inFlight.byteCount < maxInFlightBytes && r.window.HasRoom()
+	default:
+		return r.others.first == nil && r.inFlight.byteCount < maxInFlightBytes
+	}
+}
+
+// getUsefulTimeout returns the least time that a commit needs while the window is full.
+func (p *parking) getUsefulTimeout() time.Duration {
+	if p.commits.first == nil {
+		return 0
+	}
+	return p.window.GetLatency() * 3 / 2
+}
+
+// isFull reports whether new calls exceed the memory limit. A shard without a leader gets half of
+// it, so that it cannot cause the refusal of calls to other shards.
+func (s *Session) isFull(route *route) bool {
+	return s.queuedBytes > s.config.MaxQueuedBytes || !route.isServing && route.commits.byteCount+route.others.byteCount > s.config.MaxQueuedBytes/2
+}
+
+// parkNewExchange refuses a commit that would wait too long for a leader that is serving.
+func (s *Session) parkNewExchange(route *route, e *exchange) {
+	if route.isServing && e.isNewCommit() && !e.wasUnknown {
+		if retryDelay := route.backlog.CheckArrival(s.config.Clock(), e.timeout); retryDelay > 0 {
+			s.finishExchange(e, &wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay}})
+			return
+		}
+	}
+	s.parkExchange(route, e)
+}
+
+// GetOverload returns the timeout below which a commit at shard is now refused, if such refusals have
+// begun, and their retry delay. hasRefused reports that the caller has itself refused one since its last call.
+func (s *Session) GetOverload(shard keyspace.ShardID, hasRefused bool) (minTimeout, retryDelay time.Duration) {
+	now, route := s.config.Clock(), &s.routes[shard]
+	if hasRefused {
+		route.backlog.RecordRefusal(now)
+	}
+	if !route.isServing || !route.backlog.IsRefusing(now) {
+		return 0, 0
+	}
+	return max(route.backlog.GetMinTimeout(now), route.getUsefulTimeout()), route.backlog.GetRetryDelay(now)
+}
+
+func (s *Session) parkExchange(route *route, e *exchange) {
+	if !route.isServing {
+		s.startDiscovery(route)
+	}
+	if route.isUnreachable && !e.isUnknown() {
+		s.failExchange(e, kv.RefusalUnreachable)
+		return
+	}
+	e.state = stateParked
+	if e.isNewCommit() {
+		route.commits.pushExchange(e)
+		route.backlog.AddItem(s.config.Clock())
+	} else {
+		route.others.pushExchange(e)
+	}
+	s.exchanges.setDueTime(e, Never)
+}
+
+func (p *parking) unparkExchange(now time.Duration, e *exchange, isSent bool) {
+	if e.state = stateBackoff; e.isNewCommit() {
+		p.commits.removeExchange(e)
+		p.backlog.RemoveItem(now, isSent)
+	} else {
+		p.others.removeExchange(e)
+	}
+}
+
+// sendParked sends what has room. While the window is the cause of the wait, it refuses a commit
+// that would probably end as unknown.
+func (s *Session) sendParked(route *route) {
+	for route.hasParkedExchanges() && route.isServing && route.inFlight.byteCount < maxInFlightBytes {
+		now, e := s.config.Clock(), cmp.Or(route.others.first, route.commits.first)
+		switch {
+		case e.isNewCommit() && !route.window.HasRoom() && !e.isUnknown() && e.deadline-now < max(e.timeout/3, route.getUsefulTimeout()):
+			s.failExchange(e, kv.RefusalOverloaded)
+		case e.isNewCommit() && !route.window.HasRoom():
+			return
+		default:
+			route.unparkExchange(now, e, true)
+			s.resendExchange(route, e)
+		}
+	}
+}
+
+// visitParked calls visit once for each exchange that is parked now. visit must detach it.
+func (p *parking) visitParked(visit func(*exchange)) {
+	for _, list := range [...]*exchangeList{&p.others, &p.commits} {
+		for last, isDone := list.last, list.last == nil; !isDone; {
+			e := list.first
+			isDone = e == last
+			visit(e)
+		}
+	}
+}
