@@ -43,7 +43,7 @@ func (t *Table[T]) Find(hash uint64, isMatch func(*T) bool) *T {
 // PrefetchSlot starts to load the first slot that a lookup of hash reads.
 func (t *Table[T]) PrefetchSlot(hash uint64) {
 	if len(t.slots) > 0 {
-		prefetch.Object(&t.slots[hash&t.getMask()])
+		prefetch.LoadObject(&t.slots[hash&t.getMask()])
 	}
 }
 
@@ -51,7 +51,7 @@ func (t *Table[T]) PrefetchSlot(hash uint64) {
 func (t *Table[T]) PrefetchValue(hash uint64) *T {
 	value := t.Find(hash, func(*T) bool { return true })
 	if value != nil {
-		prefetch.Object(value)
+		prefetch.LoadObject(value)
 	}
 	return value
 }

@@ -26,8 +26,8 @@ type Latency struct {
 	Sum    time.Duration       `json:"sum"`
 }
 
-// Record counts one duration.
-func (l *Latency) Record(duration time.Duration) {
+// RecordDuration counts one duration.
+func (l *Latency) RecordDuration(duration time.Duration) {
 	bucket, _ := slices.BinarySearch(upperBounds[:], duration)
 	l.Counts[bucket]++
 	l.Sum += duration

@@ -8,7 +8,7 @@ import (
 func TestQuantileIsWithinBucket(t *testing.T) {
 	for _, duration := range []time.Duration{300 * time.Microsecond, time.Millisecond, 37 * time.Millisecond, 5 * time.Second} {
 		var latency Latency
-		latency.Record(duration)
+		latency.RecordDuration(duration)
 		if actual := latency.GetQuantile(0.5); actual < duration*2/3 || actual > duration*3/2 {
 			t.Errorf("median of %v is %v, expected within a factor of 1.5", duration, actual)
 		}
@@ -20,7 +20,7 @@ func TestQuantileAtLimits(t *testing.T) {
 	if actual := latency.GetQuantile(0.99); actual != 0 {
 		t.Errorf("quantile of an empty histogram is %v, expected 0", actual)
 	}
-	latency.Record(time.Hour)
+	latency.RecordDuration(time.Hour)
 	if actual, expected := latency.GetQuantile(0.99), GetUpperBound(BucketCount-2); actual != expected {
 		t.Errorf("quantile above the last bound is %v, expected %v", actual, expected)
 	}
@@ -28,10 +28,10 @@ func TestQuantileAtLimits(t *testing.T) {
 
 func TestAddIncreaseCountsOnlyNewDurations(t *testing.T) {
 	var current, actual, expected Latency
-	current.Record(time.Second)
+	current.RecordDuration(time.Second)
 	previous := current
-	current.Record(time.Millisecond)
-	expected.Record(time.Millisecond)
+	current.RecordDuration(time.Millisecond)
+	expected.RecordDuration(time.Millisecond)
 	if actual.AddIncrease(&previous, &current); actual != expected {
 		t.Errorf("increase is %+v, expected %+v", actual, expected)
 	}

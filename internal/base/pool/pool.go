@@ -18,7 +18,7 @@ func (p *Pool[T]) Get() *T {
 	object := p.idle[len(p.idle)-1]
 	p.idle = p.idle[:len(p.idle)-1]
 	if len(p.idle) > 0 {
-		prefetch.Object(p.idle[len(p.idle)-1])
+		prefetch.LoadObject(p.idle[len(p.idle)-1])
 	}
 	return object
 }

@@ -7,16 +7,16 @@ import "unsafe"
 
 const lineBytes = 64
 
-// Object prefetches all of *object.
-func Object[T any](object *T) { prefetchRange(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
+// LoadObject prefetches all of *object.
+func LoadObject[T any](object *T) { prefetchRange(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
 
-// Slice prefetches all of elements.
-func Slice[T any](elements []T) {
+// LoadSlice prefetches all of elements.
+func LoadSlice[T any](elements []T) {
 	if len(elements) > 0 {
 		prefetchRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 	}
 }
 
 func prefetchRange(address unsafe.Pointer, byteCount uintptr) {
-	Lines(address, int(uintptr(address)%lineBytes+byteCount-1)/lineBytes+1)
+	LoadLines(address, int(uintptr(address)%lineBytes+byteCount-1)/lineBytes+1)
 }

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func Lines(address unsafe.Pointer, lineCount int)
-TEXT ·Lines(SB), NOSPLIT, $0-16
+// func LoadLines(address unsafe.Pointer, lineCount int)
+TEXT ·LoadLines(SB), NOSPLIT, $0-16
 	MOVQ address+0(FP), AX
 	MOVQ lineCount+8(FP), CX
 

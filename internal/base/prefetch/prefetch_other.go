@@ -4,5 +4,5 @@ package prefetch
 
 import "unsafe"
 
-// Lines does nothing on this architecture.
-func Lines(unsafe.Pointer, int) {}
+// LoadLines does nothing on this architecture.
+func LoadLines(unsafe.Pointer, int) {}

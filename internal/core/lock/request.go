@@ -126,14 +126,14 @@ func (r *Request) Reset() {
 
 // PrefetchClaims starts to load the request's steps and claims.
 func (r *Request) PrefetchClaims() {
-	prefetch.Slice(r.Steps)
-	prefetch.Slice(r.claims)
+	prefetch.LoadSlice(r.Steps)
+	prefetch.LoadSlice(r.claims)
 }
 
 // PrefetchEntries starts to load the entries of the request's keys.
 func (r *Request) PrefetchEntries() {
 	for index := range r.claims {
-		prefetch.Object(r.claims[index].entry)
+		prefetch.LoadObject(r.claims[index].entry)
 	}
 }
 

@@ -258,7 +258,7 @@ func (a *admission) suspendTransaction(ticket *admissionTicket, class ticketClas
 // returnTicket ends a transaction that has been answered, or whose decision has been applied.
 func (a *admission) returnTicket(ticket *admissionTicket, isDecided bool) {
 	if a.classCounts[ticket.class]--; isDecided {
-		a.commitLatency.Record(a.now - ticket.arrivalTime)
+		a.commitLatency.RecordDuration(a.now - ticket.arrivalTime)
 	}
 	switch latency := a.now - ticket.startTime; {
 	case ticket.class == classBulk:

@@ -81,10 +81,10 @@ func (l *leader) prefetchInbox() {
 	for index := range messages {
 		switch m := &messages[index]; {
 		case m.transaction != nil:
-			prefetch.Slice(m.transaction.voters)
+			prefetch.LoadSlice(m.transaction.voters)
 			m.transaction.locks.PrefetchClaims()
 		case m.decision != nil:
-			prefetch.Slice(m.decision.pendingShards)
+			prefetch.LoadSlice(m.decision.pendingShards)
 		case m.branch != nil:
 			m.branch.locks.PrefetchClaims()
 		}

@@ -38,7 +38,9 @@ func (f *keyFilter) getBlock(hash uint64) *filterBlock {
 	return &f.elements[scaleHash(hash, len(f.elements))]
 }
 
-func (f *keyFilter) prefetchBlock(hash uint64) { prefetch.Lines(unsafe.Pointer(f.getBlock(hash)), 1) }
+func (f *keyFilter) prefetchBlock(hash uint64) {
+	prefetch.LoadLines(unsafe.Pointer(f.getBlock(hash)), 1)
+}
 
 func (b *filterBlock) addBits(mask filterBlock) {
 	b[0] |= mask[0]

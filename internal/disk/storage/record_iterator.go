@@ -26,7 +26,7 @@ func (c *runCursor) skipSuperseded() bool {
 		if c.records.getValueLength(c.offsets[0]) != supersededLength {
 			c.key = c.records.getKey(c.offsets[0])
 			if len(c.offsets) > 1 {
-				prefetch.Lines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
+				prefetch.LoadLines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
 			}
 			return true
 		}

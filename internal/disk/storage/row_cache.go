@@ -123,7 +123,7 @@ func (c *rowCache) prefetchBucket(hash uint64, withRows bool) {
 	if withRows {
 		lineCount = typicalLineCount
 	}
-	prefetch.Lines(unsafe.Pointer(c.getBucket(hash)), lineCount)
+	prefetch.LoadLines(unsafe.Pointer(c.getBucket(hash)), lineCount)
 }
 
 func (c *rowCache) getValue(hash uint64, key string) (value []byte, found bool) {

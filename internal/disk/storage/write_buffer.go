@@ -73,7 +73,7 @@ func (b *writeBuffer) getFillPercent() int {
 func getSlotOffset(slot uint64) uint32 { return uint32(slot) - 1 }
 
 func (b *writeBuffer) prefetchSlot(hash uint64) {
-	prefetch.Lines(unsafe.Pointer(&b.slots[scaleHash(hash, len(b.slots))]), 1)
+	prefetch.LoadLines(unsafe.Pointer(&b.slots[scaleHash(hash, len(b.slots))]), 1)
 }
 
 // findSlot returns the slot of key, or the empty slot where it belongs.

@@ -61,7 +61,7 @@ func TestOverviewClassifiesShards(t *testing.T) {
 
 func TestOverviewIgnoresResetCounters(t *testing.T) {
 	previous, current := newHealthySamples(time.Second, 1000), newHealthySamples(3*time.Second, 1200)
-	current[0].status.Txn.CommitLatency.Record(20 * time.Millisecond)
+	current[0].status.Txn.CommitLatency.RecordDuration(20 * time.Millisecond)
 	current[3].status.Process.PID, current[3].status.Txn.Counters.Committed = 1, 5
 	current[6].status.Process.Corruptions, current[6].status.Txn.Counters.Committed = 1, 5
 	current[9].status = admin.Status{Process: current[9].status.Process}

@@ -22,13 +22,13 @@ func TestRuleBackupKeepsTheOrderOfOneClient(t *testing.T) {
 			f.Schedule(lateness, lateAdvances.Release)
 			startTime := f.GetTime()
 			earlier := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(first, nil)), kv.StatusCommitted)
-			f.require(f.GetTime()-startTime < 300*time.Millisecond, "a purchase waited %v for a cut", f.GetTime()-startTime)
+			f.requireTrue(f.GetTime()-startTime < 300*time.Millisecond, "a purchase waited %v for a cut", f.GetTime()-startTime)
 			later := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Put(second, nil)), kv.StatusCommitted)
 			f.Await(backup)
 			cut := backup.Outcome.Timestamp
-			f.require(backup.Err != nil || earlier.Timestamp <= cut || later.Timestamp > cut,
+			f.requireTrue(backup.Err != nil || earlier.Timestamp <= cut || later.Timestamp > cut,
 				"the cut at %d has the commit at %d without the earlier one at %d", cut, later.Timestamp, earlier.Timestamp)
-			f.require(backup.Err == nil || lateness > time.Second, "the backup failed after a delay of %v: %v", lateness, backup.Err)
+			f.requireTrue(backup.Err == nil || lateness > time.Second, "the backup failed after a delay of %v: %v", lateness, backup.Err)
 		})
 	}
 }
@@ -41,10 +41,10 @@ func TestRuleBackupSurvivesTheLossOfALeader(t *testing.T) {
 		backup := f.AddClient(0).Backup()
 		f.waitForMessage(pages)
 		f.FindLeader(1).Crash()
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		pages.Release()
 		f.Await(backup)
 		// The checker compares the backup's rows with the history.
-		f.require(backup.Err == nil, "the backup failed: %v", backup.Err)
+		f.requireTrue(backup.Err == nil, "the backup failed: %v", backup.Err)
 	})
 }

@@ -23,19 +23,19 @@ func TestRuleAcknowledgementWaitsForAnEntry(t *testing.T) {
 				decisions := f.Hold(simcluster.MatchName("decision"))
 				var deposed, successor *simcluster.Node
 				if isPreparedBefore {
-					f.requireStatus(sale.start(f.client), kv.StatusCommitted)
+					f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
 					deposed, _ = f.deposeLeader(1)
 				} else {
 					deposed, successor = f.deposeLeader(1)
 					prepares := f.Hold(simcluster.MatchName("prepare"))
-					started := sale.start(f.client)
+					started := sale.startCommit(f.client)
 					f.deliverTo(f.waitForMessage(prepares), successor)
 					f.requireStatus(started, kv.StatusCommitted)
 				}
 
 				f.deliverTo(f.waitForMessage(decisions), deposed)
 				f.RunFor(time.Second)
-				f.require(simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 1, "the coordinator discarded the decision record")
+				f.requireTrue(simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 1, "the coordinator discarded the decision record")
 				f.Heal()
 				f.requireCounter(seat, 0)
 			})
@@ -72,11 +72,11 @@ func TestRuleEscrowCoversPutsAndDeletes(t *testing.T) {
 					write := writer.Commit(f.NewTransactionID(0), c.getWrite(counter))
 					f.waitForMessage(votes)
 					bounds := f.requireBounds(counter, c.lowest, c.highest)
-					f.require(bounds.MayBeMissing == c.mayBeMissing, "bounds are %+v, expected MayBeMissing %t", bounds, c.mayBeMissing)
+					f.requireTrue(bounds.MayBeMissing == c.mayBeMissing, "bounds are %+v, expected MayBeMissing %t", bounds, c.mayBeMissing)
 
 					addition := f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1))
 					f.RunFor(50 * time.Millisecond)
-					f.require(!addition.IsDone, "the addition ended with %+v before the writer was decided", addition.Outcome)
+					f.requireTrue(!addition.IsDone, "the addition ended with %+v before the writer was decided", addition.Outcome)
 					if name == "aborts" {
 						f.requireStatus(write, kv.StatusRefused)
 					}
@@ -97,7 +97,7 @@ func TestRuleDeposedCoordinatorIgnoresLaterAttempts(t *testing.T) {
 		deposed, successor := f.deposeLeader(0)
 		f.Drop(simcluster.MatchName("decision"))
 		queries := f.Observe(simcluster.MatchName("query"))
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).start(f.addClientOf(successor)), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.addClientOf(successor)), kv.StatusCommitted)
 		f.deliverTo(f.waitForMessage(queries), deposed)
 		f.RunFor(100 * time.Millisecond)
 		f.Heal()
@@ -112,7 +112,7 @@ func TestRuleRepeatedPrepareIsNotAppliedAgain(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seats, wallet := f.createStock(1, 5), f.createWallet(0)
 		copies := f.Observe(simcluster.MatchName("prepare", "decision"))
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		f.RunFor(100 * time.Millisecond)
 		copies.Remove()
 		successor := f.crashLeader(1)
@@ -128,7 +128,7 @@ func TestRulePreparedLockOutlastsAnyPartition(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(0)
 		f.Drop(simcluster.MatchName("decision"))
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).start(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.client), kv.StatusCommitted)
 		f.Isolate(getAddresses(f.GetGroup(0)...)...)
 		f.RunFor(time.Minute)
 		f.requireBounds(seat, 0, 1)

@@ -19,7 +19,7 @@ func TestCase07GroupBookingIsNotStarved(t *testing.T) {
 		},
 		// With another coordinator, their reservations overlap.
 		"additions": func(f *fixture, shard keyspace.ShardID, wallet, stock string) *call {
-			return newPurchase(f.NewTransactionID((shard+1)%shardCount), wallet, stock).start(f.client)
+			return newPurchase(f.NewTransactionID((shard+1)%shardCount), wallet, stock).startCommit(f.client)
 		},
 	}
 	for name, startSingle := range singleBuyers {
@@ -36,11 +36,11 @@ func TestCase07GroupBookingIsNotStarved(t *testing.T) {
 				f.RunFor(50 * time.Millisecond)
 				groupClient.Timeout = 500 * time.Millisecond
 				outcome := f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stockKeys...).startInteractive(groupClient, time.Millisecond, false), kv.StatusCommitted)
-				f.require(outcome.AttemptCount <= maxAttemptCount, "the booking took %d attempts, the limit is %d", outcome.AttemptCount, maxAttemptCount)
+				f.requireTrue(outcome.AttemptCount <= maxAttemptCount, "the booking took %d attempts, the limit is %d", outcome.AttemptCount, maxAttemptCount)
 				for _, l := range loads {
 					commitCount, _ := l.measureCommits(20 * time.Millisecond)
-					f.require(commitCount > 0, "the single buyers of one row have stopped")
-					l.stop()
+					f.requireTrue(commitCount > 0, "the single buyers of one row have stopped")
+					l.stopCalls()
 				}
 			})
 		})
@@ -57,7 +57,7 @@ func TestCase08OppositeLockOrder(t *testing.T) {
 			c.Transaction.Concurrency = mode
 			runScenario(t, c, func(f *fixture) {
 				rows, wallet := []string{f.createStock(0, buyerCount), f.createStock(1, buyerCount)}, f.createWallet(2)
-				f.require(simulator.GetEngineStatus(f.FindLeader(0)).HotKeyCount == 0, "a row is hot before the first buyer")
+				f.requireTrue(simulator.GetEngineStatus(f.FindLeader(0)).HotKeyCount == 0, "a row is hot before the first buyer")
 				var calls []*call
 				for index := range buyerCount {
 					sale := newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), wallet, rows[index%2], rows[1-index%2])
@@ -66,7 +66,7 @@ func TestCase08OppositeLockOrder(t *testing.T) {
 				}
 				f.waitUntil("a row is in lock-queue mode", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).HotKeyCount > 0 })
 				committedCount := f.countStatus(calls, kv.StatusCommitted)
-				f.require(committedCount == buyerCount, "%d of %d buyers committed", committedCount, buyerCount)
+				f.requireTrue(committedCount == buyerCount, "%d of %d buyers committed", committedCount, buyerCount)
 				f.requireCounter(rows[0], 0)
 				f.requireCounter(rows[1], 0)
 			})
@@ -83,7 +83,7 @@ func TestCase08OppositePrepareOrder(t *testing.T) {
 			calls = append(calls, f.client.Commit(f.NewTransactionID(keyspace.ShardID(index%2)), kv.Put(rows[index%2], nil), kv.Put(rows[1-index%2], nil)))
 		}
 		committedCount := f.countStatus(calls, kv.StatusCommitted)
-		f.require(committedCount == len(calls), "%d of %d transactions committed", committedCount, len(calls))
+		f.requireTrue(committedCount == len(calls), "%d of %d transactions committed", committedCount, len(calls))
 	})
 }
 
@@ -103,7 +103,7 @@ func TestCase09OverloadIsNotMetastable(t *testing.T) {
 		startNew := func() *call { return startWithID(f.NewTransactionID(0)) }
 		calibration := f.startClosedLoop(4, startNew)
 		capacity, _ := calibration.measureCommits(time.Second)
-		calibration.stop()
+		calibration.stopCalls()
 
 		f.client.Timeout = 250 * time.Millisecond
 		interval := time.Second * 10 / time.Duration(6*capacity)
@@ -129,9 +129,9 @@ func TestCase09OverloadIsNotMetastable(t *testing.T) {
 		f.RunFor(8 * time.Second)
 		recovered, _ := l.measureCommits(2 * time.Second)
 		f.requireBoundedMemory(peakCallCount)
-		f.require(surgeCount >= 5*baseline, "%d commits in the 10 s of the surge, and %d in 2 s before it", surgeCount, baseline)
-		f.require(recovered >= baseline*9/10, "%d commits in 2 s after the surge, and %d before it", recovered, baseline)
-		l.stop()
+		f.requireTrue(surgeCount >= 5*baseline, "%d commits in the 10 s of the surge, and %d in 2 s before it", surgeCount, baseline)
+		f.requireTrue(recovered >= baseline*9/10, "%d commits in 2 s after the surge, and %d before it", recovered, baseline)
+		l.stopCalls()
 	})
 }
 
@@ -143,9 +143,9 @@ func (f *fixture) requireBoundedMemory(openCallCount int) {
 	for shard := range keyspace.ShardID(len(f.GetNodes()) / keyspace.ReplicaCount) {
 		leader := f.FindLeader(shard)
 		status := simulator.GetEngineStatus(leader)
-		f.require(status.ActiveCount+status.QueuedCount <= openCallCount, "the leader holds %d transactions for %d open calls", status.ActiveCount+status.QueuedCount, openCallCount)
+		f.requireTrue(status.ActiveCount+status.QueuedCount <= openCallCount, "the leader holds %d transactions for %d open calls", status.ActiveCount+status.QueuedCount, openCallCount)
 		actual, limit := measureRetainedBytes(leader.Engine.(*txn.Engine)), idleBytes+bytesPerCall*openCallCount
-		f.require(actual <= limit, "the leader of shard %d retains %d bytes for %d open calls, the limit is %d", shard, actual, openCallCount, limit)
+		f.requireTrue(actual <= limit, "the leader of shard %d retains %d bytes for %d open calls, the limit is %d", shard, actual, openCallCount, limit)
 	}
 }
 
@@ -153,9 +153,9 @@ func (f *fixture) requireBoundedMemory(openCallCount int) {
 func (f *fixture) requireOnlyCommitsPrepared() {
 	f.t.Helper()
 	coordinator, participant := simulator.GetEngineStatus(f.FindLeader(0)).Counters, simulator.GetEngineStatus(f.FindLeader(1)).Counters
-	f.require(coordinator.Refused > 0, "the surge caused no refusal")
+	f.requireTrue(coordinator.Refused > 0, "the surge caused no refusal")
 	// One transaction may be between its prepare and its commit.
-	f.require(participant.Prepares <= coordinator.Committed+1, "%d prepares for %d commits", participant.Prepares, coordinator.Committed)
+	f.requireTrue(participant.Prepares <= coordinator.Committed+1, "%d prepares for %d commits", participant.Prepares, coordinator.Committed)
 }
 
 // Far more calls arrive than the leader may run at once. Their number must not determine its work in progress.
@@ -174,12 +174,12 @@ func TestCase09AdmissionBoundsWorkInProgress(t *testing.T) {
 		}
 		f.RunFor(50 * time.Millisecond)
 		status := simulator.GetEngineStatus(f.FindLeader(0))
-		f.require(status.ActiveCount <= maxActiveCount && status.QueuedCount > 0,
+		f.requireTrue(status.ActiveCount <= maxActiveCount && status.QueuedCount > 0,
 			"%d transactions are active and %d queued, expected at most %d active", status.ActiveCount, status.QueuedCount, maxActiveCount)
 		f.requireBoundedMemory(callCount)
 		f.RunFor(f.client.Timeout)
 		status = simulator.GetEngineStatus(f.FindLeader(0))
-		f.require(status.ActiveCount+status.QueuedCount == 0, "the leader holds %d transactions after their timeout", status.ActiveCount+status.QueuedCount)
+		f.requireTrue(status.ActiveCount+status.QueuedCount == 0, "the leader holds %d transactions after their timeout", status.ActiveCount+status.QueuedCount)
 		f.requireOnlyCommitsPrepared()
 	})
 }

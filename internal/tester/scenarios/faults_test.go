@@ -71,7 +71,7 @@ func (f *fixture) deposeLeader(shard keyspace.ShardID) (deposed, successor *simc
 		f.RunFor(30 * time.Millisecond)
 	}
 	successor = f.waitForSuccessor(deposed)
-	f.require(deposed.GetStatus().IsServing, "node %v stepped down too early for this script", deposed.Address)
+	f.requireTrue(deposed.GetStatus().IsServing, "node %v stepped down too early for this script", deposed.Address)
 	return deposed, successor
 }
 

@@ -21,8 +21,8 @@ const (
 	// waitTimeout limits each wait for a condition, in simulated time.
 	waitTimeout = 10 * time.Second
 
-	price        = 100
-	ampleBalance = 1_000_000_000
+	price          = 100
+	initialBalance = 1_000_000_000
 )
 
 type (
@@ -72,7 +72,7 @@ func getAssets(key string, row kv.Row) history.Assets {
 	return history.Assets{Seats: seats, Money: money}
 }
 
-func (f *fixture) require(condition bool, format string, arguments ...any) {
+func (f *fixture) requireTrue(condition bool, format string, arguments ...any) {
 	f.t.Helper()
 	if err := f.Err(); err != nil {
 		f.t.Fatal(err)
@@ -84,7 +84,7 @@ func (f *fixture) require(condition bool, format string, arguments ...any) {
 
 func (f *fixture) waitUntil(description string, condition func() bool) {
 	f.t.Helper()
-	f.require(f.RunUntil(waitTimeout, condition), "timeout waiting until %s", description)
+	f.requireTrue(f.RunUntil(waitTimeout, condition), "timeout waiting until %s", description)
 }
 
 // waitForMessage runs until rule has intercepted a message, and returns the first.
@@ -98,7 +98,7 @@ func (f *fixture) waitForMessage(rule *simcluster.Rule) *simcluster.Message {
 func (f *fixture) requireStatus(c *call, expected ...kv.Status) kv.Outcome {
 	f.t.Helper()
 	f.Await(c)
-	f.require(c.Err == nil && slices.Contains(expected, c.Outcome.Status), "outcome is %+v with error %v, expected %v", c.Outcome, c.Err, expected)
+	f.requireTrue(c.Err == nil && slices.Contains(expected, c.Outcome.Status), "outcome is %+v with error %v, expected %v", c.Outcome, c.Err, expected)
 	return c.Outcome
 }
 
@@ -106,14 +106,14 @@ func (f *fixture) requireCounter(key string, expected int64) {
 	f.t.Helper()
 	read := f.AddClient(0).Read(key)
 	f.Await(read)
-	f.require(read.Err == nil && read.Rows[0].Counter == expected, "read of %s returned %+v with error %v, expected %d", key, read.Rows, read.Err, expected)
+	f.requireTrue(read.Err == nil && read.Rows[0].Counter == expected, "read of %s returned %+v with error %v, expected %d", key, read.Rows, read.Err, expected)
 }
 
 func (f *fixture) requireBounds(key string, lowest, highest int64) kv.Bounds {
 	f.t.Helper()
 	read := f.AddClient(0).GetBounds(key)
 	f.Await(read)
-	f.require(read.Err == nil && read.Bounds[0].Lowest == lowest && read.Bounds[0].Highest == highest,
+	f.requireTrue(read.Err == nil && read.Bounds[0].Lowest == lowest && read.Bounds[0].Highest == highest,
 		"bounds of %s are %+v with error %v, expected %d to %d", key, read.Bounds, read.Err, lowest, highest)
 	return read.Bounds[0]
 }
@@ -129,8 +129,8 @@ func (f *fixture) countStatus(calls []*call, status kv.Status) (count int) {
 	return count
 }
 
-// commit commits operations with a new ID of the coordinator shard.
-func (f *fixture) commit(coordinator keyspace.ShardID, operations ...kv.Operation) {
+// commitOperations commits operations with a new ID of the coordinator shard.
+func (f *fixture) commitOperations(coordinator keyspace.ShardID, operations ...kv.Operation) {
 	f.t.Helper()
 	f.requireStatus(f.client.Commit(f.NewTransactionID(coordinator), operations...), kv.StatusCommitted)
 }
@@ -150,7 +150,7 @@ func (f *fixture) createStock(shard keyspace.ShardID, seatCount int64) (key stri
 }
 
 func (f *fixture) createWallet(shard keyspace.ShardID) (key string) {
-	return f.createCounter(rail.WalletPrefix, shard, ampleBalance)
+	return f.createCounter(rail.WalletPrefix, shard, initialBalance)
 }
 
 // purchase is the order of one seat in each of some stock rows.
@@ -169,7 +169,9 @@ func newPurchase(transactionID, walletKey string, stockKeys ...string) *purchase
 	return p
 }
 
-func (p *purchase) start(client *simulator.Client) *call { return client.Commit(p.id, p.operations...) }
+func (p *purchase) startCommit(client *simulator.Client) *call {
+	return client.Commit(p.id, p.operations...)
+}
 
 // startInteractive reads the stock rows before it adds to them, one per round if isSequential.
 func (p *purchase) startInteractive(client *simulator.Client, thinkTime time.Duration, isSequential bool) *call {

@@ -10,7 +10,7 @@ import (
 
 const loadPollInterval = 500 * time.Microsecond
 
-// load runs calls in the background until stop.
+// load runs calls in the background until stopCalls.
 type load struct {
 	f         *fixture
 	isStopped bool
@@ -82,7 +82,7 @@ func (l *load) pollCalls() {
 	l.f.Schedule(loadPollInterval, l.pollCalls)
 }
 
-func (l *load) stop() { l.isStopped = true }
+func (l *load) stopCalls() { l.isStopped = true }
 
 // measureCommits runs for duration, and returns the number and the highest latency of its commits.
 func (l *load) measureCommits(duration time.Duration) (commitCount int, maxLatency time.Duration) {
@@ -101,7 +101,7 @@ const moderateRate, hotRate = 50, 1000
 func (f *fixture) startPurchases(shardCount keyspace.ShardID, rate int) *load {
 	stock, wallet := f.createStock(1, 1_000_000), f.createWallet(shardCount-1)
 	f.client.Timeout = 2 * time.Second
-	l := f.startOpenLoop(time.Second/time.Duration(rate), func() *call { return newPurchase(f.NewTransactionID(0), wallet, stock).start(f.client) })
+	l := f.startOpenLoop(time.Second/time.Duration(rate), func() *call { return newPurchase(f.NewTransactionID(0), wallet, stock).startCommit(f.client) })
 	l.rate = rate
 	return l
 }
@@ -111,6 +111,6 @@ func (f *fixture) requireFullGoodput(l *load, duration time.Duration) {
 	f.t.Helper()
 	for range duration / time.Second {
 		commitCount, _ := l.measureCommits(time.Second)
-		f.require(commitCount >= l.rate*9/10, "%d of %d purchases committed in one second", commitCount, l.rate)
+		f.requireTrue(commitCount >= l.rate*9/10, "%d of %d purchases committed in one second", commitCount, l.rate)
 	}
 }

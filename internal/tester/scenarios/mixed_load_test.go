@@ -97,7 +97,7 @@ func TestMixedLoadOnHotRowsFormsNoConvoy(t *testing.T) {
 						l.addArrivals(func() time.Duration { return time.Duration(h.random.ExpFloat64() / rate * float64(time.Second)) }, startCall)
 					}
 				}
-				addStream(mix.buyerRate, func() *call { return h.drawPurchase(f).start(f.client) })
+				addStream(mix.buyerRate, func() *call { return h.drawPurchase(f).startCommit(f.client) })
 				addStream(mix.restockRate, func() *call { return h.startRestock(f) })
 				addStream(mix.interactiveBuyRate, func() *call { return h.drawPurchase(f).startInteractive(f.client, 0, false) })
 				addStream(mix.readRate, func() *call {
@@ -105,10 +105,10 @@ func TestMixedLoadOnHotRowsFormsNoConvoy(t *testing.T) {
 					return f.client.Read(append(legs, route)...)
 				})
 				f.RunFor(duration)
-				l.stop()
+				l.stopCalls()
 				slices.Sort(l.latencies)
 				t.Logf("commit latency: p10 %v, p50 %v, p99 %v", l.latencies[len(l.latencies)/10], l.latencies[len(l.latencies)/2], l.latencies[len(l.latencies)*99/100])
-				f.require(unansweredCount == 0, "%d of %d calls timed out", unansweredCount, callCount)
+				f.requireTrue(unansweredCount == 0, "%d of %d calls timed out", unansweredCount, callCount)
 			})
 		})
 	}

@@ -46,11 +46,11 @@ func TestCase15DoubleRefund(t *testing.T) {
 				runScenario(t, c, func(f *fixture) {
 					seat, wallet := f.createStock(1, 1), f.createWallet(2)
 					sale := newPurchase(f.NewTransactionID(0), wallet, seat)
-					f.requireStatus(sale.start(f.client), kv.StatusCommitted)
+					f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
 					calls := []*call{refund.start(f.AddClient(0), f.NewTransactionID(1), sale), refund.start(f.AddClient(0), f.NewTransactionID(2), sale)}
 					committedCount := f.countStatus(calls, kv.StatusCommitted)
-					f.require(committedCount == 1, "%d of 2 refunds committed", committedCount)
-					f.requireCounter(wallet, ampleBalance-price+refund.expectedAmount)
+					f.requireTrue(committedCount == 1, "%d of 2 refunds committed", committedCount)
+					f.requireCounter(wallet, initialBalance-price+refund.expectedAmount)
 					f.requireCounter(seat, refund.expectedSeat)
 				})
 			})
@@ -69,10 +69,10 @@ func TestCase16DeltaOverflow(t *testing.T) {
 				}
 				calls := []*call{startAdditions(kv.Add(counter, 6)), startAdditions(kv.Add(counter, 6))}
 				committedCount, rejectedCount := f.countStatus(calls, kv.StatusCommitted), f.countStatus(calls, kv.StatusRejected)
-				f.require(committedCount == 1 && rejectedCount == 1, "%d additions committed and %d were rejected, expected 1 and 1", committedCount, rejectedCount)
+				f.requireTrue(committedCount == 1 && rejectedCount == 1, "%d additions committed and %d were rejected, expected 1 and 1", committedCount, rejectedCount)
 
 				negative := f.NewKey("counter/", 0)
-				f.commit(0, kv.PutCounter(negative, -1, math.MinInt64, math.MaxInt64))
+				f.commitOperations(0, kv.PutCounter(negative, -1, math.MinInt64, math.MaxInt64))
 				for _, additions := range [][]kv.Operation{
 					{kv.Add(counter, math.MinInt64)},
 					{kv.Add(negative, math.MinInt64)},
@@ -101,9 +101,9 @@ func TestCase16OverflowWithinOneBatch(t *testing.T) {
 		leader.Resume()
 		f.requireStatus(calls[0], kv.StatusCommitted)
 		failure := f.requireStatus(calls[1], kv.StatusRejected).Failure
-		f.require(failure.Reason == kv.FailureAboveMaximum, "the second addition failed with %+v, expected %v", failure, kv.FailureAboveMaximum)
+		f.requireTrue(failure.Reason == kv.FailureAboveMaximum, "the second addition failed with %+v, expected %v", failure, kv.FailureAboveMaximum)
 		batchCount := simulator.GetEngineStatus(leader).Counters.Batches - initialBatchCount
-		f.require(batchCount == 1, "the additions took %d batches, expected 1", batchCount)
+		f.requireTrue(batchCount == 1, "the additions took %d batches, expected 1", batchCount)
 		f.requireCounter(counter, math.MaxInt64-4)
 	})
 }
@@ -115,16 +115,16 @@ func TestCase16NegativePurchaseIsRejectedByTheStore(t *testing.T) {
 		t.Run(fmt.Sprintf("%d seats for %d", invalid.seatCount, invalid.amount), func(t *testing.T) {
 			runScenario(t, newConfig(3), func(f *fixture) {
 				stock, wallet, transactionID := f.createStock(1, capacity), f.createWallet(2), f.NewTransactionID(0)
-				f.commit(1, kv.PutCounter(stock, capacity, 0, capacity))
+				f.commitOperations(1, kv.PutCounter(stock, capacity, 0, capacity))
 				order := rail.Order{WalletKey: wallet, Amount: invalid.amount, Legs: []rail.Leg{{StockKey: stock, SeatCount: invalid.seatCount}}}
 				err := order.Validate()
-				f.require(errors.Is(err, kv.ErrInvalid), "validation of %+v returned %v, expected %v", order, err, kv.ErrInvalid)
+				f.requireTrue(errors.Is(err, kv.ErrInvalid), "validation of %+v returned %v, expected %v", order, err, kv.ErrInvalid)
 				f.requireStatus(f.client.Commit(transactionID, new(rail.Builder).BuildPurchase(transactionID, &order, 0)...), kv.StatusRejected)
 				f.requireCounter(stock, capacity)
-				f.requireCounter(wallet, ampleBalance)
+				f.requireCounter(wallet, initialBalance)
 				read := f.client.Read(rail.FormatOrderKey(transactionID))
 				f.Await(read)
-				f.require(read.Err == nil && !read.Rows[0].Exists(), "read of the order returned %+v with error %v, expected no row", read.Rows, read.Err)
+				f.requireTrue(read.Err == nil && !read.Rows[0].Exists(), "read of the order returned %+v with error %v, expected no row", read.Rows, read.Err)
 			})
 		})
 	}

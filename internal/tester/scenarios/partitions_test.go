@@ -26,17 +26,17 @@ func TestCase10PausedLeaderServesNoStaleRead(t *testing.T) {
 		f.Drop(simcluster.MatchTo(paused.Address), matchFromShard(0))
 		f.waitForSuccessor(paused)
 		sale := newPurchase(f.NewTransactionID(0), wallet, seat)
-		f.requireStatus(sale.start(f.addClientOf(f.FindLeader(0))), kv.StatusCommitted)
+		f.requireStatus(sale.startCommit(f.addClientOf(f.FindLeader(0))), kv.StatusCommitted)
 
 		paused.Resume()
 		delayedAcknowledgements.Release()
 		f.Await(inFlight)
-		f.require(paused.GetStatus().IsServing, "node %v stepped down too early for this script", paused.Address)
+		f.requireTrue(paused.GetStatus().IsServing, "node %v stepped down too early for this script", paused.Address)
 		reader.Timeout = 2 * time.Second
 		reads := []*call{reader.Read(wallet), reader.Read(wallet, seat), reader.GetBounds(wallet), reader.Scan(session.ScanRequest{}), reader.GetOutcome(sale.id)}
 		f.Await(reads...)
 		for index, read := range reads {
-			f.require(read.Err != nil || read.Outcome.Status == kv.StatusRefused, "the replaced leader answered read %d with %+v", index, read)
+			f.requireTrue(read.Err != nil || read.Outcome.Status == kv.StatusRefused, "the replaced leader answered read %d with %+v", index, read)
 		}
 	})
 }
@@ -66,8 +66,8 @@ func TestCase11OneWayAndPartialPartitions(t *testing.T) {
 				f.RunFor(3 * time.Second)
 				settledTerms := f.sumTerms()
 				f.requireFullGoodput(l, 27*time.Second)
-				f.require(f.sumTerms() == settledTerms, "%d elections followed the first ones", f.sumTerms()-settledTerms)
-				l.stop()
+				f.requireTrue(f.sumTerms() == settledTerms, "%d elections followed the first ones", f.sumTerms()-settledTerms)
+				l.stopCalls()
 			})
 		})
 	}
@@ -98,23 +98,23 @@ func (f *fixture) runClockJumps(skewed *simcluster.Node, jumps ...time.Duration)
 	seats, wallet := f.createStock(1, 10), f.createWallet(2)
 	lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
 	sale := newPurchase(f.NewTransactionID(0), wallet, seats)
-	f.requireStatus(sale.start(f.client), kv.StatusCommitted)
+	f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
 	for _, jump := range jumps {
 		skewed.JumpClock(jump)
 		f.RunFor(3 * time.Second)
 		f.requireBounds(seats, 9, 10)
-		f.require(f.requireStatus(sale.start(f.client), kv.StatusCommitted).IsDuplicate, "the retry executed the purchase again")
+		f.requireTrue(f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted).IsDuplicate, "the retry executed the purchase again")
 	}
 	lostDecisions.Remove()
 	var calls []*call
 	for _, offset := range []time.Duration{clockOffset, 0, -clockOffset} {
 		calls = append(calls, newPurchase(f.NewTransactionID(0), wallet, seats).startInteractive(f.AddClient(offset), 0, false))
 	}
-	f.require(f.countStatus(calls, kv.StatusCommitted) == len(calls), "a client with a skewed clock did not commit")
+	f.requireTrue(f.countStatus(calls, kv.StatusCommitted) == len(calls), "a client with a skewed clock did not commit")
 	f.requireCounter(seats, 6)
 	l := f.startPurchases(3, moderateRate)
 	f.requireFullGoodput(l, 3*time.Second)
-	l.stop()
+	l.stopCalls()
 }
 
 // A coordinator is cut off while it has a reservation on a busy row. Only requests that need that
@@ -123,19 +123,19 @@ func TestRuleInDoubtHolderBlocksOnlyItsOwnUnits(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seats, wallet := f.createStock(1, 3), f.createWallet(1)
 		votes := f.Hold(simcluster.MatchName("vote"))
-		newPurchase(f.NewTransactionID(0), wallet, seats).start(f.AddClient(0))
+		newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.AddClient(0))
 		f.waitForMessage(votes)
 		votes.Remove()
 		f.Isolate(getAddresses(f.GetGroup(0)...)...)
 		f.RunFor(3 * time.Second)
-		f.require(simulator.GetEngineStatus(f.FindLeader(1)).InDoubtCount == 1, "the reservation is not in doubt")
+		f.requireTrue(simulator.GetEngineStatus(f.FindLeader(1)).InDoubtCount == 1, "the reservation is not in doubt")
 
 		startTime, reader := f.GetTime(), f.client.Read(seats)
 		for _, expected := range []kv.Status{kv.StatusCommitted, kv.StatusCommitted, kv.StatusRefused} {
-			f.requireStatus(newPurchase(f.NewTransactionID(2), wallet, seats).start(f.client), expected)
+			f.requireStatus(newPurchase(f.NewTransactionID(2), wallet, seats).startCommit(f.client), expected)
 		}
 		f.Await(reader)
-		f.require(reader.Err != nil && f.GetTime()-startTime < 100*time.Millisecond, "the read ended with error %v after %v, expected a prompt refusal", reader.Err, f.GetTime()-startTime)
+		f.requireTrue(reader.Err != nil && f.GetTime()-startTime < 100*time.Millisecond, "the read ended with error %v after %v, expected a prompt refusal", reader.Err, f.GetTime()-startTime)
 	})
 }
 
@@ -148,10 +148,10 @@ func TestShardWithoutAMajorityIsRefusedPromptly(t *testing.T) {
 			node.Crash()
 		}
 		f.RunFor(100 * time.Millisecond)
-		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, stock).start(f.client), kv.StatusRefused)
+		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, stock).startCommit(f.client), kv.StatusRefused)
 		startTime := f.GetTime()
-		outcome := f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, stock).start(f.client), kv.StatusRefused)
-		f.require(outcome.Refusal == kv.RefusalUnreachable && f.GetTime()-startTime < 100*time.Millisecond,
+		outcome := f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, stock).startCommit(f.client), kv.StatusRefused)
+		f.requireTrue(outcome.Refusal == kv.RefusalUnreachable && f.GetTime()-startTime < 100*time.Millisecond,
 			"refusal %v after %v, expected a prompt unreachable", outcome.Refusal, f.GetTime()-startTime)
 		for _, node := range stopped {
 			node.Start()
@@ -165,7 +165,7 @@ func TestDistantShardsCommit(t *testing.T) {
 	c.Cluster.NetworkLatency = 100 * time.Millisecond
 	runScenario(t, c, func(f *fixture) {
 		wallet, stock := f.createWallet(1), f.createStock(2, 10)
-		outcome := f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stock).start(f.client), kv.StatusCommitted)
-		f.require(outcome.AttemptCount <= 3, "the purchase took %d attempts, expected at most one more per participant", outcome.AttemptCount)
+		outcome := f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, stock).startCommit(f.client), kv.StatusCommitted)
+		f.requireTrue(outcome.AttemptCount <= 3, "the purchase took %d attempts, expected at most one more per participant", outcome.AttemptCount)
 	})
 }

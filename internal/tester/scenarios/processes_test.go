@@ -53,7 +53,7 @@ func newProcessFixture(t *testing.T) *processFixture {
 	f.ctx, f.service = ctx, rail.Service{Client: clienttest.Open(t, f.GetConfig().Path)}
 	f.order = rail.Order{WalletKey: rail.FormatWalletKey(0), Amount: price, Legs: []rail.Leg{{StockKey: rail.FormatStockKey(0, 0), SeatCount: 1}}}
 	clienttest.Commit(t, f.service.Client,
-		kv.PutCounter(f.order.WalletKey, ampleBalance, 0, math.MaxInt64), kv.PutCounter(f.order.Legs[0].StockKey, initialSeatCount, 0, math.MaxInt64))
+		kv.PutCounter(f.order.WalletKey, initialBalance, 0, math.MaxInt64), kv.PutCounter(f.order.Legs[0].StockKey, initialSeatCount, 0, math.MaxInt64))
 	return f
 }
 
@@ -116,7 +116,7 @@ func (f *processFixture) requireAcknowledgedState() {
 	f.t.Helper()
 	purchaseCount := int64(len(f.acknowledgedIDs))
 	clienttest.RequireCounter(f.t, f.service.Client, f.order.Legs[0].StockKey, initialSeatCount-purchaseCount)
-	clienttest.RequireCounter(f.t, f.service.Client, f.order.WalletKey, ampleBalance-price*purchaseCount)
+	clienttest.RequireCounter(f.t, f.service.Client, f.order.WalletKey, initialBalance-price*purchaseCount)
 	for transactionIDs := range slices.Chunk(f.acknowledgedIDs, 1000) {
 		var keys []string
 		for _, transactionID := range transactionIDs {

@@ -21,26 +21,26 @@ func TestRuleAbsentRowHasAVersion(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newConfig(2), func(f *fixture) {
 				left, right := f.NewKey("token/", 0), f.NewKey("token/", 1)
-				f.commit(0, kv.Put(right, nil))
+				f.commitOperations(0, kv.Put(right, nil))
 				delayedFetch := f.Hold(simcluster.MatchName("fetch-request"), matchToShard(1))
 				delayedValidation := f.Hold(simcluster.MatchName("validate-request"), matchToShard(0))
 				answers := f.Observe(simcluster.MatchName("fetch-response"))
 				read := f.AddClient(0).Read(left, right)
 				f.waitForMessage(answers)
 
-				f.commit(1, kv.Delete(right), kv.Put(left, nil))
+				f.commitOperations(1, kv.Delete(right), kv.Put(left, nil))
 				answers = f.Observe(simcluster.MatchName("validate-response"))
 				delayedFetch.Release()
 				f.waitForMessage(answers)
 
-				f.commit(0, kv.Delete(left), kv.Put(right, nil))
+				f.commitOperations(0, kv.Delete(left), kv.Put(right, nil))
 				if changesLeader {
 					// The next leader starts counting from 0 again.
 					f.crashLeader(0)
 				}
 				delayedValidation.Release()
 				f.Await(read)
-				f.require(read.Err == nil && read.Rows[0].Exists() != read.Rows[1].Exists(), "the read returned %+v with error %v, expected exactly one row", read.Rows, read.Err)
+				f.requireTrue(read.Err == nil && read.Rows[0].Exists() != read.Rows[1].Exists(), "the read returned %+v with error %v, expected exactly one row", read.Rows, read.Err)
 			})
 		})
 	}
@@ -48,8 +48,8 @@ func TestRuleAbsentRowHasAVersion(t *testing.T) {
 
 // Rule: a read is evaluated first, and answered once an entry appended afterwards has committed.
 //
-// A read arrives while its leader is genuine, and waits for a prepared writer. The leader is then
-// deposed, misses one commit, and hears the decision of the writer, which is serialized after it.
+// A read arrives while its leader is current, and waits for a prepared writer. The leader is then
+// deposed, misses one commit, and receives the decision of the writer, which is serialized after it.
 func TestRuleReadIsConfirmedAfterItsEvaluation(t *testing.T) {
 	runScenario(t, newDualLeaderConfig(3), func(f *fixture) {
 		late, early, shared := f.NewKey("late/", 1), f.NewKey("early/", 1), f.NewKey("shared/", 2)
@@ -68,12 +68,12 @@ func TestRuleReadIsConfirmedAfterItsEvaluation(t *testing.T) {
 		f.requireStatus(lateWrite, kv.StatusCommitted)
 		f.deliverTo(f.waitForMessage(decisions), leader)
 		f.RunFor(100 * time.Millisecond)
-		f.require(simulator.GetEngineStatus(leader).Counters.Reads == 1, "the deposed leader did not evaluate the read, so the script tests nothing")
-		f.require(!read.IsDone, "the deposed leader answered with %+v", read.Rows)
+		f.requireTrue(simulator.GetEngineStatus(leader).Counters.Reads == 1, "the deposed leader did not evaluate the read, so the script tests nothing")
+		f.requireTrue(!read.IsDone, "the deposed leader answered with %+v", read.Rows)
 
 		f.Heal()
 		f.Await(read)
-		f.require(read.Err == nil && read.Rows[0].Exists() && read.Rows[1].Exists(), "the read returned %+v with error %v, expected both rows", read.Rows, read.Err)
+		f.requireTrue(read.Err == nil && read.Rows[0].Exists() && read.Rows[1].Exists(), "the read returned %+v with error %v, expected both rows", read.Rows, read.Err)
 	})
 }
 
@@ -93,7 +93,7 @@ func TestRuleBoundsAndRejectionsAreConfirmedAfterTheirEvaluation(t *testing.T) {
 		f.RunFor(500 * time.Millisecond)
 		f.Heal()
 		f.Await(calls...)
-		f.require(calls[0].Err == nil && calls[0].Bounds[0].Lowest >= 3, "bounds are %+v with error %v, expected at least 3", calls[0].Bounds, calls[0].Err)
+		f.requireTrue(calls[0].Err == nil && calls[0].Bounds[0].Lowest >= 3, "bounds are %+v with error %v, expected at least 3", calls[0].Bounds, calls[0].Err)
 		f.requireStatus(calls[1], kv.StatusCommitted)
 		f.requireStatus(calls[2], kv.StatusCommitted)
 	})
@@ -157,15 +157,15 @@ func TestRuleBackupIncludesLateAddition(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seats, wallet := f.createStock(1, 10), f.createWallet(1)
 		lostDecisions := f.Drop(simcluster.MatchName("decision"))
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		cuts := f.Observe(simcluster.MatchName("cut-advance-request"), matchToShard(1))
 		backup := f.AddClient(0).Backup()
 		f.waitForMessage(cuts)
 		f.RunFor(10 * time.Millisecond)
-		later := f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, seats).start(f.client), kv.StatusCommitted)
+		later := f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		lostDecisions.Remove()
 		f.Await(backup)
 		// The checker compares the backup's rows with the history.
-		f.require(backup.Err == nil && backup.Outcome.Timestamp < later.Timestamp, "the backup ended at timestamp %d with error %v, expected one below %d", backup.Outcome.Timestamp, backup.Err, later.Timestamp)
+		f.requireTrue(backup.Err == nil && backup.Outcome.Timestamp < later.Timestamp, "the backup ended at timestamp %d with error %v, expected one below %d", backup.Outcome.Timestamp, backup.Err, later.Timestamp)
 	})
 }

@@ -18,7 +18,7 @@ func TestCase04PrepareAfterAbort(t *testing.T) {
 		aborts := f.Observe(simcluster.MatchName("abort"), matchToShard(1))
 		shortTimeoutClient := f.AddClient(0)
 		shortTimeoutClient.Timeout = 500 * time.Millisecond
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(shortTimeoutClient), kv.StatusRefused)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(shortTimeoutClient), kv.StatusRefused)
 		f.waitForMessage(aborts)
 		delayed.Remove()
 		f.requireBounds(seats, 2, 2)
@@ -28,9 +28,9 @@ func TestCase04PrepareAfterAbort(t *testing.T) {
 		f.waitUntil("the late prepare takes a lock", func() bool { return simulator.GetEngineStatus(successor).LockCount == 1 })
 		f.waitUntil("the late prepare is aborted", func() bool { return simulator.GetEngineStatus(successor).LockCount == 0 })
 		for _, expected := range []kv.Status{kv.StatusCommitted, kv.StatusCommitted, kv.StatusRejected} {
-			f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), expected)
+			f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), expected)
 		}
-		f.requireCounter(wallet, ampleBalance-2*price)
+		f.requireCounter(wallet, initialBalance-2*price)
 	})
 }
 
@@ -45,13 +45,13 @@ func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 		follower, other := f.getPeers(leader)[0], f.getPeers(leader)[1]
 		follower.Crash()
 		finished := newPurchase(f.NewTransactionID(1), wallet, seats)
-		original := f.requireStatus(finished.start(f.client), kv.StatusCommitted)
+		original := f.requireStatus(finished.startCommit(f.client), kv.StatusCommitted)
 		lostDecisions := f.Drop(simcluster.MatchName("decision"))
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).start(f.client), kv.StatusCommitted)
-		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, remoteSeats).start(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, remoteSeats).startCommit(f.client), kv.StatusCommitted)
 		lastIndex := leader.GetStatus().LastIndex
 		for leader.GetStatus().FirstIndex <= lastIndex {
-			f.commit(1, kv.Put(f.NewKey("filler/", 1), nil))
+			f.commitOperations(1, kv.Put(f.NewKey("filler/", 1), nil))
 			f.RunFor(20 * time.Millisecond)
 		}
 
@@ -61,15 +61,15 @@ func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 			return status.SnapshotInstallCount > 0 && status.AppliedIndex == leader.GetStatus().LastIndex
 		})
 		f.Drop(simcluster.MatchFrom(other.Address), simcluster.MatchName("MsgPreVote", "MsgVote"))
-		f.require(f.crashLeader(1) == follower, "node %v did not become leader", follower.Address)
+		f.requireTrue(f.crashLeader(1) == follower, "node %v did not become leader", follower.Address)
 
-		repeated := f.requireStatus(finished.start(f.client), kv.StatusCommitted)
-		f.require(repeated.IsDuplicate && repeated.Timestamp == original.Timestamp, "the retry returned %+v, expected a duplicate of %+v", repeated, original)
+		repeated := f.requireStatus(finished.startCommit(f.client), kv.StatusCommitted)
+		f.requireTrue(repeated.IsDuplicate && repeated.Timestamp == original.Timestamp, "the retry returned %+v, expected a duplicate of %+v", repeated, original)
 		f.requireBounds(seats, 8, 9)
 		lostDecisions.Remove()
 		f.requireCounter(seats, 8)
 		f.requireCounter(remoteSeats, 9)
-		f.requireCounter(wallet, ampleBalance-3*price)
+		f.requireCounter(wallet, initialBalance-3*price)
 	})
 }
 
@@ -78,12 +78,12 @@ func TestCase06NewLeaderRestoresReservationFirst(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seat, wallet, competingWallet := f.createStock(1, 1), f.createWallet(2), f.createWallet(2)
 		lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
-		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).start(f.client), kv.StatusCommitted)
+		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.client), kv.StatusCommitted)
 
 		var competingCalls []*call
 		for index := range 100 {
 			f.Schedule(time.Duration(index)*4*time.Millisecond, func() {
-				competingCalls = append(competingCalls, newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), competingWallet, seat).start(f.client))
+				competingCalls = append(competingCalls, newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), competingWallet, seat).startCommit(f.client))
 			})
 		}
 		f.RunFor(10 * time.Millisecond)
@@ -91,8 +91,8 @@ func TestCase06NewLeaderRestoresReservationFirst(t *testing.T) {
 		f.RunFor(time.Second)
 		lostDecisions.Remove()
 		rejectedCount := f.countStatus(competingCalls, kv.StatusRejected)
-		f.require(rejectedCount == 100, "%d of 100 competing purchases were rejected", rejectedCount)
+		f.requireTrue(rejectedCount == 100, "%d of 100 competing purchases were rejected", rejectedCount)
 		f.requireCounter(seat, 0)
-		f.requireCounter(competingWallet, ampleBalance)
+		f.requireCounter(competingWallet, initialBalance)
 	})
 }

@@ -21,9 +21,9 @@ func TestRuleReusedIDIsNotARerun(t *testing.T) {
 		f.crashLeader(0)
 		rerun := rewriteRow(firstKey)
 		f.requireStatus(rerun, kv.StatusCommitted)
-		f.require(rerun.Err == nil && rerun.Outcome.IsRerun, "the rerun returned %+v with error %v, expected IsRerun", rerun.Outcome, rerun.Err)
+		f.requireTrue(rerun.Err == nil && rerun.Outcome.IsRerun, "the rerun returned %+v with error %v, expected IsRerun", rerun.Outcome, rerun.Err)
 		reuse := rewriteRow(otherKey)
 		f.Await(reuse)
-		f.require(reuse.IsMismatch(), "the call with another key returned %+v with error %v, expected a mismatch", reuse.Outcome, reuse.Err)
+		f.requireTrue(reuse.IsMismatch(), "the call with another key returned %+v with error %v, expected a mismatch", reuse.Outcome, reuse.Err)
 	})
 }

@@ -15,7 +15,7 @@ func TestCase01AmbiguousCommitIsNeverReportedAsFailure(t *testing.T) {
 		sale := newPurchase(f.NewTransactionID(0), wallet, seat)
 		lostAnswers := f.Hold(simcluster.MatchName("commit-response"))
 		f.client.Timeout = time.Second
-		first := sale.start(f.client)
+		first := sale.startCommit(f.client)
 		f.waitForMessage(lostAnswers)
 		lostAnswers.Remove()
 
@@ -26,13 +26,13 @@ func TestCase01AmbiguousCommitIsNeverReportedAsFailure(t *testing.T) {
 		f.requireStatus(first, kv.StatusUnknown)
 		retrier := f.AddClient(0)
 		retrier.Timeout, retrier.WasUnknown = 3*time.Second, true
-		f.requireStatus(sale.start(retrier), kv.StatusUnknown)
+		f.requireStatus(sale.startCommit(retrier), kv.StatusUnknown)
 
 		f.Heal()
-		outcome := f.requireStatus(sale.start(retrier), kv.StatusCommitted)
-		f.require(outcome.IsDuplicate, "the retry executed the purchase again")
+		outcome := f.requireStatus(sale.startCommit(retrier), kv.StatusCommitted)
+		f.requireTrue(outcome.IsDuplicate, "the retry executed the purchase again")
 		f.requireCounter(seat, 0)
-		f.requireCounter(wallet, ampleBalance-price)
+		f.requireCounter(wallet, initialBalance-price)
 	})
 }
 
@@ -43,7 +43,7 @@ func TestCase02QueryThatOvertakesItsTransaction(t *testing.T) {
 		sale = newPurchase(f.NewTransactionID(0), f.createWallet(2), seat)
 		delayed = f.Hold(simcluster.MatchName("commit-request"))
 		f.client.Timeout = time.Second
-		f.requireStatus(sale.start(f.client), kv.StatusUnknown)
+		f.requireStatus(sale.startCommit(f.client), kv.StatusUnknown)
 		f.requireStatus(f.client.GetOutcome(sale.id), kv.StatusNotFound)
 		return sale, seat, delayed
 	}
@@ -75,11 +75,11 @@ func TestCase03ReusedIDWithOtherOperations(t *testing.T) {
 			runScenario(t, newConfig(5), func(f *fixture) {
 				id, seats := f.NewTransactionID(0), []string{f.createStock(1, 1), f.createStock(3, 1)}
 				sales := []*purchase{newPurchase(id, f.createWallet(2), seats[0]), newPurchase(id, f.createWallet(4), seats[1])}
-				calls := []*call{sales[0].start(f.AddClient(0))}
+				calls := []*call{sales[0].startCommit(f.AddClient(0))}
 				if !isConcurrent {
 					f.Await(calls[0])
 				}
-				calls = append(calls, sales[1].start(f.AddClient(0)))
+				calls = append(calls, sales[1].startCommit(f.AddClient(0)))
 				f.Await(calls...)
 
 				committedIndex, mismatchedIndex := 0, 1
@@ -87,7 +87,7 @@ func TestCase03ReusedIDWithOtherOperations(t *testing.T) {
 					committedIndex, mismatchedIndex = 1, 0
 				}
 				f.requireStatus(calls[committedIndex], kv.StatusCommitted)
-				f.require(calls[mismatchedIndex].IsMismatch(), "the other purchase ended with %+v, expected a mismatch error", calls[mismatchedIndex].Outcome)
+				f.requireTrue(calls[mismatchedIndex].IsMismatch(), "the other purchase ended with %+v, expected a mismatch error", calls[mismatchedIndex].Outcome)
 				f.requireCounter(seats[committedIndex], 0)
 				f.requireCounter(seats[mismatchedIndex], 1)
 			})

@@ -33,7 +33,7 @@ func TestCase13PowerLossDuringWrite(t *testing.T) {
 		}
 		f.RunFor(2 * time.Second)
 		f.requireFullGoodput(l, 2*time.Second)
-		l.stop()
+		l.stopCalls()
 	})
 }
 
@@ -69,8 +69,8 @@ func TestCase14SlowDisk(t *testing.T) {
 					f.waitForSuccessor(leader)
 					f.RunFor(time.Second)
 					f.requireFullGoodput(l, 20*time.Second)
-					f.require(f.FindLeader(1) != leader, "leadership returned to the slow node %v", leader.Address)
-					l.stop()
+					f.requireTrue(f.FindLeader(1) != leader, "leadership returned to the slow node %v", leader.Address)
+					l.stopCalls()
 				})
 			})
 			for followerIndex := range 2 {
@@ -80,8 +80,8 @@ func TestCase14SlowDisk(t *testing.T) {
 						l := f.startSlowDiskLoad(rate)
 						stallDisk(f, f.getPeers(f.FindLeader(1))[followerIndex])
 						commitCount, maxLatency := l.measureCommits(20 * time.Second)
-						f.require(commitCount >= 19*rate && maxLatency < 100*time.Millisecond, "%d commits with a latency of up to %v", commitCount, maxLatency)
-						l.stop()
+						f.requireTrue(commitCount >= 19*rate && maxLatency < 100*time.Millisecond, "%d commits with a latency of up to %v", commitCount, maxLatency)
+						l.stopCalls()
 					})
 				})
 			}
