@@ -78,3 +78,12 @@ The seeds belong to the code of that day. Random search misses the rules that ne
 five or more specific steps, and those that another rule backs up, so the named tests are their only
 protection. The marker test first passed without its rule: the peers' notices repaired the mistake.
 It now drops those too.
+
+## The marker and other local users
+
+The marker had a fixed name in `/dev/shm`, so another user could create it first, and the node refused to start. Ignoring
+a foreign file would have let that user disable the marker. It is now in a private directory with a random suffix, which a
+start finds by prefix, owner and mode. A file with a random name was rejected, because a hard link can preserve an outdated
+one. A full `/dev/shm` no longer blocks a start either.
+
+[Exclusion](exclusion.md) lets one reply suffice while a peer is down, and has the rule for a disk rolled back with its marker.

@@ -131,7 +131,7 @@ func newNode(config Config) (*node, error) {
 	if n.directory, err = lockDirectory(config.Cluster.Nodes[config.Self].DataDirectory); err != nil {
 		return nil, err
 	}
-	if n.marker, err = openMarker(config.Cluster.ClusterID.String(), config.Self); err != nil {
+	if n.marker, err = openMarker(getMarkerLocation(config.Cluster.ClusterID.String(), config.Self), n.Logger); err != nil {
 		return nil, errors.Join(err, n.directory.close())
 	}
 	n.startedEmpty = n.directory.isEmpty()

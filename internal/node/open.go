@@ -87,7 +87,7 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 func describeRecovered(log *wal.Log, marker *marker) replica.Recovered {
 	first, end := log.GetIndexRange()
 	recovered := replica.Recovered{
-		IsInitialized: log.IsInitialized(), State: log.GetState(), FirstIndex: first, Marker: marker.load(),
+		IsInitialized: log.IsInitialized(), State: log.GetState(), FirstIndex: first, Marker: marker.loadRecord(),
 	}
 	for index := first; index < end; index++ {
 		term, size := log.DescribeEntry(index)

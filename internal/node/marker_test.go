@@ -1,0 +1,77 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func newMarkerLocation(t *testing.T) markerLocation {
+	return markerLocation{parentDirectory: t.TempDir(), prefix: "puckett-1-0.0-", userID: os.Geteuid()}
+}
+
+// exchangeRecord opens the marker, stores next, and returns the record that it had.
+func exchangeRecord(t *testing.T, location markerLocation, next string) string {
+	t.Helper()
+	opened, err := openMarker(location, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	previous := opened.loadRecord()
+	opened.Store([]byte(next))
+	if err := opened.close(); err != nil {
+		t.Fatal(err)
+	}
+	return string(previous)
+}
+
+func TestOnlyOnePrivateMarkerIsTrusted(t *testing.T) {
+	// Each case changes the directory of a valid marker.
+	cases := map[string]func(t *testing.T, directory string) error{
+		"owned by another user": func(t *testing.T, directory string) error {
+			if os.Geteuid() != 0 {
+				t.Skip("only root can change the owner")
+			}
+			return os.Chown(directory, 65534, 65534)
+		},
+		"writable by others": func(_ *testing.T, directory string) error { return os.Chmod(directory, 0o777) },
+		"symbolic link": func(t *testing.T, directory string) error {
+			target := filepath.Join(t.TempDir(), "target")
+			if err := os.Rename(directory, target); err != nil {
+				return err
+			}
+			return os.Symlink(target, directory)
+		},
+		"one of two": func(_ *testing.T, directory string) error { return os.Mkdir(directory+"0", 0o700) },
+	}
+	for name, changeDirectory := range cases {
+		t.Run(name, func(t *testing.T) {
+			location := newMarkerLocation(t)
+			exchangeRecord(t, location, "untrusted")
+			paths, err := location.findDirectories()
+			if err != nil || len(paths) != 1 {
+				t.Fatalf("found directories %q with error %v, expected one", paths, err)
+			}
+			if err := changeDirectory(t, paths[0]); err != nil {
+				t.Fatal(err)
+			}
+			if actual := exchangeRecord(t, location, "own"); actual != "" {
+				t.Errorf("loaded record %q, expected none", actual)
+			}
+			if actual := exchangeRecord(t, location, ""); actual != "own" {
+				t.Errorf("the next start loaded record %q, expected %q", actual, "own")
+			}
+		})
+	}
+}
+
+func TestStartContinuesWithoutSharedMemory(t *testing.T) {
+	location := newMarkerLocation(t)
+	location.parentDirectory = filepath.Join(location.parentDirectory, "absent")
+	for range 2 {
+		if actual := exchangeRecord(t, location, "record"); actual != "" {
+			t.Errorf("loaded record %q, expected none", actual)
+		}
+	}
+}
