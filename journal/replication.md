@@ -100,3 +100,25 @@ small multiple of the current write rate is the next thing to try.
 The logs of an earlier such run showed three needless snapshots. A follower answers a queued append of an old
 term with an acknowledgement of index 0. If the same node leads again and is still probing, the library
 takes that for an empty log. The leader now ignores it (`TestResponseToEarlierTermCausesNoSnapshot`).
+
+## Only one zone reaches both others
+
+Leaders in the two outer zones could not reach each other, and transferred leadership to the middle one. Each preferred
+leader then reached the other shard's new leader, took leadership back, and was partitioned again. With 12 simulated shards,
+leadership moved 232 times in 33 s (`TestLeadershipSettlesInZoneThatReachesBothOthers`). A replica now resumes only once the
+other shard's preferred leader answers too, or that shard's leader reports it down. The 8 outer shards move once each. A
+growing delay was rejected: it never settles, and slows the return after the partition.
+
+## Elections at a round trip of seconds
+
+Unrelated changes of timing made `TestRoundTripAboveElectionTimeoutStillCommits` fail, because its limit of 80 s was near
+the 97.5th percentile of seeds. The table has the simulated time to 10 commits at a latency of 1 s, over 400 seeds.
+
+| Timeout of a term without a leader | Median | 90% | 97.5% |
+|---|--:|--:|--:|
+| Linear in the failed terms | 57.5 s | 72.5 s | 82.4 s |
+| Plus the last leader's commit latency | 57.5 s | 62.6 s | 78.2 s |
+| Doubling three times, then linear | 52.4 s | 68.1 s | 78.2 s |
+| Both, which was kept | 52.4 s | 67.7 s | 76.2 s |
+
+The gain is small, and the limit is still near the tail. Unlimited doubling would delay the recovery after a long fault.

@@ -14,9 +14,10 @@ func newClusterForceRejoinCommand() *cobra.Command {
 	var acceptsDataLoss bool
 	command := &cobra.Command{
 		Use:   "force-rejoin DIR SHARD.REPLICA",
-		Short: "Make a node that waits for a dead peer trust its own disk",
-		Long: "After a reboot a node needs both of its peers to prove that its disk is current. This command skips that proof.\n" +
-			"If the disk was restored from an older copy, committed transactions can be lost.",
+		Short: "Make a node that waits for a dead peer continue without it",
+		Long: "After a reboot a node needs both of its peers to prove that its disk is current, unless one was excluded before.\n" +
+			"A node that has excluded one peer needs the other to readmit it. This command ends either wait.\n" +
+			"Committed transactions that only the absent peer has are lost.",
 		Args: requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if !acceptsDataLoss {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -22,6 +23,7 @@ type Engine interface {
 	HasBatch() bool
 	TakeBatch() []byte
 	GetUnreachableShards() []keyspace.ShardID
+	SetSupportedFormat(version format.Version)
 }
 
 // Log is the write-ahead log. Its operations take effect in call order, and a crash preserves a
@@ -96,6 +98,9 @@ type Options struct {
 	// ElectionTimeout, plus the usual commit latency, is how long a follower waits for a silent
 	// leader. It defaults to 500 ms.
 	ElectionTimeout time.Duration `yaml:"election_timeout"`
+	// ExclusionTimeout is how long a replica must be silent before the other two exclude it. It
+	// is at least ElectionTimeout, and defaults to 8 s, so that the exclusion is confirmed within 10 s.
+	ExclusionTimeout time.Duration `yaml:"exclusion_timeout"`
 	// MaxProposalsInFlight limits the entries that a leader has proposed and not applied. The
 	// default of 1 makes a batch of everything that arrives during one commit.
 	MaxProposalsInFlight int `yaml:"max_proposals_in_flight"`
@@ -124,6 +129,7 @@ type Options struct {
 func (o Options) applyDefaults() Options {
 	o.HeartbeatInterval = cmp.Or(o.HeartbeatInterval, 100*time.Millisecond)
 	o.ElectionTimeout = cmp.Or(o.ElectionTimeout, 500*time.Millisecond)
+	o.ExclusionTimeout = max(cmp.Or(o.ExclusionTimeout, 8*time.Second), o.ElectionTimeout)
 	o.MaxProposalsInFlight = cmp.Or(o.MaxProposalsInFlight, 1)
 	o.LazyAppendInterval = cmp.Or(o.LazyAppendInterval, 30*time.Millisecond)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Minute)

@@ -6,6 +6,10 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
+// maxTimeoutDoublings is how often failed terms double the election timeout. It then grows linearly,
+// because the last timeout also delays the recovery after a fault.
+const maxTimeoutDoublings = 3
+
 // electionTimer decides when a replica that does not lead campaigns and votes. It affects only
 // liveness: Raft is safe with any timing.
 type electionTimer struct {
@@ -17,6 +21,8 @@ type electionTimer struct {
 	termCount int
 	// termStartTime is when the latest of them began.
 	termStartTime time.Duration
+	// timeoutExtension is that of the last leader. The next election has the same latency.
+	timeoutExtension time.Duration
 	// isExtended is true if deadline was postponed because this process did not run.
 	isExtended bool
 }
@@ -42,14 +48,15 @@ func (t *electionTimer) scheduleFirstElection() {
 func (t *electionTimer) recordNewTerm() {
 	t.termCount++
 	t.termStartTime = t.now
-	t.deadline = t.now + time.Duration(t.termCount)*(t.options.ElectionTimeout+t.drawCampaignDelay())
+	factor := max(t.termCount, 1<<min(t.termCount-1, maxTimeoutDoublings))
+	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay()) + t.timeoutExtension
 }
 
 func (t *electionTimer) recordLeaderContact(timeoutExtension time.Duration) {
 	timeout := t.options.ElectionTimeout + timeoutExtension
 	// The lease ends first, so that the other follower's campaign is not ignored.
 	*t = electionTimer{
-		environment: t.environment,
+		environment: t.environment, timeoutExtension: timeoutExtension,
 		deadline:    t.now + timeout + t.drawCampaignDelay(),
 		leaseExpiry: t.now + timeout - t.options.HeartbeatInterval,
 	}

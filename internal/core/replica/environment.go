@@ -35,6 +35,9 @@ func (e *environment) getPeers() [2]int {
 	return [2]int{(e.self + 1) % keyspace.ReplicaCount, (e.self + 2) % keyspace.ReplicaCount}
 }
 
+// getThirdReplica returns the replica that is neither this one nor peer.
+func (e *environment) getThirdReplica(peer int) int { return 0 + 1 + 2 - e.self - peer }
+
 func (e *environment) getPeerAddress(peer int) wire.Address {
 	return wire.GetNodeAddress(e.address.GetShard(), peer)
 }

@@ -4,9 +4,10 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// This file applies the results of rejoin to the Raft node.
+// This file applies the results of rejoin and exclusion to the Raft node.
 
 func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 	message, err := decodeHandshake(reader)
@@ -18,6 +19,64 @@ func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 	r.mergeIncarnations(from, &message)
 	if r.rejoin.handleMessage(from, &message) {
 		r.startRaft()
+	}
+}
+
+func (r *Replica) advanceHandshake() (next time.Duration) {
+	if r.rejoin.completeHandshakeIfProven() {
+		r.startRaft()
+		return r.now
+	}
+	return r.rejoin.sendRequests()
+}
+
+// checkProgress compares the progress in header with what this replica has and knows, and reports
+// whether the message may be handled.
+func (r *Replica) checkProgress(from int, kind wire.Kind, header *header) bool {
+	if r.rejoin.isRolledBack(header) {
+		r.distrustDisk(from)
+		return false
+	}
+	// The message is delayed, or its sender was rolled back and must be shown the evidence. A leader
+	// whose memory was restored could otherwise send other entries at the same index and term.
+	if header.progress[from].isBefore(r.state.progress[from]) {
+		if kind != kindProgressNotice {
+			r.sender.sendBody(from, kindProgressNotice, nil)
+		}
+		return false
+	}
+	r.rejoin.mergeProgress(header)
+	return true
+}
+
+// distrustDisk starts a handshake, because peer knows of an acknowledgement that the disk lacks.
+func (r *Replica) distrustDisk(peer int) {
+	r.logger.Warn("a peer reports a later write than this disk has; the disk was rolled back", "peer", peer)
+	r.drainRaft()
+	r.stopRaft()
+	r.rejoin.startHandshake()
+}
+
+// recordContact lets a leader exclude its other follower, if that one is silent. It does so only on
+// a message of the partner, without which the exclusion could be neither confirmed nor revoked.
+func (r *Replica) recordContact(from int, header *header) {
+	r.detector.recordContact(from, header)
+	third := r.getThirdReplica(from)
+	if r.detector.isSilent(third) && r.detector.hasRecentContact(from) && r.applier.published.isServing && !r.state.exclusion.isActive() {
+		r.leadership.resetReplication(third)
+		r.exclusion.excludeReplica(third)
+	}
+}
+
+func (r *Replica) handleExclusionReport(from int, reader *codec.Reader) {
+	report, err := decodeExclusionReport(reader)
+	if err != nil {
+		return
+	}
+	// A report of the new state must cover the entries that Raft has accepted so far.
+	r.drainRaft()
+	if r.exclusion.handleReport(from, &report) {
+		r.detector.resetSilence(r.getThirdReplica(from))
 	}
 }
 
@@ -53,13 +112,22 @@ func (r *Replica) fencePeer(peer int, next incarnation, last position) {
 		}
 	}
 	r.rejoin.adoptIncarnation(peer, next)
+	r.exclusion.partnerReport = nil
 	r.suspectLeader(peer)
 }
 
-// OverrideRejoin makes a waiting replica vote and campaign without the proof that it waits for.
-// If its disk lost acknowledged data that only an absent peer still has, those commits are lost.
+// OverrideRejoin makes a waiting replica vote and campaign without the proof that it waits for, and
+// makes a replica without a leader accept the peer that it has excluded. Commits that only an absent
+// peer has are lost.
 func (r *Replica) OverrideRejoin(now time.Duration) error {
 	r.now = now
+	if r.node != nil && r.state.exclusion.isActive() && r.leader == wire.NoLeader {
+		r.logger.Warn("operator overrode the exclusion")
+		r.exclusion.setState(r.state.exclusion.getNextEpoch())
+		if r.rejoin.hasReachedFloors() {
+			return nil
+		}
+	}
 	if err := r.rejoin.overrideWait(); err != nil {
 		return err
 	}

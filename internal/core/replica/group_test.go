@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -22,6 +23,7 @@ type keyEngine struct {
 	isServing         bool
 	unreachableShards []keyspace.ShardID
 	metadata          []byte
+	supportedFormat   format.Version
 }
 
 func (e *keyEngine) Apply(_ time.Duration, data []byte) {
@@ -45,6 +47,8 @@ func (e *keyEngine) HasBatch() bool { return len(e.queue) > 0 }
 func (e *keyEngine) GetUnreachableShards() []keyspace.ShardID {
 	return e.unreachableShards
 }
+
+func (e *keyEngine) SetSupportedFormat(version format.Version) { e.supportedFormat = version }
 
 func (e *keyEngine) Restore(metadata []byte) error {
 	e.metadata = metadata

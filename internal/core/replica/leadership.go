@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -48,6 +49,8 @@ type leadership struct {
 	transfer  leaderTransfer
 	probe     reachabilityProbe
 
+	// supportedFormat is the last argument of Engine.SetSupportedFormat in this term, or 0.
+	supportedFormat  format.Version
 	heartbeatTime    time.Duration
 	lastProposalTime time.Duration
 	isLastBatchLarge bool
@@ -162,6 +165,7 @@ func (l *leadership) runHeartbeat() {
 	if l.applier.published.isServing {
 		l.probe.advanceProbe(l.engine)
 	}
+	l.publishSupportedFormat()
 	l.transfer.considerTransfer(l.writer.getSyncLatency(), l.engine)
 	l.isIdle = l.now-l.lastProposalTime >= idleAfterHeartbeats*interval && !l.applier.hasUnappliedEntries() && !l.followers.isAnyCatchingUp()
 	if l.isIdle {
@@ -170,6 +174,16 @@ func (l *leadership) runHeartbeat() {
 	l.heartbeatTime = l.now + interval
 	if needsHeartbeat {
 		l.node.stepLocalMessage(raftpb.MsgBeat)
+	}
+}
+
+// publishSupportedFormat tells the engine the highest format of the whole group, once both followers
+// have reported theirs.
+func (l *leadership) publishSupportedFormat() {
+	version := min(format.CurrentVersion, l.followers[0].report.supportedFormat, l.followers[1].report.supportedFormat)
+	if version != 0 && version != l.supportedFormat {
+		l.supportedFormat = version
+		l.engine.SetSupportedFormat(version)
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -216,4 +218,78 @@ func TestShardWithoutQuorumCausesNoTransfer(t *testing.T) {
 	if count := g.nodes[0].GetStatus().TransferCount; count > 0 {
 		t.Errorf("%d transfers, expected none", count)
 	}
+}
+
+// Only the middle zone reaches both others, so every shard needs its leader there.
+func TestLeadershipSettlesInZoneThatReachesBothOthers(t *testing.T) {
+	const shardCount = 12
+	g := newGroup(t, simcluster.Config{ShardCount: shardCount})
+	g.RunFor(time.Second)
+	isHealed := false
+	isPartitioned := func(from, to wire.Address) bool {
+		return !isHealed && from.GetReplica()+to.GetReplica() == 2 && from.GetReplica() != 1
+	}
+	g.Drop(func(m *simcluster.Message) bool { return isPartitioned(m.From, m.To) })
+	countLeaderships := func() (count uint64) {
+		for _, node := range g.GetNodes() {
+			count += node.GetStatus().LeadershipCount
+		}
+		return count
+	}
+	// runTraffic reports the unreachable shards as an engine does, and returns how many there were.
+	runTraffic := func(duration time.Duration) (unreachableCount int) {
+		for range duration / (100 * time.Millisecond) {
+			for _, node := range g.GetNodes() {
+				engine := getEngine(node)
+				engine.unreachableShards = nil
+				for shard := range keyspace.ShardID(shardCount) {
+					if leader := g.FindLeader(shard); engine.isServing && (leader == nil || isPartitioned(node.Address, leader.Address)) {
+						engine.unreachableShards = append(engine.unreachableShards, shard)
+						unreachableCount++
+					}
+				}
+			}
+			g.RunFor(100 * time.Millisecond)
+		}
+		return unreachableCount
+	}
+	initialCount := countLeaderships()
+	runTraffic(3 * time.Second)
+	unreachableCount := runTraffic(30 * time.Second)
+	if moveCount := countLeaderships() - initialCount; moveCount > 2*shardCount/3 || unreachableCount > 0 {
+		t.Errorf("leadership moved %d times, and a leader was unreachable %d times after 3 s, expected at most %d moves and none",
+			moveCount, unreachableCount, 2*shardCount/3)
+	}
+	isHealed = true
+	runTraffic(5 * time.Second)
+	for shard := range keyspace.ShardID(shardCount) {
+		if preferred := g.GetGroup(shard)[keyspace.GetPreferredLeader(shard)]; g.FindLeader(shard) != preferred {
+			t.Errorf("node %v has status %+v after the partition, expected to lead", preferred.Address, preferred.GetStatus())
+		}
+	}
+}
+
+func TestLeadershipReturnsWhilePreferredLeaderOfOtherShardIsDown(t *testing.T) {
+	g := startGroup(t, simcluster.Config{ShardCount: 2})
+	leader, otherLeader := g.nodes[0], g.FindLeader(1)
+	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
+	g.Drop(matchFrom(leader), matchTo(otherLeader))
+	g.waitUntil("leadership moves", 5*time.Second, func() bool { return !leader.GetStatus().IsServing })
+	otherLeader.LosePower()
+	g.waitForLeader(leader, 5*time.Second)
+}
+
+func TestLeaderReportsFormatOnceBothFollowersHave(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	leader := g.nodes[0]
+	g.nodes[2].Crash()
+	leader.Crash()
+	leader.Start()
+	g.waitForLeader(leader, 5*time.Second)
+	g.RunFor(time.Second)
+	if actual := getEngine(leader).supportedFormat; actual != 0 {
+		t.Fatalf("supported format is %d with one follower down, expected no report", actual)
+	}
+	g.nodes[2].Start()
+	g.waitUntil("the leader reports the format", 2*time.Second, func() bool { return getEngine(leader).supportedFormat == format.CurrentVersion })
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 const (
@@ -21,16 +23,19 @@ const (
 type pendingSync struct {
 	sequence  uint64
 	lastIndex uint64
+	progress  progress
+	exclusion exclusionState
 	startTime time.Duration
 }
 
-// heldMessage waits for the sync with the given sequence. It is a Raft message, or else an
-// encoded payload.
+// heldMessage waits for the sync with the given sequence. It is a Raft message, or else a
+// payload of the given kind: a whole handshake reply, or the body of a message with a header.
 type heldMessage struct {
 	sequence            uint64
 	to                  int
 	receiverIncarnation uint64
 	message             *raftpb.Message
+	kind                wire.Kind
 	payload             []byte
 }
 
@@ -58,6 +63,9 @@ type logWriter struct {
 	floorSequence  uint64
 	syncedSequence uint64
 	syncedIndex    uint64
+	// syncedProgress and syncedExclusion are those of the write with syncedSequence, or zero before the first.
+	syncedProgress  progress
+	syncedExclusion exclusionState
 
 	smoothedLatency time.Duration
 	lastSyncTime    time.Duration
@@ -136,7 +144,8 @@ func (w *logWriter) startSync() {
 	w.isDirty = false
 	w.state.sequence++
 	w.counters.SyncCount++
-	w.pending = append(w.pending, pendingSync{w.state.sequence, w.log.getLastIndex(), w.now})
+	w.state.progress[w.self] = computeProgress(w.state, w.log.getLastPosition())
+	w.pending = append(w.pending, pendingSync{w.state.sequence, w.log.getLastIndex(), w.state.progress[w.self], w.state.exclusion, w.now})
 	w.buffer = w.state.appendTo(w.buffer[:0])
 	w.log.file.SaveState(w.buffer)
 	w.log.file.Sync(w.state.sequence)
@@ -162,7 +171,8 @@ func (w *logWriter) completeSync(sequence uint64) {
 	w.recordLatency()
 	count := 0
 	for ; count < len(w.pending) && w.pending[count].sequence <= sequence; count++ {
-		w.syncedIndex = w.pending[count].lastIndex
+		synced := &w.pending[count]
+		w.syncedIndex, w.syncedProgress, w.syncedExclusion = synced.lastIndex, synced.progress, synced.exclusion
 	}
 	w.pending = slices.Delete(w.pending, 0, count)
 	w.syncedSequence = sequence

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -23,6 +24,9 @@ const (
 	kindSnapshotAck
 	kindProbeRequest
 	kindProbeSuccess
+	kindExclusionReport
+	// kindProgressNotice is only a header. It answers a message whose sender may have been rolled back.
+	kindProgressNotice
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.
@@ -30,7 +34,13 @@ const transferContext = "CampaignTransfer"
 
 // header fences a message between two replicas of a shard, and describes the sender.
 type header struct {
-	senderIncarnation, receiverIncarnation uint64
+	// incarnationNumbers and progress are the highest that the sender knows of each replica.
+	incarnationNumbers [keyspace.ReplicaCount]uint64
+	progress           [keyspace.ReplicaCount]progress
+	// supportedFormat is the highest version that the sender can apply.
+	supportedFormat format.Version
+	// hasContactWithThird is true if the sender has a recent message of the remaining replica.
+	hasContactWithThird bool
 	// retainIndex, from a leader, is the highest index that all replicas have.
 	retainIndex uint64
 	syncLatency time.Duration
@@ -41,18 +51,22 @@ type header struct {
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, h.senderIncarnation), h.receiverIncarnation)
-	buffer = codec.AppendUint(buffer, h.retainIndex)
+	for replica, number := range h.incarnationNumbers {
+		buffer = h.progress[replica].appendTo(codec.AppendUint(buffer, number))
+	}
+	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
-	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead)
+	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.hasContactWithThird)
 }
 
 func readHeader(reader *codec.Reader) header {
-	h := header{
-		senderIncarnation: reader.ReadUint(), receiverIncarnation: reader.ReadUint(),
-		retainIndex: reader.ReadUint(), syncLatency: readMilliseconds(reader), timeoutExtension: readMilliseconds(reader),
+	var h header
+	for replica := range h.incarnationNumbers {
+		h.incarnationNumbers[replica], h.progress[replica] = reader.ReadUint(), readProgress(reader)
 	}
-	reader.ReadFlags(&h.canLead, &h.prefersToLead)
+	h.supportedFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
+	h.syncLatency, h.timeoutExtension = readMilliseconds(reader), readMilliseconds(reader)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird)
 	return h
 }
 
@@ -144,6 +158,7 @@ type handshakeMessage struct {
 	incarnations       [keyspace.ReplicaCount]incarnation
 	term               uint64
 	last               position
+	exclusion          exclusionState
 }
 
 func (m *handshakeMessage) encodePayload() []byte {
@@ -151,7 +166,7 @@ func (m *handshakeMessage) encodePayload() []byte {
 	for _, incarnation := range m.incarnations {
 		buffer = incarnation.appendTo(buffer)
 	}
-	return m.last.appendTo(codec.AppendUint(buffer, m.term))
+	return codec.AppendUint(m.last.appendTo(codec.AppendUint(buffer, m.term)), uint64(m.exclusion))
 }
 
 func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
@@ -160,6 +175,6 @@ func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
 	for replica := range message.incarnations {
 		message.incarnations[replica] = readIncarnation(reader)
 	}
-	message.term, message.last = reader.ReadUint(), readPosition(reader)
+	message.term, message.last, message.exclusion = reader.ReadUint(), readPosition(reader), exclusionState(reader.ReadUint())
 	return message, reader.Finish()
 }

@@ -9,7 +9,7 @@ import (
 type MessageInfo struct {
 	// Name is the type of a Raft message, such as "MsgApp", or one of "ping", "pong",
 	// "handshake-request", "handshake-reply", "handshake-notice", "step-down", "snapshot-chunk",
-	// "snapshot-ack", "probe-request", "probe-success" and "malformed".
+	// "snapshot-ack", "probe-request", "probe-success", "exclusion-report", "progress-notice" and "malformed".
 	Name string
 	// The remaining fields belong to Raft messages.
 	Term, Index uint64
@@ -46,6 +46,7 @@ var kindNames = map[wire.Kind]string{
 	kindPing: "ping", kindPong: "pong", kindFollowerPong: "follower-pong", kindStepDown: "step-down",
 	kindSnapshotChunk: "snapshot-chunk", kindSnapshotAck: "snapshot-ack",
 	kindProbeRequest: "probe-request", kindProbeSuccess: "probe-success",
+	kindExclusionReport: "exclusion-report", kindProgressNotice: "progress-notice",
 }
 
 func (m *handshakeMessage) getName() string {

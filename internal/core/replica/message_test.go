@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -41,6 +42,7 @@ func FuzzDescribeMessage(f *testing.F) {
 func FuzzState(f *testing.F) {
 	state := durableState{sequence: 1 << 41, term: 5, vote: 2, commit: 9, isInitialized: true}
 	state.incarnations[1], state.floors[2] = incarnation{3, 1 << 63}, floor{2, position{4, 8}}
+	state.exclusion, state.progress[1] = makeExclusionState(7, phaseConfirmed), progress{5, 10}
 	f.Add(state.appendTo(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := decodeState(data)
@@ -65,5 +67,17 @@ func TestCorruptMarkerDecodesAsZero(t *testing.T) {
 			t.Errorf("a marker that is corrupt at byte %d was accepted", index)
 		}
 		data[index] ^= 1
+	}
+}
+
+func TestLargestStateRecordFitsTheLog(t *testing.T) {
+	const largest = math.MaxUint64
+	state := durableState{sequence: largest, term: largest, vote: largest, commit: largest, exclusion: largest}
+	for replica := range state.incarnations {
+		state.incarnations[replica], state.progress[replica] = incarnation{largest, largest}, progress{largest, largest}
+		state.floors[replica] = floor{largest, position{largest, largest}}
+	}
+	if size := len(state.appendTo(nil)); size >= 256 {
+		t.Errorf("the record has %d bytes, expected fewer than 256", size)
 	}
 }

@@ -33,6 +33,11 @@ func (s *peerSender) sendPayload(to int, payload []byte) {
 	}
 }
 
+// sendBody sends a message of kind, with a header and body.
+func (s *peerSender) sendBody(to int, kind wire.Kind, body []byte) {
+	s.sendPayload(to, append(s.beginMessage(kind, to), body...))
+}
+
 func (s *peerSender) sendRaftMessage(to int, message *raftpb.Message) {
 	s.sendPayload(to, appendRaftMessage(s.beginMessage(kindRaft, to), message))
 }

@@ -21,7 +21,7 @@ func (r *Replica) startRaft() {
 func (r *Replica) stopRaft() {
 	r.endLeadership()
 	r.receiver.abortSnapshot()
-	r.writer.held = nil
+	r.writer.held, r.exclusion.partnerReport = nil, nil
 	r.node, r.role, r.leader = nil, raft.StateFollower, wire.NoLeader
 	r.publishLeader()
 }
@@ -30,6 +30,11 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if message.GetTerm() >= r.state.term {
+			// A heartbeat's commit index is at most what the receiver has acknowledged.
+			if message.GetType() == raftpb.MsgHeartbeat && r.lacksEntry(message.GetCommit()) {
+				r.distrustDisk(from)
+				return
+			}
 			r.retainIndex = header.retainIndex
 			r.election.recordLeaderContact(header.timeoutExtension)
 		}
@@ -161,9 +166,12 @@ func (r *Replica) deliverAfterSync(message *raftpb.Message) {
 
 func (r *Replica) releaseMessage(held heldMessage) {
 	switch {
-	case held.message == nil:
+	case held.kind == kindHandshake:
 		r.sender.sendPayload(held.to, held.payload)
-	case held.receiverIncarnation == r.state.incarnations[held.to].number:
+	case held.receiverIncarnation != r.state.incarnations[held.to].number:
+	case held.message == nil:
+		r.sender.sendBody(held.to, held.kind, held.payload)
+	default:
 		r.deliverMessage(held.message)
 	}
 }
@@ -183,6 +191,7 @@ func (r *Replica) publishLeader() {
 }
 
 func (r *Replica) beginLeadership() {
+	r.detector.beginLeadership()
 	r.leadership = newLeadership(leaderDependencies{
 		environment: r.environment, node: r.node, state: &r.state, log: &r.log, writer: &r.writer, applier: &r.applier,
 		store: r.store, engine: r.engine, sender: &r.sender, pinger: &r.pinger,
@@ -194,6 +203,11 @@ func (r *Replica) endLeadership() {
 		r.leadership.closeSnapshots()
 		r.leadership = nil
 	}
+}
+
+func (r *Replica) lacksEntry(index uint64) bool {
+	r.drainRaft()
+	return index > r.log.getLastIndex()
 }
 
 func (r *Replica) canCampaign() bool { return r.rejoin.hasReachedFloors() && !r.isHandingOver }

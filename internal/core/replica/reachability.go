@@ -119,15 +119,29 @@ func (p *reachabilityProbe) transferForShard(probed *probedShard) {
 type shardPinger struct {
 	*environment
 	network wire.Sender
-	// blockedShards are those for which this replica transferred leadership, until they answer a
-	// ping. Leadership does not return to it meanwhile.
-	blockedShards []keyspace.ShardID
+	// blockedShards are those for which this replica transferred leadership. Leadership does not
+	// return to it until it reaches each of them again.
+	blockedShards []blockedShard
 	nextPingTime  time.Duration
 }
 
+// blockedShard is reachable again once both its leader and its preferred leader answer, unless the
+// latter is down. The leader alone is not enough. If two zones reach only the third, their leaders
+// move there, and each preferred leader reaches the other's substitute. Both would resume
+// leadership, fail to reach each other, and transfer it again.
+type blockedShard struct {
+	shard keyspace.ShardID
+	// hasReachedPreferred is true if the preferred leader has answered a ping.
+	hasReachedPreferred bool
+}
+
+func (p *shardPinger) findBlockedShard(shard keyspace.ShardID) int {
+	return slices.IndexFunc(p.blockedShards, func(blocked blockedShard) bool { return blocked.shard == shard })
+}
+
 func (p *shardPinger) blockShard(shard keyspace.ShardID) {
-	if !slices.Contains(p.blockedShards, shard) {
-		p.blockedShards = append(p.blockedShards, shard)
+	if p.findBlockedShard(shard) < 0 {
+		p.blockedShards = append(p.blockedShards, blockedShard{shard: shard})
 	}
 }
 
@@ -143,23 +157,34 @@ func (p *shardPinger) pingBlockedShards() {
 		return
 	}
 	p.nextPingTime = p.now + probeRoundHeartbeats*p.options.HeartbeatInterval
-	for _, shard := range p.blockedShards {
-		p.pingShard(shard)
+	for _, blocked := range p.blockedShards {
+		p.pingShard(blocked.shard)
 	}
 }
 
-// answerPing answers only if the shard has a leader, so that a shard without one is unreachable for all.
-func (p *shardPinger) answerPing(from wire.Address, isServing bool, leader int) {
-	if isServing {
-		p.network.Send(from, []byte{byte(kindPong)})
-	} else if leader >= 0 {
+// answerPing answers only if the shard has a leader, so that a shard without one is unreachable for
+// all. A leader also says whether the preferred leader is up.
+func (p *shardPinger) answerPing(from wire.Address, view leaderView, isPreferredUp bool) {
+	if view.isServing {
+		p.network.Send(from, codec.AppendFlags([]byte{byte(kindPong)}, isPreferredUp))
+	} else if view.leader >= 0 {
 		p.network.Send(from, []byte{byte(kindFollowerPong)})
 	}
 }
 
-func (p *shardPinger) recordPong(from wire.Address, level reachLevel) {
-	if level == reachedLeader {
-		p.blockedShards = slices.DeleteFunc(p.blockedShards, func(blocked keyspace.ShardID) bool { return blocked == from.GetShard() })
+func (p *shardPinger) recordPong(from wire.Address, level reachLevel, reader *codec.Reader) {
+	index := p.findBlockedShard(from.GetShard())
+	if index < 0 {
+		return
+	}
+	blocked := &p.blockedShards[index]
+	blocked.hasReachedPreferred = blocked.hasReachedPreferred || from.GetReplica() == keyspace.GetPreferredLeader(blocked.shard)
+	if level != reachedLeader {
+		return
+	}
+	var isPreferredUp bool
+	if reader.ReadFlags(&isPreferredUp); blocked.hasReachedPreferred || !isPreferredUp {
+		p.blockedShards = slices.Delete(p.blockedShards, index, index+1)
 	}
 }
 

@@ -17,9 +17,11 @@ import (
 // stops accepting messages of older incarnations, syncs its log, and replies with its term and last
 // position. Everything that an older incarnation voted for or helped to commit is then covered by
 // those replies: the replica does not vote in their terms, and their positions become its floors.
+// While one peer is excluded, the reply of the other is enough: see isPairSufficient.
 type rejoin struct {
 	*environment
-	// state is shared. Only rejoin changes its incarnations, floors and isInitialized.
+	// state is shared. Only rejoin changes its incarnations, floors, isInitialized and
+	// the progress of peers.
 	state  *durableState
 	log    *entryLog
 	writer *logWriter
@@ -32,9 +34,12 @@ type rejoin struct {
 type handshake struct {
 	proposal incarnation
 	// replies has, for each peer, the reply of its latest known incarnation to proposal, or nil.
-	replies       [keyspace.ReplicaCount]*handshakeMessage
-	retryTime     time.Duration
-	retryInterval time.Duration
+	replies [keyspace.ReplicaCount]*handshakeMessage
+	// singleReplyTime is the time from which a sufficient reply completes the handshake by itself.
+	// Waiting for the other is not needed for safety, but can save data if two disks were lost.
+	singleReplyTime time.Duration
+	retryTime       time.Duration
+	retryInterval   time.Duration
 }
 
 // verifyDisk makes the recovered state consistent with the recovered log and with appliedIndex, and
@@ -59,14 +64,17 @@ func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTruste
 func (r *rejoin) startHandshake() {
 	// The marker is erased first, or the writes of this handshake could make an old disk satisfy it.
 	r.writer.storeMarker(restartMarker{startCount: r.writer.marker.startCount})
+	// The recovered state may not be durable yet, and replies report it.
+	r.writer.isDirty = true
 	r.proposeIncarnation(r.state.incarnations[r.self].number + 1)
-	r.logger.Info("disk is not proven current; starting handshake with both peers")
+	r.logger.Info("disk is not proven current; starting handshake")
 }
 
 func (r *rejoin) proposeIncarnation(number uint64) {
 	r.handshake = &handshake{
-		proposal:  incarnation{number: number, nonce: r.random.Uint64()},
-		retryTime: r.now, retryInterval: r.options.HeartbeatInterval / 2,
+		proposal:        incarnation{number: number, nonce: r.random.Uint64()},
+		singleReplyTime: r.now + r.options.ElectionTimeout,
+		retryTime:       r.now, retryInterval: r.options.HeartbeatInterval / 2,
 	}
 }
 
@@ -81,15 +89,15 @@ func (r *rejoin) getIncarnations() [keyspace.ReplicaCount]incarnation {
 
 func (r *rejoin) encodeHandshake(message handshakeMessage) []byte {
 	message.isInitialized, message.incarnations = r.state.isInitialized, r.getIncarnations()
-	message.term, message.last = r.state.term, r.log.getLastPosition()
+	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
 	return message.encodePayload()
 }
 
-func (r *rejoin) advanceHandshake() (next time.Duration) {
+func (r *rejoin) sendRequests() (next time.Duration) {
 	handshake := r.handshake
 	if r.now >= handshake.retryTime {
 		for _, peer := range r.getPeers() {
-			if reply := handshake.replies[peer]; reply == nil || !reply.isInitialized {
+			if !r.hasUsableReply(peer) || !handshake.replies[peer].isInitialized {
 				r.sender.sendPayload(peer, r.encodeHandshake(handshakeMessage{isRequest: true}))
 			}
 		}
@@ -102,8 +110,8 @@ func (r *rejoin) advanceHandshake() (next time.Duration) {
 // checkIncarnations reports whether a message belongs to the current incarnations of both ends.
 // If not, an exchange of notices brings the end that is behind up to date.
 func (r *rejoin) checkIncarnations(from int, header *header) bool {
-	if header.senderIncarnation == r.state.incarnations[from].number &&
-		header.receiverIncarnation == r.state.incarnations[r.self].number {
+	if header.incarnationNumbers[from] == r.state.incarnations[from].number &&
+		header.incarnationNumbers[r.self] == r.state.incarnations[r.self].number {
 		return true
 	}
 	r.sender.sendPayload(from, r.encodeHandshake(handshakeMessage{}))
@@ -119,19 +127,33 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 	}
 	switch {
 	case message.isRequest:
+		if isCurrent {
+			r.revokeInsufficientExclusion(from, message.exclusion)
+		}
 		r.answerRequest(from)
 	case message.isReply:
 		// A reply from a superseded incarnation is discarded: its successor may have lost the
 		// fence, and may acknowledge this replica's older messages.
-		return isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal && r.acceptReply(from, message)
+		if isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal {
+			r.handshake.replies[from] = message
+			return r.completeHandshakeIfProven()
+		}
 	case r.knowsLaterIncarnation(message):
 		r.sender.sendPayload(from, r.encodeHandshake(handshakeMessage{}))
 	}
 	return false
 }
 
+// revokeInsufficientExclusion revokes an exclusion that cannot complete the handshake of the partner,
+// which is in state requested. The partner may then complete it with both peers, and drop its fence.
+func (r *rejoin) revokeInsufficientExclusion(from int, requested exclusionState) {
+	if own := r.state.exclusion; own.bindsReplica(from) && !isPairSufficient(own, requested, r.getThirdReplica(from)) {
+		r.state.exclusion, r.writer.isDirty = own.withPhase(phaseRevoked), true
+	}
+}
+
 func (r *rejoin) answerRequest(from int) {
-	if reply := r.encodeHandshake(handshakeMessage{isReply: true}); !r.writer.holdUntilSynced(heldMessage{to: from, payload: reply}) {
+	if reply := r.encodeHandshake(handshakeMessage{isReply: true}); !r.writer.holdUntilSynced(heldMessage{to: from, kind: kindHandshake, payload: reply}) {
 		r.sender.sendPayload(from, reply)
 	}
 	if r.handshake != nil && r.handshake.replies[from] == nil {
@@ -155,9 +177,23 @@ func (r *rejoin) isSupersededBy(reported incarnation) bool {
 	return reported.number >= own.number && reported != own
 }
 
+// isRolledBack reports whether the sender of header knows a progress of this replica that it lacks.
+func (r *rejoin) isRolledBack(header *header) bool {
+	return computeProgress(r.state, r.log.getLastPosition()).isBefore(header.progress[r.self])
+}
+
+// mergeProgress records what header says about the peers. It is saved with the next write.
+func (r *rejoin) mergeProgress(header *header) {
+	for _, peer := range r.getPeers() {
+		if header.incarnationNumbers[peer] == r.state.incarnations[peer].number && r.state.progress[peer].isBefore(header.progress[peer]) {
+			r.state.progress[peer] = header.progress[peer]
+		}
+	}
+}
+
 // adoptIncarnation stops accepting messages of the incarnations of peer before next.
 func (r *rejoin) adoptIncarnation(peer int, next incarnation) {
-	r.state.incarnations[peer] = next
+	r.state.incarnations[peer], r.state.progress[peer] = next, progress{}
 	r.writer.isDirty = true
 	if r.handshake != nil {
 		r.handshake.replies[peer] = nil
@@ -176,13 +212,48 @@ func (r *rejoin) lowerFloor(from int, message *handshakeMessage) {
 	}
 }
 
-func (r *rejoin) acceptReply(from int, reply *handshakeMessage) (isComplete bool) {
-	r.handshake.replies[from] = reply
+// hasSufficientReply reports whether an exclusion makes the reply of peer enough by itself.
+func (r *rejoin) hasSufficientReply(peer int) bool {
+	reply := r.handshake.replies[peer]
+	return reply != nil && isPairSufficient(r.state.exclusion, reply.exclusion, r.getThirdReplica(peer))
+}
+
+// hasUsableReply is false for a reply that relies on a fence which the handshake would drop. The
+// next request makes peer revoke that exclusion.
+func (r *rejoin) hasUsableReply(peer int) bool {
+	reply := r.handshake.replies[peer]
+	return reply != nil && (!reply.exclusion.bindsReplica(r.self) || r.hasSufficientReply(peer))
+}
+
+func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 	peers := r.getPeers()
-	if r.handshake.replies[peers[0]] != nil && r.handshake.replies[peers[1]] != nil && r.isGroupInitialized() {
+	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
+	hasSufficientReply := r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1])
+	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() {
 		r.completeHandshake()
 	}
 	return r.handshake == nil
+}
+
+// recoverExclusion returns the exclusion state after the handshake: the fence that a sufficient
+// reply relies on, or else an epoch above all that any copy of a disk may have confirmed.
+func (r *rejoin) recoverExclusion() exclusionState {
+	own := r.state.exclusion
+	var fenced exclusionState
+	highest := own
+	for peer, reply := range r.handshake.replies {
+		if reply == nil {
+			continue
+		}
+		highest = max(highest, reply.exclusion)
+		if r.hasSufficientReply(peer) {
+			fenced = max(fenced, own, reply.exclusion.withPhase(phaseFenced))
+		}
+	}
+	if fenced.isActive() {
+		return fenced
+	}
+	return highest.getNextEpoch()
 }
 
 func (r *rejoin) isGroupInitialized() bool {
@@ -196,6 +267,7 @@ func (r *rejoin) isGroupInitialized() bool {
 
 func (r *rejoin) completeHandshake() {
 	r.state.incarnations[r.self] = r.handshake.proposal
+	r.state.exclusion = r.recoverExclusion()
 	r.state.raiseTerm(r.state.term, r.self)
 	for peer, reply := range r.handshake.replies {
 		if reply == nil {
@@ -264,7 +336,7 @@ func (r *rejoin) overrideWait() error {
 func (r *rejoin) explainHandshake() string {
 	var missing []string
 	for _, peer := range r.getPeers() {
-		if r.handshake.replies[peer] == nil {
+		if !r.hasUsableReply(peer) {
 			missing = append(missing, r.getPeerAddress(peer).String())
 		}
 	}

@@ -1,5 +1,6 @@
 // Package replica is one member of a shard's Raft group: elections, replication, log application,
-// checkpoints, snapshots, and the handshake that makes a restart with an old or empty disk safe.
+// checkpoints, snapshots, the handshake that makes a restart with an old or empty disk safe, and the
+// exclusion of a silent replica.
 //
 // It is deterministic, and has no goroutines, clock or I/O of its own. One goroutine passes it
 // messages and sync completions, and then calls Advance. An entry reaches Engine.Apply only after
@@ -18,6 +19,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -39,6 +41,8 @@ type Replica struct {
 	applier      applier
 	checkpointer checkpointer
 	rejoin       rejoin
+	exclusion    exclusion
+	detector     failureDetector
 	receiver     snapshotReceiver
 	election     electionTimer
 	pinger       shardPinger
@@ -82,6 +86,8 @@ func New(now time.Duration, config Config) (*Replica, error) {
 	}
 	r.checkpointer = checkpointer{environment: env, log: &r.log, store: r.store, engine: r.engine, deadline: never}
 	r.rejoin = rejoin{environment: env, state: &r.state, log: &r.log, writer: &r.writer, sender: &r.sender}
+	r.exclusion = exclusion{environment: env, state: &r.state, log: &r.log, writer: &r.writer, sender: &r.sender, rejoin: &r.rejoin}
+	r.detector = failureDetector{environment: env, lastUpdateTime: now}
 	r.receiver = snapshotReceiver{environment: env, store: r.store, sender: &r.sender}
 	r.election = electionTimer{environment: env}
 	r.pinger = shardPinger{environment: env, network: config.Sender}
@@ -109,11 +115,11 @@ func (r *Replica) HandleMessage(now time.Duration, from wire.Address, payload []
 	switch {
 	case from.IsClient():
 	case kind == kindPing:
-		r.pinger.answerPing(from, r.applier.published.isServing, r.leader)
+		r.pinger.answerPing(from, r.applier.published, r.detector.hasRecentContact(r.getPreferredLeader()))
 	case kind == kindPong:
-		r.handlePong(from, reachedLeader)
+		r.handlePong(from, reachedLeader, &reader)
 	case kind == kindFollowerPong:
-		r.handlePong(from, reachedFollower)
+		r.handlePong(from, reachedFollower, &reader)
 	case !r.isPeer(from):
 	case kind == kindHandshake:
 		r.handleHandshake(from.GetReplica(), &reader)
@@ -127,7 +133,15 @@ func (r *Replica) handleFencedMessage(from int, kind wire.Kind, reader *codec.Re
 		return
 	}
 	header := readHeader(reader)
-	if !r.rejoin.checkIncarnations(from, &header) {
+	if !r.rejoin.checkIncarnations(from, &header) || !r.checkProgress(from, kind, &header) {
+		return
+	}
+	r.recordContact(from, &header)
+	if kind == kindExclusionReport {
+		r.handleExclusionReport(from, reader)
+		return
+	}
+	if r.exclusion.isFenced(from) {
 		return
 	}
 	if r.leadership != nil {
@@ -155,8 +169,8 @@ func (r *Replica) handleFencedMessage(from int, kind wire.Kind, reader *codec.Re
 	}
 }
 
-func (r *Replica) handlePong(from wire.Address, level reachLevel) {
-	r.pinger.recordPong(from, level)
+func (r *Replica) handlePong(from wire.Address, level reachLevel, reader *codec.Reader) {
+	r.pinger.recordPong(from, level, reader)
 	if r.leadership != nil {
 		r.leadership.probe.recordSuccess(from.GetShard(), r.self, level)
 	} else if r.leader >= 0 {
@@ -196,13 +210,14 @@ func (r *Replica) Advance(now time.Duration) (next time.Duration) {
 	r.processReady()
 	next = r.advanceSnapshotReceiver()
 	next = min(next, r.applier.applyEntries(r.state.commit, r.publishLeader), r.engine.Advance(now))
+	r.detector.updateSilences()
 	switch {
 	case r.node == nil:
-		next = min(next, r.rejoin.advanceHandshake())
+		next = min(next, r.advanceHandshake())
 	case r.leadership != nil:
-		next = min(next, r.advanceLeadership())
+		next = min(next, r.exclusion.advanceExclusion(), r.advanceLeadership())
 	default:
-		next = min(next, r.advanceElection())
+		next = min(next, r.exclusion.advanceExclusion(), r.advanceElection())
 	}
 	r.pinger.pingBlockedShards()
 	r.processReady()
@@ -288,13 +303,18 @@ func (r *Replica) SetWarm(isWarm bool) { r.isWarm = isWarm }
 func (r *Replica) buildHeader(to int) header {
 	canLead := r.canCampaign() && !r.store.IsFull() && r.log.countBytesAfter(r.applier.applied.index) <= maxTransferLagBytes
 	header := header{
-		senderIncarnation:   r.state.incarnations[r.self].number,
-		receiverIncarnation: r.state.incarnations[to].number,
+		progress:            r.state.progress,
+		supportedFormat:     format.CurrentVersion,
+		hasContactWithThird: r.detector.hasRecentContact(r.getThirdReplica(to)),
 		retainIndex:         r.retainIndex,
 		syncLatency:         r.writer.getSyncLatency(),
 		canLead:             canLead,
 		prefersToLead:       canLead && r.isWarm && len(r.pinger.blockedShards) == 0,
 	}
+	for replica, incarnation := range r.state.incarnations {
+		header.incarnationNumbers[replica] = incarnation.number
+	}
+	header.progress[r.self] = r.writer.syncedProgress
 	if r.leadership != nil {
 		header.timeoutExtension = r.leadership.getTimeoutExtension()
 	}

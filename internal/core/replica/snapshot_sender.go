@@ -114,7 +114,7 @@ func (s *snapshotSender) startSnapshot(term uint64, canReceive bool) {
 
 func (s *snapshotSender) sendChunk(chunk []byte) {
 	s.current.lastSendTime = s.now
-	s.sender.sendPayload(s.to, append(s.sender.beginMessage(kindSnapshotChunk, s.to), chunk...))
+	s.sender.sendBody(s.to, kindSnapshotChunk, chunk)
 }
 
 func (s *snapshotSender) handleAck(reader *codec.Reader) {

@@ -54,6 +54,13 @@ type durableState struct {
 	incarnations [keyspace.ReplicaCount]incarnation
 	// floors has those that the log has not reached. The others are zero.
 	floors [keyspace.ReplicaCount]floor
+
+	// The remaining fields are absent from a record of format 1.
+
+	exclusion exclusionState
+	// progress has the highest that each peer's incarnation is known to have synced, and the
+	// replica's own as of this record.
+	progress [keyspace.ReplicaCount]progress
 }
 
 func (s *durableState) appendTo(buffer []byte) []byte {
@@ -65,6 +72,10 @@ func (s *durableState) appendTo(buffer []byte) []byte {
 		buffer = s.incarnations[replica].appendTo(buffer)
 		buffer = codec.AppendUint(buffer, s.floors[replica].incarnationNumber)
 		buffer = s.floors[replica].position.appendTo(buffer)
+	}
+	buffer = codec.AppendUint(buffer, uint64(s.exclusion))
+	for _, progress := range s.progress {
+		buffer = progress.appendTo(buffer)
 	}
 	return buffer
 }
@@ -81,6 +92,12 @@ func decodeState(data []byte) (durableState, error) {
 	for replica := range keyspace.ReplicaCount {
 		state.incarnations[replica] = readIncarnation(&reader)
 		state.floors[replica] = floor{incarnationNumber: reader.ReadUint(), position: readPosition(&reader)}
+	}
+	if reader.HasMore() {
+		state.exclusion = exclusionState(reader.ReadUint())
+		for replica := range state.progress {
+			state.progress[replica] = readProgress(&reader)
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return durableState{}, fmt.Errorf("decode state record of %d bytes: %w", len(data), err)

@@ -37,6 +37,8 @@ type Counters struct {
 	FollowerSwapCount    uint64 `json:"follower_swap_count"`
 	SnapshotSendCount    uint64 `json:"snapshot_send_count"`
 	SnapshotInstallCount uint64 `json:"snapshot_install_count"`
+	// ExclusionCount counts the exclusions of a peer that this replica started or joined.
+	ExclusionCount uint64 `json:"exclusion_count"`
 }
 
 // Status describes a replica.
@@ -52,16 +54,22 @@ type Status struct {
 	IsReady bool   `json:"is_ready"`
 	Reason  string `json:"reason,omitempty"`
 	// HasRejoined is true once the replica has synced all that it may ever have acknowledged.
-	HasRejoined     bool    `json:"has_rejoined"`
-	Incarnation     uint64  `json:"incarnation"`
-	FirstIndex      uint64  `json:"first_index"`
-	LastIndex       uint64  `json:"last_index"`
-	CommitIndex     uint64  `json:"commit_index"`
-	AppliedIndex    uint64  `json:"applied_index"`
-	CheckpointIndex uint64  `json:"checkpoint_index"`
-	LogBytes        int     `json:"log_bytes"`
-	CachedLogBytes  int     `json:"cached_log_bytes"`
-	SyncLatencyMS   float64 `json:"sync_latency_ms"`
+	HasRejoined bool `json:"has_rejoined"`
+	// IsExcluded is true while a peer reports that it has excluded this replica.
+	IsExcluded bool `json:"is_excluded"`
+	// ExcludedPeer is the address of the peer that this replica has excluded, or empty. Once
+	// IsExclusionConfirmed, the remaining peer can reboot without it.
+	ExcludedPeer         string  `json:"excluded_peer,omitempty"`
+	IsExclusionConfirmed bool    `json:"is_exclusion_confirmed"`
+	Incarnation          uint64  `json:"incarnation"`
+	FirstIndex           uint64  `json:"first_index"`
+	LastIndex            uint64  `json:"last_index"`
+	CommitIndex          uint64  `json:"commit_index"`
+	AppliedIndex         uint64  `json:"applied_index"`
+	CheckpointIndex      uint64  `json:"checkpoint_index"`
+	LogBytes             int     `json:"log_bytes"`
+	CachedLogBytes       int     `json:"cached_log_bytes"`
+	SyncLatencyMS        float64 `json:"sync_latency_ms"`
 	Counters
 }
 
@@ -72,7 +80,8 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	return Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing,
 		IsReady: reason == "", Reason: reason,
-		HasRejoined: r.rejoin.hasRejoined(),
+		HasRejoined: r.rejoin.hasRejoined(), IsExcluded: r.exclusion.isExcluded(),
+		ExcludedPeer: r.formatExcludedPeer(), IsExclusionConfirmed: r.state.exclusion.getPhase() == phaseConfirmed,
 		Incarnation: r.state.incarnations[r.self].number,
 		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,
 		AppliedIndex: r.applier.applied.index, CheckpointIndex: r.store.GetCheckpoint().Index,
@@ -84,6 +93,13 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 
 // GetAppliedIndex returns the index of the last entry that the store reflects.
 func (r *Replica) GetAppliedIndex() uint64 { return r.applier.applied.index }
+
+func (r *Replica) formatExcludedPeer() string {
+	if !r.state.exclusion.isActive() {
+		return ""
+	}
+	return r.getPeerAddress(r.state.exclusion.getExcludedReplica()).String()
+}
 
 func (r *Replica) getRole() Role {
 	switch {
@@ -107,6 +123,11 @@ func (r *Replica) explainWait() string {
 		return fmt.Sprintf("a log sync has not completed after %v", r.writer.getPendingAge().Round(time.Second))
 	case r.node == nil:
 		return r.rejoin.explainHandshake()
+	case r.exclusion.isExcluded():
+		return "its peers excluded it while it was silent, and the readmission needs both of them"
+	case r.leader == wire.NoLeader && r.state.exclusion.isActive():
+		partner := r.getThirdReplica(r.state.exclusion.getExcludedReplica())
+		return fmt.Sprintf("%s is excluded, so an election or its readmission needs %v", r.formatExcludedPeer(), r.getPeerAddress(partner))
 	case r.receiver.current != nil:
 		return fmt.Sprintf("receiving a snapshot at index %d", r.receiver.current.checkpoint.Index)
 	case !r.rejoin.hasReachedFloors():
@@ -135,6 +156,8 @@ func (r *Replica) CheckInvariants() error {
 		return fmt.Errorf("evicted index %d is above synced index %d", r.log.evictedIndex, r.writer.syncedIndex)
 	case r.log.getPosition(r.applier.applied.index) != r.applier.applied:
 		return fmt.Errorf("applied position %v differs from the log's %v", r.applier.applied, r.log.getPosition(r.applier.applied.index))
+	case r.state.exclusion.excludesReplica(r.self):
+		return fmt.Errorf("epoch %d excludes the replica itself", r.state.exclusion.getEpoch())
 	case r.leadership != nil && !r.rejoin.hasReachedFloors():
 		return fmt.Errorf("leader of term %d is below its floor %v", r.state.term, r.rejoin.getFloor())
 	}

@@ -83,6 +83,9 @@ type metricSink struct {
 func (s metricSink) addReplicaMetrics(status *admin.Status) {
 	s.addFlag("ready", status.IsReady, "1 if the replica has caught up and knows a leader.")
 	s.addFlag("serving", status.IsServing, "1 if the replica leads its shard and answers clients.")
+	s.addFlag("rejoined", status.HasRejoined, "1 if the replica has all the data that it may ever have acknowledged.")
+	s.addFlag("excluded", status.IsExcluded, "1 if a peer has excluded the replica.")
+	s.addFlag("peer_excluded", status.IsExclusionConfirmed, "1 if the replica has excluded a peer, so that the other can reboot.")
 	s.addGauge("raft_term", status.Term, "Current Raft term.")
 	s.addGauge("raft_commit_index", status.CommitIndex, "Highest committed log index.")
 	s.addGauge("raft_applied_index", status.AppliedIndex, "Highest applied log index.")

@@ -44,6 +44,7 @@ var (
 	simulatorDetector = detector{"simulator", getSimulatorCommand, summarizeSimulation}
 	scenarioDetector  = detector{"scenarios", getScenarioCommand, summarizeTests}
 	logDetector       = detector{"log tests", getLogTestCommand, summarizeTests}
+	rejoinDetector    = detector{"rejoin tests", getRejoinTestCommand, summarizeTests}
 	clockDetector     = detector{"wrong clocks", getClockCommand, summarizeViolations}
 	processDetector   = detector{"processes", getProcessCommand, summarizeViolations}
 )
@@ -62,6 +63,11 @@ func getScenarioCommand(ctx context.Context, v *variant, _ *settings) ([]string,
 func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
 	binaryPath, err := v.buildBinary(ctx, "./internal/disk/wal", "test", "-c", "-vet=off")
 	return []string{binaryPath, "-test.run", "PowerLoss|Crashes"}, err
+}
+
+func getRejoinTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
+	binaryPath, err := v.buildBinary(ctx, "./internal/core/replica", "test", "-c", "-vet=off")
+	return []string{binaryPath, "-test.skip", "RandomFaults", "-test.failfast"}, err
 }
 
 func getProcessCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

@@ -77,6 +77,8 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 		switch {
 		case m.needsLogTests:
 			t.detectors = []*detector{&logDetector}
+		case m.needsRejoinTests:
+			t.detectors = []*detector{&simulatorDetector, &rejoinDetector}
 		case m.needsWrongClocks:
 			t.detectors = []*detector{&clockDetector}
 		case !m.needsProcesses:

@@ -13,8 +13,10 @@ type mutation struct {
 	needsProcesses bool
 	// needsLogTests is true if the mutation is in a path of the log that a cluster seldom takes.
 	needsLogTests bool
+	// needsRejoinTests is true if random faults may miss the schedule that shows the defect.
+	needsRejoinTests bool
 	// needsWrongClocks is true if only a cluster with TLS and skewed clocks shows the defect.
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, storageMutations, networkMutations, transactionMutations, lockMutations, sessionMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, storageMutations, networkMutations, transactionMutations, lockMutations, sessionMutations)

@@ -24,6 +24,7 @@ func DrawConfig(seed uint64) Config {
 		CheckpointWriteCount: DrawOne(random, 20, 100, 10_000),
 		Pacing:               eventloop.PacingOptions{MinPace: DrawOne(random, 0, 0, 2*time.Millisecond)},
 		Options: replica.Options{
+			ExclusionTimeout:     DrawOne(random, 0, 500*time.Millisecond, 500*time.Millisecond, time.Second),
 			MaxProposalsInFlight: DrawOne(random, 1, 1, 2, 8),
 			ThreeEagerSyncs:      random.IntN(4) == 0,
 			CheckpointInterval:   DrawOne(random, 0, 200*time.Millisecond, 2*time.Second),

@@ -20,6 +20,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).holdMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
 	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
+	(*faultInjector).rebootDuringExclusion, (*faultInjector).rebootDuringExclusion, (*faultInjector).rollBackMachine,
 }
 
 // faultInjector starts overlapping random faults within the fault model.
@@ -29,7 +30,7 @@ type faultInjector struct {
 	random     *rand.Rand
 	endTime    time.Duration
 	kinds      []faultKind
-	diskCopies map[wire.Address]Disk
+	diskCopies map[wire.Address][]Disk
 	faultCount int
 	// pendingUndos has the actions of scheduleUndo. Those that have run are nil.
 	pendingUndos []func()
@@ -40,7 +41,7 @@ type faultInjector struct {
 func (c *Cluster) RunWithFaults(duration, meanInterval time.Duration) (faultCount int) {
 	injector := &faultInjector{
 		Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), endTime: c.now + duration,
-		diskCopies: map[wire.Address]Disk{},
+		diskCopies: map[wire.Address][]Disk{},
 	}
 	for _, index := range injector.random.Perm(len(faultKinds))[:1+injector.random.IntN(len(faultKinds))] {
 		injector.kinds = append(injector.kinds, faultKinds[index])
@@ -62,7 +63,7 @@ func (f *faultInjector) injectFault() {
 		return
 	}
 	if node := f.drawAnyNode(); f.random.IntN(2) == 0 {
-		f.diskCopies[node.Address] = node.CopyDisk()
+		f.copyDisk(node)
 	}
 	f.faultCount++
 	if undo := f.kinds[f.random.IntN(len(f.kinds))](f); undo != nil {
@@ -291,17 +292,26 @@ func (f *faultInjector) loseData() func() {
 	return node.Start
 }
 
+func (f *faultInjector) copyDisk(node *Node) {
+	f.diskCopies[node.Address] = append(f.diskCopies[node.Address], node.CopyDisk())
+}
+
+// drawDisk is biased towards the latest of copies.
+func (f *faultInjector) drawDisk(copies []Disk) Disk {
+	return DrawOne(f.random, copies[len(copies)-1], DrawOne(f.random, copies...))
+}
+
 // replaceDisk gives node an empty or older disk, if the fault model allows it.
 func (f *faultInjector) replaceDisk(node *Node) {
-	disk, hasCopy := f.diskCopies[node.Address]
+	copies := f.diskCopies[node.Address]
 	switch mode := f.random.IntN(6); {
 	case !node.CanLoseData():
-	case !hasCopy || mode < 2:
+	case len(copies) == 0 || mode < 2:
 		node.WipeDisk()
 	case mode == 2:
-		node.RestoreStore(disk)
+		node.RestoreStore(f.drawDisk(copies))
 	default:
-		node.RestoreDisk(disk)
+		node.RestoreDisk(f.drawDisk(copies))
 	}
 }
 
@@ -315,7 +325,7 @@ func (f *faultInjector) loseDataDuringFailover() func() {
 		return nil
 	}
 	follower := f.GetGroup(shard)[(leader.Address.GetReplica()+1+f.random.IntN(2))%keyspace.ReplicaCount]
-	f.diskCopies[follower.Address] = follower.CopyDisk()
+	f.copyDisk(follower)
 	matchAppends := MatchName("MsgApp", "snapshot-chunk")
 	lag := f.Drop(func(m *Message) bool { return m.From == leader.Address && m.To != follower.Address }, matchAppends)
 	acknowledgements := f.Hold(MatchFrom(follower.Address), func(*Message) bool { return f.random.IntN(8) == 0 })

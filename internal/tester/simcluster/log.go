@@ -135,6 +135,7 @@ func (l *simulatedLog) persistOperations(count int) {
 		}
 	}
 	l.unsynced = slices.Delete(l.unsynced, 0, count)
+	l.node.checkExclusion()
 }
 
 // discardUnsynced keeps the first keptCount unsynced operations. They stay unsynced, as in a page cache.

@@ -82,6 +82,9 @@ func (e *monitoredEngine) checkEntries(lastData []byte) {
 			e.node.cluster.Fail(fmt.Errorf("node %v: %w", e.node.Address, err))
 		}
 	}
+	for _, node := range e.node.cluster.GetGroup(e.node.Address.GetShard()) {
+		node.checkExclusion()
+	}
 }
 
 func (e *monitoredEngine) SetLeader(now time.Duration, term uint64, leader int, isServing bool) {

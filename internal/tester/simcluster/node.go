@@ -31,6 +31,8 @@ type Node struct {
 	startCount    int
 	// hasLostData is true from a change of disk until the replica has rejoined.
 	hasLostData bool
+	// isRollbackUndetected is true from RestoreMachine until the replica starts a handshake.
+	isRollbackUndetected bool
 	// servingTerm is 0 unless the engine is serving.
 	servingTerm uint64
 

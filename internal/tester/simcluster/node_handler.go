@@ -74,9 +74,7 @@ func (h *nodeHandler) Advance() (next time.Duration) {
 	if err = errors.Join(err, node.Replica.CheckInvariants(), node.Engine.CheckInvariants()); err != nil {
 		node.cluster.Fail(fmt.Errorf("invariant of node %v: %w", node.Address, err))
 	}
-	if node.hasLostData && node.GetStatus().HasRejoined {
-		node.hasLostData = false
-	}
+	node.trackRejoin()
 	h.store.scheduleCheckpoint()
 	return max(h.wait.PauseEnd, h.wait.Deadline)
 }

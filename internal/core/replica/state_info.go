@@ -1,0 +1,19 @@
+package replica
+
+// StateInfo describes a state record, for the simulator's checks and faults.
+type StateInfo struct{ state durableState }
+
+// DescribeState decodes an argument of Log.SaveState.
+func DescribeState(data []byte) (StateInfo, error) {
+	state, err := decodeState(data)
+	return StateInfo{state}, err
+}
+
+// IsExclusionConfirmed is Status.IsExclusionConfirmed as of the record.
+func (i StateInfo) IsExclusionConfirmed() bool { return i.state.exclusion.getPhase() == phaseConfirmed }
+
+// HasEvidenceAgainst reports whether the record shows that peer has synced more than peerRecord.
+func (i StateInfo) HasEvidenceAgainst(peer int, peerRecord StateInfo) bool {
+	known, number := i.state.incarnations[peer].number, peerRecord.state.incarnations[peer].number
+	return known > number || known == number && peerRecord.state.progress[peer].isBefore(i.state.progress[peer])
+}

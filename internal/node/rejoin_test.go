@@ -1,0 +1,88 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+func getZone(replica int) []wire.Address {
+	return []wire.Address{wire.GetNodeAddress(0, replica), wire.GetNodeAddress(1, replica)}
+}
+
+func (f *fixture) getMarkerPrefix(address wire.Address) string {
+	return fmt.Sprintf("/dev/shm/puckett-%v-%v", f.GetConfig().ClusterID, address)
+}
+
+func TestZonesRebootWhileThirdIsDead(t *testing.T) {
+	const promisedSilence = 10 * time.Second
+	f := startFixture(t)
+	f.requireSuccess(f.WaitUntilServing(f.ctx, f.GetConfig().GetAllNodes()...))
+	f.requireSuccess(f.Kill(getZone(2)...))
+	time.Sleep(promisedSilence)
+	for _, reboot := range []struct {
+		nodes     []wire.Address
+		losesDisk bool
+	}{{getZone(0), false}, {getZone(1), true}, {append(getZone(0), getZone(1)...), false}} {
+		f.cutPower(reboot.nodes...)
+		for _, address := range reboot.nodes {
+			if reboot.losesDisk {
+				f.requireSuccess(os.RemoveAll(f.getDataDirectory(address)))
+			}
+		}
+		f.requireSuccess(f.Start(reboot.nodes...))
+		f.requireSuccess(f.WaitUntilServing(f.ctx, reboot.nodes...))
+		f.waitForCommits()
+	}
+	f.requireSuccess(f.Start(getZone(2)...))
+	f.verifyBalances()
+}
+
+func TestDiskRolledBackWithItsMarkerRejoins(t *testing.T) {
+	f := startFixture(t)
+	paths, err := filepath.Glob(f.getMarkerPrefix(1) + "*/*")
+	if f.requireSuccess(err); len(paths) != 1 {
+		t.Fatalf("marker paths are %q, expected one", paths)
+	}
+	directory, copyDirectory := f.getDataDirectory(1), t.TempDir()
+	incarnation := f.waitUntilReady(1).Incarnation
+	f.requireSuccess(f.Kill(1))
+	f.requireSuccess(os.CopyFS(copyDirectory, os.DirFS(directory)))
+	marker, err := os.ReadFile(paths[0])
+	f.requireSuccess(err)
+	f.requireSuccess(f.Start(1))
+	f.waitUntilReady(1)
+	f.waitForCommits()
+
+	f.requireSuccess(f.Kill(1))
+	f.requireSuccess(os.RemoveAll(directory))
+	f.requireSuccess(os.CopyFS(directory, os.DirFS(copyDirectory)))
+	f.requireSuccess(os.WriteFile(paths[0], marker, 0o600))
+	f.requireSuccess(f.Start(1))
+	if actual := f.waitUntilReady(1).Incarnation; actual <= incarnation {
+		t.Errorf("incarnation %d, expected a handshake to raise it above %d", actual, incarnation)
+	}
+	f.verifyBalances()
+}
+
+func TestForeignMarkersDoNotBlockStart(t *testing.T) {
+	f := startFixture(t)
+	f.requireSuccess(f.Kill(1))
+	f.requireSuccess(f.RemoveMarkers(1))
+	for _, path := range []string{f.getMarkerPrefix(1), f.getMarkerPrefix(1) + "-1"} {
+		f.requireSuccess(os.Symlink(t.TempDir(), path))
+		t.Cleanup(func() { _ = os.Remove(path) })
+	}
+	f.requireSuccess(f.Start(1))
+	f.waitUntilReady(1)
+	// The node has created a marker of its own.
+	f.requireSuccess(f.Kill(1, 2))
+	f.requireSuccess(f.Start(1))
+	f.waitForCommits()
+	f.requireSuccess(f.Start(2))
+	f.verifyBalances()
+}

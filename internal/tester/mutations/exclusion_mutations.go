@@ -1,0 +1,95 @@
+package main
+
+// exclusionMutations remove the rules for a silent replica, and for a disk rolled back with its marker.
+var exclusionMutations = []mutation{
+	{
+		name: "accept-excluded-replica", promise: 1, path: "internal/core/replica/replica.go", needsRejoinTests: true,
+		original:    "if r.exclusion.isFenced(from) {",
+		replacement: "if false {",
+	},
+	{
+		name: "drop-fence-before-sync", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    " || e.writer.syncedExclusion.excludesReplica(peer)",
+		replacement: "",
+	},
+	{
+		name: "confirm-with-short-log", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    " && !e.log.getLastPosition().isBefore(report.last)",
+		replacement: "",
+	},
+	{
+		name: "confirm-with-lower-term", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    " && e.state.term >= report.term",
+		replacement: "",
+	},
+	{
+		name: "report-omits-floor", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    "report.last.isBefore(floor) {",
+		replacement: "false {",
+	},
+	{
+		name: "report-before-sync", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    "if !e.writer.holdUntilSynced(held) {",
+		replacement: "if true {",
+	},
+	{
+		name: "readmit-without-partner", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    "e.setState(revoked)",
+		replacement: "e.setState(own.getNextEpoch())",
+	},
+	{
+		name: "unconfirmed-exclusion-suffices", promise: 1, path: "internal/core/replica/exclusion_state.go", needsRejoinTests: true,
+		original:    "highest.getPhase() == phaseConfirmed &&",
+		replacement: "highest.getPhase() != phaseRevoked &&",
+	},
+	{
+		name: "outdated-exclusion-suffices", promise: 1, path: "internal/core/replica/exclusion_state.go", needsRejoinTests: true,
+		original:    "highest := max(own, other)",
+		replacement: "highest := own",
+	},
+	{
+		name: "handshake-drops-fence", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "if fenced.isActive() {",
+		replacement: "if false {",
+	},
+	{
+		name: "handshake-keeps-old-epoch", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "return highest.getNextEpoch()",
+		replacement: "return min(own, highest).withPhase(phaseNone)",
+	},
+	{
+		name: "handshake-keeps-exclusion", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "r.revokeInsufficientExclusion(from, message.exclusion)",
+		replacement: "",
+	},
+	{
+		name: "accept-binding-reply", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "(!reply.exclusion.bindsReplica(r.self) || r.hasSufficientReply(peer))",
+		replacement: "true",
+	},
+	{
+		name: "keep-report-of-old-incarnation", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
+		original:    "r.exclusion.partnerReport = nil",
+		replacement: "",
+	},
+	{
+		name: "marker-overrides-evidence", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
+		original:    "if r.rejoin.isRolledBack(header) {",
+		replacement: "if false {",
+	},
+	{
+		name: "ignore-relayed-progress", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
+		original:    "r.rejoin.mergeProgress(header)",
+		replacement: "r.state.progress[from] = header.progress[from]",
+	},
+	{
+		name: "accept-outdated-progress", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
+		original:    "if header.progress[from].isBefore(r.state.progress[from]) {",
+		replacement: "if false {",
+	},
+	{
+		name: "ignore-commit-beyond-log", promise: 1, path: "internal/core/replica/raft.go", needsRejoinTests: true,
+		original:    "return index > r.log.getLastIndex()",
+		replacement: "return false",
+	},
+}
