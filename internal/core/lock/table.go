@@ -10,6 +10,7 @@
 package lock
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -66,7 +67,9 @@ func NewTable(term uint64, rows RowSource) *Table {
 }
 
 func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
-	hash = xxhash.Sum64String(key)
+	// The low bits of the xxhash select the shard, so they hardly differ between its keys. Indexing by
+	// the high bits halves the time of a bulk load. See journal/cache-misses.md.
+	hash = bits.ReverseBytes64(xxhash.Sum64String(key))
 	return t.entries.Find(hash, func(entry *Entry) bool { return entry.Key == key }), hash
 }
 
