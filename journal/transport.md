@@ -104,8 +104,20 @@ both connections (`TestSimultaneousDialsLeaveOneConnectionAndLoseNothing`).
 
 ## Congestion control
 
-This kernel defaults to BBR, which paces with timers, so connections within a host ask for Reno. Mesh: 12.1
-and 13.0 cores with BBR, 10.0 and 14.4 with Reno. No gain is shown.
+This kernel (6.18) defaults to BBR, which paces with timers, so connections within a host used to ask for Reno. On a busy
+machine the mesh took 12.1 and 13.0 cores with BBR, and 10.0 and 14.4 with Reno, which showed nothing.
+
+Measured again at 4cecf77 on an idle machine with 32 vCPUs, in alternating runs. The BBR variant omits the `TCP_CONGESTION` call.
+
+| | Reno | BBR |
+|---|---|---|
+| `meshbench -duration 4s`, cores | 9.57, 8.95, 9.36 | 9.88, 8.93, 9.12 |
+| the same, one-way p99 in ms | 3.93, 3.87, 3.90 | 3.95, 3.85, 3.86 |
+| `puckett run workloads/crush.yaml --rate-scale 6.25 --duration 20s`, CPU us a purchase | 78.7, 73.2, 73.6, 72.2 | 73.3, 71.8, 72.4, 72.8 |
+| the same, p99 in ms | 39.8, 36.5, 38.6, 36.1 | 36.1, 34.8, 40.7, 37.0 |
+
+Reno gains nothing, here or between hosts ([scale-out.md](scale-out.md)). The setting is removed, and all connections use the
+system's default.
 
 ## TLS
 

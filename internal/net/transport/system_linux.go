@@ -16,10 +16,6 @@ const tcpUserTimeout = 2 * time.Second
 
 func setSocketOptions(conn *net.TCPConn) error {
 	return controlDescriptor(conn, func(descriptor int) error {
-		if isSameHost(conn) {
-			// Loopback has no congestion, and a system default of BBR would pace packets with timers.
-			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		}
 		milliseconds := int(tcpUserTimeout.Milliseconds())
 		return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, milliseconds)
 	})
