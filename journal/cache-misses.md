@@ -26,6 +26,46 @@ The per-peer failure detection mattered more than its average shows. The first v
 20 ms and sorted the overdue ones. On a starved machine everything is overdue, so the pass took 12% of a leader
 just when it was behind, and a run at 250,000 a second fell to 165,000.
 
+## The inbox prefetch and the hash table, each by itself
+
+The table above measures both only together with other changes. These runs are of 4cecf77 on an idle machine with 32 vCPUs:
+`puckett run workloads/crush.yaml --rate-scale 6.25 --duration 20s`, in four rounds with a rotating order and one seed a round.
+Every purchase committed, and every verdict was `pass`.
+
+- **Without the inbox**, `HandleMessage` calls `handleShardMessage` and `Dispatch` directly.
+- **With Go maps**, attempts are in `map[attemptID]*T`, sorted by ID for iteration, and lock entries in `map[string]*Entry`.
+  The inbox then cannot prefetch a slot, but still prefetches the objects.
+
+| inbox | tables | leaders, us a purchase | leaders / followers | hottest leader, CPU s | p99 ms | load s |
+|---|---|---|---|---|---|---|
+| yes | `hashtable` | 47.0, 43.9, 44.2, 43.3 | 2.08, 2.08, 2.09, 2.08 | 5.55, 5.36, 5.28, 5.09 | 39.8, 36.5, 38.6, 36.1 | 19, 15, 15, 15 |
+| no | `hashtable` | 49.0, 44.1, 45.6, 44.8 | 2.21, 2.17, 2.17, 2.15 | 5.92, 5.67, 5.40, 5.14 | 42.0, 34.6, 37.2, 35.1 | 16, 14, 15, 15 |
+| yes | Go maps | 48.5, 45.7, 45.3, 46.8 | 2.22, 2.19, 2.16, 2.19 | 5.90, 5.67, 5.41, 5.37 | 39.5, 35.1, 39.0, 35.9 | 7, 7, 7, 7 |
+| no | Go maps | 47.9, 46.6, 47.1, 47.2 | 2.24, 2.24, 2.24, 2.25 | 5.90, 5.93, 5.58, 5.52 | 36.5, 36.5, 38.8, 36.2 | 7, 7, 7, 7 |
+
+The host's speed drifted by 7% in the first round, which is more than the gains. Followers run none of this code, so the
+ratio of the leaders' CPU time to theirs removes the drift. Four control runs that differed only in the congestion control had
+ratios of 2.08 to 2.10.
+
+Both stay. The inbox saves 3% of the leaders' CPU time (4% by the ratio), and was ahead in every round. The hash table saves 4%
+with the inbox (5%), and 3% without it (3%), where it lost the first round in absolute time. Neither changes the p99 at this rate.
+
+### The lock table used the bits that select the shard
+
+Unexpectedly, Go maps loaded the dataset twice as fast. The lock table indexed by the low bits of a key's xxhash, and the same
+12 bits select the slot of a key without a tag. One shard's wallets therefore had 86 of 4,096 possible first probes, and a
+large transaction made one long probe sequence. They also shared 86 delete counters. The table now uses the high bits, as
+storage already did (`TestKeysOfOneShardSpreadOverTheTable`). Three alternating pairs of the same command:
+
+| bits | load s | leaders, us a purchase | leaders / followers | p99 ms |
+|---|---|---|---|---|
+| low | 16, 16, 15 | 44.9, 43.6, 42.5 | 2.05, 2.06, 2.06 | 39.4, 35.9, 40.4 |
+| high | 7, 7, 7 | 41.8, 45.0*, 43.0 | 1.99, 2.00, 1.99 | 35.0, 50.0*, 38.7 |
+
+\* 13 s of steal time; the others had at most 1 s.
+
+The load takes half the time. For purchases only the ratio shows a gain, of 3%.
+
 ## The tail was the disk
 
 p99 by second had spikes at 0, 2 to 3 and 5 to 6 s in every run. A trace of slow iterations and syncs showed over a

@@ -7,7 +7,7 @@ An application in another language sends one purchase per call. The goal is 40,0
 
 Every figure here comes from a machine that ran other work at a load average of 40 to 100, with about half of its cores
 left for the run. CPU times are usable to about 15%. Latencies are not: the Go SDK had a p99 of 334 and 400 ms in the
-same runs. **The latency goal is therefore not shown here.**
+same runs. **The latency goal is therefore not shown by them.** The section on the generator's HTTP/2 client has later runs on an idle machine.
 
 ## Design
 
@@ -34,6 +34,25 @@ through channels, reads it with two system calls, and flushes up to three times 
 
 The largest single cost was the generator. It now formats HTTP/1.1 requests and HTTP/2 frames itself, as `wrk` and
 `h2load` do. The server's tests and the Node.js example still use ordinary clients.
+
+## The generator's HTTP/2 client by itself
+
+Commit 4cecf77 on an idle machine with 32 vCPUs, 144 nodes, three alternating runs, all with the verdict `pass`. The workload is
+`crush.yaml` for 10 s with `dataset: {trains: 2000, wallets: 1000000}`, run with `--protocol grpc --api-nodes 12` and
+`--rate-scale` 0.5 or 1. The variant replaces `grpc.go` by `connect.NewClient` with `WithGRPC`, without compression, over one
+unencrypted HTTP/2 connection of `net/http` for each node.
+
+| calls/s | client | generator us | all processes us | p50 ms | p99 ms |
+|--:|---|---|---|---|---|
+| 20,000 | hand-written | 101, 98, 99 | 1,125, 1,017, 1,011 | 27, 25, 25 | 697*, 34, 35 |
+| 20,000 | Connect | 224, 222, 218 | 1,169, 1,169, 1,159 | 27, 24, 24 | 88*, 42, 38 |
+| 40,000 | hand-written | 64, 64, 63 | 608, 617, 614 | 26, 26, 25 | 46, 41, 40 |
+| 40,000 | Connect | 191, 180, 180 | 645, 654, 648 | 128, 35, 40 | 435, 255, 315 |
+
+\* The machine's first two runs, with 15 and 10 s of steal time. The first pair at 40,000 had 7 and 5 s, and the others at most 1 s.
+
+The hand-written client stays. With Connect's, the generator takes 7.2 cores instead of 2.5 at 40,000 a second, and the p99 is
+that of the generator rather than of the cluster. These runs meet the latency goal for gRPC.
 
 ## Options for gRPC
 

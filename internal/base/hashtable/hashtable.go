@@ -1,6 +1,8 @@
 // Package hashtable indexes objects by a hash that the caller computes. It serves tables with frequent
 // inserts and removals whose memory is rarely in the CPU cache. Unlike a Go map, it reads one cache line
 // per operation, shrinks after a burst, and iterates in an order that depends only on the calls made.
+// Compared with Go maps, it saves 4% of a leader's CPU time at 250,000 purchases a second, and 3%
+// without prefetching. See journal/cache-misses.md.
 package hashtable
 
 import "github.com/puckett-rail/puckett/internal/base/prefetch"

@@ -14,7 +14,8 @@ const (
 
 // inbox collects messages from other shards, so that the leader can load the objects of all of them
 // together. One message needs a chain of four dependent loads, each of which misses the CPU cache.
-// To the protocol this is a network delay. See journal/cache-misses.md.
+// To the protocol this is a network delay. It saves 3% of a leader's CPU time at 250,000 purchases a
+// second. See journal/cache-misses.md.
 type inbox struct {
 	payloads []byte
 	messages []inboxMessage

@@ -53,10 +53,10 @@ func (p *Protocol) UnmarshalText(text []byte) error {
 const (
 	// maxCallCount limits the calls in progress. Further ones are refused as overloaded.
 	maxCallCount = 1 << 16
-	// maxSentCallCount and maxNodeCallCount limit the calls that all nodes and one node have at
-	// once, as an application's connection pool does. Further ones wait.
-	maxSentCallCount, maxNodeCallCount = 4096, 1000
-	retryDelay                         = 10 * time.Millisecond
+	// maxClusterCallCount and maxNodeCallCount limit the calls in flight to all nodes and to one
+	// node, as an application's connection pool does. Further ones wait.
+	maxClusterCallCount, maxNodeCallCount = 4096, 1000
+	retryDelay                            = 10 * time.Millisecond
 )
 
 // errPermanent is wrapped by an error that a retry cannot change.
@@ -75,8 +75,8 @@ type target struct {
 	credentials *clusterfile.Credentials
 }
 
-// connect dials the node. With TLS, it negotiates applicationProtocol over the result of wrapSocket.
-func (t target) connect(ctx context.Context, applicationProtocol string, wrapSocket func(net.Conn) net.Conn) (net.Conn, error) {
+// openConnection dials the node. With TLS, it negotiates applicationProtocol over the result of wrapSocket.
+func (t target) openConnection(ctx context.Context, applicationProtocol string, wrapSocket func(net.Conn) net.Conn) (net.Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", t.address)
 	if err != nil {
 		return nil, err
@@ -86,17 +86,17 @@ func (t target) connect(ctx context.Context, applicationProtocol string, wrapSoc
 	}
 	config := t.credentials.DialTLS.Clone()
 	config.NextProtos = []string{applicationProtocol}
-	secured := tls.Client(socket, config)
-	if err := secured.HandshakeContext(ctx); err != nil {
+	tlsConnection := tls.Client(socket, config)
+	if err := tlsConnection.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	return secured, nil
+	return tlsConnection, nil
 }
 
 // limitedEndpoint is an endpoint with a limit on its concurrent calls.
 type limitedEndpoint struct {
 	endpoint
-	slots *semaphore.Weighted
+	callLimit *semaphore.Weighted
 }
 
 // Client spreads calls round-robin over some nodes, and retries on the next after a failure. It is
@@ -105,7 +105,7 @@ type Client struct {
 	encodeRequest func(transactionID string, operations []kv.Operation) ([]byte, error)
 	endpoints     []limitedEndpoint
 	nextIndex     atomic.Uint64
-	slots         *semaphore.Weighted
+	callLimit     *semaphore.Weighted
 	calls         sync.WaitGroup
 }
 
@@ -118,21 +118,21 @@ func New(config *clusterfile.Config, protocol Protocol, nodeCount int) (*Client,
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{encodeRequest: encodeJSONRequest, slots: semaphore.NewWeighted(maxCallCount)}
+	c := &Client{encodeRequest: encodeJSONRequest, callLimit: semaphore.NewWeighted(maxCallCount)}
 	newEndpoint := newHTTPEndpoint
 	if protocol == ProtocolGRPC {
 		c.encodeRequest, newEndpoint = encodeGRPCRequest, newGRPCEndpoint
 	}
 	nodes := selectNodes(config, nodeCount)
-	slotCount := int64(min(1+maxSentCallCount/len(nodes), maxNodeCallCount))
+	nodeCallCount := int64(min(1+maxClusterCallCount/len(nodes), maxNodeCallCount))
 	for _, node := range nodes {
 		endpoint := newEndpoint(target{config.Nodes[node].HTTPAddress, credentials})
-		c.endpoints = append(c.endpoints, limitedEndpoint{endpoint, semaphore.NewWeighted(slotCount)})
+		c.endpoints = append(c.endpoints, limitedEndpoint{endpoint, semaphore.NewWeighted(nodeCallCount)})
 	}
 	return c, nil
 }
 
-// selectNodes takes nodes from all hosts in turn, and the preferred leaders last.
+// selectNodes selects nodeCount nodes round-robin by host, with the preferred leaders last.
 func selectNodes(config *clusterfile.Config, nodeCount int) []wire.Address {
 	nodes := config.GetAllNodes()
 	ranks, hostCounts := make([]int, len(nodes)), map[string]int{}
@@ -155,28 +155,28 @@ func (c *Client) CommitAsync(options client.CallOptions, transactionID string, o
 		done(kv.Outcome{}, fmt.Errorf("encode transaction %q: %w", transactionID, err))
 		return
 	}
-	if !c.slots.TryAcquire(1) {
+	if !c.callLimit.TryAcquire(1) {
 		done(session.NewRefusedOutcome(kv.RefusalOverloaded, options.WasUnknown), nil)
 		return
 	}
 	deadline := time.Now().Add(cmp.Or(options.Timeout, client.DefaultTimeout))
 	c.calls.Go(func() {
-		defer c.slots.Release(1)
+		defer c.callLimit.Release(1)
 		ctx, cancel := context.WithDeadline(context.Background(), deadline)
 		defer cancel()
-		done(c.commit(ctx, request, options.WasUnknown))
+		done(c.commitWithRetries(ctx, request, options.WasUnknown))
 	})
 }
 
-// commit repeats request until a node answers with a status or a permanent error.
-func (c *Client) commit(ctx context.Context, request []byte, wasUnknown bool) (kv.Outcome, error) {
+// commitWithRetries repeats request until a node answers with a status or a permanent error.
+func (c *Client) commitWithRetries(ctx context.Context, request []byte, wasUnknown bool) (kv.Outcome, error) {
 	for {
 		node := c.endpoints[c.nextIndex.Add(1)%uint64(len(c.endpoints))]
-		if node.slots.Acquire(ctx, 1) != nil {
+		if node.callLimit.Acquire(ctx, 1) != nil {
 			return session.NewRefusedOutcome(kv.RefusalTimeout, wasUnknown), nil //nolint:nilerr // A timeout is a status.
 		}
 		response, err := node.sendCommit(ctx, request)
-		node.slots.Release(1)
+		node.callLimit.Release(1)
 		switch {
 		case errors.Is(err, errPermanent):
 			return kv.Outcome{}, err

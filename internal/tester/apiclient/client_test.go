@@ -16,7 +16,7 @@ import (
 
 const callTimeout = time.Minute
 
-func commit(t *testing.T, apiClient *apiclient.Client, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
+func commitOperations(t *testing.T, apiClient *apiclient.Client, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
 	return driver.Await(t.Context(), func(done func(kv.Outcome, error)) {
 		apiClient.CommitAsync(client.CallOptions{Timeout: callTimeout}, transactionID, operations, done)
 	})
@@ -46,7 +46,7 @@ func testMatchesSDK(t *testing.T, apiClient *apiclient.Client, config *clusterfi
 		kv.AddOrCreate("c", 1, -3, 4), kv.CheckExists("c"), kv.Delete("d"), kv.CheckVersion("e", kv.Version{Timestamp: 5, DeltaCount: 6, ClusterID: 7}),
 		kv.SetCounter("f", 1), kv.SetMin("f", -1), kv.SetMax("f", 2),
 	}
-	actual, err := commit(t, apiClient, "all", operations...)
+	actual, err := commitOperations(t, apiClient, "all", operations...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,12 +59,12 @@ func testMatchesSDK(t *testing.T, apiClient *apiclient.Client, config *clusterfi
 	if actual.IsDuplicate, actual.AttemptCount = true, expected.AttemptCount; err != nil || actual != expected || actual.Failure.Key != "e" {
 		t.Errorf("outcome is %+v; the SDK has %+v and error %v", actual, expected, err)
 	}
-	if _, err := commit(t, apiClient, "all", kv.Delete("a")); err == nil || !strings.Contains(err.Error(), "already used") {
+	if _, err := commitOperations(t, apiClient, "all", kv.Delete("a")); err == nil || !strings.Contains(err.Error(), "already used") {
 		t.Errorf("error is %v, expected a mismatch", err)
 	}
 }
 
-// testConcurrentCalls sends more than one flow-control window, and loses a node meanwhile.
+// testConcurrentCalls sends more than one flow-control window, and kills a node during the calls.
 func testConcurrentCalls(t *testing.T, apiClient *apiclient.Client, killNode func() error) {
 	const callCount = 400
 	statuses := make(chan kv.Status, callCount)

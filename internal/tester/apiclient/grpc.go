@@ -71,19 +71,21 @@ func (e *grpcEndpoint) closeConnections() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.connection != nil {
-		e.connection.fail(net.ErrClosed)
+		e.connection.closeWithError(net.ErrClosed)
 	}
 }
 
-// grpcConnection carries unary calls whose messages fit in a stream's initial window.
+// grpcConnection carries unary calls whose messages fit in a stream's initial window. At 40,000
+// calls a second the generator uses 64 us a call with it and 180 us with Connect's client, and the
+// p99 is 41 ms instead of 315 ms. See journal/http-api.md.
 type grpcConnection struct {
 	socket       *batchconn.Conn
 	framer       *http2.Framer
 	fixedHeaders []hpack.HeaderField
 	sendWindow   *semaphore.Weighted
 	// lifetime ends with the first error of the connection, which closes it.
-	lifetime context.Context
-	fail     context.CancelCauseFunc
+	lifetime       context.Context
+	closeWithError context.CancelCauseFunc
 
 	// mutex guards the fields below, and the framer's writes.
 	mutex        sync.Mutex
@@ -100,7 +102,7 @@ type grpcStream struct {
 
 func dialGRPC(ctx context.Context, node target) (*grpcConnection, error) {
 	c := &grpcConnection{nextStreamID: 1, streams: map[uint32]*grpcStream{}, sendWindow: semaphore.NewWeighted(math.MaxInt32)}
-	connection, err := node.connect(ctx, http2.NextProtoTLS, func(socket net.Conn) net.Conn {
+	connection, err := node.openConnection(ctx, http2.NextProtoTLS, func(socket net.Conn) net.Conn {
 		c.socket = batchconn.New(socket)
 		return c.socket
 	})
@@ -111,11 +113,11 @@ func dialGRPC(ctx context.Context, node target) (*grpcConnection, error) {
 	c.encoder, c.framer = hpack.NewEncoder(&c.headerBlock), http2.NewFramer(connection, connection)
 	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
 	c.fixedHeaders = buildGRPCHeaders(node)
-	c.lifetime, c.fail = context.WithCancelCause(context.Background())
+	c.lifetime, c.closeWithError = context.WithCancelCause(context.Background())
 	context.AfterFunc(c.lifetime, func() { _ = c.socket.Close() }) // The cause of the failure is already recorded.
 	_, err = io.WriteString(connection, http2.ClientPreface)
 	if err = errors.Join(err, c.framer.WriteSettings(), c.framer.WriteWindowUpdate(0, math.MaxInt32-initialWindowBytes)); err != nil {
-		c.fail(err)
+		c.closeWithError(err)
 		return nil, err
 	}
 	go c.readFrames()
@@ -146,7 +148,7 @@ func (c *grpcConnection) sendRequest(ctx context.Context, request []byte) ([]byt
 	defer c.socket.EndCall()
 	stream := &grpcStream{result: make(chan error, 1)}
 	if err := c.openStream(ctx, stream, request); err != nil {
-		c.fail(err)
+		c.closeWithError(err)
 		return nil, err
 	}
 	select {
@@ -199,7 +201,7 @@ func (c *grpcConnection) readFrames() {
 			err = c.handleFrame(frame)
 		}
 		if err != nil {
-			c.fail(err)
+			c.closeWithError(err)
 		}
 	}
 }

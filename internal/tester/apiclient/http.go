@@ -22,8 +22,8 @@ type httpEndpoint struct {
 	// fixedHeaders is the request line and the headers that all calls share.
 	fixedHeaders string
 
-	mutex sync.Mutex
-	idle  []*httpConnection
+	mutex           sync.Mutex
+	idleConnections []*httpConnection
 }
 
 type httpConnection struct {
@@ -41,7 +41,7 @@ func newHTTPEndpoint(node target) endpoint {
 }
 
 func (e *httpEndpoint) sendCommit(ctx context.Context, request []byte) (*puckettv1.Outcome, error) {
-	connection, err := e.takeConnection(ctx)
+	connection, err := e.acquireConnection(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,7 @@ func (e *httpEndpoint) sendCommit(ctx context.Context, request []byte) (*puckett
 		return nil, errors.Join(err, connection.socket.Close())
 	}
 	e.mutex.Lock()
-	e.idle = append(e.idle, connection)
+	e.idleConnections = append(e.idleConnections, connection)
 	e.mutex.Unlock()
 
 	switch statusCode {
@@ -66,16 +66,16 @@ func (e *httpEndpoint) sendCommit(ctx context.Context, request []byte) (*puckett
 	}
 }
 
-func (e *httpEndpoint) takeConnection(ctx context.Context) (*httpConnection, error) {
+func (e *httpEndpoint) acquireConnection(ctx context.Context) (*httpConnection, error) {
 	e.mutex.Lock()
-	if last := len(e.idle) - 1; last >= 0 {
+	if lastIndex := len(e.idleConnections) - 1; lastIndex >= 0 {
 		defer e.mutex.Unlock()
-		connection := e.idle[last]
-		e.idle = e.idle[:last]
+		connection := e.idleConnections[lastIndex]
+		e.idleConnections = e.idleConnections[:lastIndex]
 		return connection, nil
 	}
 	e.mutex.Unlock()
-	socket, err := e.connect(ctx, "http/1.1", func(socket net.Conn) net.Conn { return socket })
+	socket, err := e.openConnection(ctx, "http/1.1", func(socket net.Conn) net.Conn { return socket })
 	if err != nil {
 		return nil, err
 	}
@@ -85,10 +85,10 @@ func (e *httpEndpoint) takeConnection(ctx context.Context) (*httpConnection, err
 func (e *httpEndpoint) closeConnections() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	for _, connection := range e.idle {
-		_ = connection.socket.Close() // An idle connection has nothing to lose.
+	for _, connection := range e.idleConnections {
+		_ = connection.socket.Close() // An idle connection has no unsent data.
 	}
-	e.idle = nil
+	e.idleConnections = nil
 }
 
 func (c *httpConnection) sendRequest(ctx context.Context, fixedHeaders string, requestBody []byte) (statusCode int, body []byte, err error) {
