@@ -16,14 +16,14 @@ All timings here are single runs on 32 vCPUs that other builds and tests were lo
 | Search (Porcupine) | Exponential, and multi-key transactions prevent partitioning. Kept for small histories. |
 | Dependency graph | Needs each write's predecessor, which blind additions to a counter do not reveal. Kept for lists, where it is linear. |
 | Store timestamps as a hint, one sequential replay | Not built: one thread with a map of 68M rows. |
-| The same hint, replayed per key | Chosen. |
+| The same hint, replayed per key | Chosen. It needed `min_timestamp`; [strict-order.md](strict-order.md) replaces that with a search. |
 
 Once one total order is fixed, the keys are independent: a committed transaction must pass its guards on
 every key, and a rejection names its key. Soundness needs the same order on every key, so ties are broken
 by position in the history, never per key. The anomaly "write skew hidden by equal timestamps" tests that.
 
-Real-time order needs no global sort of the calls. Only the answers that raised the highest timestamp
-matter, and each call does one binary search among them. Duplicates and outcome queries count as answers.
+While clients sent `min_timestamp`, real-time order needed no global sort of the calls: only the answers that raised
+the highest timestamp mattered (the *frontier* below). The figures in this file are from that version.
 
 The list check needs no list contents either. Each writer read the value that it replaced, and values are
 unique, so 64-bit digests give all three kinds of dependency. That let every long value become a digest.
@@ -66,8 +66,8 @@ A simulator history of 500 calls checks in 1.7 ms with 158 allocations.
 
 ## Porcupine as a cross-check
 
-`Options.CrossCheck` is off by default, because a passing replay is already a proof. The checker's own tests
-turn it on, to compare two methods on the same histories. Its limit is a count of transitions, not a timeout,
+`Options.CrossCheck` is off by default, because a passing replay is already a proof. The checker's own tests,
+`run`, `check` and one simulation in six turn it on, to compare two methods on the same histories. Its limit is a count of transitions, not a timeout,
 so that a seed always has the same verdict. Final rows were first modelled as concurrent operations, which made
 each backtrack search all their subsets and 5 of 100,000 simulations inconclusive. They are now ordered.
 

@@ -50,8 +50,8 @@ outcomes that look like the store's.
 **Generators meet through rows in the store.** A barrier needs no other port, clock or agent, and the reads carry
 generator 0's timestamp to the others. The same rows mark a test cluster: a run refuses a cluster with other data.
 
-**Histories without `min_timestamp`** (`--omit-min-timestamp`) are off by default. The hint only advances clocks, but
-that is a claim about the store, so a small history is also checked without it. Its search is exponential.
+**`min_timestamp`** was sent by default at first. It hid a defect, and the generator no longer sends it; see
+[strict-order.md](strict-order.md).
 
 ## Wrong guesses
 

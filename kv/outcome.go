@@ -105,7 +105,7 @@ type Outcome struct {
 	Refusal RefusalReason
 	// RetryAfter is set for RefusalOverloaded. An earlier retry would probably be refused again.
 	RetryAfter time.Duration
-	// Timestamp is the position of a final outcome in the serial order.
+	// Timestamp orders a final outcome among conflicting calls. It does not follow real time among others.
 	Timestamp uint64
 	// RequestHash identifies the operations and reads that were committed or rejected.
 	RequestHash uint64

@@ -56,6 +56,6 @@ type Bounds struct {
 	// MayBeMissing is true if the row is absent or a bytes row in at least one outcome.
 	MayBeMissing    bool
 	Lowest, Highest int64
-	// Timestamp is the position in the serial order at which the bounds held.
+	// Timestamp is the logical time, on the row's shard, at which the bounds held.
 	Timestamp uint64
 }

@@ -991,7 +991,7 @@ type Outcome struct {
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=puckett.v1.Status" json:"status,omitempty"`
 	// An earlier request with the same ID recorded the outcome.
 	Duplicate bool `protobuf:"varint,2,opt,name=duplicate,proto3" json:"duplicate,omitempty"`
-	// The position of a final outcome in the serial order.
+	// Orders a final outcome among conflicting calls. It does not follow real time among others.
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Set for rejected.
 	Failure *Failure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
@@ -1421,7 +1421,7 @@ type ReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One row for each key, in the same order.
 	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The position of the read in the serial order.
+	// Orders the read among the writes to its keys.
 	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1578,7 +1578,7 @@ type Bounds struct {
 	Highest *int64 `protobuf:"varint,3,opt,name=highest,proto3,oneof" json:"highest,omitempty"`
 	// The row is absent or a bytes row in at least one outcome.
 	MayBeMissing bool `protobuf:"varint,4,opt,name=may_be_missing,json=mayBeMissing,proto3" json:"may_be_missing,omitempty"`
-	// The position in the serial order at which the bounds held.
+	// The logical time, on the row's shard, at which the bounds held.
 	Timestamp     uint64 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -11,7 +11,7 @@ import (
 type ReadResult struct {
 	// Rows has one element for each requested key, in the same order.
 	Rows []kv.Row
-	// Timestamp is the position of the read in the serial order.
+	// Timestamp orders the read among the writes to its keys.
 	Timestamp uint64
 	// AttemptCount is set even if the read fails.
 	AttemptCount int

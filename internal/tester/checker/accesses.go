@@ -173,7 +173,7 @@ func (w *worker) addAccess(s step, e event) {
 	index, before := w.findNode(e.location), b.row
 	a := access{lowest: math.MinInt64, highest: math.MaxInt64, node: index, kind: accessShared, flags: flagAcceptsNonCounter}
 	switch {
-	case s.apply(b.key, e.getItem(), &b.row) != nil:
+	case s.applyToKey(b.key, e.getItem(), &b.row) != nil:
 		// The step keeps its position, where the final replay reports it.
 		a.setExclusive(&b.row)
 	case s.Kind == history.KindBounds:

@@ -12,24 +12,24 @@ const (
 	maxUndoneCount    = 1 << 24
 )
 
-// backtrack undoes the moves that may have caused the last speculation to fail, and changes the
+// undoSpeculation undoes the moves that may have caused the last speculation to fail, and changes the
 // preferences of their nodes at random. It returns false if there are none, or too many attempts failed.
-func (s *scheduler) backtrack() bool {
+func (s *scheduler) undoSpeculation() bool {
 	if len(s.order) > s.furthestCount {
 		s.furthestCount, s.backtrackCount, s.undoneCount = len(s.order), 0, 0
 	}
 	s.backtrackCount++
-	suspects := s.findSuspects()
-	if len(suspects) == 0 || s.backtrackCount > maxBacktrackCount || s.undoneCount > maxUndoneCount {
+	reorderedNodes := s.findReorderedNodes()
+	if len(reorderedNodes) == 0 || s.backtrackCount > maxBacktrackCount || s.undoneCount > maxUndoneCount {
 		return false
 	}
 	s.totalBacktrackCount++
 	scheduledCount := len(s.order)
-	for _, index := range suspects {
+	for _, index := range reorderedNodes {
 		scheduledCount = min(scheduledCount, int(s.nodes[index].rank)-1)
 	}
-	for _, index := range slices.Concat(suspects, slices.Sorted(maps.Keys(s.attemptedNodes))) {
-		s.searches[index].isDeferred, s.searches[index].isOrderly = s.random.IntN(2) == 0, s.random.IntN(2) == 0
+	for _, index := range slices.Concat(reorderedNodes, slices.Sorted(maps.Keys(s.attemptedNodes))) {
+		s.searches[index].isDeferred, s.searches[index].prefersPredecessors = s.random.IntN(2) == 0, s.random.IntN(2) == 0
 	}
 	for ; len(s.order) > scheduledCount; s.undoneCount++ {
 		s.unscheduleLastNode()
@@ -44,12 +44,12 @@ func (s *scheduler) backtrack() bool {
 	return true
 }
 
-// findSuspects returns the nodes that have overtaken an unscheduled access to a key of the attempted
+// findReorderedNodes returns the nodes that have overtaken an unscheduled access to a key of the attempted
 // nodes. After several failed attempts it extends that to the keys of those nodes, and so on.
-func (s *scheduler) findSuspects() []nodeIndex {
+func (s *scheduler) findReorderedNodes() []nodeIndex {
 	// On a cold key the neighbouring accesses are far in the past. maxAge leaves those alone.
 	const backtracksPerDistance, maxDistance, maxAge = 8, 4, 4096
-	suspects, sources := make(map[nodeIndex]bool), s.attemptedNodes
+	reorderedNodes, sources := make(map[nodeIndex]bool), s.attemptedNodes
 	for distance := range 1 + s.backtrackCount/backtracksPerDistance%maxDistance {
 		for _, index := range slices.Collect(maps.Keys(sources)) {
 			for _, reference := range s.getReferences(index) {
@@ -59,14 +59,14 @@ func (s *scheduler) findSuspects() []nodeIndex {
 				queue := s.getQueue(reference)
 				for _, a := range queue.accesses[max(int(queue.head)-distance, 0):queue.end] {
 					if a.hasFlag(flagScheduled) && (distance == 0 || len(s.order)-int(s.nodes[a.node].rank) < maxAge) {
-						suspects[a.node] = true
+						reorderedNodes[a.node] = true
 					}
 				}
 			}
 		}
-		sources = suspects
+		sources = reorderedNodes
 	}
-	return slices.Sorted(maps.Keys(suspects))
+	return slices.Sorted(maps.Keys(reorderedNodes))
 }
 
 func (s *scheduler) unscheduleLastNode() {

@@ -118,7 +118,7 @@ func (c *check) checkCuts() {
 			}
 			if included, excluded := merged.lastIncluded, merged.firstExcluded; excluded.time < included.time {
 				summary := fmt.Sprintf("the backup at timestamp %d has a transaction, but lacks one that completed before its invocation", b.Timestamp)
-				c.workers[0].report(PropertyBackups, history.Interval{Invoked: excluded.time, Completed: included.time}, summary, func() []string {
+				c.workers[0].reportViolation(PropertyBackups, history.Interval{Invoked: excluded.time, Completed: included.time}, summary, func() []string {
 					return []string{"missing: " + c.describePosition(excluded.position), "present: " + c.describePosition(included.position)}
 				})
 			}

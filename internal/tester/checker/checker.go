@@ -78,7 +78,7 @@ type worker struct {
 
 // Check checks every record of recorded. The result is deterministic.
 func Check(recorded *history.History, options Options) *Result {
-	return newCheck(recorded, options).run(options)
+	return newCheck(recorded, options).runChecks(options)
 }
 
 func newCheck(recorded *history.History, options Options) *check {
@@ -95,7 +95,7 @@ func newCheck(recorded *history.History, options Options) *check {
 	return c
 }
 
-func (c *check) run(options Options) *Result {
+func (c *check) runChecks(options Options) *Result {
 	c.checkOutcomes()
 	c.workers[0].checkAudits()
 	c.checkCuts()

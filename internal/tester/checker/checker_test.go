@@ -223,7 +223,7 @@ func TestResultDoesNotDependOnWorkersOrRounds(t *testing.T) {
 	expected := Check(recorded, Options{WorkerCount: 1})
 	c := newCheck(recorded, Options{WorkerCount: 5})
 	c.maxEventCount = 10000
-	if actual := c.run(Options{}); expected.Verdict != VerdictFail || !reflect.DeepEqual(actual, expected) {
+	if actual := c.runChecks(Options{}); expected.Verdict != VerdictFail || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("result with 5 workers and several rounds is\n%+v\nexpected the failure\n%+v", actual, expected)
 	}
 }

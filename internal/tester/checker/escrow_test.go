@@ -24,7 +24,7 @@ type escrowConfig struct {
 }
 
 // escrowStore is a correct store of counters with two-phase commit, escrow and a logical clock for each
-// shard. Its clocks drift much further apart than real ones, which leaves the scheduler many guesses.
+// shard. Its clocks drift much further apart than real ones, which makes the scheduler speculate often.
 type escrowStore struct {
 	escrowConfig
 	random    *rand.Rand
@@ -222,7 +222,7 @@ func TestConcurrentAdditionsNearTheirLimitsPass(t *testing.T) {
 	}
 }
 
-func TestSchedulerRecoversFromWrongGuesses(t *testing.T) {
+func TestSchedulerRecoversFromWrongSpeculation(t *testing.T) {
 	for _, seed := range []uint64{1040, 2995, 3046, 11405, 23107, 23355, 26658, 27361} {
 		if result := Check(generateEscrowHistory(t, drawEscrowConfig(seed)), Options{}); result.Err() != nil || result.BacktrackCount == 0 {
 			t.Errorf("seed %d: %d backtracks and error %v, expected a pass after backtracking", seed, result.BacktrackCount, result.Err())

@@ -30,8 +30,8 @@ type findings struct {
 	violations [propertyCount][]Violation
 }
 
-// report counts a violation, and keeps it if it is among the earliest. It calls getEvidence only then.
-func (f *findings) report(property Property, interval history.Interval, summary string, getEvidence func() []string) {
+// reportViolation counts a violation, and keeps it if it is among the earliest. It calls getEvidence only then.
+func (f *findings) reportViolation(property Property, interval history.Interval, summary string, getEvidence func() []string) {
 	f.violationCounts[property]++
 	violation := Violation{
 		Property: property, Promise: propertyDefinitions[property].promise,
@@ -50,7 +50,7 @@ func (f *findings) report(property Property, interval history.Interval, summary 
 
 // reportFinal reports a violation that shows only after the run.
 func (f *findings) reportFinal(property Property, format string, arguments ...any) {
-	f.report(property, history.Interval{Invoked: endOfTime, Completed: endOfTime}, fmt.Sprintf(format, arguments...), nil)
+	f.reportViolation(property, history.Interval{Invoked: endOfTime, Completed: endOfTime}, fmt.Sprintf(format, arguments...), nil)
 }
 
 // realTimeRelation relates a call of a cycle to the next one by real time.
@@ -58,7 +58,7 @@ const realTimeRelation = "completed before the invocation of"
 
 // reportCycle reports every call of a cycle, each with its relation to the next.
 func (f *findings) reportCycle(property Property, interval history.Interval, descriptions, relations []string) {
-	f.report(property, interval, fmt.Sprintf("%d calls depend on each other in a cycle", len(descriptions)), func() (lines []string) {
+	f.reportViolation(property, interval, fmt.Sprintf("%d calls depend on each other in a cycle", len(descriptions)), func() (lines []string) {
 		for index, description := range descriptions {
 			lines = append(lines, fmt.Sprintf("(%d) %s; it %s (%d)", index+1, description, relations[index], (index+1)%len(descriptions)+1))
 		}

@@ -93,7 +93,7 @@ func (w *worker) addListDependencies(dependencies *graph, accesses []listAccess)
 				dependencies.addEdge(writer, node, "wrote a value read by")
 			} else if initial := w.getInitialRow(initialRows, read.key); initial.Kind != read.kind || initial.Value != read.value {
 				summary := fmt.Sprintf("key %q: a read returned a value that no committed transaction wrote", read.key)
-				w.report(PropertyListAppend, access.Interval, summary, func() []string { return []string{describeCall(w.readStep(access.position).Record)} })
+				w.reportViolation(PropertyListAppend, access.Interval, summary, func() []string { return []string{describeCall(w.readStep(access.position).Record)} })
 			}
 			for _, overwriter := range overwriters[read] {
 				dependencies.addEdge(node, overwriter, "read a value overwritten by")

@@ -32,9 +32,9 @@ var (
 	ambiguousRecord = &discrepancy{PropertyAtomicity, "the row was listed twice with different contents"}
 )
 
-// apply executes on row the part of the step that concerns key. For a transaction that is every item
+// applyToKey executes on row the part of the step that concerns key. For a transaction that is every item
 // with key, and otherwise only item.
-func (s step) apply(key string, item int, row *history.Row) *discrepancy {
+func (s step) applyToKey(key string, item int, row *history.Row) *discrepancy {
 	switch s.Kind {
 	case history.KindRead:
 		if !matchRead(row, s.Entries[item].Row, s.OmitsVersions) {

@@ -230,7 +230,7 @@ func (t *transactionCalls) reportCalls(property Property, predicate string) {
 	for index := range t.calls {
 		interval.Completed = max(interval.Completed, t.calls[index].Completed)
 	}
-	t.report(property, interval, fmt.Sprintf("transaction %q %s", t.calls[0].TransactionID, predicate), func() []string {
+	t.reportViolation(property, interval, fmt.Sprintf("transaction %q %s", t.calls[0].TransactionID, predicate), func() []string {
 		var lines []string
 		for index := range t.calls {
 			lines = append(lines, describeCall(&t.calls[index]))

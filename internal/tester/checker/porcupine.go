@@ -11,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/history"
 )
 
-// The search gives up at these limits. They are counts, not times, so that the verdict is repeatable.
+// The search ends at these limits. They are counts, not times, so that the verdict is repeatable.
 const (
 	maxSearchNodeCount       = 5000
 	maxSearchTransitionCount = 500_000
@@ -65,7 +65,7 @@ func (w *worker) runCrossCheck() {
 				s.operations = append(s.operations, &searchOperation{items: []searchItem{{key: key}}, finalRow: new(finalRows[key])})
 			}
 		}
-		isValid := s.run()
+		isValid := s.findOrder()
 		if s.transitionCount > maxSearchTransitionCount {
 			continue
 		}
@@ -129,7 +129,7 @@ func splitSearches(operations []*searchOperation) []*search {
 	return searches
 }
 
-func (s *search) run() bool {
+func (s *search) findOrder() bool {
 	var operations []porcupine.Operation
 	for index, operation := range s.operations {
 		interval := operation.getInterval()
@@ -187,11 +187,11 @@ func (o *searchOperation) applyItem(item searchItem, row *history.Row) bool {
 	if o.finalRow != nil {
 		return matchRow(row, *o.finalRow)
 	}
-	return o.step.apply(item.key, item.item, row) == nil
+	return o.step.applyToKey(item.key, item.item, row) == nil
 }
 
 // reportSearch names the operation at which the search stopped: the first to complete among those
-// that no state allowed, unless the search never got that far.
+// that no state allowed, unless the search did not reach one.
 func (w *worker) reportSearch(s *search) {
 	blockedOperation := s.latestFailure
 	for _, operation := range s.operations {
@@ -200,7 +200,7 @@ func (w *worker) reportSearch(s *search) {
 		}
 	}
 	summary := fmt.Sprintf("no strictly serializable order exists for the %d operations connected to key %q", len(s.operations), blockedOperation.items[0].key)
-	w.report(PropertyCrossCheck, blockedOperation.getInterval(), summary, func() []string {
+	w.reportViolation(PropertyCrossCheck, blockedOperation.getInterval(), summary, func() []string {
 		if blockedOperation.finalRow != nil {
 			return []string{"the search stops at the final row: " + describeRow(*blockedOperation.finalRow)}
 		}

@@ -50,18 +50,18 @@ func (w *worker) verifyPrecedence(property Property, earlier, later nodeIndex) {
 		return
 	}
 	interval := history.Interval{Invoked: w.nodes[earlier].invoked, Completed: max(w.nodes[earlier].invoked, w.nodes[later].invoked)}
-	w.report(property, interval, "the serial order reverses two calls", func() []string {
+	w.reportViolation(property, interval, "the serial order reverses two calls", func() []string {
 		return []string{w.describeNode(earlier), "must precede: " + w.describeNode(later)}
 	})
 }
 
-// reportCycle follows the obstacles from start until one repeats.
+// reportCycle follows the dependencies from start until one repeats.
 func (s *scheduler) reportCycle(start nodeIndex) {
 	var path []nodeIndex
 	// relations has, for each node of path, the reason why the next one precedes it.
 	var relations []string
 	index := start
-	for ; !slices.Contains(path, index); index, relations = s.appendObstacle(index, relations) {
+	for ; !slices.Contains(path, index); index, relations = s.appendDependency(index, relations) {
 		path = append(path, index)
 	}
 	first := slices.Index(path, index)
@@ -81,20 +81,20 @@ func (s *scheduler) reportCycle(start nodeIndex) {
 	s.workers[0].reportCycle(property, interval, descriptions, append(relations[1:], relations[0]))
 }
 
-// appendObstacle returns an unscheduled node that must precede the one at index, and appends the reason.
-func (s *scheduler) appendObstacle(index nodeIndex, relations []string) (nodeIndex, []string) {
+// appendDependency returns an unscheduled node that must precede the one at index, and appends the reason.
+func (s *scheduler) appendDependency(index nodeIndex, relations []string) (nodeIndex, []string) {
 	if generator := int(s.nodes[index].generator); !s.isInvoked(index) {
 		due := s.deadlines[generator][s.cursors[generator]]
 		return due.node, append(relations, s.describeDeadline(generator, due))
 	}
-	_, o := s.assessMove(index)
+	_, d := s.assessMove(index)
 	switch {
 	case s.nodes[index].kind == nodeBackup:
-		return o.node, append(relations, "is contained in")
-	case s.nodes[o.node].kind == nodeBackup:
-		return o.node, append(relations, "lacks")
+		return d.node, append(relations, "is contained in")
+	case s.nodes[d.node].kind == nodeBackup:
+		return d.node, append(relations, "lacks")
 	}
-	return o.node, append(relations, fmt.Sprintf("precedes, on key %q,", s.getQueue(o.reference).key))
+	return d.node, append(relations, fmt.Sprintf("precedes, on key %q,", s.getQueue(d.reference).key))
 }
 
 func (c *check) describeDeadline(generator int, due deadline) string {

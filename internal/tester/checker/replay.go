@@ -131,7 +131,7 @@ func (w *worker) replayStep(s step, item int) {
 	}
 	w.countStep(s, item)
 	before := r.row
-	if found := s.apply(r.key, item, &r.row); found != nil {
+	if found := s.applyToKey(r.key, item, &r.row); found != nil {
 		w.reportKey(found, s.Interval, func() []string {
 			return []string{"expected row: " + describeRow(before), "contradicted by: " + describeCall(s.Record)}
 		})
@@ -169,7 +169,7 @@ func (w *worker) countStep(s step, item int) {
 func (w *worker) reportKey(found *discrepancy, interval history.Interval, getEvidence func() []string) {
 	r := &w.replay
 	r.hasFailed = true
-	w.report(found.property, interval, fmt.Sprintf("key %q: %s", r.key, found.explanation), func() []string {
+	w.reportViolation(found.property, interval, fmt.Sprintf("key %q: %s", r.key, found.explanation), func() []string {
 		lines := []string{"initial row: " + describeRow(r.initial)}
 		first := max(r.writeCount-recentWriteCount, 0)
 		if first > 0 {

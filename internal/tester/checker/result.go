@@ -71,7 +71,7 @@ type Result struct {
 	OperationCount, FinalRowCount int64
 	// CommittedCount and RejectedCount count transaction IDs.
 	CommittedCount, RejectedCount int64
-	// BacktrackCount is the number of times that the search for the serial order undid a guess.
+	// BacktrackCount is the number of times that the search for the serial order backtracked.
 	BacktrackCount int
 	// MaxResolveAfterHeal is the longest fault-free time spent resolving one unknown outcome.
 	MaxResolveAfterHeal time.Duration

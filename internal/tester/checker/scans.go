@@ -35,7 +35,7 @@ func (c *check) loadScanPages() {
 		for _, entry := range page.Entries {
 			if entry.Key <= previousKey || !strings.HasPrefix(entry.Key, page.Prefix) {
 				summary := fmt.Sprintf("a scan of prefix %q returned key %q after %q", page.Prefix, entry.Key, previousKey)
-				w.report(PropertyScans, page.Interval, summary, func() []string { return []string{describeCall(&page.Record)} })
+				w.reportViolation(PropertyScans, page.Interval, summary, func() []string { return []string{describeCall(&page.Record)} })
 			}
 			page.rows[entry.Key], previousKey = entry.Row, entry.Key
 		}

@@ -16,7 +16,7 @@ import (
 //
 // The order in which the store really decided the nodes is such a schedule, so a correct store always
 // has one. The history does not say which additions were undecided at the same time, however, so the
-// scheduler sometimes has to guess, and backtracks after a wrong guess.
+// scheduler sometimes speculates, and backtracks if that fails.
 
 // move says what it takes to rank a node next.
 type move uint8
@@ -33,8 +33,8 @@ const (
 	moveInvalid
 )
 
-// obstacle is the unscheduled predecessor that makes a move worse than moveSafe.
-type obstacle struct {
+// dependency is the unscheduled predecessor that makes a move worse than moveSafe.
+type dependency struct {
 	node nodeIndex
 	// reference is the access of the node that would move. It is zero if either node is a backup.
 	reference accessReference
@@ -47,9 +47,9 @@ type nodeSearch struct {
 	// An attempt to schedule the node failed in epoch, and would fail again until blocker is invoked.
 	epoch   uint32
 	blocker nodeIndex
-	// isDeferred makes the node the last choice, and isOrderly makes it overtake as little as possible.
-	// Backtracking draws both at random.
-	isDeferred, isOrderly bool
+	// isDeferred makes the node the last choice, and prefersPredecessors makes it overtake as little as
+	// possible. Backtracking draws both at random.
+	isDeferred, prefersPredecessors bool
 }
 
 type scheduler struct {
@@ -83,7 +83,7 @@ func (c *check) rankNodes(table *accessTable) bool {
 		nextBackup: c.firstBackupNode, epoch: 1, attemptedNodes: make(map[nodeIndex]bool), random: rand.New(rand.NewPCG(0, 0)),
 	}
 	for dueNodes := s.advanceCursors(nil); len(dueNodes) > 0; dueNodes = s.advanceCursors(dueNodes[:0]) {
-		if !s.scheduleAny(dueNodes) && !s.backtrack() {
+		if !s.scheduleAny(dueNodes) && !s.undoSpeculation() {
 			s.reportCycle(dueNodes[0])
 			s.rankByTimestamp()
 			return false
@@ -116,13 +116,11 @@ func (s *scheduler) isInvoked(index nodeIndex) bool {
 	return n.invoked <= s.times[n.generator]
 }
 
-// scheduleAny schedules at least one node that brings dueNodes closer, and guesses only if it must.
+// scheduleAny schedules at least one node that brings dueNodes closer, and speculates only if it must.
 func (s *scheduler) scheduleAny(dueNodes []nodeIndex) bool {
 	scheduledCount := len(s.order)
-	for _, index := range dueNodes {
-		if s.scheduleSafely(index) {
-			return true
-		}
+	if slices.ContainsFunc(dueNodes, s.scheduleSafely) {
+		return true
 	}
 	if index := dueNodes[0]; len(dueNodes) == 1 && s.isInvoked(index) {
 		if m, _ := s.assessMove(index); m <= moveForced {
@@ -130,7 +128,7 @@ func (s *scheduler) scheduleAny(dueNodes []nodeIndex) bool {
 			return true
 		}
 	}
-	// A node that was blocked may have lost its obstacle since.
+	// A node that was blocked may no longer be.
 	s.epoch++
 	for _, index := range dueNodes {
 		s.scheduleSafely(index)
@@ -156,12 +154,12 @@ func (s *scheduler) scheduleSafely(index nodeIndex) bool {
 		return false
 	}
 	s.visitPredecessors(index, s.scheduleSafely)
-	m, o := s.assessMove(index)
+	m, d := s.assessMove(index)
 	if m == moveInOrder || m == moveSafe && !search.isDeferred {
 		s.scheduleNode(index)
 		return true
 	}
-	search.epoch, search.blocker = s.epoch, s.searches[o.node].blocker
+	search.epoch, search.blocker = s.epoch, s.searches[d.node].blocker
 	return false
 }
 
@@ -185,16 +183,16 @@ func (s *scheduler) speculateOnNode(index nodeIndex) bool {
 	if s.attemptedNodes[index] = true; !s.isInvoked(index) {
 		return false
 	}
-	if s.searches[index].isOrderly {
+	if s.searches[index].prefersPredecessors {
 		s.visitPredecessors(index, s.speculateOnNode)
 	}
 	for !s.scheduleSafely(index) {
-		m, o := s.assessMove(index)
+		m, d := s.assessMove(index)
 		switch {
 		case m != moveInvalid:
 			s.scheduleNode(index)
 			return true
-		case !s.speculateOnAny(s.getCandidates(o)):
+		case !s.speculateOnAny(s.getCandidates(d)):
 			return false
 		}
 		s.epoch++
@@ -202,12 +200,12 @@ func (s *scheduler) speculateOnNode(index nodeIndex) bool {
 	return true
 }
 
-// getCandidates returns the predecessors that may remove o, the most promising first.
-func (s *scheduler) getCandidates(o obstacle) []nodeIndex {
-	candidates := []nodeIndex{o.node}
-	if !o.isRequired {
-		queue := s.getQueue(o.reference)
-		for _, a := range queue.accesses[queue.head:o.reference.index] {
+// getCandidates returns the predecessors that may satisfy d, d.node first.
+func (s *scheduler) getCandidates(d dependency) []nodeIndex {
+	candidates := []nodeIndex{d.node}
+	if !d.isRequired {
+		queue := s.getQueue(d.reference)
+		for _, a := range queue.accesses[queue.head:d.reference.index] {
 			if !a.hasFlag(flagScheduled) && a.isWrite() {
 				candidates = append(candidates, a.node)
 			}
@@ -268,26 +266,26 @@ func (s *scheduler) findBackupPredecessor(index nodeIndex) (predecessor nodeInde
 }
 
 // assessMove returns the worst move among the keys of the node.
-func (s *scheduler) assessMove(index nodeIndex) (worst move, worstObstacle obstacle) {
+func (s *scheduler) assessMove(index nodeIndex) (worst move, worstDependency dependency) {
 	if predecessor, found := s.findBackupPredecessor(index); found {
-		return moveInvalid, obstacle{node: predecessor, isRequired: true}
+		return moveInvalid, dependency{node: predecessor, isRequired: true}
 	}
 	for _, reference := range s.getReferences(index) {
 		if reference.queueNumber == 0 || s.getQueue(reference).head == reference.index {
 			continue
 		}
-		if m, o := s.assessAccess(reference); m > worst {
-			worst, worstObstacle = m, o
+		if m, d := s.assessAccess(reference); m > worst {
+			worst, worstDependency = m, d
 		}
 	}
-	return worst, worstObstacle
+	return worst, worstDependency
 }
 
 // assessAccess replays the unscheduled accesses before reference as if it preceded them.
-func (s *scheduler) assessAccess(reference accessReference) (move, obstacle) {
+func (s *scheduler) assessAccess(reference accessReference) (move, dependency) {
 	queue := s.getQueue(reference)
 	moved := &queue.accesses[reference.index]
-	worst, o := moveSafe, obstacle{node: queue.accesses[queue.head].node, reference: reference}
+	worst, d := moveSafe, dependency{node: queue.accesses[queue.head].node, reference: reference}
 	isAccepted, state := moved.acceptsState(queue.state), moved.getNextState(queue.state)
 	for position := queue.head; position < reference.index; position++ {
 		a := &queue.accesses[position]
@@ -296,7 +294,7 @@ func (s *scheduler) assessAccess(reference accessReference) (move, obstacle) {
 		case a.hasFlag(flagScheduled):
 			continue
 		case conflicts[moved.kind][a.kind]:
-			return moveInvalid, obstacle{node: a.node, reference: reference, isRequired: true}
+			return moveInvalid, dependency{node: a.node, reference: reference, isRequired: true}
 		case !isAccepted && a.isWrite(), isAccepted && moved.isWrite() && !a.acceptsState(state):
 			m = moveInvalid
 		case !isSensitive(a, moved):
@@ -306,11 +304,11 @@ func (s *scheduler) assessAccess(reference accessReference) (move, obstacle) {
 			m = moveForced
 		}
 		if m > worst {
-			worst, o.node = m, a.node
+			worst, d.node = m, a.node
 		}
 		state = a.getNextState(state)
 	}
-	return worst, o
+	return worst, d
 }
 
 // isSensitive reports whether overtaking a can leave too little of a range for a later move.

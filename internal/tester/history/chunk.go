@@ -122,7 +122,7 @@ func (h *History) decodeAt(position Position, kinds KindSet, record *Record) (by
 	if kinds != AllKinds && !kinds.Contains(record.Kind) {
 		return byteCount, nil
 	}
-	if err := record.decode(data[prefixBytes:byteCount]); err != nil {
+	if err := record.decodeFields(data[prefixBytes:byteCount]); err != nil {
 		return 0, fmt.Errorf("chunk %d, offset %d: %w", chunkIndex, offset, err)
 	}
 	record.Position, record.Generator = position, source.generator

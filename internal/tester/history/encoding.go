@@ -37,7 +37,7 @@ func readItemCount(r *codec.Reader) int {
 	return itemCount
 }
 
-func (record *Record) decode(data []byte) error {
+func (record *Record) decodeFields(data []byte) error {
 	r := codec.NewReader(data)
 	record.Kind, record.Interval = Kind(r.ReadUint8()), Interval{}
 	record.Requests, record.Entries, record.Bounds = record.Requests[:0], record.Entries[:0], record.Bounds[:0]

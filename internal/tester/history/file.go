@@ -40,13 +40,13 @@ func (h *History) Save(path string) error {
 		return fmt.Errorf("save history: %w", err)
 	}
 	writer := bufio.NewWriter(file)
-	if err := errors.Join(h.write(writer), writer.Flush(), file.Close()); err != nil {
+	if err := errors.Join(h.writeFrames(writer), writer.Flush(), file.Close()); err != nil {
 		return fmt.Errorf("save history %s: %w", path, err)
 	}
 	return nil
 }
 
-func (h *History) write(writer io.Writer) error {
+func (h *History) writeFrames(writer io.Writer) error {
 	header := fileHeader{Metadata: h.Metadata}
 	for _, c := range h.chunks {
 		header.ChunkGenerators = append(header.ChunkGenerators, c.generator)
@@ -147,7 +147,7 @@ func readFileHeader(data []byte) (header fileHeader, rest []byte, err error) {
 		err = json.Unmarshal(payload, &header)
 	}
 	if err == nil {
-		err = header.validate()
+		err = header.validateFields()
 	}
 	if err != nil {
 		return header, nil, fmt.Errorf("header: %w", err)
@@ -155,7 +155,7 @@ func readFileHeader(data []byte) (header fileHeader, rest []byte, err error) {
 	return header, rest, nil
 }
 
-func (header *fileHeader) validate() error {
+func (header *fileHeader) validateFields() error {
 	generatorCount := header.Metadata.GeneratorCount
 	if generatorCount < 1 || generatorCount > maxGeneratorCount {
 		return fmt.Errorf("generator_count is %d, expected 1 to %d", generatorCount, maxGeneratorCount)

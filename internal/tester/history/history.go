@@ -154,12 +154,12 @@ func Merge(histories ...*History) *History {
 			shifted.generator += merged.Metadata.GeneratorCount
 			merged.chunks = append(merged.chunks, &shifted)
 		}
-		merged.Metadata.merge(&part.Metadata)
+		merged.Metadata.mergePart(&part.Metadata)
 	}
 	return merged
 }
 
-func (m *Metadata) merge(part *Metadata) {
+func (m *Metadata) mergePart(part *Metadata) {
 	if m.GeneratorCount == 0 {
 		m.Name, m.ListPrefix, m.HasAssets = part.Name, part.ListPrefix, part.HasAssets
 	}

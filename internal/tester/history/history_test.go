@@ -66,7 +66,7 @@ func readAllRecords(h *History) []Record {
 
 func encodeFile(tb testing.TB, h *History) []byte {
 	var buffer bytes.Buffer
-	if err := h.write(&buffer); err != nil {
+	if err := h.writeFrames(&buffer); err != nil {
 		tb.Fatal(err)
 	}
 	return buffer.Bytes()

@@ -107,7 +107,7 @@ func (r *Recorder) RecordCommit(call *Commit) {
 	}
 	buffer := appendAnswer(r.beginCall(KindCommit, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
 	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), 1)
-	r.store(appendAttempt(buffer, &attempt, &call.Outcome))
+	r.storeRecord(appendAttempt(buffer, &attempt, &call.Outcome))
 }
 
 // RecordTransact records a call of Transact.
@@ -117,7 +117,7 @@ func (r *Recorder) RecordTransact(call *Transact) {
 	for index := range call.Attempts {
 		buffer = appendAttempt(buffer, &call.Attempts[index], &call.Outcome)
 	}
-	r.store(buffer)
+	r.storeRecord(buffer)
 }
 
 // RecordOutcomeQuery records a call of GetOutcome or ResolveOutcome.
@@ -126,7 +126,7 @@ func (r *Recorder) RecordOutcomeQuery(call *OutcomeQuery) {
 	if call.IsResolve {
 		kind = KindResolveOutcome
 	}
-	r.store(appendAnswer(r.beginCall(kind, call.Interval), call.TransactionID, &call.Outcome, false))
+	r.storeRecord(appendAnswer(r.beginCall(kind, call.Interval), call.TransactionID, &call.Outcome, false))
 }
 
 // RecordRead records a call of Read.
@@ -136,7 +136,7 @@ func (r *Recorder) RecordRead(call *Read) {
 	for index, key := range call.Keys {
 		buffer = appendEntry(buffer, key, &call.Rows[index])
 	}
-	r.store(buffer)
+	r.storeRecord(buffer)
 }
 
 // RecordBounds records a call of GetBounds.
@@ -146,36 +146,36 @@ func (r *Recorder) RecordBounds(call *BoundsRead) {
 	for index, key := range call.Keys {
 		buffer = appendBounds(buffer, key, &call.Bounds[index])
 	}
-	r.store(buffer)
+	r.storeRecord(buffer)
 }
 
 // RecordScan records one page of a scan.
 func (r *Recorder) RecordScan(call *Scan) {
 	buffer := codec.AppendFlags(r.beginCall(KindScan, call.Interval), call.HasMore)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, call.Prefix), call.StartAfter)
-	r.store(appendEntries(buffer, call.Entries))
+	r.storeRecord(appendEntries(buffer, call.Entries))
 }
 
 // RecordInitialRow records a row that exists before the run. It overrides an initial range. Its
 // version is taken to have an unknown timestamp and no deltas.
 func (r *Recorder) RecordInitialRow(key string, row kv.Row) {
 	row.Version = kv.Version{}
-	r.store(appendAssets(appendEntry(r.begin(KindInitialRow), key, &row), r.history.getRowAssets(key, row)))
+	r.storeRecord(appendAssets(appendEntry(r.beginRecord(KindInitialRow), key, &row), r.history.getRowAssets(key, row)))
 }
 
 // RecordFinalRow records a row that was read after every outcome was final.
 func (r *Recorder) RecordFinalRow(key string, row kv.Row) {
-	r.store(appendAssets(appendEntry(r.begin(KindFinalRow), key, &row), r.history.getRowAssets(key, row)))
+	r.storeRecord(appendAssets(appendEntry(r.beginRecord(KindFinalRow), key, &row), r.history.getRowAssets(key, row)))
 }
 
 // RecordBackupRow records a row of the backup at timestamp.
 func (r *Recorder) RecordBackupRow(timestamp uint64, key string, row kv.Row) {
-	r.store(appendEntry(codec.AppendUint(r.begin(KindBackupRow), timestamp), key, &row))
+	r.storeRecord(appendEntry(codec.AppendUint(r.beginRecord(KindBackupRow), timestamp), key, &row))
 }
 
 // RecordBackupOutcome records an outcome row of the backup at timestamp.
 func (r *Recorder) RecordBackupOutcome(timestamp uint64, transactionID string, outcome *kv.Outcome) {
-	r.store(appendAnswer(codec.AppendUint(r.begin(KindBackupOutcome), timestamp), transactionID, outcome, false))
+	r.storeRecord(appendAnswer(codec.AppendUint(r.beginRecord(KindBackupOutcome), timestamp), transactionID, outcome, false))
 }
 
 // RecordStoredBackupRow decodes a row or an outcome row of the backup at timestamp, and records it.
@@ -190,14 +190,14 @@ func (r *Recorder) RecordStoredBackupRow(timestamp uint64, stored wire.StoredRow
 	return err
 }
 
-func (r *Recorder) begin(kind Kind) []byte { return append(r.buffer[:0], byte(kind)) }
+func (r *Recorder) beginRecord(kind Kind) []byte { return append(r.buffer[:0], byte(kind)) }
 
 func (r *Recorder) beginCall(kind Kind, interval Interval) []byte {
-	buffer := codec.AppendInt(r.begin(kind), int64(interval.Invoked))
+	buffer := codec.AppendInt(r.beginRecord(kind), int64(interval.Invoked))
 	return codec.AppendInt(buffer, int64(interval.Completed-interval.Invoked))
 }
 
-func (r *Recorder) store(record []byte) {
+func (r *Recorder) storeRecord(record []byte) {
 	r.buffer = record
 	if r.current == nil || !r.current.hasRoom(len(record)) {
 		r.current = r.history.addChunk(r.current, len(record))

@@ -24,7 +24,7 @@ func (h *latencyHistogram) addLatencies(latency time.Duration, count int64, digi
 }
 
 // merge adds the latencies of other, which must not be used afterwards.
-func (h *latencyHistogram) merge(other latencyHistogram) {
+func (h *latencyHistogram) mergeHistogram(other latencyHistogram) {
 	if h.counts == nil {
 		h.counts = other.counts
 	} else if other.counts != nil {

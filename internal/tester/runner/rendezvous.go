@@ -64,7 +64,7 @@ func (z *rendezvous) claimRunNumber(ctx context.Context) error {
 	for index := 1; index < z.generator.Count; index++ {
 		operations = append(operations, kv.Delete(formatArrivalKey(barrierStart, index)), kv.Delete(formatArrivalKey(barrierEnd, index)))
 	}
-	return z.commit(ctx, operations...)
+	return z.commitOperations(ctx, operations...)
 }
 
 func (z *rendezvous) checkClusterIsEmpty(ctx context.Context) error {
@@ -127,7 +127,7 @@ func (z *rendezvous) releaseGenerators(ctx context.Context, barrier string) erro
 		}
 		operations = append(operations, kv.Delete(keys[index]), kv.PutCounter(formatReleaseKey(row.Value), int64(z.number), 0, workload.MaxRunNumber))
 	}
-	return z.commit(ctx, operations...)
+	return z.commitOperations(ctx, operations...)
 }
 
 func (z *rendezvous) checkRelease(ctx context.Context, barrier string, token []byte) error {
@@ -141,13 +141,13 @@ func (z *rendezvous) checkRelease(ctx context.Context, barrier string, token []b
 		return nil
 	}
 	if !bytes.Equal(result.Rows[1].Value, token) {
-		err = z.commit(ctx, kv.Put(arrivalKey, token))
+		err = z.commitOperations(ctx, kv.Put(arrivalKey, token))
 	}
 	return cmp.Or(err, errors.New("generator 0 has not released the barrier"))
 }
 
-// commit retries with one transaction ID until the operations have committed.
-func (z *rendezvous) commit(ctx context.Context, operations ...kv.Operation) error {
+// commitOperations retries with one transaction ID until the operations have committed.
+func (z *rendezvous) commitOperations(ctx context.Context, operations ...kv.Operation) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	transactionID := controlPrefix + rand.Text()

@@ -95,7 +95,7 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 	}
 	r.noteMemoryFileSystem()
 	// The cluster is closed before the check, which then has the machine's memory and cores.
-	err = errors.Join(r.execute(ctx), closeCluster())
+	err = errors.Join(r.executePhases(ctx), closeCluster())
 	if ctx.Err() != nil {
 		return nil, errors.Join(errors.New("the run was interrupted"), err)
 	}
@@ -106,8 +106,8 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 	return &Result{Report: r.report, History: r.history}, err
 }
 
-// execute performs all phases that need the cluster.
-func (r *run) execute(ctx context.Context) (err error) {
+// executePhases performs all phases that need the cluster.
+func (r *run) executePhases(ctx context.Context) (err error) {
 	r.WorkerCount = cmp.Or(r.WorkerCount, selectWorkerCount(r.plan, r.Generator.Count, r.Protocol))
 	if r.client, err = client.Open(r.supervisor.GetConfig().Path, client.Config{LoopCount: r.WorkerCount}); err != nil {
 		return err

@@ -14,7 +14,7 @@ type millisecondSet []uint64
 // addRange adds the milliseconds from that of first to that of last, inclusive.
 func (s *millisecondSet) addRange(first, last time.Duration) {
 	firstBit, lastBit := uint64(first.Milliseconds()), uint64(last.Milliseconds())
-	s.extend(int(lastBit/bitsPerWord) + 1)
+	s.ensureWords(int(lastBit/bitsPerWord) + 1)
 	mask := ^uint64(0) << (firstBit % bitsPerWord)
 	for word := firstBit / bitsPerWord; word < lastBit/bitsPerWord; word++ {
 		(*s)[word] |= mask
@@ -23,20 +23,20 @@ func (s *millisecondSet) addRange(first, last time.Duration) {
 	(*s)[lastBit/bitsPerWord] |= mask & (^uint64(0) >> (bitsPerWord - 1 - lastBit%bitsPerWord))
 }
 
-func (s *millisecondSet) extend(wordCount int) {
+func (s *millisecondSet) ensureWords(wordCount int) {
 	if missingCount := wordCount - len(*s); missingCount > 0 {
 		*s = append(*s, make([]uint64, missingCount)...)
 	}
 }
 
-func (s *millisecondSet) merge(other millisecondSet) {
-	s.extend(len(other))
+func (s *millisecondSet) mergeSet(other millisecondSet) {
+	s.ensureWords(len(other))
 	for index, word := range other {
 		(*s)[index] |= word
 	}
 }
 
-func (s millisecondSet) contains(millisecond int) bool {
+func (s millisecondSet) hasMillisecond(millisecond int) bool {
 	word := millisecond / bitsPerWord
 	return word < len(s) && s[word]>>(millisecond%bitsPerWord)&1 != 0
 }
@@ -64,7 +64,7 @@ func findLongestStall(shards []shardActivity, end time.Duration, isReachable fun
 		shardList := []keyspace.ShardID{current.shard}
 		for millisecond := range int(end.Milliseconds()) {
 			now := time.Duration(millisecond) * time.Millisecond
-			if !activity.waiting.contains(millisecond) || activity.progress.contains(millisecond) || !isReachable(shardList, now, now) {
+			if !activity.waiting.hasMillisecond(millisecond) || activity.progress.hasMillisecond(millisecond) || !isReachable(shardList, now, now) {
 				current.start, current.duration = now+time.Millisecond, 0
 			} else if current.duration += time.Millisecond; current.duration > longest.duration {
 				longest = current

@@ -134,18 +134,18 @@ func (s *streamStatistics) getSecond(second int) *secondStatistics {
 	return &s.seconds[second]
 }
 
-func (s *statistics) merge(other *statistics) {
+func (s *statistics) mergeStatistics(other *statistics) {
 	s.maxLag, s.lastAnswerTime = max(s.maxLag, other.maxLag), max(s.lastAnswerTime, other.lastAnswerTime)
 	for index := range s.streams {
-		s.streams[index].merge(&other.streams[index])
+		s.streams[index].mergeStatistics(&other.streams[index])
 	}
 	for index := range s.shards {
-		s.shards[index].waiting.merge(other.shards[index].waiting)
-		s.shards[index].progress.merge(other.shards[index].progress)
+		s.shards[index].waiting.mergeSet(other.shards[index].waiting)
+		s.shards[index].progress.mergeSet(other.shards[index].progress)
 	}
 }
 
-func (s *streamStatistics) merge(other *streamStatistics) {
+func (s *streamStatistics) mergeStatistics(other *streamStatistics) {
 	for status, count := range other.statusCounts {
 		s.statusCounts[status] += count
 	}
@@ -159,17 +159,17 @@ func (s *streamStatistics) merge(other *streamStatistics) {
 	s.shardSum += other.shardSum
 	s.maxAttempts = max(s.maxAttempts, other.maxAttempts)
 	s.lastCommitTime, s.maxLatency = max(s.lastCommitTime, other.lastCommitTime), max(s.maxLatency, other.maxLatency)
-	s.latencies.merge(other.latencies)
-	s.reachableLatencies.merge(other.reachableLatencies)
+	s.latencies.mergeHistogram(other.latencies)
+	s.reachableLatencies.mergeHistogram(other.reachableLatencies)
 	for index, second := range other.seconds {
-		s.getSecond(index).latencies.merge(second.latencies)
+		s.getSecond(index).latencies.mergeHistogram(second.latencies)
 		s.getSecond(index).commitCount += second.commitCount
 	}
 }
 
 // summarize returns the report of a stream. Its commit rate is over the stream's duration, or up to
 // its last commit if that is later.
-func (s *streamStatistics) summarize(stream *workload.Stream) *report.Stream {
+func (s *streamStatistics) buildStreamReport(stream *workload.Stream) *report.Stream {
 	offered, committed := s.latencies.getCount(), s.statusCounts[kv.StatusCommitted]
 	maxMS := report.ToMilliseconds(s.maxLatency)
 	// A histogram rounds up, which must not take a percentile above the exact maximum.
@@ -213,12 +213,12 @@ func (r *run) reportStatistics(workers []*worker) {
 	total := newStatistics(r.plan)
 	for _, current := range workers {
 		current.statistics.flushUnbuiltRefusals()
-		total.merge(current.statistics)
+		total.mergeStatistics(current.statistics)
 	}
 	r.report.Streams = map[string]*report.Stream{}
 	for index := range r.plan.Streams {
 		stream := &r.plan.Streams[index]
-		r.report.Streams[stream.Name] = total.streams[index].summarize(stream)
+		r.report.Streams[stream.Name] = total.streams[index].buildStreamReport(stream)
 	}
 	r.report.MaxGeneratorLagMS = report.ToMilliseconds(total.maxLag)
 	longest := findLongestStall(total.shards, total.lastAnswerTime, r.nemesis.Timeline.IsReachable)

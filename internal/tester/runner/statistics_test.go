@@ -40,8 +40,8 @@ func TestLatencyCountsFromScheduledArrival(t *testing.T) {
 	addTestAnswer(first, stream, 900, 1100, kv.StatusCommitted, true)
 	addTestAnswer(second, stream, 1000, 1002, kv.StatusRejected, true)
 	addTestAnswer(second, stream, 1500, 1502, kv.StatusRefused, false)
-	first.merge(second)
-	actual := first.streams[0].summarize(stream)
+	first.mergeStatistics(second)
+	actual := first.streams[0].buildStreamReport(stream)
 	isNear := func(actual, expected float64) bool { return actual >= expected && actual <= 1.01*expected }
 	if !isNear(actual.P50MS, 200) || !isNear(actual.ReachableP99MS, 200) || actual.MaxMS != 5000 {
 		t.Errorf("latencies are %+v", actual)

@@ -131,7 +131,7 @@ func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) e
 	r.clock.origin = time.Now()
 	shared.answered.Add(len(workers))
 	for _, current := range workers {
-		group.Go(func() error { return current.run(ctx) })
+		group.Go(func() error { return current.runLoop(ctx) })
 	}
 	group.Go(func() error { return r.saveProfiles(ctx) })
 	group.Go(func() error { return r.runBackups(ctx, shared.answered.Wait) })

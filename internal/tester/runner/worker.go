@@ -78,8 +78,8 @@ func newWorker(shared *load, partition workload.Partition, recorder *history.Rec
 	return w
 }
 
-// run returns once every request has been answered and every unknown outcome is resolved or abandoned.
-func (w *worker) run(ctx context.Context) error {
+// runLoop returns once every request has been answered and every unknown outcome is resolved or abandoned.
+func (w *worker) runLoop(ctx context.Context) error {
 	markAnswered := sync.OnceFunc(w.answered.Done)
 	defer markAnswered()
 	for ctx.Err() == nil {

@@ -45,7 +45,7 @@ func TestWorkerDoesNotWaitForAnswers(t *testing.T) {
 			}
 		}
 	})
-	if err := w.run(t.Context()); err != nil || w.statistics.commitCount != requestCount {
+	if err := w.runLoop(t.Context()); err != nil || w.statistics.commitCount != requestCount {
 		t.Errorf("%d commits, expected %d, error %v", w.statistics.commitCount, requestCount, err)
 	}
 }
@@ -59,7 +59,7 @@ func TestRequestsSetOnlyTheTimeout(t *testing.T) {
 		answerCount++
 		done(kv.Outcome{Status: kv.StatusCommitted, Timestamp: answerCount}, nil)
 	})
-	if err := w.run(t.Context()); err != nil || answerCount != 100 {
+	if err := w.runLoop(t.Context()); err != nil || answerCount != 100 {
 		t.Errorf("%d answers, expected 100, error %v", answerCount, err)
 	}
 }
@@ -71,7 +71,7 @@ func BenchmarkWorker(b *testing.B) {
 	})
 	b.ReportAllocs()
 	b.ResetTimer()
-	if err := w.run(b.Context()); err != nil {
+	if err := w.runLoop(b.Context()); err != nil {
 		b.Fatal(err)
 	}
 }

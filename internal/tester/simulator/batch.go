@@ -32,7 +32,7 @@ func RunSeeds(ctx context.Context, batch Batch) (totals Totals, failures []Resul
 	addResult := func(result Result) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		totals.add(result.Totals)
+		totals.addTotals(result.Totals)
 		if result.Err != nil {
 			failures = append(failures, result)
 		}

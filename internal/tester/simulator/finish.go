@@ -117,7 +117,7 @@ func (s *Scenario) expectAnswers(calls ...*Call) bool {
 	s.Await(calls...)
 	for _, call := range calls {
 		_, isRefused := errors.AsType[*session.RefusedError](call.Err)
-		// A Transact that declines after a change of leader cannot know the fate of its earlier attempt.
+		// A Transact that declines after a change of leader cannot know the outcome of its earlier attempt.
 		isUnknown := call.Outcome.Status == kv.StatusUnknown && !call.isDeclined
 		if isRefused || isUnknown || call.Outcome.Status == kv.StatusRefused {
 			s.Fail(fmt.Errorf("liveness: without faults, %s ended with status %v, refusal %v and error %q",

@@ -26,7 +26,7 @@ type Totals struct {
 	SimulatedTime time.Duration `json:"simulated_ns"`
 }
 
-func (t *Totals) add(other Totals) {
+func (t *Totals) addTotals(other Totals) {
 	t.RunCount += other.RunCount
 	t.CallCount += other.CallCount
 	t.FaultCount += other.FaultCount
@@ -71,7 +71,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	r := &run{Scenario: NewScenario(config), random: random}
 	r.Logf("%d shards, %+v, %+v", config.Cluster.ShardCount, config.Transaction, config.Cluster.Options)
 	r.workload = newWorkload(r.Scenario, random)
-	result.Err = r.execute()
+	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
 	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()
 	return result
@@ -94,7 +94,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 	return config
 }
 
-func (r *run) execute() error {
+func (r *run) executePhases() error {
 	r.AwaitReadiness()
 	r.expectAnswers(r.workload.loadRows(r.AddClient(0)))
 	for range 1 + r.random.IntN(4) {
@@ -160,7 +160,7 @@ func (r *run) countOpenCalls() (count int) {
 // maxBurstSpread is the longest time between the start of a burst and its last call.
 const maxBurstSpread = 60 * time.Millisecond
 
-// startBurst starts overlapping calls, and sometimes kills a client in their midst.
+// startBurst starts overlapping calls, and sometimes kills a client while they run.
 func (r *run) startBurst(maxSize int) {
 	spread := maxBurstSpread >> r.random.IntN(6)
 	for range 1 + r.random.IntN(maxSize) {

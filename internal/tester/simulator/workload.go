@@ -184,12 +184,12 @@ func (w *workload) startTransaction(client *Client, start func(client *Client, i
 	return start(client, id)
 }
 
-func (w *workload) commit(client *Client, operations ...kv.Operation) *Call {
+func (w *workload) startCommit(client *Client, operations ...kv.Operation) *Call {
 	return w.startTransaction(client, func(client *Client, id string) *Call { return client.Commit(id, operations...) })
 }
 
-// transact fetches keys in one round or in two.
-func (w *workload) transact(client *Client, keys []string, decide func([]kv.Row) []kv.Operation) *Call {
+// startTransact fetches keys in one round or in two.
+func (w *workload) startTransact(client *Client, keys []string, decide func([]kv.Row) []kv.Operation) *Call {
 	transaction := Transaction{Rounds: [][]string{keys}, Decide: decide}
 	if split := w.random.IntN(len(keys)); split > 0 {
 		transaction.Rounds = [][]string{keys[:split], keys[split:]}
@@ -203,31 +203,31 @@ func (w *workload) commitPurchase(client *Client) *Call {
 	for range 1 + w.random.IntN(3) {
 		operations = append(operations, kv.Add(w.drawKey(stockPrefix), w.drawDelta()))
 	}
-	return w.commit(client, operations...)
+	return w.startCommit(client, operations...)
 }
 
 func (w *workload) commitTransfer(client *Client) *Call {
 	amount := 1 + w.random.Int64N(initialBalance)
-	return w.commit(client, kv.Add(w.drawKey(walletPrefix), -amount), kv.Add(w.drawKey(walletPrefix), amount))
+	return w.startCommit(client, kv.Add(w.drawKey(walletPrefix), -amount), kv.Add(w.drawKey(walletPrefix), amount))
 }
 
 func (w *workload) commitMixed(client *Client) *Call {
-	return w.commit(client, w.drawMixedOperations()...)
+	return w.startCommit(client, w.drawMixedOperations()...)
 }
 
 // commitToggle creates or deletes a row, so that a reader often sees it absent before and after.
 func (w *workload) commitToggle(client *Client) *Call {
 	key := w.getKey(mixedPrefix, 0)
-	return w.commit(client, simcluster.DrawOne(w.random, kv.Put(key, w.newValue()), kv.Delete(key), kv.Delete(key)))
+	return w.startCommit(client, simcluster.DrawOne(w.random, kv.Put(key, w.newValue()), kv.Delete(key), kv.Delete(key)))
 }
 
 // commitResize changes the maximum of a stock row, while additions to it are undecided.
 func (w *workload) commitResize(client *Client) *Call {
-	return w.commit(client, kv.SetMax(w.drawKey(stockPrefix), initialStock+w.random.Int64N(maxStock)))
+	return w.startCommit(client, kv.SetMax(w.drawKey(stockPrefix), initialStock+w.random.Int64N(maxStock)))
 }
 
 // commitInsert writes only on the shard of its ID, so that it does not advance any other clock.
-func (w *workload) commitInsert(client *Client) *Call { return w.commit(client, w.newOrder()) }
+func (w *workload) commitInsert(client *Client) *Call { return w.startCommit(client, w.newOrder()) }
 
 func (w *workload) newOrder() kv.Operation {
 	return kv.Put("order/{"+w.getNextTransactionID()+"}", w.newValue())
@@ -236,7 +236,7 @@ func (w *workload) newOrder() kv.Operation {
 // transactTransfer overwrites both balances, so that a lost update changes the total.
 func (w *workload) transactTransfer(client *Client) *Call {
 	keys, amount := w.drawKeys(3, walletPrefix), 1+w.random.Int64N(initialBalance)
-	return w.transact(client, keys, func(rows []kv.Row) []kv.Operation {
+	return w.startTransact(client, keys, func(rows []kv.Row) []kv.Operation {
 		if len(rows) < 2 || rows[0].Counter < amount {
 			return nil
 		}
@@ -249,14 +249,14 @@ func (w *workload) transactTransfer(client *Client) *Call {
 func (w *workload) transactStock(client *Client) *Call {
 	keys := w.drawKeys(2, stockPrefix)
 	operations := []kv.Operation{kv.Add(keys[0], w.drawDelta()), kv.Add(w.drawKey(stockPrefix), w.drawDelta())}[:1+w.random.IntN(2)]
-	return w.transact(client, keys, func([]kv.Row) []kv.Operation { return operations })
+	return w.startTransact(client, keys, func([]kv.Row) []kv.Operation { return operations })
 }
 
 // transactAppend leaves some of the lists that it reads unchanged, which invites write skew.
 func (w *workload) transactAppend(client *Client) *Call {
 	keys := w.drawKeys(3, listPrefix)
 	writeCount := 1 + w.random.IntN(len(keys))
-	return w.transact(client, keys, func(rows []kv.Row) (operations []kv.Operation) {
+	return w.startTransact(client, keys, func(rows []kv.Row) (operations []kv.Operation) {
 		for index := range writeCount {
 			operations = append(operations, kv.Put(keys[index], slices.Concat(rows[index].Value, w.newValue())))
 		}
@@ -267,7 +267,7 @@ func (w *workload) transactAppend(client *Client) *Call {
 func (w *workload) transactMixed(client *Client) *Call {
 	keys, operations := w.drawKeys(3, mixedPrefix, mixedPrefix, stockPrefix), w.drawMixedOperations()
 	declinedKind := kv.RowKind(w.random.IntN(8))
-	return w.transact(client, keys, func(rows []kv.Row) []kv.Operation {
+	return w.startTransact(client, keys, func(rows []kv.Row) []kv.Operation {
 		if rows[0].Kind == declinedKind {
 			return nil
 		}
