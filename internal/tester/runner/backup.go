@@ -57,7 +57,10 @@ func (r *run) createBackup(ctx context.Context, directory string) (time.Duration
 	ctx, cancel := context.WithDeadline(ctx, r.clock.origin.Add(r.plan.GetDuration()+backupTimeout))
 	defer cancel()
 	attemptCount, attemptTime := 1, r.clock.getElapsed()
-	options := backup.Options{MaxAttemptCount: math.MaxInt, OnRestart: func(error) { attemptCount, attemptTime = attemptCount+1, r.clock.getElapsed() }}
+	options := backup.Options{MaxAttemptCount: math.MaxInt, OnRestart: func(cause error) {
+		r.logger.Printf("backup attempt %d, from %.1f s, failed: %v", attemptCount, attemptTime.Seconds(), cause)
+		attemptCount, attemptTime = attemptCount+1, r.clock.getElapsed()
+	}}
 	manifest, err := backup.Create(ctx, r.supervisor.GetConfig(), directory, options)
 	if err != nil {
 		return 0, err
