@@ -2,14 +2,12 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"runtime"
-	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
+	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/tester/runner"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/workloads"
@@ -31,7 +29,11 @@ func newDemoCommand() *cobra.Command {
 		Short: "Run a release day with faults on a local cluster that fits this machine",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			coreCount, memoryBytes := runtime.GOMAXPROCS(0), getAvailableMemory()
+			memoryBytes, err := readAvailableMemory()
+			if err != nil {
+				return err
+			}
+			coreCount := runtime.GOMAXPROCS(0)
 			scale := selectDemoScale(coreCount, memoryBytes)
 			specification, shardCount, err := newDemoWorkload(scale)
 			if err != nil {
@@ -72,19 +74,13 @@ func newDemoWorkload(scale float64) (specification *workload.Workload, shardCoun
 	return specification, max(minDemoShardCount, int(defaultRunShardCount*scale)), specification.ScaleRates(scale)
 }
 
-// getAvailableMemory returns the memory that Linux reports as available, within the container's
-// limit. On other systems it assumes 1 GiB per core.
-func getAvailableMemory() uint64 {
-	memoryBytes := uint64(runtime.NumCPU()) << 30
+// readAvailableMemory returns the memory of the machine or container, or on Linux as much of it as is available.
+func readAvailableMemory() (uint64, error) {
+	memoryBytes, err := hostmemory.ReadLimit()
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if information, err := proc.Meminfo(); err == nil && information.MemAvailableBytes != nil {
-			memoryBytes = *information.MemAvailableBytes
+			memoryBytes = min(memoryBytes, *information.MemAvailableBytes)
 		}
 	}
-	// The file is absent without cgroup v2, and holds "max" without a limit.
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		memoryBytes = min(memoryBytes, limit)
-	}
-	return memoryBytes
+	return memoryBytes, err
 }

@@ -10,6 +10,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/histogram"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -102,6 +103,7 @@ type Loop struct {
 	initialAppliedIndex  uint64
 	// nextWarmupCheck is never once the store is warm.
 	nextWarmupCheck time.Duration
+	delay           histogram.Latency
 }
 
 // New recovers a replica from config.Recovered and config.Store. Its errors are those of replica.New.
@@ -176,6 +178,7 @@ func (l *Loop) Advance() (Wait, error) {
 	l.Replica.SetProposalInterval(l.pacer.getProposalInterval())
 	deadline := min(l.Replica.Advance(now), l.nextWarmupCheck)
 	l.log.Submit()
+	defer func() { l.delay.RecordDuration(l.getTime() - batchStart) }()
 
 	// A paced leader holds its output briefly for a commit, whose responses then share the packets.
 	isCommitPending := l.hadProposalsInFlight && l.Replica.GetAppliedIndex() == l.initialAppliedIndex
@@ -216,9 +219,12 @@ type Statistics struct {
 	PacedIterations uint64 `json:"paced_iterations"`
 	// Pace is the current least time between two iterations.
 	Pace time.Duration `json:"pace"`
+	// Delay has, for each call of Advance, the time from its first input to its end. Input that
+	// arrives meanwhile waits that long.
+	Delay histogram.Latency `json:"delay"`
 }
 
 // GetStatistics returns the counters since New.
 func (l *Loop) GetStatistics() Statistics {
-	return Statistics{Iterations: l.pacer.iterations, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace}
+	return Statistics{Iterations: l.pacer.iterations, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace, Delay: l.delay}
 }

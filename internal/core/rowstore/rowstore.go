@@ -54,7 +54,7 @@ type Store interface {
 
 	// BeginDigest starts to hash the current rows, and labels the result with appliedIndex.
 	// onDone may be called on any goroutine, or before BeginDigest returns, and must not block.
-	// It is not called if the store closes or fails first.
+	// The digest may need further calls of Poll. onDone is not called if the store closes or fails first.
 	BeginDigest(appliedIndex uint64, onDone func(Digest))
 }
 

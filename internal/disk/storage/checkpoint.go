@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
@@ -15,6 +16,10 @@ const (
 	maxCheckpointPercent = 90
 	// unpacedFillPercent is the fill of the next buffer from which a checkpoint no longer pauses.
 	unpacedFillPercent = 60
+	// A write buffer starts with initialBufferBytes. Its capacity doubles, up to the bound of the
+	// memory budget, whenever it fills within minBufferFillTime.
+	initialBufferBytes = 16 << 20
+	minBufferFillTime  = 5 * time.Second
 )
 
 func drawCheckpointPercent() int {
@@ -40,6 +45,7 @@ func (s *DiskStore) IsFull() bool { return s.active.getFillPercent() >= 100 }
 func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	checkCanBeginCheckpoint(s, checkpoint)
 	s.drainWrites()
+	s.adjustBufferCapacity()
 	s.active, s.immutable = s.immutable, s.active
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
 	s.checkpointBacklogPercent.Store(0)
@@ -51,6 +57,13 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 		}
 		return nil
 	})
+}
+
+func (s *DiskStore) adjustBufferCapacity() {
+	if s.active.getFillPercent() >= minCheckpointPercent && time.Since(s.lastCheckpointTime) < minBufferFillTime {
+		s.bufferCapacityBytes = max(s.bufferCapacityBytes, min(2*s.active.capacityBytes, s.memory.bufferBytes))
+	}
+	s.lastCheckpointTime = time.Now()
 }
 
 func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, records sortedRecords, checkpoint rowstore.Checkpoint) error {
@@ -72,15 +85,15 @@ func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, reco
 	return s.database.Ingest(ctx, tables.paths)
 }
 
-// pollCheckpoint completes the checkpoint in progress if it is durable. Until then the immutable
-// buffer serves the reads of its keys, whether or not Pebble has them yet.
+// pollCheckpoint completes the checkpoint in progress if it is durable, and no view is copying its
+// buffer. Until then that buffer serves the reads of its keys, whether or not Pebble has them yet.
 func (s *DiskStore) pollCheckpoint() {
-	if !s.checkpointJob.hasSucceeded.Load() {
+	if !s.checkpointJob.hasSucceeded.Load() || len(s.immutable.copies) > 0 {
 		s.checkpointBacklogPercent.Store(int64(s.active.getFillPercent() * 100 / unpacedFillPercent))
 		return
 	}
 	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil
-	s.immutable.removeAllRecords()
+	s.immutable.removeAllRecords(s.bufferCapacityBytes)
 	s.generation++
 	s.counts.CheckpointCount++
 }

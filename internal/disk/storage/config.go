@@ -18,19 +18,26 @@ const (
 // MinOpenTableCount is the least capacity of Pebble's file cache.
 const MinOpenTableCount = 64
 
-// maxBufferBytes bounds a write buffer, and with it the log that a restart applies again.
-const maxBufferBytes = 64 << 20
+const (
+	// maxBufferBytes bounds a write buffer, and with it the log that a restart applies again.
+	maxBufferBytes = 64 << 20
+	// maxBlockCacheBytes holds the index blocks, and the filters of the tables in level 0. The
+	// operating system caches the rest.
+	maxBlockCacheBytes = 64 << 20
+)
 
 // Options are the tunable settings of a DiskStore. The zero value selects the defaults.
 type Options struct {
 	// MemoryBytes is the total of the row cache, the write buffers, the key filter and the block
-	// cache. The default keeps about 800,000 counters resident.
+	// cache. It is a bound: each of them takes memory as its data grows. A node replaces 0 by its
+	// share of the host's memory.
 	MemoryBytes int `yaml:"memory_bytes"`
 }
 
 // memoryBudget divides Options.MemoryBytes.
 type memoryBudget struct {
-	// bufferBytes is the record capacity of each of the two write buffers. An index adds a quarter.
+	totalBytes int
+	// bufferBytes is the highest record capacity of each of the two write buffers.
 	bufferBytes                              int
 	cacheBytes, filterBytes, blockCacheBytes int
 }
@@ -40,12 +47,14 @@ func (o Options) getMemoryBudget() (memoryBudget, error) {
 	if total < MinMemoryBytes || total > MaxMemoryBytes {
 		return memoryBudget{}, fmt.Errorf("storage memory is %d bytes, expected %d to %d", total, MinMemoryBytes, MaxMemoryBytes)
 	}
-	return memoryBudget{
-		bufferBytes:     min(total*18/100, maxBufferBytes),
-		cacheBytes:      total * 39 / 100,
+	budget := memoryBudget{
+		totalBytes:      total,
+		bufferBytes:     min(total*14/100, maxBufferBytes),
 		filterBytes:     total * 11 / 100,
-		blockCacheBytes: total * 5 / 100,
-	}, nil
+		blockCacheBytes: min(total*10/100, maxBlockCacheBytes),
+	}
+	budget.cacheBytes = total - 2*getBufferMemoryBytes(budget.bufferBytes) - budget.filterBytes - budget.blockCacheBytes
+	return budget, nil
 }
 
 // Config describes a DiskStore.
@@ -95,6 +104,9 @@ type Statistics struct {
 	// CheckpointIndex is the log index of the latest durable checkpoint.
 	CheckpointIndex uint64 `json:"checkpoint_index"`
 	CheckpointCount uint64 `json:"checkpoint_count"`
+	// MemoryBudgetBytes is Options.MemoryBytes, and MemoryBytes the part of it that is in use.
+	MemoryBudgetBytes uint64 `json:"memory_budget_bytes"`
+	MemoryBytes       uint64 `json:"memory_bytes"`
 	// BufferedBytes is the size of the writes that are not yet durable.
 	BufferedBytes  uint64 `json:"buffered_bytes"`
 	CachedRowCount uint64 `json:"cached_row_count"`
@@ -104,6 +116,8 @@ type Statistics struct {
 	DiskGetCount uint64 `json:"disk_get_count"`
 	// BlockingGetCount counts the disk lookups for which the event loop waited.
 	BlockingGetCount uint64 `json:"blocking_get_count"`
+	// HitRate is the share of all lookups that memory answered, or 1 before the first.
+	HitRate float64 `json:"hit_rate"`
 	// IsWarm is true once the row cache and the key filter have been loaded from disk.
 	IsWarm bool `json:"is_warm"`
 	// DiskBytes is the size of the live files.

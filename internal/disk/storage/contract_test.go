@@ -79,7 +79,7 @@ func (r *contractRun) runStep() {
 	case 9:
 		r.installSnapshot()
 	case 10:
-		if actual, expected := computeDigest(store, 7), computeDigest(newFilledStore(r.current), 7); actual != expected {
+		if actual, expected := computeDigest(r.t, store, 7), computeDigest(r.t, newFilledStore(r.current), 7); actual != expected {
 			r.t.Fatalf("digest is %+v, expected %+v", actual, expected)
 		}
 	}
@@ -194,7 +194,7 @@ func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
 	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
 		source, target := newSubject(t), newSubject(t)
 		putRows(source.getStore(), 3000, "first")
-		expectedDigest := computeDigest(source.getStore(), 1)
+		expectedDigest := computeDigest(t, source.getStore(), 1)
 		expectedCheckpoint := writeCheckpoint(source, 1)
 		reader := source.getStore().OpenSnapshot()
 		putRows(source.getStore(), 4000, "second")
@@ -205,7 +205,7 @@ func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
 		if actual := target.getStore().GetCheckpoint(); !reflect.DeepEqual(actual, expectedCheckpoint) {
 			t.Errorf("checkpoint is %+v, expected %+v", actual, expectedCheckpoint)
 		}
-		if actual := computeDigest(target.getStore(), 1); actual != expectedDigest {
+		if actual := computeDigest(t, target.getStore(), 1); actual != expectedDigest {
 			t.Errorf("digest is %+v, expected %+v", actual, expectedDigest)
 		}
 	})
@@ -256,7 +256,7 @@ func TestDigestDistinguishesRows(t *testing.T) {
 	hashes := map[uint64]bool{}
 	states := []map[string]string{{}, {"a": ""}, {"a": "b"}, {"ab": ""}, {"a": "1", "b": "2"}, {"a": "2", "b": "1"}}
 	for _, rows := range states {
-		hashes[computeDigest(newFilledStore(modelState{rows: rows}), 1).Hash] = true
+		hashes[computeDigest(t, newFilledStore(modelState{rows: rows}), 1).Hash] = true
 	}
 	if len(hashes) != len(states) {
 		t.Errorf("%d distinct hashes, expected %d", len(hashes), len(states))

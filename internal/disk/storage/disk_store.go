@@ -23,8 +23,9 @@ type DiskStore struct {
 	queue  rowBatch
 	active *writeBuffer
 	// immutable has the writes of the checkpoint in progress, and is empty if there is none.
-	immutable           *writeBuffer
-	areBuffersPopulated bool
+	immutable *writeBuffer
+	// bufferCapacityBytes is the capacity that a buffer gets when it is next emptied.
+	bufferCapacityBytes int
 	cache               *rowCache
 	// filter has every key written since the last warm-up began. If isFilterComplete is true, it
 	// has every other key of the store too.
@@ -44,7 +45,8 @@ type DiskStore struct {
 	checkpointJob     *job
 	pendingCheckpoint rowstore.Checkpoint
 	// checkpointPercent is the fill of the active buffer at which a checkpoint is needed.
-	checkpointPercent int
+	checkpointPercent  int
+	lastCheckpointTime time.Time
 
 	// Background jobs use only the fields below.
 	config                   Config
@@ -79,7 +81,9 @@ func Open(config Config) (*DiskStore, error) {
 		store.cancel()
 		return nil, store.describeError("open", err)
 	}
-	store.active, store.immutable = newWriteBuffer(memory.bufferBytes), newWriteBuffer(memory.bufferBytes)
+	store.bufferCapacityBytes = min(initialBufferBytes, memory.bufferBytes)
+	store.active = newWriteBuffer(store.bufferCapacityBytes, memory.bufferBytes)
+	store.immutable = newWriteBuffer(store.bufferCapacityBytes, memory.bufferBytes)
 	store.cache, store.filter = newRowCache(memory.cacheBytes), newKeyFilter(memory.filterBytes)
 	store.gets = readQueue{store: store, action: "read row", maxWorkerCount: maxGetWorkerCount}
 	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
@@ -94,11 +98,11 @@ func (s *DiskStore) Close() error {
 	s.jobs.Wait()
 	s.endWarmup()
 	for len(s.views) > 0 {
-		s.views[0].Close()
+		s.views[0].releaseView()
 	}
 	s.active.releaseMemory()
 	s.immutable.releaseMemory()
-	s.cache.releaseMemory()
+	s.cache.buckets.releaseMemory()
 	s.filter.releaseMemory()
 	if err := s.database.Close(); err != nil {
 		return s.describeError("close", err)
@@ -108,8 +112,7 @@ func (s *DiskStore) Close() error {
 
 // Poll implements Store. Checkpoints and reads complete only here.
 func (s *DiskStore) Poll() {
-	if !s.areBuffersPopulated && len(s.active.records) >= populateThresholdBytes {
-		s.areBuffersPopulated = true
+	if len(s.active.records) >= populateThresholdBytes {
 		s.active.beginPopulate()
 		s.immutable.beginPopulate()
 	}
@@ -135,6 +138,10 @@ func (s *DiskStore) GetStatistics() Statistics {
 	statistics.CheckpointIndex = s.checkpoint.Index
 	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.immutable.records))
 	statistics.CachedRowCount, statistics.EvictionCount = s.cache.rowCount, s.cache.evictionCount
+	statistics.MemoryBudgetBytes = uint64(s.memory.totalBytes)
+	statistics.MemoryBytes = uint64(metrics.BlockCache.Size) +
+		uint64(s.active.getMemoryBytes()+s.immutable.getMemoryBytes()+s.cache.getBucketCount()*cacheBucketBytes+s.filter.getByteCount())
+	statistics.HitRate = 1 - min(float64(statistics.DiskGetCount)/float64(max(statistics.GetCount, 1)), 1)
 	statistics.IsWarm = s.IsWarm()
 	statistics.DiskBytes = uint64(total.TablesSize)
 	statistics.CheckpointBytes, statistics.CompactionBytes = total.TableBytesIngested, total.TableBytesCompacted

@@ -61,7 +61,7 @@ func TestWarmStoreAnswersFromMemory(t *testing.T) {
 
 func TestWarmupKeepsLaterWrites(t *testing.T) {
 	store := openWarmStore(t, 100, 16<<20)
-	largeValue := strings.Repeat("x", maxCachedRowBytes)
+	largeValue := strings.Repeat("x", maxReadRowBytes)
 	store.Put(getTestKey(0), []byte("later"))
 	store.Put(getTestKey(1), []byte(largeValue))
 	store.Delete(getTestKey(2))
@@ -145,7 +145,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 		}
 		return nil
 	}))))
-	expectedDigests := []rowstore.Digest{computeDigest(store, 0)}
+	expectedDigests := []rowstore.Digest{computeDigest(t, store, 0)}
 	for index := uint64(1); index <= 3; index++ {
 		if index == 2 {
 			source := newFilledStore(modelState{map[string]string{"only": "row"}, rowstore.Checkpoint{Index: index}})
@@ -156,14 +156,14 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 			waitForCheckpoint(t, store)
 		}
 		durableIndex.Store(index)
-		expectedDigests = append(expectedDigests, computeDigest(store, index))
+		expectedDigests = append(expectedDigests, computeDigest(t, store, index))
 	}
 	requireNoError(t, store.Close())
 
 	for crashIndex, crash := range crashes {
 		restarted := openStore(t, getTestConfig(crash.fs))
 		index := restarted.GetCheckpoint().Index
-		if actual := computeDigest(restarted, index); index < crash.durableIndex || actual != expectedDigests[index] {
+		if actual := computeDigest(t, restarted, index); index < crash.durableIndex || actual != expectedDigests[index] {
 			t.Errorf("crash %d: digest is %+v, expected %+v and an index of at least %d", crashIndex, actual, expectedDigests[index], crash.durableIndex)
 		}
 		requireNoError(t, restarted.Close())

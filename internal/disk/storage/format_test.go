@@ -31,8 +31,8 @@ func TestFixtureOpens(t *testing.T) {
 	if actual := store.GetCheckpoint(); !reflect.DeepEqual(actual, expected.GetCheckpoint()) {
 		t.Errorf("checkpoint is %+v, expected %+v", actual, expected.GetCheckpoint())
 	}
-	if actual := computeDigest(store, 2); actual != computeDigest(expected, 2) {
-		t.Errorf("digest is %+v, expected %+v", actual, computeDigest(expected, 2))
+	if actual := computeDigest(t, store, 2); actual != computeDigest(t, expected, 2) {
+		t.Errorf("digest is %+v, expected %+v", actual, computeDigest(t, expected, 2))
 	}
 }
 

@@ -26,7 +26,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 			addRowToDigest(&expected, key, value)
 			return true
 		}))
-		if actual := computeDigest(store, 0); actual != expected {
+		if actual := computeDigest(t, store, 0); actual != expected {
 			t.Fatalf("digest is %+v, expected %+v", actual, expected)
 		}
 	})

@@ -54,7 +54,7 @@ func (s *DiskStore) Get(key string) (value []byte, found bool) {
 	value, found, err := s.readStoredValue(key)
 	s.requireSuccess("read row", err)
 	if found {
-		s.cache.putRow(xxhash.Sum64String(key), key, value)
+		s.cache.putRow(xxhash.Sum64String(key), key, value, maxReadRowBytes)
 	}
 	return value, found
 }
@@ -78,7 +78,7 @@ func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) 
 				s.BeginGet(key, onDone)
 			default:
 				if found {
-					s.cache.putRow(hash, key, stored)
+					s.cache.putRow(hash, key, stored, maxReadRowBytes)
 				}
 				onDone(stored, found)
 			}

@@ -8,23 +8,22 @@ import (
 
 const (
 	filterBlockBytes = 32
-	// minFilterBitsPerKey is the density at which about half of the lookups of absent keys pass.
-	minFilterBitsPerKey = 3
+	// A filter starts with one segment of firstSegmentBytes, and each further one is segmentGrowthFactor
+	// times as large as the one before.
+	firstSegmentBytes   = 8 << 20
+	segmentGrowthFactor = 4
+	// segmentBitsPerKey is the density at which a segment is full, and passes 0.1% of absent keys.
+	segmentBitsPerKey = 18
+	// degradedBitsPerKey is the density at which 3% of absent keys pass.
+	degradedBitsPerKey = 8
+	// saturatedBitsPerKey is the density at which about half of them pass. Keys that pass are not counted.
+	saturatedBitsPerKey = 4
+	// mergeStepBlockCount is the number of blocks that one step of a merge reads, in about 0.1 ms.
+	mergeStepBlockCount = 8192
 )
 
 // filterBlock holds all the bits of its keys, so that a lookup reads one cache line.
 type filterBlock [4]uint64
-
-// keyFilter is a split-block Bloom filter of key hashes. Its size is fixed, so false positives
-// rise with the key count: 0.1% at 18 bits a key, and 3% at 8.
-type keyFilter struct{ region[filterBlock] }
-
-func newKeyFilter(byteCount int) *keyFilter {
-	return &keyFilter{allocateRegion[filterBlock](byteCount / filterBlockBytes)}
-}
-
-// getKeyCapacity returns the key count above which the filter rejects too few absent keys to save time.
-func (f *keyFilter) getKeyCapacity() int { return len(f.mapping) * 8 / minFilterBitsPerKey }
 
 // getFilterMask returns one bit in each 32-bit half of each word.
 func getFilterMask(hash uint64) filterBlock {
@@ -34,12 +33,8 @@ func getFilterMask(hash uint64) filterBlock {
 	return filterBlock{getWord(24), getWord(34), getWord(44), getWord(54)}
 }
 
-func (f *keyFilter) getBlock(hash uint64) *filterBlock {
-	return &f.elements[scaleHash(hash, len(f.elements))]
-}
-
-func (f *keyFilter) prefetchBlock(hash uint64) {
-	prefetch.LoadLines(unsafe.Pointer(f.getBlock(hash)), 1)
+func (b *filterBlock) hasBits(mask filterBlock) bool {
+	return mask[0]&^b[0]|mask[1]&^b[1]|mask[2]&^b[2]|mask[3]&^b[3] == 0
 }
 
 func (b *filterBlock) addBits(mask filterBlock) {
@@ -49,19 +44,144 @@ func (b *filterBlock) addBits(mask filterBlock) {
 	b[3] |= mask[3]
 }
 
-func (f *keyFilter) addHash(hash uint64) { f.getBlock(hash).addBits(getFilterMask(hash)) }
+// filterSegment is a split-block Bloom filter of key hashes.
+type filterSegment struct {
+	region[filterBlock]
+	// keyCount is the number of hashes that have set a bit.
+	keyCount int
+}
+
+func (s *filterSegment) getBlock(hash uint64) *filterBlock {
+	return &s.elements[scaleHash(hash, len(s.elements))]
+}
+
+func (s *filterSegment) hasFewerBitsPerKey(bitCount int) bool {
+	return len(s.mapping)*8 < s.keyCount*bitCount
+}
+
+// keyFilter is a scalable Bloom filter: a list of segments, of which the last receives new keys. At
+// its memory bound it adds no segment, and false positives rise with the key count.
+type keyFilter struct {
+	segments []filterSegment
+	// next follows the last segment. It is allocated early, so that its pages are resident in time.
+	next region[filterBlock]
+	// remainingBytes is the part of the bound that is not allocated.
+	remainingBytes int
+	// expansionKeyCount is the key count of the last segment at which expandSegments has work.
+	expansionKeyCount int
+	// mergedBlockCount is the progress of moveBlocks in the last segment.
+	mergedBlockCount int
+}
+
+func newKeyFilter(maxBytes int) *keyFilter {
+	filter := &keyFilter{remainingBytes: maxBytes}
+	filter.segments = []filterSegment{{region: filter.allocateSegment(firstSegmentBytes)}}
+	return filter
+}
+
+// allocateSegment takes all remaining bytes if they are too few for a further segment of byteCount.
+func (f *keyFilter) allocateSegment(byteCount int) region[filterBlock] {
+	if f.remainingBytes < 2*byteCount {
+		byteCount = f.remainingBytes
+	}
+	f.remainingBytes -= byteCount
+	return allocateRegion[filterBlock](byteCount / filterBlockBytes)
+}
+
+func (f *keyFilter) getLastSegment() *filterSegment { return &f.segments[len(f.segments)-1] }
+
+// isDegraded reports whether the filter is at its bound, and passes many absent keys.
+func (f *keyFilter) isDegraded() bool {
+	return f.getLastSegment().hasFewerBitsPerKey(degradedBitsPerKey)
+}
+
+// isSaturated reports whether the filter rejects too few absent keys to save time.
+func (f *keyFilter) isSaturated() bool {
+	return f.getLastSegment().hasFewerBitsPerKey(saturatedBitsPerKey)
+}
+
+func (f *keyFilter) getByteCount() int {
+	byteCount := len(f.next.mapping)
+	for index := range f.segments {
+		byteCount += len(f.segments[index].mapping)
+	}
+	return byteCount
+}
+
+// prefetchBlock starts to load the block that addHash modifies.
+func (f *keyFilter) prefetchBlock(hash uint64) {
+	prefetch.LoadLines(unsafe.Pointer(f.getLastSegment().getBlock(hash)), 1)
+}
+
+func (f *keyFilter) addHash(hash uint64) {
+	segment, mask := f.getLastSegment(), getFilterMask(hash)
+	if block := segment.getBlock(hash); !block.hasBits(mask) {
+		block.addBits(mask)
+		if segment.keyCount++; segment.keyCount > f.expansionKeyCount {
+			f.expandSegments()
+		}
+	}
+}
+
+// expandSegments allocates the next segment when the last is three quarters full, and starts to use
+// it when the last is full.
+func (f *keyFilter) expandSegments() {
+	last := f.getLastSegment()
+	capacity := len(last.mapping) * 8 / segmentBitsPerKey
+	switch {
+	case last.keyCount <= capacity*3/4:
+		f.expansionKeyCount = capacity * 3 / 4
+	case f.next.mapping == nil && f.remainingBytes == 0:
+		f.expansionKeyCount = last.keyCount + capacity
+	case f.next.mapping == nil:
+		f.next = f.allocateSegment(len(last.mapping) * segmentGrowthFactor)
+		f.next.beginPopulate(0, len(f.next.elements))
+		f.expansionKeyCount = capacity
+	default:
+		f.segments = append(f.segments, filterSegment{region: f.next})
+		f.next, f.expansionKeyCount = region[filterBlock]{}, 0
+	}
+}
 
 // mayContain returns false only if hash was never added.
 func (f *keyFilter) mayContain(hash uint64) bool {
-	block, mask := f.getBlock(hash), getFilterMask(hash)
-	return mask[0]&^block[0]|mask[1]&^block[1]|mask[2]&^block[2]|mask[3]&^block[3] == 0
-}
-
-// addFilter adds all hashes of other, which has the same size.
-func (f *keyFilter) addFilter(other *keyFilter) {
-	for index, block := range other.elements {
-		if block != (filterBlock{}) {
-			f.elements[index].addBits(block)
+	mask := getFilterMask(hash)
+	for index := range f.segments {
+		if f.segments[index].getBlock(hash).hasBits(mask) {
+			return true
 		}
 	}
+	return false
+}
+
+// moveBlocks moves a bounded part of source, which has the same memory bound, into f. Once it
+// returns true, f has all hashes of source. Only releaseMemory and moveBlocks may be called on source.
+func (f *keyFilter) moveBlocks(source *keyFilter) (isDone bool) {
+	if segmentCount := len(f.segments); len(source.segments) > segmentCount {
+		f.segments, source.segments = append(f.segments, source.segments[segmentCount:]...), source.segments[:segmentCount]
+		f.next, source.next = source.next, f.next
+		f.remainingBytes, f.expansionKeyCount = source.remainingBytes, 0
+	}
+	index := len(source.segments) - 1
+	from, to := &source.segments[index], &f.segments[index]
+	start := source.mergedBlockCount
+	source.mergedBlockCount = min(start+mergeStepBlockCount, len(from.elements))
+	for offset, block := range from.elements[start:source.mergedBlockCount] {
+		if block != (filterBlock{}) {
+			to.elements[start+offset].addBits(block)
+		}
+	}
+	if source.mergedBlockCount == len(from.elements) {
+		to.keyCount += from.keyCount
+		from.releaseMemory()
+		source.segments, source.mergedBlockCount = source.segments[:index], 0
+	}
+	return len(source.segments) == 0
+}
+
+func (f *keyFilter) releaseMemory() {
+	for index := range f.segments {
+		f.segments[index].releaseMemory()
+	}
+	f.next.releaseMemory()
 }

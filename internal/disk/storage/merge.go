@@ -43,21 +43,23 @@ func mergeRows(buffered *recordIterator, stored *pebble.Iterator, limit []byte, 
 	return stored.Close()
 }
 
-// BeginDigest implements Store. It copies the buffered writes, which can take 30 ms.
+// BeginDigest implements Store.
 func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {
-	s.drainWrites()
-	active, immutable := s.active.getSortedRecords().cloneRecords(), s.immutable.getSortedRecords().cloneRecords()
-	stored := s.openRowIterator()
-	s.startJob("compute digest", func(ctx context.Context) error {
-		digest := rowstore.Digest{AppliedIndex: appliedIndex}
-		pacer := newReadPacer(ctx, func() int { return digestPauseRatio })
-		err := mergeRows(newRecordIterator("", active, immutable), stored, nil, func(key string, value []byte) bool {
-			addRowToDigest(&digest, key, value)
-			return pacer.paceRow(key, value)
+	view := s.openView()
+	defer view.Close()
+	view.scheduleRead(func(buffers []sortedRecords) {
+		stored := view.cloneIterator(nil)
+		s.startJob("compute digest", func(ctx context.Context) error {
+			digest := rowstore.Digest{AppliedIndex: appliedIndex}
+			pacer := newReadPacer(ctx, func() int { return digestPauseRatio })
+			err := mergeRows(newRecordIterator("", buffers...), stored, nil, func(key string, value []byte) bool {
+				addRowToDigest(&digest, key, value)
+				return pacer.paceRow(key, value)
+			})
+			if err == nil && ctx.Err() == nil {
+				onDone(digest)
+			}
+			return err
 		})
-		if err == nil && ctx.Err() == nil {
-			onDone(digest)
-		}
-		return err
 	})
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"unsafe"
 
@@ -21,7 +22,7 @@ type region[T byte | uint64 | cacheBucket | filterBlock] struct {
 func allocateRegion[T byte | uint64 | cacheBucket | filterBlock](elementCount int) region[T] {
 	var element T
 	byteCount := elementCount * int(unsafe.Sizeof(element))
-	mapping, err := unix.Mmap(-1, 0, byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	mapping, err := unix.Mmap(-1, 0, byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE)
 	if err != nil {
 		panic(fmt.Sprintf("storage: map %d bytes: %v", byteCount, err))
 	}
@@ -29,28 +30,36 @@ func allocateRegion[T byte | uint64 | cacheBucket | filterBlock](elementCount in
 	return region[T]{elements: unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), elementCount), mapping: mapping}
 }
 
-// beginPopulate faults in the first byteCount bytes in the background. In a virtual machine the
+// beginPopulate faults in the elements from start to end in the background. In a virtual machine the
 // first use of a huge page can take 10 ms, which the event loop should not wait for. The region may
 // be used or released meanwhile.
-func (r *region[T]) beginPopulate(byteCount int) {
-	mapping := r.mapping[:byteCount]
-	go func() {
-		// Each call holds the lock of the address space, so it covers one page only.
-		for page := range slices.Chunk(mapping, hugePageBytes) {
-			populatePages(page)
-		}
-	}()
+func (r *region[T]) beginPopulate(start, end int) {
+	elementBytes := len(r.mapping) / len(r.elements)
+	go forEachHugePage(r.mapping[start*elementBytes&^(os.Getpagesize()-1):end*elementBytes], populatePages)
 }
 
-// releaseMemory unmaps the region, if it is allocated. No slice of it may be used afterwards.
+// forEachHugePage divides a system call on mapping, which holds the lock of the address space.
+func forEachHugePage(mapping []byte, advise func(page []byte)) {
+	for page := range slices.Chunk(mapping, hugePageBytes) {
+		advise(page)
+	}
+}
+
+// releaseMemory unmaps the region in the background, if it is allocated. No slice of it may be used
+// afterwards.
 func (r *region[T]) releaseMemory() {
-	if r.mapping == nil {
+	mapping := r.mapping
+	if mapping == nil {
 		return
 	}
-	if err := unix.Munmap(r.mapping); err != nil {
-		panic(fmt.Sprintf("storage: unmap %d bytes: %v", len(r.mapping), err))
-	}
 	*r = region[T]{}
+	go func() {
+		// Munmap frees the pages if this advice fails.
+		forEachHugePage(mapping, func(page []byte) { _ = unix.Madvise(page, unix.MADV_DONTNEED) })
+		if err := unix.Munmap(mapping); err != nil {
+			panic(fmt.Sprintf("storage: unmap %d bytes: %v", len(mapping), err))
+		}
+	}()
 }
 
 // scaleHash maps the high 32 bits of hash to an index below length.

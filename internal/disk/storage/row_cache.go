@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math/bits"
 	"strings"
 	"unsafe"
 
@@ -11,109 +12,75 @@ import (
 )
 
 const (
-	cacheBucketBytes    = 512
-	cacheBucketRowCount = 24
-	// maxCachedRowBytes admits counters, and keeps orders and other large rows from evicting them.
-	maxCachedRowBytes = 80
-	// A cache starts at 1/512 of its bound, and grows eightfold up to three times.
-	cacheGrowthShift = 3
-	cacheGrowthCount = 3
-	// nextSizeRowsPerBucket is about half of the load at which the first bucket overflows.
-	nextSizeRowsPerBucket = 4
+	// maxWrittenRowBytes admits counters to the cache when they are written, and keeps orders and
+	// other large rows, which are seldom read, from evicting them.
+	maxWrittenRowBytes = 80
+	// maxReadRowBytes is the limit for a row that was read from the disk. It is half of a bucket.
+	maxReadRowBytes = cacheBucketDataBytes/2 - 1
+
+	// A cache starts with 2^(initialBucketBits-1) to 2^initialBucketBits buckets.
+	initialBucketBits = 8
+	// splitHashShift skips the bits of a hash that select the tag and the shard.
+	splitHashShift = 12
+	// maxMeanBucketLoad is the mean load, in bytes, above which buckets are split. About one row in
+	// 10,000 then finds its bucket full.
+	maxMeanBucketLoad = 8 * minRowLoad
+	// minRowLoad is the load of a row so small that a bucket runs out of tags before data.
+	minRowLoad = cacheBucketDataBytes / cacheBucketRowCount
+	// populateAheadBuckets is the number of unused buckets that a growing cache keeps resident, at most.
+	populateAheadBuckets = 8 * hugePageBytes / cacheBucketBytes
 )
 
-// cacheBucket stores its rows inline, oldest first. A row is its key length in one byte, the key
-// and the value. A lookup reads the header's cache line and then that of the row.
-type cacheBucket struct {
-	rowCount uint8
-	// tags has the low byte of each row's key hash.
-	tags  [cacheBucketRowCount]uint8
-	sizes [cacheBucketRowCount]uint8
-	data  [cacheBucketBytes - 1 - 2*cacheBucketRowCount]byte
-}
-
-// findRow returns the index and data offset of key's row. If there is none, index is rowCount
-// and offset is the end of the data.
-func (b *cacheBucket) findRow(tag uint8, key string) (index, offset int) {
-	for ; index < int(b.rowCount); index++ {
-		if b.tags[index] == tag {
-			if rowKey, _ := b.getRow(index, offset); rowKey == key {
-				break
-			}
-		}
-		offset += int(b.sizes[index])
-	}
-	return index, offset
-}
-
-func (b *cacheBucket) getRow(index, offset int) (key string, value []byte) {
-	keyEnd, end := offset+1+int(b.data[offset]), offset+int(b.sizes[index])
-	return viewString(b.data[offset+1 : keyEnd]), b.data[keyEnd:end:end]
-}
-
-func (b *cacheBucket) getDataLength() int {
-	length := 0
-	for _, size := range b.sizes[:b.rowCount] {
-		length += int(size)
-	}
-	return length
-}
-
-func (b *cacheBucket) removeRow(index, offset int) {
-	copy(b.data[offset:], b.data[offset+int(b.sizes[index]):b.getDataLength()])
-	copy(b.tags[index:], b.tags[index+1:])
-	copy(b.sizes[index:], b.sizes[index+1:])
-	b.rowCount--
-}
-
-// appendRow adds a row and returns true, or returns false if it does not fit.
-func (b *cacheBucket) appendRow(tag uint8, key string, value []byte) bool {
-	offset, size := b.getDataLength(), 1+len(key)+len(value)
-	if b.rowCount == cacheBucketRowCount || offset+size > len(b.data) {
-		return false
-	}
-	b.tags[b.rowCount], b.sizes[b.rowCount], b.data[offset] = tag, uint8(size), uint8(len(key))
-	copy(b.data[offset+1:], key)
-	copy(b.data[offset+1+len(key):], value)
-	b.rowCount++
-	return true
-}
-
 // rowCache is a set-associative cache of small rows. It holds no pointers and needs no allocator.
+// It grows by linear hashing, one bucket at a time, so its memory follows its rows and no call
+// moves more than a few of them.
+//
 // Invariant: a cached row has the current value of its key, so any row may be evicted.
 type rowCache struct {
-	buckets region[cacheBucket]
-	// nextBuckets is the next size. It is allocated early, so that its pages are resident in time.
-	nextBuckets    region[cacheBucket]
-	maxBucketCount int
-	// sizeShift is the base-2 logarithm of maxBucketCount over the current bucket count.
-	sizeShift     int
+	// buckets has room for the largest size, initialBucketCount times a power of two.
+	buckets            region[cacheBucket]
+	initialBucketCount int
+	// The cache has been doubled until it had initialBucketCount * groupCount buckets. The first
+	// splitCount of them have been split again.
+	groupCount, splitCount int
+	populatedBucketCount   int
+	// load is the sum of getRowLoad over the rows.
+	load          int
 	rowCount      uint64
 	evictionCount uint64
 }
 
 func newRowCache(maxBytes int) *rowCache {
-	cache := &rowCache{maxBucketCount: maxBytes / cacheBucketBytes, sizeShift: cacheGrowthShift * cacheGrowthCount}
-	cache.buckets = cache.allocateBuckets(cache.sizeShift)
-	return cache
-}
-
-func (c *rowCache) allocateBuckets(sizeShift int) region[cacheBucket] {
-	return allocateRegion[cacheBucket](max(c.maxBucketCount>>sizeShift, 1))
-}
-
-func (c *rowCache) releaseMemory() {
-	c.buckets.releaseMemory()
-	c.nextBuckets.releaseMemory()
+	maxBucketCount := maxBytes / cacheBucketBytes
+	doublingCount := max(bits.Len(uint(maxBucketCount))-initialBucketBits, 0)
+	initialBucketCount := maxBucketCount >> doublingCount
+	return &rowCache{
+		buckets:            allocateRegion[cacheBucket](initialBucketCount << doublingCount),
+		initialBucketCount: initialBucketCount, groupCount: 1,
+	}
 }
 
 // isCacheableKey excludes outcome rows, which are written once and seldom read.
 func isCacheableKey(key string) bool { return !strings.HasPrefix(key, keyspace.OutcomePrefix) }
 
-func isCacheableSize(key string, value []byte) bool { return len(key)+len(value) <= maxCachedRowBytes }
+func isCachedOnWrite(key string, value []byte) bool { return len(key)+len(value) <= maxWrittenRowBytes }
+
+func getRowLoad(size uint8) int { return max(int(size), minRowLoad) }
+
+func (c *rowCache) getUnsplitBucketCount() int { return c.initialBucketCount * c.groupCount }
+
+func (c *rowCache) getBucketCount() int { return c.getUnsplitBucketCount() + c.splitCount }
+
+// isAtMaxSize reports whether the cache can no longer grow.
+func (c *rowCache) isAtMaxSize() bool { return c.getUnsplitBucketCount() == len(c.buckets.elements) }
 
 func (c *rowCache) getBucket(hash uint64) *cacheBucket {
-	return &c.buckets.elements[scaleHash(hash, len(c.buckets.elements))]
+	groupBits := int(uint32(hash) >> splitHashShift)
+	index := scaleHash(hash, c.initialBucketCount) + c.initialBucketCount*(groupBits&(c.groupCount-1))
+	if index < c.splitCount {
+		index += c.initialBucketCount * (groupBits & c.groupCount)
+	}
+	return &c.buckets.elements[index]
 }
 
 // prefetchBucket starts to load the header of a bucket, and if withRows is true, most of its rows.
@@ -132,13 +99,15 @@ func (c *rowCache) getValue(hash uint64, key string) (value []byte, found bool) 
 	if index == int(bucket.rowCount) {
 		return nil, false
 	}
+	bucket.markReferenced(index)
 	_, value = bucket.getRow(index, offset)
 	return value, true
 }
 
-// putRow caches a row if it is cacheable, and drops any earlier value. The arguments must not
-// share the memory of the cache.
-func (c *rowCache) putRow(hash uint64, key string, value []byte) {
+// putRow drops any earlier value of key. It caches the row if its key and value have at most
+// maxRowBytes, or if the key was cached and the row fits. The arguments must not share the memory
+// of the cache.
+func (c *rowCache) putRow(hash uint64, key string, value []byte, maxRowBytes int) {
 	if !isCacheableKey(key) {
 		return
 	}
@@ -148,8 +117,9 @@ func (c *rowCache) putRow(hash uint64, key string, value []byte) {
 			return
 		}
 		c.removeRow(hash, key)
+		maxRowBytes = maxReadRowBytes
 	}
-	if isCacheableSize(key, value) {
+	if len(key)+len(value) <= maxRowBytes {
 		c.insertRow(hash, key, value)
 	}
 }
@@ -157,53 +127,53 @@ func (c *rowCache) putRow(hash uint64, key string, value []byte) {
 func (c *rowCache) removeRow(hash uint64, key string) {
 	bucket := c.getBucket(hash)
 	if index, offset := bucket.findRow(uint8(hash), key); index < int(bucket.rowCount) {
-		bucket.removeRow(index, offset)
-		c.rowCount--
+		c.removeBucketRow(bucket, index, offset)
 	}
 }
 
-// insertRow adds a row that is not cached. A full bucket grows the cache or, at its bound, evicts
-// the bucket's oldest rows.
+func (c *rowCache) removeBucketRow(bucket *cacheBucket, index, offset int) {
+	c.load -= getRowLoad(bucket.sizes[index])
+	c.rowCount--
+	bucket.removeRow(index, offset)
+}
+
+// insertRow adds a row that is not cached, and evicts rows of its bucket until it fits.
 func (c *rowCache) insertRow(hash uint64, key string, value []byte) {
-	for !c.getBucket(hash).appendRow(uint8(hash), key, value) {
-		if c.sizeShift > 0 {
-			c.growBuckets()
-			continue
-		}
-		c.getBucket(hash).removeRow(0, 0)
-		c.rowCount--
+	bucket := c.getBucket(hash)
+	for !bucket.appendRow(uint8(hash), key, value) {
+		victim := bucket.selectVictim()
+		c.removeBucketRow(bucket, victim, bucket.getOffset(victim))
 		c.evictionCount++
 	}
+	c.load += getRowLoad(bucket.sizes[bucket.rowCount-1])
 	c.rowCount++
-	if c.sizeShift > 0 && c.rowCount > uint64(nextSizeRowsPerBucket*len(c.buckets.elements)) {
-		c.prepareNextSize()
+	// Unsplit buckets have twice the load of the others, so a doubling proceeds with every insertion.
+	if c.load > maxMeanBucketLoad*c.getUnsplitBucketCount() && !c.isAtMaxSize() {
+		c.splitBucket()
 	}
 }
 
-func (c *rowCache) prepareNextSize() {
-	if c.nextBuckets.mapping == nil {
-		c.nextBuckets = c.allocateBuckets(c.sizeShift - cacheGrowthShift)
-		c.nextBuckets.beginPopulate(len(c.nextBuckets.mapping))
+// splitBucket divides the rows of the next bucket between it and a new one.
+func (c *rowCache) splitBucket() {
+	c.populateAhead()
+	source := c.buckets.elements[c.splitCount]
+	c.buckets.elements[c.splitCount] = cacheBucket{}
+	if c.splitCount++; c.splitCount == c.getUnsplitBucketCount() {
+		c.groupCount, c.splitCount = 2*c.groupCount, 0
+	}
+	offset := 0
+	for index, size := range source.sizes[:source.rowCount] {
+		key, value := source.getRow(index, offset)
+		c.getBucket(xxhash.Sum64String(key)).appendRow(source.tags[index], key, value)
+		offset += int(size)
 	}
 }
 
-func (c *rowCache) growBuckets() {
-	c.prepareNextSize()
-	previous := c.buckets
-	c.buckets, c.nextBuckets = c.nextBuckets, region[cacheBucket]{}
-	c.sizeShift, c.rowCount = c.sizeShift-cacheGrowthShift, 0
-	for bucketIndex := range previous.elements {
-		bucket, offset := &previous.elements[bucketIndex], 0
-		for index, size := range bucket.sizes[:bucket.rowCount] {
-			key, value := bucket.getRow(index, offset)
-			c.insertRow(xxhash.Sum64String(key), key, value)
-			offset += int(size)
-		}
+func (c *rowCache) populateAhead() {
+	bucketCount := c.getBucketCount()
+	aheadCount := min(bucketCount/2, populateAheadBuckets)
+	if end := min(bucketCount+aheadCount, len(c.buckets.elements)); c.populatedBucketCount < min(bucketCount+aheadCount/2, end) {
+		c.buckets.beginPopulate(c.populatedBucketCount, end)
+		c.populatedBucketCount = end
 	}
-	previous.releaseMemory()
-}
-
-func (c *rowCache) removeAllRows() {
-	clear(c.buckets.elements)
-	c.rowCount = 0
 }

@@ -134,10 +134,13 @@ func (s *DiskStore) installTables(paths []string, checkpoint rowstore.Checkpoint
 
 	s.checkpoint, s.checkpointJob = checkpoint, nil
 	s.drainWrites()
-	s.active.removeAllRecords()
-	s.immutable.removeAllRecords()
+	s.active.removeAllRecords(s.bufferCapacityBytes)
+	s.immutable.removeAllRecords(s.bufferCapacityBytes)
 	s.generation++
-	s.cache.removeAllRows()
-	clear(s.filter.elements)
+	s.cache.buckets.releaseMemory()
+	s.filter.releaseMemory()
+	evictionCount := s.cache.evictionCount
+	s.cache, s.filter = newRowCache(s.memory.cacheBytes), newKeyFilter(s.memory.filterBytes)
+	s.cache.evictionCount = evictionCount
 	s.beginWarmup()
 }

@@ -117,9 +117,10 @@ func writeCheckpoint(subject testSubject, index uint64) rowstore.Checkpoint {
 	return checkpoint
 }
 
-func computeDigest(store rowstore.Store, appliedIndex uint64) rowstore.Digest {
+func computeDigest(tb testing.TB, store rowstore.Store, appliedIndex uint64) rowstore.Digest {
 	result := make(chan rowstore.Digest, 1)
 	store.BeginDigest(appliedIndex, func(digest rowstore.Digest) { result <- digest })
+	waitUntil(tb, "the digest", func() bool { store.Poll(); return len(result) > 0 })
 	return <-result
 }
 

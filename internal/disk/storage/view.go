@@ -17,27 +17,62 @@ type diskView struct {
 	stored *pebble.Iterator
 	// buffers is newest first.
 	buffers [2]*bufferCopy
+	// pendingReads wait until both copies are complete. A view with pending reads outlasts Close.
+	pendingReads []func(buffers []sortedRecords)
+	isClosed     bool
 }
 
 // OpenView implements Store.
-func (s *DiskStore) OpenView() rowstore.View {
+func (s *DiskStore) OpenView() rowstore.View { return s.openView() }
+
+func (s *DiskStore) openView() *diskView {
 	s.drainWrites()
 	view := &diskView{store: s, stored: s.openRowIterator(), buffers: [2]*bufferCopy{s.active.beginCopy(), s.immutable.beginCopy()}}
 	s.views = append(s.views, view)
+	s.config.Wake()
 	return view
 }
 
 func (v *diskView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
-	reader := newPageReader(selection)
-	for _, buffer := range v.buffers {
-		reader.buffers = append(reader.buffers, buffer.finishCopy())
-	}
-	stored, err := v.stored.Clone(pebble.CloneOptions{IterOptions: reader.getIteratorOptions()})
+	v.scheduleRead(func(buffers []sortedRecords) {
+		reader := newPageReader(selection)
+		reader.buffers = buffers
+		v.store.submitPage(reader, v.cloneIterator(reader.getIteratorOptions()), onDone)
+	})
+}
+
+// cloneIterator keeps the options of the view if options is nil.
+func (v *diskView) cloneIterator(options *pebble.IterOptions) *pebble.Iterator {
+	stored, err := v.stored.Clone(pebble.CloneOptions{IterOptions: options})
 	v.store.requireSuccess("open iterator", err)
-	v.store.submitPage(reader, stored, onDone)
+	return stored
+}
+
+// scheduleRead calls beginRead, now or in a later Poll, with copies that any goroutine may read.
+func (v *diskView) scheduleRead(beginRead func(buffers []sortedRecords)) {
+	v.pendingReads = append(v.pendingReads, beginRead)
+	v.beginPendingReads()
+}
+
+func (v *diskView) beginPendingReads() {
+	if v.buffers[0].source != nil || v.buffers[1].source != nil {
+		return
+	}
+	for _, beginRead := range v.pendingReads {
+		beginRead([]sortedRecords{v.buffers[0].content, v.buffers[1].content})
+	}
+	if v.pendingReads = nil; v.isClosed {
+		v.releaseView()
+	}
 }
 
 func (v *diskView) Close() {
+	if v.isClosed = true; len(v.pendingReads) == 0 {
+		v.releaseView()
+	}
+}
+
+func (v *diskView) releaseView() {
 	v.store.views = slices.DeleteFunc(v.store.views, func(other *diskView) bool { return other == v })
 	for _, buffer := range v.buffers {
 		buffer.detachSource()
@@ -96,21 +131,17 @@ func (c *bufferCopy) detachSource() {
 	}
 }
 
-// finishCopy returns the content, which any goroutine may read.
-func (c *bufferCopy) finishCopy() sortedRecords {
-	if c.source != nil {
-		c.copyBytes(maxArenaBytes)
-	}
-	return c.content
-}
-
 // pollViews copies one step, and asks for another Poll while a copy is incomplete.
 func (s *DiskStore) pollViews() {
 	for _, buffer := range [...]*writeBuffer{s.immutable, s.active} {
 		if len(buffer.copies) > 0 {
 			buffer.copies[0].copyBytes(copyStepBytes)
 			s.config.Wake()
-			return
+			break
 		}
+	}
+	// The order is reversed because a view may remove itself.
+	for _, view := range slices.Backward(s.views) {
+		view.beginPendingReads()
 	}
 }

@@ -56,7 +56,7 @@ func (s *DiskStore) beginWarmup() {
 
 // readRows ends early if the filter saturates, which bounds the work for data of any size.
 func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator) error {
-	pacer, remainingKeyCount := newReadPacer(ctx, w.getPauseRatio), w.filter.getKeyCapacity()
+	pacer := newReadPacer(ctx, w.getPauseRatio)
 	// A hash is added one row late, when its block has been prefetched.
 	var previousHash uint64
 	w.isComplete = true
@@ -65,13 +65,12 @@ func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator) error {
 		w.filter.prefetchBlock(hash)
 		w.filter.addHash(previousHash)
 		previousHash = hash
-		if w.remainingCacheBytes > 0 && isCacheableKey(key) && isCacheableSize(key, value) {
+		if w.remainingCacheBytes > 0 && isCacheableKey(key) && isCachedOnWrite(key, value) {
 			if w.page.addRow(hash, key, value, false); len(w.page.rows) == warmupPageRowCount {
 				w.sendPage(ctx)
 			}
 		}
-		remainingKeyCount--
-		w.isComplete = remainingKeyCount > 0 && pacer.paceRow(key, value)
+		w.isComplete = !w.filter.isSaturated() && pacer.paceRow(key, value)
 		return w.isComplete
 	})
 	w.filter.addHash(previousHash)
@@ -109,8 +108,10 @@ func (s *DiskStore) pollWarmup() {
 		return
 	}
 	if s.warmup.isComplete {
-		s.filter.addFilter(s.warmup.filter)
-		s.isFilterComplete = true
+		if s.isFilterComplete = s.filter.moveBlocks(s.warmup.filter); !s.isFilterComplete {
+			s.config.Wake()
+			return
+		}
 	}
 	s.endWarmup()
 }
@@ -126,7 +127,7 @@ func (s *DiskStore) cacheStoredRows(records recordArena, rows []batchRow) {
 	for _, row := range rows {
 		if !s.filter.mayContain(row.hash) {
 			value, _ := records.getValue(row.offset)
-			s.cache.putRow(row.hash, records.getKey(row.offset), value)
+			s.cache.putRow(row.hash, records.getKey(row.offset), value, maxWrittenRowBytes)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"slices"
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
@@ -28,24 +27,38 @@ type writeBuffer struct {
 	copies []*bufferCopy
 
 	capacityBytes int
+	// populatedBytes is the capacity for which the regions have been made resident.
+	populatedBytes int
 	// records and slots start in these regions, and move to the Go heap if they outgrow them.
 	recordRegion region[byte]
 	slotRegion   region[uint64]
 }
 
-func newWriteBuffer(capacityBytes int) *writeBuffer {
+// getBufferMemoryBytes returns the size of the records and the index of a full buffer.
+func getBufferMemoryBytes(capacityBytes int) int {
+	return capacityBytes + capacityBytes/bufferBytesPerSlot*8
+}
+
+func newWriteBuffer(capacityBytes, maxCapacityBytes int) *writeBuffer {
 	buffer := &writeBuffer{
-		capacityBytes: capacityBytes,
-		recordRegion:  allocateRegion[byte](capacityBytes + bufferHeadroomBytes),
-		slotRegion:    allocateRegion[uint64](capacityBytes / bufferBytesPerSlot),
+		recordRegion: allocateRegion[byte](maxCapacityBytes + bufferHeadroomBytes),
+		slotRegion:   allocateRegion[uint64](maxCapacityBytes / bufferBytesPerSlot),
 	}
-	buffer.removeAllRecords()
+	buffer.removeAllRecords(capacityBytes)
 	return buffer
 }
 
+// beginPopulate makes the whole capacity resident, unless it has been.
 func (b *writeBuffer) beginPopulate() {
-	b.slotRegion.beginPopulate(len(b.slotRegion.mapping))
-	b.recordRegion.beginPopulate(b.capacityBytes)
+	if b.populatedBytes < b.capacityBytes {
+		b.slotRegion.beginPopulate(b.populatedBytes/bufferBytesPerSlot, b.capacityBytes/bufferBytesPerSlot)
+		b.recordRegion.beginPopulate(b.populatedBytes, b.capacityBytes)
+		b.populatedBytes = b.capacityBytes
+	}
+}
+
+func (b *writeBuffer) getMemoryBytes() int {
+	return getBufferMemoryBytes(max(b.populatedBytes, len(b.records)))
 }
 
 func (b *writeBuffer) releaseMemory() {
@@ -53,20 +66,22 @@ func (b *writeBuffer) releaseMemory() {
 	b.slotRegion.releaseMemory()
 }
 
-func (b *writeBuffer) removeAllRecords() {
+// removeAllRecords also sets the capacity, which must not decrease.
+func (b *writeBuffer) removeAllRecords(capacityBytes int) {
 	for len(b.copies) > 0 {
-		b.copies[0].finishCopy()
+		b.copies[0].copyBytes(maxArenaBytes)
 	}
 	if b.keyCount > 0 {
-		clear(b.slotRegion.elements)
+		clear(b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot])
 	}
-	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements, 0
+	b.capacityBytes = capacityBytes
+	b.records, b.slots, b.keyCount = b.recordRegion.elements[:0], b.slotRegion.elements[:capacityBytes/bufferBytesPerSlot], 0
 	b.order.removeAllOffsets()
 }
 
 // getFillPercent returns how close the records or the index are to their bound. It may exceed 100.
 func (b *writeBuffer) getFillPercent() int {
-	keyCapacity := len(b.slotRegion.elements) * 3 / 4
+	keyCapacity := b.capacityBytes / bufferBytesPerSlot * 3 / 4
 	return max(len(b.records)*100/b.capacityBytes, b.keyCount*100/keyCapacity)
 }
 
@@ -141,9 +156,4 @@ func (b *writeBuffer) getSortedRecords() sortedRecords {
 type sortedRecords struct {
 	records recordArena
 	offsets []uint32
-}
-
-// cloneRecords returns a copy that does not depend on the buffer.
-func (s sortedRecords) cloneRecords() sortedRecords {
-	return sortedRecords{records: slices.Clone(s.records), offsets: slices.Clone(s.offsets)}
 }

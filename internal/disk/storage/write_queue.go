@@ -37,7 +37,7 @@ func (s *DiskStore) queueWrite(key string, value []byte, isDeleted bool) {
 	s.filter.prefetchBlock(hash)
 	s.active.prefetchSlot(hash)
 	if isCacheableKey(key) {
-		s.cache.prefetchBucket(hash, isCacheableSize(key, value))
+		s.cache.prefetchBucket(hash, isCachedOnWrite(key, value))
 	}
 	s.queue.addRow(hash, key, value, isDeleted)
 	if len(s.queue.rows) >= maxQueuedWriteCount || len(s.queue.records) >= maxQueuedWriteBytes {
@@ -58,7 +58,7 @@ func (s *DiskStore) drainWrites() {
 		if isDeleted {
 			s.cache.removeRow(write.hash, key)
 		} else {
-			s.cache.putRow(write.hash, key, value)
+			s.cache.putRow(write.hash, key, value, maxWrittenRowBytes)
 		}
 	}
 	queue.records, queue.rows = queue.records[:0], queue.rows[:0]

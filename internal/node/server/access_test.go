@@ -102,6 +102,8 @@ func TestMetricsCountCommits(t *testing.T) {
 		`puckett_api_call_duration_seconds_count{method="Commit",result="committed"} 1`,
 		`puckett_ready{node="0.0"} 1`,
 		`puckett_commit_duration_seconds_bucket{node="0.0",le="0.00025"}`,
+		`puckett_event_loop_delay_seconds_bucket{node="0.0",le="0.00025"}`,
+		`puckett_store_memory_budget_bytes{node="0.0"}`,
 		"# TYPE puckett_transactions_committed_total counter",
 		"go_goroutines",
 	} {

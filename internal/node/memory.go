@@ -1,0 +1,57 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/base/hostmemory"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+)
+
+const (
+	// nodeMemoryPercent is the share of a host's memory that its nodes divide. The rest is for the
+	// page cache, which holds the tables, and for other programs such as a load generator.
+	nodeMemoryPercent = 65
+	// processMemoryBytes is what a node under load uses besides its store. See journal/memory-budget.md.
+	processMemoryBytes = 36 << 20
+	// minDefaultMemoryBytes is the least default of memory_bytes.
+	minDefaultMemoryBytes = 16 << 20
+)
+
+// applyDefaultMemoryBudget sets memory_bytes, unless the cluster file does.
+func (n *node) applyDefaultMemoryBudget() error {
+	if n.tuning.Storage.MemoryBytes != 0 {
+		return nil
+	}
+	hostBytes, err := hostmemory.ReadLimit()
+	if err != nil {
+		return fmt.Errorf("%w; set the tuning switch memory_bytes", err)
+	}
+	nodeCount := countHostNodes(n.Cluster, n.Self)
+	budgetBytes, isSufficient := computeMemoryBudget(int(hostBytes), nodeCount)
+	if !isSufficient {
+		n.Logger.Warn("the host may run out of memory under load; use fewer nodes on it",
+			"host_memory_bytes", hostBytes, "host_node_count", nodeCount, "min_bytes_per_node", minDefaultMemoryBytes+processMemoryBytes)
+	}
+	n.tuning.Storage.MemoryBytes = budgetBytes
+	return nil
+}
+
+// countHostNodes counts the nodes on the machine of self. All loopback addresses are one machine.
+func countHostNodes(cluster *clusterfile.Config, self wire.Address) (nodeCount int) {
+	host := cluster.Nodes[self].Host
+	for _, other := range cluster.Nodes {
+		if other.Host == host || clusterfile.IsLoopback(other.Host) && clusterfile.IsLoopback(host) {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
+// computeMemoryBudget returns the memory of one store, and whether all nodeCount nodes fit in their
+// share of hostBytes.
+func computeMemoryBudget(hostBytes, nodeCount int) (budgetBytes int, isSufficient bool) {
+	budgetBytes = hostBytes/100*nodeMemoryPercent/nodeCount - processMemoryBytes
+	return min(max(budgetBytes, minDefaultMemoryBytes), storage.MaxMemoryBytes), budgetBytes >= minDefaultMemoryBytes
+}
