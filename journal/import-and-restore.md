@@ -33,6 +33,10 @@ shards, made a repeat look new. They now contain an order-independent hash of th
 so the start marker names the batch prefix in an operation: a resume with other batches gets the ordinary reused-ID error, and is
 refused. Markers of the first release are still found, for the same file and shard count only.
 
+**A mistake.** The hash of the file's bytes omits the CSV header. Once run numbers were gone, a file whose header had been
+corrected from `key,value` to `key,counter` had new markers but the old batch IDs: the import reported every row as written, and wrote
+none. Batch IDs now contain the hash of the parsed rows too, except in an import that the first release started.
+
 A resume overwrites the rows that the interrupted call had not reached, even if they changed meanwhile. That is the requested
 effect, and cannot be narrowed: a version records the time of the last put, but not of the last addition.
 

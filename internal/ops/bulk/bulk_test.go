@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -45,7 +46,9 @@ func TestBulk(t *testing.T) {
 	t.Run("import keeps existing rows", func(t *testing.T) { testImportKeepsRows(t, c) })
 	t.Run("resumed overwrite applies no batch twice", func(t *testing.T) { testResumedOverwrite(t, c) })
 	t.Run("bound that changes during an overwrite", func(t *testing.T) { testBoundChange(t, c) })
+	t.Run("file with a corrected header is written", func(t *testing.T) { testCorrectedHeader(t, c) })
 	t.Run("import completed in format 1 is not repeated", func(t *testing.T) { testFormat1Import(t, c) })
+	t.Run("import interrupted in format 1 is resumed", func(t *testing.T) { testFormat1Resume(t, c) })
 }
 
 func testLoad(t *testing.T, c *client.Client) {
@@ -137,6 +140,21 @@ func testBoundChange(t *testing.T, c *client.Client) {
 	requireExport(t, c, "bound/", rowfile.FormatCSV.GetHeader()+"bound/1,100,0,200,,,\n")
 }
 
+// testCorrectedHeader imports two files that differ only in their headers.
+func testCorrectedHeader(t *testing.T, c *client.Client) {
+	for _, header := range []string{"key,value", "key,counter"} {
+		source, err := inspectText(header + "\nheader/1,100\n")
+		if err != nil {
+			t.Fatal(err)
+		}
+		result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true, Redefine: true})
+		if expected := (bulk.ImportResult{Kind: bulk.ImportNew, WrittenCount: 1}); err != nil || result != expected {
+			t.Fatalf("header %q: result %+v, error %v; expected %+v", header, result, err, expected)
+		}
+	}
+	clienttest.RequireCounter(t, c, "header/1", 100)
+}
+
 // testFormat1Import has the end marker that the release of format 1 committed for this file on three shards.
 func testFormat1Import(t *testing.T, c *client.Client) {
 	if outcome, err := c.Commit(t.Context(), "{bulk4}import-7a8cf21db53b75c82e05e9f0-3-true-0-end"); outcome.Status != kv.StatusCommitted {
@@ -149,6 +167,30 @@ func testFormat1Import(t *testing.T, c *client.Client) {
 	if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.Kind != bulk.ImportRepeat {
 		t.Fatalf("result %+v, error %v; expected a repeat", result, err)
 	}
+}
+
+// testFormat1Resume has the start marker and the batch that the release of format 1 committed for this
+// file on three shards.
+func testFormat1Resume(t *testing.T, c *client.Client) {
+	const runID = "import-12e0a028e28c6313e7ffa62a-3-true-0"
+	for transactionID, operations := range map[string][]kv.Operation{
+		"{bulk4}" + runID + "-start": nil,
+		"{bulk2}" + runID + "-0-0-0": {kv.PutCounter("old/2", 100, 0, math.MaxInt64)},
+	} {
+		if outcome, err := c.Commit(t.Context(), transactionID, operations...); outcome.Status != kv.StatusCommitted {
+			t.Fatalf("outcome %+v, error %v", outcome, err)
+		}
+	}
+	clienttest.Commit(t, c, kv.Add("old/2", -30))
+	source, err := bulk.Inspect(t.Context(), strings.NewReader("key,counter\nold/2,100\n"), rowfile.Options{Format: rowfile.FormatCSV})
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true})
+	if expected := (bulk.ImportResult{Kind: bulk.ImportResume, ResumedCount: 1}); err != nil || result != expected {
+		t.Fatalf("result %+v, error %v; expected %+v", result, err, expected)
+	}
+	clienttest.RequireCounter(t, c, "old/2", 70)
 }
 
 func TestInspectReportsFirstBadLine(t *testing.T) {

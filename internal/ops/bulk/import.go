@@ -64,7 +64,7 @@ type importBatch struct {
 // resumes, and a call after the completion writes nothing.
 func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (ImportResult, error) {
 	i := &importer{importState: newImportState(c, source, options), options: options}
-	kind, err := i.getKind(ctx)
+	kind, err := i.loadKind(ctx)
 	if err != nil {
 		return ImportResult{}, err
 	}

@@ -36,6 +36,9 @@ type importState struct {
 	markerPrefix string
 	// batchPrefix also depends on everything that decides which rows are in a batch.
 	batchPrefix string
+	// format1Prefix is the batchPrefix of format 1, which is the same for files that differ only in
+	// their CSV header.
+	format1Prefix string
 }
 
 func newImportState(c *client.Client, source *Source, options ImportOptions) importState {
@@ -43,31 +46,35 @@ func newImportState(c *client.Client, source *Source, options ImportOptions) imp
 	if options.ID != "" {
 		idHash = xxhash.Sum64String(options.ID)
 	}
+	format1Prefix := fmt.Sprintf("import-%s-%d-%t-%x", source.fileDigest, c.GetShardCount(), options.Overwrite, idHash)
 	return importState{
-		committer:    newCommitter(c),
-		markerPrefix: fmt.Sprintf("import-%x-%t-%x", source.rowDigest, options.Overwrite, idHash),
-		batchPrefix:  fmt.Sprintf("import-%s-%d-%t-%x", source.fileDigest, c.GetShardCount(), options.Overwrite, idHash),
+		committer:     newCommitter(c),
+		markerPrefix:  fmt.Sprintf("import-%x-%t-%x", source.rowDigest, options.Overwrite, idHash),
+		batchPrefix:   fmt.Sprintf("%s-%x", format1Prefix, source.rowDigest),
+		format1Prefix: format1Prefix,
 	}
 }
 
-func (s *importState) getKind(ctx context.Context) (ImportKind, error) {
-	if isEnded, err := s.hasMarker(ctx, "-end"); isEnded || err != nil {
-		return ImportRepeat, err
-	}
-	if isStarted, err := s.hasMarker(ctx, "-start"); isStarted || err != nil {
-		return ImportResume, err
-	}
-	return ImportNew, nil
-}
-
-// hasMarker also finds the markers in data of format 1, which have the prefix of shard 0's batches.
-func (s *importState) hasMarker(ctx context.Context, suffix string) (bool, error) {
-	for _, transactionID := range []string{s.markerPrefix + suffix, s.tags[0] + s.batchPrefix + suffix} {
-		if outcome, err := s.client.GetOutcome(ctx, transactionID); err != nil || outcome.Status.IsFinal() {
-			return err == nil, err
+// loadKind reads the markers. An import that format 1 started continues with the batch IDs of that format.
+func (s *importState) loadKind(ctx context.Context) (ImportKind, error) {
+	// The markers of format 1 have the prefix of shard 0's batches.
+	format1MarkerPrefix := s.tags[0] + s.format1Prefix
+	for _, marker := range []struct {
+		transactionID string
+		kind          ImportKind
+		batchPrefix   string
+	}{
+		{s.markerPrefix + "-end", ImportRepeat, s.batchPrefix},
+		{format1MarkerPrefix + "-end", ImportRepeat, s.format1Prefix},
+		{format1MarkerPrefix + "-start", ImportResume, s.format1Prefix},
+		{s.markerPrefix + "-start", ImportResume, s.batchPrefix},
+	} {
+		if outcome, err := s.client.GetOutcome(ctx, marker.transactionID); err != nil || outcome.Status.IsFinal() {
+			s.batchPrefix = marker.batchPrefix
+			return marker.kind, err
 		}
 	}
-	return false, nil
+	return ImportNew, nil
 }
 
 // markStart names batchPrefix in the marker's operation, so that the cluster reports a call with
