@@ -53,6 +53,8 @@ A and B are the survivors, and C is excluded.
 - **A handshake with both peers that leaves the partner fenced.** A rejoins without its fence and commits with C. It is then
   restored to a confirmed copy, and B's *fenced* completes the pair. So a request makes B revoke, and A ignores a reply
   that is not revoked.
+- **Confirming after a revocation.** A duplicate handshake request made a lagging B revoke, and B then confirmed on a report
+  that it had kept. I found this bug while looking for a test of a mutation that had survived.
 - **An empty disk that starts again at epoch 0.** The partner's old confirmed copy is then the higher state.
 - **A report without the floor.** A replica that lost its disk has a short log, and still owes the entries up to its floor.
 

@@ -35,7 +35,7 @@ type exclusion struct {
 	rejoin *rejoin
 
 	// partnerReport is the first report that can confirm phaseFenced, or nil. Invariant: it is of
-	// the current epoch, and of the current incarnations of both survivors.
+	// the current epoch.
 	partnerReport *exclusionReport
 	// isUnreported is true if the state has changed since the last report to both peers.
 	isUnreported bool
@@ -149,8 +149,14 @@ func (e *exclusion) sendReport(to int) {
 	}
 }
 
+func (e *exclusion) canConfirm() bool {
+	report := e.partnerReport
+	// A handshake request may have revoked the exclusion since the report.
+	return report != nil && e.state.exclusion.getPhase() == phaseFenced && e.state.term >= report.term && !e.log.getLastPosition().isBefore(report.last)
+}
+
 func (e *exclusion) advanceExclusion() (next time.Duration) {
-	if report := e.partnerReport; report != nil && e.state.term >= report.term && !e.log.getLastPosition().isBefore(report.last) {
+	if e.canConfirm() {
 		e.setState(e.state.exclusion.withPhase(phaseConfirmed))
 	}
 	isActive := e.state.exclusion.isActive()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -286,4 +287,91 @@ func TestReachableReplicaIsNotExcluded(t *testing.T) {
 			g.expectNoExclusion()
 		})
 	}
+}
+
+// expectUnconfirmedExclusion checks that node is still in the first phase after two seconds.
+func (g *group) expectUnconfirmedExclusion(node *simcluster.Node) {
+	g.t.Helper()
+	g.RunFor(2 * time.Second)
+	if status := node.GetStatus(); status.ExcludedPeer == "" || status.IsExclusionConfirmed {
+		g.t.Fatalf("node %v has status %+v, expected an unconfirmed exclusion", node.Address, status)
+	}
+}
+
+// The partner voted in a term that node does not know, and could vote in it again after a loss.
+func TestExclusionIsNotConfirmedBelowTermOfPartner(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	node, partner, third := g.nodes[0], g.nodes[1], g.nodes[2]
+	reports := g.Drop(matchExclusionReport)
+	third.Crash()
+	g.RunFor(promisedSilence)
+	g.Drop(matchRaft, matchTo(node))
+	g.Drop(simcluster.MatchName("MsgVoteResp"))
+	third.Start()
+	g.waitUntil("the partner starts a term", 5*time.Second, func() bool { return partner.GetStatus().Term > node.GetStatus().Term })
+	third.Crash()
+	reports.Remove()
+	g.expectUnconfirmedExclusion(node)
+	g.expectConvergence()
+}
+
+// The log of a deposed leader covers its partner's old disk, but not the commits that the disk lacks.
+func TestExclusionIsNotConfirmedBelowFloorOfPartner(t *testing.T) {
+	g := startGroup(t, simcluster.Config{Options: replica.Options{ExclusionTimeout: 500 * time.Millisecond}})
+	deposed, partner, third := g.nodes[0], g.nodes[1], g.nodes[2]
+	disk := partner.CopyDisk()
+	partition := g.Isolate(deposed.Address)
+	deposed.Pause()
+	g.waitUntil("another node leads", 5*time.Second, func() bool { return g.FindLeader(0) != deposed })
+	g.commitKeys(3)
+	partner.RestoreDisk(disk)
+	g.Drop(matchFrom(third), func(m *simcluster.Message) bool { return m.GetName() != "handshake-reply" })
+	partition.Remove()
+	partner.Start()
+	deposed.Resume()
+	g.expectUnconfirmedExclusion(deposed)
+	g.expectConvergence()
+}
+
+// startRecordingRequests is startGroup that also returns the first handshake request between two replicas.
+func startRecordingRequests(t *testing.T, from, to int) (*group, *simcluster.Message) {
+	g := newGroup(t, simcluster.Config{})
+	requests := g.Observe(matchFrom(g.nodes[from]), matchTo(g.nodes[to]), simcluster.MatchName("handshake-request"))
+	g.commitKeys(1)
+	g.expectConvergence()
+	return g, requests.Messages[0]
+}
+
+func TestRevokedExclusionIsNeverConfirmed(t *testing.T) {
+	g, oldRequest := startRecordingRequests(t, 0, 1)
+	lagging := g.nodes[1]
+	appends := g.Drop(matchTo(lagging), matchAppend)
+	g.commitKeys(3)
+	g.nodes[2].Crash()
+	g.RunFor(promisedSilence)
+	g.Drop(matchExclusionReport)
+	g.Deliver(oldRequest)
+	appends.Remove()
+	g.expectUnconfirmedExclusion(lagging)
+	g.expectConvergence()
+}
+
+// A delayed request revokes the exclusion at node while the partner's confirmed reply is in flight.
+func TestHandshakeIgnoresReplyThatReliesOnDroppedFence(t *testing.T) {
+	g, oldRequest := startRecordingRequests(t, 1, 0)
+	node, third := g.nodes[0], g.nodes[2]
+	g.Drop(matchTo(node), matchExclusionReport)
+	third.Crash()
+	g.RunFor(promisedSilence)
+	g.Drop(matchExclusionReport)
+	third.Start()
+	replies := g.Hold(matchTo(node), simcluster.MatchName("handshake-reply"))
+	node.LosePower()
+	node.Start()
+	g.RunFor(100 * time.Millisecond)
+	g.Drop(matchFrom(node))
+	g.Deliver(oldRequest)
+	replies.Release()
+	g.expectWait(node, "missing from 0.1")
+	g.expectConvergence()
 }

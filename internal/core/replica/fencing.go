@@ -112,7 +112,6 @@ func (r *Replica) fencePeer(peer int, next incarnation, last position) {
 		}
 	}
 	r.rejoin.adoptIncarnation(peer, next)
-	r.exclusion.partnerReport = nil
 	r.suspectLeader(peer)
 }
 

@@ -68,8 +68,8 @@ var exclusionMutations = []mutation{
 		replacement: "true",
 	},
 	{
-		name: "keep-report-of-old-incarnation", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
-		original:    "r.exclusion.partnerReport = nil",
+		name: "confirm-after-revocation", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    " && e.state.exclusion.getPhase() == phaseFenced",
 		replacement: "",
 	},
 	{
