@@ -321,6 +321,8 @@ func TestExclusionIsNotConfirmedBelowFloorOfPartner(t *testing.T) {
 	deposed, partner, third := g.nodes[0], g.nodes[1], g.nodes[2]
 	disk := partner.CopyDisk()
 	partition := g.Isolate(deposed.Address)
+	// No message may be queued for the paused leader, whose first one starts an exclusion.
+	g.RunFor(10 * time.Millisecond)
 	deposed.Pause()
 	g.waitUntil("another node leads", 5*time.Second, func() bool { return g.FindLeader(0) != deposed })
 	g.commitKeys(3)
@@ -330,6 +332,9 @@ func TestExclusionIsNotConfirmedBelowFloorOfPartner(t *testing.T) {
 	partner.Start()
 	deposed.Resume()
 	g.expectUnconfirmedExclusion(deposed)
+	if status := deposed.GetStatus(); status.ExcludedPeer != "0.2" || status.Term != partner.GetStatus().Term {
+		t.Fatalf("status is %+v, expected an exclusion of 0.2 that only the floor delays", status)
+	}
 	g.expectConvergence()
 }
 
