@@ -130,8 +130,8 @@ type queueBuilder struct {
 	key          string
 	initial, row history.Row
 	accesses     []access
-	// items has the index in accessTable.references for each of accesses.
-	items []uint32
+	// locations has the item of each of accesses, whose nodes are looked up only if the queue is kept.
+	locations []location
 	// isSequential is true while each access was invoked after the previous one had completed.
 	isSequential bool
 	previous     callTime
@@ -148,7 +148,7 @@ func (c *check) loadAccesses() *accessTable {
 		visit: func(w *worker, events []event) (collisions []event) {
 			collisions = w.visitKeyEvents(events, w.beginQueue, w.loadInitialRow, w.addAccess)
 			if w.builder.dependsOnOrder() {
-				table.addQueue(&w.builder)
+				w.addQueue(table)
 			}
 			return collisions
 		},
@@ -158,7 +158,7 @@ func (c *check) loadAccesses() *accessTable {
 
 func (w *worker) beginQueue(key string) {
 	b := &w.builder
-	*b = queueBuilder{key: key, accesses: b.accesses[:0], items: b.items[:0], isSequential: true}
+	*b = queueBuilder{key: key, accesses: b.accesses[:0], locations: b.locations[:0], isSequential: true}
 	if initial, _ := w.findInitialRange(key); initial != nil {
 		b.initial, b.row = initial.row, initial.row
 	}
@@ -170,8 +170,8 @@ func (w *worker) loadInitialRow(record *history.Record) {
 
 func (w *worker) addAccess(s step, e event) {
 	b := &w.builder
-	index, before := w.findNode(e.location), b.row
-	a := access{lowest: math.MinInt64, highest: math.MaxInt64, node: index, kind: accessShared, flags: flagAcceptsNonCounter}
+	before := b.row
+	a := access{lowest: math.MinInt64, highest: math.MaxInt64, kind: accessShared, flags: flagAcceptsNonCounter}
 	switch {
 	case s.applyToKey(b.key, e.getItem(), &b.row) != nil:
 		// The step keeps its position, where the final replay reports it.
@@ -181,16 +181,15 @@ func (w *worker) addAccess(s step, e event) {
 	case s.request != nil && !a.setTransaction(s, b.key, &before, &b.row):
 		return
 	}
-	if count := len(b.accesses); count > 0 && b.accesses[count-1].node == index {
+	if s.Kind == history.KindRead && len(b.accesses) > 0 && b.previous.position == s.Position {
 		// A read names the key twice.
 		return
 	}
 	if len(b.accesses) > 0 && (s.Generator != b.previous.generator || s.Invoked <= b.previous.time) {
 		b.isSequential = false
 	}
-	b.previous = callTime{time: s.Completed, generator: s.Generator}
-	n := &w.nodes[index]
-	b.accesses, b.items = append(b.accesses, a), append(b.items, n.firstItem+uint32(e.location-n.location))
+	b.previous = getCompletion(s.Record)
+	b.accesses, b.locations = append(b.accesses, a), append(b.locations, e.location)
 }
 
 func (a *access) setExclusive(after *history.Row) {
@@ -306,13 +305,16 @@ func (b *queueBuilder) dependsOnOrder() bool {
 	})
 }
 
-func (t *accessTable) addQueue(b *queueBuilder) {
+func (w *worker) addQueue(t *accessTable) {
+	b := &w.builder
 	queue := keyQueue{key: b.key, accesses: slices.Clone(b.accesses), state: getCounterState(&b.initial)}
 	t.mutex.Lock()
 	t.queues = append(t.queues, queue)
 	queueNumber := uint32(len(t.queues))
 	t.mutex.Unlock()
-	for index, item := range b.items {
-		t.references[item] = accessReference{queueNumber: queueNumber, index: uint32(index)}
+	for index, l := range b.locations {
+		queue.accesses[index].node = w.findNode(l)
+		n := &w.nodes[queue.accesses[index].node]
+		t.references[n.firstItem+uint32(l-n.location)] = accessReference{queueNumber: queueNumber, index: uint32(index)}
 	}
 }
