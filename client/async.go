@@ -41,7 +41,7 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 		return
 	}
 	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
-		done(session.NewRefusedOutcome(refused.Reason, options.WasUnknown), nil)
+		done(session.NewRefusedOutcome(*refused, options.WasUnknown), nil)
 	} else {
 		done(kv.Outcome{}, err)
 	}
@@ -77,7 +77,7 @@ func (c *Client) ReadAsync(options CallOptions, keys []string, done func(ReadRes
 	keys = slices.Clone(keys)
 	err := kv.ValidateKeys(keys)
 	if err == nil {
-		err = c.getKeyLoop(keys[0]).Post(func(s *session.Session) { s.Read(c.applyDefaults(options), keys, done) })
+		err = c.getKeyLoop(keys[0]).PostCall(c.applyDefaults(options), func(s *session.Session, options CallOptions) { s.Read(options, keys, done) })
 	}
 	if err != nil {
 		done(ReadResult{}, err)
@@ -86,23 +86,23 @@ func (c *Client) ReadAsync(options CallOptions, keys []string, done func(ReadRes
 
 // GetOutcomeAsync is GetOutcome with a callback.
 func (c *Client) GetOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
-	c.postTransactionCall(transactionID, done, func(s *session.Session) { s.GetOutcome(c.applyDefaults(options), transactionID, done) })
+	c.postTransactionCall(options, transactionID, done, func(s *session.Session, options CallOptions) { s.GetOutcome(options, transactionID, done) })
 }
 
 // ResolveOutcomeAsync is ResolveOutcome with a callback.
 func (c *Client) ResolveOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
-	c.postTransactionCall(transactionID, done, func(s *session.Session) { s.ResolveOutcome(c.applyDefaults(options), transactionID, done) })
+	c.postTransactionCall(options, transactionID, done, func(s *session.Session, options CallOptions) { s.ResolveOutcome(options, transactionID, done) })
 }
 
 // TransactAsync is Transact with callbacks. It retains the keys and values given to each Attempt.
 func (c *Client) TransactAsync(options CallOptions, transactionID string, call TransactCall) {
-	c.postTransactionCall(transactionID, call.Done, func(s *session.Session) { s.Transact(c.applyDefaults(options), transactionID, call) })
+	c.postTransactionCall(options, transactionID, call.Done, func(s *session.Session, options CallOptions) { s.Transact(options, transactionID, call) })
 }
 
-func (c *Client) postTransactionCall(transactionID string, done func(kv.Outcome, error), start func(*session.Session)) {
+func (c *Client) postTransactionCall(options CallOptions, transactionID string, done func(kv.Outcome, error), start func(*session.Session, CallOptions)) {
 	err := kv.ValidateTransactionID(transactionID)
 	if err == nil {
-		err = c.getTransactionLoop(transactionID).Post(start)
+		err = c.getTransactionLoop(transactionID).PostCall(c.applyDefaults(options), start)
 	}
 	if err != nil {
 		done(kv.Outcome{}, err)

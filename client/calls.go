@@ -70,8 +70,8 @@ func (c *Client) Scan(ctx context.Context, request ScanRequest) (ScanPage, error
 	if err := request.Validate(); err != nil {
 		return ScanPage{}, err
 	}
-	return driver.Call(ctx, c.getKeyLoop(request.Prefix), func(s *session.Session, done func(ScanPage, error)) {
-		s.Scan(c.getOptions(ctx), request, done)
+	return driver.CallWithOptions(ctx, c.getKeyLoop(request.Prefix), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(ScanPage, error)) {
+		s.Scan(options, request, done)
 	})
 }
 
@@ -84,7 +84,7 @@ func (c *Client) ScanShard(ctx context.Context, shard int, request ScanRequest) 
 	if err := request.Validate(); err != nil {
 		return ScanPage{}, err
 	}
-	return driver.Call(ctx, c.pool.GetLoop(keyspace.ShardID(shard)), func(s *session.Session, done func(ScanPage, error)) {
-		s.ScanShard(c.getOptions(ctx), keyspace.ShardID(shard), request, done)
+	return driver.CallWithOptions(ctx, c.pool.GetLoop(keyspace.ShardID(shard)), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(ScanPage, error)) {
+		s.ScanShard(options, keyspace.ShardID(shard), request, done)
 	})
 }

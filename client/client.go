@@ -28,7 +28,8 @@ var (
 )
 
 type (
-	// RefusedError reports that a read had no result, and has the kv.RefusalReason in Reason.
+	// RefusedError reports that a read had no result, and has the kv.RefusalReason in Reason. For
+	// kv.RefusalOverloaded, RetryAfter is the delay before a retry.
 	RefusedError = session.RefusedError
 	// MismatchError reports that a transaction ID was used with other operations, and has their
 	// recorded kv.Outcome in Outcome.

@@ -27,12 +27,12 @@ func (c *Client) decodeToken(token []byte) (*session.ReadSet, error) {
 	return session.DecodeReadSet(slices.Clone(token), c.clusterID, c.GetShardCount())
 }
 
-func runStep[T any](ctx context.Context, c *Client, loop *driver.Loop, token []byte, step func(*session.Session, *session.ReadSet, func(T, error))) (T, []byte, error) {
+func runStep[T any](ctx context.Context, c *Client, loop *driver.Loop, token []byte, step func(*session.Session, CallOptions, *session.ReadSet, func(T, error))) (T, []byte, error) {
 	reads, err := c.decodeToken(token)
 	var result stepResult[T]
 	if err == nil {
-		result, err = driver.Call(ctx, loop, func(s *session.Session, done func(stepResult[T], error)) {
-			step(s, reads, func(value T, err error) { done(stepResult[T]{value, reads.Encode(c.clusterID)}, err) })
+		result, err = driver.CallWithOptions(ctx, loop, c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(stepResult[T], error)) {
+			step(s, options, reads, func(value T, err error) { done(stepResult[T]{value, reads.Encode(c.clusterID)}, err) })
 		})
 	}
 	return result.value, result.token, err
@@ -42,13 +42,13 @@ var errRetryToken = fmt.Errorf("%w: token is a retry token without reads; pass i
 
 // runFinalStep is runStep for a step that validates the reads. It refuses a retry token, with which
 // results of the previous attempt's stale rows would pass validation.
-func runFinalStep(ctx context.Context, c *Client, transactionID string, token []byte, step func(*session.Session, *session.ReadSet, func(kv.Outcome, error))) (kv.Outcome, []byte, error) {
-	return runStep(ctx, c, c.getTransactionLoop(transactionID), token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
+func runFinalStep(ctx context.Context, c *Client, transactionID string, token []byte, step func(*session.Session, CallOptions, *session.ReadSet, func(kv.Outcome, error))) (kv.Outcome, []byte, error) {
+	return runStep(ctx, c, c.getTransactionLoop(transactionID), token, func(s *session.Session, options CallOptions, reads *session.ReadSet, done func(kv.Outcome, error)) {
 		if len(token) > 0 && !reads.HasReads() {
 			done(kv.Outcome{}, errRetryToken)
 			return
 		}
-		step(s, reads, done)
+		step(s, options, reads, done)
 	})
 }
 
@@ -68,8 +68,8 @@ func (c *Client) Fetch(ctx context.Context, token []byte, keys ...string) (rows 
 		return nil, nil, err
 	}
 	keys = slices.Clone(keys)
-	return runStep(ctx, c, c.getKeyLoop(keys[0]), token, func(s *session.Session, reads *session.ReadSet, done func([]kv.Row, error)) {
-		s.Fetch(c.getOptions(ctx), reads, keys, func(rows []kv.Row, err error) {
+	return runStep(ctx, c, c.getKeyLoop(keys[0]), token, func(s *session.Session, options CallOptions, reads *session.ReadSet, done func([]kv.Row, error)) {
+		s.Fetch(options, reads, keys, func(rows []kv.Row, err error) {
 			// A canceled call would otherwise hold a hot row until its lease expires.
 			if driver.IsCanceled(ctx) {
 				s.Release(reads)
@@ -86,22 +86,23 @@ func (c *Client) CommitFetched(ctx context.Context, token []byte, transactionID 
 	if err := cmp.Or(kv.ValidateTransactionID(transactionID), kv.ValidateOperations(operations)); err != nil {
 		return kv.Outcome{}, nil, err
 	}
-	outcome, retryToken, err = runFinalStep(ctx, c, transactionID, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
-		s.CommitReadSet(c.getOptions(ctx), reads, transactionID, operations, done)
+	outcome, retryToken, err = runFinalStep(ctx, c, transactionID, token, func(s *session.Session, options CallOptions, reads *session.ReadSet, done func(kv.Outcome, error)) {
+		s.CommitReadSet(options, reads, transactionID, operations, done)
 	})
 	outcome, err = markCanceled(outcome, err)
 	return outcome, retryToken, err
 }
 
-// Validate ends a transaction that decides not to commit, and releases its locks. // kv.StatusNotFound the decision is valid: the fetched rows were a consistent snapshot, and
+// Validate ends a transaction that decides not to commit, and releases its locks. With
+// kv.StatusNotFound the decision is valid: the fetched rows were a consistent snapshot, and
 // transactionID has no outcome. A final status is the outcome of an earlier request with
 // transactionID. After any other status, fetch again with retryToken.
 func (c *Client) Validate(ctx context.Context, token []byte, transactionID string) (outcome kv.Outcome, retryToken []byte, err error) {
 	if err := kv.ValidateTransactionID(transactionID); err != nil {
 		return kv.Outcome{}, nil, err
 	}
-	return runFinalStep(ctx, c, transactionID, token, func(s *session.Session, reads *session.ReadSet, done func(kv.Outcome, error)) {
-		s.ValidateReadSet(c.getOptions(ctx), reads, transactionID, done)
+	return runFinalStep(ctx, c, transactionID, token, func(s *session.Session, options CallOptions, reads *session.ReadSet, done func(kv.Outcome, error)) {
+		s.ValidateReadSet(options, reads, transactionID, done)
 	})
 }
 

@@ -100,7 +100,7 @@ func parseFlags(command *cobra.Command, tokens []string) (arguments []string, er
 
 func explainRefusal(err error) error {
 	if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
-		return fmt.Errorf("%w (%s)", err, describeRefusal(refused.Reason))
+		return fmt.Errorf("%w (%s)", err, describeRefusal(refused.Reason, refused.RetryAfter))
 	}
 	return err
 }

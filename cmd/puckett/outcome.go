@@ -32,7 +32,7 @@ func newOutcomeCommand() *cobra.Command {
 			}
 			switch outcome.Status {
 			case kv.StatusUnknown:
-				return fmt.Errorf("the query received no response, so the outcome is unknown: %s", describeRefusal(outcome.Refusal))
+				return fmt.Errorf("the query received no response, so the outcome is unknown: %s", describeRefusal(outcome.Refusal, outcome.RetryAfter))
 			case kv.StatusAborted:
 				// Format 1 aborted a miscopied ID, which says nothing about the intended one.
 				return kv.ValidateUnusedTransactionID(arguments[0])

@@ -83,13 +83,14 @@ func formatBounds(row *kv.Row) (text string) {
 }
 
 type outcomeJSON struct {
-	TransactionID jsonText            `json:"transaction_id"`
-	Status        string              `json:"status"`
-	IsDuplicate   bool                `json:"duplicate"`
-	Timestamp     jsonInteger[uint64] `json:"timestamp,omitzero"`
-	Refusal       string              `json:"refusal,omitempty"`
-	Failure       *failureJSON        `json:"failure,omitempty"`
-	RestorePoint  time.Time           `json:"restore_point,omitzero"`
+	TransactionID    jsonText            `json:"transaction_id"`
+	Status           string              `json:"status"`
+	IsDuplicate      bool                `json:"duplicate"`
+	Timestamp        jsonInteger[uint64] `json:"timestamp,omitzero"`
+	Refusal          string              `json:"refusal,omitempty"`
+	RetryAfterMillis int64               `json:"retry_after_ms,omitzero"`
+	Failure          *failureJSON        `json:"failure,omitempty"`
+	RestorePoint     time.Time           `json:"restore_point,omitzero"`
 }
 
 type failureJSON struct {
@@ -113,6 +114,9 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 		printed.Refusal = outcome.Refusal.String()
 		line += " reason=" + printed.Refusal
 	}
+	if printed.RetryAfterMillis = outcome.RetryAfter.Milliseconds(); printed.RetryAfterMillis > 0 {
+		line += fmt.Sprintf(" retry_after_ms=%d", printed.RetryAfterMillis)
+	}
 	if printed.RestorePoint = outcome.RestorePoint.UTC(); !printed.RestorePoint.IsZero() {
 		line += " restore_point=" + printed.RestorePoint.Format(time.RFC3339)
 	}
@@ -126,8 +130,10 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 	return err
 }
 
-func describeRefusal(reason kv.RefusalReason) string {
+func describeRefusal(reason kv.RefusalReason, retryDelay time.Duration) string {
 	switch reason {
+	case kv.RefusalOverloaded:
+		return fmt.Sprintf("the cluster is overloaded; wait %v before a retry", retryDelay.Round(time.Millisecond))
 	case kv.RefusalUnreachable, kv.RefusalUnavailable:
 		return "a shard is not serving; see 'puckett cluster status'"
 	case kv.RefusalInDoubt:

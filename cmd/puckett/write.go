@@ -44,7 +44,7 @@ func getOutcomeError(transactionID string, outcome kv.Outcome) error {
 	case kv.StatusCommitted:
 		return nil
 	case kv.StatusRefused:
-		return fmt.Errorf("this request had no effect (%s), but an earlier one with its ID may have committed: %s", describeRefusal(outcome.Refusal), describeRetry(transactionID))
+		return fmt.Errorf("this request had no effect (%s), but an earlier one with its ID may have committed: %s", describeRefusal(outcome.Refusal, outcome.RetryAfter), describeRetry(transactionID))
 	case kv.StatusUnknown:
 		return fmt.Errorf("the transaction may still commit: %s", describeRetry(transactionID))
 	default:

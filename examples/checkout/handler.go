@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math"
 	"net/http"
+	"strconv"
+	"time"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/kv"
@@ -127,14 +130,18 @@ func writeOutcome(w http.ResponseWriter, outcome kv.Outcome, err error, committe
 		writeStatus(w, http.StatusConflict, outcome.Status.String())
 	default:
 		// An earlier request for this order may have committed, so this is never reported as a failure.
-		w.Header().Set("Retry-After", "1")
+		setRetryAfter(w, outcome.RetryAfter)
 		writeStatus(w, http.StatusServiceUnavailable, "not confirmed yet; repeat the same request")
 	}
 }
 
 func writeError(w http.ResponseWriter, err error) {
 	_, isMismatch := errors.AsType[*client.MismatchError](err)
+	refused, isRefused := errors.AsType[*client.RefusedError](err)
 	switch {
+	case isRefused:
+		setRetryAfter(w, refused.RetryAfter)
+		writeStatus(w, http.StatusServiceUnavailable, "repeat the same request")
 	case isMismatch:
 		writeStatus(w, http.StatusUnprocessableEntity, "the order ID belongs to another purchase")
 	case errors.Is(err, rail.ErrOrderNotFound):
@@ -145,6 +152,11 @@ func writeError(w http.ResponseWriter, err error) {
 		log.Print(err)
 		writeStatus(w, http.StatusServiceUnavailable, "repeat the same request")
 	}
+}
+
+// setRetryAfter rounds retryDelay up to whole seconds, and to at least one.
+func setRetryAfter(w http.ResponseWriter, retryDelay time.Duration) {
+	w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(retryDelay.Seconds())))))
 }
 
 func writeStatus(w http.ResponseWriter, code int, text string) {

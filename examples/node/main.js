@@ -8,6 +8,7 @@
 
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { DurationSchema, durationMs } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createGrpcTransport } from "@connectrpc/connect-node";
 import { FailureReason, Status, StoreService } from "./generated/puckett/v1/store_pb.js";
@@ -40,14 +41,19 @@ const buildAdd = (key, delta) => ({ kind: { case: "add", value: { key, delta } }
 async function retryUntilFinal(transactionId, runAttempt) {
   let lastError;
   for (let attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    let delayMs = RETRY_DELAY_MS;
     try {
       const outcome = await runAttempt();
-      if ([Status.committed, Status.rejected, Status.aborted].includes(outcome?.status)) return outcome;
+      if ([Status.committed, Status.rejected, Status.aborted].includes(outcome.status)) return outcome;
+      if (outcome.retryAfter) delayMs = durationMs(outcome.retryAfter);
     } catch (error) {
       if (!(error instanceof ConnectError) || PERMANENT_ERROR_CODES.includes(error.code)) throw error;
       lastError = error;
+      const [retryAfter] = error.findDetails(DurationSchema);
+      if (retryAfter) delayMs = durationMs(retryAfter);
     }
-    await sleep(RETRY_DELAY_MS);
+    // Jitter keeps refused clients from returning together.
+    await sleep(delayMs * (1 + Math.random()));
   }
   throw new Error(`transaction ${transactionId} may have committed; call ResolveOutcome before you report a result`, { cause: lastError });
 }
@@ -60,10 +66,10 @@ function commitOperations(transactionId, operations) {
 function runTransaction(transactionId, keys, buildOperations) {
   let retryToken;
   return retryUntilFinal(transactionId, async () => {
-    const { rows, token, refusal } = await store.fetch({ keys, token: retryToken });
+    const { rows, token, refusal, retryAfter } = await store.fetch({ keys, token: retryToken });
     if (refusal !== undefined) {
       retryToken = token;
-      return undefined;
+      return { status: Status.refused, retryAfter };
     }
     const outcome = await store.commit({ transactionId, token, operations: buildOperations(rows) });
     retryToken = outcome.retryToken;

@@ -9,6 +9,7 @@ package puckettv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -1009,7 +1010,10 @@ type Outcome struct {
 	RestorePoint *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
 	// The outcome is a duplicate from an attempt with other reads or operations than this request.
 	// The operations of this request were not applied.
-	Rerun         bool `protobuf:"varint,10,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Rerun bool `protobuf:"varint,10,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	// Set if the cluster is overloaded. An earlier retry would probably be refused again. It is also
+	// the error detail of a read that is refused for that reason.
+	RetryAfter    *durationpb.Duration `protobuf:"bytes,11,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1112,6 +1116,13 @@ func (x *Outcome) GetRerun() bool {
 		return x.Rerun
 	}
 	return false
+}
+
+func (x *Outcome) GetRetryAfter() *durationpb.Duration {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return nil
 }
 
 // Failure names an operation whose guard failed.
@@ -1888,7 +1899,9 @@ type FetchResponse struct {
 	Rows  []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// If set, there are no rows. Discard all rows of the transaction, and begin again with token.
-	Refusal       *RefusalReason `protobuf:"varint,3,opt,name=refusal,proto3,enum=puckett.v1.RefusalReason,oneof" json:"refusal,omitempty"`
+	Refusal *RefusalReason `protobuf:"varint,3,opt,name=refusal,proto3,enum=puckett.v1.RefusalReason,oneof" json:"refusal,omitempty"`
+	// As in Outcome.
+	RetryAfter    *durationpb.Duration `protobuf:"bytes,4,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1942,6 +1955,13 @@ func (x *FetchResponse) GetRefusal() RefusalReason {
 		return *x.Refusal
 	}
 	return RefusalReason_refusal_unspecified
+}
+
+func (x *FetchResponse) GetRetryAfter() *durationpb.Duration {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return nil
 }
 
 type ValidateRequest struct {
@@ -2135,7 +2155,7 @@ var File_puckett_v1_store_proto protoreflect.FileDescriptor
 const file_puckett_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16puckett/v1/store.proto\x12\n" +
-	"puckett.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
+	"puckett.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x125\n" +
 	"\n" +
@@ -2195,7 +2215,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
 	"deltaCount\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xbb\x03\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xf7\x03\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +
@@ -2208,7 +2228,9 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"retryToken\x88\x01\x01\x12?\n" +
 	"\rrestore_point\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\frestorePoint\x12\x14\n" +
 	"\x05rerun\x18\n" +
-	" \x01(\bR\x05rerunB\n" +
+	" \x01(\bR\x05rerun\x12:\n" +
+	"\vretry_after\x18\v \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"retryAfterB\n" +
 	"\n" +
 	"\b_refusalB\x0e\n" +
 	"\f_retry_token\"w\n" +
@@ -2263,11 +2285,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\fFetchRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\fR\x05token\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\x90\x01\n" +
+	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\xcc\x01\n" +
 	"\rFetchResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\fR\x05token\x128\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x19.puckett.v1.RefusalReasonH\x00R\arefusal\x88\x01\x01B\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x19.puckett.v1.RefusalReasonH\x00R\arefusal\x88\x01\x01\x12:\n" +
+	"\vretry_after\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"retryAfterB\n" +
 	"\n" +
 	"\b_refusal\"N\n" +
 	"\x0fValidateRequest\x12%\n" +
@@ -2365,6 +2389,7 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*ReleaseRequest)(nil),        // 28: puckett.v1.ReleaseRequest
 	(*ReleaseResponse)(nil),       // 29: puckett.v1.ReleaseResponse
 	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	4,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -2379,38 +2404,40 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	13, // 9: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 10: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
 	30, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	1,  // 12: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	15, // 13: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	11, // 14: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	14, // 15: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	20, // 16: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	14, // 17: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	14, // 18: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 19: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	12, // 20: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	3,  // 21: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	16, // 22: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	18, // 23: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	21, // 24: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	23, // 25: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	23, // 26: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	24, // 27: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	26, // 28: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	28, // 29: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	12, // 30: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	17, // 31: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	19, // 32: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	22, // 33: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	12, // 34: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	12, // 35: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	25, // 36: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	27, // 37: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	29, // 38: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	30, // [30:39] is the sub-list for method output_type
-	21, // [21:30] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	31, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	1,  // 13: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
+	15, // 14: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	11, // 15: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	14, // 16: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	20, // 17: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	14, // 18: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	14, // 19: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 20: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	31, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	12, // 22: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	3,  // 23: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	16, // 24: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	18, // 25: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	21, // 26: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	23, // 27: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	23, // 28: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	24, // 29: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	26, // 30: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	28, // 31: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	12, // 32: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	17, // 33: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	19, // 34: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	22, // 35: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	12, // 36: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	12, // 37: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	25, // 38: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	27, // 39: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	29, // 40: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	32, // [32:41] is the sub-list for method output_type
+	23, // [23:32] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }

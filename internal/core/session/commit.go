@@ -1,6 +1,8 @@
 package session
 
 import (
+	"errors"
+
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -18,8 +20,7 @@ func getOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome, e
 	case wire.CodeOK:
 		outcome = response.Outcome
 	case wire.CodeRefused:
-		outcome = NewRefusedOutcome(response.Outcome.Refusal, wasUnknown)
-		outcome.RetryAfter = response.Outcome.RetryAfter
+		outcome = NewRefusedOutcome(newRefusedError(&response.Outcome), wasUnknown)
 	case wire.CodeMismatch:
 		return kv.Outcome{}, getError(response)
 	default:
@@ -31,8 +32,8 @@ func getOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome, e
 
 // getFailedOutcome returns the result of a call that ended with err before it learned an outcome.
 func getFailedOutcome(err error, wasUnknown bool) (kv.Outcome, error) {
-	if reason := getRefusal(err); reason != kv.RefusalNone {
-		return NewRefusedOutcome(reason, wasUnknown), nil
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused && refused.Reason != kv.RefusalNone {
+		return NewRefusedOutcome(*refused, wasUnknown), nil
 	}
 	if wasUnknown {
 		return kv.Outcome{Status: kv.StatusUnknown}, err
@@ -80,7 +81,7 @@ type lookupCallback OutcomeCallback
 func (done lookupCallback) handleResponse(_ int, response *wire.Response, wasUnknown bool) {
 	outcome, err := getQueryOutcome(response, wasUnknown)
 	if outcome.Status == kv.StatusUnknown {
-		err = &lookupError{cause: RefusedError{Reason: outcome.Refusal}}
+		err = &lookupError{cause: newRefusedError(&outcome)}
 	}
 	done(outcome, err)
 }

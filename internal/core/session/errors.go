@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -16,8 +18,15 @@ var ErrDenied = errors.New("access denied")
 
 var errResultCount = errors.New("response does not have one result for each requested key")
 
+// ErrOverloaded is the refusal of a call that does not fit in a full queue.
+var ErrOverloaded = &RefusedError{Reason: kv.RefusalOverloaded, RetryAfter: flow.MinRetryDelay}
+
 // RefusedError reports that a call without a kv.Outcome had no result. The call can be retried.
-type RefusedError struct{ Reason kv.RefusalReason }
+type RefusedError struct {
+	Reason kv.RefusalReason
+	// RetryAfter has the meaning of kv.Outcome.RetryAfter.
+	RetryAfter time.Duration
+}
 
 // Error names the reason.
 func (e *RefusedError) Error() string { return "request refused: " + e.Reason.String() }
@@ -40,13 +49,17 @@ func (e *MismatchError) Error() string {
 	return fmt.Sprintf("transaction ID was already used with other operations (recorded status: %v)", e.Outcome.Status)
 }
 
+func newRefusedError(outcome *kv.Outcome) RefusedError {
+	return RefusedError{Reason: outcome.Refusal, RetryAfter: outcome.RetryAfter}
+}
+
 // getError returns the error that response encodes, or nil for wire.CodeOK.
 func getError(response *wire.Response) error {
 	switch response.Code {
 	case wire.CodeOK:
 		return nil
 	case wire.CodeRefused, wire.CodeUnknown:
-		return &RefusedError{Reason: response.Outcome.Refusal}
+		return new(newRefusedError(&response.Outcome))
 	case wire.CodeMismatch:
 		return &MismatchError{Outcome: response.Outcome}
 	case wire.CodeDenied:
@@ -66,11 +79,11 @@ func getRefusal(err error) kv.RefusalReason {
 	return kv.RefusalNone
 }
 
-// NewRefusedOutcome returns the outcome of a call whose last request was refused for reason.
+// NewRefusedOutcome returns the outcome of a call whose last request ended with refusal.
 // wasUnknown says whether an earlier request may still commit.
-func NewRefusedOutcome(reason kv.RefusalReason, wasUnknown bool) kv.Outcome {
+func NewRefusedOutcome(refusal RefusedError, wasUnknown bool) kv.Outcome {
 	if wasUnknown {
-		return kv.Outcome{Status: kv.StatusUnknown}
+		return kv.Outcome{Status: kv.StatusUnknown, RetryAfter: refusal.RetryAfter}
 	}
-	return kv.Outcome{Status: kv.StatusRefused, Refusal: reason}
+	return kv.Outcome{Status: kv.StatusRefused, Refusal: refusal.Reason, RetryAfter: refusal.RetryAfter}
 }

@@ -113,7 +113,7 @@ func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 		s.failExchange(e, kv.RefusalUnavailable)
 	case now >= d.deadline:
 		s.failExchange(e, kv.RefusalTimeout)
-	case !d.isContinuation && e.method != wire.MethodResolve && s.isFull(route):
+	case !d.isContinuation && e.method != wire.MethodResolve && e.method != wire.MethodGetOutcome && s.isFull(route):
 		s.failExchange(e, kv.RefusalOverloaded)
 	case now < d.startTime:
 		s.exchanges.setDueTime(e, d.startTime)

@@ -26,8 +26,13 @@ func Await[T any](ctx context.Context, start func(done func(T, error))) (T, erro
 
 // Call is Await for a start function that runs on loop.
 func Call[T any](ctx context.Context, loop *Loop, start func(s *session.Session, done func(T, error))) (T, error) {
+	return CallWithOptions(ctx, loop, session.Options{}, func(s *session.Session, _ session.Options, done func(T, error)) { start(s, done) })
+}
+
+// CallWithOptions is Call through Loop.PostCall.
+func CallWithOptions[T any](ctx context.Context, loop *Loop, options session.Options, start func(*session.Session, session.Options, func(T, error))) (T, error) {
 	return Await(ctx, func(done func(T, error)) {
-		if err := loop.Post(func(s *session.Session) { start(s, done) }); err != nil {
+		if err := loop.PostCall(options, func(s *session.Session, options session.Options) { start(s, options, done) }); err != nil {
 			var zero T
 			done(zero, err)
 		}

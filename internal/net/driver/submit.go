@@ -17,13 +17,11 @@ const (
 	maxRetainedBatchBytes = 4 << 20
 )
 
-// errOverloaded is the refusal of a call that does not fit in the loop's queue.
-var errOverloaded = &session.RefusedError{Reason: kv.RefusalOverloaded}
-
 // submission is a call on its way to the loop. Exactly one of its functions is set. Commits and
 // bounds reads are copied by encoding them, which needs no allocation.
 type submission struct {
 	run       func(*session.Session)
+	start     func(*session.Session, session.Options)
 	onOutcome session.OutcomeCallback
 	onBounds  session.BoundsCallback
 	options   session.Options
@@ -53,6 +51,11 @@ func (l *Loop) Post(run func(*session.Session)) error {
 	return l.submitCall(submission{run: run}, nil)
 }
 
+// PostCall is Post for a call whose timeout runs from now. start receives options with the time that is left.
+func (l *Loop) PostCall(options session.Options, start func(*session.Session, session.Options)) error {
+	return l.submitCall(submission{start: start, options: options}, nil)
+}
+
 // Commit submits session.Session.Commit with valid arguments, which it copies. If it returns
 // ErrClosed or a *session.RefusedError, done is not called.
 func (l *Loop) Commit(options session.Options, transactionID string, operations []kv.Operation, done session.OutcomeCallback) error {
@@ -74,7 +77,7 @@ func (l *Loop) submitCall(call submission, request *wire.Request) error {
 		return ErrClosed
 	case request == nil:
 	case l.pending.getByteCount() > l.maxQueuedBytes/2:
-		return errOverloaded
+		return session.ErrOverloaded
 	default:
 		l.pending.requests = request.Append(l.pending.requests)
 	}
@@ -115,10 +118,14 @@ func (l *Loop) startSubmission(call *submission, payload []byte) {
 		call.run(l.session)
 		return
 	}
+	call.options.Timeout = cmp.Or(cmp.Or(call.options.Timeout, session.DefaultTimeout)-(l.now-call.submitTime), -1)
+	if call.start != nil {
+		call.start(l.session, call.options)
+		return
+	}
 	if err := l.request.Decode(payload); err != nil {
 		panic(fmt.Sprintf("decode submitted request of %d bytes: %v", len(payload), err))
 	}
-	call.options.Timeout = cmp.Or(cmp.Or(call.options.Timeout, session.DefaultTimeout)-(l.now-call.submitTime), -1)
 	if call.onOutcome != nil {
 		l.session.Commit(call.options, l.request.TransactionID, l.request.Operations, call.onOutcome)
 	} else {

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
@@ -105,6 +107,7 @@ func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
 		Timestamp:    outcome.Timestamp,
 		AttemptCount: uint32(outcome.AttemptCount),
 		RequestHash:  outcome.RequestHash,
+		RetryAfter:   encodeRetryDelay(outcome.RetryAfter),
 	}
 	switch outcome.Status {
 	case kv.StatusRejected:
@@ -123,6 +126,13 @@ func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
 		message.RetryToken = retryToken
 	}
 	return message
+}
+
+func encodeRetryDelay(retryDelay time.Duration) *durationpb.Duration {
+	if retryDelay == 0 {
+		return nil
+	}
+	return durationpb.New(retryDelay)
 }
 
 // maxResponseValueBytes limits the values of one Read or Fetch response. Without it, a small request

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"strconv"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
@@ -82,16 +85,16 @@ func forwardCall[Response any](ctx context.Context, s *storeService, minTimestam
 
 func convertError(err error) error {
 	if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
-		converted := connect.NewError(connect.CodeAlreadyExists, err)
-		if detail, err := connect.NewErrorDetail(encodeOutcome(&mismatch.Outcome, nil)); err == nil {
-			converted.AddDetail(detail)
-		}
-		return converted
+		return newDetailedError(connect.CodeAlreadyExists, err, encodeOutcome(&mismatch.Outcome, nil))
 	}
-	_, isRefused := errors.AsType[*client.RefusedError](err)
+	refused, isRefused := errors.AsType[*client.RefusedError](err)
 	switch {
 	case errors.Is(err, kv.ErrInvalid):
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	case isRefused && refused.RetryAfter > 0:
+		converted := newDetailedError(connect.CodeUnavailable, err, encodeRetryDelay(refused.RetryAfter))
+		converted.Meta().Set("Retry-After", strconv.Itoa(int(math.Ceil(refused.RetryAfter.Seconds()))))
+		return converted
 	case isRefused, errors.Is(err, client.ErrClosed):
 		return connect.NewError(connect.CodeUnavailable, err)
 	case errors.Is(err, context.Canceled):
@@ -99,6 +102,14 @@ func convertError(err error) error {
 	default:
 		return connect.NewError(connect.CodeInternal, err)
 	}
+}
+
+func newDetailedError(code connect.Code, err error, message proto.Message) *connect.Error {
+	converted := connect.NewError(code, err)
+	if detail, err := connect.NewErrorDetail(message); err == nil {
+		converted.AddDetail(detail)
+	}
+	return converted
 }
 
 func (s *storeService) Commit(ctx context.Context, request *puckettv1.CommitRequest) (*puckettv1.Outcome, error) {
@@ -176,7 +187,7 @@ func (s *storeService) Fetch(ctx context.Context, request *puckettv1.FetchReques
 		}
 		rows, token, err := store.Fetch(ctx, token, request.Keys...)
 		if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {
-			return &puckettv1.FetchResponse{Token: token, Refusal: new(puckettv1.RefusalReason(refused.Reason))}, nil
+			return &puckettv1.FetchResponse{Token: token, Refusal: new(puckettv1.RefusalReason(refused.Reason)), RetryAfter: encodeRetryDelay(refused.RetryAfter)}, nil
 		}
 		if err != nil {
 			return nil, err

@@ -57,6 +57,10 @@ func (c *committer) commitUntilFinal(ctx context.Context, transactionID string, 
 		if outcome.Status == kv.StatusAborted {
 			return retry.MarkPermanent(err)
 		}
+		select {
+		case <-time.After(outcome.RetryAfter - retryDelay):
+		case <-ctx.Done():
+		}
 		return err
 	})
 	return outcome, err

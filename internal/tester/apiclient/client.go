@@ -156,7 +156,7 @@ func (c *Client) CommitAsync(options client.CallOptions, transactionID string, o
 		return
 	}
 	if !c.callLimit.TryAcquire(1) {
-		done(session.NewRefusedOutcome(kv.RefusalOverloaded, options.WasUnknown), nil)
+		done(session.NewRefusedOutcome(*session.ErrOverloaded, options.WasUnknown), nil)
 		return
 	}
 	deadline := time.Now().Add(cmp.Or(options.Timeout, client.DefaultTimeout))
@@ -173,7 +173,7 @@ func (c *Client) commitWithRetries(ctx context.Context, request []byte, wasUnkno
 	for {
 		node := c.endpoints[c.nextIndex.Add(1)%uint64(len(c.endpoints))]
 		if node.callLimit.Acquire(ctx, 1) != nil {
-			return session.NewRefusedOutcome(kv.RefusalTimeout, wasUnknown), nil //nolint:nilerr // A timeout is a status.
+			return session.NewRefusedOutcome(session.RefusedError{Reason: kv.RefusalTimeout}, wasUnknown), nil //nolint:nilerr // A timeout is a status.
 		}
 		response, err := node.sendCommit(ctx, request)
 		node.callLimit.Release(1)
@@ -184,7 +184,7 @@ func (c *Client) commitWithRetries(ctx context.Context, request []byte, wasUnkno
 			wasUnknown = true
 			time.Sleep(retryDelay)
 		case response.Status == puckettv1.Status_refused && wasUnknown:
-			return kv.Outcome{Status: kv.StatusUnknown}, nil
+			return kv.Outcome{Status: kv.StatusUnknown, RetryAfter: response.RetryAfter.AsDuration()}, nil
 		default:
 			return decodeOutcome(response), nil
 		}

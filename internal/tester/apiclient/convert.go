@@ -118,6 +118,7 @@ func decodeOutcome(message *puckettv1.Outcome) kv.Outcome {
 		Status:       kv.Status(message.Status),
 		IsDuplicate:  message.Duplicate,
 		Refusal:      kv.RefusalReason(message.GetRefusal()),
+		RetryAfter:   message.RetryAfter.AsDuration(),
 		Timestamp:    message.Timestamp,
 		RequestHash:  message.RequestHash,
 		Failure:      kv.Failure{Reason: kv.FailureReason(failure.GetReason()), OperationIndex: int(failure.GetOperationIndex()), Key: failure.GetKey()},
