@@ -94,6 +94,8 @@ func (l *Loop) runIterations() {
 		l.network.Poll(timeout, (*eventHandler)(l))
 	}
 	l.session.Close()
+	// The queues are now empty, which opens the gates, so that later commits end with ErrClosed.
+	l.publishOverload()
 	l.network.Flush()
 	l.network.Close()
 }
