@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -92,4 +93,32 @@ func TestTimestampOfAnotherShardIsAcceptedAfterAPing(t *testing.T) {
 	if second := h.waitForResponse(h.send(1, request)); first.Outcome.Refusal != kv.RefusalUnavailable || second.Timestamp != timestamp+1 {
 		t.Errorf("responses %+v and %+v, expected a refusal that the session retries and then the timestamp", first, second)
 	}
+}
+
+func TestOversizedReadStopsLoadingRows(t *testing.T) {
+	const rowCount, rowBytes = 1024, 64 << 10
+	h := newHarness(t)
+	value := format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes, Value: make([]byte, rowBytes), Version: kv.Version{Timestamp: 1}})
+	keys := make([]string, rowCount)
+	for index := range keys {
+		keys[index] = getKey(strconv.Itoa(index)+"-", 1)
+		h.stores[1].Put(keys[index], value)
+	}
+	loadCount := 0
+	h.stores[1].Disk = storage.MemoryDisk{
+		IsCached:     func(string) bool { return false },
+		ScheduleRead: func(complete func()) { loadCount++; complete() },
+	}
+	const validCount = kv.MaxReadBytes / rowBytes
+	response := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true}))
+	if response.Code != wire.CodeInvalid || loadCount > 2*validCount {
+		t.Errorf("code %d after %d loads, expected an invalid request after at most %d", response.Code, loadCount, 2*validCount)
+	}
+	// A bounds request returns no values, so it needs all rows.
+	loadCount = 0
+	response = h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodBounds, Keys: keys}))
+	if len(response.Bounds) != rowCount || loadCount != rowCount {
+		t.Errorf("%d bounds after %d loads, expected %d of each", len(response.Bounds), loadCount, rowCount)
+	}
+	h.expectIdle()
 }
