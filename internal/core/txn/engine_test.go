@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -94,8 +95,13 @@ func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
 	expiredID := h.send(0, wire.Request{
 		Method: wire.MethodCommit, TransactionID: getKey("late", 0), Timeout: time.Millisecond, Operations: []kv.Operation{kv.Add(stockKey, -1)},
 	})
-	if status := h.engines[0].GetStatus(h.now); status.ActiveCount != status.AdmissionLimit || status.ActiveCount >= burstCount {
-		t.Errorf("%d active transactions, expected the limit of %d", status.ActiveCount, status.AdmissionLimit)
+	initialLimit := new(flow.Limit).GetLimit()
+	status := h.engines[0].GetStatus(h.now)
+	if status.ActiveCount != status.AdmissionLimit || status.ActiveCount < initialLimit || status.ActiveCount >= burstCount {
+		t.Errorf("%d active transactions with a limit of %d, expected them equal and from %d to below %d", status.ActiveCount, status.AdmissionLimit, initialLimit, burstCount)
+	}
+	if expected := len(ids) + 1 - status.ActiveCount; status.QueuedCount != expected {
+		t.Errorf("%d queued transactions, expected %d", status.QueuedCount, expected)
 	}
 	for _, id := range ids {
 		h.expectStatus(id, kv.StatusCommitted)

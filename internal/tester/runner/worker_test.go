@@ -2,12 +2,16 @@ package runner
 
 import (
 	"fmt"
+	"log"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/nemesis"
+	"github.com/puckett-rail/puckett/internal/tester/report"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -61,6 +65,54 @@ func TestRequestsSetOnlyTheTimeout(t *testing.T) {
 	})
 	if err := w.runLoop(t.Context()); err != nil || answerCount != 100 {
 		t.Errorf("%d answers, expected 100, error %v", answerCount, err)
+	}
+}
+
+// runLateWorker runs a worker that starts lag after the scheduled arrival of its requests. It returns
+// the timeouts of those requests, and the time from that arrival to the end.
+func runLateWorker(t *testing.T, lag time.Duration) (w *worker, timeouts []time.Duration, elapsed time.Duration) {
+	t.Helper()
+	w = newTestWorker(t, 10, func(options client.CallOptions, done func(kv.Outcome, error)) {
+		timeouts = append(timeouts, options.Timeout)
+		done(kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalTimeout}, nil)
+	})
+	w.clock.origin = time.Now().Add(-lag)
+	if err := w.runLoop(t.Context()); err != nil || len(timeouts) != 10 {
+		t.Fatalf("%d requests, expected 10, error %v", len(timeouts), err)
+	}
+	return w, timeouts, w.clock.getElapsed()
+}
+
+func TestTimeoutRunsFromScheduledArrival(t *testing.T) {
+	for _, lag := range []time.Duration{time.Second, time.Minute} {
+		w, timeouts, elapsed := runLateWorker(t, lag)
+		lowest, highest := w.plan.Clients.Timeout-elapsed, w.plan.Clients.Timeout-lag
+		if slices.Min(timeouts) < lowest || slices.Max(timeouts) > highest {
+			t.Errorf("timeouts after a lag of %v are %v, expected %v to %v", lag, timeouts, lowest, highest)
+		}
+		if actual := w.statistics.maxLag; actual < lag || actual > elapsed {
+			t.Errorf("measured lag is %v, expected %v to %v", actual, lag, elapsed)
+		}
+	}
+}
+
+func TestGeneratorLagAboveHalfOfTheTimeoutIsInconclusive(t *testing.T) {
+	const timeout = 20 * time.Minute
+	for lag, expectedReasonCount := range map[time.Duration]int{timeout/2 - time.Minute: 0, timeout/2 + time.Millisecond: 1} {
+		lateWorker, _, _ := runLateWorker(t, lag)
+		plan := lateWorker.plan
+		plan.Clients.Timeout = timeout
+		r := &run{
+			Options: Options{ClusterFile: "running", Generator: workload.Partition{Count: 1}}, plan: plan, logger: log.New(t.Output(), "", 0),
+			report: &report.Report{}, history: history.New(history.Config{}), nemesis: &nemesis.Nemesis{Timeline: lateWorker.timeline},
+		}
+		// Only one of the two workers is late.
+		r.reportStatistics([]*worker{lateWorker, newTestWorker(t, 1, nil)})
+		r.checkHistory(nil)
+		reasons := slices.DeleteFunc(r.report.InconclusiveReasons, func(reason string) bool { return !strings.Contains(reason, "behind its schedule") })
+		if len(reasons) != expectedReasonCount {
+			t.Errorf("a lag of %v makes the run inconclusive for the reasons %q, expected %d", lag, reasons, expectedReasonCount)
+		}
 	}
 }
 
