@@ -94,18 +94,11 @@ func updateGracePeriod(connection net.Conn, state http.ConnState) {
 
 type connectionKey struct{}
 
-// attachConnection makes the batchconn.Conn available to batchResponses.
+// attachConnection makes the batchconn.Conn available to getBatchingConnection.
 func attachConnection(ctx context.Context, connection net.Conn) context.Context {
 	return context.WithValue(ctx, connectionKey{}, getClientConnection(connection).Conn)
 }
 
-// batchResponses lets the responses of concurrent unary calls share a write.
-func batchResponses(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if connection, found := request.Context().Value(connectionKey{}).(*batchconn.Conn); found {
-			connection.BeginCall()
-			defer connection.EndCall()
-		}
-		handler.ServeHTTP(writer, request)
-	})
+func getBatchingConnection(ctx context.Context) *batchconn.Conn {
+	return ctx.Value(connectionKey{}).(*batchconn.Conn)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 	"unicode/utf8"
+	"unsafe"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -151,6 +152,7 @@ func encodeRows(keys []string, rows []kv.Row) ([]*puckettv1.Row, error) {
 	return messages, nil
 }
 
+// encodeRow shares the value of row, since the memory of a response is not reserved yet.
 func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 	message := &puckettv1.Row{Key: key, Exists: row.Exists()}
 	if !row.Exists() {
@@ -167,7 +169,7 @@ func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 		}
 		message.Content = &puckettv1.Row_Counter{Counter: counter}
 	case utf8.Valid(row.Value):
-		message.Content = &puckettv1.Row_Value{Value: string(row.Value)}
+		message.Content = &puckettv1.Row_Value{Value: unsafe.String(unsafe.SliceData(row.Value), len(row.Value))}
 	default:
 		message.Content = &puckettv1.Row_BinaryValue{BinaryValue: row.Value}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -34,19 +33,21 @@ func (s *Server) newHandler() http.Handler {
 		mux.Handle(pattern, s.requireRole(role, handler))
 	}
 	// Without gzip, the size of a request on the wire bounds its size in memory.
-	limits := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestBytes), connect.WithCompression("gzip", nil, nil))
+	noCompression := connect.WithCompression("gzip", nil, nil)
 	metrics := newMetrics(s.config.Node)
 
-	_, apiHandler := puckettv1connect.NewStoreServiceHandler(s.service, limits,
+	_, apiHandler := puckettv1connect.NewStoreServiceHandler(s.service, noCompression, connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCodec(strictJSONCodec("json")),
 		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(metrics.observeCalls)),
+		connect.WithRequestGate(admitCall),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(metrics.observeCalls), connect.UnaryInterceptorFunc(limitResponse)),
 	)
-	apiHandler = requireContentType(limitMemory(semaphore.NewWeighted(maxInFlightBytes), batchResponses(apiHandler)))
+	apiHandler = requireContentType(meterCalls(apiHandler))
 	for procedure, role := range procedureRoles {
 		addRoute(procedure, role, apiHandler)
 	}
 
+	limits := connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(largeMessageBytes))
 	reflector := grpcreflect.NewStaticReflector(puckettv1connect.StoreServiceName)
 	reflectionPath, reflectionHandler := grpcreflect.NewHandlerV1(reflector, limits)
 	addRoute(reflectionPath, wire.RoleRead, reflectionHandler)

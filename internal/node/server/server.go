@@ -61,7 +61,7 @@ func New(config Config) *Server {
 		Handler:        s.newHandler(),
 		TLSConfig:      config.Credentials.ListenTLS.Clone(),
 		Protocols:      &protocols,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount},
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: writeTimeout},
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -24,8 +24,9 @@ const (
 	// responseTimeDivisor reserves a tenth of the caller's deadline for the response, so that the
 	// caller sees refused or unknown instead of its own timeout.
 	responseTimeDivisor = 10
-	// maxForwardedBytes limits the memory of the calls that the SDK client has not finished.
-	maxForwardedBytes = 32 << 20
+	// maxForwardedBytes limits the memory of the calls that the SDK client has not finished. The requests
+	// of a full large pool take half of it at most, so they cannot cause the refusal of small ones.
+	maxForwardedBytes = 3 * largePoolBytes / messageCopyCount
 )
 
 // storeService implements the public API by forwarding each call through the Go SDK.

@@ -217,8 +217,8 @@ func testContendedRow(t *testing.T, config *clusterfile.Config) {
 func testReflection(t *testing.T, config *clusterfile.Config) {
 	stream := grpcreflect.NewClient(newHTTP2Client(t), config.GetURL(0), connect.WithGRPC()).NewStream(t.Context())
 	files, err := stream.FileContainingSymbol(puckettv1connect.StoreServiceName)
-	if err != nil || len(files) != 2 {
-		t.Errorf("reflection returned %d files and error %v, expected the schema and its import", len(files), err)
+	if err != nil || len(files) != 3 {
+		t.Errorf("reflection returned %d files and error %v, expected the schema and its two imports", len(files), err)
 	}
 	_, err = stream.Close()
 	requireNoError(t, err)

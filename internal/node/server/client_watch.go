@@ -1,0 +1,83 @@
+package server
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/batchconn"
+)
+
+// A call is stalled once its client has fallen stallTimeout behind a transfer at minTransferRate.
+const (
+	stallTimeout    = 500 * time.Millisecond
+	minTransferRate = 256 << 10 // bytes per second
+)
+
+type transferPhase uint8
+
+const (
+	phaseExecuting transferPhase = iota
+	phaseReceiving
+	phaseSending
+)
+
+// clientWatch tracks how long a call has waited for its client, and can interrupt that wait from
+// any goroutine. It implements poolMember.
+//
+// A ResponseWriter is invalid once its handler has returned, so the call must leave its pools before.
+type clientWatch struct {
+	controller *http.ResponseController
+	connection *batchconn.Conn
+
+	mutex sync.Mutex
+	phase transferPhase
+	// stallTime is when the call becomes stalled, unless it is executing.
+	stallTime time.Time
+	// isEvicted applies to the current phase.
+	isEvicted bool
+}
+
+// beginPhase reports whether the call was evicted in the phase that it ends.
+func (w *clientWatch) beginPhase(phase transferPhase) (wasEvicted bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	wasEvicted = w.isEvicted
+	w.phase, w.stallTime, w.isEvicted = phase, time.Now().Add(stallTimeout), false
+	return wasEvicted
+}
+
+func (w *clientWatch) recordProgress(byteCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	w.stallTime = now.Add(min(w.stallTime.Sub(now)+time.Duration(byteCount)*time.Second/minTransferRate, stallTimeout))
+}
+
+// setWriteTimeout does not undo an eviction.
+func (w *clientWatch) setWriteTimeout(timeout time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.isEvicted {
+		_ = w.controller.SetWriteDeadline(time.Now().Add(timeout)) // It fails only for a closed connection.
+	}
+}
+
+func (w *clientWatch) evictIfStalled(now time.Time) (isEvicted bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	// These calls fail only for a closed connection.
+	switch expired := now.Add(-time.Second); {
+	case w.phase == phaseExecuting || now.Before(w.stallTime):
+		return false
+	case w.isEvicted:
+		// An HTTP/2 stream ends only once its reset is written, which a full socket prevents.
+		_ = w.connection.Conn.Close()
+	case w.phase == phaseReceiving:
+		_ = w.controller.SetReadDeadline(expired)
+	default:
+		_ = w.controller.SetWriteDeadline(expired)
+	}
+	w.isEvicted, w.stallTime = true, now.Add(stallTimeout)
+	return true
+}

@@ -1,0 +1,255 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The memory of the API calls in progress is in three pools, so that large messages cannot exclude
+// purchases, nor purchases the outcome queries. See journal/client-isolation.md.
+const (
+	// Each call reserves callOverheadBytes in the ordinary or the outcome pool.
+	ordinaryPoolBytes, outcomePoolBytes = 64 << 20, 16 << 20
+	callOverheadBytes                   = 8 << 10
+	// That reservation includes a request and a response of includedMessageBytes each.
+	includedMessageBytes = 1 << 10
+	// A larger message counts messageCopyCount times, for its encoded and decoded copies. From
+	// largeMessageBytes on it counts in the large pool.
+	messageCopyCount  = 4
+	largeMessageBytes = 16 << 10
+	largePoolBytes    = 128 << 20
+)
+
+const (
+	// maxRequestBytes holds a transaction of kv.MaxTransactionBytes in JSON, with its token.
+	maxRequestBytes = 8 << 20
+	// grpcPrefixBytes is the size of the flags and the length that precede a gRPC message.
+	grpcPrefixBytes = 5
+	// A client has writeTimeout to read each writeChunkBytes of a large response.
+	writeTimeout    = 10 * time.Second
+	writeChunkBytes = 64 << 10
+	// refusalTimeout limits the rest of a call that holds no reservation.
+	refusalTimeout = time.Second
+)
+
+var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d bytes", maxRequestBytes)
+
+// meteredCall is the body and the ResponseWriter of one API call, and reserves their memory.
+type meteredCall struct {
+	http.ResponseWriter
+	clientWatch
+	request             *http.Request
+	basePool, largePool *memoryPool
+
+	// source is the body on the connection, and received is the copy that Connect reads.
+	source   io.Reader
+	received bytes.Reader
+	// isRefused is true for a Commit whose request was discarded.
+	isRefused, isSending, usesLargePool bool
+}
+
+type meteredCallKey struct{}
+
+func getMeteredCall(ctx context.Context) *meteredCall {
+	return ctx.Value(meteredCallKey{}).(*meteredCall)
+}
+
+// meterCalls wraps a Connect handler that has the gate admitCall and the interceptor limitResponse.
+func meterCalls(handler http.Handler) http.Handler {
+	ordinaryPool, outcomePool, largePool := newMemoryPool(ordinaryPoolBytes), newMemoryPool(outcomePoolBytes), newMemoryPool(largePoolBytes)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		call := &meteredCall{ResponseWriter: writer, basePool: ordinaryPool, largePool: largePool, source: request.Body}
+		call.controller, call.connection = http.NewResponseController(writer), getBatchingConnection(request.Context())
+		switch request.URL.Path {
+		case puckettv1connect.StoreServiceResolveOutcomeProcedure, puckettv1connect.StoreServiceGetOutcomeProcedure,
+			puckettv1connect.StoreServiceReleaseProcedure:
+			call.basePool = outcomePool
+		}
+		call.request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, call))
+		call.request.Body = io.NopCloser(&call.received)
+		// The responses of concurrent calls share a write.
+		call.connection.BeginCall()
+		defer call.connection.EndCall()
+		defer call.basePool.releaseMember(call)
+		defer call.releaseLargeMessages()
+		handler.ServeHTTP(call, call.request)
+	})
+}
+
+// admitCall receives the request. Connect has already started the call's deadline, which therefore
+// includes the upload.
+func admitCall(ctx context.Context, spec connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
+	call := getMeteredCall(ctx)
+	body, err := call.receiveRequest()
+	if errors.Is(err, session.ErrOverloaded) && spec.Procedure == puckettv1connect.StoreServiceCommitProcedure {
+		// A gate can return only an error, which for a write means unknown. An empty request takes the
+		// call to limitResponse, which returns the status refused.
+		body, err, call.isRefused = encodeEmptyRequest(header.Get("Content-Type")), nil, true
+	}
+	call.received.Reset(body)
+	switch {
+	case errors.Is(err, errRequestTooLarge):
+		return nil, connect.NewError(connect.CodeResourceExhausted, err)
+	case errors.Is(err, session.ErrOverloaded):
+		return nil, convertError(err)
+	case err != nil:
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("read the request: %w", err))
+	}
+	return ctx, nil
+}
+
+func encodeEmptyRequest(contentType string) (message []byte) {
+	if strings.Contains(contentType, "json") {
+		message = []byte("{}")
+	}
+	if strings.HasPrefix(contentType, "application/grpc") {
+		return append([]byte{grpcPrefixBytes - 1: byte(len(message))}, message...)
+	}
+	return message
+}
+
+// receiveRequest returns the body, or session.ErrOverloaded if it has no memory or has stalled.
+func (c *meteredCall) receiveRequest() (body []byte, err error) {
+	if c.basePool.reserveBytes(c, callOverheadBytes) {
+		c.beginPhase(phaseReceiving)
+		body, err = c.readBody()
+	} else {
+		err = session.ErrOverloaded
+		_ = c.controller.SetReadDeadline(time.Now().Add(refusalTimeout)) // It fails only for a closed connection.
+		c.setWriteTimeout(2 * refusalTimeout)
+	}
+	if err != nil {
+		// A client that is still writing would see a reset instead of the response.
+		c.releaseLargeMessages()
+		_, _ = io.Copy(io.Discard, c)
+	}
+	if c.beginPhase(phaseExecuting) {
+		if c.request.ProtoMajor == 1 {
+			// The expired deadline may have canceled the context of the connection.
+			c.Header().Set("Connection", "close")
+		}
+		return nil, session.ErrOverloaded
+	}
+	return body, err
+}
+
+// readBody reserves a declared length at once. Otherwise, as for gRPC, it doubles the buffer.
+func (c *meteredCall) readBody() (body []byte, err error) {
+	// The last byte of a buffer stays free, so that a read can report the end of the body.
+	const maxBufferBytes = maxRequestBytes + grpcPrefixBytes + 1
+	if c.request.ContentLength >= maxBufferBytes {
+		return nil, errRequestTooLarge
+	}
+	bufferBytes := int(c.request.ContentLength) + 1
+	if bufferBytes == 0 {
+		bufferBytes = includedMessageBytes
+	}
+	for ; len(body) < maxBufferBytes; bufferBytes = min(2*bufferBytes, maxBufferBytes) {
+		if !c.reserveMessage(len(body), bufferBytes) {
+			return nil, session.ErrOverloaded
+		}
+		for body = slices.Grow(body, bufferBytes-len(body)); len(body) < bufferBytes; {
+			byteCount, err := c.Read(body[len(body):bufferBytes])
+			if body = body[:len(body)+byteCount]; errors.Is(err, io.EOF) {
+				return body, nil
+			} else if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, errRequestTooLarge
+}
+
+// reserveMessage extends the reservation for a message from reservedBytes to byteCount.
+func (c *meteredCall) reserveMessage(reservedBytes, byteCount int) (isReserved bool) {
+	pool, addedBytes := c.basePool, byteCount-max(reservedBytes, includedMessageBytes)
+	if byteCount >= largeMessageBytes {
+		pool, c.usesLargePool = c.largePool, true
+	}
+	return addedBytes <= 0 || pool.reserveBytes(c, messageCopyCount*int64(addedBytes))
+}
+
+func (c *meteredCall) releaseLargeMessages() {
+	if c.usesLargePool {
+		c.largePool.releaseMember(c)
+	}
+}
+
+// limitResponse reserves the memory of a response before Connect encodes it. It never refuses an
+// Outcome, which may report a commit.
+func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		call := getMeteredCall(ctx)
+		switch call.received.Reset(nil); {
+		case call.isRefused:
+			return newRefusalResponse(session.ErrOverloaded), nil
+		case ctx.Err() != nil && request.Spec().Procedure == puckettv1connect.StoreServiceCommitProcedure:
+			return newRefusalResponse(&session.RefusedError{Reason: kv.RefusalTimeout}), nil
+		}
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if _, isOutcome := response.Any().(*puckettv1.Outcome); !isOutcome && !call.reserveMessage(0, proto.Size(response.Any().(proto.Message))) {
+			return nil, convertError(session.ErrOverloaded)
+		}
+		return response, nil
+	}
+}
+
+func newRefusalResponse(refusal *session.RefusedError) connect.AnyResponse {
+	return connect.NewResponse(encodeOutcome(new(session.NewRefusedOutcome(*refusal, false)), nil))
+}
+
+// Read reads the body from the connection.
+func (c *meteredCall) Read(buffer []byte) (int, error) {
+	byteCount, err := c.source.Read(buffer)
+	if err == nil {
+		c.recordProgress(byteCount)
+	}
+	return byteCount, err
+}
+
+// Write implements http.ResponseWriter.
+func (c *meteredCall) Write(data []byte) (writtenBytes int, err error) {
+	if c.beginSending(); len(data) < largeMessageBytes {
+		return c.ResponseWriter.Write(data)
+	}
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		c.setWriteTimeout(writeTimeout)
+		byteCount, err := c.ResponseWriter.Write(chunk)
+		if writtenBytes += byteCount; err != nil {
+			return writtenBytes, err
+		}
+		c.recordProgress(byteCount)
+	}
+	return writtenBytes, nil
+}
+
+// Flush implements http.Flusher, which gRPC requires.
+func (c *meteredCall) Flush() {
+	c.beginSending()
+	_ = c.controller.Flush() // It fails only if the client has disconnected.
+}
+
+func (c *meteredCall) beginSending() {
+	if !c.isSending {
+		c.isSending = true
+		c.beginPhase(phaseSending)
+	}
+}
