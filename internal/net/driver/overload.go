@@ -1,10 +1,12 @@
 package driver
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session"
 )
 
 // overloadGate publishes which commits a loop's session refuses for one shard, so that any
@@ -17,10 +19,10 @@ type overloadGate struct {
 }
 
 // CheckOverload returns the retry delay if a commit with this timeout would now be refused as
-// overloaded at shard, and otherwise 0.
+// overloaded at shard, and otherwise 0. A timeout of 0 is session.DefaultTimeout.
 func (l *Loop) CheckOverload(shard keyspace.ShardID, timeout time.Duration) time.Duration {
 	gate := &l.gates[shard]
-	if timeout <= 0 || int64(timeout) >= gate.minTimeout.Load() {
+	if timeout < 0 || int64(cmp.Or(timeout, session.DefaultTimeout)) >= gate.minTimeout.Load() {
 		return 0
 	}
 	if !gate.hasRefused.Load() {

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
-// A caller retries a refusal, so a gate that stayed shut would keep it from ever receiving ErrClosed.
-func TestClosedLoopReportsNoOverload(t *testing.T) {
+// openOverloadedPool returns a pool of one idle loop whose gate refuses timeouts below minTimeout for 1 s.
+func openOverloadedPool(t *testing.T, minTimeout time.Duration) *Pool {
+	t.Helper()
 	cluster, err := clusterfile.New(t.TempDir(), clusterfile.Layout{ShardCount: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -24,14 +26,29 @@ func TestClosedLoopReportsNoOverload(t *testing.T) {
 		isWaiting = loop.isWaiting
 		loop.mutex.Unlock()
 	}
-	// This is the last state that a loop publishes if it is closed under sustained overload.
 	loop.gates[0].retryDelay.Store(int64(time.Second))
-	loop.gates[0].minTimeout.Store(math.MaxInt64)
-	if retryDelay := loop.CheckOverload(0, time.Minute); retryDelay != time.Second {
+	loop.gates[0].minTimeout.Store(int64(minTimeout))
+	return pool
+}
+
+// A caller retries a refusal, so a gate that stayed shut would keep it from ever receiving ErrClosed.
+func TestClosedLoopReportsNoOverload(t *testing.T) {
+	pool := openOverloadedPool(t, math.MaxInt64)
+	if retryDelay := pool.GetLoop(0).CheckOverload(0, time.Minute); retryDelay != time.Second {
 		t.Errorf("retry delay is %v before Close, expected 1s", retryDelay)
 	}
 	pool.Close()
-	if retryDelay := loop.CheckOverload(0, time.Minute); retryDelay != 0 {
+	if retryDelay := pool.GetLoop(0).CheckOverload(0, time.Minute); retryDelay != 0 {
 		t.Errorf("retry delay is %v after Close, expected 0", retryDelay)
+	}
+}
+
+func TestGateAppliesTheDefaultTimeout(t *testing.T) {
+	for minTimeout, expected := range map[time.Duration]time.Duration{session.DefaultTimeout: 0, session.DefaultTimeout + 1: time.Second} {
+		pool := openOverloadedPool(t, minTimeout)
+		if actual := pool.GetLoop(0).CheckOverload(0, 0); actual != expected {
+			t.Errorf("retry delay is %v for minTimeout %v, expected %v", actual, minTimeout, expected)
+		}
+		pool.Close()
 	}
 }
