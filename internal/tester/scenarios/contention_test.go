@@ -176,6 +176,8 @@ func TestCase09AdmissionBoundsWorkInProgress(t *testing.T) {
 		status := simulator.GetEngineStatus(f.FindLeader(0))
 		f.requireTrue(status.ActiveCount <= maxActiveCount && status.QueuedCount > 0,
 			"%d transactions are active and %d queued, expected at most %d active", status.ActiveCount, status.QueuedCount, maxActiveCount)
+		f.requireTrue(status.ActiveCount+status.QueuedCount > maxActiveCount,
+			"the leader holds %d transactions, expected more than %d so that only admission limits the active ones", status.ActiveCount+status.QueuedCount, maxActiveCount)
 		f.requireBoundedMemory(callCount)
 		f.RunFor(f.client.Timeout)
 		status = simulator.GetEngineStatus(f.FindLeader(0))
