@@ -34,7 +34,7 @@ func (s *DiskStore) IsCheckpointing() bool { return s.checkpointJob != nil }
 
 // NeedsCheckpoint implements Store.
 func (s *DiskStore) NeedsCheckpoint() bool {
-	return s.checkpointJob == nil && s.active.getFillPercent() >= s.checkpointPercent
+	return s.checkpointJob == nil && (s.active.getFillPercent() >= s.checkpointPercent || s.tombstones.needsCheckpoint())
 }
 
 // IsFull implements Store.
@@ -49,14 +49,23 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.active, s.immutable = s.immutable, s.active
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
 	s.checkpointBacklogPercent.Store(0)
-	records := s.immutable.getSortedRecords()
+	s.tombstones.bufferedKeyCount = 0
+	records, needsFilter := s.immutable.getSortedRecords(), s.isLargerThanMemory()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
 		tables := s.newTableWriter(writePacer{ctx: ctx, getBacklogPercent: func() int { return int(s.checkpointBacklogPercent.Load()) }})
+		if needsFilter {
+			tables.options.FilterPolicy = tableFilterPolicy
+		}
 		if err := s.ingestRecords(ctx, tables, records, checkpoint); err != nil {
 			return errors.Join(err, tables.discardTables())
 		}
 		return nil
 	})
+}
+
+// isLargerThanMemory reports whether this replica, as a leader, would often look up keys in the tables.
+func (s *DiskStore) isLargerThanMemory() bool {
+	return s.cache.isOverflowing() || s.filters[outcomeFilter].isDegraded() || s.warmup == nil && !s.filters[outcomeFilter].isComplete
 }
 
 func (s *DiskStore) adjustBufferCapacity() {

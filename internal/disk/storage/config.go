@@ -38,8 +38,9 @@ type Options struct {
 type memoryBudget struct {
 	totalBytes int
 	// bufferBytes is the highest record capacity of each of the two write buffers.
-	bufferBytes                              int
-	cacheBytes, filterBytes, blockCacheBytes int
+	bufferBytes                           int
+	cacheBytes, blockCacheBytes           int
+	clientFilterBytes, outcomeFilterBytes int
 }
 
 func (o Options) getMemoryBudget() (memoryBudget, error) {
@@ -48,12 +49,13 @@ func (o Options) getMemoryBudget() (memoryBudget, error) {
 		return memoryBudget{}, fmt.Errorf("storage memory is %d bytes, expected %d to %d", total, MinMemoryBytes, MaxMemoryBytes)
 	}
 	budget := memoryBudget{
-		totalBytes:      total,
-		bufferBytes:     min(total*14/100, maxBufferBytes),
-		filterBytes:     total * 11 / 100,
-		blockCacheBytes: min(total*10/100, maxBlockCacheBytes),
+		totalBytes:         total,
+		bufferBytes:        min(total*14/100, maxBufferBytes),
+		clientFilterBytes:  total * 6 / 100,
+		outcomeFilterBytes: total * 8 / 100,
+		blockCacheBytes:    min(total*14/100, maxBlockCacheBytes),
 	}
-	budget.cacheBytes = total - 2*getBufferMemoryBytes(budget.bufferBytes) - budget.filterBytes - budget.blockCacheBytes
+	budget.cacheBytes = total - 2*getBufferMemoryBytes(budget.bufferBytes) - budget.clientFilterBytes - budget.outcomeFilterBytes - budget.blockCacheBytes
 	return budget, nil
 }
 

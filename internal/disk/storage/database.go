@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -32,10 +33,15 @@ const (
 	pebbleFormat = pebble.FormatFlushableIngestExcises
 	// memtableBytes is small because all writes are ingested.
 	memtableBytes   = 64 << 10
-	blockBytes      = 8 << 10
+	blockBytes      = 4 << 10
 	targetFileBytes = 32 << 20
 	baseLevelBytes  = 256 << 20
 )
+
+// tableFilterPolicy lets a lookup skip the checkpoints that lack its key. Only stores that exceed
+// their memory write these filters. Compacted tables have none, because a filter is read whole, and
+// theirs would not fit in the block cache.
+const tableFilterPolicy = bloom.FilterPolicy(10)
 
 const (
 	directoryMode         = 0o700
@@ -132,6 +138,7 @@ func (s *DiskStore) getDatabaseOptions() *pebble.Options {
 		DisableTableStats:  true,
 		CacheSize:          int64(s.memory.blockCacheBytes),
 		MaxOpenFiles:       s.config.MaxOpenTableCount,
+		Filters:            map[string]pebble.FilterPolicy{tableFilterPolicy.Name(): tableFilterPolicy},
 		MemTableSize:       memtableBytes,
 		// Pebble compares this threshold with twice the sublevel count.
 		L0CompactionThreshold: 2 * compactionSublevelCount,

@@ -27,16 +27,16 @@ type DiskStore struct {
 	// bufferCapacityBytes is the capacity that a buffer gets when it is next emptied.
 	bufferCapacityBytes int
 	cache               *rowCache
-	// filter has every key written since the last warm-up began. If isFilterComplete is true, it
-	// has every other key of the store too.
-	filter           *keyFilter
-	isFilterComplete bool
+	// filters have at least the keys written since the last warm-up began.
+	filters keyFilters
 	// warmup is nil unless one is in progress.
 	warmup *warmup
 	// generation counts the times that buffered writes were discarded.
-	generation  uint64
-	gets, scans readQueue
-	views       []*diskView
+	generation uint64
+	// outcomeGets is separate, so that a transaction whose rows are cached does not queue behind cold rows.
+	gets, outcomeGets, scans readQueue
+	tombstones               tombstoneCollector
+	views                    []*diskView
 	// counts has the fields of Statistics that the store increments itself.
 	counts Statistics
 
@@ -84,8 +84,9 @@ func Open(config Config) (*DiskStore, error) {
 	store.bufferCapacityBytes = min(initialBufferBytes, memory.bufferBytes)
 	store.active = newWriteBuffer(store.bufferCapacityBytes, memory.bufferBytes)
 	store.immutable = newWriteBuffer(store.bufferCapacityBytes, memory.bufferBytes)
-	store.cache, store.filter = newRowCache(memory.cacheBytes), newKeyFilter(memory.filterBytes)
+	store.cache, store.filters = newRowCache(memory.cacheBytes), newKeyFilters(memory)
 	store.gets = readQueue{store: store, action: "read row", maxWorkerCount: maxGetWorkerCount}
+	store.outcomeGets = readQueue{store: store, action: "read outcome", maxWorkerCount: maxGetWorkerCount}
 	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
 	store.beginWarmup()
 	return store, nil
@@ -103,7 +104,7 @@ func (s *DiskStore) Close() error {
 	s.active.releaseMemory()
 	s.immutable.releaseMemory()
 	s.cache.buckets.releaseMemory()
-	s.filter.releaseMemory()
+	s.filters.releaseMemory()
 	if err := s.database.Close(); err != nil {
 		return s.describeError("close", err)
 	}
@@ -123,6 +124,7 @@ func (s *DiskStore) Poll() {
 		s.pollWarmup()
 	}
 	s.pollViews()
+	s.outcomeGets.runCompletions()
 	s.gets.runCompletions()
 	s.scans.runCompletions()
 }
@@ -140,7 +142,8 @@ func (s *DiskStore) GetStatistics() Statistics {
 	statistics.CachedRowCount, statistics.EvictionCount = s.cache.rowCount, s.cache.evictionCount
 	statistics.MemoryBudgetBytes = uint64(s.memory.totalBytes)
 	statistics.MemoryBytes = uint64(metrics.BlockCache.Size) +
-		uint64(s.active.getMemoryBytes()+s.immutable.getMemoryBytes()+s.cache.getBucketCount()*cacheBucketBytes+s.filter.getByteCount())
+		uint64(s.active.getMemoryBytes()+s.immutable.getMemoryBytes()+s.cache.getBucketCount()*cacheBucketBytes) +
+		uint64(s.filters[clientFilter].getByteCount()+s.filters[outcomeFilter].getByteCount())
 	statistics.HitRate = 1 - min(float64(statistics.DiskGetCount)/float64(max(statistics.GetCount, 1)), 1)
 	statistics.IsWarm = s.IsWarm()
 	statistics.DiskBytes = uint64(total.TablesSize)

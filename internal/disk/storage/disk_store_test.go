@@ -81,8 +81,11 @@ func TestDataLargerThanMemory(t *testing.T) {
 		checkValue(t, store, getTestKey(index), "value")
 	}
 	checkValue(t, store, getTestKey(rowCount), "")
-	if statistics := store.GetStatistics(); statistics.EvictionCount == 0 || store.isFilterComplete {
+	if statistics := store.GetStatistics(); statistics.EvictionCount == 0 || store.filters[clientFilter].isComplete {
 		t.Errorf("statistics are %+v, expected evictions and an incomplete filter", statistics)
+	}
+	if _, presence := store.GetCached(keyspace.OutcomePrefix + "new"); presence != rowstore.Absent {
+		t.Errorf("presence of a new transaction ID is %d, expected Absent without a read", presence)
 	}
 }
 

@@ -23,13 +23,13 @@ func (s *DiskStore) GetCached(key string) (value []byte, presence rowstore.Prese
 
 func (s *DiskStore) findInMemory(hash uint64, key string) (value []byte, presence rowstore.Presence) {
 	s.drainWrites()
-	if isCacheableKey(key) {
+	if !isOutcomeKey(key) {
 		s.cache.prefetchBucket(hash, true)
 		if value, found := s.cache.getValue(hash, key); found {
 			return value, rowstore.Present
 		}
 	}
-	if s.isFilterComplete && !s.filter.mayContain(hash) || key >= rowstore.KeyLimit {
+	if filter := s.filters.selectFilter(key); filter.isComplete && !filter.mayContain(hash) || key >= rowstore.KeyLimit {
 		return nil, rowstore.Absent
 	}
 	for _, buffer := range [...]*writeBuffer{s.active, s.immutable} {
@@ -63,7 +63,11 @@ func (s *DiskStore) Get(key string) (value []byte, found bool) {
 func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) {
 	s.recordDiskGet()
 	key, generation := strings.Clone(key), s.generation
-	s.gets.submitTask(func(ctx context.Context) (func(), error) {
+	queue := &s.gets
+	if isOutcomeKey(key) {
+		queue = &s.outcomeGets
+	}
+	queue.submitTask(func(ctx context.Context) (func(), error) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}

@@ -10,7 +10,7 @@ const (
 	filterBlockBytes = 32
 	// A filter starts with one segment of firstSegmentBytes, and each further one is segmentGrowthFactor
 	// times as large as the one before.
-	firstSegmentBytes   = 8 << 20
+	firstSegmentBytes   = 4 << 20
 	segmentGrowthFactor = 4
 	// segmentBitsPerKey is the density at which a segment is full, and passes 0.1% of absent keys.
 	segmentBitsPerKey = 18
@@ -63,6 +63,8 @@ func (s *filterSegment) hasFewerBitsPerKey(bitCount int) bool {
 // its memory bound it adds no segment, and false positives rise with the key count.
 type keyFilter struct {
 	segments []filterSegment
+	// isComplete is true if the filter has every key of its class in the store.
+	isComplete bool
 	// next follows the last segment. It is allocated early, so that its pages are resident in time.
 	next region[filterBlock]
 	// remainingBytes is the part of the bound that is not allocated.
@@ -71,6 +73,33 @@ type keyFilter struct {
 	expansionKeyCount int
 	// mergedBlockCount is the progress of moveBlocks in the last segment.
 	mergedBlockCount int
+}
+
+// The indexes of keyFilters.
+const (
+	clientFilter = iota
+	outcomeFilter
+)
+
+// keyFilters has one filter for outcome rows and one for all others. Every new transaction looks up
+// an absent outcome row, so no number of client rows may saturate that filter.
+type keyFilters [2]*keyFilter
+
+func newKeyFilters(memory memoryBudget) keyFilters {
+	return keyFilters{clientFilter: newKeyFilter(memory.clientFilterBytes), outcomeFilter: newKeyFilter(memory.outcomeFilterBytes)}
+}
+
+func (f *keyFilters) selectFilter(key string) *keyFilter {
+	if isOutcomeKey(key) {
+		return f[outcomeFilter]
+	}
+	return f[clientFilter]
+}
+
+func (f *keyFilters) releaseMemory() {
+	for _, filter := range f {
+		filter.releaseMemory()
+	}
 }
 
 func newKeyFilter(maxBytes int) *keyFilter {
@@ -155,7 +184,7 @@ func (f *keyFilter) mayContain(hash uint64) bool {
 }
 
 // moveBlocks moves a bounded part of source, which has the same memory bound, into f. Once it
-// returns true, f has all hashes of source. Only releaseMemory and moveBlocks may be called on source.
+// returns true, f has all hashes of source, and is complete. Only releaseMemory and moveBlocks may be called on source.
 func (f *keyFilter) moveBlocks(source *keyFilter) (isDone bool) {
 	if segmentCount := len(f.segments); len(source.segments) > segmentCount {
 		f.segments, source.segments = append(f.segments, source.segments[segmentCount:]...), source.segments[:segmentCount]
@@ -176,7 +205,8 @@ func (f *keyFilter) moveBlocks(source *keyFilter) (isDone bool) {
 		from.releaseMemory()
 		source.segments, source.mergedBlockCount = source.segments[:index], 0
 	}
-	return len(source.segments) == 0
+	f.isComplete = len(source.segments) == 0
+	return f.isComplete
 }
 
 func (f *keyFilter) releaseMemory() {

@@ -172,3 +172,19 @@ func TestScanOfAViewDoesNotCopyTheWholeBufferAtOnce(t *testing.T) {
 		t.Errorf("page is %q with %d open views, expected the first value and none", page, len(store.views))
 	}
 }
+
+func TestOnlyAStoreThatExceedsMemoryWritesTableFilters(t *testing.T) {
+	for rowCount, isFilterExpected := range map[int]bool{1000: false, 20000: true} {
+		subject := newDiskSubject(t)
+		for index := range uint64(2) {
+			putRows(subject.store, rowCount, "value")
+			writeCheckpoint(subject, index+1)
+		}
+		subject.crashStore()
+		_, _, err := subject.store.readStoredValue(getTestKey(1) + "/absent")
+		requireNoError(t, err)
+		if skippedCount := subject.store.database.Metrics().Filter.Hits; skippedCount > 0 != isFilterExpected {
+			t.Errorf("%d rows: a lookup skipped %d tables, and isFilterExpected is %t", rowCount, skippedCount, isFilterExpected)
+		}
+	}
+}

@@ -11,9 +11,9 @@ import (
 // digestPauseRatio limits a digest to half of a core.
 const digestPauseRatio = 1
 
-// openRowIterator returns an iterator of the rows in the latest ingested checkpoint.
-func (s *DiskStore) openRowIterator() *pebble.Iterator {
-	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: []byte(minKey), UpperBound: []byte(rowstore.KeyLimit)})
+// openRangeIterator returns an iterator of rows in the latest ingested checkpoint.
+func (s *DiskStore) openRangeIterator(startKey, endKey string) *pebble.Iterator {
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: []byte(startKey), UpperBound: []byte(endKey)})
 	s.requireSuccess("open iterator", err)
 	return iterator
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -49,6 +50,8 @@ type pageReader struct {
 	// buffers are immutable, and complete below bufferedEndKey.
 	buffers        []sortedRecords
 	bufferedEndKey string
+	// tombstoneCount is the number of deletions that copyBufferedRecords copied.
+	tombstoneCount int
 
 	// Pebble passes deleted keys inside one call, and compares each with the limit of that call.
 	// countKey ends the call by lowering that limit, after lastKey.
@@ -78,16 +81,15 @@ func (r *pageReader) countKey(key []byte) bool {
 // copyBufferedRecords copies as much of the write buffers as the page can need.
 func (r *pageReader) copyBufferedRecords(buffered *recordIterator) {
 	var copied sortedRecords
-	rowCount := 0
 	for ; buffered.isValid() && buffered.getKey() < r.selection.EndKey; buffered.advanceKey() {
-		if rowCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || len(copied.offsets)-rowCount >= maxCopiedTombstoneCount {
+		if len(copied.offsets)-r.tombstoneCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || r.tombstoneCount >= maxCopiedTombstoneCount {
 			r.bufferedEndKey = strings.Clone(buffered.getKey())
 			break
 		}
 		value, isDeleted := buffered.getValue()
 		copied.offsets = append(copied.offsets, copied.records.appendRecord(buffered.getKey(), value, isDeleted))
-		if !isDeleted {
-			rowCount++
+		if isDeleted {
+			r.tombstoneCount++
 		}
 	}
 	r.buffers = []sortedRecords{copied}
@@ -108,6 +110,11 @@ func (r *pageReader) readPage(stored *pebble.Iterator) (rowstore.Page, error) {
 	return r.page, err
 }
 
+// getVisitedRange returns the bounds of a completed page that has visited a key.
+func (r *pageReader) getVisitedRange() (startKey, endKey string) {
+	return max(r.selection.StartKey, minKey), cmp.Or(r.page.NextKey, r.selection.EndKey)
+}
+
 // BeginScan implements Store.
 func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
 	s.drainWrites()
@@ -115,7 +122,10 @@ func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 	reader.copyBufferedRecords(newRecordIterator(selection.StartKey, s.active.getSortedRecords(), s.immutable.getSortedRecords()))
 	stored, err := s.database.NewIter(reader.getIteratorOptions())
 	s.requireSuccess("open iterator", err)
-	s.submitPage(reader, stored, onDone)
+	s.submitPage(reader, stored, func(page rowstore.Page) {
+		s.collectTombstones(reader)
+		onDone(page)
+	})
 }
 
 // submitPage lets a page that was read during writes delay the next one, which leaves most of the

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"runtime"
 	"sync"
 )
 
@@ -40,6 +41,8 @@ func (q *readQueue) runWorker() {
 		default:
 			q.addCompletion(complete)
 		}
+		// Reads from the page cache never block, and the event loop may be waiting for a processor.
+		runtime.Gosched()
 	}
 }
 

@@ -60,8 +60,8 @@ func newRowCache(maxBytes int) *rowCache {
 	}
 }
 
-// isCacheableKey excludes outcome rows, which are written once and seldom read.
-func isCacheableKey(key string) bool { return !strings.HasPrefix(key, keyspace.OutcomePrefix) }
+// isOutcomeKey selects the rows that are never cached, because they are written once and seldom read.
+func isOutcomeKey(key string) bool { return strings.HasPrefix(key, keyspace.OutcomePrefix) }
 
 func isCachedOnWrite(key string, value []byte) bool { return len(key)+len(value) <= maxWrittenRowBytes }
 
@@ -73,6 +73,9 @@ func (c *rowCache) getBucketCount() int { return c.getUnsplitBucketCount() + c.s
 
 // isAtMaxSize reports whether the cache can no longer grow.
 func (c *rowCache) isAtMaxSize() bool { return c.getUnsplitBucketCount() == len(c.buckets.elements) }
+
+// isOverflowing reports whether the cache is so full that it evicts many rows.
+func (c *rowCache) isOverflowing() bool { return c.load > 2*maxMeanBucketLoad*len(c.buckets.elements) }
 
 func (c *rowCache) getBucket(hash uint64) *cacheBucket {
 	groupBits := int(uint32(hash) >> splitHashShift)
@@ -108,7 +111,7 @@ func (c *rowCache) getValue(hash uint64, key string) (value []byte, found bool) 
 // maxRowBytes, or if the key was cached and the row fits. The arguments must not share the memory
 // of the cache.
 func (c *rowCache) putRow(hash uint64, key string, value []byte, maxRowBytes int) {
-	if !isCacheableKey(key) {
+	if isOutcomeKey(key) {
 		return
 	}
 	if cached, found := c.getValue(hash, key); found {

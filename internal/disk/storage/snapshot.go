@@ -138,9 +138,9 @@ func (s *DiskStore) installTables(paths []string, checkpoint rowstore.Checkpoint
 	s.immutable.removeAllRecords(s.bufferCapacityBytes)
 	s.generation++
 	s.cache.buckets.releaseMemory()
-	s.filter.releaseMemory()
+	s.filters.releaseMemory()
 	evictionCount := s.cache.evictionCount
-	s.cache, s.filter = newRowCache(s.memory.cacheBytes), newKeyFilter(s.memory.filterBytes)
+	s.cache, s.filters = newRowCache(s.memory.cacheBytes), newKeyFilters(s.memory)
 	s.cache.evictionCount = evictionCount
 	s.beginWarmup()
 }

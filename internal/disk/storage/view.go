@@ -27,7 +27,7 @@ func (s *DiskStore) OpenView() rowstore.View { return s.openView() }
 
 func (s *DiskStore) openView() *diskView {
 	s.drainWrites()
-	view := &diskView{store: s, stored: s.openRowIterator(), buffers: [2]*bufferCopy{s.active.beginCopy(), s.immutable.beginCopy()}}
+	view := &diskView{store: s, stored: s.openRangeIterator(minKey, rowstore.KeyLimit), buffers: [2]*bufferCopy{s.active.beginCopy(), s.immutable.beginCopy()}}
 	s.views = append(s.views, view)
 	s.config.Wake()
 	return view

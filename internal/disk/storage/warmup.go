@@ -2,11 +2,15 @@ package storage
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
 const (
@@ -33,47 +37,49 @@ type warmup struct {
 	page rowBatch
 	// remainingCacheBytes stops the pages once they would only evict each other.
 	remainingCacheBytes int
-	// filter has every key on disk if isComplete is true.
-	filter     *keyFilter
-	isComplete bool
+	filters             keyFilters
 }
 
-// beginWarmup requires that the cache and the filter are empty.
+// beginWarmup requires that the cache and the filters are empty.
 func (s *DiskStore) beginWarmup() {
-	if s.isFilterComplete = s.database.Metrics().Total().TablesCount == 0; s.isFilterComplete {
+	if s.database.Metrics().Total().TablesCount == 0 {
+		s.filters[clientFilter].isComplete, s.filters[outcomeFilter].isComplete = true, true
 		return
 	}
 	started := &warmup{
 		pages:               make(chan rowBatch, warmupQueueLength),
 		wake:                s.config.Wake,
 		remainingCacheBytes: s.memory.cacheBytes,
-		filter:              newKeyFilter(s.memory.filterBytes),
+		filters:             newKeyFilters(s.memory),
 	}
-	stored := s.openRowIterator()
-	started.job = s.startJob("load row cache", func(ctx context.Context) error { return started.readRows(ctx, stored) })
+	clientRows, outcomeRows := s.openRangeIterator(minKey, keyspace.OutcomePrefix), s.openRangeIterator(keyspace.OutcomePrefix, rowstore.KeyLimit)
+	started.job = s.startJob("load row cache", func(ctx context.Context) error {
+		return errors.Join(
+			started.readRows(ctx, clientRows, started.filters[clientFilter]), started.readRows(ctx, outcomeRows, started.filters[outcomeFilter]))
+	})
 	s.warmup = started
 }
 
-// readRows ends early if the filter saturates, which bounds the work for data of any size.
-func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator) error {
+// readRows ends early if filter saturates, which bounds the work for data of any size.
+func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator, filter *keyFilter) error {
 	pacer := newReadPacer(ctx, w.getPauseRatio)
 	// A hash is added one row late, when its block has been prefetched.
 	var previousHash uint64
-	w.isComplete = true
+	filter.isComplete = true
 	err := mergeRows(newRecordIterator(""), stored, nil, func(key string, value []byte) bool {
 		hash := xxhash.Sum64String(key)
-		w.filter.prefetchBlock(hash)
-		w.filter.addHash(previousHash)
+		filter.prefetchBlock(hash)
+		filter.addHash(previousHash)
 		previousHash = hash
-		if w.remainingCacheBytes > 0 && isCacheableKey(key) && isCachedOnWrite(key, value) {
+		if w.remainingCacheBytes > 0 && !isOutcomeKey(key) && isCachedOnWrite(key, value) {
 			if w.page.addRow(hash, key, value, false); len(w.page.rows) == warmupPageRowCount {
 				w.sendPage(ctx)
 			}
 		}
-		w.isComplete = !w.filter.isSaturated() && pacer.paceRow(key, value)
-		return w.isComplete
+		filter.isComplete = !filter.isSaturated() && pacer.paceRow(key, value)
+		return filter.isComplete
 	})
-	w.filter.addHash(previousHash)
+	filter.addHash(previousHash)
 	w.sendPage(ctx)
 	return err
 }
@@ -107,8 +113,8 @@ func (s *DiskStore) pollWarmup() {
 	if !isRead {
 		return
 	}
-	if s.warmup.isComplete {
-		if s.isFilterComplete = s.filter.moveBlocks(s.warmup.filter); !s.isFilterComplete {
+	for index, stored := range s.warmup.filters {
+		if stored.isComplete && !s.filters[index].isComplete && !s.filters[index].moveBlocks(stored) {
 			s.config.Wake()
 			return
 		}
@@ -120,12 +126,13 @@ func (s *DiskStore) pollWarmup() {
 // Until the warm-up ends, the filter holds just the keys written since then. A write that is still
 // queued updates the cache afterwards.
 func (s *DiskStore) cacheStoredRows(records recordArena, rows []batchRow) {
+	written := s.filters[clientFilter]
 	for _, row := range rows {
-		s.filter.prefetchBlock(row.hash)
+		written.prefetchBlock(row.hash)
 		s.cache.prefetchBucket(row.hash, false)
 	}
 	for _, row := range rows {
-		if !s.filter.mayContain(row.hash) {
+		if !written.mayContain(row.hash) {
 			value, _ := records.getValue(row.offset)
 			s.cache.putRow(row.hash, records.getKey(row.offset), value, maxWrittenRowBytes)
 		}
@@ -135,7 +142,7 @@ func (s *DiskStore) cacheStoredRows(records recordArena, rows []batchRow) {
 func (s *DiskStore) endWarmup() {
 	if s.warmup != nil {
 		s.warmup.job.stopJob()
-		s.warmup.filter.releaseMemory()
+		s.warmup.filters.releaseMemory()
 		s.warmup = nil
 	}
 }

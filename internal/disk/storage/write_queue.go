@@ -34,9 +34,9 @@ func (s *DiskStore) Delete(key string) { s.queueWrite(key, nil, true) }
 func (s *DiskStore) queueWrite(key string, value []byte, isDeleted bool) {
 	checkKey(key)
 	hash := xxhash.Sum64String(key)
-	s.filter.prefetchBlock(hash)
+	s.filters.selectFilter(key).prefetchBlock(hash)
 	s.active.prefetchSlot(hash)
-	if isCacheableKey(key) {
+	if !isOutcomeKey(key) {
 		s.cache.prefetchBucket(hash, isCachedOnWrite(key, value))
 	}
 	s.queue.addRow(hash, key, value, isDeleted)
@@ -53,7 +53,7 @@ func (s *DiskStore) drainWrites() {
 	for _, write := range queue.rows {
 		key := queue.records.getKey(write.offset)
 		value, isDeleted := queue.records.getValue(write.offset)
-		s.filter.addHash(write.hash)
+		s.filters.selectFilter(key).addHash(write.hash)
 		s.active.putRecord(write.hash, key, value, isDeleted)
 		if isDeleted {
 			s.cache.removeRow(write.hash, key)
