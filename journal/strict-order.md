@@ -80,3 +80,7 @@ a single shard. The mutation `cut-holds-no-answer`, which is the old defect, the
 
 Seed 75,960 of the first 100,000 failed for another reason. The simulator checked idleness at the very instant at which
 the last delayed prepare arrived, before its receiver had processed it.
+
+Four seeds of the next 100,000 found a defect in the store, unrelated to hints: a decision was never sent again. A sweep
+skips retransmissions to a shard that is being probed, and at round trips near 10 ms the probes had the sweeps' period
+of 100 ms. The reply to a probe now starts a sweep if one was postponed (`TestRuleResendFollowsTheProbeThatPostponedIt`).

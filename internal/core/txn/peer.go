@@ -94,6 +94,8 @@ type peerWatch struct {
 
 	isProbed                 bool
 	probeStart, nextPingTime time.Duration
+	// hasPostponedResend is true if a retransmission became due during the probe.
+	hasPostponedResend bool
 	// refusal is the reason to refuse work that needs the shard, or RefusalNone.
 	refusal kv.RefusalReason
 }
@@ -133,9 +135,12 @@ func getSilenceRefusal(silence time.Duration) kv.RefusalReason {
 
 func (t *peerTable) recordLoss(p *peer) { p.lossTime, t.hasChanged = t.now, true }
 
-// isResendDue reports whether a message sent at sendTime should be repeated.
+// isResendDue reports whether a message sent at sendTime should be repeated now. During a probe it
+// postpones that until the reply.
 func (t *peerTable) isResendDue(p *peer, sendTime time.Duration) bool {
-	return !p.isProbed && (t.now-sendTime >= resendInterval+t.getAllowance(p) || p.lossTime >= sendTime && t.now > sendTime)
+	isDue := t.now-sendTime >= resendInterval+t.getAllowance(p) || p.lossTime >= sendTime && t.now > sendTime
+	p.hasPostponedResend = p.hasPostponedResend || isDue && p.isProbed
+	return isDue && !p.isProbed
 }
 
 // getAllowance returns the time by which every timeout of p is extended. A distant shard, or any
@@ -168,9 +173,9 @@ func (t *peerTable) recordReply(from wire.Address) {
 	if p.refusal != kv.RefusalNone {
 		t.recordLoss(p)
 	}
-	// A retransmission may have been postponed by the probe.
-	t.hasChanged = t.hasChanged || p.isProbed && p.lossTime+resendInterval > t.now
-	p.replyTime, p.isProbed, p.refusal = t.now, false, kv.RefusalNone
+	// The next periodic sweep may find the next probe open, and so may every later one.
+	t.hasChanged = t.hasChanged || p.hasPostponedResend
+	p.replyTime, p.isProbed, p.hasPostponedResend, p.refusal = t.now, false, false, kv.RefusalNone
 }
 
 // sendPong repeats pingTime, which is 0 if the pong answers no ping.
