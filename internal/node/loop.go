@@ -71,6 +71,7 @@ func (l *eventLoop) pollInput(wait eventloop.Wait) {
 	} else if wait.PauseEnd > now {
 		sleepPrecisely(wait.PauseEnd - now)
 		now = l.getTime()
+		l.RecordWakeDelay(now - wait.PauseEnd)
 	}
 	l.transport.Poll(max(wait.Deadline-now, 0), l.Loop)
 }

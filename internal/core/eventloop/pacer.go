@@ -12,6 +12,14 @@ const (
 	fanInWindow = 4 * time.Millisecond
 	// unpacedShardCount is the highest fan-in that causes no pause. It covers a lone purchase.
 	unpacedShardCount = 6
+
+	// When the host is short of CPU time, a pause ends late. The longest pace is then wakeDelayFactor
+	// times the usual delay, up to maxStretchedPace, so that the cluster does fewer and larger
+	// iterations instead of waiting in the run queue. See journal/overload.md.
+	wakeDelayFactor  = 6
+	maxStretchedPace = 24 * time.Millisecond
+	// wakeDelayWeight is the inverse weight of a sample in the moving average.
+	wakeDelayWeight = 16
 )
 
 // PacingOptions are the switches of the pacer. A zero field selects the default.
@@ -45,6 +53,8 @@ type pacer struct {
 	windowStart time.Duration
 	fanIn       int
 
+	// wakeDelay is the moving average of the time from the end of a pause until the loop runs.
+	wakeDelay                   time.Duration
 	pace, lastStart             time.Duration
 	iterations, pacedIterations uint64
 }
@@ -68,7 +78,15 @@ func (p *pacer) recordMessage(from wire.Address, payload []byte) {
 }
 
 func (p *pacer) getProposalInterval() time.Duration {
-	return time.Duration(p.options.PacesPerProposal) * p.pace
+	// A stretched pace already makes large entries.
+	unstretchedPace := min(p.pace, max(p.options.MaxPace, p.options.MinPace))
+	return time.Duration(p.options.PacesPerProposal)*unstretchedPace + 2*(p.pace-unstretchedPace)
+}
+
+// RecordWakeDelay reports how long after Wait.PauseEnd the owner ran again.
+func (l *Loop) RecordWakeDelay(delay time.Duration) {
+	p := &l.pacer
+	p.wakeDelay += (min(max(delay, 0), maxStretchedPace) - p.wakeDelay) / wakeDelayWeight
 }
 
 // getCommitDeadline returns the time until which the current iteration may wait for a commit.
@@ -77,10 +95,15 @@ func (p *pacer) getCommitDeadline() time.Duration { return p.lastStart + 2*p.pac
 // endIteration returns the earliest start of the next iteration. now is the start of the last batch
 // of work, so a leader whose work takes longer than the pace never pauses.
 func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
-	if now-p.windowStart >= fanInWindow {
+	stretchedPace := min(wakeDelayFactor*p.wakeDelay, maxStretchedPace)
+	if now-p.windowStart >= max(fanInWindow, 2*stretchedPace) {
 		target := time.Duration(max(p.fanIn-unpacedShardCount, 0)) * p.options.PacePerShard
+		maxPace := p.options.MaxPace
+		if stretchedPace > maxPace && maxPace > 0 {
+			target, maxPace = target*stretchedPace/maxPace, stretchedPace
+		}
 		// The pace falls at once, and rises gradually so that one burst does not delay its successors.
-		p.pace = max(min(target, (p.pace+target+1)/2, p.options.MaxPace), p.options.MinPace)
+		p.pace = max(min(target, (p.pace+target+1)/2, maxPace), p.options.MinPace)
 		p.window, p.windowStart, p.fanIn = p.window+1, now, 0
 	}
 	p.iterations, p.lastStart = p.iterations+1, now

@@ -51,3 +51,23 @@ func TestDisabledPacerNeverPauses(t *testing.T) {
 		t.Errorf("%d paced iterations, expected 0", p.pacedIterations)
 	}
 }
+
+func TestPaceStretchesWhilePausesEndLate(t *testing.T) {
+	l := Loop{pacer: newPacer(PacingOptions{}, testShardCount)}
+	for index, c := range []struct{ wakeDelay, minPause, maxPause time.Duration }{
+		{2 * time.Millisecond, 11 * time.Millisecond, 12 * time.Millisecond},
+		{time.Second, maxStretchedPace - time.Millisecond, maxStretchedPace},
+		{100 * time.Microsecond, 2 * time.Millisecond, 2 * time.Millisecond},
+	} {
+		for range 200 {
+			l.RecordWakeDelay(c.wakeDelay)
+		}
+		start := time.Duration(index) * 2 * time.Second
+		for offset := range time.Duration(4) {
+			simulateTraffic(&l.pacer, start+offset*200*time.Millisecond, wire.FirstShardKind, testShardCount)
+		}
+		if pause := l.pacer.pace; pause < c.minPause || pause > c.maxPause {
+			t.Errorf("wake delay %v: pause %v, expected %v to %v", c.wakeDelay, pause, c.minPause, c.maxPause)
+		}
+	}
+}

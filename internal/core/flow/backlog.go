@@ -11,7 +11,8 @@ const (
 	rateInterval = 200 * time.Millisecond
 	// minRefusalCount is the shortest queue whose service rate says anything about the capacity.
 	minRefusalCount = 32
-	maxRateGrowth   = 2
+	// A wait of more than maxRateGrowth timeouts is refused even in the first third of a timeout.
+	maxRateGrowth = 2
 	// maxWaitSeconds bounds the predicted wait of a queue that serves nothing.
 	maxWaitSeconds = 1e6
 	// Overload is sustained once refusals have continued for sustainedTime, with no gap that long.
@@ -21,7 +22,7 @@ const (
 	sustainedWait = 200 * time.Millisecond
 )
 
-// The bounds of the delay that a refused client is asked to wait.
+// MinRetryDelay and MaxRetryDelay bound the delay that a refused client is asked to wait.
 const MinRetryDelay, MaxRetryDelay = 100 * time.Millisecond, time.Second
 
 // Backlog decides which arrivals a FIFO queue accepts. The zero value is an empty queue.
@@ -65,9 +66,12 @@ func (b *Backlog) RemoveItem(now time.Duration, wasServed bool) {
 	}
 }
 
-// ResumeService discards the measurements of a time in which the queue had no server.
+// ResumeService discards the measurements of a time in which the queue had no server, unless it
+// is overloaded anyway.
 func (b *Backlog) ResumeService(now time.Duration) {
-	*b = Backlog{count: b.count, busyStart: now, intervalStart: now, emptyStart: now}
+	if !b.IsRefusing(now) {
+		*b = Backlog{count: b.count, busyStart: now, intervalStart: now, emptyStart: now}
+	}
 }
 
 func (b *Backlog) updateRate(now time.Duration) {

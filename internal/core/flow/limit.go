@@ -11,8 +11,8 @@ import "time"
 
 const (
 	// The latency target is a fraction of the clients' timeout within these bounds.
-	minTarget, maxTarget = 40 * time.Millisecond, 600 * time.Millisecond
-	targetsPerTimeout    = 4
+	minTarget, maxTarget = 40 * time.Millisecond, 750 * time.Millisecond
+	targetsPerTimeout    = 3
 	// baseLatencyFactor keeps the target above what a distant or slow shard needs without any queue.
 	baseLatencyFactor = 2.5
 	// baseCount is the highest concurrency at which latency counts as free of queueing.

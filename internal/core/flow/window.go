@@ -39,11 +39,12 @@ func (w *Window) EndRequest() { w.count-- }
 func (w *Window) RecordResponse(isCongested bool, latency time.Duration) {
 	w.latency += (latency - w.latency) / smoothingWeight
 	size, count := spareWindow+w.offset, float64(w.count)
-	if isCongested {
+	switch {
+	case isCongested:
 		size = min(size, count) - windowStep
-	} else if w.offset < 2*count {
+	case w.offset < 2*count:
 		size += windowStep
-	} else {
+	default:
 		return
 	}
 	w.offset = min(max(size+fairIncrease/size, minWindow), maxWindow) - spareWindow

@@ -87,6 +87,8 @@ type exchange struct {
 	method                  wire.Method
 	lastRefusal             kv.RefusalReason
 	isRedirected            bool
+	// holdsWindow is true while the exchange counts against its route's window.
+	holdsWindow bool
 }
 
 // isUnknown reports whether the exchange writes and cannot be reported as refused.
@@ -141,10 +143,12 @@ func (s *Session) detachExchange(e *exchange) {
 	case stateParked:
 		route.unparkExchange(s.config.Clock(), e, false)
 	case stateInFlight:
-		if route.inFlight.removeExchange(e); e.isNewCommit() {
-			route.window.EndRequest()
-		}
+		route.inFlight.removeExchange(e)
 	default:
+	}
+	if e.holdsWindow {
+		e.holdsWindow = false
+		s.routes[e.shard].window.EndRequest()
 	}
 	e.state = stateBackoff
 }
@@ -185,9 +189,8 @@ func (s *Session) sendPayload(route *route, e *exchange, payload []byte) {
 	now := s.config.Clock()
 	e.state, e.sendTime = stateInFlight, now
 	e.unansweredSends |= 1 << e.sendNumber
-	if route.inFlight.pushExchange(e); e.isNewCommit() {
-		route.window.BeginRequest()
-	}
+	route.inFlight.pushExchange(e)
+	route.takeWindow(e)
 	s.exchanges.setDueTime(e, now+s.config.ResendDelay<<e.resendCount)
 	s.expectResponse(route, now)
 	s.config.Sender.Send(wire.GetNodeAddress(route.shard, route.leader), payload)
@@ -220,7 +223,8 @@ func (s *Session) handleResponse(route *route, replica int, response *wire.Respo
 	}
 	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
 	isPending := e.awaitsDecision && response.Outcome.Status == kv.StatusPending
-	if isLatestCopy && e.isNewCommit() {
+	// A quick refusal is no sign of spare capacity.
+	if isLatestCopy && e.isNewCommit() && (response.Code == wire.CodeOK || response.IsCongested) {
 		route.window.RecordResponse(response.IsCongested, s.config.Clock()-e.sendTime)
 	}
 	switch {
@@ -259,6 +263,10 @@ func (s *Session) redirectExchange(e *exchange, shard keyspace.ShardID) {
 // delayExchange retries e after an exponential backoff with jitter.
 func (s *Session) delayExchange(e *exchange) {
 	s.detachExchange(e)
+	// Under overload, every free position in the window would admit another commit that must be retried.
+	if route := &s.routes[e.shard]; route.backlog.IsRefusing(s.config.Clock()) {
+		route.takeWindow(e)
+	}
 	if s.retryBudget < retryCost {
 		e.retryCount = maxBackoffDoublings
 	}

@@ -28,6 +28,12 @@ func (e *exchange) isNewCommit() bool { return e.method == wire.MethodCommit && 
 
 func (p *parking) hasParkedExchanges() bool { return p.commits.first != nil || p.others.first != nil }
 
+func (p *parking) takeWindow(e *exchange) {
+	if e.holdsWindow = e.isNewCommit(); e.holdsWindow {
+		p.window.BeginRequest()
+	}
+}
+
 func (r *route) canSendNow(e *exchange) bool {
 	switch {
 	case !r.isServing || e.isContinuation:
@@ -53,9 +59,10 @@ func (s *Session) isFull(route *route) bool {
 	return s.queuedBytes > s.config.MaxQueuedBytes || !route.isServing && route.commits.byteCount+route.others.byteCount > s.config.MaxQueuedBytes/2
 }
 
-// parkNewExchange refuses a commit that would wait too long for a leader that is serving.
+// parkNewExchange refuses a commit that would wait too long for its leader. During an election it
+// refuses only if it did so before, because the wait then says nothing about the capacity.
 func (s *Session) parkNewExchange(route *route, e *exchange) {
-	if route.isServing && e.isNewCommit() && !e.wasUnknown {
+	if (route.isServing || route.backlog.IsRefusing(s.config.Clock())) && e.isNewCommit() && !e.wasUnknown {
 		if retryDelay := route.backlog.CheckArrival(s.config.Clock(), e.timeout); retryDelay > 0 {
 			s.finishExchange(e, &wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay}})
 			return
@@ -71,10 +78,12 @@ func (s *Session) GetOverload(shard keyspace.ShardID, hasRefused bool) (minTimeo
 	if hasRefused {
 		route.backlog.RecordRefusal(now)
 	}
-	if !route.isServing || !route.backlog.IsRefusing(now) {
+	if !route.backlog.IsRefusing(now) {
 		return 0, 0
 	}
-	return max(route.backlog.GetMinTimeout(now), route.getUsefulTimeout()), route.backlog.GetRetryDelay(now)
+	// Half of the backlog's minimum is its predicted wait.
+	minTimeout = route.backlog.GetMinTimeout(now)
+	return max(minTimeout, minTimeout/2+route.getUsefulTimeout()), route.backlog.GetRetryDelay(now)
 }
 
 func (s *Session) parkExchange(route *route, e *exchange) {

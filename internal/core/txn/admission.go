@@ -239,7 +239,7 @@ func (a *admission) admitNext() bool {
 	}
 	t := a.takeTransaction(&a.ordinary, a.hasRoom(1))
 	if t != nil {
-		t.isCongested = a.now-t.ticket.arrivalTime > a.getTarget()/2
+		t.isCongested = a.now-t.ticket.arrivalTime > a.getTarget()/4
 		a.passPeerLimits(t)
 	}
 	return t != nil

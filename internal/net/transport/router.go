@@ -10,7 +10,10 @@ const (
 	// Relays are used from startRelayRate frames a second to other shards, until the rate is below
 	// half of that. At lower rates they save little CPU time and would delay a single request.
 	startRelayRate = 2000
-	rateInterval   = 50 * time.Millisecond
+	// A leader that is short of CPU time flushes rarely, to many shards. Relays are also used from
+	// startRelayFanOut frames in one flush, until that is below half.
+	startRelayFanOut = 12
+	rateInterval     = 50 * time.Millisecond
 	// maxSegmentBytes is the size above which a frame fills its own packets, and goes directly.
 	maxSegmentBytes = 16 << 10
 	// maxWindowBytes limits a sendWindow. Further frames go directly.
@@ -36,8 +39,10 @@ type router struct {
 	isRelaying    bool
 	startRate     float64
 	rateStartTime time.Duration
-	frameCount    int // relayable frames since rateStartTime
-	nextScanTime  time.Duration
+	// frameCount and flushCount count the relayable frames since rateStartTime, and their flushes.
+	frameCount, flushCount int
+	lastFlushTime          time.Duration
+	nextScanTime           time.Duration
 }
 
 func newRouter(e *endpoint) *router {
@@ -96,14 +101,17 @@ func (r *router) prepareRoute(now time.Duration, l *link) bool {
 
 // measureRate counts a relayable frame. Once per rateInterval it decides whether to use relays.
 func (r *router) measureRate(now time.Duration) {
-	r.frameCount++
+	if r.frameCount++; now != r.lastFlushTime {
+		r.flushCount, r.lastFlushTime = r.flushCount+1, now
+	}
 	elapsed := now - r.rateStartTime
 	if elapsed < rateInterval {
 		return
 	}
 	rate := float64(r.frameCount) / elapsed.Seconds()
-	r.isRelaying = rate >= r.startRate || r.isRelaying && rate >= r.startRate/2
-	r.rateStartTime, r.frameCount = now, 0
+	fanOut := r.frameCount / max(r.flushCount, 1)
+	r.isRelaying = rate >= r.startRate || fanOut >= startRelayFanOut || r.isRelaying && (rate >= r.startRate/2 || fanOut >= startRelayFanOut/2)
+	r.rateStartTime, r.frameCount, r.flushCount = now, 0, 0
 	r.routes.decayDelays()
 	r.routes.chooseRoutes(now)
 }

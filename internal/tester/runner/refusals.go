@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // Under overload most requests are refused. Building and recording each of them would take more CPU
@@ -17,18 +18,21 @@ type pendingRetry struct {
 	arrival, retryTime time.Duration
 }
 
-// refuseUnbuilt reports whether the SDK has refused a request that then need not be built.
+// refuseUnbuilt reports whether a request has expired or is refused, and so need not be built.
 func (w *worker) refuseUnbuilt(number workload.RequestNumber, arrival, now time.Duration) bool {
 	id, isKnown := w.generator.PredictCommitID(number)
 	if !isKnown || !w.commitsThroughSDK {
 		return false
 	}
 	w.idBuffer = id.Append(w.idBuffer[:0])
-	// A request that has already expired asks with the shortest timeout.
-	options := client.CallOptions{Timeout: max(arrival+w.plan.Clients.Timeout-now, 1)}
+	options := client.CallOptions{Timeout: arrival + w.plan.Clients.Timeout - now}
+	if options.Timeout <= 0 {
+		w.statistics.addUnbuiltRefusal(number.GetStreamIndex(), arrival, kv.RefusalTimeout)
+		return true
+	}
 	retryDelay := w.client.CheckOverload(options, unsafe.String(&w.idBuffer[0], len(w.idBuffer)))
 	if retryDelay > 0 && !w.scheduleRetry(number, arrival, now+retryDelay) {
-		w.statistics.addUnbuiltRefusal(number.GetStreamIndex(), arrival)
+		w.statistics.addUnbuiltRefusal(number.GetStreamIndex(), arrival, kv.RefusalOverloaded)
 	}
 	return retryDelay > 0
 }

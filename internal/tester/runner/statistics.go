@@ -21,7 +21,7 @@ type statistics struct {
 
 type streamStatistics struct {
 	statusCounts                  [kv.StatusPending + 1]int64
-	refusalCounts                 map[kv.RefusalReason]int64
+	refusalCounts                 [kv.RefusalInDoubt + 1]int64
 	skippedCount, unbuiltCount    int64
 	reachableCommitCount          int64
 	attemptSum, shardSum          int64
@@ -45,9 +45,6 @@ func newStatistics(plan *workload.Plan) *statistics {
 		timeout: plan.Clients.Timeout,
 		streams: make([]streamStatistics, len(plan.Streams)),
 		shards:  make([]shardActivity, plan.Keyspace.ShardCount),
-	}
-	for index := range s.streams {
-		s.streams[index].refusalCounts = map[kv.RefusalReason]int64{}
 	}
 	return s
 }
@@ -90,7 +87,8 @@ func (s *statistics) addAnswer(c *call, shards []keyspace.ShardID, isReachable b
 }
 
 // addUnbuiltRefusal counts a request that the SDK refused by its ID alone.
-func (s *statistics) addUnbuiltRefusal(streamIndex int, arrival time.Duration) {
+func (s *statistics) addUnbuiltRefusal(streamIndex int, arrival time.Duration, reason kv.RefusalReason) {
+	s.streams[streamIndex].refusalCounts[reason]++
 	s.streams[streamIndex].getSecond(int(arrival/time.Second)).unbuiltCount++
 }
 
@@ -102,7 +100,6 @@ func (s *statistics) flushUnbuiltRefusals() {
 			if count := second.unbuiltCount; count > 0 {
 				stream.seconds[index].unbuiltCount, stream.unbuiltCount = 0, stream.unbuiltCount+count
 				stream.statusCounts[kv.StatusRefused] += count
-				stream.refusalCounts[kv.RefusalOverloaded] += count
 				stream.attemptSum += count
 				stream.addLatencies(time.Duration(index)*time.Second, s.timeout, count, true)
 			}
@@ -191,7 +188,9 @@ func (s *streamStatistics) buildStreamReport(stream *workload.Stream) *report.St
 		Timeline:       []report.Second{},
 	}
 	for reason, count := range s.refusalCounts {
-		summary.Refusals[reason.String()] = count
+		if count > 0 {
+			summary.Refusals[kv.RefusalReason(reason).String()] = count
+		}
 	}
 	for index, second := range s.seconds {
 		summary.Timeline = append(summary.Timeline, report.Second{
