@@ -15,6 +15,8 @@ import (
 const (
 	maxSearchNodeCount       = 5000
 	maxSearchTransitionCount = 500_000
+	// maxCopiedRowCount limits the memory of the states, which Porcupine keeps.
+	maxCopiedRowCount = 4 << 20
 )
 
 // searchOperation is one operation for Porcupine: a step, one key of a bounds read, or a final row.
@@ -40,6 +42,7 @@ type search struct {
 	keyIndexes      map[string]int
 	initialState    []history.Row
 	transitionCount int
+	copiedRowCount  int
 	latestFailure   *searchOperation
 }
 
@@ -66,7 +69,7 @@ func (w *worker) runCrossCheck() {
 			}
 		}
 		isValid := s.findOrder()
-		if s.transitionCount > maxSearchTransitionCount {
+		if s.exceedsLimits() {
 			continue
 		}
 		w.checkedCounts[PropertyCrossCheck] += int64(len(s.operations))
@@ -156,10 +159,14 @@ func (o *searchOperation) getInterval() history.Interval {
 	return o.step.Interval
 }
 
-// applyTransition returns the state after operation, without modifying state. Past the transition
-// limit it refuses everything, which ends the search.
+func (s *search) exceedsLimits() bool {
+	return s.transitionCount > maxSearchTransitionCount || s.copiedRowCount > maxCopiedRowCount
+}
+
+// applyTransition returns the state after operation, without modifying state. Past the limits
+// it refuses everything, which ends the search.
 func (s *search) applyTransition(state []history.Row, operation *searchOperation) (isAllowed bool, next []history.Row) {
-	if s.transitionCount++; s.transitionCount > maxSearchTransitionCount {
+	if s.transitionCount++; s.exceedsLimits() {
 		return false, nil
 	}
 	next, isCopied := state, false
@@ -175,6 +182,7 @@ func (s *search) applyTransition(state []history.Row, operation *searchOperation
 		if row != next[index] {
 			if !isCopied {
 				next, isCopied = slices.Clone(state), true
+				s.copiedRowCount += len(state)
 			}
 			next[index] = row
 		}

@@ -135,3 +135,10 @@ func BenchmarkCheckSmallHistory(b *testing.B) {
 		}
 	}
 }
+
+func TestCrossCheckSkipsAHistoryWithLargeStates(t *testing.T) {
+	result := Check(generateRandomHistory(randomConfig{seed: 1, callCount: maxSearchNodeCount, keyCount: 3000}), Options{CrossCheck: true})
+	if checkedCount := result.Properties[PropertyCrossCheck].CheckedCount; result.Err() != nil || checkedCount >= maxSearchNodeCount {
+		t.Errorf("%d operations were cross-checked with error %v, expected a pass with fewer than %d", checkedCount, result.Err(), maxSearchNodeCount)
+	}
+}
