@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -46,5 +47,31 @@ func TestRuleBackupSurvivesTheLossOfALeader(t *testing.T) {
 		f.Await(backup)
 		// The checker compares the backup's rows with the history.
 		f.requireTrue(backup.Err == nil, "the backup failed: %v", backup.Err)
+	})
+}
+
+// Rule: the release of one cut does not release the answers that a later cut holds.
+func TestRuleConcurrentBackupsHoldAnswersIndependently(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		lowerClient, higherClient := f.AddClient(0), f.AddClient(0)
+		matchFrom := func(client *simulator.Client) simcluster.Filter {
+			return func(m *simcluster.Message) bool { return m.From == client.Address }
+		}
+		captures := f.Hold(simcluster.MatchName("cut-capture-request"), matchFrom(lowerClient))
+		lateAdvances := f.Hold(simcluster.MatchName("cut-advance-request"), matchFrom(higherClient), matchToShard(1))
+		lower := lowerClient.Backup()
+		f.waitForMessage(captures)
+		higher := higherClient.Backup()
+		f.waitForMessage(lateAdvances)
+		f.RunFor(10 * time.Millisecond)
+		f.Schedule(10*time.Millisecond, captures.Release)
+		f.Schedule(50*time.Millisecond, lateAdvances.Release)
+		earlier := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(f.NewKey("note", 0), nil)), kv.StatusCommitted)
+		later := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Put(f.NewKey("note", 1), nil)), kv.StatusCommitted)
+		f.Await(lower)
+		f.Await(higher)
+		f.requireTrue(lower.Err == nil && higher.Err == nil, "the backups ended with the errors %v and %v", lower.Err, higher.Err)
+		cut := higher.Outcome.Timestamp
+		f.requireTrue(earlier.Timestamp > cut && later.Timestamp > cut, "the commits are at %d and %d, expected both above the cut at %d", earlier.Timestamp, later.Timestamp, cut)
 	})
 }
