@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	formatVersion = 1
-	manifestName  = "manifest.json"
+	// Version 2 adds the fingerprints of outcomes, and Manifest.SourceRestorePoint.
+	minFormatVersion, formatVersion = 1, 2
+	manifestName                    = "manifest.json"
 	// A backup holds balances, so only its owner can read it.
 	directoryMode = 0o700
 	fileMode      = 0o600
@@ -112,8 +113,8 @@ func readManifest(directory string) (*Manifest, error) {
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}
-	if manifest.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s has format_version %d, expected %d", path, manifest.FormatVersion, formatVersion)
+	if manifest.FormatVersion < minFormatVersion || manifest.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, expected %d to %d", path, manifest.FormatVersion, minFormatVersion, formatVersion)
 	}
 	if checksum, err := computeChecksum(manifest); err != nil || checksum != manifest.Checksum {
 		return nil, fmt.Errorf("%w: %s does not match its checksum", ErrDamaged, path)
