@@ -14,6 +14,8 @@ type connection struct {
 	input    buffer     // an incomplete frame
 	unsent   buffer     // bytes that the socket has not accepted
 
+	clientBuffers
+
 	startTime time.Duration
 	// gracePeriodEnd is the time from which the connection of a client may be evicted.
 	gracePeriodEnd time.Duration
@@ -42,7 +44,7 @@ func (c *connection) writeFrames(frames []byte) {
 	}
 	if !c.isClosed {
 		c.unsent.appendBytes(frames)
-		c.endpoint.unsentBytes += len(frames)
+		c.countUnsentBytes(len(frames))
 	}
 }
 
@@ -66,12 +68,21 @@ func (c *connection) handleWritable() {
 
 func (c *connection) discardUnsent(byteCount int) {
 	c.unsent.discardPrefix(byteCount)
-	c.endpoint.unsentBytes -= byteCount
+	c.countUnsentBytes(-byteCount)
+}
+
+func (c *connection) countUnsentBytes(change int) {
+	if c.peer.address.IsClient() {
+		c.countClientBytes()
+	} else {
+		c.endpoint.unsentBytes += change
+	}
 }
 
 func (c *connection) handleData(data []byte) {
 	c.endpoint.counters.reads.Add(1)
 	c.endpoint.counters.bytesReceived.Add(uint64(len(data)))
+	defer c.countClientBytes()
 	var err error
 	switch {
 	case c.tls != nil:

@@ -11,7 +11,7 @@ import (
 const (
 	// maxQueuedBytes limits the output for one peer. It is exceeded by at most one frame.
 	maxQueuedBytes = 32 << 20
-	// Above maxTotalUnsentBytes for all peers, the limit for each is reducedQueuedBytes.
+	// Above maxTotalUnsentBytes for all nodes and relays, the limit for each is reducedQueuedBytes.
 	maxTotalUnsentBytes = 128 << 20
 	reducedQueuedBytes  = 64 << 10
 	// maxDialQueuedBytes limits the output that waits for a connection.
@@ -36,7 +36,8 @@ type endpoint struct {
 	peers             map[wire.Address]*peer
 	unflushed         []*peer
 	disconnected      []wire.Address // not yet reported to the owner
-	unsentBytes       int            // of all connections
+	unsentBytes       int            // to all nodes and relays
+	clientBytes       int            // see maxClientBytes
 	lastClientAddress wire.Address
 	inputHeader       frameHeader // a field, so that passing it to the owner does not allocate
 
@@ -137,6 +138,7 @@ func (e *endpoint) flushPeers() {
 	}
 	clear(e.unflushed)
 	e.unflushed = e.unflushed[:0]
+	e.evictStalledClients()
 }
 
 // waitForEvents flushes, and then is poller.waitForEvents that also runs posted tasks and reports disconnections.
