@@ -12,13 +12,18 @@ type RowSource interface {
 	GetRow(key string) kv.Row
 }
 
-// IsRowInMemory reports whether reading key would not wait for the disk.
-func (t *Table) IsRowInMemory(key string) bool {
-	if entry, _ := t.findEntry(key); entry != nil && entry.isLoaded {
-		return true
+// CountValueBytes sums the values of keys, unless reading one would wait for the disk. It copies nothing.
+func (t *Table) CountValueBytes(keys []string) (byteCount int, areInMemory bool) {
+	for _, key := range keys {
+		if entry, _ := t.findEntry(key); entry != nil && entry.isLoaded {
+			byteCount += len(entry.row.Value)
+		} else if row, isCached := t.rows.GetCachedRow(key); isCached {
+			byteCount += len(row.Value)
+		} else {
+			return 0, false
+		}
 	}
-	_, isCached := t.rows.GetCachedRow(key)
-	return isCached
+	return byteCount, true
 }
 
 // BuildLoad derives the claims of a request that only keeps the rows of keys in the table.

@@ -176,7 +176,8 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode) {
 // HasWaiters reports whether any request is queued, in which case WoundHolders is due every WoundGrace.
 func (t *Table) HasWaiters() bool { return t.waiterCount > 0 }
 
-// WoundHolders wounds the younger holders that block the oldest waiter of each mode and key.
+// WoundHolders wounds the younger holders that block the oldest waiter of each mode and key, and
+// any advisory holder that blocks it after its RevocationTime.
 func (t *Table) WoundHolders(now time.Duration) {
 	t.scratch = t.scratch[:0]
 	for _, queue := range t.queues {
@@ -187,11 +188,9 @@ func (t *Table) WoundHolders(now time.Duration) {
 			}
 			waitTime := now - waiters[0].request.waitingSince
 			if waitTime >= WoundGrace {
-				t.collectVictims(waiters[0], queue.entry.holders)
+				t.collectVictims(waiters[0], queue.entry.holders, now, true)
 			}
-			if waitTime >= waiters[0].request.getRevokeGrace() {
-				t.collectVictims(waiters[0], queue.entry.advisoryHolders)
-			}
+			t.collectVictims(waiters[0], queue.entry.advisoryHolders, now, waitTime >= waiters[0].request.getRevokeGrace())
 		}
 	}
 	for _, victim := range t.scratch {
@@ -210,14 +209,15 @@ func (r *Request) getRevokeGrace() time.Duration {
 	return revokeGrace
 }
 
-func (t *Table) collectVictims(waiter *claim, holders []*claim) {
+func (t *Table) collectVictims(waiter *claim, holders []*claim, now time.Duration, includesYounger bool) {
 	if len(holders) == 0 || holders[0].mode.isCompatible(waiter.mode) && !waiter.needsUnits && !waiter.entry.queue.isDraining {
 		return
 	}
 	for _, holder := range holders {
 		r := holder.request
 		isOwnAdvisoryLock := r.isAdvisory && r.Owner == waiter.request.Owner
-		if !r.isWounded && !isOwnAdvisoryLock && waiter.request.isOlderThan(r) {
+		isExpired := r.RevocationTime != 0 && now >= r.RevocationTime
+		if !r.isWounded && !isOwnAdvisoryLock && (isExpired || includesYounger && waiter.request.isOlderThan(r)) {
 			r.isWounded = true
 			t.scratch = append(t.scratch, r.getReference())
 		}

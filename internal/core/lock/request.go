@@ -78,6 +78,8 @@ type Request struct {
 	AllowsHandoff bool
 	// IsMultiShardRerun is true for the fetch of an aborted transaction that also locks keys on other shards.
 	IsMultiShardRerun bool
+	// RevocationTime, if it is not 0, is when younger waiters too may revoke the advisory locks.
+	RevocationTime time.Duration
 
 	Failure kv.Failure
 	Refusal kv.RefusalReason

@@ -49,6 +49,13 @@ type batchCallback struct {
 
 func (b *batch) exceedsAnswerLimit() bool { return len(b.messages) > maxHeldAnswerBytes }
 
+// hasAnswerHeadroom reports whether a request is accepted above maxHeldAnswerBytes, so that large
+// reads cannot cause the refusal of commits and outcome queries.
+func (b *batch) hasAnswerHeadroom(method wire.Method) bool {
+	hasOutcome := method == wire.MethodCommit || method == wire.MethodResolve || method == wire.MethodGetOutcome
+	return method == wire.MethodProbe || method == wire.MethodRelease || hasOutcome && len(b.messages) <= 2*maxHeldAnswerBytes
+}
+
 // batchLog is the leader's sequence of unapplied batches, and its logical clock.
 //
 // An applied batch proves that this replica still led after everything in the batch was evaluated,

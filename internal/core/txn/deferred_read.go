@@ -50,9 +50,9 @@ func (r *reader) listKeys(request *clientRequest) []string {
 // handleRead evaluates a fetch, validation, bounds request or outcome query, now or after its rows are loaded.
 func (r *reader) handleRead(request *clientRequest) {
 	keys := r.listKeys(request)
-	switch {
-	case !slices.ContainsFunc(keys, func(key string) bool { return !r.locks.IsRowInMemory(key) }):
-		r.evaluateRead(request)
+	switch valueBytes, areInMemory := r.locks.CountValueBytes(keys); {
+	case areInMemory:
+		r.evaluateRead(request, valueBytes)
 	case len(r.deferredReads) >= maxDeferredReadCount || !r.loader.acceptsLoad(request.Timeout):
 		r.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 	default:
@@ -74,7 +74,10 @@ func (d *deferredRead) beginStep() {
 	}
 }
 
-func (r *reader) evaluateRead(request *clientRequest) {
+func (r *reader) evaluateRead(request *clientRequest, valueBytes int) {
+	if !r.largeReads.admitRead(request, valueBytes) {
+		return
+	}
 	switch request.Method {
 	case wire.MethodFetch:
 		r.handleFetch(request)
@@ -104,7 +107,7 @@ func (d *deferredRead) HandleLoaded() {
 	index := slices.Index(r.deferredReads, d)
 	r.deferredReads = slices.Delete(r.deferredReads, index, index+1)
 	if d.request.Timeout = remainingTimeout; remainingTimeout > 0 {
-		r.evaluateRead(&d.request)
+		r.evaluateRead(&d.request, d.valueBytes)
 	} else {
 		r.sendRefusal(d.request.replyTo, kv.RefusalTimeout, 0)
 	}

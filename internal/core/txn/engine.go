@@ -187,7 +187,7 @@ func (e *Engine) HandleDisconnect(now time.Duration, address wire.Address) {
 		return
 	}
 	if address.IsClient() {
-		e.leader.reader.cancelFetches(func(f *fetch) bool { return f.replyTo.client == address })
+		e.leader.reader.handleDisconnect(address)
 		e.leader.locks.Dispatch()
 	} else {
 		e.peers.handleDisconnect(address)

@@ -52,6 +52,8 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	}
 	l.writer = rowWriter{locks: locks, log: log}
 	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, ownerFetches: map[lock.Owner][]*fetch{}}
+	l.reader.largeReads = largeReadQueue{environment: env, admission: admission}
+	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.coordinator = coordinator{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission,
 		decisions: decisionTable{environment: env, peers: peers, log: log},
@@ -85,7 +87,7 @@ func (l *leader) handleRequest(request *clientRequest) {
 	if request.MinTimestamp > l.log.clock && !l.applyHint(request) {
 		return
 	}
-	if l.log.open.exceedsAnswerLimit() && request.Method != wire.MethodProbe && request.Method != wire.MethodRelease {
+	if l.log.open.exceedsAnswerLimit() && !l.log.open.hasAnswerHeadroom(request.Method) {
 		l.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 		return
 	}
@@ -191,6 +193,9 @@ func (l *leader) advanceTime() time.Duration {
 		l.nextWound = l.now + lock.WoundGrace
 		l.locks.WoundHolders(l.now)
 	}
+	if request := l.reader.largeReads.takeDueRead(); request != nil {
+		l.reader.handleRead(request)
+	}
 	l.locks.Dispatch()
 	l.locks.DecayContention(l.now)
 	l.scanner.advancePages()
@@ -225,7 +230,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
 		next = min(next, dueTime)
 	}
-	return next
+	return min(next, l.reader.largeReads.getNextStartTime())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.

@@ -11,14 +11,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-const (
-	// baseLease is how long an advisory lock lasts. It doubles with each abort after the first, up
-	// to maxLeaseDoublings times, so that a slow client also finishes.
-	baseLease         = 200 * time.Millisecond
-	maxLeaseDoublings = 4
-	// lockAllAbortCount is the number of aborts after which a transaction locks all that it reads.
-	lockAllAbortCount = 2
-)
+// lockAllAbortCount is the number of aborts after which a transaction locks all that it reads.
+const lockAllAbortCount = 2
 
 // reader answers fetches, validations, bounds and outcome queries, and holds the advisory locks.
 //
@@ -35,7 +29,9 @@ type reader struct {
 	fetches       []*fetch
 	ownerFetches  map[lock.Owner][]*fetch
 	deferredReads []*deferredRead
+	largeReads    largeReadQueue
 	grouper       readGrouper
+	leases        leaseTracker
 	keyScratch    []string
 	response      wire.Response
 }
@@ -47,7 +43,8 @@ type fetch struct {
 	keys        []string
 	isConfirmed bool
 	isExclusive bool
-	lease       time.Duration
+	abortCount  int
+	grantTime   time.Duration
 	// deadline ends the wait, and after the grant the lease.
 	deadline time.Duration
 	// pauseStart is when the fetch began to stop deltas on a hot key, or 0.
@@ -80,7 +77,7 @@ func (r *reader) handleFetch(request *clientRequest) {
 	f := &fetch{
 		reader: r, replyTo: request.replyTo, keys: slices.Clone(request.Keys), isConfirmed: request.IsConfirmed,
 		isExclusive: request.Lock == wire.LockExclusive && !request.IsConfirmed,
-		lease:       baseLease << min(max(request.AbortCount-1, 0), maxLeaseDoublings),
+		abortCount:  request.AbortCount,
 		deadline:    r.now + request.Timeout, index: len(r.fetches),
 	}
 	f.locks.Handler, f.locks.Owner, f.locks.IsMultiShardRerun = f, request.Owner, request.IsMultiShardRerun
@@ -146,7 +143,8 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	} else {
 		r.sendResponse(f.replyTo, response)
 	}
-	if f.deadline = r.now + f.lease; f.isConfirmed || !f.locks.HasLocks() {
+	f.grantTime, f.locks.RevocationTime = r.now, r.now+r.leases.getContendedLease(f.abortCount)
+	if f.deadline = r.now + getLease(f.abortCount); f.isConfirmed || !f.locks.HasLocks() {
 		f.removeFetch()
 	}
 }
@@ -156,7 +154,11 @@ func (*fetch) HandleLoaded() {}
 
 // HandleWound revokes the advisory locks. Their owner finds out at validation.
 func (f *fetch) HandleWound() {
-	f.reader.counters.Revocations++
+	if f.reader.now >= f.locks.RevocationTime {
+		f.recordExpiry()
+	} else {
+		f.reader.counters.Revocations++
+	}
 	f.removeFetch()
 }
 
@@ -194,12 +196,14 @@ func visitFetchesInReverse(fetches []*fetch, visit func(*fetch)) {
 func (r *reader) releaseAdvisoryLocks(owner lock.Owner) {
 	visitFetchesInReverse(r.ownerFetches[owner], func(f *fetch) {
 		if f.locks.IsHolding() {
+			r.leases.recordRelease(f.replyTo.client, r.now-f.grantTime)
 			f.removeFetch()
 		}
 	})
 }
 
 func (r *reader) cancelOwnerFetches(owner lock.Owner) {
+	r.releaseAdvisoryLocks(owner)
 	visitFetchesInReverse(r.ownerFetches[owner], func(f *fetch) { f.cancelFetch(kv.RefusalConflict) })
 }
 
@@ -212,24 +216,31 @@ func (r *reader) cancelFetches(isSelected func(*fetch) bool) {
 }
 
 func (r *reader) sweepFetches() {
-	var silentClients []wire.Address
 	visitFetchesInReverse(r.fetches, func(f *fetch) {
 		if r.now < f.deadline {
 			return
 		}
 		if f.locks.IsHolding() {
-			r.counters.ExpiredLeases++
-			if !slices.Contains(silentClients, f.replyTo.client) {
-				silentClients = append(silentClients, f.replyTo.client)
-			}
+			f.recordExpiry()
 		}
 		f.cancelFetch(kv.RefusalTimeout)
 	})
 	// Each queued fetch of a frozen client would cost another lease. A live client asks again, and
 	// keeps its priority.
-	if len(silentClients) > 0 {
+	if silentClients := r.leases.takeSilentClients(); len(silentClients) > 0 {
 		r.cancelFetches(func(f *fetch) bool { return f.locks.IsWaiting() && slices.Contains(silentClients, f.replyTo.client) })
 	}
+}
+
+func (f *fetch) recordExpiry() {
+	f.reader.counters.ExpiredLeases++
+	f.reader.leases.recordExpiry(f.replyTo.client, f.reader.now-f.grantTime)
+}
+
+func (r *reader) handleDisconnect(client wire.Address) {
+	r.cancelFetches(func(f *fetch) bool { return f.replyTo.client == client })
+	r.largeReads.removeClient(client)
+	delete(r.leases.expiredTimes, client)
 }
 
 func (r *reader) handleValidate(request *clientRequest) {
@@ -269,6 +280,7 @@ func (r *reader) handleGetOutcome(request *clientRequest) {
 
 // stepDown sends the clients of unanswered fetches to the next leader.
 func (r *reader) stepDown() {
+	r.largeReads.stepDown()
 	for _, d := range r.deferredReads {
 		r.sendNotLeader(d.request.replyTo)
 	}

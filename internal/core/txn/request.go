@@ -14,6 +14,8 @@ type clientRequest struct {
 	wire.Request
 	replyTo replyAddress
 	payload []byte
+	// isPaced is true for a copy that has waited in the largeReadQueue.
+	isPaced bool
 }
 
 // decodePayload overwrites the request with a copy of payload.

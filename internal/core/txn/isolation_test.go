@@ -1,0 +1,106 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// newLockingHarness has a leader of shard 1 whose clients have held the lock of stockKey for holdTime each.
+func newLockingHarness(t *testing.T, holdTime time.Duration) *harness {
+	t.Helper()
+	h := newStockedHarness(t, 5)
+	h.engines[1].options.Concurrency = ConcurrencyLocking
+	for range 20 {
+		owner := lock.Owner{Priority: int64(h.lastID + 1)}
+		h.waitForResponse(h.sendLockingFetch(0))
+		h.run(holdTime)
+		h.send(1, wire.Request{Method: wire.MethodValidate, Owner: owner})
+	}
+	return h
+}
+
+func (h *harness) sendLockingFetch(abortCount int) uint64 {
+	return h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: abortCount})
+}
+
+func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		holdTime         time.Duration
+		abortCount       int
+		minWait, maxWait time.Duration
+	}{
+		"fast clients":    {time.Millisecond, 0, 2 * time.Millisecond, 10 * time.Millisecond},
+		"distant clients": {40 * time.Millisecond, 0, 50 * time.Millisecond, 100 * time.Millisecond},
+		"rerun":           {time.Millisecond, 1, baseLease, 2 * baseLease},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newLockingHarness(t, c.holdTime)
+			for range 10 {
+				startTime := h.now
+				h.waitForResponse(h.sendLockingFetch(c.abortCount))
+				waiter := lock.Owner{Priority: int64(h.lastID + 1)}
+				if h.waitForResponse(h.sendLockingFetch(0)); h.now-startTime < c.minWait || h.now-startTime > c.maxWait {
+					t.Fatalf("the next fetch waited %v, expected %v to %v", h.now-startTime, c.minWait, c.maxWait)
+				}
+				h.send(1, wire.Request{Method: wire.MethodRelease, Owner: waiter})
+			}
+			h.expectIdle()
+		})
+	}
+}
+
+func TestLockWithoutWaitersKeepsItsFullLease(t *testing.T) {
+	h := newLockingHarness(t, time.Millisecond)
+	h.waitForResponse(h.sendLockingFetch(0))
+	if h.run(baseLease / 2); h.engines[1].GetStatus(h.now).LockCount != 1 {
+		t.Errorf("status %+v, expected one lock", h.engines[1].GetStatus(h.now))
+	}
+}
+
+func TestQueuedFetchesOfAFrozenClientAreCanceled(t *testing.T) {
+	h := newLockingHarness(t, time.Millisecond)
+	var lastID uint64
+	for range 1000 {
+		lastID = h.sendLockingFetch(0)
+	}
+	if h.run(2 * baseLease); h.responses[lastID].Outcome.Refusal != kv.RefusalUnavailable {
+		t.Errorf("last response %+v, expected a refusal that the session retries", h.responses[lastID])
+	}
+	h.expectIdle()
+}
+
+func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
+	const readCount, rowCount = 100, 8
+	h := newStockedHarness(t, 1000)
+	var keys []string
+	for index := range rowCount {
+		keys = append(keys, getKey(fmt.Sprint("large", index, "-"), 1))
+		h.expectStatus(h.sendCommit(keys[index], kv.Put(keys[index], make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
+	}
+	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
+	var readIDs []uint64
+	for range readCount {
+		readIDs = append(readIDs, h.send(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true, Timeout: 2 * time.Second}))
+	}
+	h.expectStatus(h.sendCommit(getKey("second", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
+	if _, isAnswered := h.responses[readIDs[1]]; isAnswered {
+		t.Error("the second large read was answered before the later purchase")
+	}
+	answeredCount := 0
+	for _, id := range readIDs {
+		if response := h.waitForResponse(id); len(response.Fetched) == rowCount {
+			answeredCount++
+		} else if response.Outcome.Refusal != kv.RefusalOverloaded || response.Outcome.RetryAfter <= 0 {
+			t.Fatalf("response %+v, expected rows or overloaded with a retry delay", response.Outcome)
+		}
+	}
+	if answeredCount < 10 || answeredCount == readCount {
+		t.Errorf("%d of %d reads were answered, expected those that fit in half of their timeout", answeredCount, readCount)
+	}
+	h.expectIdle()
+}
