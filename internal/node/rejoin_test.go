@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/transport"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 func getZone(replica int) []wire.Address {
@@ -84,5 +86,32 @@ func TestForeignMarkersDoNotBlockStart(t *testing.T) {
 	f.requireSuccess(f.Start(1))
 	f.waitForCommits()
 	f.requireSuccess(f.Start(2))
+	f.verifyBalances()
+}
+
+// The preferred leaders of the two shards are in zones 0 and 1, which reach only zone 2.
+func TestLeadersStayInZoneThatReachesBothOthers(t *testing.T) {
+	f := startFixture(t)
+	f.requireSuccess(f.WaitUntilServing(f.ctx, f.GetConfig().GetAllNodes()...))
+	dropMessages := func(peers []wire.Address) {
+		for _, address := range getZone(0) {
+			f.requireSuccess(f.GetClient(address).SetFaults(f.ctx, admin.Faults{Network: transport.Faults{DropInbound: peers, DropOutbound: peers}}))
+		}
+	}
+	countTransfers := func() (count uint64) {
+		for _, address := range f.GetConfig().GetAllNodes() {
+			count += f.waitForStatus(address, "answers", func(admin.Status) bool { return true }).TransferCount
+		}
+		return count
+	}
+	initialCount := countTransfers()
+	dropMessages(getZone(1))
+	time.Sleep(14 * time.Second)
+	f.waitForCommits()
+	// Each shard needs one transfer, and a second if the first times out.
+	if count := countTransfers() - initialCount; count > 2*shardCount {
+		t.Errorf("%d leadership transfers, expected at most %d", count, 2*shardCount)
+	}
+	dropMessages(nil)
 	f.verifyBalances()
 }
