@@ -87,6 +87,14 @@ func (c *Client) GetClusterID() uint64 { return c.clusterID }
 // GetShardCount returns the number of shards of the cluster.
 func (c *Client) GetShardCount() int { return c.shardMap.ShardCount }
 
+// GetShard returns the shard that owns key.
+func (c *Client) GetShard(key string) int { return int(c.shardMap.GetShard(key)) }
+
+// GetTransactionShard returns the shard that records the outcome of transactionID.
+func (c *Client) GetTransactionShard(transactionID string) int {
+	return int(c.shardMap.GetTransactionShard(transactionID))
+}
+
 // WithOptions returns a view of the client whose blocking calls use options. It shares the
 // client's connections, and needs no Close of its own.
 func (c *Client) WithOptions(options CallOptions) *Client {

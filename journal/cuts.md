@@ -19,7 +19,8 @@ The decision to keep or abandon a cut needs no record of its own. A leader that 
 never knew it, so both refuse the capture. A capture is a log record, which proves that its leader led throughout.
 
 The hold lasts at most three times the duration of the first round, between 100 ms and 1 s. A fixed 100 ms could never complete across
-an 80 ms round trip.
+an 80 ms round trip. On a machine at a load average of 90 to 220, backups of 144 nodes still needed 5 to 18 attempts, so each failed
+attempt now lengthens the next hold, and a capture waits through a coordinator's short silence instead of giving up.
 
 Two relatives turned up while writing the invariant down. A vote that reports a duplicate did not advance the coordinator's clock, so
 that answer could pass the hold. And a scan page is answered after its batch, so it needs the clock of the moment it reads.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -26,7 +27,7 @@ func (q *requestQueue) Send(to wire.Address, payload []byte) {
 func BenchmarkCommit(b *testing.B) {
 	var queue requestQueue
 	var now time.Duration
-	s := New(Config{ShardCount: 48, Sender: &queue, Clock: func() time.Duration { return now }})
+	s := New(Config{Keyspace: keyspace.Map{ShardCount: 48}, Sender: &queue, Clock: func() time.Duration { return now }})
 	operations := []kv.Operation{kv.Add("s/12345/123", -1), kv.Add("w/12345678", -5000), kv.Put("order/{id-1234567}", make([]byte, 96)), kv.Add("r/1234", 1)}
 	transactionIDs := make([]string, 4096)
 	for index := range transactionIDs {

@@ -45,8 +45,8 @@ type cutShard struct {
 }
 
 // OpenCut makes one attempt at a cut. It ends with a *RefusedError if a shard changes its leader or
-// is slow during that attempt.
-func (s *Session) OpenCut(options Options, done func(*Cut, error)) {
+// is slow during that attempt. Each of failedAttemptCount earlier failures lengthens the hold.
+func (s *Session) OpenCut(options Options, failedAttemptCount int, done func(*Cut, error)) {
 	scope, startTime := s.newScope(options), s.config.Clock()
 	cut := &Cut{session: s, shards: make([]cutShard, len(s.routes))}
 	s.callAllShards(scope, wire.Request{Method: wire.MethodCutArm}, func(highestClock uint64, err error) {
@@ -55,7 +55,8 @@ func (s *Session) OpenCut(options Options, done func(*Cut, error)) {
 			return
 		}
 		cut.Timestamp = highestClock + cutDistance + s.random.Uint64N(cutJitter)
-		request := wire.Request{CutTimestamp: cut.Timestamp, HoldTimeout: max(holdRoundCount*(s.config.Clock()-startTime), minHoldTimeout)}
+		holdTimeout := max(holdRoundCount*(s.config.Clock()-startTime), minHoldTimeout) * time.Duration(1+failedAttemptCount)
+		request := wire.Request{CutTimestamp: cut.Timestamp, HoldTimeout: holdTimeout}
 		cut.runRounds(scope, request, []wire.Method{wire.MethodCutArm, wire.MethodCutAdvance, wire.MethodCutCapture}, done)
 	})
 }

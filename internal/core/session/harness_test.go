@@ -39,7 +39,7 @@ type harness struct {
 
 func newHarness(t *testing.T, config Config) *harness {
 	h := &harness{t: t, leaders: [testShardCount]int{0, 1, 2}, terms: [testShardCount]uint64{1, 1, 1}, isUnresponsive: map[wire.Address]bool{}}
-	config.ShardCount, config.Sender, config.Clock = testShardCount, h, func() time.Duration { return h.now }
+	config.Keyspace.ShardCount, config.Sender, config.Clock = testShardCount, h, func() time.Duration { return h.now }
 	config.WallClockOrigin = 1e15
 	h.Session = New(config)
 	return h

@@ -37,8 +37,8 @@ const (
 // Config configures a Session.
 type Config struct {
 	// ClusterID is added to the version of each row that is read, and required in a version check.
-	ClusterID  uint64
-	ShardCount int
+	ClusterID uint64
+	Keyspace  keyspace.Map
 	// RestorePoint is zero unless the cluster was restored from a backup. See kv.Outcome.RestorePoint.
 	RestorePoint time.Time
 	Sender       wire.Sender
@@ -102,9 +102,9 @@ func New(config Config) *Session {
 	config.ResendDelay = cmp.Or(config.ResendDelay, DefaultResendDelay)
 	s := &Session{
 		config:        config,
-		shardMap:      keyspace.Map{ShardCount: config.ShardCount},
+		shardMap:      config.Keyspace,
 		random:        rand.New(rand.NewPCG(config.Seed, 0)),
-		routes:        make([]route, config.ShardCount),
+		routes:        make([]route, config.Keyspace.ShardCount),
 		routesDueTime: Never,
 		exchanges:     exchangeTable{sweepTime: Never},
 	}

@@ -224,8 +224,8 @@ func (t *cutTable) advanceCuts() {
 			cut.holdDeadline = min(cut.holdDeadline, t.now+cut.holdTimeout)
 		}
 		switch refusal := cut.writers.removeFinished(t.participant); {
-		case refusal != kv.RefusalNone:
-			t.abandonCut(cut, kv.RefusalInDoubt)
+		case refusal == kv.RefusalInDoubt:
+			t.abandonCut(cut, refusal)
 		case t.now >= cut.deadline || isHolding && t.now >= cut.holdDeadline:
 			t.abandonCut(cut, kv.RefusalTimeout)
 		case cut.preservedBytes > maxPreservedBytes || isHolding && len(t.log.hold.answers) > maxHeldAnswerBytes:

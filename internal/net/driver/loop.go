@@ -53,7 +53,7 @@ func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQue
 	l := &Loop{cluster: cluster, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
 	l.gates = make([]overloadGate, cluster.ShardCount)
 	l.session = session.New(session.Config{
-		ShardCount:      cluster.ShardCount,
+		Keyspace:        cluster.GetKeyspace(),
 		ClusterID:       uint64(cluster.ClusterID),
 		RestorePoint:    cluster.RestorePoint,
 		Sender:          network,

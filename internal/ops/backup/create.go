@@ -73,7 +73,7 @@ func Create(ctx context.Context, cluster *clusterfile.Config, directory string, 
 
 func (c *creation) runAttempts(ctx context.Context) error {
 	for attemptCount := 1; ; attemptCount++ {
-		err := c.runAttempt(ctx)
+		err := c.runAttempt(ctx, attemptCount-1)
 		if _, isRefused := errors.AsType[*session.RefusedError](err); !isRefused {
 			return err
 		}
@@ -89,10 +89,10 @@ func (c *creation) runAttempts(ctx context.Context) error {
 	}
 }
 
-func (c *creation) runAttempt(ctx context.Context) error {
+func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error {
 	c.manifest.CreatedAt = time.Now().UTC().Truncate(time.Second)
 	cut, err := driver.Call(ctx, c.loop, func(s *session.Session, done func(*session.Cut, error)) {
-		s.OpenCut(session.Options{Timeout: requestTimeout}, done)
+		s.OpenCut(session.Options{Timeout: requestTimeout}, failedAttemptCount, done)
 	})
 	if err != nil {
 		return err

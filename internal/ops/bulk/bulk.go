@@ -54,7 +54,7 @@ func Load(ctx context.Context, c *client.Client, options Options, produce func(p
 		}
 		return nil
 	}
-	pipeline := startPipeline(ctx, c.GetShardCount(), cmp.Or(options.BatchRowCount, defaultBatchRowCount), commit)
+	pipeline := startPipeline(ctx, c, cmp.Or(options.BatchRowCount, defaultBatchRowCount), commit)
 	var producers errgroup.Group
 	for producerIndex := range max(options.ProducerCount, 1) {
 		producers.Go(func() error {

@@ -25,11 +25,11 @@ type committer struct {
 }
 
 func newCommitter(c *client.Client) *committer {
-	shardMap, tags := keyspace.Map{ShardCount: c.GetShardCount()}, make([]string, c.GetShardCount())
+	tags := make([]string, c.GetShardCount())
 	// The text of an ID up to its first '}' selects its shard.
 	for number, missingCount := 0, len(tags); missingCount > 0; number++ {
 		tag := fmt.Sprintf("{bulk%d}", number)
-		if shard := shardMap.GetTransactionShard(tag); tags[shard] == "" {
+		if shard := c.GetTransactionShard(tag); tags[shard] == "" {
 			tags[shard] = tag
 			missingCount--
 		}

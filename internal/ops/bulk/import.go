@@ -112,10 +112,9 @@ func (i *importer) visitBatches(ctx context.Context, source *Source, visit func(
 }
 
 func (i *importer) visitChunkBatches(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk, visit func(context.Context, *importBatch) error) error {
-	shardMap := keyspace.Map{ShardCount: i.client.GetShardCount()}
-	shardRecords := make([][]rowfile.Record, shardMap.ShardCount)
+	shardRecords := make([][]rowfile.Record, i.client.GetShardCount())
 	err := reader.ParseChunk(chunk, func(record *rowfile.Record) error {
-		shard := shardMap.GetShard(record.Operation.Key)
+		shard := i.client.GetShard(record.Operation.Key)
 		shardRecords[shard] = append(shardRecords[shard], *record)
 		return nil
 	})

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -24,18 +25,18 @@ type batch struct {
 type pipeline struct {
 	ctx           context.Context
 	workers       *errgroup.Group
-	shardMap      keyspace.Map
+	client        *client.Client
 	batchRowCount int
 	queues        []chan *batch
 	freeBatches   sync.Pool
 }
 
 // startPipeline starts the workers. The first error of commit stops them all. Call Close.
-func startPipeline(ctx context.Context, shardCount, batchRowCount int, commit commitFunc) *pipeline {
-	p := &pipeline{shardMap: keyspace.Map{ShardCount: shardCount}, batchRowCount: batchRowCount}
+func startPipeline(ctx context.Context, c *client.Client, batchRowCount int, commit commitFunc) *pipeline {
+	p := &pipeline{client: c, batchRowCount: batchRowCount}
 	p.workers, p.ctx = errgroup.WithContext(ctx)
 	p.freeBatches.New = func() any { return &batch{} }
-	for shard := range keyspace.ShardID(shardCount) {
+	for shard := range keyspace.ShardID(c.GetShardCount()) {
 		queue := make(chan *batch, 1)
 		p.queues = append(p.queues, queue)
 		for range maxInFlightCount {
@@ -77,7 +78,7 @@ func (p *pipeline) newWriter() *Writer {
 
 // Write copies operation into its shard's batch. It blocks while the queue of that shard is full.
 func (w *Writer) Write(operation kv.Operation) error {
-	shard := w.pipeline.shardMap.GetShard(operation.Key)
+	shard := keyspace.ShardID(w.pipeline.client.GetShard(operation.Key))
 	if w.batches[shard] == nil {
 		w.batches[shard], _ = w.pipeline.freeBatches.Get().(*batch)
 	}

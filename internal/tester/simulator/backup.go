@@ -28,7 +28,7 @@ type backupCall struct {
 func (c *Client) Backup() *Call {
 	b := &backupCall{client: c}
 	b.call, b.options = c.beginRead("backup", func(*Call) { b.recordRows() })
-	c.session.OpenCut(b.options, func(cut *session.Cut, err error) {
+	c.session.OpenCut(b.options, 0, func(cut *session.Cut, err error) {
 		if b.cut = cut; err != nil {
 			b.endBackup(err)
 			return

@@ -58,7 +58,7 @@ func (s *Scenario) AddClient(clockOffset time.Duration) *Client {
 	client := &Client{scenario: s}
 	client.Client = s.Cluster.AddClient(func(process *simcluster.Client) simcluster.Handler {
 		client.session = session.New(session.Config{
-			ClusterID: clusterID, ShardCount: s.shards.ShardCount, Sender: process, Clock: process.GetClock,
+			ClusterID: clusterID, Keyspace: s.shards, Sender: process, Clock: process.GetClock,
 			WallClockOrigin: (24*time.Hour + clockOffset).Microseconds(), Seed: s.config.Cluster.Seed<<16 + uint64(len(s.clients)),
 		})
 		return client.session
