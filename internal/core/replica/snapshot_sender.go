@@ -39,6 +39,8 @@ type outgoingSnapshot struct {
 	unsentMetadata []byte
 	// reader is nil once the last chunk has been read.
 	reader rowstore.SnapshotReader
+	// isReading is true while reader reads the chunk that follows the window.
+	isReading bool
 	// window has the encoded chunks from ackedCount.
 	window     [][]byte
 	ackedCount uint64
@@ -49,29 +51,6 @@ type outgoingSnapshot struct {
 // beginChunk returns the start of the next chunk, which ends with the last-chunk flag.
 func (s *outgoingSnapshot) beginChunk() []byte {
 	return codec.AppendFlags(codec.AppendUint(s.id.appendTo(nil), s.ackedCount+uint64(len(s.window))), false)
-}
-
-func (s *outgoingSnapshot) readChunk(targetBytes int) []byte {
-	chunk := s.beginChunk()
-	if size := min(len(s.unsentMetadata), targetBytes); size > 0 {
-		chunk, s.unsentMetadata = append(chunk, s.unsentMetadata[:size]...), s.unsentMetadata[size:]
-	} else {
-		chunk = s.appendRows(chunk, targetBytes)
-	}
-	s.window = append(s.window, chunk)
-	return chunk
-}
-
-// appendRows completes a result of beginChunk, and sets its flag if it is the last chunk.
-func (s *outgoingSnapshot) appendRows(chunk []byte, targetBytes int) []byte {
-	flagOffset := len(chunk) - 1
-	chunk, isLast := s.reader.AppendChunk(slices.Grow(chunk, targetBytes+targetBytes/8), targetBytes)
-	if isLast {
-		codec.AppendFlags(chunk[:flagOffset], true)
-		s.reader.Close()
-		s.reader = nil
-	}
-	return chunk
 }
 
 // snapshotSender sends snapshots to one follower during one term.
@@ -108,8 +87,7 @@ func (s *snapshotSender) startSnapshot(term uint64, canReceive bool) {
 	}
 	s.current, s.isCatchingUp = snapshot, true
 	chunk := position{checkpoint.Term, checkpoint.Index}.appendTo(snapshot.beginChunk())
-	snapshot.window = append(snapshot.window, codec.AppendCount(chunk, len(checkpoint.Metadata)))
-	s.sendChunk(snapshot.window[0])
+	s.addChunk(codec.AppendCount(chunk, len(checkpoint.Metadata)))
 }
 
 func (s *snapshotSender) sendChunk(chunk []byte) {
@@ -125,9 +103,35 @@ func (s *snapshotSender) handleAck(reader *codec.Reader) {
 	}
 	snapshot.window = slices.Delete(snapshot.window, 0, int(count-snapshot.ackedCount))
 	snapshot.ackedCount, snapshot.lastAckTime = count, s.now
-	for snapshot.reader != nil && len(snapshot.window) < snapshotWindowChunks {
-		s.sendChunk(snapshot.readChunk(s.options.MessageBytes))
+	s.fillWindow()
+}
+
+// fillWindow sends the metadata that fits in the window, and then starts to read a chunk of rows.
+func (s *snapshotSender) fillWindow() {
+	snapshot, targetBytes := s.current, s.options.MessageBytes
+	for snapshot.reader != nil && !snapshot.isReading && len(snapshot.window) < snapshotWindowChunks {
+		chunk := snapshot.beginChunk()
+		if size := min(len(snapshot.unsentMetadata), targetBytes); size > 0 {
+			s.addChunk(append(chunk, snapshot.unsentMetadata[:size]...))
+			snapshot.unsentMetadata = snapshot.unsentMetadata[size:]
+			continue
+		}
+		snapshot.isReading = true
+		snapshot.reader.BeginChunk(slices.Grow(chunk, targetBytes+targetBytes/8), targetBytes, func(extended []byte, isLast bool) {
+			if snapshot.isReading = false; isLast {
+				codec.AppendFlags(extended[:len(chunk)-1], true)
+				snapshot.reader.Close()
+				snapshot.reader = nil
+			}
+			s.addChunk(extended)
+			s.fillWindow()
+		})
 	}
+}
+
+func (s *snapshotSender) addChunk(chunk []byte) {
+	s.current.window = append(s.current.window, chunk)
+	s.sendChunk(chunk)
 }
 
 // checkProgress runs at every heartbeat. It finishes, aborts or retransmits. isSilent is true if

@@ -63,10 +63,11 @@ type Store interface {
 type SnapshotReader interface {
 	// GetCheckpoint returns the checkpoint that the chunks belong to.
 	GetCheckpoint() Checkpoint
-	// AppendChunk appends the next chunk to buffer. A chunk ends with the row that takes it to
-	// targetBytes or beyond. The last chunk may have no rows. 256 KiB take about 2 ms.
-	AppendChunk(buffer []byte, targetBytes int) (extended []byte, isLast bool)
-	// Close releases the reader.
+	// BeginChunk starts to append the next chunk to buffer. Store.Poll calls onDone, and only then may
+	// the next chunk begin. A chunk ends with the row that takes it to targetBytes or beyond. The last
+	// chunk may have no rows.
+	BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool))
+	// Close releases the reader. It cancels the call of onDone for a chunk that has begun.
 	Close()
 }
 

@@ -170,7 +170,8 @@ func (r *contractRun) installSnapshot() {
 	for range r.random.IntN(2) * 2000 {
 		source.rows[r.drawKey()] = fmt.Sprint("snapshot", r.index)
 	}
-	writer := stageSnapshot(r.t, newFilledStore(source).OpenSnapshot(), r.subject.getStore())
+	sourceStore := newFilledStore(source)
+	writer := stageSnapshot(r.t, sourceStore, sourceStore.OpenSnapshot(), r.subject.getStore())
 	if r.random.IntN(3) == 0 {
 		writer.Abort()
 		return
@@ -200,7 +201,7 @@ func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
 		putRows(source.getStore(), 4000, "second")
 		writeCheckpoint(source, 2)
 
-		stageSnapshot(t, reader, target.getStore()).Install()
+		stageSnapshot(t, source.getStore(), reader, target.getStore()).Install()
 		target.crashStore()
 		if actual := target.getStore().GetCheckpoint(); !reflect.DeepEqual(actual, expectedCheckpoint) {
 			t.Errorf("checkpoint is %+v, expected %+v", actual, expectedCheckpoint)
@@ -208,6 +209,21 @@ func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
 		if actual := computeDigest(t, target.getStore(), 1); actual != expectedDigest {
 			t.Errorf("digest is %+v, expected %+v", actual, expectedDigest)
 		}
+	})
+}
+
+func TestClosedSnapshotReaderDeliversNoChunk(t *testing.T) {
+	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
+		subject := newSubject(t)
+		store := subject.getStore()
+		putRows(store, 100, "value")
+		writeCheckpoint(subject, 1)
+		closed, open, isDelivered := store.OpenSnapshot(), store.OpenSnapshot(), false
+		defer open.Close()
+		closed.BeginChunk(nil, 1, func([]byte, bool) { t.Error("onDone was called after Close") })
+		closed.Close()
+		open.BeginChunk(nil, 1, func([]byte, bool) { isDelivered = true })
+		waitUntil(t, "the chunk of the open reader", func() bool { store.Poll(); return isDelivered })
 	})
 }
 

@@ -34,9 +34,9 @@ type DiskStore struct {
 	// generation counts the times that buffered writes were discarded.
 	generation uint64
 	// outcomeGets is separate, so that a transaction whose rows are cached does not queue behind cold rows.
-	gets, outcomeGets, scans readQueue
-	tombstones               tombstoneCollector
-	views                    []*diskView
+	gets, outcomeGets, scans, chunks readQueue
+	tombstones                       tombstoneCollector
+	views                            []*diskView
 	// counts has the fields of Statistics that the store increments itself.
 	counts Statistics
 
@@ -87,6 +87,7 @@ func Open(config Config) (*DiskStore, error) {
 	store.cache, store.filters = newRowCache(memory.cacheBytes), newKeyFilters(memory)
 	store.gets = readQueue{store: store, action: "read row", maxWorkerCount: maxGetWorkerCount}
 	store.outcomeGets = readQueue{store: store, action: "read outcome", maxWorkerCount: maxGetWorkerCount}
+	store.chunks = readQueue{store: store, action: "read snapshot", maxWorkerCount: 1}
 	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
 	store.beginWarmup()
 	return store, nil
@@ -127,6 +128,7 @@ func (s *DiskStore) Poll() {
 	s.outcomeGets.runCompletions()
 	s.gets.runCompletions()
 	s.scans.runCompletions()
+	s.chunks.runCompletions()
 }
 
 // IsWarm reports whether the store has loaded its caches.

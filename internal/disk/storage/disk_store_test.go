@@ -152,7 +152,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	for index := uint64(1); index <= 3; index++ {
 		if index == 2 {
 			source := newFilledStore(modelState{map[string]string{"only": "row"}, rowstore.Checkpoint{Index: index}})
-			stageSnapshot(t, source.OpenSnapshot(), store).Install()
+			stageSnapshot(t, source, source.OpenSnapshot(), store).Install()
 		} else {
 			putRows(store, 1000, fmt.Sprint(index))
 			store.BeginCheckpoint(rowstore.Checkpoint{Index: index})

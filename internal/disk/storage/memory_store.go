@@ -127,7 +127,7 @@ func (s *MemoryStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Dige
 
 // OpenSnapshot implements Store.
 func (s *MemoryStore) OpenSnapshot() rowstore.SnapshotReader {
-	return &memorySnapshotReader{state: s.durable}
+	return &memorySnapshotReader{store: s, state: s.durable}
 }
 
 // StageSnapshot implements Store.
@@ -136,25 +136,30 @@ func (s *MemoryStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.Sna
 }
 
 type memorySnapshotReader struct {
-	state   memoryState
-	nextKey string
+	store    *MemoryStore
+	state    memoryState
+	nextKey  string
+	isClosed bool
 }
 
 func (r *memorySnapshotReader) GetCheckpoint() rowstore.Checkpoint { return r.state.checkpoint }
 
-func (r *memorySnapshotReader) AppendChunk(buffer []byte, targetBytes int) (extended []byte, isLast bool) {
-	targetLength := len(buffer) + targetBytes
-	isLast = true
+func (r *memorySnapshotReader) BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool)) {
+	targetLength, isLast := len(buffer)+targetBytes, true
 	r.state.rows.AscendGreaterOrEqual(memoryRow{key: r.nextKey}, func(row memoryRow) bool {
 		buffer = appendRow(buffer, row.key, row.value)
 		r.nextKey = row.key + "\x00"
 		isLast = len(buffer) < targetLength
 		return isLast
 	})
-	return buffer, isLast
+	r.store.beginRead(func() {
+		if !r.isClosed {
+			onDone(buffer, isLast)
+		}
+	})
 }
 
-func (r *memorySnapshotReader) Close() {}
+func (r *memorySnapshotReader) Close() { r.isClosed = true }
 
 type memorySnapshotWriter struct {
 	store     *MemoryStore

@@ -20,30 +20,51 @@ func (s *DiskStore) OpenSnapshot() rowstore.SnapshotReader {
 	checkpoint, err := readCheckpoint(iterator, s.config.Identity)
 	s.requireSuccess("read snapshot checkpoint", err)
 	iterator.SetBounds(nil, []byte(rowstore.KeyLimit))
-	iterator.First()
 	return &diskSnapshotReader{store: s, iterator: iterator, checkpoint: checkpoint}
 }
 
 type diskSnapshotReader struct {
 	store      *DiskStore
-	iterator   *pebble.Iterator
 	checkpoint rowstore.Checkpoint
+	isClosed   bool
+	// The one worker of store.chunks owns the remaining fields.
+	iterator     *pebble.Iterator
+	isPositioned bool
 }
 
 func (r *diskSnapshotReader) GetCheckpoint() rowstore.Checkpoint { return r.checkpoint }
 
-func (r *diskSnapshotReader) AppendChunk(buffer []byte, targetBytes int) (extended []byte, isLast bool) {
-	targetLength := len(buffer) + max(targetBytes, 1)
-	for ; r.iterator.Valid() && len(buffer) < targetLength; r.iterator.Next() {
-		value, err := r.iterator.ValueAndErr()
-		r.store.requireSuccess("read snapshot", err)
-		buffer = appendRow(buffer, viewString(r.iterator.Key()), value)
-	}
-	r.store.requireSuccess("read snapshot", r.iterator.Error())
-	return buffer, !r.iterator.Valid()
+func (r *diskSnapshotReader) BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool)) {
+	r.store.chunks.submitTask(func(context.Context) (func(), error) {
+		extended, err := r.appendRows(buffer, len(buffer)+max(targetBytes, 1))
+		isLast := !r.iterator.Valid()
+		return func() {
+			if !r.isClosed {
+				onDone(extended, isLast)
+			}
+		}, err
+	})
 }
 
-func (r *diskSnapshotReader) Close() { r.store.requireSuccess("close snapshot", r.iterator.Close()) }
+func (r *diskSnapshotReader) appendRows(buffer []byte, targetLength int) ([]byte, error) {
+	if !r.isPositioned {
+		r.iterator.First()
+		r.isPositioned = true
+	}
+	for ; r.iterator.Valid() && len(buffer) < targetLength; r.iterator.Next() {
+		value, err := r.iterator.ValueAndErr()
+		if err != nil {
+			return nil, err
+		}
+		buffer = appendRow(buffer, viewString(r.iterator.Key()), value)
+	}
+	return buffer, r.iterator.Error()
+}
+
+func (r *diskSnapshotReader) Close() {
+	r.isClosed = true
+	r.store.chunks.submitTask(func(context.Context) (func(), error) { return func() {}, r.iterator.Close() })
+}
 
 // StageSnapshot implements Store. A background job writes the chunks to tables.
 func (s *DiskStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.SnapshotWriter {

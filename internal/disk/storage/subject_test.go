@@ -124,15 +124,20 @@ func computeDigest(tb testing.TB, store rowstore.Store, appliedIndex uint64) row
 	return <-result
 }
 
-// stageSnapshot copies reader to a staged snapshot of target, and closes it.
-func stageSnapshot(tb testing.TB, reader rowstore.SnapshotReader, target rowstore.Store) rowstore.SnapshotWriter {
+// stageSnapshot copies reader, which belongs to source, to a staged snapshot of target, and closes it.
+func stageSnapshot(tb testing.TB, source rowstore.Store, reader rowstore.SnapshotReader, target rowstore.Store) rowstore.SnapshotWriter {
 	defer reader.Close()
 	writer := target.StageSnapshot(reader.GetCheckpoint())
-	var chunk []byte
-	for isLast := false; !isLast; {
-		chunk, isLast = reader.AppendChunk(chunk[:0], 4<<10)
+	isComplete := false
+	var writeChunk func(chunk []byte, isLast bool)
+	writeChunk = func(chunk []byte, isLast bool) {
 		requireNoError(tb, writer.WriteChunk(chunk, isLast))
+		if isComplete = isLast; !isLast {
+			reader.BeginChunk(chunk[:0], 4<<10, writeChunk)
+		}
 	}
+	reader.BeginChunk(nil, 4<<10, writeChunk)
+	waitUntil(tb, "the last chunk", func() bool { source.Poll(); return isComplete })
 	waitUntil(tb, "the staged snapshot", writer.IsStaged)
 	return writer
 }
