@@ -137,8 +137,15 @@ func BenchmarkCheckSmallHistory(b *testing.B) {
 }
 
 func TestCrossCheckSkipsAHistoryWithLargeStates(t *testing.T) {
-	result := Check(generateRandomHistory(randomConfig{seed: 1, callCount: maxSearchNodeCount, keyCount: 3000}), Options{CrossCheck: true})
-	if checkedCount := result.Properties[PropertyCrossCheck].CheckedCount; result.Err() != nil || checkedCount >= maxSearchNodeCount {
-		t.Errorf("%d operations were cross-checked with error %v, expected a pass with fewer than %d", checkedCount, result.Err(), maxSearchNodeCount)
+	const rowCount = 3000
+	b := newBuilder()
+	for index := range rowCount {
+		key, timestamp := fmt.Sprint("k", index), uint64(10+index)
+		b.addCommit(10+2*index, 11+2*index, key, newCommitted(timestamp), kv.CheckExists("seat"), kv.Put(key, nil))
+		b.setFinalRows(kv.Entry{Key: key, Row: newBytes("", timestamp)})
+	}
+	result := Check(b.finishHistory(), Options{CrossCheck: true})
+	if checkedCount := result.Properties[PropertyCrossCheck].CheckedCount; result.Err() != nil || checkedCount >= rowCount {
+		t.Errorf("%d operations were cross-checked with error %v, expected a pass with fewer than %d", checkedCount, result.Err(), rowCount)
 	}
 }
