@@ -94,7 +94,7 @@ func (l *Loop) runIterations() {
 		l.network.Poll(timeout, (*eventHandler)(l))
 	}
 	l.session.Close()
-	// The queues are now empty, which opens the gates, so that later commits end with ErrClosed.
+	// The queues are now empty, so this resets every overloadGate, and later commits end with ErrClosed.
 	l.publishOverload()
 	l.network.Flush()
 	l.network.Close()

@@ -31,7 +31,7 @@ func openOverloadedPool(t *testing.T, minTimeout time.Duration) *Pool {
 	return pool
 }
 
-// A caller retries a refusal, so a gate that stayed shut would keep it from ever receiving ErrClosed.
+// A caller retries a refusal, so it would never receive ErrClosed if a closed loop still reported overload.
 func TestClosedLoopReportsNoOverload(t *testing.T) {
 	pool := openOverloadedPool(t, math.MaxInt64)
 	if retryDelay := pool.GetLoop(0).CheckOverload(0, time.Minute); retryDelay != time.Second {
