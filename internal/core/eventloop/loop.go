@@ -103,7 +103,9 @@ type Loop struct {
 	initialAppliedIndex  uint64
 	// nextWarmupCheck is never once the store is warm.
 	nextWarmupCheck time.Duration
-	delay           histogram.Latency
+	// lastDuration is how long the previous Advance took, and dueTime when it asked for the next.
+	lastDuration, dueTime time.Duration
+	delay                 histogram.Latency
 }
 
 // New recovers a replica from config.Recovered and config.Store. Its errors are those of replica.New.
@@ -111,7 +113,7 @@ func New(config Config) (*Loop, error) {
 	l := &Loop{
 		Engine:    txn.NewEngine(config.Engine, config.Store, config.Transport),
 		transport: config.Transport, log: config.Log, store: config.Store, getTime: config.GetTime,
-		pacer: newPacer(config.Pacing, config.Engine.ShardCount),
+		pacer: newPacer(config.Pacing, config.Engine.ShardCount), dueTime: never,
 	}
 	var engine replica.Engine = l.Engine
 	if config.WrapEngine != nil {
@@ -172,23 +174,30 @@ func (l *Loop) authorizeRequest(client wire.Address, payload []byte) bool {
 func (l *Loop) Advance() (Wait, error) {
 	batchStart, now := l.getInputTime(), l.getTime()
 	l.inputTime = 0
+	l.Replica.RecordSchedulingDelay(now, l.lastDuration+now-min(batchStart, l.dueTime))
 	if err := l.pollDisk(now); err != nil {
 		return Wait{}, err
 	}
 	l.Replica.SetProposalInterval(l.pacer.getProposalInterval())
 	deadline := min(l.Replica.Advance(now), l.nextWarmupCheck)
 	l.log.Submit()
-	defer func() { l.delay.RecordDuration(l.getTime() - batchStart) }()
+	wait, endTime := l.flushOutput(batchStart, now, deadline), l.getTime()
+	l.delay.RecordDuration(endTime - batchStart)
+	l.lastDuration, l.dueTime = endTime-now, max(wait.PauseEnd, wait.Deadline, endTime)
+	return wait, nil
+}
 
+// flushOutput ends the iteration that began at batchStart, unless it waits for a commit.
+func (l *Loop) flushOutput(batchStart, now, deadline time.Duration) Wait {
 	// A paced leader holds its output briefly for a commit, whose responses then share the packets.
 	isCommitPending := l.hadProposalsInFlight && l.Replica.GetAppliedIndex() == l.initialAppliedIndex
 	if commitDeadline := l.pacer.getCommitDeadline(); isCommitPending && now < commitDeadline {
 		l.transport.FlushUrgent()
-		return Wait{PauseEnd: commitDeadline, IsForCommit: true}, nil
+		return Wait{PauseEnd: commitDeadline, IsForCommit: true}
 	}
 	l.transport.Flush()
 	l.hadProposalsInFlight, l.initialAppliedIndex = l.Replica.HasProposalsInFlight(), l.Replica.GetAppliedIndex()
-	return Wait{PauseEnd: l.pacer.endIteration(batchStart), Deadline: deadline}, nil
+	return Wait{PauseEnd: l.pacer.endIteration(batchStart), Deadline: deadline}
 }
 
 // pollDisk passes the completions of the log and the store to the replica.

@@ -10,6 +10,9 @@ import (
 // because the last timeout also delays the recovery after a fault.
 const maxTimeoutDoublings = 3
 
+// delaySamplesPerHeartbeat is how often in a heartbeat interval a follower wakes while its leader is overdue.
+const delaySamplesPerHeartbeat = 10
+
 // electionTimer decides when a replica that does not lead campaigns and votes. It affects only
 // liveness: Raft is safe with any timing.
 type electionTimer struct {
@@ -23,6 +26,9 @@ type electionTimer struct {
 	termStartTime time.Duration
 	// timeoutExtension is that of the last leader. The next election has the same latency.
 	timeoutExtension time.Duration
+	// overdueTime is when the leader's next message is late. It is 0 unless the deadline and the lease
+	// are those of a leader's message, to which the delay allowance is added.
+	overdueTime time.Duration
 	// isExtended is true if deadline was postponed because this process did not run.
 	isExtended bool
 }
@@ -47,9 +53,9 @@ func (t *electionTimer) scheduleFirstElection() {
 // the campaigns grow with each term that fails, until they exceed any network and disk latency.
 func (t *electionTimer) recordNewTerm() {
 	t.termCount++
-	t.termStartTime = t.now
+	t.termStartTime, t.overdueTime = t.now, 0
 	factor := max(t.termCount, 1<<min(t.termCount-1, maxTimeoutDoublings))
-	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay()) + t.timeoutExtension
+	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay()) + t.timeoutExtension + t.getDelayAllowance()
 }
 
 func (t *electionTimer) recordLeaderContact(timeoutExtension time.Duration) {
@@ -59,14 +65,29 @@ func (t *electionTimer) recordLeaderContact(timeoutExtension time.Duration) {
 		environment: t.environment, timeoutExtension: timeoutExtension,
 		deadline:    t.now + timeout + t.drawCampaignDelay(),
 		leaseExpiry: t.now + timeout - t.options.HeartbeatInterval,
+		overdueTime: t.now + timeoutExtension + 3*t.options.HeartbeatInterval/2,
 	}
 }
+
+// getLeaderAllowance returns what is added to the deadline and the lease. It is read when they expire,
+// because a shortage of CPU time can begin after the leader's last message.
+func (t *electionTimer) getLeaderAllowance() time.Duration {
+	if t.overdueTime == 0 {
+		return 0
+	}
+	return t.getDelayAllowance()
+}
+
+func (t *electionTimer) hasLease() bool { return t.now < t.leaseExpiry+t.getLeaderAllowance() }
+
+// campaignNow ends the wait for the leader.
+func (t *electionTimer) campaignNow() { t.deadline, t.overdueTime = t.now, 0 }
 
 // shortenTimeout ends the lease and campaigns soon. The campaign succeeds only if the other
 // follower has lost the leader too.
 func (t *electionTimer) shortenTimeout() {
-	t.leaseExpiry = t.now
-	t.deadline = min(t.deadline, t.now+t.options.HeartbeatInterval/4+t.drawCampaignDelay())
+	t.deadline = min(t.deadline+t.getLeaderAllowance(), t.now+t.options.HeartbeatInterval/4+t.drawCampaignDelay())
+	t.leaseExpiry, t.overdueTime = t.now, 0
 }
 
 // getElectionDuration returns how long the current term took to elect this replica.
@@ -77,18 +98,26 @@ func (t *electionTimer) getElectionDuration() time.Duration {
 
 // advanceTimer reports whether the replica must campaign now.
 func (t *electionTimer) advanceTimer(isLogSynced, canCampaign, hasLeader bool) (next time.Duration, isCampaignDue bool) {
+	deadline := t.deadline + t.getLeaderAllowance()
 	switch {
-	case t.now < t.deadline:
+	case t.now < deadline && t.overdueTime != 0:
+		// These wake-ups measure the scheduling delay, which the overdue leader cannot report.
+		return min(deadline, max(t.overdueTime, t.now+t.options.HeartbeatInterval/delaySamplesPerHeartbeat)), false
+	case t.now < deadline:
 	case !isLogSynced && t.termCount > 0:
 		// The vote that waits for this sync may end the election.
 		t.deadline = t.now + t.options.ElectionTimeout
 	case !isLogSynced || !canCampaign:
 		return never, false
-	case hasLeader && !t.isExtended && t.now > t.deadline+t.options.HeartbeatInterval:
+	case hasLeader && !t.isExtended && t.now > deadline+t.options.HeartbeatInterval:
 		// This process was not running, so the leader may not have been either.
 		t.isExtended, t.deadline = true, t.now+t.options.HeartbeatInterval
 	default:
 		t.counters.CampaignCount++
+		if hasLeader {
+			t.logger.Warn("the leader does not respond; campaigning", "scheduling_delay", t.delay.peak, "allowance", t.getLeaderAllowance())
+		}
+		t.overdueTime = 0
 		// A pre-vote changes no state, so it is repeated soon.
 		t.deadline = t.now + t.options.HeartbeatInterval + t.drawDuration(t.options.HeartbeatInterval/2)
 		return t.deadline, true

@@ -23,6 +23,7 @@ type environment struct {
 	logger  *slog.Logger
 	// now is the time passed to the call of Replica that is in progress.
 	now      time.Duration
+	delay    schedulingDelay
 	counters Counters
 }
 

@@ -60,6 +60,7 @@ func (r *Replica) distrustDisk(peer int) {
 // recordContact lets a leader exclude its other follower, if that one is silent. It does so only on
 // a message of the partner, without which the exclusion could be neither confirmed nor revoked.
 func (r *Replica) recordContact(from int, header *header) {
+	r.delay.recordPeerPeak(r.now, from, header.schedulingDelay)
 	r.detector.recordContact(from, header)
 	third := r.getThirdReplica(from)
 	if r.detector.isSilent(third) && r.detector.hasRecentContact(from) && r.applier.published.isServing && !r.state.exclusion.isActive() {

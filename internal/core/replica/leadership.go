@@ -130,7 +130,7 @@ func (l *leadership) advanceHeartbeat() (hasQuorum bool) {
 	if l.now < l.heartbeatTime {
 		return true
 	}
-	timeout := l.options.ElectionTimeout + l.appends.commitLatency
+	timeout := l.options.ElectionTimeout + l.appends.commitLatency + l.getDelayAllowance()
 	// If this process was not running, its followers have had no time to respond.
 	if l.followers[0].isSilent(timeout) && l.followers[1].isSilent(timeout) && l.now < l.heartbeatTime+l.options.HeartbeatInterval {
 		l.announceStepDown()
@@ -160,7 +160,7 @@ func (l *leadership) runHeartbeat() {
 	interval, needsHeartbeat := l.options.HeartbeatInterval, false
 	for _, follower := range l.followers {
 		needsHeartbeat = needsHeartbeat || follower.needsHeartbeat()
-		follower.snapshots.checkProgress(follower.matchIndex, follower.isSilent(getSnapshotTimeout(&l.options)))
+		follower.snapshots.checkProgress(follower.matchIndex, follower.isSilent(l.getSnapshotTimeout()))
 	}
 	if l.applier.published.isServing {
 		l.probe.advanceProbe(l.engine)

@@ -18,6 +18,9 @@ const (
 	stalledSyncLatency = time.Second
 	// syncLatencyLifetime is how long a measured latency, or a stall, describes a disk.
 	syncLatencyLifetime = 5 * time.Second
+	// iterationsPerSync is the number of event-loop delays within the measured time of a sync: one to
+	// submit and one to poll, for it and for the write in flight before it.
+	iterationsPerSync = 4
 )
 
 type pendingSync struct {
@@ -85,9 +88,14 @@ func (w *logWriter) getPendingAge() time.Duration {
 	return w.now - w.pending[0].startTime
 }
 
-// getSyncLatency estimates the latency of the next sync.
+// getPendingDiskTime returns the part of getPendingAge that the scheduling delay cannot explain.
+func (w *logWriter) getPendingDiskTime() time.Duration {
+	return max(w.getPendingAge()-iterationsPerSync*max(w.delay.peak, w.delay.lastSample), 0)
+}
+
+// getSyncLatency estimates the disk's part of the latency of the next sync.
 func (w *logWriter) getSyncLatency() time.Duration {
-	latency := w.getPendingAge()
+	latency := w.getPendingDiskTime()
 	if w.now < w.lastSyncTime+syncLatencyLifetime {
 		latency = max(latency, w.smoothedLatency)
 	}
@@ -99,7 +107,7 @@ func (w *logWriter) getSyncLatency() time.Duration {
 
 func (w *logWriter) recordLatency() {
 	// The limit keeps a pause or a clock jump from distorting the average for long.
-	latency := min(w.getPendingAge(), stalledSyncLatency)
+	latency := min(w.getPendingDiskTime(), stalledSyncLatency)
 	w.smoothedLatency += (latency - w.smoothedLatency) / 8
 	w.lastSyncTime = w.now
 	if latency >= stalledSyncLatency {

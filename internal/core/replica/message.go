@@ -44,6 +44,8 @@ type header struct {
 	// retainIndex, from a leader, is the highest index that all replicas have.
 	retainIndex uint64
 	syncLatency time.Duration
+	// schedulingDelay is the sender's own peak.
+	schedulingDelay time.Duration
 	// canLead allows a leadership transfer to the sender, and prefersToLead one without urgency.
 	canLead, prefersToLead bool
 	// timeoutExtension, from a leader, is added to the receiver's election timeout.
@@ -56,6 +58,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
+	buffer = codec.AppendInt(buffer, h.schedulingDelay.Milliseconds())
 	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.hasContactWithThird)
 }
 
@@ -65,7 +68,7 @@ func readHeader(reader *codec.Reader) header {
 		h.incarnationNumbers[replica], h.progress[replica] = reader.ReadUint(), readProgress(reader)
 	}
 	h.supportedFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
-	h.syncLatency, h.timeoutExtension = readMilliseconds(reader), readMilliseconds(reader)
+	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird)
 	return h
 }

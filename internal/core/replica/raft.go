@@ -237,11 +237,11 @@ func (r *Replica) admitVoteRequest(from int, request *raftpb.Message) bool {
 	if candidateLast.isBefore(r.rejoin.getFloor()) {
 		return false
 	}
-	if request.GetTerm() > r.state.term && (from == r.leader || r.now >= r.election.leaseExpiry) {
+	if request.GetTerm() > r.state.term && (from == r.leader || !r.election.hasLease()) {
 		r.node.stepLocalMessage(raftpb.MsgForgetLeader)
 		if candidateLast.isBefore(r.log.getLastPosition()) && r.role == raft.StateFollower && r.election.termCount == 0 {
 			// The lazy follower cannot win, so this one need not wait for its own timeout.
-			r.election.deadline = r.now
+			r.election.campaignNow()
 		}
 	}
 	return true

@@ -76,7 +76,8 @@ func (p *reachabilityProbe) advanceProbe(engine Engine) {
 	if p.now < p.deadline {
 		return
 	}
-	p.deadline = p.now + probeRoundHeartbeats*p.options.HeartbeatInterval
+	// A transfer takes probeRoundsForTransfer whole rounds, which share half of the allowance.
+	p.deadline = p.now + probeRoundHeartbeats*p.options.HeartbeatInterval + p.getDelayAllowance()/(2*probeRoundsForTransfer)
 	p.finishRound()
 	unreachable := engine.GetUnreachableShards()
 	for range min(len(unreachable), maxProbedShards-len(p.shards)) {

@@ -217,7 +217,7 @@ func (r *Replica) Advance(now time.Duration) (next time.Duration) {
 	case r.leadership != nil:
 		next = min(next, r.exclusion.advanceExclusion(), r.advanceLeadership())
 	default:
-		next = min(next, r.exclusion.advanceExclusion(), r.advanceElection())
+		next = min(next, r.exclusion.advanceExclusion(), r.advanceElection(), r.getNextSampleTime())
 	}
 	r.pinger.pingBlockedShards()
 	r.processReady()
@@ -282,6 +282,10 @@ func (r *Replica) HasProposalsInFlight() bool {
 // that share a disk and propose as fast as they can only lengthen its queue.
 func (r *Replica) SetProposalInterval(interval time.Duration) { r.proposalInterval = interval }
 
+// RecordSchedulingDelay reports for how long work was due or in progress since the previous Advance.
+// It precedes HandleSynced and Advance.
+func (r *Replica) RecordSchedulingDelay(now, delay time.Duration) { r.delay.recordSample(now, delay) }
+
 // BeginHandOver makes the replica transfer leadership and stop campaigning, before a shutdown.
 func (r *Replica) BeginHandOver() {
 	r.isHandingOver = true
@@ -308,6 +312,7 @@ func (r *Replica) buildHeader(to int) header {
 		hasContactWithThird: r.detector.hasRecentContact(r.getThirdReplica(to)),
 		retainIndex:         r.retainIndex,
 		syncLatency:         r.writer.getSyncLatency(),
+		schedulingDelay:     r.delay.peak,
 		canLead:             canLead,
 		prefersToLead:       canLead && r.isWarm && len(r.pinger.blockedShards) == 0,
 	}

@@ -90,7 +90,7 @@ func (r *snapshotReceiver) advanceSnapshot(term uint64) (next time.Duration, sta
 	if snapshot == nil {
 		return never, nil
 	}
-	if snapshot.id.term != term || !snapshot.hasLastChunk && r.now-snapshot.lastChunkTime >= getSnapshotTimeout(&r.options) {
+	if snapshot.id.term != term || !snapshot.hasLastChunk && r.now-snapshot.lastChunkTime >= r.getSnapshotTimeout() {
 		r.abortSnapshot()
 		return never, nil
 	}

@@ -144,7 +144,7 @@ func (s *snapshotSender) checkProgress(matchIndex uint64, isSilent bool) {
 		}
 		return
 	}
-	switch isExpired := s.now-snapshot.lastAckTime >= getSnapshotTimeout(&s.options); {
+	switch isExpired := s.now-snapshot.lastAckTime >= s.getSnapshotTimeout(); {
 	case matchIndex >= snapshot.index, isExpired && snapshot.reader == nil && len(snapshot.window) == 0:
 		// If only the final MsgAppResp was lost, a probe at the snapshot's index succeeds.
 		s.closeSnapshot()
@@ -159,8 +159,8 @@ func (s *snapshotSender) checkProgress(matchIndex uint64, isSilent bool) {
 	}
 }
 
-func getSnapshotTimeout(options *Options) time.Duration {
-	return snapshotTimeoutFactor * options.ElectionTimeout
+func (e *environment) getSnapshotTimeout() time.Duration {
+	return snapshotTimeoutFactor*e.options.ElectionTimeout + e.getDelayAllowance()
 }
 
 func (s *snapshotSender) abortSnapshot() {

@@ -70,6 +70,8 @@ type Status struct {
 	LogBytes             int     `json:"log_bytes"`
 	CachedLogBytes       int     `json:"cached_log_bytes"`
 	SyncLatencyMS        float64 `json:"sync_latency_ms"`
+	// SchedulingDelayMS is the recent peak of the time for which the event loop left work undone.
+	SchedulingDelayMS float64 `json:"scheduling_delay_ms"`
 	Counters
 }
 
@@ -86,8 +88,9 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,
 		AppliedIndex: r.applier.applied.index, CheckpointIndex: r.store.GetCheckpoint().Index,
 		LogBytes: r.log.countBytesAfter(0), CachedLogBytes: r.log.countBytesAfter(r.log.evictedIndex),
-		SyncLatencyMS: float64(r.writer.getSyncLatency()) / float64(time.Millisecond),
-		Counters:      r.counters,
+		SyncLatencyMS:     float64(r.writer.getSyncLatency()) / float64(time.Millisecond),
+		SchedulingDelayMS: float64(r.delay.peak) / float64(time.Millisecond),
+		Counters:          r.counters,
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
@@ -16,6 +17,11 @@ const (
 	// slowDiskDelay replaces it for a slow disk. It outlasts a checkpoint or a
 	// burst on a busy machine, and costs little, because the two followers commit meanwhile.
 	slowDiskDelay = 4 * time.Second
+	// The leaders of one zone return in returnSlotCount slots that are returnSpacing apart.
+	returnSlotCount = 16
+	returnSpacing   = 300 * time.Millisecond
+	// maxTransferSchedulingDelay is the scheduling delay above which leadership stays where it is.
+	maxTransferSchedulingDelay = 2 * normalSchedulingDelay
 	// maxTransferLagBytes is how far the log or the store of a transfer's target may be behind.
 	maxTransferLagBytes = 2 << 20
 )
@@ -100,12 +106,26 @@ func (t *leaderTransfer) considerTransfer(ownLatency time.Duration, engine Engin
 	if t.self != t.getPreferredLeader() {
 		preferred := t.followers.getFollower(t.getPreferredLeader())
 		// The factor of 2 keeps a disk near the threshold from making leadership oscillate.
-		isEligible := t.isEligibleToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency)
+		isEligible := t.isEligibleToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency) &&
+			t.hasSpareCPUTime(preferred)
 		// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
-		if t.trackCondition(&preferred.eligibleSince, isEligible, transferDelay) && len(engine.GetUnreachableShards()) == 0 {
+		if t.trackCondition(&preferred.eligibleSince, isEligible, t.getReturnDelay()) && len(engine.GetUnreachableShards()) == 0 {
 			t.beginTransfer(preferred, "the preferred leader has caught up")
 		}
 	}
+}
+
+// hasSpareCPUTime reports whether a transfer to follower is cheap, or relieves an overloaded host. While
+// both lack CPU time, it would abort the transactions in progress and gain nothing.
+func (t *leaderTransfer) hasSpareCPUTime(follower *follower) bool {
+	delay := follower.report.schedulingDelay
+	return max(delay, t.delay.peak) <= maxTransferSchedulingDelay || delay <= normalSchedulingDelay/2
+}
+
+// getReturnDelay returns for how long the preferred leader must be eligible. It differs among the
+// shards that prefer one zone, so that their transfers do not delay the same transactions.
+func (t *leaderTransfer) getReturnDelay() time.Duration {
+	return transferDelay + time.Duration(int(t.address.GetShard())/keyspace.ReplicaCount%returnSlotCount)*returnSpacing
 }
 
 // beginTransfer reports whether it began the transfer.
@@ -116,7 +136,7 @@ func (t *leaderTransfer) beginTransfer(target *follower, reason string) bool {
 	t.logger.Info("transferring leadership", "target", target.replica, "reason", reason)
 	t.counters.TransferCount++
 	t.target, t.hasSignalled = target, false
-	t.deadline = t.now + t.options.ElectionTimeout/2 + 2*(*t.commitLatency+target.report.syncLatency)
+	t.deadline = t.now + t.options.ElectionTimeout/2 + 2*(*t.commitLatency+target.report.syncLatency+t.delay.getGroupPeak(t.now))
 	return true
 }
 

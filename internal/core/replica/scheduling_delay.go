@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
+
+const (
+	// normalSchedulingDelay is the highest delay of a process that has the CPU time it needs.
+	normalSchedulingDelay = 20 * time.Millisecond
+	// delayDecayTime is the time constant of a peak, and the lifetime of one that no sample follows.
+	delayDecayTime = 5 * time.Second
+	// The timeouts of a group grow by delayTimeoutFactor times the delay above the normal one, up to
+	// maxDelayTimeouts election timeouts. A busy leader waits far longer for a CPU than the idle
+	// follower that measures the delay, and the limit bounds the failover of an overloaded group.
+	delayTimeoutFactor = 32
+	maxDelayTimeouts   = 8
+)
+
+// schedulingDelay estimates for how long the event loops of a group leave work undone because they lack
+// CPU time. It affects only timeouts, transfers and pacing. See journal/cpu-starvation.md.
+type schedulingDelay struct {
+	// peak is the recent maximum of this process's samples, as of sampleTime.
+	peak, lastSample, sampleTime time.Duration
+	// peerPeaks has the peak in each peer's latest message, which arrived at peerTimes.
+	peerPeaks, peerTimes [keyspace.ReplicaCount]time.Duration
+}
+
+func decayDelay(delay, elapsed time.Duration) time.Duration {
+	return time.Duration(float64(delay) * float64(max(delayDecayTime-elapsed, 0)) / float64(delayDecayTime))
+}
+
+func (d *schedulingDelay) recordSample(now, sample time.Duration) {
+	d.peak = decayDelay(d.peak, now-d.sampleTime)
+	// A shortage of CPU time repeats. The limit keeps one pause or clock jump from counting as one.
+	d.peak = max(d.peak, min(sample, 2*d.peak+normalSchedulingDelay))
+	d.lastSample, d.sampleTime = sample, now
+}
+
+func (d *schedulingDelay) recordPeerPeak(now time.Duration, peer int, peak time.Duration) {
+	d.peerPeaks[peer], d.peerTimes[peer] = peak, now
+}
+
+// getGroupPeak returns the highest peak of the three replicas.
+func (d *schedulingDelay) getGroupPeak(now time.Duration) time.Duration {
+	peak := d.peak
+	for peer, peerPeak := range d.peerPeaks {
+		if peerPeak > peak {
+			peak = max(peak, decayDelay(peerPeak, now-d.peerTimes[peer]))
+		}
+	}
+	return peak
+}
+
+// getNextSampleTime returns when the process wakes only to measure its delay. An idle follower has no
+// other timer, so it does that in every heartbeat interval while a peer reports a delay.
+func (e *environment) getNextSampleTime() time.Duration {
+	if e.delay.getGroupPeak(e.now) <= normalSchedulingDelay {
+		return never
+	}
+	return e.now.Truncate(e.options.HeartbeatInterval) + e.options.HeartbeatInterval
+}
+
+// getDelayAllowance returns what every timeout for a peer's message adds for the scheduling delay.
+func (e *environment) getDelayAllowance() time.Duration {
+	excess := max(e.delay.getGroupPeak(e.now)-normalSchedulingDelay, 0)
+	return min(delayTimeoutFactor*excess, maxDelayTimeouts*e.options.ElectionTimeout)
+}
