@@ -122,3 +122,16 @@ func TestOversizedReadStopsLoadingRows(t *testing.T) {
 	}
 	h.expectIdle()
 }
+
+func TestColdTransactionsDoNotCrowdOutCachedOnes(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	h.stores[1].Disk = storage.MemoryDisk{
+		IsCached:     func(key string) bool { return !strings.HasPrefix(key, "cold") },
+		ScheduleRead: func(func()) {},
+	}
+	for index := range 2 * maxDiskWaitCount {
+		h.sendCommit(getKey("id"+strconv.Itoa(index)+"-", 1), kv.Add(getKey("cold"+strconv.Itoa(index)+"-", 1), 1))
+	}
+	h.run(5 * time.Millisecond)
+	h.expectStatus(h.sendCommit(getKey("cached", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
+}

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxLoadCount limits the rows that one leader reads from the disk at a time.
-	maxLoadCount = 1 << 16
+	// maxLoadCount limits the rows that one leader reads from the disk at a time. It is reached before
+	// maxDiskWaitCount, which would queue the transactions whose rows are cached too.
+	maxLoadCount = maxDiskWaitCount * 3 / 4
 	// longLoadCount is the number of loads from which a new one is a wait rather than work.
 	longLoadCount = 64
 )
@@ -26,7 +27,11 @@ type rowLoader struct {
 
 // acceptsLoad reports whether a request with this timeout should wait for the disk.
 func (l *rowLoader) acceptsLoad(timeout time.Duration) bool {
-	return l.backlog.GetCount() < maxLoadCount && l.backlog.CheckArrival(l.now, timeout) == 0
+	if l.backlog.GetCount() >= maxLoadCount {
+		l.backlog.RecordRefusal(l.now)
+		return false
+	}
+	return l.backlog.CheckArrival(l.now, timeout) == 0
 }
 
 func (l *rowLoader) isQueueLong() bool { return l.backlog.GetCount() >= longLoadCount }

@@ -103,6 +103,6 @@ func (s *DiskStore) pollCheckpoint() {
 	}
 	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil
 	s.immutable.removeAllRecords(s.bufferCapacityBytes)
-	s.generation++
+	s.generation.Add(1)
 	s.counts.CheckpointCount++
 }

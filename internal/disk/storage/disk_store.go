@@ -31,8 +31,6 @@ type DiskStore struct {
 	filters keyFilters
 	// warmup is nil unless one is in progress.
 	warmup *warmup
-	// generation counts the times that buffered writes were discarded.
-	generation uint64
 	// outcomeGets is separate, so that a transaction whose rows are cached does not queue behind cold rows.
 	gets, outcomeGets, scans, chunks readQueue
 	tombstones                       tombstoneCollector
@@ -56,6 +54,8 @@ type DiskStore struct {
 	tableOptions             sstable.WriterOptions
 	tableWriterCount         atomic.Uint64
 	checkpointBacklogPercent atomic.Int64
+	// generation counts the times that buffered writes were discarded, always after Pebble had them.
+	generation atomic.Uint64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.
 	hasRecentWrite atomic.Bool
 	// nextPageTime belongs to the one worker of scans.

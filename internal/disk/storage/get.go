@@ -62,7 +62,7 @@ func (s *DiskStore) Get(key string) (value []byte, found bool) {
 // BeginGet implements Store.
 func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) {
 	s.recordDiskGet()
-	key, generation := strings.Clone(key), s.generation
+	key = strings.Clone(key)
 	queue := &s.gets
 	if isOutcomeKey(key) {
 		queue = &s.outcomeGets
@@ -71,13 +71,14 @@ func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) 
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+		generation := s.generation.Load()
 		stored, found, err := s.readStoredValue(key)
 		return func() {
 			hash := xxhash.Sum64String(key)
 			switch value, presence := s.findInMemory(hash, key); {
 			case presence != rowstore.NotCached:
 				onDone(value, presence == rowstore.Present)
-			case generation != s.generation:
+			case generation != s.generation.Load():
 				// A later write may have moved from a buffer to Pebble after the read.
 				s.BeginGet(key, onDone)
 			default:

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -186,5 +187,23 @@ func TestOnlyAStoreThatExceedsMemoryWritesTableFilters(t *testing.T) {
 		if skippedCount := subject.store.database.Metrics().Filter.Hits; skippedCount > 0 != isFilterExpected {
 			t.Errorf("%d rows: a lookup skipped %d tables, and isFilterExpected is %t", rowCount, skippedCount, isFilterExpected)
 		}
+	}
+}
+
+func TestCheckpointDoesNotRepeatQueuedLookups(t *testing.T) {
+	subject := newDiskSubject(t)
+	store, value := subject.store, string(make([]byte, 2*maxWrittenRowBytes))
+	store.Put("cold", []byte(value))
+	writeCheckpoint(subject, 1)
+	released, isDone := make(chan struct{}), false
+	for range maxGetWorkerCount {
+		store.gets.submitTask(func(context.Context) (func(), error) { <-released; return func() {}, nil })
+	}
+	store.BeginGet("cold", func(_ []byte, found bool) { isDone = found })
+	writeCheckpoint(subject, 2)
+	close(released)
+	waitUntil(t, "the lookup", func() bool { store.Poll(); return isDone })
+	if count := store.GetStatistics().DiskGetCount; count != 1 {
+		t.Errorf("the row was read %d times, expected 1", count)
 	}
 }

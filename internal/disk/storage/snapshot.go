@@ -157,7 +157,7 @@ func (s *DiskStore) installTables(paths []string, checkpoint rowstore.Checkpoint
 	s.drainWrites()
 	s.active.removeAllRecords(s.bufferCapacityBytes)
 	s.immutable.removeAllRecords(s.bufferCapacityBytes)
-	s.generation++
+	s.generation.Add(1)
 	s.cache.buckets.releaseMemory()
 	s.filters.releaseMemory()
 	evictionCount := s.cache.evictionCount
