@@ -40,7 +40,8 @@ type peerTable struct {
 	// isProbing is true while some shard has not answered a probe.
 	isProbing bool
 	// voteDelay is the moving average of the time from a prepare to its vote, over all shards.
-	voteDelay time.Duration
+	// It is forgotten at voteDelayExpiry.
+	voteDelay, voteDelayExpiry time.Duration
 	// nextPingAllTime limits the rate of pingAllLeaders.
 	nextPingAllTime time.Duration
 }
@@ -149,6 +150,7 @@ func (t *peerTable) getAllowance(p *peer) time.Duration { return 2 * max(p.round
 
 func (t *peerTable) recordVoteDelay(shard keyspace.ShardID, delay, target time.Duration) {
 	t.peers[shard].voteLimit.RecordLatency(delay, target)
+	t.voteDelayExpiry = t.now + 2*maxRoundTrip
 	t.voteDelay += (min(delay, maxRoundTrip) - t.voteDelay) / voteDelayWeight
 }
 
@@ -213,7 +215,9 @@ func (t *peerTable) handlePong(from wire.Address, r *codec.Reader) uint64 {
 // watchPeers probes the shards that owe an answer and have sent none recently. A probe continues
 // until it is answered.
 func (t *peerTable) watchPeers() {
-	t.isProbing = false
+	if t.isProbing = false; t.now >= t.voteDelayExpiry {
+		t.voteDelay = 0
+	}
 	for index := range t.peers {
 		p := &t.peers[index]
 		if !p.isProbed && p.workCount > 0 && t.now-p.replyTime >= overdueAge+t.getAllowance(p) {
