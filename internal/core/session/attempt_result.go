@@ -42,7 +42,7 @@ func (s *Session) commitAttempt(scope callScope, reads *ReadSet, transactionID s
 	scope.wasUnknown = reads.wasUnknown
 	d := exchangeConfig{callScope: scope, shard: reads.contendedShard, isContinuation: len(reads.stamps) > 0, rerunsConflicts: true}
 	if !request.IsPinned {
-		d.shard = s.shardMap.GetTransactionShard(transactionID)
+		d.shard = s.selectCoordinator(&request)
 	}
 	d.handler = handlerFunc(func(_ int, response *wire.Response, wasUnknown bool) {
 		outcome, err := getOutcome(response, wasUnknown)

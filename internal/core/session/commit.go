@@ -87,7 +87,7 @@ func (done lookupCallback) handleResponse(_ int, response *wire.Response, wasUnk
 }
 
 func (s *Session) callTransactionShard(options Options, request *wire.Request, handler responseHandler) {
-	shard := s.shardMap.GetTransactionShard(request.TransactionID)
+	shard := s.selectCoordinator(request)
 	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: handler}, request)
 }
 

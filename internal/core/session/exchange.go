@@ -108,14 +108,14 @@ func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 	s.buffer = request.Append(s.buffer[:0])
 	e.payload = append(e.payload, s.buffer...)
 	e.size = int32(len(e.payload)) + int32(unsafe.Sizeof(*e))
-	s.queuedBytes += int(e.size)
+	s.countQueuedBytes(e, int(e.size))
 	route.lastUseTime = now
 	switch {
 	case s.isClosed:
 		s.failExchange(e, kv.RefusalUnavailable)
 	case now >= d.deadline:
 		s.failExchange(e, kv.RefusalTimeout)
-	case !d.isContinuation && e.method != wire.MethodResolve && e.method != wire.MethodGetOutcome && s.isFull(route):
+	case !d.isContinuation && e.method != wire.MethodResolve && e.method != wire.MethodGetOutcome && s.isFull(route, e):
 		s.failExchange(e, kv.RefusalOverloaded)
 	case now < d.startTime:
 		s.exchanges.setDueTime(e, d.startTime)
@@ -125,6 +125,12 @@ func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 		s.sendPayload(route, e, e.payload)
 	default:
 		s.parkNewExchange(route, e)
+	}
+}
+
+func (s *Session) countQueuedBytes(e *exchange, change int) {
+	if s.queuedBytes += change; e.isBulk() {
+		s.bulkBytes += change
 	}
 }
 
@@ -143,7 +149,7 @@ func (s *Session) detachExchange(e *exchange) {
 	case stateParked:
 		route.unparkExchange(s.config.Clock(), e, false)
 	case stateInFlight:
-		route.inFlight.removeExchange(e)
+		route.getInFlightList(e).removeExchange(e)
 	default:
 	}
 	if e.holdsWindow {
@@ -189,7 +195,7 @@ func (s *Session) sendPayload(route *route, e *exchange, payload []byte) {
 	now := s.config.Clock()
 	e.state, e.sendTime = stateInFlight, now
 	e.unansweredSends |= 1 << e.sendNumber
-	route.inFlight.pushExchange(e)
+	route.getInFlightList(e).pushExchange(e)
 	route.takeWindow(e)
 	s.exchanges.setDueTime(e, now+s.config.ResendDelay<<e.resendCount)
 	s.expectResponse(route, now)
@@ -290,7 +296,7 @@ func (s *Session) failExchange(e *exchange, reason kv.RefusalReason) {
 
 func (s *Session) finishExchange(e *exchange, response *wire.Response) {
 	s.detachExchange(e)
-	s.queuedBytes -= int(e.size)
+	s.countQueuedBytes(e, -int(e.size))
 	response.Outcome.AttemptCount = int(e.attemptCount)
 	if response.Outcome.Refusal == kv.RefusalOverloaded {
 		response.Outcome.RetryAfter = max(response.Outcome.RetryAfter, flow.MinRetryDelay)

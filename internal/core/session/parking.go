@@ -19,12 +19,17 @@ const maxInFlightBytes = 8 << 20
 type parking struct {
 	// commits are subject to window and backlog. others go first.
 	commits, others exchangeList
-	window          flow.Window
-	backlog         flow.Backlog
+	// bulk has the commits of flow.BulkBytes or more.
+	bulk    exchangeList
+	window  flow.Window
+	backlog flow.Backlog
 }
 
-// isNewCommit reports whether e starts a transaction. Other exchanges continue one, or are cheap.
-func (e *exchange) isNewCommit() bool { return e.method == wire.MethodCommit && !e.isContinuation }
+// isNewCommit reports whether e starts a small transaction. Other exchanges continue one, or are
+// cheap, or are bulk commits.
+func (e *exchange) isNewCommit() bool {
+	return e.method == wire.MethodCommit && !e.isContinuation && !e.isBulk()
+}
 
 func (p *parking) hasParkedExchanges() bool { return p.commits.first != nil || p.others.first != nil }
 
@@ -38,6 +43,8 @@ func (r *route) canSendNow(e *exchange) bool {
 	switch {
 	case !r.isServing || e.isContinuation:
 		return r.isServing
+	case e.isBulk():
+		return r.bulk.first == nil && r.bulkInFlight.byteCount < maxInFlightBytes
 	case e.isNewCommit():
 		return !r.hasParkedExchanges() && r.inFlight.byteCount < maxInFlightBytes && r.window.HasRoom()
 	default:
@@ -54,9 +61,11 @@ func (p *parking) getUsefulTimeout() time.Duration {
 }
 
 // isFull reports whether new calls exceed the memory limit. A shard without a leader gets half of
-// it, so that it cannot cause the refusal of calls to other shards.
-func (s *Session) isFull(route *route) bool {
-	return s.queuedBytes > s.config.MaxQueuedBytes || !route.isServing && route.commits.byteCount+route.others.byteCount > s.config.MaxQueuedBytes/2
+// it, so that it cannot cause the refusal of calls to other shards, and so do bulk commits.
+func (s *Session) isFull(route *route, e *exchange) bool {
+	halfBytes := s.config.MaxQueuedBytes / 2
+	return s.queuedBytes > s.config.MaxQueuedBytes || e.isBulk() && s.bulkBytes-int(e.size) > halfBytes ||
+		!route.isServing && route.commits.byteCount+route.others.byteCount+route.bulk.byteCount > halfBytes
 }
 
 // parkNewExchange refuses a commit that would wait too long for its leader. During an election it
@@ -95,20 +104,26 @@ func (s *Session) parkExchange(route *route, e *exchange) {
 		return
 	}
 	e.state = stateParked
-	if e.isNewCommit() {
+	switch {
+	case e.isNewCommit():
 		route.commits.pushExchange(e)
 		route.backlog.AddItem(s.config.Clock())
-	} else {
+	case e.isBulk():
+		route.bulk.pushExchange(e)
+	default:
 		route.others.pushExchange(e)
 	}
 	s.exchanges.setDueTime(e, Never)
 }
 
 func (p *parking) unparkExchange(now time.Duration, e *exchange, isSent bool) {
-	if e.state = stateBackoff; e.isNewCommit() {
+	switch e.state = stateBackoff; {
+	case e.isNewCommit():
 		p.commits.removeExchange(e)
 		p.backlog.RemoveItem(now, isSent)
-	} else {
+	case e.isBulk():
+		p.bulk.removeExchange(e)
+	default:
 		p.others.removeExchange(e)
 	}
 }
@@ -116,6 +131,7 @@ func (p *parking) unparkExchange(now time.Duration, e *exchange, isSent bool) {
 // sendParked sends what has room. While the window is the cause of the wait, it refuses a commit
 // that would probably end as unknown.
 func (s *Session) sendParked(route *route) {
+	s.sendParkedBulk(route)
 	for route.hasParkedExchanges() && route.isServing && route.inFlight.byteCount < maxInFlightBytes {
 		now, e := s.config.Clock(), cmp.Or(route.others.first, route.commits.first)
 		switch {
@@ -132,7 +148,7 @@ func (s *Session) sendParked(route *route) {
 
 // visitParked calls visit once for each exchange that is parked now. visit must detach it.
 func (p *parking) visitParked(visit func(*exchange)) {
-	for _, list := range [...]*exchangeList{&p.others, &p.commits} {
+	for _, list := range [...]*exchangeList{&p.others, &p.commits, &p.bulk} {
 		for last, isDone := list.last, list.last == nil; !isDone; {
 			e := list.first
 			isDone = e == last

@@ -40,8 +40,8 @@ type route struct {
 	isResponseDue bool
 
 	parking
-	inFlight    exchangeList
-	lastUseTime time.Duration
+	inFlight, bulkInFlight exchangeList
+	lastUseTime            time.Duration
 
 	// dueTime is the time of the next probe round, or Never.
 	dueTime       time.Duration
@@ -125,8 +125,10 @@ func (s *Session) HandleDenial(shard keyspace.ShardID, reason string) {
 
 // parkInFlight moves the in-flight exchanges to the parked list. The route must not be serving.
 func (s *Session) parkInFlight(route *route) {
-	for route.inFlight.first != nil {
-		s.requeueExchange(route.inFlight.first)
+	for _, list := range [...]*exchangeList{&route.inFlight, &route.bulkInFlight} {
+		for list.first != nil {
+			s.requeueExchange(list.first)
+		}
 	}
 }
 
@@ -198,7 +200,7 @@ func (s *Session) runProbeRound(route *route, now time.Duration) {
 
 // isIdle reports whether probing can stop.
 func (r *route) isIdle(now time.Duration) bool {
-	if r.hasParkedExchanges() || r.inFlight.first != nil {
+	if r.hasParkedExchanges() || r.inFlight.first != nil || r.bulk.first != nil || r.bulkInFlight.first != nil {
 		return false
 	}
 	return r.isServing && !r.isResponseDue || now-r.lastUseTime > idleTimeout

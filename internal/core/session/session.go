@@ -86,9 +86,9 @@ type Session struct {
 	// routesDueTime is at most the earliest dueTime of routes.
 	routesDueTime time.Duration
 	exchanges     exchangeTable
-	// queuedBytes is the sum of the sizes of all exchanges.
-	queuedBytes int
-	retryBudget int
+	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
+	queuedBytes, bulkBytes int
+	retryBudget            int
 
 	boundsCallPool pool.Pool[boundsCall]
 	request        wire.Request

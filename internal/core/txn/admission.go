@@ -30,15 +30,6 @@ const (
 	maxWaiterCount = 1 << 16
 )
 
-// A transaction of bulkBytes or more delays every other one that shares its log entries. While
-// smaller ones arrive at most smallArrivalGap apart, bulk transactions run one at a time, each
-// followed by a pause of bulkPauseRatio times its duration.
-const (
-	bulkBytes       = 16 << 10
-	smallArrivalGap = 100 * time.Millisecond
-	bulkPauseRatio  = 2
-)
-
 // timeoutWindow is the period over which a leader remembers the longest timeout of its clients.
 const timeoutWindow = 2 * time.Second
 
@@ -69,8 +60,7 @@ type admission struct {
 
 	// longestTimeout is that of a request which arrived at longestTimeoutTime.
 	longestTimeout, longestTimeoutTime time.Duration
-	// bulkPacingEnd follows the last small transaction or prepare, and nextBulkStart the last bulk one.
-	bulkPacingEnd, nextBulkStart time.Duration
+	bulkPacer                          flow.BulkPacer
 }
 
 // transactionQueue holds transactions that have not started, in arrival order.
@@ -82,7 +72,9 @@ type transactionQueue struct {
 // admissionTicket is what admission knows of a started transaction.
 type admissionTicket struct {
 	arrivalTime, startTime time.Duration
-	class                  ticketClass
+	// bulkBytes is the size of a transaction of classBulk.
+	bulkBytes int32
+	class     ticketClass
 }
 
 type ticketClass uint8
@@ -105,27 +97,21 @@ func (a *admission) hasRoom(headroom int) bool {
 		a.activeBytes < headroom*maxActiveBytes && len(a.log.sealed) < headroom*maxSealedCount
 }
 
-func (a *admission) hasBulkRoom() bool {
-	return a.hasRoom(1) && (a.now >= a.bulkPacingEnd || a.classCounts[classBulk] == 0 && a.now >= a.nextBulkStart)
-}
-
-// recordArrival notes a commit request or a prepare of byteCount bytes.
-func (a *admission) recordArrival(byteCount int) {
-	if byteCount < bulkBytes/16 {
-		a.bulkPacingEnd = a.now + smallArrivalGap
-	}
-}
+func (a *admission) hasBulkRoom() bool { return a.hasRoom(1) && a.bulkPacer.HasRoom(a.now) }
 
 // submitTransaction starts t, queues it or refuses it.
 func (a *admission) submitTransaction(t *transaction) {
 	if timeout := t.deadline - a.now; timeout >= a.longestTimeout || a.now >= a.longestTimeoutTime+timeoutWindow {
 		a.longestTimeout, a.longestTimeoutTime = timeout, a.now
 	}
+	if t.ticket.class != classBulk {
+		a.bulkPacer.RecordSmallArrival(a.now)
+	}
 	switch {
-	case t.hasReads() || t.replyTo.method == wire.MethodResolve:
-		a.startOrQueue(t, &a.priority, a.hasRoom(priorityHeadroom))
-	case t.ticket.class == classBulk:
+	case t.ticket.class == classBulk && len(t.coordinator.reader.ownerFetches[t.owner]) == 0:
 		a.startOrQueue(t, &a.bulk, a.hasBulkRoom())
+	case t.hasReads() || t.ticket.class == classBulk || t.replyTo.method == wire.MethodResolve:
+		a.startOrQueue(t, &a.priority, a.hasRoom(priorityHeadroom))
 	case len(a.ordinary.waiting) == 0 && a.hasRoom(1):
 		a.passPeerLimits(t)
 	default:
@@ -175,6 +161,8 @@ func (a *admission) startTransaction(t *transaction) {
 	a.classCounts[t.ticket.class]++
 	if t.ticket.startTime = a.now; t.ticket.class == classRunning {
 		a.limit.BeginWork()
+	} else {
+		a.bulkPacer.BeginWork(int(t.ticket.bulkBytes), a.limit.GetLatency())
 	}
 	t.startExecution()
 }
@@ -262,7 +250,7 @@ func (a *admission) returnTicket(ticket *admissionTicket, isDecided bool) {
 	}
 	switch latency := a.now - ticket.startTime; {
 	case ticket.class == classBulk:
-		a.nextBulkStart = a.now + bulkPauseRatio*min(latency, smallArrivalGap)
+		a.bulkPacer.EndWork(a.now, int(ticket.bulkBytes), latency)
 	case ticket.class != classRunning:
 	case isDecided || latency > a.getTarget() && !a.peers.isProbing:
 		a.limit.RecordLatency(latency, a.getTarget())

@@ -22,7 +22,7 @@ const (
 // largeReadQueue holds the large fetches that wait for their start time. They hold no lock or row.
 type largeReadQueue struct {
 	*environment
-	admission *admission
+	bulkPacer *flow.BulkPacer
 
 	reads        []largeRead
 	payloadBytes int
@@ -47,7 +47,7 @@ func (q *largeReadQueue) admitRead(request *clientRequest, valueBytes int) bool 
 		return false
 	}
 	rate := time.Duration(idleLargeReadRate)
-	if q.now < q.admission.bulkPacingEnd {
+	if q.bulkPacer.IsPacing(q.now) {
 		rate = sharedLargeReadRate
 	}
 	if q.nextStartTime = startTime + time.Duration(min(valueBytes, kv.MaxReadBytes))*time.Second/rate; waitTime == 0 && len(q.reads) == 0 {

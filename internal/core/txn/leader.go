@@ -16,6 +16,8 @@ const (
 	tickInterval = 20 * time.Millisecond
 	// sweepInterval is the period of the pass over all attempts, unless a peer or a deadline needs one.
 	sweepInterval = 100 * time.Millisecond
+	// A prepare of maxSmallPrepareBytes or more may be one shard's part of a bulk transaction.
+	maxSmallPrepareBytes = 1 << 10
 )
 
 // leader connects the components of a serving leader, and gives each its messages and timers. None
@@ -52,7 +54,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	}
 	l.writer = rowWriter{locks: locks, log: log}
 	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, ownerFetches: map[lock.Owner][]*fetch{}}
-	l.reader.largeReads = largeReadQueue{environment: env, admission: admission}
+	l.reader.largeReads = largeReadQueue{environment: env, bulkPacer: &admission.bulkPacer}
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.coordinator = coordinator{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission,
@@ -96,7 +98,6 @@ func (l *leader) handleRequest(request *clientRequest) {
 	case wire.MethodProbe:
 		l.sendResponse(request.replyTo, &wire.Response{Leader: l.leaderReplica, Term: l.term})
 	case wire.MethodCommit, wire.MethodResolve:
-		l.admission.recordArrival(len(request.payload))
 		l.admission.submitTransaction(l.coordinator.newTransaction(request))
 	case wire.MethodFetch:
 		// The first fetch of a call starts new work, which would overtake the queued transactions.
@@ -132,7 +133,9 @@ func (l *leader) handleShardMessage(from wire.Address, payload []byte) {
 	case kindPong:
 		l.log.advanceClock(l.peers.handlePong(from, &r))
 	case kindPrepare:
-		l.admission.recordArrival(len(payload))
+		if len(payload) < maxSmallPrepareBytes {
+			l.admission.bulkPacer.RecordSmallArrival(l.now)
+		}
 		fallthrough
 	default:
 		l.handleAttemptMessage(from, kind, &r)

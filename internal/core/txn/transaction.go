@@ -5,6 +5,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -105,8 +106,8 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 	t.isInteractive, t.fingerprint, t.isPinned = request.IsInteractive, request.Fingerprint, request.IsPinned
 	t.deadline, t.attemptCount, t.isCongested = c.now+request.Timeout, 0, false
 	t.ticket = admissionTicket{arrivalTime: c.now}
-	if len(request.payload) >= bulkBytes {
-		t.ticket.class = classBulk
+	if len(request.payload) >= flow.BulkBytes {
+		t.ticket.class, t.ticket.bulkBytes = classBulk, int32(len(request.payload))
 	}
 	t.payload = request.takePayload(t.payload)
 	keyStart := len(t.payload)

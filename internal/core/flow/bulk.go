@@ -1,0 +1,65 @@
+package flow
+
+import "time"
+
+// BulkBytes is the size from which a transaction delays the others that share its connection or its
+// log entries. It then waits behind them. See journal/client-isolation.md.
+const BulkBytes = 16 << 10
+
+const (
+	// Bulk transactions are paced while small ones arrive at most smallArrivalGap apart.
+	smallArrivalGap = 100 * time.Millisecond
+	// They then start only while fewer than pacedBulkBytes are in progress.
+	pacedBulkBytes = 128 << 10
+	// Each is followed by a pause of bulkPauseRatio times its latency, in proportion if it is below
+	// pacedBulkBytes.
+	bulkPauseRatio = 2
+	// A latency of toleratedLatencyFactor times the mean of small transactions about doubles their p99.
+	// The excess may fill only 1/excessPauseRatio of the time, down to minBulkRate in bytes per second.
+	toleratedLatencyFactor = 4
+	excessPauseRatio       = 100
+	minBulkRate            = 1 << 20
+)
+
+// BulkPacer decides when a leader starts a bulk transaction. The zero value is ready for use.
+type BulkPacer struct {
+	activeBytes int
+	// pacingEnd follows the last small transaction, and nextStart the last bulk one.
+	pacingEnd, nextStart time.Duration
+	// smallLatency is the mean latency of small transactions before those in progress began.
+	smallLatency time.Duration
+}
+
+// RecordSmallArrival notes a transaction that bulk ones must not delay.
+func (p *BulkPacer) RecordSmallArrival(now time.Duration) { p.pacingEnd = now + smallArrivalGap }
+
+// IsPacing reports whether small transactions are arriving.
+func (p *BulkPacer) IsPacing(now time.Duration) bool { return now < p.pacingEnd }
+
+// HasRoom reports whether a bulk transaction may start.
+func (p *BulkPacer) HasRoom(now time.Duration) bool {
+	return !p.IsPacing(now) || p.activeBytes < pacedBulkBytes && now >= p.nextStart
+}
+
+// BeginWork counts a bulk transaction. smallLatency is the mean latency of small ones, or 0 if unknown.
+func (p *BulkPacer) BeginWork(byteCount int, smallLatency time.Duration) {
+	if p.activeBytes == 0 {
+		p.smallLatency = smallLatency
+	}
+	p.activeBytes += byteCount
+}
+
+// EndWork undoes one BeginWork, and starts the pause.
+func (p *BulkPacer) EndWork(now time.Duration, byteCount int, latency time.Duration) {
+	if p.activeBytes -= byteCount; !p.IsPacing(now) {
+		p.nextStart = now
+		return
+	}
+	pause := bulkPauseRatio * min(latency, smallArrivalGap) * time.Duration(min(byteCount, pacedBulkBytes)) / pacedBulkBytes
+	if p.smallLatency > 0 {
+		excessPause := excessPauseRatio * (latency - toleratedLatencyFactor*p.smallLatency)
+		pause = max(pause, min(excessPause, time.Duration(byteCount)*time.Second/minBulkRate))
+	}
+	// The pauses of concurrent small ones add up, but those of a load that began unpaced do not.
+	p.nextStart = max(p.nextStart, min(max(p.nextStart, now), now+smallArrivalGap)+pause)
+}
