@@ -61,6 +61,10 @@ A and B are the survivors, and C is excluded.
 A replica waits one election timeout for the second reply even when the first suffices. Safety does not need that, but it
 saves the data in some cases of two lost disks.
 
+On 12 real nodes under load, with zone 2 off, zone 0 rebooted, zone 1 returned on a disk from before the exclusion, and then
+both rebooted. The checker passed, and the longest stall after a fault's end was 1.1 s. The first such run failed, because
+[a start waited for a compaction](storage.md).
+
 ## When to exclude
 
 Followers exchange no messages, so a new leader would find the other follower silent since the last election. Each header

@@ -125,6 +125,9 @@ unpaced writes was not measured.
 
 - Pebble does not mark a truncated table, a lost format marker or a damaged options file as corruption, so a
   node would have refused to start instead of rejoining. `TestDamageIsNeverAnAbsentRow` found it.
+- `pebble.Open` starts a due compaction and waits for it, and compactions are paced to 2 MB/s. With 9.5 million rows in a
+  shard, restarts took 23 s. A goroutine dump showed the wait in `scanObsoleteFiles`. The scheduler now holds the only
+  compaction slot until `Open` has returned.
 - Every `pebble.Open` writes the manifest on a background goroutine, where a full disk can only panic.
   Recovering inside `Open` did not work for that reason. `Open` now writes a probe file first.
 - The first version of that probe created the directory without a sync. Pebble then no longer synced its parent,

@@ -64,13 +64,14 @@ func (s *DiskStore) openDatabase() error {
 	if err := s.checkFreeSpace(); err != nil {
 		return err
 	}
-	options := s.getDatabaseOptions()
+	scheduler := newCompactionScheduler()
+	options := s.getDatabaseOptions(scheduler)
 	database, err := pebble.Open(s.getDatabaseDirectory(), options)
 	if err != nil {
 		return classifyOpenError(err)
 	}
 	s.database, s.tableOptions = database, options.MakeWriterOptions(0, database.TableFormat())
-	s.openedDatabase.Store(database)
+	scheduler.startCompactions()
 	iterator, err := database.NewIter(nil)
 	if err == nil {
 		s.checkpoint, err = readCheckpoint(iterator, s.config.Identity)
@@ -129,7 +130,7 @@ func classifyOpenError(err error) error {
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
 }
 
-func (s *DiskStore) getDatabaseOptions() *pebble.Options {
+func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
 	options := &pebble.Options{
 		FS:                 &pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, getBacklogPercent: s.getCompactionBacklogPercent}},
@@ -165,20 +166,14 @@ func (s *DiskStore) getDatabaseOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 1
-	// The default scheduler wakes an idle process ten times a second to detect a changed
-	// concurrency limit. The limit here is constant.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = scheduler
 	options.EnsureDefaults()
 	return options
 }
 
-// getSublevelCount may be called on any goroutine, even by a compaction that starts during Open.
+// getSublevelCount may be called on any goroutine.
 func (s *DiskStore) getSublevelCount() int {
-	database := s.openedDatabase.Load()
-	if database == nil {
-		return 0
-	}
-	return int(database.Metrics().Levels[0].Sublevels)
+	return int(s.database.Metrics().Levels[0].Sublevels)
 }
 
 func (s *DiskStore) getCompactionBacklogPercent() int {

@@ -50,7 +50,6 @@ type DiskStore struct {
 	config                   Config
 	memory                   memoryBudget
 	database                 *pebble.DB
-	openedDatabase           atomic.Pointer[pebble.DB]
 	tableOptions             sstable.WriterOptions
 	tableWriterCount         atomic.Uint64
 	checkpointBacklogPercent atomic.Int64
