@@ -73,7 +73,8 @@ func writeLargeTransactions(ctx context.Context, c *isolationCluster, store *cli
 			operations, texts = append(operations, kv.Put(key, []byte(value))), append(texts, fmt.Sprintf(`{"put":{"key":%q,"value":%q}}`, key, value))
 		}
 		for text := strings.Join(texts, ","); ctx.Err() == nil; {
-			transactionID, isCommitted := c.getShardKey(rand.Text(), 0), false
+			var isCommitted bool
+			transactionID := c.getShardKey(rand.Text(), 0)
 			if store != nil {
 				outcome, _ := store.Commit(ctx, transactionID, operations...)
 				isCommitted = outcome.Status == kv.StatusCommitted
@@ -208,34 +209,45 @@ func BenchmarkIdleLoad(b *testing.B) {
 	}
 }
 
-// BenchmarkAbandonedFetches reports how 16 clients rewrite one row, before and while another client
-// fetches that row through HTTP in a loop and never commits.
-func BenchmarkAbandonedFetches(b *testing.B) {
+// incrementRow reads a counter, waits for delay, and writes it back.
+func (c *isolationCluster) incrementRow(ctx context.Context, key string, delay time.Duration) (isCommitted bool) {
+	outcome, _ := c.store.Transact(ctx, rand.Text(), func(txn *client.Txn) error {
+		row, err := txn.Get(key)
+		time.Sleep(delay)
+		txn.Write(kv.PutCounter(key, row.Counter+1, 0, 1<<40))
+		return err
+	})
+	return outcome.Status == kv.StatusCommitted
+}
+
+// BenchmarkHotRow reports how 16 clients rewrite one row: alone, while another client fetches it
+// through HTTP in a loop and never commits, and while another takes 30 ms for each attempt.
+func BenchmarkHotRow(b *testing.B) {
 	c := startIsolationCluster(b)
 	key := c.getShardKey("hot", 0)
-	measureRewrites := func(phase string) {
+	var reportMutex sync.Mutex
+	measureRewrites := func(name string, clientCount int, delay time.Duration) {
 		var samples latencySamples
 		endTime := time.Now().Add(phaseDuration)
-		runConcurrently(16, func(int) {
+		runConcurrently(clientCount, func(int) {
 			for time.Now().Before(endTime) {
-				samples.timeCall(func() bool {
-					outcome, _ := c.store.Transact(b.Context(), rand.Text(), func(txn *client.Txn) error {
-						row, err := txn.Get(key)
-						txn.Write(kv.PutCounter(key, row.Counter+1, 0, 1<<40))
-						return err
-					})
-					return outcome.Status == kv.StatusCommitted
-				})
+				samples.timeCall(func() bool { return c.incrementRow(b.Context(), key, delay) })
 			}
 		})
-		b.ReportMetric(float64(len(samples.latencies))/phaseDuration.Seconds(), phase+"-commits/s")
-		samples.reportPercentiles(b, phase)
+		reportMutex.Lock()
+		defer reportMutex.Unlock()
+		b.ReportMetric(float64(len(samples.latencies))/phaseDuration.Seconds(), name+"-commits/s")
+		samples.reportPercentiles(b, name)
 	}
-	measureRewrites("normal")
-	defer runInBackground(b.Context(), func(ctx context.Context) {
+	measureRewrites("normal", 16, 0)
+	stop := runInBackground(b.Context(), func(ctx context.Context) {
 		for ctx.Err() == nil {
 			c.callMethod(ctx, "Fetch", strings.NewReader(fmt.Sprintf(`{"keys":[%q]}`, key)))
 		}
-	})()
-	measureRewrites("shared")
+	})
+	measureRewrites("beside-abandoning", 16, 0)
+	stop()
+	stop = runInBackground(b.Context(), func(context.Context) { measureRewrites("slow", 1, 30*time.Millisecond) })
+	measureRewrites("beside-slow", 16, 0)
+	stop()
 }
