@@ -18,6 +18,8 @@ const (
 	stripesPerWorker    = 4
 	itemBits            = 16
 	prefetchCount       = 32
+	// minHotPartitionLength is the number of events from which a partition would finish last.
+	minHotPartitionLength = 1 << 19
 )
 
 // location is the position of a record, followed by itemBits bits of item index.
@@ -184,7 +186,11 @@ func (c *check) runRound(p *partitioning, first int, starts []int) {
 }
 
 func (g *grouping) visitPartition(w *worker, events []event) {
-	slices.SortFunc(events, compareEvents)
+	if len(events) >= minHotPartitionLength {
+		sortInParallel(events, compareEvents)
+	} else {
+		slices.SortFunc(events, compareEvents)
+	}
 	for start, end, prefetchEnd := 0, 0, 0; start < len(events); start = end {
 		for end < len(events) && events[end].hash == events[start].hash {
 			end++
