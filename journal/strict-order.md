@@ -41,11 +41,26 @@ cycle, so it could raise a false alarm. The order is verified and replayed after
 | histories | calls | backtracks | false alarms |
 |---|---|---|---|
 | `chaos.yaml` on 48 nodes, 6 backups | 1.2M | 0 | 0 |
+| `browse.yaml` on 144 nodes, overloaded | 12.6M | 0 | 0 |
 | Refunds, restocks, sell-outs and 30,000 bounds reads a second on 12 hot rows, overloaded | 1.5M | 0 | 0 |
 | 30,000 from a model store whose clocks drift much further apart (`escrow_test.go`) | 60M | in about 70 histories, at most 43 | 0 |
 
 A wrong guess: backtracking was expected to be common near the limits of a counter. It is so rare that its test has to
 name seeds. Most of those have several generators, whose times cannot be compared.
+
+## Cost
+
+`BenchmarkCheckPurchases` with 30M purchases, at load averages of 40 to 160. CPU time includes generating the history.
+
+| version | check | CPU time | peak memory |
+|---|---|---|---|
+| With hints | 13.9, 15.2 and 18.7 s | 341, 316 and 315 s | 9.2 GiB |
+| The search | 22.4, 35.2 and 37.8 s | 483, 531 and 475 s | 12.1 GiB |
+| The search, and a hot key's partition sorted in parallel | 19.1 and 28.6 s | 352 and 447 s | 12.0 GiB |
+
+The noise is as large as the last change. Before these runs, finding the node of every access took 15% of a profile; it
+is now done only for the keys that are kept. On 144 real nodes, 10.7M committed purchases and a backup were checked in
+13.5 s. With 12M bounds reads of hot rows (`browse.yaml`) the check took 10.0 s, of which the search took 3.1 s.
 
 ## Backups
 
