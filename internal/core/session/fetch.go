@@ -76,7 +76,7 @@ func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
 	d := exchangeConfig{callScope: f.scope, handler: f, startTime: startTime, isContinuation: len(f.reads.lockedShards) > 0}
 	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
 	request.IsConfirmed = f.policy == wire.LockShared && len(f.groups) == 1
-	request.IsMultiShardRerun = f.policy == wire.LockExclusive && len(f.groups) > 1 && f.reads.abortCount > 0
+	request.IsMultiShard = len(f.groups) > 1
 	d.rerunsConflicts = !request.IsConfirmed
 	for groupIndex, group := range f.groups {
 		d.shard, d.groupIndex = group.shard, int32(groupIndex)

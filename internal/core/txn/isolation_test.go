@@ -40,6 +40,8 @@ func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newLockingHarness(t, c.holdTime)
+			h.waitForResponse(h.sendLockingFetch(0))
+			h.run(2 * baseLease) // This expiry begins a strict period.
 			for range 10 {
 				startTime := h.now
 				h.waitForResponse(h.sendLockingFetch(c.abortCount))
@@ -51,6 +53,15 @@ func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
 			}
 			h.expectIdle()
 		})
+	}
+}
+
+func TestSlowAttemptKeepsItsLockWhileNoneIsAbandoned(t *testing.T) {
+	h := newLockingHarness(t, time.Millisecond)
+	h.waitForResponse(h.sendLockingFetch(0))
+	startTime := h.now
+	if h.waitForResponse(h.sendLockingFetch(0)); h.now-startTime < 15*time.Millisecond || h.now-startTime > baseLease/2 {
+		t.Errorf("the next fetch waited %v, expected 15 ms to %v", h.now-startTime, baseLease/2)
 	}
 }
 

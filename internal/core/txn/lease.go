@@ -18,6 +18,10 @@ const (
 	// plus holdDeviationCount mean deviations. See journal/client-isolation.md.
 	holdDeviationCount = 4
 	minContendedLease  = lock.WoundGrace
+	// Hold times have a long tail, so that lease is lenientLeaseFactor times longer, except during
+	// the strictPeriod that follows the expiry of such a lock.
+	lenientLeaseFactor = 8
+	strictPeriod       = 10 * time.Second
 	// holdWeight is the inverse weight of a sample in the moving averages.
 	holdWeight = 16
 	// minHoldSampleCount samples are required to shorten a lease.
@@ -28,33 +32,59 @@ func getLease(abortCount int) time.Duration {
 	return baseLease << min(max(abortCount-1, 0), maxLeaseDoublings)
 }
 
-// leaseTracker learns how long the clients of a leader hold advisory locks. A lock that expires is
-// not a sample, so abandoned locks do not lengthen leases. Slow clients do, through their reruns.
+// holdEstimate learns how long clients hold advisory locks. A lock that expires is not a sample, so
+// abandoned locks do not lengthen leases. Slow clients do, through their reruns.
+type holdEstimate struct {
+	mean, deviation time.Duration
+	sampleCount     int
+	strictEnd       time.Duration
+}
+
+func (e *holdEstimate) addSample(holdTime time.Duration) {
+	e.sampleCount = min(e.sampleCount+1, holdWeight)
+	difference := holdTime - e.mean
+	e.mean += difference / time.Duration(e.sampleCount)
+	e.deviation += (difference.Abs() - e.deviation) / time.Duration(e.sampleCount)
+}
+
+// getContendedLease returns the time after which any waiter may revoke a lock.
+func (e *holdEstimate) getContendedLease(now time.Duration, abortCount int) time.Duration {
+	if abortCount > 0 || e.sampleCount < minHoldSampleCount {
+		return getLease(abortCount)
+	}
+	lease := max(e.mean+max(holdDeviationCount*e.deviation, e.mean/2), minContendedLease)
+	if now >= e.strictEnd {
+		lease *= lenientLeaseFactor
+	}
+	return min(lease, baseLease)
+}
+
+// recordExpiry does not extend a strict period, whose own expiries could otherwise sustain it.
+func (e *holdEstimate) recordExpiry(now time.Duration) {
+	if now >= e.strictEnd {
+		e.strictEnd = now + strictPeriod
+	}
+}
+
+// leaseTracker is what a leader knows of its clients' use of advisory locks.
 type leaseTracker struct {
-	meanHold, holdDeviation time.Duration
-	sampleCount             int
+	// A fetch from several shards holds its locks longer, because it also waits for the other shards.
+	singleShard, multiShard holdEstimate
 	// expiredTimes sums the leases that each client has let expire since it last released a lock.
 	expiredTimes map[wire.Address]time.Duration
 	// suspects have reached baseLease since the last takeSilentClients.
 	suspects []wire.Address
 }
 
-// getContendedLease returns the time after which any waiter may revoke a lock.
-func (t *leaseTracker) getContendedLease(abortCount int) time.Duration {
-	if abortCount > 0 || t.sampleCount < minHoldSampleCount {
-		return getLease(abortCount)
+func (t *leaseTracker) getEstimate(isMultiShard bool) *holdEstimate {
+	if isMultiShard {
+		return &t.multiShard
 	}
-	return min(max(t.meanHold+max(holdDeviationCount*t.holdDeviation, t.meanHold/2), minContendedLease), baseLease)
+	return &t.singleShard
 }
 
-// recordRelease notes that client has ended a lock after holdTime.
-func (t *leaseTracker) recordRelease(client wire.Address, holdTime time.Duration) {
-	t.sampleCount = min(t.sampleCount+1, holdWeight)
-	difference := holdTime - t.meanHold
-	t.meanHold += difference / time.Duration(t.sampleCount)
-	t.holdDeviation += (difference.Abs() - t.holdDeviation) / time.Duration(t.sampleCount)
-	delete(t.expiredTimes, client)
-}
+// forgetClient notes that client has released a lock or disconnected.
+func (t *leaseTracker) forgetClient(client wire.Address) { delete(t.expiredTimes, client) }
 
 // recordExpiry notes that a lock of client has expired after holdTime.
 func (t *leaseTracker) recordExpiry(client wire.Address, holdTime time.Duration) {

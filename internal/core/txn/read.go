@@ -44,7 +44,9 @@ type fetch struct {
 	isConfirmed bool
 	isExclusive bool
 	abortCount  int
-	grantTime   time.Duration
+	// holdTimes describes the fetches of this kind.
+	holdTimes *holdEstimate
+	grantTime time.Duration
 	// deadline ends the wait, and after the grant the lease.
 	deadline time.Duration
 	// pauseStart is when the fetch began to stop deltas on a hot key, or 0.
@@ -77,10 +79,10 @@ func (r *reader) handleFetch(request *clientRequest) {
 	f := &fetch{
 		reader: r, replyTo: request.replyTo, keys: slices.Clone(request.Keys), isConfirmed: request.IsConfirmed,
 		isExclusive: request.Lock == wire.LockExclusive && !request.IsConfirmed,
-		abortCount:  request.AbortCount,
-		deadline:    r.now + request.Timeout, index: len(r.fetches),
+		abortCount:  request.AbortCount, holdTimes: r.leases.getEstimate(request.IsMultiShard),
+		deadline: r.now + request.Timeout, index: len(r.fetches),
 	}
-	f.locks.Handler, f.locks.Owner, f.locks.IsMultiShardRerun = f, request.Owner, request.IsMultiShardRerun
+	f.locks.Handler, f.locks.Owner, f.locks.IsMultiShardRerun = f, request.Owner, request.IsMultiShard && f.isExclusive && f.abortCount > 0
 	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
 	f.locks.AllowsHandoff = f.isExclusive && !r.options.DisableEarlyHandoff && request.AbortCount < lockAllAbortCount
 	r.fetches = append(r.fetches, f)
@@ -143,7 +145,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	} else {
 		r.sendResponse(f.replyTo, response)
 	}
-	f.grantTime, f.locks.RevocationTime = r.now, r.now+r.leases.getContendedLease(f.abortCount)
+	f.grantTime, f.locks.RevocationTime = r.now, r.now+f.holdTimes.getContendedLease(r.now, f.abortCount)
 	if f.deadline = r.now + getLease(f.abortCount); f.isConfirmed || !f.locks.HasLocks() {
 		f.removeFetch()
 	}
@@ -196,7 +198,8 @@ func visitFetchesInReverse(fetches []*fetch, visit func(*fetch)) {
 func (r *reader) releaseAdvisoryLocks(owner lock.Owner) {
 	visitFetchesInReverse(r.ownerFetches[owner], func(f *fetch) {
 		if f.locks.IsHolding() {
-			r.leases.recordRelease(f.replyTo.client, r.now-f.grantTime)
+			f.holdTimes.addSample(r.now - f.grantTime)
+			r.leases.forgetClient(f.replyTo.client)
 			f.removeFetch()
 		}
 	})
@@ -234,13 +237,14 @@ func (r *reader) sweepFetches() {
 
 func (f *fetch) recordExpiry() {
 	f.reader.counters.ExpiredLeases++
+	f.holdTimes.recordExpiry(f.reader.now)
 	f.reader.leases.recordExpiry(f.replyTo.client, f.reader.now-f.grantTime)
 }
 
 func (r *reader) handleDisconnect(client wire.Address) {
 	r.cancelFetches(func(f *fetch) bool { return f.replyTo.client == client })
 	r.largeReads.removeClient(client)
-	delete(r.leases.expiredTimes, client)
+	r.leases.forgetClient(client)
 }
 
 func (r *reader) handleValidate(request *clientRequest) {

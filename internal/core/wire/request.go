@@ -126,8 +126,8 @@ type Request struct {
 	IsConfirmed bool
 	// MayDefer allows CodeDefer. It is set in the first fetch of a call.
 	MayDefer bool
-	// IsMultiShardRerun is set in a fetch that a transaction sends to several shards after an abort.
-	IsMultiShardRerun bool
+	// IsMultiShard is set in a fetch that a transaction sends to several shards.
+	IsMultiShard bool
 	// AbortCount is the number of earlier attempts of this call that ended in a conflict.
 	AbortCount int
 
@@ -155,7 +155,7 @@ func (q *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, q.ID)
 	buffer = appendTimeout(buffer, q.Timeout)
 	buffer = codec.AppendUint(buffer, q.MinTimestamp)
-	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer, q.IsMultiShardRerun)
+	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer, q.IsMultiShard)
 	if q.Method == MethodBounds {
 		return codec.AppendList(buffer, q.Keys, appendKey)
 	}
@@ -189,7 +189,7 @@ func (q *Request) Decode(payload []byte) error {
 	q.Timeout = readTimeout(&r)
 	q.MinTimestamp = r.ReadUint()
 	var isExclusive bool
-	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive, &q.MayDefer, &q.IsMultiShardRerun)
+	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive, &q.MayDefer, &q.IsMultiShard)
 	if isExclusive {
 		q.Lock = LockExclusive
 	}

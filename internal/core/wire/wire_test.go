@@ -23,7 +23,7 @@ func getSampleRequests() []Request {
 				kv.CheckVersion("h", kv.Version{Timestamp: 4, DeltaCount: 5, ClusterID: 6}), kv.SetBounds("i", -1, 1), kv.SetMin("j", 2), kv.SetCounter("k", 3),
 			},
 		},
-		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShardRerun: true},
+		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShard: true},
 		{Method: MethodBounds, Keys: []string{"a"}},
 		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, CutTimestamp: 1 << 40, HoldTimeout: time.Second},
 	}

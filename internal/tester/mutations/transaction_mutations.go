@@ -113,7 +113,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "lease-never-expires", promise: 3, path: "internal/core/txn/read.go",
-		original:    "r.now+r.leases.getContendedLease(f.abortCount)\n\tif f.deadline = r.now + getLease(f.abortCount);",
+		original:    "r.now+f.holdTimes.getContendedLease(r.now, f.abortCount)\n\tif f.deadline = r.now + getLease(f.abortCount);",
 		replacement: "never\n\tif f.deadline = never;",
 	},
 }
