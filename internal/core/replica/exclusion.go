@@ -151,8 +151,10 @@ func (e *exclusion) sendReport(to int) {
 
 func (e *exclusion) canConfirm() bool {
 	report := e.partnerReport
-	// A handshake request may have revoked the exclusion since the report.
-	return report != nil && e.state.exclusion.getPhase() == phaseFenced && e.state.term >= report.term && !e.log.getLastPosition().isBefore(report.last)
+	// A handshake request may have revoked the exclusion since the report. The fence must be synced
+	// first, or isFenced could end while a write with phaseConfirmed is still pending.
+	return report != nil && e.state.exclusion.getPhase() == phaseFenced && e.writer.syncedExclusion == e.state.exclusion &&
+		e.state.term >= report.term && !e.log.getLastPosition().isBefore(report.last)
 }
 
 func (e *exclusion) advanceExclusion() (next time.Duration) {

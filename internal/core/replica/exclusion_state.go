@@ -12,7 +12,7 @@ const (
 	// phaseFenced means that the replica ignores the Raft messages of the excluded replica. So it
 	// does in the next two phases.
 	phaseFenced
-	// phaseConfirmed means that the partner has synced phaseFenced, and that this replica's term and
+	// phaseConfirmed means that both survivors have synced phaseFenced, and that this replica's term and
 	// log cover all that the partner had acknowledged by then.
 	phaseConfirmed
 	// phaseRevoked means that the replica will never report phaseConfirmed in this epoch again.

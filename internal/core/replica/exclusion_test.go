@@ -170,6 +170,28 @@ func TestLaggingSurvivorDoesNotConfirmExclusion(t *testing.T) {
 	g.expectConvergence()
 }
 
+// The state record still says confirmed, but the commits that only the third replica shares were in the store.
+func TestConfirmedExclusionIsInsufficientWithOlderStore(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
+	leader, lagging := g.nodes[0], g.nodes[1]
+	disk := leader.CopyDisk()
+	g.Drop(matchTo(lagging), simcluster.MatchName("MsgApp", "snapshot-chunk"))
+	g.commitKeys(40)
+	g.nodes[2].LosePower()
+	g.RunFor(promisedSilence)
+	if status := leader.GetStatus(); !status.IsExclusionConfirmed || status.FirstIndex <= lagging.GetStatus().LastIndex+10 {
+		t.Fatalf("status is %+v, expected a confirmed exclusion and a truncated log", status)
+	}
+	leader.RestoreStore(disk)
+	// The first start overwrites the commit index that reveals the older store.
+	for range 2 {
+		leader.Crash()
+		leader.Start()
+		g.expectWait(leader, "missing from 0.2")
+	}
+	g.expectConvergence()
+}
+
 func TestReadmissionWaitsForPartner(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	leader, partner, excluded := g.nodes[0], g.nodes[1], g.nodes[2]
@@ -199,6 +221,36 @@ func TestFenceLastsUntilReadmissionIsSynced(t *testing.T) {
 	if g.acknowledged[key] {
 		t.Errorf("%s was acknowledged without the leader, whose disk has a confirmed exclusion", key)
 	}
+	g.expectConvergence()
+}
+
+// The leader joins an exclusion and ends it during one sync. Its disk may then hold any state in between.
+func TestExclusionThatEndsDuringOneSyncLosesNoCommit(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	partner, leader, third := g.nodes[0], g.nodes[1], g.nodes[2]
+	reports := g.Drop(matchExclusionReport)
+	third.Crash()
+	g.RunFor(promisedSilence)
+	partner.Replica.BeginHandOver()
+	partner.Wake()
+	g.waitForLeader(leader, time.Second)
+	g.RunFor(20 * time.Millisecond)
+	leader.SetDiskStalled(true)
+	reports.Remove()
+	g.waitUntil("the leader joins the exclusion", time.Second, func() bool { return leader.GetStatus().ExcludedPeer != "" })
+	third.Start()
+	g.waitUntil("the leader readmits", time.Second, func() bool { return leader.GetStatus().ExcludedPeer == "" })
+	g.proposeKey(leader)
+	g.RunFor(200 * time.Millisecond)
+
+	// Only the first of the leader's pending writes completes.
+	leader.SetDiskStalled(false)
+	leader.LosePower()
+	third.LosePower()
+	partner.WipeDisk()
+	leader.Start()
+	partner.Start()
+	g.RunFor(3 * time.Second)
 	g.expectConvergence()
 }
 

@@ -47,7 +47,12 @@ type handshake struct {
 func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTrusted bool) {
 	last := r.log.getLastPosition()
 	// A commit index beyond the log means that the store is older than the log.
-	isTrusted = marker.isSatisfiedBy(r.state, r.self) && r.state.commit <= last.index
+	hasOlderStore := r.state.commit > last.index
+	isTrusted = marker.isSatisfiedBy(r.state, r.self) && !hasOlderStore
+	if hasOlderStore && r.state.exclusion.getPhase() == phaseConfirmed {
+		// Unlike a copy of the whole disk, this one lacks commits from before the confirmation.
+		r.state.exclusion = r.state.exclusion.withPhase(phaseFenced)
+	}
 	r.state.commit = max(appliedIndex, min(r.state.commit, last.index))
 	if last.term > r.state.term {
 		r.state.raiseTerm(last.term, r.self)

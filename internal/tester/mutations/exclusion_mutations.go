@@ -19,8 +19,18 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "confirm-with-lower-term", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
-		original:    " && e.state.term >= report.term",
+		original:    "e.state.term >= report.term",
+		replacement: "true",
+	},
+	{
+		name: "confirm-before-fence-sync", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
+		original:    " && e.writer.syncedExclusion == e.state.exclusion",
 		replacement: "",
+	},
+	{
+		name: "older-store-stays-confirmed", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "if hasOlderStore && ",
+		replacement: "if false && ",
 	},
 	{
 		name: "report-omits-floor", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
