@@ -63,6 +63,8 @@ func (r *contractRun) runStep() {
 	switch store := r.subject.getStore(); r.random.IntN(12) {
 	case 0, 1, 2, 3:
 		if !store.IsCheckpointing() {
+			// Any Poll may have completed the previous checkpoint.
+			r.observeCheckpoint()
 			r.pending = modelState{maps.Clone(r.current.rows), r.drawCheckpoint()}
 			store.BeginCheckpoint(r.pending.checkpoint)
 		}

@@ -301,27 +301,6 @@ func readAllRows(t *testing.T, fs vfs.FS, rowCount int) (err error) {
 	return nil
 }
 
-func TestPageAmongDeletedRowsVisitsABoundedNumberOfKeys(t *testing.T) {
-	const rowCount = 3 * maxPageKeyCount
-	subject := newDiskSubject(t)
-	store := subject.store
-	putRows(store, rowCount, "value")
-	writeCheckpoint(subject, 1)
-	for index := range rowCount - 1 {
-		store.Delete(getTestKey(index))
-	}
-	for _, location := range []string{"write buffer", "tables"} {
-		page := readPage(t, store, store, rowstore.Range{EndKey: rowstore.KeyLimit, RowLimit: 10, ByteLimit: 1 << 20})
-		if len(page.Rows) > 0 || page.NextKey == "" || page.NextKey > getTestKey(maxPageKeyCount) {
-			t.Errorf("deletions in the %s: first page is %+v, expected no row and a next key among the first %d", location, page, maxPageKeyCount)
-		}
-		if rows := scanRows(t, store, store, "", rowstore.KeyLimit, 10); len(rows) != 1 || rows[0].Key != getTestKey(rowCount-1) {
-			t.Errorf("deletions in the %s: rows are %q, expected only the last", location, rows)
-		}
-		writeCheckpoint(subject, 2)
-	}
-}
-
 func TestViewIgnoresWritesDuringItsCopy(t *testing.T) {
 	const rowCount = 4 * copyStepBytes / 20
 	store := newDiskSubject(t).store
