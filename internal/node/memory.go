@@ -13,8 +13,8 @@ const (
 	// nodeMemoryPercent is the share of a host's memory that its nodes divide. The rest is for the
 	// page cache, which holds the tables, and for other programs such as a load generator.
 	nodeMemoryPercent = 65
-	// processMemoryBytes is what a node under load uses besides its store. See journal/memory-budget.md.
-	processMemoryBytes = 36 << 20
+	// processMemoryBytes is what an average node uses under overload besides its store. See journal/memory-budget.md.
+	processMemoryBytes = 48 << 20
 	// minDefaultMemoryBytes is the least default of memory_bytes.
 	minDefaultMemoryBytes = 16 << 20
 )

@@ -10,7 +10,7 @@ func TestMemoryBudgetDividesTheHost(t *testing.T) {
 	for _, c := range []struct {
 		hostGiB, nodeCount, expectedMiB int
 		isSufficient                    bool
-	}{{16, 144, 37, true}, {32, 144, 111, true}, {125, 144, 541, true}, {16, 9, 1147, true}, {8, 144, 16, false}, {1024, 1, 65536, true}} {
+	}{{16, 144, 25, true}, {32, 144, 99, true}, {125, 144, 529, true}, {16, 9, 1135, true}, {8, 144, 16, false}, {1024, 1, 65536, true}} {
 		if budgetBytes, isSufficient := computeMemoryBudget(c.hostGiB<<30, c.nodeCount); budgetBytes>>20 != c.expectedMiB || isSufficient != c.isSufficient {
 			t.Errorf("%+v: budget is %d MiB, and isSufficient is %t", c, budgetBytes>>20, isSufficient)
 		}
