@@ -140,19 +140,25 @@ func encodeRetryDelay(retryDelay time.Duration) *durationpb.Duration {
 // that repeats the key of one large row would allocate gigabytes.
 const maxResponseValueBytes = 16 << 20
 
-func encodeRows(keys []string, rows []kv.Row) ([]*puckettv1.Row, error) {
-	messages := make([]*puckettv1.Row, len(rows))
+// encodeRows first reserves the memory of the values, so that a refusal costs no pass over them.
+func encodeRows(call *meteredCall, keys []string, rows []kv.Row) ([]*puckettv1.Row, error) {
 	byteCount := 0
 	for index := range rows {
 		if byteCount += len(rows[index].Value); byteCount > maxResponseValueBytes {
 			return nil, fmt.Errorf("%w: the values of the first %d keys exceed the limit of %d bytes", kv.ErrInvalid, index+1, maxResponseValueBytes)
 		}
+	}
+	if err := call.reserveResponse(byteCount); err != nil {
+		return nil, err
+	}
+	messages := make([]*puckettv1.Row, len(rows))
+	for index := range rows {
 		messages[index] = encodeRow(keys[index], &rows[index])
 	}
 	return messages, nil
 }
 
-// encodeRow shares the value of row, since the memory of a response is not reserved yet.
+// encodeRow shares the value of row.
 func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 	message := &puckettv1.Row{Key: key, Exists: row.Exists()}
 	if !row.Exists() {

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	phaseDuration    = 4 * time.Second
+	phaseDuration    = 6 * time.Second
 	purchaseInterval = 2 * time.Millisecond
 	largeWriterCount = 8
 )

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,6 +44,8 @@ const (
 	// A client has writeTimeout to read each writeChunkBytes of a large response.
 	writeTimeout    = 10 * time.Second
 	writeChunkBytes = 64 << 10
+	// slowCodecBytes of JSON take a millisecond or more to decode or encode.
+	slowCodecBytes = 256 << 10
 	// refusalTimeout limits the rest of a call that holds no reservation.
 	refusalTimeout = time.Second
 )
@@ -55,12 +58,17 @@ type meteredCall struct {
 	clientWatch
 	request             *http.Request
 	basePool, largePool *memoryPool
+	// codecMutex is held while Connect decodes or encodes a large message. One at a time leaves a
+	// processor for the event loop and the small calls.
+	codecMutex *sync.Mutex
 
 	// source is the body on the connection, and received is the copy that Connect reads.
 	source   io.Reader
 	received bytes.Reader
+	// responseBytes is the size of the response that has been reserved.
+	responseBytes int
 	// isRefused is true for a Commit whose request was discarded.
-	isRefused, isSending, usesLargePool bool
+	isRefused, isSending, usesLargePool, holdsCodecMutex bool
 }
 
 type meteredCallKey struct{}
@@ -72,8 +80,9 @@ func getMeteredCall(ctx context.Context) *meteredCall {
 // meterCalls wraps a Connect handler that has the gate admitCall and the interceptor limitResponse.
 func meterCalls(handler http.Handler) http.Handler {
 	ordinaryPool, outcomePool, largePool := newMemoryPool(ordinaryPoolBytes), newMemoryPool(outcomePoolBytes), newMemoryPool(largePoolBytes)
+	var codecMutex sync.Mutex
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		call := &meteredCall{ResponseWriter: writer, basePool: ordinaryPool, largePool: largePool, source: request.Body}
+		call := &meteredCall{ResponseWriter: writer, basePool: ordinaryPool, largePool: largePool, codecMutex: &codecMutex, source: request.Body}
 		call.controller, call.connection = http.NewResponseController(writer), getBatchingConnection(request.Context())
 		switch request.URL.Path {
 		case puckettv1connect.StoreServiceResolveOutcomeProcedure, puckettv1connect.StoreServiceGetOutcomeProcedure,
@@ -87,6 +96,7 @@ func meterCalls(handler http.Handler) http.Handler {
 		defer call.connection.EndCall()
 		defer call.basePool.releaseMember(call)
 		defer call.releaseLargeMessages()
+		defer call.unlockCodec()
 		handler.ServeHTTP(call, call.request)
 	})
 }
@@ -102,6 +112,7 @@ func admitCall(ctx context.Context, spec connect.Spec, _ connect.Peer, header ht
 		body, err, call.isRefused = encodeEmptyRequest(header.Get("Content-Type")), nil, true
 	}
 	call.received.Reset(body)
+	call.lockCodec(len(body))
 	switch {
 	case errors.Is(err, errRequestTooLarge):
 		return nil, connect.NewError(connect.CodeResourceExhausted, err)
@@ -190,11 +201,36 @@ func (c *meteredCall) releaseLargeMessages() {
 	}
 }
 
+// reserveResponse extends the reservation for the response to byteCount, and waits for its turn to encode.
+func (c *meteredCall) reserveResponse(byteCount int) error {
+	if !c.reserveMessage(c.responseBytes, byteCount) {
+		return session.ErrOverloaded
+	}
+	c.responseBytes = byteCount
+	c.lockCodec(byteCount)
+	return nil
+}
+
+func (c *meteredCall) lockCodec(messageBytes int) {
+	if messageBytes >= slowCodecBytes && !c.holdsCodecMutex {
+		c.codecMutex.Lock()
+		c.holdsCodecMutex = true
+	}
+}
+
+func (c *meteredCall) unlockCodec() {
+	if c.holdsCodecMutex {
+		c.holdsCodecMutex = false
+		c.codecMutex.Unlock()
+	}
+}
+
 // limitResponse reserves the memory of a response before Connect encodes it. It never refuses an
 // Outcome, which may report a commit.
 func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		call := getMeteredCall(ctx)
+		call.unlockCodec()
 		switch call.received.Reset(nil); {
 		case call.isRefused:
 			return newRefusalResponse(session.ErrOverloaded), nil
@@ -205,8 +241,11 @@ func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
-		if _, isOutcome := response.Any().(*puckettv1.Outcome); !isOutcome && !call.reserveMessage(0, proto.Size(response.Any().(proto.Message))) {
-			return nil, convertError(session.ErrOverloaded)
+		if _, isOutcome := response.Any().(*puckettv1.Outcome); isOutcome {
+			return response, nil
+		}
+		if err := call.reserveResponse(proto.Size(response.Any().(proto.Message))); err != nil {
+			return nil, convertError(err)
 		}
 		return response, nil
 	}
@@ -250,6 +289,7 @@ func (c *meteredCall) Flush() {
 func (c *meteredCall) beginSending() {
 	if !c.isSending {
 		c.isSending = true
+		c.unlockCodec()
 		c.beginPhase(phaseSending)
 	}
 }

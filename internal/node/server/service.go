@@ -134,7 +134,7 @@ func (s *storeService) Read(ctx context.Context, request *puckettv1.ReadRequest)
 		if err != nil {
 			return nil, err
 		}
-		messages, err := encodeRows(request.Keys, result.Rows)
+		messages, err := encodeRows(getMeteredCall(ctx), request.Keys, result.Rows)
 		return &puckettv1.ReadResponse{Rows: messages, Timestamp: result.Timestamp}, err
 	})
 }
@@ -193,7 +193,7 @@ func (s *storeService) Fetch(ctx context.Context, request *puckettv1.FetchReques
 		if err != nil {
 			return nil, err
 		}
-		messages, err := encodeRows(request.Keys, rows)
+		messages, err := encodeRows(getMeteredCall(ctx), request.Keys, rows)
 		return &puckettv1.FetchResponse{Rows: messages, Token: token}, err
 	})
 }
