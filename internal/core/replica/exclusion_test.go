@@ -287,6 +287,25 @@ func TestEmptyDiskSkipsEpochsOfPeers(t *testing.T) {
 	g.expectCopyToWait(node, partner, third, disk)
 }
 
+// If reboots raised the epoch, the copy would have a higher one than the later exclusion.
+func TestCopyFromBeforeEmptyDiskRejoinsDuringExclusion(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	node := g.nodes[1]
+	for range 5 {
+		node.LosePower()
+		g.expectConvergence()
+	}
+	disk := node.CopyDisk()
+	node.WipeDisk()
+	g.expectConvergence()
+	g.excludeNode(g.nodes[2])
+	node.RestoreDisk(disk)
+	node.Start()
+	g.RunFor(3 * time.Second)
+	g.commitKeys(1)
+	g.expectConvergence()
+}
+
 func TestHandshakeRevokesUnconfirmedExclusion(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	partner, node, third := g.nodes[0], g.nodes[1], g.nodes[2]

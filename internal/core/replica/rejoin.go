@@ -258,7 +258,11 @@ func (r *rejoin) recoverExclusion() exclusionState {
 	if fenced.isActive() {
 		return fenced
 	}
-	return highest.getNextEpoch()
+	if highest.isActive() {
+		return highest.getNextEpoch()
+	}
+	// A needless increase would be unknown to the peers, so a copy of this disk could exceed their next exclusion.
+	return highest
 }
 
 func (r *rejoin) isGroupInitialized() bool {

@@ -64,8 +64,8 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "handshake-keeps-old-epoch", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
-		original:    "return highest.getNextEpoch()",
-		replacement: "return min(own, highest).withPhase(phaseNone)",
+		original:    "highest = max(highest, reply.exclusion)",
+		replacement: "",
 	},
 	{
 		name: "handshake-keeps-exclusion", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
