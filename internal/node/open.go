@@ -76,7 +76,7 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 		return err
 	}
 	loop.Loop, err = eventloop.New(eventloop.Config{
-		Engine:  txn.Config{Self: n.Self, ShardCount: n.Cluster.ShardCount, Options: n.tuning.Txn},
+		Engine:  txn.Config{Self: n.Self, Keyspace: n.Cluster.GetKeyspace(), Options: n.tuning.Txn},
 		Replica: n.tuning.Replica, Pacing: n.tuning.Pacing,
 		Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker), Marker: n.marker, Logger: n.Logger,
 		Transport: loop.transport, Log: replicaLog{loop.log, loop.requestStop}, Store: loop.store, GetTime: n.getUptime,

@@ -113,7 +113,7 @@ func New(config Config) (*Loop, error) {
 	l := &Loop{
 		Engine:    txn.NewEngine(config.Engine, config.Store, config.Transport),
 		transport: config.Transport, log: config.Log, store: config.Store, getTime: config.GetTime,
-		pacer: newPacer(config.Pacing, config.Engine.ShardCount), dueTime: never,
+		pacer: newPacer(config.Pacing, config.Engine.Keyspace.ShardCount), dueTime: never,
 	}
 	var engine replica.Engine = l.Engine
 	if config.WrapEngine != nil {

@@ -14,12 +14,13 @@ const (
 	unpacedShardCount = 6
 
 	// When the host is short of CPU time, a pause ends late. The longest pace is then wakeDelayFactor
-	// times the usual delay, up to maxStretchedPace, so that the cluster does fewer and larger
+	// times the usual delay beyond toleratedWakeDelay, up to maxStretchedPace, so that the cluster does fewer and larger
 	// iterations instead of waiting in the run queue. See journal/overload.md.
-	wakeDelayFactor  = 6
-	maxStretchedPace = 24 * time.Millisecond
+	wakeDelayFactor    = 6
+	toleratedWakeDelay = 500 * time.Microsecond
+	maxStretchedPace   = 24 * time.Millisecond
 	// wakeDelayWeight is the inverse weight of a sample in the moving average.
-	wakeDelayWeight = 16
+	wakeDelayWeight = 32
 )
 
 // PacingOptions are the switches of the pacer. A zero field selects the default.
@@ -86,7 +87,7 @@ func (p *pacer) getProposalInterval() time.Duration {
 // RecordWakeDelay reports how long after Wait.PauseEnd the owner ran again.
 func (l *Loop) RecordWakeDelay(delay time.Duration) {
 	p := &l.pacer
-	p.wakeDelay += (min(max(delay, 0), maxStretchedPace) - p.wakeDelay) / wakeDelayWeight
+	p.wakeDelay += (min(max(delay, 0), maxStretchedPace/2) - p.wakeDelay) / wakeDelayWeight
 }
 
 // getCommitDeadline returns the time until which the current iteration may wait for a commit.
@@ -95,7 +96,7 @@ func (p *pacer) getCommitDeadline() time.Duration { return p.lastStart + 2*p.pac
 // endIteration returns the earliest start of the next iteration. now is the start of the last batch
 // of work, so a leader whose work takes longer than the pace never pauses.
 func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
-	stretchedPace := min(wakeDelayFactor*p.wakeDelay, maxStretchedPace)
+	stretchedPace := min(wakeDelayFactor*(p.wakeDelay-toleratedWakeDelay), maxStretchedPace)
 	if now-p.windowStart >= max(fanInWindow, 2*stretchedPace) {
 		target := time.Duration(max(p.fanIn-unpacedShardCount, 0)) * p.options.PacePerShard
 		maxPace := p.options.MaxPace

@@ -55,11 +55,11 @@ func TestDisabledPacerNeverPauses(t *testing.T) {
 func TestPaceStretchesWhilePausesEndLate(t *testing.T) {
 	l := Loop{pacer: newPacer(PacingOptions{}, testShardCount)}
 	for index, c := range []struct{ wakeDelay, minPause, maxPause time.Duration }{
-		{2 * time.Millisecond, 11 * time.Millisecond, 12 * time.Millisecond},
+		{2500 * time.Microsecond, 11 * time.Millisecond, 12 * time.Millisecond},
 		{time.Second, maxStretchedPace - time.Millisecond, maxStretchedPace},
-		{100 * time.Microsecond, 2 * time.Millisecond, 2 * time.Millisecond},
+		{800 * time.Microsecond, 2 * time.Millisecond, 2 * time.Millisecond},
 	} {
-		for range 200 {
+		for range 400 {
 			l.RecordWakeDelay(c.wakeDelay)
 		}
 		start := time.Duration(index) * 2 * time.Second

@@ -25,8 +25,8 @@ const (
 	minLimit, maxLimit = 8, 1 << 14
 	spareLimit         = 64
 	// A sample changes the limit by at most maxIncrease or maxDecrease, so one round of samples can
-	// double or halve it.
-	maxIncrease, maxDecrease = 1, 0.5
+	// quadruple or halve it.
+	maxIncrease, maxDecrease = 3, 0.5
 	// unusedWeight is the inverse of the share of an unused limit that one sample removes.
 	unusedWeight = 1024
 )
@@ -80,7 +80,12 @@ func (l *Limit) RecordLatency(latency, target time.Duration) {
 	if usedCount <= baseCount || l.latency < l.baseLatency {
 		l.baseLatency = l.latency
 	}
-	step := 1 - float64(latency)/max(float64(target), baseLatencyFactor*float64(l.baseLatency))
+	// Far below the target, one round covers half of the distance to it.
+	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(l.baseLatency))
+	step := 1 - ratio
+	if ratio < 0.5 {
+		step /= 2 * ratio
+	}
 	if excess := l.offset - 2*float64(usedCount); step > 0 && excess > 0 {
 		l.offset -= excess / unusedWeight
 		return

@@ -30,9 +30,9 @@ const never = time.Duration(math.MaxInt64)
 
 // Config identifies the replica.
 type Config struct {
-	Self       wire.Address
-	ShardCount int
-	Options    Options
+	Self     wire.Address
+	Keyspace keyspace.Map
+	Options  Options
 }
 
 // Engine is the transaction layer of a replica in any role. All calls come from one goroutine.
@@ -57,7 +57,7 @@ type Engine struct {
 // NewEngine returns the engine of an empty shard.
 func NewEngine(config Config, rows rowstore.Rows, sender wire.Sender) *Engine {
 	e := &Engine{rows: rows, supportedFormat: format.MinPeerVersion, redirectedPeer: config.Self, environment: environment{
-		self: config.Self, shard: config.Self.GetShard(), shards: keyspace.Map{ShardCount: config.ShardCount},
+		self: config.Self, shard: config.Self.GetShard(), shards: config.Keyspace,
 		options: config.Options, sender: sender, leaderReplica: wire.NoLeader,
 	}}
 	e.peers = newPeerTable(&e.environment)

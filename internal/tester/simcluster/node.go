@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -69,7 +70,7 @@ func (n *Node) Start() {
 	n.clockOrigin = cluster.now - time.Millisecond
 	handler := &nodeHandler{node: n}
 	config := eventloop.Config{
-		Engine:  txn.Config{Self: n.Address, ShardCount: cluster.config.ShardCount, Options: cluster.config.Transaction},
+		Engine:  txn.Config{Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction},
 		Replica: cluster.config.Options, Pacing: cluster.config.Pacing,
 		Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
