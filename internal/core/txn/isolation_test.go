@@ -115,3 +115,35 @@ func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
 	}
 	h.expectIdle()
 }
+
+func TestBulkTransactionWithReadsWaitsBehindPurchases(t *testing.T) {
+	h := newStockedHarness(t, 1000)
+	key := getKey("large", 1)
+	fetched := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, Lock: wire.LockExclusive})).Fetched[0]
+	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
+	var ids []uint64
+	for index := range 3 {
+		ids = append(ids, h.send(1, wire.Request{
+			Method: wire.MethodCommit, TransactionID: getKey(fmt.Sprint("id", index, "-"), 1), IsInteractive: true,
+			Reads:      []lock.ReadStamp{{Key: key, Token: fetched.Token}},
+			Operations: []kv.Operation{kv.Put(getKey(fmt.Sprint("row", index, "-"), 1), make([]byte, kv.MaxValueBytes))},
+		}))
+	}
+	if queuedCount := h.engines[1].GetStatus(h.now).QueuedCount; queuedCount != 2 {
+		t.Errorf("%d transactions are queued, expected all but the first", queuedCount)
+	}
+	for _, id := range ids {
+		h.expectStatus(id, kv.StatusCommitted)
+	}
+	h.expectIdle()
+}
+
+func TestCommitIsAcceptedWhileReadsFillTheBatch(t *testing.T) {
+	h := newStockedHarness(t, 1)
+	key := getKey("large", 1)
+	h.expectStatus(h.sendCommit(key, kv.Put(key, make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
+	for range 2 * maxHeldAnswerBytes / kv.MaxValueBytes {
+		h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true})
+	}
+	h.expectStatus(h.sendCommit(getKey("purchase", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
+}

@@ -12,6 +12,9 @@ import (
 const (
 	stallTimeout    = 500 * time.Millisecond
 	minTransferRate = 256 << 10 // bytes per second
+	// smallResponseTimeout replaces stallTimeout for a small response. It may report a commit, and on
+	// a saturated node it can be late without any fault of its client.
+	smallResponseTimeout = 5 * time.Second
 )
 
 type transferPhase uint8
@@ -32,6 +35,8 @@ type clientWatch struct {
 
 	mutex sync.Mutex
 	phase transferPhase
+	// timeout is how far the client may fall behind in this phase.
+	timeout time.Duration
 	// stallTime is when the call becomes stalled, unless it is executing.
 	stallTime time.Time
 	// isEvicted applies to the current phase.
@@ -39,11 +44,11 @@ type clientWatch struct {
 }
 
 // beginPhase reports whether the call was evicted in the phase that it ends.
-func (w *clientWatch) beginPhase(phase transferPhase) (wasEvicted bool) {
+func (w *clientWatch) beginPhase(phase transferPhase, timeout time.Duration) (wasEvicted bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	wasEvicted = w.isEvicted
-	w.phase, w.stallTime, w.isEvicted = phase, time.Now().Add(stallTimeout), false
+	w.phase, w.timeout, w.stallTime, w.isEvicted = phase, timeout, time.Now().Add(timeout), false
 	return wasEvicted
 }
 
@@ -51,7 +56,7 @@ func (w *clientWatch) recordProgress(byteCount int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := time.Now()
-	w.stallTime = now.Add(min(w.stallTime.Sub(now)+time.Duration(byteCount)*time.Second/minTransferRate, stallTimeout))
+	w.stallTime = now.Add(min(w.stallTime.Sub(now)+time.Duration(byteCount)*time.Second/minTransferRate, w.timeout))
 }
 
 // setWriteTimeout does not undo an eviction.
@@ -70,14 +75,14 @@ func (w *clientWatch) evictIfStalled(now time.Time) (isEvicted bool) {
 	switch expired := now.Add(-time.Second); {
 	case w.phase == phaseExecuting || now.Before(w.stallTime):
 		return false
+	case w.phase == phaseReceiving:
+		_ = w.controller.SetReadDeadline(expired)
 	case w.isEvicted:
 		// An HTTP/2 stream ends only once its reset is written, which a full socket prevents.
 		_ = w.connection.Conn.Close()
-	case w.phase == phaseReceiving:
-		_ = w.controller.SetReadDeadline(expired)
 	default:
 		_ = w.controller.SetWriteDeadline(expired)
 	}
-	w.isEvicted, w.stallTime = true, now.Add(stallTimeout)
+	w.isEvicted, w.stallTime = true, now.Add(w.timeout)
 	return true
 }

@@ -137,7 +137,7 @@ func encodeEmptyRequest(contentType string) (message []byte) {
 // receiveRequest returns the body, or session.ErrOverloaded if it has no memory or has stalled.
 func (c *meteredCall) receiveRequest() (body []byte, err error) {
 	if c.basePool.reserveBytes(c, callOverheadBytes) {
-		c.beginPhase(phaseReceiving)
+		c.beginPhase(phaseReceiving, stallTimeout)
 		body, err = c.readBody()
 	} else {
 		err = session.ErrOverloaded
@@ -149,7 +149,7 @@ func (c *meteredCall) receiveRequest() (body []byte, err error) {
 		c.releaseLargeMessages()
 		_, _ = io.Copy(io.Discard, c)
 	}
-	if c.beginPhase(phaseExecuting) {
+	if c.beginPhase(phaseExecuting, 0) {
 		if c.request.ProtoMajor == 1 {
 			// The expired deadline may have canceled the context of the connection.
 			c.Header().Set("Connection", "close")
@@ -287,9 +287,15 @@ func (c *meteredCall) Flush() {
 }
 
 func (c *meteredCall) beginSending() {
-	if !c.isSending {
-		c.isSending = true
-		c.unlockCodec()
-		c.beginPhase(phaseSending)
+	if c.isSending {
+		return
+	}
+	c.isSending = true
+	c.unlockCodec()
+	if c.responseBytes < largeMessageBytes {
+		c.releaseLargeMessages()
+		c.beginPhase(phaseSending, smallResponseTimeout)
+	} else {
+		c.beginPhase(phaseSending, stallTimeout)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -59,6 +60,50 @@ func TestUnreadResponsesHaveBoundedMemoryAndAreEvicted(t *testing.T) {
 	c.startUnreadResponses(100)
 	c.expectBoundedMemory(5 * time.Second)
 	c.waitForResponse("Read", c.encodeLargeRead(largeRowCount), `"timestamp"`)
+}
+
+// stoppableConnection does not read while isStopped is set.
+type stoppableConnection struct {
+	net.Conn
+	isStopped *atomic.Bool
+}
+
+func (c stoppableConnection) Read(buffer []byte) (int, error) {
+	for c.isStopped.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return c.Conn.Read(buffer)
+}
+
+func TestUnreadGRPCResponsesAreEvicted(t *testing.T) {
+	c := startIsolationCluster(t)
+	var isStopped atomic.Bool
+	defer isStopped.Store(false)
+	httpClient, store := c.newGRPCClient()
+	httpClient.Transport.(*http.Transport).DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return stoppableConnection{connection, &isStopped}, err
+	}
+	_, err := store.GetBounds(t.Context(), &puckettv1.GetBoundsRequest{Keys: []string{"key"}})
+	c.requireNoError(err)
+	isStopped.Store(true)
+	const callCount = 7 // Their responses nearly fill the memory for large messages.
+	errs := make(chan error, callCount)
+	for range callCount {
+		go func() {
+			_, err := store.Read(t.Context(), &puckettv1.ReadRequest{Keys: c.largeKeys})
+			errs <- err
+		}()
+	}
+	time.Sleep(2 * time.Second)
+	c.waitForResponse("Read", c.encodeLargeRead(largeRowCount), `"timestamp"`)
+	isStopped.Store(false)
+	for range callCount {
+		if <-errs != nil {
+			return
+		}
+	}
+	t.Error("all unread responses were completed, expected an eviction")
 }
 
 func TestStalledUploadsDoNotExcludeOtherCalls(t *testing.T) {
