@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // BulkBytes is the size from which a transaction delays the others that share its connection or its
 // log entries. It then waits behind them. See journal/client-isolation.md.
@@ -19,6 +22,8 @@ const (
 	toleratedLatencyFactor = 4
 	excessPauseRatio       = 100
 	minBulkRate            = 1 << 20
+	// Each bulk transaction raises that mean by at most 1/latencyGrowthDivisor.
+	latencyGrowthDivisor = 32
 )
 
 // BulkPacer decides when a leader starts a bulk transaction. The zero value is ready for use.
@@ -26,7 +31,8 @@ type BulkPacer struct {
 	activeBytes int
 	// pacingEnd follows the last small transaction, and nextStart the last bulk one.
 	pacingEnd, nextStart time.Duration
-	// smallLatency is the mean latency of small transactions before those in progress began.
+	// smallLatency is the mean latency of small transactions. It rises slowly, because bulk transactions
+	// would otherwise be tolerated for the delay that they have caused.
 	smallLatency time.Duration
 }
 
@@ -43,9 +49,7 @@ func (p *BulkPacer) HasRoom(now time.Duration) bool {
 
 // BeginWork counts a bulk transaction. smallLatency is the mean latency of small ones, or 0 if unknown.
 func (p *BulkPacer) BeginWork(byteCount int, smallLatency time.Duration) {
-	if p.activeBytes == 0 {
-		p.smallLatency = smallLatency
-	}
+	p.smallLatency = min(smallLatency, cmp.Or(p.smallLatency+p.smallLatency/latencyGrowthDivisor, smallLatency))
 	p.activeBytes += byteCount
 }
 

@@ -23,7 +23,10 @@ func (strictJSONCodec) Marshal(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return jsonOutput.Marshal(message)
+	// Growing a buffer of megabytes is a copy that cannot be preempted, so a garbage collection would
+	// stop the event loop until it ends. This capacity holds values in base64.
+	const minCapacity = 256
+	return jsonOutput.MarshalAppend(make([]byte, 0, minCapacity+proto.Size(message)*3/2), message)
 }
 
 func (strictJSONCodec) Unmarshal(data []byte, value any) error {

@@ -18,7 +18,9 @@ import (
 )
 
 const (
-	phaseDuration    = 6 * time.Second
+	phaseDuration = 5 * time.Second
+	// onsetDuration is the start of a careless client's run, which is reported by itself.
+	onsetDuration    = time.Second
 	purchaseInterval = 2 * time.Millisecond
 	largeWriterCount = 8
 )
@@ -138,13 +140,13 @@ func (s *latencySamples) reportPercentiles(b *testing.B, name string) {
 }
 
 // measurePurchases sends two-shard purchases at a fixed rate, through the SDK and through HTTP.
-func measurePurchases(b *testing.B, c *isolationCluster, phase string) {
+func measurePurchases(b *testing.B, c *isolationCluster, phase string, duration time.Duration) {
 	var sdkSamples, httpSamples latencySamples
 	var calls sync.WaitGroup
 	ctx, cancel := context.WithTimeout(b.Context(), 2*phaseDuration)
 	defer cancel()
 	startTime := time.Now()
-	for index := range int(phaseDuration / purchaseInterval) {
+	for index := range int(duration / purchaseInterval) {
 		time.Sleep(time.Until(startTime.Add(time.Duration(index) * purchaseInterval)))
 		seats, wallet := c.getShardKey(fmt.Sprint("seats/", index), 0), c.getShardKey(fmt.Sprint("wallet/", index), 1)
 		calls.Go(func() {
@@ -180,11 +182,13 @@ func BenchmarkCarelessClient(b *testing.B) {
 		b.Run(careless.name, func(b *testing.B) {
 			c := startIsolationCluster(b)
 			c.httpClient.Timeout = 2 * phaseDuration
-			measurePurchases(b, c, "normal")
+			measurePurchases(b, c, "normal", phaseDuration)
 			initialTerm := c.getMetric(1, "puckett_raft_term")
 			var byteCount atomic.Int64
 			stop := runInBackground(b.Context(), func(ctx context.Context) { careless.run(ctx, c, &byteCount) })
-			measurePurchases(b, c, "shared")
+			measurePurchases(b, c, "onset", onsetDuration)
+			byteCount.Store(0)
+			measurePurchases(b, c, "shared", phaseDuration)
 			b.ReportMetric(float64(byteCount.Load())/(1<<20)/phaseDuration.Seconds(), "careless-MiB/s")
 			b.ReportMetric(c.getMetric(0, "process_resident_memory_bytes")/(1<<20), "node-MiB")
 			stop()
