@@ -70,8 +70,8 @@ func (s bufferedStore) finishCheckpoint() {
 }
 
 func (s bufferedStore) getTableBytes() (live, written uint64) {
-	statistics := s.GetStatistics()
-	return statistics.DiskBytes, statistics.CheckpointBytes + statistics.CompactionBytes
+	total := s.database.Metrics().Total()
+	return uint64(total.TablesSize), total.TableBytesIngested + total.TableBytesCompacted
 }
 
 // memtableStore is Pebble's ordinary write path: one batch for each log entry, and Bloom filters.

@@ -153,6 +153,8 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 					s.config.OnFatal(s.describeError("compact tables", err))
 				}
 			},
+			CompactionEnd: func(pebble.CompactionInfo) { s.requestTableMetrics() },
+			TableIngested: func(pebble.TableIngestInfo) { s.requestTableMetrics() },
 			// The default ends the process. With a handler, the read returns the error instead.
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},

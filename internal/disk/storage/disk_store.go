@@ -50,6 +50,8 @@ type DiskStore struct {
 	config                   Config
 	memory                   memoryBudget
 	database                 *pebble.DB
+	tableMetrics             atomic.Pointer[pebble.Metrics]
+	tableMetricsRequests     chan struct{}
 	tableOptions             sstable.WriterOptions
 	tableWriterCount         atomic.Uint64
 	checkpointBacklogPercent atomic.Int64
@@ -75,6 +77,7 @@ func Open(config Config) (*DiskStore, error) {
 		return nil, err
 	}
 	store := &DiskStore{config: config.applyDefaults(), memory: memory, checkpointPercent: drawCheckpointPercent()}
+	store.tableMetricsRequests = make(chan struct{}, 1)
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err := store.openDatabase(); err != nil {
 		store.cancel()
@@ -88,7 +91,14 @@ func Open(config Config) (*DiskStore, error) {
 	store.outcomeGets = readQueue{store: store, action: "read outcome", maxWorkerCount: maxGetWorkerCount}
 	store.chunks = readQueue{store: store, action: "read snapshot", maxWorkerCount: 1}
 	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
-	store.beginWarmup()
+	metrics := store.database.Metrics()
+	store.tableMetrics.Store(metrics)
+	store.jobs.Go(store.serveTableMetrics)
+	if metrics.Total().TablesCount > 0 {
+		store.beginWarmup()
+	} else {
+		store.filters[clientFilter].isComplete, store.filters[outcomeFilter].isComplete = true, true
+	}
 	return store, nil
 }
 
@@ -132,23 +142,3 @@ func (s *DiskStore) Poll() {
 
 // IsWarm reports whether the store has loaded its caches.
 func (s *DiskStore) IsWarm() bool { return s.warmup == nil }
-
-// GetStatistics returns the current statistics. It takes tens of microseconds.
-func (s *DiskStore) GetStatistics() Statistics {
-	metrics := s.database.Metrics()
-	total := metrics.Total()
-	statistics := s.counts
-	statistics.CheckpointIndex = s.checkpoint.Index
-	statistics.BufferedBytes = uint64(len(s.queue.records) + len(s.active.records) + len(s.immutable.records))
-	statistics.CachedRowCount, statistics.EvictionCount = s.cache.rowCount, s.cache.evictionCount
-	statistics.MemoryBudgetBytes = uint64(s.memory.totalBytes)
-	statistics.MemoryBytes = uint64(metrics.BlockCache.Size) +
-		uint64(s.active.getMemoryBytes()+s.immutable.getMemoryBytes()+s.cache.getBucketCount()*cacheBucketBytes) +
-		uint64(s.filters[clientFilter].getByteCount()+s.filters[outcomeFilter].getByteCount())
-	statistics.HitRate = 1 - min(float64(statistics.DiskGetCount)/float64(max(statistics.GetCount, 1)), 1)
-	statistics.IsWarm = s.IsWarm()
-	statistics.DiskBytes = uint64(total.TablesSize)
-	statistics.CheckpointBytes, statistics.CompactionBytes = total.TableBytesIngested, total.TableBytesCompacted
-	statistics.ReadAmplification = uint64(metrics.ReadAmp())
-	return statistics
-}

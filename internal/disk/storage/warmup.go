@@ -42,10 +42,6 @@ type warmup struct {
 
 // beginWarmup requires that the cache and the filters are empty.
 func (s *DiskStore) beginWarmup() {
-	if s.database.Metrics().Total().TablesCount == 0 {
-		s.filters[clientFilter].isComplete, s.filters[outcomeFilter].isComplete = true, true
-		return
-	}
 	started := &warmup{
 		pages:               make(chan rowBatch, warmupQueueLength),
 		wake:                s.config.Wake,

@@ -1,0 +1,48 @@
+# Memory budget
+
+## Problem
+
+Every node had 88 MiB for its store. 144 nodes then needed 17 GiB and were killed on a 16 GiB machine, while 9 nodes on 125 GiB
+cached 6% of their counters, and a third of `normal.yaml` committed.
+
+## The rule
+
+A node takes 65% of the machine's or cgroup's memory (`automemlimit` reads both cgroup versions), divides it by the cluster's nodes
+on its host, and subtracts what the process needs besides the store. It uses the total and not the available memory, so that the
+order in which nodes start does not matter.
+
+Anonymous resident memory of `puckett run crush --tune memory_bytes=38797312` (37 MiB), 144 nodes and 38M rows, sampled each second
+on a 125 GiB machine with other work on it. One run each, verdict `pass`. No run had a real 16 GiB limit.
+
+| load | nodes GiB | with the generator GiB | a node beyond its budget, MiB |
+|---|--:|--:|--:|
+| 40,000/s | 8.8 | 11.2 | 26 |
+| 250,000/s offered on 8 cores for 25 s, 100,000/s committed | 11.8 | 14.4 | 47 |
+| 250,000/s for 60 s, in overload on the busy machine | 15.7 | 20.8 | 74 |
+
+The first guess for the process was 36 MiB, from 17 GiB at 250,000/s without overload. The second row raised it to 48. In that run
+a leader's heap was 23 to 48 MiB and a follower's 8 to 17, mostly transport buffers and queued transactions. The third row does not
+fit in 16 GiB with any budget: the checker alone takes 10 GiB for its 14M purchases. A `GOMEMLIMIT` was not tried, because it
+would spend CPU time exactly when there is none.
+
+## What grew with the budget
+
+| structure | before | now |
+|---|---|---|
+| Row cache | Grew eightfold three times, rehashing all rows in one `Put`. The last step took the whole budget. | Linear hashing in one mapping: an insertion splits at most one bucket. 12.7M counters take 85 bytes each and lost 22 rows to eviction. |
+| Key filter | 11% of the budget, resident after a few writes, and merged in one step after a warm-up | Segments from 4 MiB that quadruple, merged 256 KiB at a time |
+| Write buffers | Resident in full after 512 KiB of writes, which would have been 160 MiB in every test cluster | 16 MiB each, doubled when one fills within 5 s |
+| Snapshot installation | `clear` of the cache and the filter | New mappings. The old ones are freed in the background. |
+| Digest, and the first page of a view | Copied both buffers at once | Wait for a copy in steps of 256 KiB |
+
+Rejected by calculation: rebuilding a larger filter from the tables instead of adding a segment. A scan costs 0.7 us a row, which
+is about 8 us a purchase over three replicas and all doublings.
+
+The bits that select a bucket's half start at bit 12, because the low 12 bits of the same hash select the slot, and are almost constant
+within a shard.
+
+`BenchmarkPurchase/buffered`, 312,000 purchases, alternating, CPU us a purchase: 7.2, 7.1 and 6.9 before, and 7.2, 6.8 and 7.1 with
+these changes and those of [cold-reads.md](cold-reads.md).
+
+Still on the event loop: the syncs of a snapshot's installation on a follower, the read of the checkpoint record when a snapshot opens,
+and clearing a buffer's index, which is at most 16 MiB.
