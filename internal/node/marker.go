@@ -40,24 +40,35 @@ func getMarkerLocation(clusterID string, self wire.Address) markerLocation {
 	return markerLocation{parentDirectory: sharedMemoryDirectory, prefix: fmt.Sprintf("puckett-%s-%v-", clusterID, self), userID: os.Geteuid()}
 }
 
-// findDirectories returns the directories with the prefix that belong to the user and to which no
-// other has access.
+// isPrivate reports whether path has fileType and belongs to the user, and no other has access to it.
+func (l markerLocation) isPrivate(path string, fileType uint32) bool {
+	var info unix.Stat_t
+	return unix.Lstat(path, &info) == nil && int(info.Uid) == l.userID && uint32(info.Mode)&(unix.S_IFMT|0o077) == fileType //nolint:unconvert // Mode is a uint16 on Darwin.
+}
+
+// findFormat1Marker returns the path of the private marker that a node of format 1 left, if there is one.
+func (l markerLocation) findFormat1Marker() (paths []string) {
+	if path := filepath.Join(l.parentDirectory, strings.TrimSuffix(l.prefix, "-")); l.isPrivate(path, unix.S_IFREG) {
+		return []string{path}
+	}
+	return nil
+}
+
+// findDirectories returns the private directories with the prefix.
 func (l markerLocation) findDirectories() (paths []string, err error) {
 	entries, err := os.ReadDir(l.parentDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("find restart marker: %w", err)
 	}
 	for _, entry := range entries {
-		var info unix.Stat_t
-		if path := filepath.Join(l.parentDirectory, entry.Name()); strings.HasPrefix(entry.Name(), l.prefix) && unix.Lstat(path, &info) == nil &&
-			int(info.Uid) == l.userID && info.Mode&(unix.S_IFMT|0o077) == unix.S_IFDIR {
+		if path := filepath.Join(l.parentDirectory, entry.Name()); strings.HasPrefix(entry.Name(), l.prefix) && l.isPrivate(path, unix.S_IFDIR) {
 			paths = append(paths, path)
 		}
 	}
 	return paths, nil
 }
 
-func removeMarkerDirectories(paths []string) (err error) {
+func removeMarkers(paths []string) (err error) {
 	for _, path := range paths {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
@@ -66,8 +77,9 @@ func removeMarkerDirectories(paths []string) (err error) {
 
 // RemoveMarker deletes the restart marker of a stopped node, as a reboot does, if there is one.
 func RemoveMarker(clusterID string, self wire.Address) error {
-	paths, err := getMarkerLocation(clusterID, self).findDirectories()
-	return errors.Join(err, removeMarkerDirectories(paths))
+	location := getMarkerLocation(clusterID, self)
+	paths, err := location.findDirectories()
+	return errors.Join(err, removeMarkers(append(paths, location.findFormat1Marker()...)))
 }
 
 // openMarker maps the marker, or a new one. If shared memory is full or absent, it continues
@@ -80,7 +92,7 @@ func openMarker(location markerLocation, logger *slog.Logger) (*marker, error) {
 	}
 	// Of several, none is known to be the latest.
 	if len(paths) > 1 {
-		if err := removeMarkerDirectories(paths); err != nil {
+		if err := removeMarkers(paths); err != nil {
 			return nil, fmt.Errorf("remove ambiguous restart markers: %w", err)
 		}
 	}
@@ -88,13 +100,18 @@ func openMarker(location markerLocation, logger *slog.Logger) (*marker, error) {
 		paths = make([]string, 1)
 		paths[0], err = os.MkdirTemp(location.parentDirectory, location.prefix)
 	}
+	markerPath, format1Paths := filepath.Join(paths[0], markerFileName), location.findFormat1Marker()
+	// Every start moves or removes a marker of format 1, so one that exists is the latest.
+	if err == nil && len(format1Paths) > 0 {
+		err = os.Rename(format1Paths[0], markerPath)
+	}
 	var memory []byte
 	if err == nil {
-		memory, err = mapMarker(filepath.Join(paths[0], markerFileName))
+		memory, err = mapMarker(markerPath)
 	}
 	if err != nil {
 		logger.Warn("running without a restart marker; every start needs a handshake", "error", err)
-		if err := removeMarkerDirectories(paths); err != nil {
+		if err := removeMarkers(append(paths, format1Paths...)); err != nil {
 			return nil, fmt.Errorf("remove unusable restart marker: %w", err)
 		}
 	}

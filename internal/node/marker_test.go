@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -58,6 +59,26 @@ func TestOnlyOnePrivateMarkerIsTrusted(t *testing.T) {
 			}
 			if actual := exchangeRecord(t, location, "own"); actual != "" {
 				t.Errorf("loaded record %q, expected none", actual)
+			}
+			if actual := exchangeRecord(t, location, ""); actual != "own" {
+				t.Errorf("the next start loaded record %q, expected %q", actual, "own")
+			}
+		})
+	}
+}
+
+// Without it, an upgrade while one replica is down would stop the shard.
+func TestOnlyPrivateMarkerOfFormat1IsAdopted(t *testing.T) {
+	for mode, expected := range map[os.FileMode]string{0o600: "format 1", 0o666: ""} {
+		t.Run(mode.String(), func(t *testing.T) {
+			location := newMarkerLocation(t)
+			path, content := filepath.Join(location.parentDirectory, "puckett-1-0.0"), make([]byte, markerSize)
+			content[0] = byte(copy(content[1:], "format 1"))
+			if err := errors.Join(os.WriteFile(path, content, mode), os.Chmod(path, mode)); err != nil {
+				t.Fatal(err)
+			}
+			if actual := exchangeRecord(t, location, "own"); actual != expected {
+				t.Errorf("loaded record %q, expected %q", actual, expected)
 			}
 			if actual := exchangeRecord(t, location, ""); actual != "own" {
 				t.Errorf("the next start loaded record %q, expected %q", actual, "own")
