@@ -15,13 +15,13 @@ excludes replica `e mod 3`. A phase is reported only after it is synced.
 | Phase | Entered when | Meaning |
 |---|---|---|
 | fenced | The leader finds the third silent for 8 s, or the partner reports it | The third is ignored |
-| confirmed | The partner reported fenced, and this term and log cover the partner's | This disk has every commit |
+| confirmed | Both have synced fenced, and this term and log cover the partner's | This disk has every commit |
 | revoked | The third answered a report | Still ignored, but this disk no longer completes a handshake |
 | none, next epoch | The partner reported revoked or later | Readmitted |
 
 One reply completes a handshake if the higher of the two states is *confirmed*. The rule is symmetric, and rests on the
 fault model: at most one of the two disks is old. So both survivors can reboot at once, even if one is empty. Any other
-handshake needs both peers, and moves the replica to an epoch above all that it saw.
+handshake needs both peers, and moves the replica past every exclusion that it saw.
 
 Exclusion adds no log entry, and the Raft configuration does not change. The state record has new trailing fields, which a
 record of format 1 lacks and which then decode as zero.
@@ -55,8 +55,22 @@ A and B are the survivors, and C is excluded.
   that is not revoked.
 - **Confirming after a revocation.** A duplicate handshake request made a lagging B revoke, and B then confirmed on a report
   that it had kept. I found this bug while looking for a test of a mutation that had survived.
+- **Confirming before the own fence is synced.** The fence lasted while the current or the synced state had it, which
+  omits the writes in between. A leader with a slow disk joined, confirmed and ended an exclusion during one sync,
+  committed on its followers, and rebooted in *confirmed*.
+- **A store that is older than the log.** I assumed that an old disk in *confirmed* has the commits from before its
+  confirmation. With an older store the log is discarded, and the state record stays. A lagging B in *fenced* completed the
+  pair, and became leader without the commits of A and C. Such a start now returns to *fenced*. Reading found
+  this schedule and the previous one. With a fault mix for these rules, 2 of 20,000 simulations then ended with a confirmed
+  disk that lacked a commit, and none of 120,000 after both fixes.
 - **An empty disk that starts again at epoch 0.** The partner's old confirmed copy is then the higher state.
 - **A report without the floor.** A replica that lost its disk has a short log, and still owes the entries up to its floor.
+
+A copy whose state is above the partner's confirmation looks like a current disk beside an old partner, so it waits for
+the third replica. That needs a state that no peer knew, an earlier loss of it, and then the copy. Every handshake used to
+raise the epoch unknown to the peers, so a few reboots sufficed; now it raises only an active one. An exclusion whose reports
+were all lost remains: 24 of 70,000 of those simulations ended in that wait. The partner could record the incarnation that
+it confirmed with, which would prove the copy old. That is not built.
 
 A replica waits one election timeout for the second reply even when the first suffices. Safety does not need that, but it
 saves the data in some cases of two lost disks.

@@ -77,13 +77,15 @@ Each rule was removed in turn through a source overlay. The table gives the name
 The seeds belong to the code of that day. Random search misses the rules that need a schedule of
 five or more specific steps, and those that another rule backs up, so the named tests are their only
 protection. The marker test first passed without its rule: the peers' notices repaired the mistake.
-It now drops those too.
+It now drops those too. The [progress](exclusion.md#a-disk-rolled-back-with-its-marker) in headers later
+masked that rule again, and the one for an old store, so their tests also drop the messages that carry it.
 
 ## The marker and other local users
 
 The marker had a fixed name in `/dev/shm`, so another user could create it first, and the node refused to start. Ignoring
 a foreign file would have let that user disable the marker. It is now in a private directory with a random suffix, which a
 start finds by prefix, owner and mode. A file with a random name was rejected, because a hard link can preserve an outdated
-one. A full `/dev/shm` no longer blocks a start either.
+one. A full `/dev/shm` no longer blocks a start either. Ignoring the markers of format 1 stopped every shard in an upgrade
+with one machine dead, so a start moves a private one into the directory.
 
 [Exclusion](exclusion.md) lets one reply suffice while a peer is down, and has the rule for a disk rolled back with its marker.

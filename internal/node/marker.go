@@ -111,7 +111,7 @@ func openMarker(location markerLocation, logger *slog.Logger) (*marker, error) {
 	}
 	if err != nil {
 		logger.Warn("running without a restart marker; every start needs a handshake", "error", err)
-		if err := removeMarkers(append(paths, format1Paths...)); err != nil {
+		if err := removeMarkers(append(format1Paths, paths...)); err != nil {
 			return nil, fmt.Errorf("remove unusable restart marker: %w", err)
 		}
 	}

@@ -34,6 +34,11 @@ func (g *group) expectWait(node *simcluster.Node, text string) {
 	}
 }
 
+// dropRollbackEvidence drops the messages for node whose headers would reveal an old disk that it has trusted.
+func (g *group) dropRollbackEvidence(node *simcluster.Node) *simcluster.Rule {
+	return g.Drop(matchTo(node), func(m *simcluster.Message) bool { return !strings.HasPrefix(m.GetName(), "handshake-") })
+}
+
 func TestProcessRestartNeedsOnePeer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.nodes[2].LosePower()
@@ -65,8 +70,10 @@ func TestUnprovenDiskWaitsForBothPeersUntilOverridden(t *testing.T) {
 			g.RunFor(time.Second)
 			g.nodes[2].Crash()
 			injectFault(node, disk)
+			evidence := g.dropRollbackEvidence(node)
 			node.Start()
 			g.expectWait(node, "missing from 0.2")
+			evidence.Remove()
 			if err := node.Replica.OverrideRejoin(node.GetClock()); err != nil {
 				t.Fatal(err)
 			}
@@ -90,6 +97,7 @@ func TestHandshakeWritesDoNotSatisfyTheOldMarker(t *testing.T) {
 	g.waitUntil("the node has both keys", time.Second, func() bool { return node.Replica.GetAppliedIndex() == g.FindLeader(0).Replica.GetAppliedIndex() })
 	node.RestoreDisk(disk)
 	g.Drop(matchFrom(node))
+	g.dropRollbackEvidence(node)
 	node.Start()
 	// Each new incarnation of a peer causes a write.
 	for range 10 {

@@ -83,6 +83,16 @@ var exclusionMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "handshake-keeps-marker", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "r.writer.storeMarker(restartMarker{startCount: r.writer.marker.startCount})",
+		replacement: "",
+	},
+	{
+		name: "trust-older-store", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    " && !hasOlderStore",
+		replacement: "",
+	},
+	{
 		name: "marker-overrides-evidence", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
 		original:    "if r.rejoin.isRolledBack(header) {",
 		replacement: "if false {",
