@@ -28,7 +28,7 @@ const (
 	ReplicaFollower ReplicaState = "follower"
 	// ReplicaNotReady is a node that rejoins, catches up or has no known leader.
 	ReplicaNotReady ReplicaState = "not_ready"
-	// ReplicaDown is a node whose HTTP port does not answer.
+	// ReplicaDown is a node whose HTTP port does not answer, or that is incompatible.
 	ReplicaDown ReplicaState = "down"
 )
 

@@ -63,7 +63,16 @@ func (s *Sampler) takeSamples() {
 	s.samples, s.sampleTime = make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
 	var group sync.WaitGroup
 	for index := range s.samples {
-		group.Go(func() { s.samples[index].status, s.samples[index].err = s.monitor.GetStatus(ctx, wire.Address(index)) })
+		group.Go(func() { s.samples[index] = s.sampleNode(ctx, wire.Address(index)) })
 	}
 	group.Wait()
+}
+
+// sampleNode discards the status of an incompatible node, which would count as ready and serving.
+func (s *Sampler) sampleNode(ctx context.Context, node wire.Address) nodeSample {
+	status, err := s.monitor.GetStatus(ctx, node)
+	if err != nil {
+		return nodeSample{err: err}
+	}
+	return nodeSample{status: status}
 }
