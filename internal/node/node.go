@@ -122,6 +122,7 @@ func newNode(config Config) (*node, error) {
 	if _, ignored := SplitTuning(config.Cluster.Tuning); len(ignored) > 0 {
 		n.Logger.Warn("ignoring test options in the cluster file; remove them", "file", config.Cluster.Path, "options", ignored)
 	}
+	n.applyDefaultCatchUpRate()
 	if err = n.applyDefaultMemoryBudget(); err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ type leaderView struct {
 // applier passes committed entries and changes of leader to the engine.
 type applier struct {
 	*environment
+	pacer  *catchUpPacer
 	log    *entryLog
 	store  rowstore.Store
 	engine Engine
@@ -32,6 +33,16 @@ type applier struct {
 }
 
 func (a *applier) hasUnappliedEntries() bool { return a.applied.index < a.log.getLastIndex() }
+
+// countBacklogBytes returns the size of the unapplied entries up to commitIndex.
+func (a *applier) countBacklogBytes(commitIndex uint64) int {
+	return a.log.countBytesAfter(a.applied.index) - a.log.countBytesAfter(commitIndex)
+}
+
+// hasBacklog reports whether the unapplied entries would outlast the arrival of another window.
+func (a *applier) hasBacklog(commitIndex uint64) bool {
+	return a.countBacklogBytes(commitIndex) > inflightMessageFactor*a.options.MessageBytes
+}
 
 // publishLeader tells the engine about a change of leader, and reports whether this replica has
 // just begun to serve. A leader serves once it has applied an entry of its own term, and so
@@ -50,14 +61,21 @@ func (a *applier) publishLeader(term uint64, leader int) (hasBegunServing bool) 
 }
 
 // applyEntries applies the entries up to commitIndex, and calls afterEntry after each. It pauses
-// while the store is full.
+// while the store is full, and paces a backlog of more than one message.
 func (a *applier) applyEntries(commitIndex uint64, afterEntry func()) (next time.Duration) {
 	for byteCount := 0; a.applied.index < commitIndex && !a.store.IsFull(); {
 		if byteCount >= maxApplyBytes {
 			return a.now
 		}
+		isPaced := a.countBacklogBytes(commitIndex) > a.options.MessageBytes
+		if resumeTime := a.pacer.getResumeTime(); isPaced && resumeTime > a.now {
+			return resumeTime
+		}
 		entry := a.log.getEntry(a.applied.index + 1)
-		byteCount += len(entry.GetData()) + entryOverheadBytes
+		entryBytes := len(entry.GetData()) + entryOverheadBytes
+		if byteCount += entryBytes; isPaced {
+			a.pacer.recordBytes(entryBytes)
+		}
 		a.applied = position{term: entry.GetTerm(), index: entry.GetIndex()}
 		if len(entry.GetData()) > 0 {
 			a.engine.Apply(a.now, entry.GetData())

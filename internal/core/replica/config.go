@@ -45,6 +45,10 @@ type Log interface {
 	Truncate(index uint64)
 	// Read returns the data of an entry that was recovered or synced. The caller retains it.
 	Read(index uint64) []byte
+	// Prefetch starts to load the synced entries from first to last, so that Read need not wait for
+	// the disk. IsPrefetching must be false. The owner calls Replica.Advance when it is false again.
+	Prefetch(first, last uint64)
+	IsPrefetching() bool
 }
 
 // Marker is a record outside the data directory that survives the process but not a reboot.
@@ -124,6 +128,9 @@ type Options struct {
 	CachedLogBytes int `yaml:"cached_log_bytes"`
 	// MessageBytes is the target size of a catch-up append or snapshot chunk. It defaults to 256 KiB.
 	MessageBytes int `yaml:"message_bytes"`
+	// CatchUpBytesPerSecond is the least rate at which a follower of a busy leader reduces its backlog
+	// of entries, or stages a snapshot. It defaults to 16 MiB, but a node derives it from its host.
+	CatchUpBytesPerSecond int `yaml:"catch_up_bytes_per_second"`
 }
 
 func (o Options) applyDefaults() Options {
@@ -137,5 +144,6 @@ func (o Options) applyDefaults() Options {
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
 	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)
 	o.MessageBytes = cmp.Or(o.MessageBytes, 256<<10)
+	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 16<<20)
 	return o
 }

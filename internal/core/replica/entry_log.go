@@ -70,6 +70,11 @@ func (l *entryLog) findIndexWithin(byteCount int) uint64 {
 	return l.baseIndex + uint64(sort.Search(len(l.slots), func(i int) bool { return l.slots[i].endOffset >= offset }))
 }
 
+// findIndexAfter returns the lowest index at which the entries above index take byteCount, or the last.
+func (l *entryLog) findIndexAfter(index uint64, byteCount int) uint64 {
+	return l.findIndexWithin(max(l.countBytesAfter(index)-byteCount, 0))
+}
+
 // appendEntries replaces the entries from the index of entries[0].
 func (l *entryLog) appendEntries(entries []*raftpb.Entry) {
 	previousIndex := entries[0].GetIndex() - 1

@@ -23,6 +23,7 @@ type follower struct {
 	// needsProbe is true if the next append to it must be sent even if it is empty.
 	needsProbe bool
 	snapshots  snapshotSender
+	gate       catchUpGate
 }
 
 func (f *follower) sendRequest(message *raftpb.Message) {
@@ -50,6 +51,11 @@ func (f *follower) needsHeartbeat() bool {
 	return f.now-min(f.lastRequestTime, f.lastResponseTime) >= f.options.HeartbeatInterval/2
 }
 
+// isCatchingUp is true while the follower depends on a snapshot, or is paced.
+func (f *follower) isCatchingUp() bool {
+	return f.snapshots.isCatchingUp || f.gate.heldIndex == f.matchIndex && f.matchIndex > 0 && !f.isSilent(f.getSnapshotTimeout())
+}
+
 // followerPair has the followers in the order of environment.getPeers.
 type followerPair [2]*follower
 
@@ -63,5 +69,5 @@ func (p followerPair) getFollower(replica int) *follower {
 func (p followerPair) getLowestMatchIndex() uint64 { return min(p[0].matchIndex, p[1].matchIndex) }
 
 func (p followerPair) isAnyCatchingUp() bool {
-	return p[0].snapshots.isCatchingUp || p[1].snapshots.isCatchingUp
+	return p[0].isCatchingUp() || p[1].isCatchingUp()
 }

@@ -48,6 +48,7 @@ type leadership struct {
 	appends   appendSender
 	transfer  leaderTransfer
 	probe     reachabilityProbe
+	writes    writeRateMeter
 
 	// supportedFormat is the last argument of Engine.SetSupportedFormat in this term, or 0.
 	supportedFormat  format.Version
@@ -65,6 +66,7 @@ func newLeadership(d leaderDependencies, electionDuration time.Duration) *leader
 		l.followers[index] = &follower{
 			environment: d.environment, sender: d.sender, replica: peer, silentSince: never, eligibleSince: never,
 			snapshots: snapshotSender{environment: d.environment, node: d.node, store: d.store, sender: d.sender, to: peer},
+			gate:      catchUpGate{environment: d.environment, log: d.log, writer: d.writer},
 		}
 	}
 	l.appends = appendSender{
@@ -75,6 +77,8 @@ func newLeadership(d leaderDependencies, electionDuration time.Duration) *leader
 		environment: d.environment, node: d.node, log: d.log, applier: d.applier, store: d.store,
 		followers: l.followers, commitLatency: &l.appends.commitLatency, slowSince: never, fullSince: never,
 	}
+	// A new leader has its own log to apply, and then the requests that waited for it.
+	l.writes = writeRateMeter{rate: 4 * minPacedWriteRate, updateTime: d.now}
 	l.probe = reachabilityProbe{environment: d.environment, sender: d.sender, pinger: d.pinger, transfer: &l.transfer}
 	return l
 }
@@ -116,11 +120,39 @@ func (l *leadership) flushAppends() (next time.Duration) {
 	return l.appends.flushLazyAppends(l.state.commit, l.writer.getPendingAge(), isUrgent)
 }
 
+// isCommitStalled reports whether a commit may be waiting for a follower to catch up.
+func (l *leadership) isCommitStalled() bool {
+	return l.appends.uncommittedSince <= l.now-l.options.HeartbeatInterval-lateCommitFactor*l.appends.commitLatency
+}
+
+// releaseResponses passes Raft the held responses that are due. The caller must drain the Raft node.
+func (l *leadership) releaseResponses() {
+	isUrgent := !l.applier.published.isServing || l.isCommitStalled()
+	for _, follower := range l.followers {
+		if response := follower.gate.releaseResponse(follower.report.hasApplyBacklog, isUrgent); response != nil {
+			follower.recordAcknowledgement(response)
+			l.node.stepMessage(response)
+		}
+	}
+}
+
+// getWriteRate returns the writeRate of a header for peer. It is 0 if that follower delays no client,
+// if a commit waits for it, or if the entries after its snapshot would soon be discarded.
+func (l *leadership) getWriteRate(peer int) int {
+	snapshot := l.followers.getFollower(peer).snapshots.current
+	if l.writes.rate < minPacedWriteRate || l.isCommitStalled() ||
+		snapshot != nil && l.log.countBytesAfter(snapshot.index) >= snapshotRetentionFactor*l.options.RetainedLogBytes/4 {
+		return 0
+	}
+	return int(l.writes.rate)
+}
+
 // resetReplication assumes that the messages in flight to peer are lost.
 func (l *leadership) resetReplication(peer int) {
 	follower := l.followers.getFollower(peer)
 	l.appends.demoteFollower(follower)
 	follower.report, follower.eligibleSince = header{}, never
+	follower.gate.held = nil
 	follower.snapshots.abortSnapshot()
 	l.node.ReportUnreachable(getRaftID(peer))
 }
@@ -165,6 +197,7 @@ func (l *leadership) runHeartbeat() {
 	if l.applier.published.isServing {
 		l.probe.advanceProbe(l.engine)
 	}
+	l.writes.updateRate(l.now)
 	l.publishSupportedFormat()
 	l.transfer.considerTransfer(l.writer.getSyncLatency(), l.engine)
 	l.isIdle = l.now-l.lastProposalTime >= idleAfterHeartbeats*interval && !l.applier.hasUnappliedEntries() && !l.followers.isAnyCatchingUp()
@@ -211,6 +244,7 @@ func (l *leadership) proposeBatch(minInterval time.Duration) (isProposed bool, r
 		panic(fmt.Sprintf("propose a batch of %d bytes in term %d: %v", len(batch), l.state.term, err))
 	}
 	l.counters.ProposalCount++
+	l.writes.byteCount += len(batch) + entryOverheadBytes
 	l.counters.ProposalBytes += uint64(len(batch))
 	l.lastProposalTime, l.isLastBatchLarge, l.isIdle = l.now, len(batch) >= largeBatchBytes, false
 	l.heartbeatTime = min(l.heartbeatTime, l.now+l.options.HeartbeatInterval)

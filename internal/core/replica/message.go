@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,7 +26,8 @@ const (
 	kindProbeRequest
 	kindProbeSuccess
 	kindExclusionReport
-	// kindProgressNotice is only a header. It answers a message whose sender may have been rolled back.
+	// kindProgressNotice is only a header. It answers a message whose sender may have been rolled back,
+	// or reports the end of a follower's apply backlog.
 	kindProgressNotice
 )
 
@@ -50,6 +52,10 @@ type header struct {
 	canLead, prefersToLead bool
 	// timeoutExtension, from a leader, is added to the receiver's election timeout.
 	timeoutExtension time.Duration
+	// writeRate, from a leader, is in bytes a second. It is 0 if the receiver must catch up at full speed.
+	writeRate int
+	// hasApplyBacklog asks the leader to send no further old entries.
+	hasApplyBacklog bool
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -58,8 +64,8 @@ func (h *header) appendTo(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
-	buffer = codec.AppendInt(buffer, h.schedulingDelay.Milliseconds())
-	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.hasContactWithThird)
+	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
+	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -69,7 +75,8 @@ func readHeader(reader *codec.Reader) header {
 	}
 	h.supportedFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird)
+	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog)
 	return h
 }
 

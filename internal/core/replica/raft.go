@@ -35,7 +35,7 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 				r.distrustDisk(from)
 				return
 			}
-			r.retainIndex = header.retainIndex
+			r.retainIndex, r.pacer.writeRate = header.retainIndex, header.writeRate
 			r.election.recordLeaderContact(header.timeoutExtension)
 		}
 		if message.GetType() == raftpb.MsgApp && r.writer.isBacklogged() {
@@ -56,7 +56,11 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 			if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 {
 				return
 			}
-			r.leadership.followers.getFollower(from).recordAcknowledgement(message)
+			follower := r.leadership.followers.getFollower(from)
+			if follower.gate.holdResponse(message, follower.matchIndex, r.state.commit) {
+				return
+			}
+			follower.recordAcknowledgement(message)
 		}
 	default:
 	}
@@ -192,6 +196,7 @@ func (r *Replica) publishLeader() {
 
 func (r *Replica) beginLeadership() {
 	r.detector.beginLeadership()
+	r.pacer.writeRate = 0
 	r.leadership = newLeadership(leaderDependencies{
 		environment: r.environment, node: r.node, state: &r.state, log: &r.log, writer: &r.writer, applier: &r.applier,
 		store: r.store, engine: r.engine, sender: &r.sender, pinger: &r.pinger,

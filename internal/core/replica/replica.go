@@ -44,6 +44,7 @@ type Replica struct {
 	exclusion    exclusion
 	detector     failureDetector
 	receiver     snapshotReceiver
+	pacer        catchUpPacer
 	election     electionTimer
 	pinger       shardPinger
 
@@ -58,6 +59,8 @@ type Replica struct {
 
 	proposalInterval      time.Duration
 	isWarm, isHandingOver bool
+	// hasReportedBacklog is the hasApplyBacklog of the last header for the leader.
+	hasReportedBacklog bool
 }
 
 // New returns a replica that continues from config.Recovered and the checkpoint of config.Store.
@@ -81,14 +84,16 @@ func New(now time.Duration, config Config) (*Replica, error) {
 	r.sender = peerSender{environment: env, network: config.Sender, buildHeader: r.buildHeader}
 	r.log = recoverEntryLog(config.Log, &config.Recovered, applied)
 	r.writer = logWriter{environment: env, state: &r.state, log: &r.log, markerFile: config.Marker, syncedIndex: r.log.getLastIndex()}
+	// A starting replica assumes a busy leader until it hears from one, or is elected.
+	r.pacer = catchUpPacer{environment: env, writeRate: minPacedWriteRate}
 	r.applier = applier{
-		environment: env, log: &r.log, store: r.store, engine: r.engine, applied: applied, published: leaderView{leader: wire.NoLeader},
+		environment: env, pacer: &r.pacer, log: &r.log, store: r.store, engine: r.engine, applied: applied, published: leaderView{leader: wire.NoLeader},
 	}
 	r.checkpointer = checkpointer{environment: env, log: &r.log, store: r.store, engine: r.engine, deadline: never}
 	r.rejoin = rejoin{environment: env, state: &r.state, log: &r.log, writer: &r.writer, sender: &r.sender}
 	r.exclusion = exclusion{environment: env, state: &r.state, log: &r.log, writer: &r.writer, sender: &r.sender, rejoin: &r.rejoin}
 	r.detector = failureDetector{environment: env, lastUpdateTime: now}
-	r.receiver = snapshotReceiver{environment: env, store: r.store, sender: &r.sender}
+	r.receiver = snapshotReceiver{environment: env, pacer: &r.pacer, store: r.store, sender: &r.sender}
 	r.election = electionTimer{environment: env}
 	r.pinger = shardPinger{environment: env, network: config.Sender}
 	if r.rejoin.verifyDisk(decodeMarker(config.Recovered.Marker), applied.index) {
@@ -219,6 +224,9 @@ func (r *Replica) Advance(now time.Duration) (next time.Duration) {
 	default:
 		next = min(next, r.exclusion.advanceExclusion(), r.advanceElection(), r.getNextSampleTime())
 	}
+	if r.hasReportedBacklog && r.leadership == nil && r.leader >= 0 && !r.applier.hasBacklog(r.state.commit) {
+		r.sender.sendBody(r.leader, kindProgressNotice, nil)
+	}
 	r.pinger.pingBlockedShards()
 	r.processReady()
 	if r.leadership != nil {
@@ -238,6 +246,7 @@ func (r *Replica) advanceLeadership() (next time.Duration) {
 		r.stepDown()
 		return r.now
 	}
+	leadership.releaseResponses()
 	next = leadership.transfer.advanceTransfer(r.isHandingOver)
 	for {
 		isProposed, retryTime := leadership.proposeBatch(r.proposalInterval)
@@ -321,7 +330,10 @@ func (r *Replica) buildHeader(to int) header {
 	}
 	header.progress[r.self] = r.writer.syncedProgress
 	if r.leadership != nil {
-		header.timeoutExtension = r.leadership.getTimeoutExtension()
+		header.timeoutExtension, header.writeRate = r.leadership.getTimeoutExtension(), r.leadership.getWriteRate(to)
+	} else if to == r.leader {
+		header.hasApplyBacklog = r.applier.hasBacklog(r.state.commit)
+		r.hasReportedBacklog = header.hasApplyBacklog
 	}
 	return header
 }

@@ -18,6 +18,7 @@ import (
 // corrupt chunk only discards the staged data, and the leader starts again.
 type snapshotReceiver struct {
 	*environment
+	pacer  *catchUpPacer
 	store  rowstore.Store
 	sender *peerSender
 	// current is nil unless a transfer is in progress. Only a transfer with a higher ID replaces it.
@@ -33,7 +34,7 @@ type incomingSnapshot struct {
 	// writer is nil until checkpoint.Metadata has all metadataBytes and a chunk of rows has arrived.
 	writer rowstore.SnapshotWriter
 	// writtenCount is the number of chunks written and acknowledged. The queue holds the next ones
-	// while the disk is busy, and the sender's window bounds it.
+	// while the disk is busy or the pacer pauses, and the sender's window bounds it.
 	writtenCount uint64
 	queue        [][]byte
 	hasLastChunk bool
@@ -95,7 +96,7 @@ func (r *snapshotReceiver) advanceSnapshot(term uint64) (next time.Duration, sta
 		return never, nil
 	}
 	previousCount := snapshot.writtenCount
-	if err := snapshot.writeQueuedChunks(r.store); err != nil {
+	if err := snapshot.writeQueuedChunks(r.store, r.pacer); err != nil {
 		r.logger.Error("discarding snapshot", "index", snapshot.checkpoint.Index, "error", err)
 		r.abortSnapshot()
 		return never, nil
@@ -109,11 +110,15 @@ func (r *snapshotReceiver) advanceSnapshot(term uint64) (next time.Duration, sta
 			Snapshot: newRaftSnapshot(position{snapshot.checkpoint.Term, snapshot.checkpoint.Index}),
 		}
 	}
-	return snapshot.lastAckTime + r.options.ElectionTimeout, nil
+	next = snapshot.lastAckTime + r.options.ElectionTimeout
+	if resumeTime := r.pacer.getResumeTime(); resumeTime > r.now {
+		next = min(next, resumeTime)
+	}
+	return next, nil
 }
 
-func (s *incomingSnapshot) writeQueuedChunks(store rowstore.Store) error {
-	for len(s.queue) > 0 {
+func (s *incomingSnapshot) writeQueuedChunks(store rowstore.Store, pacer *catchUpPacer) error {
+	for len(s.queue) > 0 && pacer.getResumeTime() == pacer.now {
 		chunk, isLast := s.queue[0], s.hasLastChunk && len(s.queue) == 1
 		if len(s.checkpoint.Metadata) < s.metadataBytes {
 			s.checkpoint.Metadata = append(s.checkpoint.Metadata, chunk...)
@@ -128,6 +133,7 @@ func (s *incomingSnapshot) writeQueuedChunks(store rowstore.Store) error {
 				return fmt.Errorf("write chunk %d: %w", s.writtenCount, err)
 			}
 		}
+		pacer.recordBytes(len(chunk))
 		s.queue[0], s.queue = nil, s.queue[1:]
 		s.writtenCount++
 	}

@@ -139,7 +139,7 @@ func (r *Replica) explainWait() string {
 		return "no leader is elected"
 	case r.log.getPosition(r.state.commit).term != r.state.term:
 		return fmt.Sprintf("no entry of term %d is known to be committed", r.state.term)
-	case r.applier.applied.term != r.state.term || r.log.countBytesAfter(r.applier.applied.index)-r.log.countBytesAfter(r.state.commit) > maxTransferLagBytes:
+	case r.applier.applied.term != r.state.term || r.applier.countBacklogBytes(r.state.commit) > maxTransferLagBytes:
 		return fmt.Sprintf("applying the log: at index %d of %d", r.applier.applied.index, r.state.commit)
 	default:
 		return ""

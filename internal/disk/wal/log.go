@@ -49,7 +49,7 @@ type Config struct {
 	// Identity names the cluster and the replica. Open refuses a log with another identity.
 	Identity string
 	Options  Options
-	// Wake, if set, is called from any goroutine when Poll has a result. It must not block.
+	// Wake, if set, is called from any goroutine when Poll has a result or a Prefetch ends. It must not block.
 	Wake func()
 	// WatchDescriptor, if set, enables AIO. It must arrange for onReady to be called on the log's
 	// goroutine after each write to the eventfd descriptor. Poll then has a result.
@@ -98,6 +98,7 @@ type Log struct {
 	segments   *segmentSet
 	writer     *writer
 	reader     frameReader
+	prefetcher prefetcher
 	statistics Statistics
 }
 
@@ -277,6 +278,7 @@ func (l *Log) readFrameEntries(frameNumber uint64) ([]byte, error) {
 // Close waits for the write in flight and closes the files. If none was in flight, it first writes
 // the pending changes, so that the next Open need not read truncated entries.
 func (l *Log) Close() error {
+	l.prefetcher.task.Wait()
 	err := l.writer.close()
 	if l.inFlight.data == nil && l.pending.hasChanges {
 		err = errors.Join(err, writeDurably(l.takePendingFrame()))

@@ -75,6 +75,7 @@ type simulatedLog struct {
 	// requestedCount unsynced operations.
 	requestedSequence uint64
 	requestedCount    int
+	isPrefetching     bool
 	// isSyncing is true from Submit until Poll returns completedSequence.
 	isSyncing         bool
 	completedSequence uint64
@@ -102,6 +103,17 @@ func (l *simulatedLog) Truncate(index uint64) {
 func (l *simulatedLog) Read(index uint64) []byte {
 	return l.current.entries[index-l.current.firstIndex].data
 }
+
+func (l *simulatedLog) Prefetch(first, last uint64) {
+	node := l.node
+	if end := l.current.firstIndex + uint64(len(l.current.entries)); l.isPrefetching || first < l.current.firstIndex || first > last || last >= end {
+		node.cluster.Fail(fmt.Errorf("node %v prefetches the entries %d to %d, expected %d to %d and no prefetch in progress", node.Address, first, last, l.current.firstIndex, end-1))
+	}
+	l.isPrefetching = true
+	node.scheduleDiskWork(node.cluster.config.ReadLatency, func() { node.receiveInput(func() { l.isPrefetching = false }) })
+}
+
+func (l *simulatedLog) IsPrefetching() bool { return l.isPrefetching }
 
 func (l *simulatedLog) Sync(sequence uint64) {
 	l.requestedSequence, l.requestedCount = sequence, len(l.unsynced)
