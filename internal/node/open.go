@@ -70,7 +70,8 @@ func (n *node) recoverReplica(loop *eventLoop) (err error) {
 	}
 	loop.store, err = storage.Open(storage.Config{
 		FS: n.fs, Directory: n.directory.getPath(StoreDirectoryName), Identity: identity, Options: n.tuning.Storage,
-		Logger: n.Logger, Wake: loop.transport.Wake, OnFatal: loop.requestStop, MaxOpenTableCount: n.descriptors.tableCount,
+		WarmupBytesPerSecond: n.tuning.Replica.CatchUpBytesPerSecond,
+		Logger:               n.Logger, Wake: loop.transport.Wake, OnFatal: loop.requestStop, MaxOpenTableCount: n.descriptors.tableCount,
 	})
 	if err != nil {
 		return err

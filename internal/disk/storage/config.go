@@ -72,6 +72,8 @@ type Config struct {
 	// MaxOpenTableCount limits the tables that stay open for reading. It is 0, which selects 1,000, or
 	// at least MinOpenTableCount.
 	MaxOpenTableCount int
+	// WarmupBytesPerSecond limits the rows that a warm-up reads while no lookup waits for it. 0 sets no limit.
+	WarmupBytesPerSecond int
 	// Logger receives background events. Nil discards them.
 	Logger *slog.Logger
 	// Wake, if set, is called from any goroutine when Poll has work, or when the result of

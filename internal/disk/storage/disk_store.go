@@ -12,7 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
-// populateThresholdBytes is the size of the active buffer at which both buffers are made resident.
+// populateThresholdBytes is the size of the active buffer from which it is made resident ahead of use.
 // A store with few writes stays small.
 const populateThresholdBytes = 512 << 10
 
@@ -124,8 +124,10 @@ func (s *DiskStore) Close() error {
 // Poll implements Store. Checkpoints and reads complete only here.
 func (s *DiskStore) Poll() {
 	if len(s.active.records) >= populateThresholdBytes {
-		s.active.beginPopulate()
-		s.immutable.beginPopulate()
+		s.active.beginPopulate(len(s.active.records))
+		if s.active.getFillPercent() >= minCheckpointPercent/2 {
+			s.immutable.beginPopulate(0)
+		}
 	}
 	if s.checkpointJob != nil {
 		s.pollCheckpoint()

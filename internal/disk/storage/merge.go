@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -51,7 +52,7 @@ func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest
 		stored := view.cloneIterator(nil)
 		s.startJob("compute digest", func(ctx context.Context) error {
 			digest := rowstore.Digest{AppliedIndex: appliedIndex}
-			pacer := newReadPacer(ctx, func() int { return digestPauseRatio })
+			pacer := newReadPacer(ctx, func(chunkTime time.Duration) time.Duration { return min(digestPauseRatio*chunkTime, maxReadDelay) })
 			err := mergeRows(newRecordIterator("", buffers...), stored, nil, func(key string, value []byte) bool {
 				addRowToDigest(&digest, key, value)
 				return pacer.paceRow(key, value)

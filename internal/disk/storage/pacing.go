@@ -28,17 +28,17 @@ func waitForDelay(ctx context.Context, delay time.Duration) error {
 	return ctx.Err()
 }
 
-// readPacer makes a background scan pause in proportion to the time that it runs.
+// readPacer makes a background scan pause after each chunk.
 type readPacer struct {
 	ctx context.Context
-	// getPauseRatio returns the length of a pause over that of the chunk before it.
-	getPauseRatio func() int
-	chunkStart    time.Time
-	byteCount     int
+	// getPause returns the pause after a chunk that took chunkTime.
+	getPause   func(chunkTime time.Duration) time.Duration
+	chunkStart time.Time
+	byteCount  int
 }
 
-func newReadPacer(ctx context.Context, getPauseRatio func() int) *readPacer {
-	return &readPacer{ctx: ctx, getPauseRatio: getPauseRatio, chunkStart: time.Now()}
+func newReadPacer(ctx context.Context, getPause func(chunkTime time.Duration) time.Duration) *readPacer {
+	return &readPacer{ctx: ctx, getPause: getPause, chunkStart: time.Now()}
 }
 
 // paceRow accounts for one row, and returns false once the scan is canceled.
@@ -46,7 +46,7 @@ func (p *readPacer) paceRow(key string, value []byte) bool {
 	if p.byteCount += len(key) + len(value); p.byteCount < chunkBytes {
 		return true
 	}
-	err := waitForDelay(p.ctx, min(time.Since(p.chunkStart)*time.Duration(p.getPauseRatio()), maxReadDelay))
+	err := waitForDelay(p.ctx, p.getPause(time.Since(p.chunkStart)))
 	p.chunkStart, p.byteCount = time.Now(), 0
 	return err == nil
 }

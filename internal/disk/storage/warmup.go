@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -30,6 +31,8 @@ type warmup struct {
 	// pages carries cacheable rows to the event loop.
 	pages chan rowBatch
 	wake  func()
+	// minPause enforces Config.WarmupBytesPerSecond.
+	minPause time.Duration
 	// isUrgent is set once a lookup has had to read from Pebble. Followers do no lookups.
 	isUrgent atomic.Bool
 
@@ -48,6 +51,9 @@ func (s *DiskStore) beginWarmup() {
 		remainingCacheBytes: s.memory.cacheBytes,
 		filters:             newKeyFilters(s.memory),
 	}
+	if rate := s.config.WarmupBytesPerSecond; rate > 0 {
+		started.minPause = chunkBytes * time.Second / time.Duration(rate)
+	}
 	clientRows, outcomeRows := s.openRangeIterator(minKey, keyspace.OutcomePrefix), s.openRangeIterator(keyspace.OutcomePrefix, rowstore.KeyLimit)
 	started.job = s.startJob("load row cache", func(ctx context.Context) error {
 		return errors.Join(
@@ -58,7 +64,7 @@ func (s *DiskStore) beginWarmup() {
 
 // readRows ends early if filter saturates, which bounds the work for data of any size.
 func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator, filter *keyFilter) error {
-	pacer := newReadPacer(ctx, w.getPauseRatio)
+	pacer := newReadPacer(ctx, w.getPause)
 	// A hash is added one row late, when its block has been prefetched.
 	var previousHash uint64
 	filter.isComplete = true
@@ -80,11 +86,11 @@ func (w *warmup) readRows(ctx context.Context, stored *pebble.Iterator, filter *
 	return err
 }
 
-func (w *warmup) getPauseRatio() int {
+func (w *warmup) getPause(chunkTime time.Duration) time.Duration {
 	if w.isUrgent.Load() {
 		return 0
 	}
-	return idleWarmupPauseRatio
+	return max(min(idleWarmupPauseRatio*chunkTime, maxReadDelay), w.minPause)
 }
 
 func (w *warmup) sendPage(ctx context.Context) {

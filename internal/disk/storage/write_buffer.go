@@ -27,8 +27,8 @@ type writeBuffer struct {
 	copies []*bufferCopy
 
 	capacityBytes int
-	// populatedBytes is the capacity for which the regions have been made resident.
-	populatedBytes int
+	// populatedBytes and populatedSlotCount are the parts of the regions that have been made resident.
+	populatedBytes, populatedSlotCount int
 	// records and slots start in these regions, and move to the Go heap if they outgrow them.
 	recordRegion region[byte]
 	slotRegion   region[uint64]
@@ -48,17 +48,21 @@ func newWriteBuffer(capacityBytes, maxCapacityBytes int) *writeBuffer {
 	return buffer
 }
 
-// beginPopulate makes the whole capacity resident, unless it has been.
-func (b *writeBuffer) beginPopulate() {
-	if b.populatedBytes < b.capacityBytes {
-		b.slotRegion.beginPopulate(b.populatedBytes/bufferBytesPerSlot, b.capacityBytes/bufferBytesPerSlot)
-		b.recordRegion.beginPopulate(b.populatedBytes, b.capacityBytes)
-		b.populatedBytes = b.capacityBytes
+// beginPopulate makes the index resident, and the records up to one or two huge pages beyond usedBytes.
+// The whole capacity at once would take all CPUs of a host whose nodes start together.
+func (b *writeBuffer) beginPopulate(usedBytes int) {
+	if slotCount := b.capacityBytes / bufferBytesPerSlot; b.populatedSlotCount < slotCount {
+		b.slotRegion.beginPopulate(b.populatedSlotCount, slotCount)
+		b.populatedSlotCount = slotCount
+	}
+	if end := min((usedBytes/hugePageBytes+2)*hugePageBytes, b.capacityBytes); b.populatedBytes < end {
+		b.recordRegion.beginPopulate(b.populatedBytes, end)
+		b.populatedBytes = end
 	}
 }
 
 func (b *writeBuffer) getMemoryBytes() int {
-	return getBufferMemoryBytes(max(b.populatedBytes, len(b.records)))
+	return max(b.populatedBytes, len(b.records)) + 8*b.populatedSlotCount
 }
 
 func (b *writeBuffer) releaseMemory() {

@@ -1,12 +1,14 @@
 package wal
 
 import (
-	"io"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// prefetchChunkBytes is the size of a read that the syncs of other logs can wait behind.
+const prefetchChunkBytes = 128 << 10
 
 // prefetcher loads frames into the page cache, which direct writes bypass.
 type prefetcher struct {
@@ -48,12 +50,14 @@ func (l *Log) IsPrefetching() bool { return l.prefetcher.isRunning.Load() }
 
 // loadRange ignores errors: the segment may have been removed, and ReadData reports all others.
 func (p *prefetcher) loadRange(loaded fileRange) {
-	file, err := p.fs.Open(loaded.path)
+	// Read-ahead would fill the disk's queue, and continue in the next ReadData.
+	file, err := p.fs.Open(loaded.path, vfs.RandomReadsOption)
 	if err != nil {
 		return
 	}
-	defer func() { _ = file.Close() }()
-	// The hint starts large reads, and the copy waits for them.
-	_ = file.Prefetch(loaded.offset, loaded.end-loaded.offset)
-	_, _ = io.Copy(io.Discard, io.NewSectionReader(file, loaded.offset, loaded.end-loaded.offset))
+	buffer := make([]byte, prefetchChunkBytes)
+	for offset := loaded.offset; offset < loaded.end && err == nil; offset += prefetchChunkBytes {
+		_, err = file.ReadAt(buffer[:min(prefetchChunkBytes, loaded.end-offset)], offset)
+	}
+	_ = file.Close()
 }
