@@ -76,6 +76,9 @@ type simulatedLog struct {
 	requestedSequence uint64
 	requestedCount    int
 	isPrefetching     bool
+	// prefetchedFirst and prefetchedLast bound the latest consecutive entries that were prefetched.
+	prefetchedFirst, prefetchedLast uint64
+	blockingReadCount               int
 	// isSyncing is true from Submit until Poll returns completedSequence.
 	isSyncing         bool
 	completedSequence uint64
@@ -100,7 +103,13 @@ func (l *simulatedLog) Truncate(index uint64) {
 	l.addOperation(logOperation{kind: operationTruncate, index: index})
 }
 
+// CountBlockingLogReads returns how many entries the process has read from its log without a prefetch.
+func (n *Node) CountBlockingLogReads() int { return n.log.blockingReadCount }
+
 func (l *simulatedLog) Read(index uint64) []byte {
+	if index < l.prefetchedFirst || index > l.prefetchedLast {
+		l.blockingReadCount++
+	}
 	return l.current.entries[index-l.current.firstIndex].data
 }
 
@@ -110,7 +119,14 @@ func (l *simulatedLog) Prefetch(first, last uint64) {
 		node.cluster.Fail(fmt.Errorf("node %v prefetches the entries %d to %d, expected %d to %d and no prefetch in progress", node.Address, first, last, l.current.firstIndex, end-1))
 	}
 	l.isPrefetching = true
-	node.scheduleDiskWork(node.cluster.config.ReadLatency, func() { node.receiveInput(func() { l.isPrefetching = false }) })
+	node.scheduleDiskWork(node.cluster.config.ReadLatency, func() {
+		node.receiveInput(func() {
+			if first != l.prefetchedLast+1 {
+				l.prefetchedFirst = first
+			}
+			l.isPrefetching, l.prefetchedLast = false, last
+		})
+	})
 }
 
 func (l *simulatedLog) IsPrefetching() bool { return l.isPrefetching }

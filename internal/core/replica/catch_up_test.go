@@ -1,0 +1,118 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+)
+
+const (
+	// catchUpLoadInterval makes a leader propose about 40 KB a second, which counts as busy.
+	catchUpLoadInterval = 3 * time.Millisecond
+	outageDuration      = 6 * time.Second
+)
+
+// startLaggingGroup returns a group under load whose nodes[2] has been down for outageDuration, and
+// the number of entries that it has missed.
+func startLaggingGroup(t *testing.T, config simcluster.Config) (g *group, missedCount uint64) {
+	t.Helper()
+	config.NetworkLatency, config.SyncLatency = 200*time.Microsecond, 500*time.Microsecond
+	config.Options.MessageBytes, config.Options.CachedLogBytes = 1000, 10_000
+	if config.Options.CatchUpBytesPerSecond == 0 {
+		config.Options.CatchUpBytesPerSecond = 1
+	}
+	g = startGroup(t, config)
+	g.startLoad(catchUpLoadInterval)
+	g.nodes[2].Crash()
+	g.RunFor(outageDuration)
+	return g, g.nodes[0].GetStatus().LastIndex
+}
+
+// measureCatchUp returns the time until nodes[2] has applied nearly all entries of the leader.
+func (g *group) measureCatchUp() time.Duration {
+	g.t.Helper()
+	startTime := g.GetTime()
+	g.waitUntil("the follower catches up", time.Minute, func() bool {
+		leader := g.FindLeader(0)
+		return leader != nil && g.nodes[2].Replica.GetAppliedIndex()+30 >= leader.Replica.GetAppliedIndex()
+	})
+	return g.GetTime() - startTime
+}
+
+func TestCatchUpIsPacedOnlyWhileItDelaysClients(t *testing.T) {
+	cases := []struct {
+		name                     string
+		options                  replica.Options
+		beforeStart              func(g *group)
+		minDuration, maxDuration time.Duration
+	}{
+		{"busy leader", replica.Options{}, func(*group) {}, outageDuration * 3 / 4, outageDuration * 5 / 4},
+		{"higher rate", replica.Options{CatchUpBytesPerSecond: 150_000}, func(*group) {}, outageDuration / 5, outageDuration / 2},
+		{"idle leader", replica.Options{}, func(g *group) { g.isLoadActive = false; g.RunFor(time.Second) }, 0, time.Second},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			g, _ := startLaggingGroup(t, simcluster.Config{Options: c.options})
+			c.beforeStart(g)
+			g.nodes[2].Start()
+			if duration := g.measureCatchUp(); duration < c.minDuration || duration > c.maxDuration {
+				t.Errorf("catch-up took %v, expected %v to %v", duration, c.minDuration, c.maxDuration)
+			}
+			g.expectConvergence()
+		})
+	}
+}
+
+func TestLeaderSendsNoFasterThanFollowerApplies(t *testing.T) {
+	g, missedCount := startLaggingGroup(t, simcluster.Config{})
+	g.nodes[2].Start()
+	g.RunFor(time.Second)
+	if status := g.nodes[2].GetStatus(); status.LastIndex > missedCount/2 || status.LastIndex > status.AppliedIndex+50 {
+		t.Errorf("status is %+v, expected less than half of %d entries and at most 50 unapplied", status, missedCount)
+	}
+}
+
+func TestPacingEndsWhenCommitsNeedTheFollower(t *testing.T) {
+	configs := map[string]simcluster.Config{
+		"log":      {},
+		"snapshot": {CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 50_000}},
+	}
+	for name, config := range configs {
+		for failedReplica := range 2 {
+			t.Run(name, func(t *testing.T) {
+				g, _ := startLaggingGroup(t, config)
+				g.nodes[2].Start()
+				g.RunFor(200 * time.Millisecond)
+				g.nodes[failedReplica].Crash()
+				if stall := g.measureLongestStall(5 * time.Second); stall > time.Second {
+					t.Errorf("longest stall without replica %d is %v, expected at most 1s", failedReplica, stall)
+				}
+			})
+		}
+	}
+}
+
+func TestSnapshotIsPacedAndSentOnce(t *testing.T) {
+	g, _ := startLaggingGroup(t, simcluster.Config{CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 50_000}})
+	node := g.nodes[2]
+	node.Start()
+	g.waitUntil("the snapshot begins", time.Second, func() bool { return g.nodes[0].GetStatus().SnapshotSendCount > 0 })
+	if g.RunUntil(150*time.Millisecond, func() bool { return node.GetStatus().SnapshotInstallCount > 0 }) {
+		t.Error("the snapshot was installed within 150ms, expected pacing")
+	}
+	g.measureCatchUp()
+	if count := g.nodes[0].GetStatus().SnapshotSendCount; count != 1 {
+		t.Errorf("%d snapshots, expected 1", count)
+	}
+}
+
+func TestLeaderReadsOldEntriesOnlyAfterPrefetch(t *testing.T) {
+	g, missedCount := startLaggingGroup(t, simcluster.Config{ReadLatency: 10 * time.Millisecond})
+	g.nodes[2].Start()
+	g.measureCatchUp()
+	if count := g.nodes[0].CountBlockingLogReads(); count > 0 {
+		t.Errorf("%d of %d entries were read without a prefetch, expected none", count, missedCount)
+	}
+}
