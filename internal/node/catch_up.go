@@ -1,6 +1,15 @@
 package node
 
-import "runtime"
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+)
 
 const (
 	// catchUpBytesPerCore is the rate that a host's nodes divide for each of its cores. If a third of them
@@ -8,11 +17,57 @@ const (
 	catchUpBytesPerCore = 16 << 20
 	// minCatchUpBytesPerSecond lets a snapshot chunk arrive within the retransmission timeout.
 	minCatchUpBytesPerSecond = 1 << 20
+
+	// recoveryRateFactor multiplies the catch-up rate for the scan of the log, which applies nothing.
+	recoveryRateFactor = 3
+	peerCheckInterval  = 500 * time.Millisecond
+	// peerCheckTimeout is the delay that a silent peer adds to a start.
+	peerCheckTimeout = 500 * time.Millisecond
 )
 
 // applyDefaultCatchUpRate sets catch_up_bytes_per_second, unless the cluster file does.
 func (n *node) applyDefaultCatchUpRate() {
 	if options := &n.tuning.Replica; options.CatchUpBytesPerSecond == 0 {
 		options.CatchUpBytesPerSecond = max(catchUpBytesPerCore*runtime.NumCPU()/countHostNodes(n.Cluster, n.Self), minCatchUpBytesPerSecond)
+	}
+}
+
+// recoveryPacer limits the rate at which a starting node reads its log, for as long as its shard serves
+// without it. The nodes of a zone would otherwise take the whole disk from the others' log syncs.
+type recoveryPacer struct {
+	bytesPerSecond int
+	// checkPeers returns nil if both peers are ready.
+	checkPeers func(ctx context.Context) error
+	// isUrgent is true once a check has failed.
+	isUrgent                bool
+	checkTime, nextReadTime time.Time
+}
+
+func (n *node) newRecoveryPacer() *recoveryPacer {
+	return &recoveryPacer{bytesPerSecond: recoveryRateFactor * n.tuning.Replica.CatchUpBytesPerSecond, checkPeers: n.checkPeersReady}
+}
+
+func (n *node) checkPeersReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
+	defer cancel()
+	observer := monitor.New(n.Cluster, n.credentials)
+	defer observer.CloseConnections()
+	for offset := 1; offset < keyspace.ReplicaCount; offset++ {
+		peer := wire.GetNodeAddress(n.Self.GetShard(), (n.Self.GetReplica()+offset)%keyspace.ReplicaCount)
+		if err := observer.CheckServing(ctx, peer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// paceRead returns when byteCount more bytes may be read.
+func (p *recoveryPacer) paceRead(ctx context.Context, byteCount int) {
+	if !p.isUrgent && time.Since(p.checkTime) >= peerCheckInterval {
+		p.isUrgent, p.checkTime = p.checkPeers(ctx) != nil, time.Now()
+	}
+	if !p.isUrgent {
+		_ = retry.Sleep(ctx, time.Until(p.nextReadTime)) // After ctx ends, the next check fails.
+		p.nextReadTime = time.Now().Add(time.Duration(byteCount) * time.Second / time.Duration(p.bytesPerSecond))
 	}
 }

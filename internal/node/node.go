@@ -176,7 +176,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	loop, err := retryWithResult(n.fs, n.openLoop)
+	loop, err := retryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx) })
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // openLoop opens the binary port and the files, and recovers the replica from them.
-func (n *node) openLoop() (*eventLoop, error) {
+func (n *node) openLoop(ctx context.Context) (*eventLoop, error) {
 	loop := &eventLoop{
 		getTime: n.getUptime,
 		tasks:   make(chan func(), taskQueueLength),
@@ -23,7 +24,7 @@ func (n *node) openLoop() (*eventLoop, error) {
 	if loop.transport, err = n.openTransport(); err != nil {
 		return nil, err
 	}
-	if err := loop.recoverReadFailure(func() error { return n.recoverReplica(loop) }); err != nil {
+	if err := loop.recoverReadFailure(func() error { return n.recoverReplica(ctx, loop) }); err != nil {
 		return nil, errors.Join(err, loop.close())
 	}
 	return loop, nil
@@ -54,11 +55,13 @@ func (n *node) openTransport() (*transport.Transport, error) {
 	return opened, nil
 }
 
-func (n *node) recoverReplica(loop *eventLoop) (err error) {
+func (n *node) recoverReplica(ctx context.Context, loop *eventLoop) (err error) {
+	pacer := n.newRecoveryPacer()
 	identity := formatIdentity(n.Cluster, n.Self)
 	logConfig := wal.Config{
 		FS: n.fs, Directory: n.directory.getPath(LogDirectoryName), Identity: identity, Options: n.tuning.Log,
 		Wake: loop.transport.Wake, WatchDescriptor: loop.transport.WatchDescriptor,
+		PaceRecovery: func(byteCount int) { pacer.paceRead(ctx, byteCount) },
 	}
 	if n.injector != nil {
 		logConfig.ObserveAIO = func(path string, descriptor uintptr) (wal.AIOObserver, error) {

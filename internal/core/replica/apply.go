@@ -61,21 +61,19 @@ func (a *applier) publishLeader(term uint64, leader int) (hasBegunServing bool) 
 }
 
 // applyEntries applies the entries up to commitIndex, and calls afterEntry after each. It pauses
-// while the store is full, and paces a backlog of more than one message.
+// while the store is full, and paces a backlog of more than a quarter of a message.
 func (a *applier) applyEntries(commitIndex uint64, afterEntry func()) (next time.Duration) {
 	for byteCount := 0; a.applied.index < commitIndex && !a.store.IsFull(); {
 		if byteCount >= maxApplyBytes {
 			return a.now
 		}
-		isPaced := a.countBacklogBytes(commitIndex) > a.options.MessageBytes
-		if resumeTime := a.pacer.getResumeTime(); isPaced && resumeTime > a.now {
+		if resumeTime := a.pacer.getResumeTime(); resumeTime > a.now && a.countBacklogBytes(commitIndex) > a.options.MessageBytes/4 {
 			return resumeTime
 		}
 		entry := a.log.getEntry(a.applied.index + 1)
 		entryBytes := len(entry.GetData()) + entryOverheadBytes
-		if byteCount += entryBytes; isPaced {
-			a.pacer.recordBytes(entryBytes)
-		}
+		byteCount += entryBytes
+		a.pacer.recordBytes(entryBytes)
 		a.applied = position{term: entry.GetTerm(), index: entry.GetIndex()}
 		if len(entry.GetData()) > 0 {
 			a.engine.Apply(a.now, entry.GetData())

@@ -34,23 +34,26 @@ type catchUpPacer struct {
 	*environment
 	// writeRate is that of the leader's last header, in bytes a second. 0 disables pacing.
 	writeRate int
-	// paidTime is when the bytes so far are within the limit.
-	paidTime time.Duration
+	// excessBytes is the part of the bytes so far that exceeded the limit at updateTime.
+	excessBytes float64
+	updateTime  time.Duration
 }
 
 // getResumeTime returns the time from which more bytes may be handled.
 func (p *catchUpPacer) getResumeTime() time.Duration {
-	if p.writeRate == 0 || p.paidTime < p.now+catchUpSlice {
+	if p.writeRate == 0 {
+		p.excessBytes = 0
 		return p.now
 	}
-	return p.paidTime
+	rate := float64(p.writeRate + max(p.writeRate, p.options.CatchUpBytesPerSecond))
+	p.excessBytes, p.updateTime = max(p.excessBytes-rate*(p.now-p.updateTime).Seconds(), 0), p.now
+	if pause := time.Duration(p.excessBytes / rate * float64(time.Second)); pause >= catchUpSlice {
+		return p.now + pause
+	}
+	return p.now
 }
 
+// recordBytes follows a call of getResumeTime. The limit bounds the pause after one huge entry.
 func (p *catchUpPacer) recordBytes(byteCount int) {
-	if p.writeRate == 0 {
-		p.paidTime = 0
-		return
-	}
-	rate := p.writeRate + max(p.writeRate, p.options.CatchUpBytesPerSecond)
-	p.paidTime = max(p.paidTime, p.now) + time.Duration(byteCount)*time.Second/time.Duration(rate)
+	p.excessBytes += float64(min(byteCount, 2*p.options.MessageBytes))
 }

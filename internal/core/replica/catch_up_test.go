@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 )
 
 const (
-	// catchUpLoadInterval makes a leader propose about 40 KB a second, which counts as busy.
+	// catchUpLoadInterval makes a leader propose about 200 KB a second, which counts as busy.
 	catchUpLoadInterval = 3 * time.Millisecond
 	outageDuration      = 6 * time.Second
 )
@@ -19,11 +20,12 @@ const (
 func startLaggingGroup(t *testing.T, config simcluster.Config) (g *group, missedCount uint64) {
 	t.Helper()
 	config.NetworkLatency, config.SyncLatency = 200*time.Microsecond, 500*time.Microsecond
-	config.Options.MessageBytes, config.Options.CachedLogBytes = 1000, 10_000
+	config.Options.MessageBytes, config.Options.CachedLogBytes = 5000, 50_000
 	if config.Options.CatchUpBytesPerSecond == 0 {
 		config.Options.CatchUpBytesPerSecond = 1
 	}
 	g = startGroup(t, config)
+	g.keySuffix = strings.Repeat("-", 500)
 	g.startLoad(catchUpLoadInterval)
 	g.nodes[2].Crash()
 	g.RunFor(outageDuration)
@@ -49,8 +51,8 @@ func TestCatchUpIsPacedOnlyWhileItDelaysClients(t *testing.T) {
 		minDuration, maxDuration time.Duration
 	}{
 		{"busy leader", replica.Options{}, func(*group) {}, outageDuration * 3 / 4, outageDuration * 5 / 4},
-		{"higher rate", replica.Options{CatchUpBytesPerSecond: 150_000}, func(*group) {}, outageDuration / 5, outageDuration / 2},
-		{"idle leader", replica.Options{}, func(g *group) { g.isLoadActive = false; g.RunFor(time.Second) }, 0, time.Second},
+		{"higher rate", replica.Options{CatchUpBytesPerSecond: 700_000}, func(*group) {}, outageDuration / 5, outageDuration / 2},
+		{"idle leader", replica.Options{}, func(g *group) { g.isLoadActive = false; g.RunFor(time.Second) }, 0, 2 * time.Second},
 	}
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
@@ -77,7 +79,7 @@ func TestLeaderSendsNoFasterThanFollowerApplies(t *testing.T) {
 func TestPacingEndsWhenCommitsNeedTheFollower(t *testing.T) {
 	configs := map[string]simcluster.Config{
 		"log":      {},
-		"snapshot": {CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 50_000}},
+		"snapshot": {CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 500_000}},
 	}
 	for name, config := range configs {
 		for failedReplica := range 2 {
@@ -95,12 +97,12 @@ func TestPacingEndsWhenCommitsNeedTheFollower(t *testing.T) {
 }
 
 func TestSnapshotIsPacedAndSentOnce(t *testing.T) {
-	g, _ := startLaggingGroup(t, simcluster.Config{CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 50_000}})
+	g, _ := startLaggingGroup(t, simcluster.Config{CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 500_000}})
 	node := g.nodes[2]
 	node.Start()
 	g.waitUntil("the snapshot begins", time.Second, func() bool { return g.nodes[0].GetStatus().SnapshotSendCount > 0 })
-	if g.RunUntil(150*time.Millisecond, func() bool { return node.GetStatus().SnapshotInstallCount > 0 }) {
-		t.Error("the snapshot was installed within 150ms, expected pacing")
+	if g.RunUntil(2*time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 }) {
+		t.Error("the snapshot was installed within 2s, expected pacing")
 	}
 	g.measureCatchUp()
 	if count := g.nodes[0].GetStatus().SnapshotSendCount; count != 1 {

@@ -70,6 +70,8 @@ type group struct {
 	acknowledged map[string]bool
 	keyCount     int
 	isLoadActive bool
+	// keySuffix is appended to each new key.
+	keySuffix string
 }
 
 // newGroup returns a group that has just started. Setting PUCKETT_TRACE prints its trace.
@@ -132,7 +134,7 @@ func (g *group) expectNoLeader(duration time.Duration) {
 
 func (g *group) proposeKey(leader *simcluster.Node) string {
 	g.keyCount++
-	key := fmt.Sprintf("key-%06d", g.keyCount)
+	key := fmt.Sprintf("key-%06d%s", g.keyCount, g.keySuffix)
 	getEngine(leader).queue = append(getEngine(leader).queue, key)
 	leader.Wake()
 	return key

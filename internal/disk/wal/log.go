@@ -51,6 +51,8 @@ type Config struct {
 	Options  Options
 	// Wake, if set, is called from any goroutine when Poll has a result or a Prefetch ends. It must not block.
 	Wake func()
+	// PaceRecovery, if set, is called before Open reads byteCount bytes. It may block.
+	PaceRecovery func(byteCount int)
 	// WatchDescriptor, if set, enables AIO. It must arrange for onReady to be called on the log's
 	// goroutine after each write to the eventfd descriptor. Poll then has a result.
 	WatchDescriptor func(descriptor int, onReady func()) error

@@ -28,7 +28,7 @@ func Open(config Config) (*Log, error) {
 		taskResults:  make(chan *segment, 1),
 		closed:       make(chan struct{}),
 	}
-	log := &Log{segments: segments, reader: frameReader{fs: config.FS}, prefetcher: prefetcher{fs: config.FS, wake: config.Wake}}
+	log := &Log{segments: segments, reader: frameReader{fs: config.FS}, prefetcher: prefetcher{fs: config.FS, wake: config.Wake, paceRecovery: config.PaceRecovery}}
 	if err := errors.Join(log.loadFiles(config.Identity), log.reader.close()); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", config.Directory, errors.Join(err, segments.close()))
 	}

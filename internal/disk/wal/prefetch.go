@@ -12,10 +12,11 @@ const prefetchChunkBytes = 128 << 10
 
 // prefetcher loads frames into the page cache, which direct writes bypass.
 type prefetcher struct {
-	fs        vfs.FS
-	wake      func()
-	isRunning atomic.Bool
-	task      sync.WaitGroup
+	fs           vfs.FS
+	wake         func()
+	paceRecovery func(byteCount int)
+	isRunning    atomic.Bool
+	task         sync.WaitGroup
 }
 
 type fileRange struct {
@@ -37,7 +38,7 @@ func (l *Log) Prefetch(first, last uint64) {
 	p.isRunning.Store(true)
 	p.task.Go(func() {
 		for _, loaded := range ranges {
-			p.loadRange(loaded)
+			p.loadRange(loaded, nil)
 		}
 		if p.isRunning.Store(false); p.wake != nil {
 			p.wake()
@@ -49,15 +50,19 @@ func (l *Log) Prefetch(first, last uint64) {
 func (l *Log) IsPrefetching() bool { return l.prefetcher.isRunning.Load() }
 
 // loadRange ignores errors: the segment may have been removed, and ReadData reports all others.
-func (p *prefetcher) loadRange(loaded fileRange) {
+func (p *prefetcher) loadRange(loaded fileRange, paceRead func(byteCount int)) {
 	// Read-ahead would fill the disk's queue, and continue in the next ReadData.
 	file, err := p.fs.Open(loaded.path, vfs.RandomReadsOption)
 	if err != nil {
 		return
 	}
-	buffer := make([]byte, prefetchChunkBytes)
+	buffer := make([]byte, min(prefetchChunkBytes, loaded.end-loaded.offset))
 	for offset := loaded.offset; offset < loaded.end && err == nil; offset += prefetchChunkBytes {
-		_, err = file.ReadAt(buffer[:min(prefetchChunkBytes, loaded.end-offset)], offset)
+		chunk := buffer[:min(prefetchChunkBytes, loaded.end-offset)]
+		if paceRead != nil {
+			paceRead(len(chunk))
+		}
+		_, err = file.ReadAt(chunk, offset)
 	}
 	_ = file.Close()
 }

@@ -82,7 +82,7 @@ func (l *Log) findLiveFrames() ([]scannedFrame, error) {
 // readFirstFrameNumber sets candidate.firstFrame. A segment without an intact first header may hold
 // any frames, so it sorts as the newest and is always scanned.
 func (l *Log) readFirstFrameNumber(candidate *segment) error {
-	l.prefetcher.loadRange(fileRange{candidate.path, 0, frameHeaderSize})
+	l.prefetcher.loadRange(fileRange{candidate.path, 0, frameHeaderSize}, nil)
 	data, err := l.reader.readRange(candidate.path, 0, frameHeaderSize)
 	candidate.firstFrame = math.MaxUint64
 	if header, isValid := decodeFrameHeader(data, l.header.logID); isValid {
@@ -93,7 +93,7 @@ func (l *Log) readFirstFrameNumber(candidate *segment) error {
 
 // scanSegment returns every intact frame of a segment, including those after a damaged one.
 func (l *Log) scanSegment(scanned *segment) ([]scannedFrame, error) {
-	l.prefetcher.loadRange(fileRange{scanned.path, 0, scanned.size})
+	l.prefetcher.loadRange(fileRange{scanned.path, 0, scanned.size}, l.prefetcher.paceRecovery)
 	data, err := l.reader.readRange(scanned.path, 0, scanned.size)
 	if err != nil {
 		return nil, err
