@@ -77,8 +77,7 @@ func newLeadership(d leaderDependencies, electionDuration time.Duration) *leader
 		environment: d.environment, node: d.node, log: d.log, applier: d.applier, store: d.store,
 		followers: l.followers, commitLatency: &l.appends.commitLatency, slowSince: never, fullSince: never,
 	}
-	// A new leader has its own log to apply, and then the requests that waited for it.
-	l.writes = writeRateMeter{rate: 4 * minPacedWriteRate, updateTime: d.now}
+	l.writes = writeRateMeter{updateTime: d.now}
 	l.probe = reachabilityProbe{environment: d.environment, sender: d.sender, pinger: d.pinger, transfer: &l.transfer}
 	return l
 }
@@ -122,7 +121,7 @@ func (l *leadership) flushAppends() (next time.Duration) {
 
 // isCommitStalled reports whether a commit may be waiting for a follower to catch up.
 func (l *leadership) isCommitStalled() bool {
-	return l.appends.uncommittedSince <= l.now-l.options.HeartbeatInterval-lateCommitFactor*l.appends.commitLatency
+	return l.appends.uncommittedSince <= l.now-l.options.HeartbeatInterval-lateCommitFactor*(l.appends.commitLatency+l.delay.getGroupPeak(l.now))
 }
 
 // releaseResponses passes Raft the held responses that are due. The caller must drain the Raft node.
@@ -136,15 +135,18 @@ func (l *leadership) releaseResponses() {
 	}
 }
 
-// getWriteRate returns the writeRate of a header for peer. It is 0 if that follower delays no client,
-// if a commit waits for it, or if the entries after its snapshot would soon be discarded.
-func (l *leadership) getWriteRate(peer int) int {
-	snapshot := l.followers.getFollower(peer).snapshots.current
-	if l.writes.rate < minPacedWriteRate || l.isCommitStalled() ||
-		snapshot != nil && l.log.countBytesAfter(snapshot.index) >= snapshotRetentionFactor*l.options.RetainedLogBytes/4 {
+// getWriteRate returns the writeRate of a header for peer. It is 0 if that follower delays no client, or
+// if its snapshot is urgent: a commit waits for it, or the entries after it would soon be discarded.
+func (l *leadership) getWriteRate(peer int, isWarm bool) int {
+	if snapshot := l.followers.getFollower(peer).snapshots.current; snapshot != nil &&
+		(l.isCommitStalled() || l.log.countBytesAfter(snapshot.index) >= snapshotRetentionFactor*l.options.RetainedLogBytes/4) {
 		return 0
 	}
-	return int(l.writes.rate)
+	// A leader that is applying its log or loading its caches writes little, and needs the CPU time most.
+	if l.writes.rate < minPacedWriteRate && l.applier.published.isServing && isWarm {
+		return 0
+	}
+	return max(int(l.writes.rate), minPacedWriteRate)
 }
 
 // resetReplication assumes that the messages in flight to peer are lost.

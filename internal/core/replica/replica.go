@@ -330,7 +330,7 @@ func (r *Replica) buildHeader(to int) header {
 	}
 	header.progress[r.self] = r.writer.syncedProgress
 	if r.leadership != nil {
-		header.timeoutExtension, header.writeRate = r.leadership.getTimeoutExtension(), r.leadership.getWriteRate(to)
+		header.timeoutExtension, header.writeRate = r.leadership.getTimeoutExtension(), r.leadership.getWriteRate(to, r.isWarm)
 	} else if to == r.leader {
 		header.hasApplyBacklog = r.applier.hasBacklog(r.state.commit)
 		r.hasReportedBacklog = header.hasApplyBacklog

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestRecoveryIsPacedOnlyWhilePeersAreReady(t *testing.T) {
+	const chunkCount, chunkBytes, bytesPerSecond = 41, 100_000, 1_000_000
+	cases := []struct {
+		name                            string
+		readyDuration, expectedDuration time.Duration
+	}{
+		{"peers stay ready", time.Hour, 4 * time.Second},
+		{"a peer fails", 1200 * time.Millisecond, 3 * peerCheckInterval},
+		{"peers are down", 0, 0},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				pacer := recoveryPacer{bytesPerSecond: bytesPerSecond, checkPeers: func(context.Context) error {
+					if time.Since(startTime) >= c.readyDuration {
+						return errors.New("the shard has no leader")
+					}
+					return nil
+				}}
+				for range chunkCount {
+					pacer.paceRead(t.Context(), chunkBytes)
+				}
+				if actual := time.Since(startTime); actual != c.expectedDuration {
+					t.Errorf("the reads took %v, expected %v", actual, c.expectedDuration)
+				}
+			})
+		})
+	}
+}
