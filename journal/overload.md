@@ -58,3 +58,8 @@ They show directions, not sizes. Goodput is the typical second of the surge.
 - **Batches broke the first limit.** A batch returns all its positions at once, so the count at a sample is often near zero. The limit compares
   with the peak count of two rounds instead.
 - **A short queue has no rate.** The simulator found a refusal on an idle cluster, from a queue of three disk reads. Queues below 32 refuse nothing.
+- **A larger margin did not help.** About 5% of the commits that are sent under overload end as `unknown`, and 10% expire at the leader. Reserving
+  a third of the measured latency for the response, and sending only with 1.75 times that latency left, cut the unknown ones by about a third in
+  most runs. It also lowered goodput in 9 of 12 runs on six machines, by up to 39%, and was dropped.
+- **Doubling was too slow for a burst.** With a limit that starts at 64 and doubles in each round, the last of 250,000 buyers was answered after
+  0.93 s, against 0.65 s under the fixed limit. Far below the target the limit now quadruples.
