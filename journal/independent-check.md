@@ -7,6 +7,8 @@ assumption could be in both. This check has its own client, fault injector and c
 the manual. It uses HTTP/JSON only, never sends `min_timestamp`, and does not record commit timestamps. It copies one
 piece of logic: the hash from a key to its shard. It is not part of this repository.
 
+The check of format 1 comes first. [Format 2](#format-2) was checked by another program.
+
 ## Method
 
 Four shards run as 12 `puckett node` processes on loopback, under about 3,000 calls a second to random nodes. Of the
@@ -61,7 +63,7 @@ Findings 3 to 6 come from trying about 150 bad requests and commands. None crash
 | 3 | `Commit` with a `retry_token` and no new `Fetch` committed unconditionally, and `Validate` answered `valid`. A client that made this mistake lost updates silently. | Fixed: `invalid_argument`. |
 | 4 | A 20 KB `Read` that named one 256 KiB row 4,096 times took a node to 5.2 GB. | Fixed: 16 MiB of values for a response. |
 | 5 | `cluster restart` on a stopped host waited silently. The error `deadline_exceeded` was undocumented. | Fixed. |
-| 6 | A `min_timestamp` of 2^62 or more moves the clocks to that cap for good. `--base-port 0` means 7400. An empty workload file gives a raw YAML error. | Open. |
+| 6 | A `min_timestamp` of 2^62 or more moves the clocks to that cap for good. `--base-port 0` means 7400. An empty workload file gives a raw YAML error. | The first is fixed in format 2. The others were not checked again. |
 
 ## Can the checks fail?
 
@@ -97,3 +99,96 @@ bits of committed transactions that began before its end.
 
 The first relaxation depends on "undecided" meaning that the row's shard has not heard the decision, which is how
 `docs/api.md` and `docs/guarantees.md` define it.
+
+## Format 2
+
+A second client and checker were written from the manual, with Go's standard library only. They use HTTP/JSON, send no
+`min_timestamp`, record no commit timestamp, and do not compute a key's shard.
+
+### Method
+
+Four shards run as 12 processes on loopback. Transfers, purchases, read-then-write updates and reads arrive in an open
+loop at random nodes, beside two sequential writers. Of the transfers and purchases, 30% race with a duplicate, a reuse
+of the ID, a `ResolveOutcome` or a deadline of 2 to 31 ms. Each request increments two counters of its own.
+
+| Promise | Check |
+|---|---|
+| Durability | Every acknowledged commit is in the state after all nodes are killed and lose their markers. |
+| Atomicity, at most once | A request's two counters are equal, and sum to at most 1 over the requests of an ID. Final answers never change. |
+| Conservation | Each row equals the sum of the applied requests, and is not negative. Every read of all accounts has the same sum. |
+| Order of reads | A value lies between those of the commits acknowledged before the read and begun before its end. A read of one writer's 12 rows is a prefix of its commits, and no shorter than an earlier read. No two updates replace one value. |
+| True rejections | Committed transactions alone can make the named guard fail. Purchases with an empty wallet keep reserving a row that is never sold. |
+| `unknown` | Final within 10 s of the fault's end. The next fault waits for that. |
+| `refused` | A request that was only refused is not applied. Such IDs stay unresolved until the end. |
+| Backups | Each is restored onto 1, 2 or 3 shards. It has whole transactions and matching outcomes, every commit acknowledged before it began, and none that began after an omitted one was acknowledged. A proxy delays the backup client's requests to one shard by 10 ms. |
+| Reboot | With one zone dead for 10.5 s, commits resume within 10 s of a second zone's start without markers. |
+
+A run has 15 faults: kills and pauses of the leaders or a shard, three partitions, wiped disks, old disks with and without
+their markers, both kinds of damage beside a lagging zone, and the reboot with a current and with an old disk. It takes
+110 s. One phase uses small buffers to force snapshots, and another takes about 30 backups beside one writer.
+
+### Results
+
+The machine had 32 cores and a load average of 50 to 130 from other work.
+
+| Commit | Variant | Commits | Reads | `unknown` answers | Backups | Slowest resolution | Violations |
+|---|---|--:|--:|--:|--:|--:|---|
+| `23b540a` | default, worst of 3 runs | 43,212 | 23,046 | 857 | 17 | 0.6 s | none |
+| `a9ecf5e` | default | 54,265 | 25,064 | 597 | 16 | 0.6 s | none |
+| `a9ecf5e` | small buffers | 54,029 | 24,633 | 719 | 16 | 0.5 s | none |
+| `a9ecf5e` | upgraded from killed `800296e` nodes under load | 58,074 | 26,747 | 628 | 17 | 0.8 s | none |
+| `733f5e8` | default | 61,340 | 25,507 | 495 | 18 | 0.5 s | none |
+| `733f5e8` | small buffers | 57,297 | 24,680 | 557 | 16 | 0.5 s | none |
+
+Each run then changes its own record in 18 ways, and each change fails the check that it targets. `800296e` fails the
+backup and reboot checks. All 8 mutations that were built into real nodes fail: `ignore-recorded-outcome`,
+`sold-out-for-reserved-units`, `report-unknown-as-refused`, `new-leader-forgets-locks`, `read-ignores-prepared-writer`,
+`cut-holds-no-answer`, `vote-with-empty-disk` and `trust-old-disk`. The last two fail because nodes panic.
+
+### The known faults of format 1
+
+| Fault | `800296e` | Format 2 |
+|---|---|---|
+| Backups with a gap | 18 of 64 | 0 of 188 |
+| `min_timestamp` of 2^62 | Moves the clock | `invalid_argument` |
+| `restore --tls` in progress | 12 sockets; a read needs no token | No socket |
+| The source's version, with an equal timestamp, in a restored cluster | 15 of 15 checks pass | 0 of 36 |
+| A commit after the backup | `aborted` | With `restore_point` in the API, the command and the dashboard |
+| `shard_count` edited from 2 to 1 | Ready, 2 of 6 wallets absent | Refused by directories of both formats, and for a client |
+| Cancellation of an absent order | Pays out | Rejected, as for rejected and cancelled orders |
+| `GetOutcome` without a majority; an ID reused with other fetched keys | `refused`; `committed` | `unavailable`; `already_exists` |
+| A repeated `import --overwrite`; `put --counter` | Resets balances; drops `max` | Writes nothing; keeps both bounds |
+| `replace-host` of a running or paused host, or of a second zone | Accepted | Refused |
+| 8 files with totals, 4 with rounded keys | All accepted | All refused |
+| CRLF in a field; 2^53+1 in JSON; a page token with another prefix | Changed; a number; accepted | Kept; a string; refused |
+| The dashboard, with a late response or a trailing space | The wrong outcome | The right one, with its ID |
+| One zone dead, and a second rebooted | No commit in 10 s | Commits resume in under 2 s |
+| A disk rolled back with its marker | Panic | Rejoins |
+| A node certificate that is valid from tomorrow | The node does not start | Nodes, commands and backup work |
+| Log writes, by `strace` and `fdinfo` | `RWF_DSYNC` only | The descriptor has `O_DSYNC`. Not run under gVisor. |
+| 1,100 idle connections with 1,024 descriptors | The node exits | Ready |
+| Two concurrent `cluster up` | No node runs in 2 of 3 trials | All run in 3 of 3 |
+| `nohup` and SIGHUP; a marker of another user | Exits; blocks the start | Runs; ignored |
+| `cluster restart` with invalid credentials | Stops 2 nodes | Stops none |
+| Elections of 6 shards in two periods of 14 s, while only one zone reaches both others | 48 and 48 | 3 and 0 |
+
+An upgrade by the changelog, and a restore of a format 1 backup onto another shard count, both gave an identical export
+of 20,001 rows and the same outcomes. An import that format 1 had not finished resumed without resetting a balance.
+
+### Findings in format 2
+
+| Finding | State |
+|---|---|
+| `cluster status` listed nodes of format 1 as down, but counted them as ready, called their shards healthy and exited with 0. | Fixed: `TestIncompatibleNodesAreNeitherReadyNorServing`. |
+| After a restore onto another shard count, an `import --overwrite` that format 1 completed is new, and resets balances. Its markers contain the old shard count, which the restored cluster does not record. | Open. The changelog states it. |
+| A row named `Total` whose amount is not the sum is now imported. Format 1 refused it by its label. | A consequence of detecting totals by value. |
+
+### Wrong guesses in the second check
+
+- **A sequential writer of multi-shard transactions found no gap** in 29 backups of `800296e`. Its successive commits share
+  shards, which orders their timestamps. A writer whose commits each stay on one shard finds gaps. Other traffic hides
+  them too: `cut-holds-no-answer` passed the fault phase, and fails the phase with one writer in 4 of 31 backups.
+- **A damaged zone beside a lagging zone was not enough** for `trust-old-disk` and `vote-with-empty-disk`. Both failed
+  after two changes: the old disk is copied after the lagging zone stops, so that zone knows of no later write, and the
+  intact zone returns for 150 ms only, which suffices for a handshake but not for an election.
+- **The partial partition needs steady cross-shard traffic.** An idle cluster of `800296e` had no election.
