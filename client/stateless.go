@@ -113,5 +113,5 @@ func (c *Client) Release(token []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.pool.GetLoop(0).Post(func(s *session.Session) { s.Release(reads) })
+	return c.pool.GetLoop(0).PostTask(func(s *session.Session) { s.Release(reads) })
 }

@@ -62,11 +62,11 @@ func (c *Client) Transact(ctx context.Context, transactionID string, function fu
 func (t *Txn) finishAttempt(functionErr error) error {
 	if driver.IsCanceled(t.ctx) {
 		// If the client is closed too, the advisory locks expire by themselves.
-		_ = t.loop.Post(func(*session.Session) { t.attempt.Abandon() })
+		_ = t.loop.PostTask(func(*session.Session) { t.attempt.Abandon() })
 		return t.ctx.Err()
 	}
 	transferState := t.takeState()
-	return t.loop.Post(func(*session.Session) {
+	return t.loop.PostTask(func(*session.Session) {
 		transferState()
 		t.attempt.Finish(functionErr)
 	})

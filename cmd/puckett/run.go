@@ -48,7 +48,7 @@ func newRunCommand() *cobra.Command {
 			"The exit status is 0 only for the verdict pass. A name without a directory or extension, such as crush,\n" +
 			"selects a built-in workload.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error { return f.execute(command, arguments[0]) },
+		RunE: func(command *cobra.Command, arguments []string) error { return f.executeRun(command, arguments[0]) },
 	}
 	flags, temporary := command.Flags(), &f.options.Temporary
 	flags.IntVar(&temporary.Layout.ShardCount, "shards", defaultRunShardCount, "number of shards, each with three nodes")
@@ -76,7 +76,7 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
-func (f *runFlags) execute(command *cobra.Command, path string) (err error) {
+func (f *runFlags) executeRun(command *cobra.Command, path string) (err error) {
 	if f.options.Generator, err = parseGenerator(f.generator); err != nil {
 		return err
 	}

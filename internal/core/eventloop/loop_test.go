@@ -29,9 +29,9 @@ func TestRequestNeedsTheRoleOfItsMethod(t *testing.T) {
 	client, key := s.AddClient(0), s.NewKey("counter", 0)
 	client.Role = wire.RoleRead
 	denied := client.Commit("denied", kv.PutCounter(key, 1, 0, 1))
-	s.Await(denied)
+	s.AwaitCalls(denied)
 	read := client.Read(key)
-	s.Await(read)
+	s.AwaitCalls(read)
 	if denied.Err == nil || read.Err != nil || read.Rows[0].Counter != 0 {
 		t.Errorf("read role: commit error %v, read error %v and rows %v; expected a denied commit and an absent row", denied.Err, read.Err, read.Rows)
 	}
@@ -49,19 +49,19 @@ func TestPacedLeaderHoldsOutputForACommit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t, simcluster.Config{Pacing: eventloop.PacingOptions{MinPace: pace}})
 			leader, writer, denied := s.FindLeader(0), s.AddClient(0), s.AddClient(0)
-			s.Await(writer.Commit("first", kv.PutCounter("first", 1, 0, 1)))
+			s.AwaitCalls(writer.Commit("first", kv.PutCounter("first", 1, 0, 1)))
 			s.RunFor(time.Second)
-			appends := s.Observe(simcluster.MatchFrom(leader.Address), simcluster.MatchName("MsgApp"))
-			acknowledgements := s.Hold(simcluster.MatchTo(leader.Address), simcluster.MatchName("MsgAppResp"))
+			appends := s.ObserveMessages(simcluster.MatchFrom(leader.Address), simcluster.MatchName("MsgApp"))
+			acknowledgements := s.HoldMessages(simcluster.MatchTo(leader.Address), simcluster.MatchName("MsgAppResp"))
 			writer.Commit("second", kv.PutCounter("second", 1, 0, 1))
 			s.RunUntil(time.Second, func() bool { return len(appends.Messages) > 0 })
 			proposalTime := s.GetTime()
-			s.Schedule(c.commitDelay, acknowledgements.Release)
+			s.ScheduleAction(c.commitDelay, acknowledgements.Release)
 
 			// The response to a denied request does not depend on the commit.
 			denied.Role = wire.RoleNone
 			denied.Read("first")
-			responses := s.Observe(simcluster.MatchFrom(leader.Address), simcluster.MatchTo(denied.Address))
+			responses := s.ObserveMessages(simcluster.MatchFrom(leader.Address), simcluster.MatchTo(denied.Address))
 			s.RunUntil(time.Second, func() bool { return len(responses.Messages) > 0 })
 			if delay := s.GetTime() - proposalTime; (delay - c.expectedDelay).Abs() > pace/10 {
 				t.Errorf("the response left %v after the proposal, expected %v", delay, c.expectedDelay)

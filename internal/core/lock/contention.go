@@ -32,7 +32,7 @@ func (t *Table) addContention(entry *Entry, weight float32) {
 		if len(t.contendedEntries) >= maxContendedCount {
 			return
 		}
-		t.Pin(entry)
+		t.PinEntry(entry)
 		t.contendedEntries = append(t.contendedEntries, entry)
 	}
 	entry.contentionScore = min(entry.contentionScore+weight, maxContentionScore)
@@ -58,7 +58,7 @@ func (t *Table) DecayContention(now time.Duration) {
 			return false
 		}
 		entry.contentionScore = 0
-		t.Unpin(entry)
+		t.UnpinEntry(entry)
 		return true
 	})
 }

@@ -24,7 +24,7 @@ func (m Mode) isCompatible(other Mode) bool { return m == other && m != ModeExcl
 // Entry is the leader's state of one key. It exists while a claim, an unapplied write or its contention score
 // refers to it, and its row then overrides the store's.
 type Entry struct {
-	// Key may share the entry's memory, which is reused after the last Unpin. So does a row's value.
+	// Key may share the entry's memory, which is reused after the last UnpinEntry. So does a row's value.
 	Key string
 	// WriteBatch is the last log batch that wrote the row, and DecisionBatch the last one that
 	// decided such a write. The table's user maintains both.
@@ -63,8 +63,8 @@ type Entry struct {
 // maxPooledValueBytes keeps the buffers of large values out of the pool of entries.
 const maxPooledValueBytes = 512
 
-// reset prepares an unused entry for key, and keeps its buffers.
-func (e *Entry) reset(key string, hash uint64) {
+// resetEntry prepares an unused entry for key, and keeps its buffers.
+func (e *Entry) resetEntry(key string, hash uint64) {
 	*e = Entry{hash: hash, advisoryHolders: e.advisoryHolders, valueBuffer: e.valueBuffer}
 	e.holders = e.firstHolder[:0]
 	if len(key) <= len(e.shortKey) {

@@ -2,8 +2,8 @@ package lock
 
 import "github.com/puckett-rail/puckett/kv"
 
-// evaluate decides whether r can hold all its locks now. It grants nothing.
-func (t *Table) evaluate(r *Request) Verdict {
+// evaluateRequest decides whether r can hold all its locks now. It grants nothing.
+func (t *Table) evaluateRequest(r *Request) Verdict {
 	r.Failure = kv.Failure{}
 	for index := range r.claims {
 		r.claims[index].isBlockedByOrder = false

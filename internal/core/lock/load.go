@@ -53,9 +53,9 @@ func (t *Table) LoadCachedRows(r *Request) (isComplete bool) {
 	return isComplete
 }
 
-// BeginLoads starts to read the rows that LoadCachedRows has just found missing. Dispatch calls
+// BeginLoads starts to read the rows that LoadCachedRows has just found missing. DispatchEvents calls
 // Handler.HandleLoaded when they have arrived. Meanwhile the request holds nothing and is in no
-// queue, so it delays no other request, and Release ends it.
+// queue, so it delays no other request, and ReleaseRequest ends it.
 func (t *Table) BeginLoads(r *Request) {
 	for index := range r.claims {
 		if c := &r.claims[index]; c.needsLoad() {
@@ -70,7 +70,7 @@ func (t *Table) beginLoad(r *Request, entry *Entry) {
 	waiters, isLoading := t.loads[entry]
 	t.loads[entry] = append(waiters, r.getReference())
 	if !isLoading {
-		t.Pin(entry)
+		t.PinEntry(entry)
 		t.rows.BeginLoad(entry.Key, func(row kv.Row) { t.finishLoad(entry, row) })
 	}
 }
@@ -90,7 +90,7 @@ func (t *Table) finishLoad(entry *Entry, row kv.Row) {
 		}
 	}
 	delete(t.loads, entry)
-	t.Unpin(entry)
+	t.UnpinEntry(entry)
 }
 
 // dispatchLoaded continues the request that has waited longest since its rows arrived.

@@ -63,42 +63,42 @@ func newTestRequest(priority int64, operations ...kv.Operation) *testRequest {
 	return r
 }
 
-func (f *fixture) submit(r *testRequest) *testRequest {
-	f.Build(&r.Request)
-	r.verdict = f.Acquire(&r.Request, 0)
+func (f *fixture) submitRequest(r *testRequest) *testRequest {
+	f.BuildClaims(&r.Request)
+	r.verdict = f.AcquireLocks(&r.Request, 0)
 	return r
 }
 
-func (f *fixture) prepare(priority int64, operations ...kv.Operation) *testRequest {
-	return f.submit(newTestRequest(priority, operations...))
+func (f *fixture) prepareRequest(priority int64, operations ...kv.Operation) *testRequest {
+	return f.submitRequest(newTestRequest(priority, operations...))
 }
 
-func (f *fixture) fetch(priority int64, scope Scope) *testRequest {
+func (f *fixture) fetchRow(priority int64, scope Scope) *testRequest {
 	r := newTestRequest(priority)
 	f.BuildFetch(&r.Request, []string{"a"}, ModeExclusive, scope)
-	r.verdict = f.Acquire(&r.Request, 0)
+	r.verdict = f.AcquireLocks(&r.Request, 0)
 	return r
 }
 
-// decrement rewrites "a" from the value that a granted fetch read.
-func (f *fixture) decrement(fetch *testRequest) *testRequest {
-	fetched, _ := f.Fetch(&fetch.Request, "a")
+// decrementCounter rewrites "a" from the value that a granted fetch read.
+func (f *fixture) decrementCounter(fetch *testRequest) *testRequest {
+	fetched, _ := f.FetchRow(&fetch.Request, "a")
 	r := newTestRequest(fetch.Owner.Priority, kv.PutCounter("a", fetched.Row.Counter-1, 0, math.MaxInt64))
 	r.Reads, r.HoldsOnFailure = []ReadStamp{{Key: "a", Token: fetched.Token}}, true
-	f.submit(r)
-	f.abort(fetch)
+	f.submitRequest(r)
+	f.abortRequest(fetch)
 	return r
 }
 
-func (f *fixture) commit(r *testRequest) {
+func (f *fixture) commitRequest(r *testRequest) {
 	f.clock++
-	f.Commit(&r.Request, f.clock, func(write Write, _ uint64) { f.Pin(write.GetEntry()) })
-	f.Dispatch()
+	f.CommitWrites(&r.Request, f.clock, func(write Write, _ uint64) { f.PinEntry(write.GetEntry()) })
+	f.DispatchEvents()
 }
 
-func (f *fixture) abort(r *testRequest) {
-	f.Release(&r.Request)
-	f.Dispatch()
+func (f *fixture) abortRequest(r *testRequest) {
+	f.ReleaseRequest(&r.Request)
+	f.DispatchEvents()
 }
 
 func expectVerdict(t *testing.T, expected Verdict, requests ...*testRequest) {
@@ -112,126 +112,126 @@ func expectVerdict(t *testing.T, expected Verdict, requests ...*testRequest) {
 
 func TestReservedUnitsCauseAWaitAndNoRejection(t *testing.T) {
 	f := newFixture(3, math.MaxInt64)
-	first, second := f.prepare(1, kv.Add("a", -2)), f.prepare(2, kv.Add("a", -1))
-	third, fourth := f.prepare(3, kv.Add("a", -2)), f.prepare(4, kv.Add("a", -1))
+	first, second := f.prepareRequest(1, kv.Add("a", -2)), f.prepareRequest(2, kv.Add("a", -1))
+	third, fourth := f.prepareRequest(3, kv.Add("a", -2)), f.prepareRequest(4, kv.Add("a", -1))
 	expectVerdict(t, Granted, first, second)
 	expectVerdict(t, Waiting, third, fourth)
-	expectVerdict(t, Failed, f.prepare(5, kv.Add("a", -4)))
-	f.abort(first)
+	expectVerdict(t, Failed, f.prepareRequest(5, kv.Add("a", -4)))
+	f.abortRequest(first)
 	expectVerdict(t, Granted, third)
-	f.commit(second)
+	f.commitRequest(second)
 	expectVerdict(t, Waiting, fourth)
-	f.commit(third)
+	f.commitRequest(third)
 	expectVerdict(t, Failed, fourth)
 }
 
 func TestFreedUnitsGoToTheOlderWaiter(t *testing.T) {
 	f := newFixture(2, math.MaxInt64)
-	holder, older := f.prepare(2, kv.Add("a", -1)), f.prepare(1, kv.Add("a", -2))
-	expectVerdict(t, Waiting, older, f.prepare(3, kv.Add("a", -1)))
-	expectVerdict(t, Granted, f.prepare(4, kv.Add("a", 1)))
-	f.abort(holder)
+	holder, older := f.prepareRequest(2, kv.Add("a", -1)), f.prepareRequest(1, kv.Add("a", -2))
+	expectVerdict(t, Waiting, older, f.prepareRequest(3, kv.Add("a", -1)))
+	expectVerdict(t, Granted, f.prepareRequest(4, kv.Add("a", 1)))
+	f.abortRequest(holder)
 	expectVerdict(t, Granted, older)
 }
 
 func TestDrainEndsAtItsTimeLimit(t *testing.T) {
 	f := newFixture(1, math.MaxInt64)
-	f.prepare(1, kv.Add("a", -1))
-	buyer := f.prepare(2, kv.Add("a", -1))
+	f.prepareRequest(1, kv.Add("a", -1))
+	buyer := f.prepareRequest(2, kv.Add("a", -1))
 	f.WoundHolders(drainDelay)
-	refund := f.prepare(3, kv.Add("a", 1))
+	refund := f.prepareRequest(3, kv.Add("a", 1))
 	expectVerdict(t, Waiting, buyer, refund)
 	f.WoundHolders(drainDelay + maxDrainTime)
-	f.Dispatch()
+	f.DispatchEvents()
 	expectVerdict(t, Granted, refund)
 }
 
 func TestDrainStopsRefundsUntilTheWaitersAreAnswered(t *testing.T) {
 	f := newFixture(2, math.MaxInt64)
-	holder, older := f.prepare(2, kv.Add("a", -1)), f.prepare(1, kv.Add("a", -2))
-	buyer, earlyRefund := f.prepare(3, kv.Add("a", -1)), f.prepare(4, kv.Add("a", 1))
+	holder, older := f.prepareRequest(2, kv.Add("a", -1)), f.prepareRequest(1, kv.Add("a", -2))
+	buyer, earlyRefund := f.prepareRequest(3, kv.Add("a", -1)), f.prepareRequest(4, kv.Add("a", 1))
 	expectVerdict(t, Granted, earlyRefund)
-	f.abort(earlyRefund)
+	f.abortRequest(earlyRefund)
 	f.WoundHolders(drainDelay)
-	refund := f.prepare(5, kv.Add("a", 1))
+	refund := f.prepareRequest(5, kv.Add("a", 1))
 	expectVerdict(t, Waiting, older, buyer, refund)
-	f.abort(holder)
+	f.abortRequest(holder)
 	expectVerdict(t, Granted, older)
-	f.commit(older)
+	f.commitRequest(older)
 	expectVerdict(t, Failed, buyer)
 	f.WoundHolders(drainDelay)
-	f.Dispatch()
+	f.DispatchEvents()
 	expectVerdict(t, Granted, refund)
 }
 
 func TestPendingPutPreventsARejectionAndWidensBounds(t *testing.T) {
 	f := newFixture(0, math.MaxInt64)
-	put, buyer := f.prepare(1, kv.PutCounter("a", 9, 0, 9)), f.prepare(2, kv.Add("a", -1))
+	put, buyer := f.prepareRequest(1, kv.PutCounter("a", 9, 0, 9)), f.prepareRequest(2, kv.Add("a", -1))
 	expectVerdict(t, Waiting, buyer)
 	if bounds := f.GetBounds("a"); bounds != (kv.Bounds{MayBeCounter: true, Highest: 9}) {
 		t.Errorf("bounds %+v, expected 0 to 9", bounds)
 	}
-	f.commit(put)
+	f.commitRequest(put)
 	expectVerdict(t, Granted, buyer)
 }
 
 func TestSetBoundsExcludesDeltasAndChangesTheVersion(t *testing.T) {
 	f := newFixture(5, 9)
-	refund, lowering := f.prepare(1, kv.Add("a", 2)), f.prepare(2, kv.SetMax("a", 6))
+	refund, lowering := f.prepareRequest(1, kv.Add("a", 2)), f.prepareRequest(2, kv.SetMax("a", 6))
 	expectVerdict(t, Waiting, lowering)
-	f.commit(refund)
+	f.commitRequest(refund)
 	expectVerdict(t, Failed, lowering)
-	f.abort(lowering)
+	f.abortRequest(lowering)
 
 	row, _ := f.PeekRow("a")
-	raising, buyer := f.prepare(3, kv.SetMin("a", 7)), f.prepare(4, kv.Add("a", -1))
+	raising, buyer := f.prepareRequest(3, kv.SetMin("a", 7)), f.prepareRequest(4, kv.Add("a", -1))
 	expectVerdict(t, Granted, raising)
 	expectVerdict(t, Waiting, buyer)
-	f.commit(raising)
-	expectVerdict(t, Failed, buyer, f.prepare(5, kv.CheckVersion("a", row.Version)))
+	f.commitRequest(raising)
+	expectVerdict(t, Failed, buyer, f.prepareRequest(5, kv.CheckVersion("a", row.Version)))
 }
 
 func TestDeltasQueueBehindAnOlderWaiterThatWoundsYoungerHolders(t *testing.T) {
 	f := newFixture(9, math.MaxInt64)
-	older, younger := f.prepare(1, kv.Add("a", -1)), f.prepare(3, kv.Add("a", -1))
-	waiter, latecomer := f.prepare(2, kv.CheckExists("a")), f.prepare(4, kv.Add("a", -1))
+	older, younger := f.prepareRequest(1, kv.Add("a", -1)), f.prepareRequest(3, kv.Add("a", -1))
+	waiter, latecomer := f.prepareRequest(2, kv.CheckExists("a")), f.prepareRequest(4, kv.Add("a", -1))
 	expectVerdict(t, Waiting, waiter, latecomer)
 	f.WoundHolders(WoundGrace)
 	f.WoundHolders(time.Second)
 	if older.woundCount != 0 || younger.woundCount != 1 {
 		t.Errorf("wound counts %d and %d, expected 0 and 1", older.woundCount, younger.woundCount)
 	}
-	f.commit(older)
-	f.abort(younger)
+	f.commitRequest(older)
+	f.abortRequest(younger)
 	expectVerdict(t, Granted, waiter)
 	expectVerdict(t, Waiting, latecomer)
 }
 
 func TestInDoubtDeltaBlocksOnlyItsOwnUnits(t *testing.T) {
 	f := newFixture(3, math.MaxInt64)
-	stranded, reader := f.prepare(1, kv.Add("a", -2)), f.fetch(2, ScopeAll)
-	buyer := f.prepare(3, kv.Add("a", -1))
+	stranded, reader := f.prepareRequest(1, kv.Add("a", -2)), f.fetchRow(2, ScopeAll)
+	buyer := f.prepareRequest(3, kv.Add("a", -1))
 	f.SetDoubt(&stranded.Request, kv.RefusalInDoubt)
-	f.Dispatch()
+	f.DispatchEvents()
 	expectVerdict(t, InDoubt, reader)
 	expectVerdict(t, Granted, buyer)
-	f.commit(buyer)
-	expectVerdict(t, InDoubt, f.prepare(4, kv.Add("a", -1)))
+	f.commitRequest(buyer)
+	expectVerdict(t, InDoubt, f.prepareRequest(4, kv.Add("a", -1)))
 }
 
 func TestHandoffChainCommitsInOrderAndAbortsTogether(t *testing.T) {
 	f := newFixture(9, math.MaxInt64)
 	var chain []*testRequest
 	for priority := range int64(4) {
-		chain = append(chain, f.decrement(f.fetch(priority, ScopeAll)))
+		chain = append(chain, f.decrementCounter(f.fetchRow(priority, ScopeAll)))
 	}
 	expectVerdict(t, Granted, chain...)
-	f.commit(chain[0])
+	f.commitRequest(chain[0])
 	if chain[1].HasPredecessor() || !chain[2].HasPredecessor() {
 		t.Error("expected only the second request to be free to commit")
 	}
-	f.commit(chain[1])
-	f.abort(chain[2])
+	f.commitRequest(chain[1])
+	f.abortRequest(chain[2])
 	expectVerdict(t, Conflict, chain[3])
 	if row, _ := f.PeekRow("a"); row.Counter != 7 {
 		t.Errorf("counter is %d, expected 7", row.Counter)
@@ -244,8 +244,8 @@ func TestAbsentReadDetectsInsertAndDelete(t *testing.T) {
 	if !f.ValidateReads(reads) {
 		t.Fatal("a fresh read is not current")
 	}
-	f.commit(f.prepare(1, kv.Put("new", nil)))
-	f.commit(f.prepare(2, kv.Delete("new")))
+	f.commitRequest(f.prepareRequest(1, kv.Put("new", nil)))
+	f.commitRequest(f.prepareRequest(2, kv.Delete("new")))
 	if f.ValidateReads(reads) {
 		t.Error("the read is current after an insert and a delete")
 	}
@@ -256,15 +256,15 @@ func TestKeySwitchesToItsLockQueueAndBack(t *testing.T) {
 	for range hotThreshold {
 		f.ValidateReads([]ReadStamp{{Key: "a"}})
 	}
-	locked := f.fetch(1, ScopeContended)
+	locked := f.fetchRow(1, ScopeContended)
 	if !locked.HasLocks() {
 		t.Fatal("a fetch of a hot key took no lock")
 	}
-	f.abort(locked)
+	f.abortRequest(locked)
 	for now := time.Duration(0); now < 5*time.Second; now += DecayInterval {
 		f.DecayContention(now)
 	}
-	if f.entries.Len() != 0 || f.fetch(2, ScopeContended).HasLocks() {
+	if f.entries.Len() != 0 || f.fetchRow(2, ScopeContended).HasLocks() {
 		t.Error("the key did not return to optimistic mode")
 	}
 }
@@ -320,7 +320,7 @@ func (m *modelTest) checkState(t *rapid.T) {
 		if r.verdict == Granted {
 			m.holders = append(m.holders, r)
 		} else {
-			m.abort(r)
+			m.abortRequest(r)
 		}
 	}
 	for key := range m.rows {
@@ -355,7 +355,7 @@ func TestTableMatchesBruteForceModel(t *testing.T) {
 					t.Skip("the model is exponential in the number of holders")
 				}
 				operations := rapid.SliceOfN(rapid.Custom(drawOperation), 1, 3).Draw(t, "operations")
-				m.waiters = append(m.waiters, m.prepare(rapid.Int64Range(0, 9).Draw(t, "priority"), operations...))
+				m.waiters = append(m.waiters, m.prepareRequest(rapid.Int64Range(0, 9).Draw(t, "priority"), operations...))
 			},
 			"decide": func(t *rapid.T) {
 				if len(m.holders) == 0 {
@@ -365,14 +365,14 @@ func TestTableMatchesBruteForceModel(t *testing.T) {
 				holder := m.holders[index]
 				m.holders = slices.Delete(m.holders, index, index+1)
 				if rapid.Bool().Draw(t, "aborts") {
-					m.abort(holder)
+					m.abortRequest(holder)
 					return
 				}
 				for key, row := range m.rows {
 					applyRequest(holder, key, &row)
 					m.rows[key] = row
 				}
-				m.commit(holder)
+				m.commitRequest(holder)
 			},
 		})
 	})

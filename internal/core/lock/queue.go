@@ -33,12 +33,12 @@ func (q *waitQueue) findWaiter(c *claim) int {
 	return index
 }
 
-func (q *waitQueue) insert(c *claim) {
+func (q *waitQueue) insertWaiter(c *claim) {
 	q.waiters[c.mode] = slices.Insert(q.waiters[c.mode], q.findWaiter(c), c)
 	q.countWaiter(c, 1)
 }
 
-func (q *waitQueue) remove(c *claim) {
+func (q *waitQueue) removeWaiter(c *claim) {
 	if index := q.findWaiter(c); index == 0 {
 		q.waiters[c.mode] = q.waiters[c.mode][1:]
 	} else {
@@ -72,7 +72,7 @@ func (q *waitQueue) mayResolveOutOfOrder(mode Mode) bool {
 	return q.bypassCount > 0 || mode == ModeDelta && (q.unitWaiterCount > 0 || len(q.entry.holders) == 0)
 }
 
-func (t *Table) enqueue(r *Request) {
+func (t *Table) enqueueRequest(r *Request) {
 	r.state = stateWaiting
 	t.waiterCount++
 	for index := range r.claims {
@@ -85,11 +85,11 @@ func (t *Table) enqueue(r *Request) {
 			t.queues = append(t.queues, c.entry.queue)
 		}
 		c.bypassesQueue = c.hasAdvisoryLock()
-		c.entry.queue.insert(c)
+		c.entry.queue.insertWaiter(c)
 	}
 }
 
-func (t *Table) dequeue(r *Request) {
+func (t *Table) dequeueRequest(r *Request) {
 	r.state = stateIdle
 	t.waiterCount--
 	for index := range r.claims {
@@ -98,7 +98,7 @@ func (t *Table) dequeue(r *Request) {
 			continue
 		}
 		queue := c.entry.queue
-		queue.remove(c)
+		queue.removeWaiter(c)
 		if queue.waiterCount == 0 {
 			last := t.queues[len(t.queues)-1]
 			t.queues[queue.tableIndex], last.tableIndex = last, queue.tableIndex
@@ -115,9 +115,9 @@ func (t *Table) raiseMode(c *claim) {
 		c.mode = ModeExclusive
 		return
 	}
-	c.entry.queue.remove(c)
+	c.entry.queue.removeWaiter(c)
 	c.mode, c.needsUnits = ModeExclusive, false
-	c.entry.queue.insert(c)
+	c.entry.queue.insertWaiter(c)
 }
 
 func (t *Table) markChanged(entry *Entry) {
@@ -127,9 +127,9 @@ func (t *Table) markChanged(entry *Entry) {
 	}
 }
 
-// Dispatch delivers the verdicts that earlier calls made possible. The table's user calls it after
+// DispatchEvents delivers the verdicts that earlier calls made possible. The table's user calls it after
 // each event, so that a released lock goes to the next waiter and never to a new arrival.
-func (t *Table) Dispatch() {
+func (t *Table) DispatchEvents() {
 	for {
 		t.dispatchSuccessors()
 		if len(t.changedQueues) == 0 {
@@ -154,7 +154,7 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode) {
 	for index := 0; index < len(queue.waiters[mode]); {
 		c := queue.waiters[mode][index]
 		r := c.request
-		verdict := t.evaluate(r)
+		verdict := t.evaluateRequest(r)
 		if verdict == Waiting {
 			if c.mode == mode && c.isBlockedByOrder && !queue.mayResolveOutOfOrder(mode) {
 				return
@@ -164,9 +164,9 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode) {
 			}
 			continue
 		}
-		t.dequeue(r)
+		t.dequeueRequest(r)
 		if verdict == Granted {
-			t.grant(r)
+			t.grantLocks(r)
 		}
 		r.Handler.HandleVerdict(verdict)
 		t.dispatchSuccessors()

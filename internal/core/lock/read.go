@@ -56,8 +56,8 @@ func (r *Request) StopsHotDeltas() bool {
 	return false
 }
 
-// Fetch reads one key of a granted advisory request, and returns its entry too.
-func (t *Table) Fetch(r *Request, key string) (FetchedRow, *Entry) {
+// FetchRow reads one key of a granted advisory request, and returns its entry too.
+func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 	entry, _ := t.findEntry(key)
 	fetched := FetchedRow{Row: *t.GetRow(entry), Token: t.getToken(entry)}
 	for _, holder := range entry.advisoryHolders {
@@ -104,7 +104,7 @@ func (t *Table) ValidateReads(reads []ReadStamp) bool {
 			t.addContention(entry, conflictWeight)
 			areCurrent = false
 		}
-		t.Unpin(entry)
+		t.UnpinEntry(entry)
 	}
 	return areCurrent
 }
@@ -113,7 +113,7 @@ func (t *Table) ValidateReads(reads []ReadStamp) bool {
 // row's value is valid until the next call.
 func (t *Table) PeekRow(key string) (row kv.Row, hasWriter bool) {
 	entry := t.PinKey(key)
-	defer t.Unpin(entry)
+	defer t.UnpinEntry(entry)
 	return *t.GetRow(entry), entry.hasWriter()
 }
 

@@ -58,7 +58,7 @@ const (
 )
 
 // Request is the set of locks that one transaction attempt or read needs on this shard. It gets
-// all of them at once or none. It must not be copied or changed between Build and Release.
+// all of them at once or none. It must not be copied or changed between BuildClaims and ReleaseRequest.
 type Request struct {
 	Handler Handler
 	// Owner, and then Tiebreak, order all waits in the same way on every shard.
@@ -84,7 +84,7 @@ type Request struct {
 	Failure kv.Failure
 	Refusal kv.RefusalReason
 
-	// id is unique within the table, and 0 after Release.
+	// id is unique within the table, and 0 after ReleaseRequest.
 	id           uint64
 	claims       []claim
 	state        requestState

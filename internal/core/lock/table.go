@@ -36,7 +36,7 @@ type Table struct {
 
 	// loads has the requests that wait for each row that is being read from the disk.
 	loads map[*Entry][]requestReference
-	// loadedRequests have received their last row since the last Dispatch.
+	// loadedRequests have received their last row since the last DispatchEvents.
 	loadedRequests []requestReference
 
 	queues        []*waitQueue
@@ -73,23 +73,23 @@ func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
 	return t.entries.Find(hash, func(entry *Entry) bool { return entry.Key == key }), hash
 }
 
-// PinKey returns the entry of key, and keeps it in the table until Unpin.
+// PinKey returns the entry of key, and keeps it in the table until UnpinEntry.
 func (t *Table) PinKey(key string) *Entry {
 	entry, hash := t.findEntry(key)
 	if entry == nil {
 		entry = t.pool.Get()
-		entry.reset(key, hash)
+		entry.resetEntry(key, hash)
 		t.entries.Insert(hash, entry)
 	}
 	entry.referenceCount++
 	return entry
 }
 
-// Pin keeps entry in the table until Unpin.
-func (t *Table) Pin(entry *Entry) { entry.referenceCount++ }
+// PinEntry keeps entry in the table until UnpinEntry.
+func (t *Table) PinEntry(entry *Entry) { entry.referenceCount++ }
 
-// Unpin undoes one Pin or PinKey.
-func (t *Table) Unpin(entry *Entry) {
+// UnpinEntry undoes one PinEntry or PinKey.
+func (t *Table) UnpinEntry(entry *Entry) {
 	if entry.referenceCount--; entry.referenceCount == 0 {
 		t.entries.Remove(entry.hash, entry)
 		if cap(entry.valueBuffer) <= maxPooledValueBytes {
@@ -116,8 +116,8 @@ func (t *Table) getDeleteCount(entry *Entry) *uint32 {
 	return &t.deleteCounts[entry.hash%deleteBucketCount]
 }
 
-// Build derives the claims of a transaction's request from its exported fields.
-func (t *Table) Build(r *Request) {
+// BuildClaims derives the claims of a transaction's request from its exported fields.
+func (t *Table) BuildClaims(r *Request) {
 	t.assignID(r)
 	if r.OutcomeKey != "" {
 		t.getClaim(r, r.OutcomeKey).mode = ModeExclusive
@@ -160,33 +160,33 @@ func (t *Table) getClaim(r *Request, key string) *claim {
 	return &r.claims[entry.builderIndex]
 }
 
-// Acquire evaluates a built request for the first time.
-func (t *Table) Acquire(r *Request, now time.Duration) Verdict {
-	verdict := t.evaluate(r)
+// AcquireLocks evaluates a built request for the first time.
+func (t *Table) AcquireLocks(r *Request, now time.Duration) Verdict {
+	verdict := t.evaluateRequest(r)
 	switch verdict {
 	case Granted:
-		t.grant(r)
+		t.grantLocks(r)
 	case Waiting:
 		r.waitingSince = now
-		t.enqueue(r)
+		t.enqueueRequest(r)
 	default:
 	}
 	return verdict
 }
 
-// Restore gives a built request the locks that it held under an earlier leader. Its Failure must
+// RestoreLocks gives a built request the locks that it held under an earlier leader. Its Failure must
 // be that of the original grant. It replaces the call of HandleLoaded that BeginLoads may have left due.
-func (t *Table) Restore(r *Request) {
+func (t *Table) RestoreLocks(r *Request) {
 	for index := range r.claims {
 		c := &r.claims[index]
 		if c.mode == ModeDelta && t.GetRow(c.entry).Kind != kv.RowCounter {
 			c.mode = ModeExclusive
 		}
 	}
-	t.grant(r)
+	t.grantLocks(r)
 }
 
-func (t *Table) grant(r *Request) {
+func (t *Table) grantLocks(r *Request) {
 	if r.HasFailed() {
 		r.lowerModes()
 	}
@@ -226,9 +226,9 @@ func (w Write) ApplyTo(row *kv.Row, timestamp uint64) {
 	}
 }
 
-// Commit applies the steps of a holder at timestamp and releases it. It calls beforeWrite for each
+// CommitWrites applies the steps of a holder at timestamp and releases it. It calls beforeWrite for each
 // row that it is about to change.
-func (t *Table) Commit(r *Request, timestamp uint64, beforeWrite func(Write, uint64)) {
+func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Write, uint64)) {
 	for index := range r.claims {
 		c := &r.claims[index]
 		entry := c.entry
@@ -248,15 +248,15 @@ func (t *Table) Commit(r *Request, timestamp uint64, beforeWrite func(Write, uin
 			*t.getDeleteCount(entry)++
 		}
 	}
-	t.release(r, true)
+	t.releaseLocks(r, true)
 }
 
-// Release ends a built request in any state, without writing.
-func (t *Table) Release(r *Request) { t.release(r, false) }
+// ReleaseRequest ends a built request in any state, without writing.
+func (t *Table) ReleaseRequest(r *Request) { t.releaseLocks(r, false) }
 
-func (t *Table) release(r *Request, hasCommitted bool) {
+func (t *Table) releaseLocks(r *Request, hasCommitted bool) {
 	if r.state == stateWaiting {
-		t.dequeue(r)
+		t.dequeueRequest(r)
 	}
 	if r.state == stateHolding {
 		t.SetDoubt(r, kv.RefusalNone)
@@ -269,7 +269,7 @@ func (t *Table) release(r *Request, hasCommitted bool) {
 		}
 	}
 	for index := range r.claims {
-		t.Unpin(r.claims[index].entry)
+		t.UnpinEntry(r.claims[index].entry)
 	}
 	r.id, r.state, r.pendingLoadCount, r.claims = 0, stateIdle, 0, r.claims[:0]
 }

@@ -160,7 +160,7 @@ func TestExcludedReplicaDoesNotPairWithOldDisk(t *testing.T) {
 func TestLaggingSurvivorDoesNotConfirmExclusion(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	leader, lagging := g.nodes[0], g.nodes[1]
-	g.Drop(matchTo(lagging), matchAppend)
+	g.DropMessages(matchTo(lagging), matchAppend)
 	g.commitKeys(3)
 	g.nodes[2].LosePower()
 	g.RunFor(promisedSilence)
@@ -175,7 +175,7 @@ func TestConfirmedExclusionIsInsufficientWithOlderStore(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
 	leader, lagging := g.nodes[0], g.nodes[1]
 	disk := leader.CopyDisk()
-	g.Drop(matchTo(lagging), simcluster.MatchName("MsgApp", "snapshot-chunk"))
+	g.DropMessages(matchTo(lagging), simcluster.MatchName("MsgApp", "snapshot-chunk"))
 	g.commitKeys(40)
 	g.nodes[2].LosePower()
 	g.RunFor(promisedSilence)
@@ -196,7 +196,7 @@ func TestReadmissionWaitsForPartner(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	leader, partner, excluded := g.nodes[0], g.nodes[1], g.nodes[2]
 	g.excludeNode(excluded)
-	g.Drop(matchTo(partner), simcluster.MatchName("exclusion-report", "MsgApp"))
+	g.DropMessages(matchTo(partner), simcluster.MatchName("exclusion-report", "MsgApp"))
 	excluded.Start()
 	g.RunFor(2 * time.Second)
 	g.expectNoCommit(leader)
@@ -228,7 +228,7 @@ func TestFenceLastsUntilReadmissionIsSynced(t *testing.T) {
 func TestExclusionThatEndsDuringOneSyncLosesNoCommit(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	partner, leader, third := g.nodes[0], g.nodes[1], g.nodes[2]
-	reports := g.Drop(matchExclusionReport)
+	reports := g.DropMessages(matchExclusionReport)
 	third.Crash()
 	g.RunFor(promisedSilence)
 	partner.Replica.BeginHandOver()
@@ -258,7 +258,7 @@ func TestExclusionThatEndsDuringOneSyncLosesNoCommit(t *testing.T) {
 // fails, and checks that node does not rejoin on the reply of partner.
 func (g *group) expectCopyToWait(node, partner, third *simcluster.Node, disk simcluster.Disk) {
 	g.t.Helper()
-	g.Drop(matchTo(partner), matchAppend)
+	g.DropMessages(matchTo(partner), matchAppend)
 	g.commitKeys(3)
 	third.LosePower()
 	node.RestoreDisk(disk)
@@ -310,15 +310,15 @@ func TestHandshakeRevokesUnconfirmedExclusion(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	partner, node, third := g.nodes[0], g.nodes[1], g.nodes[2]
 	// Only node confirms. The partner stays in the first phase, and never hears of the readmission.
-	g.Drop(matchTo(partner), matchExclusionReport)
+	g.DropMessages(matchTo(partner), matchExclusionReport)
 	third.Crash()
 	g.RunFor(promisedSilence)
 	if !node.GetStatus().IsExclusionConfirmed || partner.GetStatus().IsExclusionConfirmed {
 		t.Fatalf("statuses are %+v and %+v, expected only the first to confirm", node.GetStatus(), partner.GetStatus())
 	}
 	disk := node.CopyDisk()
-	g.Drop(matchExclusionReport)
-	g.Drop(matchFrom(partner), matchRaft)
+	g.DropMessages(matchExclusionReport)
+	g.DropMessages(matchFrom(partner), matchRaft)
 	third.Start()
 	node.WipeDisk()
 	g.startAndAwaitHandshake(node)
@@ -329,8 +329,8 @@ func TestHandshakeRevokesUnconfirmedExclusion(t *testing.T) {
 func TestReachableReplicaIsNotExcluded(t *testing.T) {
 	cases := map[string]func(g *group){
 		"only the leader cannot reach it": func(g *group) {
-			g.Drop(matchFrom(g.nodes[0]), matchTo(g.nodes[2]))
-			g.Drop(matchFrom(g.nodes[2]), matchTo(g.nodes[0]))
+			g.DropMessages(matchFrom(g.nodes[0]), matchTo(g.nodes[2]))
+			g.DropMessages(matchFrom(g.nodes[2]), matchTo(g.nodes[0]))
 			g.RunFor(3 * promisedSilence)
 		},
 		"a new leader never had its messages": func(g *group) {
@@ -345,7 +345,7 @@ func TestReachableReplicaIsNotExcluded(t *testing.T) {
 			g.RunFor(promisedSilence / 2)
 		},
 		"all links were down": func(g *group) {
-			partition := g.Drop()
+			partition := g.DropMessages()
 			g.RunFor(2 * promisedSilence)
 			partition.Remove()
 			g.RunFor(promisedSilence)
@@ -373,11 +373,11 @@ func (g *group) expectUnconfirmedExclusion(node *simcluster.Node) {
 func TestExclusionIsNotConfirmedBelowTermOfPartner(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node, partner, third := g.nodes[0], g.nodes[1], g.nodes[2]
-	reports := g.Drop(matchExclusionReport)
+	reports := g.DropMessages(matchExclusionReport)
 	third.Crash()
 	g.RunFor(promisedSilence)
-	g.Drop(matchRaft, matchTo(node))
-	g.Drop(simcluster.MatchName("MsgVoteResp"))
+	g.DropMessages(matchRaft, matchTo(node))
+	g.DropMessages(simcluster.MatchName("MsgVoteResp"))
 	third.Start()
 	g.waitUntil("the partner starts a term", 5*time.Second, func() bool { return partner.GetStatus().Term > node.GetStatus().Term })
 	third.Crash()
@@ -391,14 +391,14 @@ func TestExclusionIsNotConfirmedBelowFloorOfPartner(t *testing.T) {
 	g := startGroup(t, simcluster.Config{Options: replica.Options{ExclusionTimeout: 500 * time.Millisecond}})
 	deposed, partner, third := g.nodes[0], g.nodes[1], g.nodes[2]
 	disk := partner.CopyDisk()
-	partition := g.Isolate(deposed.Address)
+	partition := g.IsolateNodes(deposed.Address)
 	// No message may be queued for the paused leader, whose first one starts an exclusion.
 	g.RunFor(10 * time.Millisecond)
 	deposed.Pause()
 	g.waitUntil("another node leads", 5*time.Second, func() bool { return g.FindLeader(0) != deposed })
 	g.commitKeys(3)
 	partner.RestoreDisk(disk)
-	g.Drop(matchFrom(third), func(m *simcluster.Message) bool { return m.GetName() != "handshake-reply" })
+	g.DropMessages(matchFrom(third), func(m *simcluster.Message) bool { return m.GetName() != "handshake-reply" })
 	partition.Remove()
 	partner.Start()
 	deposed.Resume()
@@ -412,7 +412,7 @@ func TestExclusionIsNotConfirmedBelowFloorOfPartner(t *testing.T) {
 // startRecordingRequests is startGroup that also returns the first handshake request between two replicas.
 func startRecordingRequests(t *testing.T, from, to int) (*group, *simcluster.Message) {
 	g := newGroup(t, simcluster.Config{})
-	requests := g.Observe(matchFrom(g.nodes[from]), matchTo(g.nodes[to]), simcluster.MatchName("handshake-request"))
+	requests := g.ObserveMessages(matchFrom(g.nodes[from]), matchTo(g.nodes[to]), simcluster.MatchName("handshake-request"))
 	g.commitKeys(1)
 	g.expectConvergence()
 	return g, requests.Messages[0]
@@ -421,12 +421,12 @@ func startRecordingRequests(t *testing.T, from, to int) (*group, *simcluster.Mes
 func TestRevokedExclusionIsNeverConfirmed(t *testing.T) {
 	g, oldRequest := startRecordingRequests(t, 0, 1)
 	lagging := g.nodes[1]
-	appends := g.Drop(matchTo(lagging), matchAppend)
+	appends := g.DropMessages(matchTo(lagging), matchAppend)
 	g.commitKeys(3)
 	g.nodes[2].Crash()
 	g.RunFor(promisedSilence)
-	g.Drop(matchExclusionReport)
-	g.Deliver(oldRequest)
+	g.DropMessages(matchExclusionReport)
+	g.DeliverMessage(oldRequest)
 	appends.Remove()
 	g.expectUnconfirmedExclusion(lagging)
 	g.expectConvergence()
@@ -436,17 +436,17 @@ func TestRevokedExclusionIsNeverConfirmed(t *testing.T) {
 func TestHandshakeIgnoresReplyThatReliesOnDroppedFence(t *testing.T) {
 	g, oldRequest := startRecordingRequests(t, 1, 0)
 	node, third := g.nodes[0], g.nodes[2]
-	g.Drop(matchTo(node), matchExclusionReport)
+	g.DropMessages(matchTo(node), matchExclusionReport)
 	third.Crash()
 	g.RunFor(promisedSilence)
-	g.Drop(matchExclusionReport)
+	g.DropMessages(matchExclusionReport)
 	third.Start()
-	replies := g.Hold(matchTo(node), simcluster.MatchName("handshake-reply"))
+	replies := g.HoldMessages(matchTo(node), simcluster.MatchName("handshake-reply"))
 	node.LosePower()
 	node.Start()
 	g.RunFor(100 * time.Millisecond)
-	g.Drop(matchFrom(node))
-	g.Deliver(oldRequest)
+	g.DropMessages(matchFrom(node))
+	g.DeliverMessage(oldRequest)
 	replies.Release()
 	g.expectWait(node, "missing from 0.1")
 	g.expectConvergence()

@@ -161,7 +161,7 @@ func (g *group) startLoad(interval time.Duration) {
 				g.proposeKey(node)
 			}
 		}
-		g.Schedule(interval, enqueueKeys)
+		g.ScheduleAction(interval, enqueueKeys)
 	}
 	enqueueKeys()
 }
@@ -184,7 +184,7 @@ func (g *group) measureLongestStall(duration time.Duration) time.Duration {
 func (g *group) expectConvergence() {
 	g.t.Helper()
 	g.isLoadActive = false
-	g.Heal()
+	g.HealFaults()
 	g.waitUntil("all replicas have applied the same log", 10*time.Second, func() bool {
 		leader := g.FindLeader(0)
 		for _, node := range g.nodes {

@@ -32,8 +32,8 @@ func TestFaultOfLeaderStallsShardBriefly(t *testing.T) {
 		{"crash", func(_ *group, leader *simcluster.Node) { leader.Crash() }, 200 * time.Millisecond},
 		{"power loss", func(_ *group, leader *simcluster.Node) { leader.LosePower() }, 700 * time.Millisecond},
 		{"pause", func(_ *group, leader *simcluster.Node) { leader.Pause() }, 700 * time.Millisecond},
-		{"cannot receive", func(g *group, leader *simcluster.Node) { g.Drop(matchTo(leader)) }, 800 * time.Millisecond},
-		{"cannot send", func(g *group, leader *simcluster.Node) { g.Drop(matchFrom(leader)) }, 700 * time.Millisecond},
+		{"cannot receive", func(g *group, leader *simcluster.Node) { g.DropMessages(matchTo(leader)) }, 800 * time.Millisecond},
+		{"cannot send", func(g *group, leader *simcluster.Node) { g.DropMessages(matchFrom(leader)) }, 700 * time.Millisecond},
 		{"stalled disk", func(_ *group, leader *simcluster.Node) { leader.SetDiskStalled(true) }, 50 * time.Millisecond},
 		{"slow disk", func(_ *group, leader *simcluster.Node) { leader.SetSyncDelay(200 * time.Millisecond) }, 50 * time.Millisecond},
 		{"hand-over", func(_ *group, leader *simcluster.Node) { leader.Replica.BeginHandOver() }, 25 * time.Millisecond},
@@ -72,7 +72,7 @@ func TestShortPausesCauseNoElection(t *testing.T) {
 				for _, node := range g.nodes {
 					if random.IntN(2) == 0 {
 						node.Pause()
-						g.Schedule(time.Duration(100+random.IntN(100))*time.Millisecond, node.Resume)
+						g.ScheduleAction(time.Duration(100+random.IntN(100))*time.Millisecond, node.Resume)
 					}
 				}
 				g.RunFor(time.Duration(210+random.IntN(100)) * time.Millisecond)
@@ -88,7 +88,7 @@ func TestFollowerThatCannotReceiveDoesNotDisruptLeader(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.startLoad(4 * time.Millisecond)
 	term := g.nodes[0].GetStatus().Term
-	g.Drop(matchTo(g.nodes[1]))
+	g.DropMessages(matchTo(g.nodes[1]))
 	g.RunFor(5 * time.Second)
 	g.expectConvergence()
 	if actual := g.nodes[0].GetStatus().Term; actual != term {
@@ -124,7 +124,7 @@ func TestRoundTripAboveElectionTimeoutStillCommits(t *testing.T) {
 func TestIdleGroupSendsFewMessages(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.RunFor(2 * time.Second)
-	syncCount, messages := g.nodes[0].GetStatus().SyncCount, g.Observe()
+	syncCount, messages := g.nodes[0].GetStatus().SyncCount, g.ObserveMessages()
 	g.RunFor(30 * time.Second)
 	// Each of 100 heartbeats goes to two followers and is answered.
 	if count := len(messages.Messages); count > 400 {
@@ -171,7 +171,7 @@ func TestHandOverAnswersLoggedEntriesFirst(t *testing.T) {
 func TestFailedTransferResumesProposalsAfterClockJump(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	leader := g.nodes[0]
-	g.Drop(simcluster.MatchName("MsgTimeoutNow"))
+	g.DropMessages(simcluster.MatchName("MsgTimeoutNow"))
 	g.startLoad(4 * time.Millisecond)
 	g.waitUntil("an entry is proposed", time.Second, leader.Replica.HasProposalsInFlight)
 	leader.JumpClock(8 * time.Hour)
@@ -186,7 +186,7 @@ func TestLeaderThatCannotReachShardTransfers(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	leader := g.nodes[0]
 	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
-	partition := g.Drop(matchFrom(leader), matchTo(g.FindLeader(1)))
+	partition := g.DropMessages(matchFrom(leader), matchTo(g.FindLeader(1)))
 	g.RunFor(8 * time.Second)
 	if status := leader.GetStatus(); status.IsServing || status.LeadershipCount != 1 {
 		t.Fatalf("status is %+v, expected a follower that has led once", status)
@@ -200,8 +200,8 @@ func TestTwoLeadersPartitionedFromOtherShardsTransfer(t *testing.T) {
 	leader, otherLeader := g.nodes[0], g.FindLeader(1)
 	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
 	for replica := range keyspace.ReplicaCount {
-		g.Drop(matchFrom(leader), matchTo(g.GetGroup(1)[replica]))
-		g.Drop(matchFrom(otherLeader), matchTo(g.nodes[replica]))
+		g.DropMessages(matchFrom(leader), matchTo(g.GetGroup(1)[replica]))
+		g.DropMessages(matchFrom(otherLeader), matchTo(g.nodes[replica]))
 	}
 	g.RunFor(8 * time.Second)
 	if status := leader.GetStatus(); status.IsServing || status.LeadershipCount != 1 {
@@ -229,7 +229,7 @@ func TestLeadershipSettlesInZoneThatReachesBothOthers(t *testing.T) {
 	isPartitioned := func(from, to wire.Address) bool {
 		return !isHealed && from.GetReplica()+to.GetReplica() == 2 && from.GetReplica() != 1
 	}
-	g.Drop(func(m *simcluster.Message) bool { return isPartitioned(m.From, m.To) })
+	g.DropMessages(func(m *simcluster.Message) bool { return isPartitioned(m.From, m.To) })
 	countLeaderships := func() (count uint64) {
 		for _, node := range g.GetNodes() {
 			count += node.GetStatus().LeadershipCount
@@ -273,7 +273,7 @@ func TestLeadershipReturnsWhilePreferredLeaderOfOtherShardIsDown(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	leader, otherLeader := g.nodes[0], g.FindLeader(1)
 	getEngine(leader).unreachableShards = []keyspace.ShardID{1}
-	g.Drop(matchFrom(leader), matchTo(otherLeader))
+	g.DropMessages(matchFrom(leader), matchTo(otherLeader))
 	g.waitUntil("leadership moves", 5*time.Second, func() bool { return !leader.GetStatus().IsServing })
 	otherLeader.LosePower()
 	g.waitForLeader(leader, 5*time.Second)

@@ -36,13 +36,13 @@ func (g *group) expectWait(node *simcluster.Node, text string) {
 
 // dropRollbackEvidence drops the messages for node whose headers would reveal an old disk that it has trusted.
 func (g *group) dropRollbackEvidence(node *simcluster.Node) *simcluster.Rule {
-	return g.Drop(matchTo(node), func(m *simcluster.Message) bool { return !strings.HasPrefix(m.GetName(), "handshake-") })
+	return g.DropMessages(matchTo(node), func(m *simcluster.Message) bool { return !strings.HasPrefix(m.GetName(), "handshake-") })
 }
 
 func TestProcessRestartNeedsOnePeer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.nodes[2].LosePower()
-	handshakes := g.Observe(simcluster.MatchName("handshake-request"))
+	handshakes := g.ObserveMessages(simcluster.MatchName("handshake-request"))
 	for _, node := range g.nodes[:2] {
 		node.Crash()
 		node.Start()
@@ -96,7 +96,7 @@ func TestHandshakeWritesDoNotSatisfyTheOldMarker(t *testing.T) {
 	// The copy is outdated only once node has synced a later write.
 	g.waitUntil("the node has both keys", time.Second, func() bool { return node.Replica.GetAppliedIndex() == g.FindLeader(0).Replica.GetAppliedIndex() })
 	node.RestoreDisk(disk)
-	g.Drop(matchFrom(node))
+	g.DropMessages(matchFrom(node))
 	g.dropRollbackEvidence(node)
 	node.Start()
 	// Each new incarnation of a peer causes a write.
@@ -116,7 +116,7 @@ func TestGroupWithoutInitializedReplicaRefusesToServe(t *testing.T) {
 	for _, node := range g.nodes {
 		node.WipeDisk()
 	}
-	g.Heal()
+	g.HealFaults()
 	g.expectWait(g.nodes[0], "no replica of this shard has an initialized data directory")
 	if err := g.nodes[0].Replica.OverrideRejoin(g.nodes[0].GetClock()); err == nil {
 		t.Error("an uninitialized group accepted the override")
@@ -126,7 +126,7 @@ func TestGroupWithoutInitializedReplicaRefusesToServe(t *testing.T) {
 func TestIncarnationIsAboveTheHighestThatPeersKnow(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
-	oldRequests := g.Observe(matchFrom(node), simcluster.MatchName("handshake-request"))
+	oldRequests := g.ObserveMessages(matchFrom(node), simcluster.MatchName("handshake-request"))
 	for range 3 {
 		previous := node.GetStatus().Incarnation
 		node.WipeDisk()
@@ -138,7 +138,7 @@ func TestIncarnationIsAboveTheHighestThatPeersKnow(t *testing.T) {
 	oldRequests.Remove()
 	before := node.GetStatus()
 	for _, request := range oldRequests.Messages {
-		g.Deliver(request)
+		g.DeliverMessage(request)
 	}
 	g.commitKeys(1)
 	g.expectConvergence()
@@ -151,12 +151,12 @@ func TestAcknowledgementOfEarlierIncarnationIsDiscarded(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	leader, node := g.nodes[0], g.nodes[1]
 	disk := node.CopyDisk()
-	g.Drop(matchTo(g.nodes[2]), matchAppend)
-	acknowledgements := g.Hold(matchFrom(node), simcluster.MatchName("MsgAppResp"))
+	g.DropMessages(matchTo(g.nodes[2]), matchAppend)
+	acknowledgements := g.HoldMessages(matchFrom(node), simcluster.MatchName("MsgAppResp"))
 	key := g.proposeKey(leader)
 	g.waitUntil("the follower acknowledges", time.Second, func() bool { return len(acknowledgements.Messages) > 0 })
 
-	g.Drop(matchTo(node), matchAppend)
+	g.DropMessages(matchTo(node), matchAppend)
 	node.RestoreDisk(disk)
 	g.startAndAwaitHandshake(node)
 	acknowledgements.Release()
@@ -170,15 +170,15 @@ func TestAcknowledgementOfEarlierIncarnationIsDiscarded(t *testing.T) {
 func TestMessageForEarlierIncarnationIsDiscarded(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
-	heartbeats := g.Hold(matchTo(node), simcluster.MatchName("MsgHeartbeat"))
+	heartbeats := g.HoldMessages(matchTo(node), simcluster.MatchName("MsgHeartbeat"))
 	g.waitUntil("a heartbeat is held", time.Second, func() bool { return len(heartbeats.Messages) > 0 })
-	g.Drop(matchTo(node), matchRaft)
+	g.DropMessages(matchTo(node), matchRaft)
 	node.WipeDisk()
 	g.startAndAwaitHandshake(node)
 
 	// The heartbeat has a commit index beyond the empty log.
-	responses := g.Observe(matchFrom(node), matchRaft)
-	g.Deliver(heartbeats.Messages[0])
+	responses := g.ObserveMessages(matchFrom(node), matchRaft)
+	g.DeliverMessage(heartbeats.Messages[0])
 	g.RunFor(10 * time.Millisecond)
 	if count := len(responses.Messages); count > 0 {
 		t.Errorf("%d Raft responses, expected none", count)
@@ -191,7 +191,7 @@ func TestReplyOfSupersededIncarnationIsDiscarded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, simcluster.Config{})
 			node, peer := g.nodes[1], g.nodes[2]
-			replies := g.Hold(matchTo(node), simcluster.MatchName("handshake-reply"))
+			replies := g.HoldMessages(matchTo(node), simcluster.MatchName("handshake-reply"))
 			node.LosePower()
 			node.Start()
 			g.RunFor(20 * time.Millisecond)
@@ -199,7 +199,7 @@ func TestReplyOfSupersededIncarnationIsDiscarded(t *testing.T) {
 			deliverReplies := func(sender *simcluster.Node) {
 				for _, reply := range oldReplies {
 					if reply.From == sender.Address {
-						g.Deliver(reply)
+						g.DeliverMessage(reply)
 					}
 				}
 			}
@@ -232,16 +232,16 @@ func TestRejoinedReplicaNeverVotesInReportedTerm(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	first, voter, second := g.nodes[0], g.nodes[1], g.nodes[2]
 	// The voter votes for the first candidate, and the second receives no message of that term.
-	g.Drop(matchRaft, matchFrom(first), matchTo(second))
-	g.Drop(simcluster.MatchName("MsgPreVote"), matchFrom(voter))
-	droppedPreVotes := g.Drop(simcluster.MatchName("MsgPreVote"), matchFrom(second))
-	votes := g.Hold(simcluster.MatchName("MsgVoteResp"), matchTo(first))
+	g.DropMessages(matchRaft, matchFrom(first), matchTo(second))
+	g.DropMessages(simcluster.MatchName("MsgPreVote"), matchFrom(voter))
+	droppedPreVotes := g.DropMessages(simcluster.MatchName("MsgPreVote"), matchFrom(second))
+	votes := g.HoldMessages(simcluster.MatchName("MsgVoteResp"), matchTo(first))
 	first.Crash()
 	first.Start()
 	g.waitUntil("the voter votes", time.Second, func() bool { return len(votes.Messages) > 0 })
 	term := first.GetStatus().Term
 
-	g.Drop(matchRaft, matchFrom(first))
+	g.DropMessages(matchRaft, matchFrom(first))
 	voter.WipeDisk()
 	g.startAndAwaitHandshake(voter)
 	first.Crash()
@@ -258,12 +258,12 @@ func TestRejoinedReplicaNeverVotesInReportedTerm(t *testing.T) {
 func TestFloorRefusesCandidateThatLacksCommittedEntries(t *testing.T) {
 	g := newGroup(t, simcluster.Config{})
 	leader, node, stale := g.nodes[0], g.nodes[1], g.nodes[2]
-	oldRequests := g.Observe(matchFrom(leader), matchTo(node), simcluster.MatchName("handshake-request"))
+	oldRequests := g.ObserveMessages(matchFrom(leader), matchTo(node), simcluster.MatchName("handshake-request"))
 	g.commitKeys(1)
 	g.expectConvergence()
-	g.Drop(matchTo(stale), matchAppend)
+	g.DropMessages(matchTo(stale), matchAppend)
 	g.commitKeys(3)
-	g.Drop(matchFrom(leader), matchRaft)
+	g.DropMessages(matchFrom(leader), matchRaft)
 	node.WipeDisk()
 	g.startAndAwaitHandshake(node)
 	leader.Crash()
@@ -272,7 +272,7 @@ func TestFloorRefusesCandidateThatLacksCommittedEntries(t *testing.T) {
 	// Neither a restart nor an older report of the same incarnation lowers the floor.
 	node.Crash()
 	node.Start()
-	g.Deliver(oldRequests.Messages[0])
+	g.DeliverMessage(oldRequests.Messages[0])
 	g.expectNoLeader(3 * time.Second)
 	g.expectWait(node, "catching up")
 	g.expectConvergence()
@@ -281,9 +281,9 @@ func TestFloorRefusesCandidateThatLacksCommittedEntries(t *testing.T) {
 func TestReplicaBelowItsFloorDoesNotCampaign(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
-	g.Drop(matchTo(node), matchRaft)
+	g.DropMessages(matchTo(node), matchRaft)
 	node.WipeDisk()
-	campaigns := g.Observe(matchFrom(node), simcluster.MatchName("MsgPreVote", "MsgVote"))
+	campaigns := g.ObserveMessages(matchFrom(node), simcluster.MatchName("MsgPreVote", "MsgVote"))
 	g.startAndAwaitHandshake(node)
 	g.expectWait(node, "catching up")
 	if count := len(campaigns.Messages); count > 0 {
@@ -297,7 +297,7 @@ func TestFloorIsSyncedBeforeFirstRaftMessage(t *testing.T) {
 	node := g.nodes[1]
 	node.WipeDisk()
 	node.SetDiskStalled(true)
-	messages := g.Observe(matchFrom(node), matchRaft)
+	messages := g.ObserveMessages(matchFrom(node), matchRaft)
 	g.startAndAwaitHandshake(node)
 	g.RunFor(2 * time.Second)
 	if count := len(messages.Messages); count > 0 {
@@ -310,14 +310,14 @@ func TestFloorIsLoweredWhenNextIncarnationReportsLess(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	leader, node := g.nodes[0], g.nodes[1]
 	// The floor includes an entry that only the leader ever has.
-	appends := g.Drop(matchAppend)
+	appends := g.DropMessages(matchAppend)
 	g.proposeKey(leader)
 	g.RunFor(10 * time.Millisecond)
 	node.LosePower()
 	g.startAndAwaitHandshake(node)
 	g.expectWait(node, "catching up")
 
-	g.Drop(matchRaft, matchFrom(g.nodes[2]))
+	g.DropMessages(matchRaft, matchFrom(g.nodes[2]))
 	leader.WipeDisk()
 	g.startAndAwaitHandshake(leader)
 	appends.Remove()
@@ -349,12 +349,12 @@ func TestNewTermResetsProgressOfFollowerThatLostEntries(t *testing.T) {
 func TestVoteRequestWaitsUntilTermIsDurable(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	candidate := g.nodes[0]
-	g.Drop(simcluster.MatchName("MsgPreVote"), simcluster.MatchFrom(g.nodes[1].Address, g.nodes[2].Address))
-	g.Trigger(func(*simcluster.Message) bool {
+	g.DropMessages(simcluster.MatchName("MsgPreVote"), simcluster.MatchFrom(g.nodes[1].Address, g.nodes[2].Address))
+	g.AddTrigger(func(*simcluster.Message) bool {
 		candidate.SetDiskStalled(true)
 		return true
 	}, simcluster.MatchName("MsgPreVote"))
-	requests := g.Observe(simcluster.MatchName("MsgVote"))
+	requests := g.ObserveMessages(simcluster.MatchName("MsgVote"))
 	term := candidate.GetStatus().Term
 	candidate.Crash()
 	candidate.Start()

@@ -28,7 +28,7 @@ func TestCostPerEntry(t *testing.T) {
 				}
 				return count
 			}
-			initialSyncCount, messages := countSyncs(), g.Observe()
+			initialSyncCount, messages := countSyncs(), g.ObserveMessages()
 			g.startLoad(4 * time.Millisecond)
 			g.RunFor(10 * time.Second)
 			entryCount := float64(len(g.acknowledged))
@@ -67,7 +67,7 @@ func TestLateEagerFollowerBecomesLazy(t *testing.T) {
 
 func TestLostLastAppendIsRepeated(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
-	loss := g.Drop(matchTo(g.nodes[2]), matchAppend)
+	loss := g.DropMessages(matchTo(g.nodes[2]), matchAppend)
 	g.commitKeys(1)
 	g.RunFor(50 * time.Millisecond)
 	loss.Remove()
@@ -78,7 +78,7 @@ func TestLostLastAppendIsRepeated(t *testing.T) {
 func TestFollowerWithFullWindowCatchesUpUnderLoad(t *testing.T) {
 	g := startGroup(t, simcluster.Config{Options: replica.Options{MessageBytes: 200}})
 	g.startLoad(4 * time.Millisecond)
-	loss := g.Drop(matchTo(g.nodes[2]), matchAppend)
+	loss := g.DropMessages(matchTo(g.nodes[2]), matchAppend)
 	g.RunFor(3 * time.Second)
 	loss.Remove()
 	index := g.nodes[0].GetStatus().LastIndex
@@ -104,7 +104,7 @@ func TestFollowerCatchesUpFromLogOrSnapshot(t *testing.T) {
 				t.Errorf("the leader's log exceeds its limits: %+v", status)
 			}
 			lossCount := 0
-			g.Drop(simcluster.MatchName("snapshot-chunk", "snapshot-ack"), func(*simcluster.Message) bool {
+			g.DropMessages(simcluster.MatchName("snapshot-chunk", "snapshot-ack"), func(*simcluster.Message) bool {
 				lossCount++
 				return lossCount%20 == 0
 			})
@@ -140,7 +140,7 @@ func TestSnapshotMetadataAboveTheMessageLimit(t *testing.T) {
 	leader, node := g.nodes[0], g.nodes[2]
 	expected := bytes.Repeat([]byte("prepare"), wire.MaxMessageBytes/6)
 	getEngine(leader).metadata = expected
-	g.Drop(func(message *simcluster.Message) bool { return len(message.Payload) > wire.MaxMessageBytes })
+	g.DropMessages(func(message *simcluster.Message) bool { return len(message.Payload) > wire.MaxMessageBytes })
 	node.Crash()
 	g.commitKeys(30)
 	node.Start()
@@ -159,7 +159,7 @@ func TestLostAcknowledgementDoesNotRepeatSnapshot(t *testing.T) {
 	node.Start()
 	g.waitUntil("the snapshot is installed", time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
 	expected := g.nodes[0].GetStatus().SnapshotSendCount
-	g.Trigger(func(*simcluster.Message) bool { return false }, matchFrom(node), simcluster.MatchName("MsgAppResp"))
+	g.AddTrigger(func(*simcluster.Message) bool { return false }, matchFrom(node), simcluster.MatchName("MsgAppResp"))
 	g.RunFor(100 * time.Millisecond)
 	g.expectConvergence()
 	if actual := g.nodes[0].GetStatus().SnapshotSendCount; actual != expected {
@@ -170,17 +170,17 @@ func TestLostAcknowledgementDoesNotRepeatSnapshot(t *testing.T) {
 func TestResponseToEarlierTermCausesNoSnapshot(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5})
 	leader, node := g.nodes[0], g.nodes[2]
-	oldAppends := g.Observe(matchTo(node), matchAppend)
+	oldAppends := g.ObserveMessages(matchTo(node), matchAppend)
 	g.commitKeys(30)
 	g.RunFor(time.Second)
 	oldAppends.Remove()
 
 	// The follower learns the new term, and then gets an append of the old one before the first probe.
-	probes := g.Hold(matchTo(node), matchAppend)
+	probes := g.HoldMessages(matchTo(node), matchAppend)
 	leader.Crash()
 	leader.Start()
 	g.waitForLeader(leader, time.Second)
-	g.Deliver(oldAppends.Messages[0])
+	g.DeliverMessage(oldAppends.Messages[0])
 	g.RunFor(20 * time.Millisecond)
 	probes.Release()
 	g.expectConvergence()

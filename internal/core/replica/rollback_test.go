@@ -36,7 +36,7 @@ func TestRolledBackReplicaDoesNotPairWithLaggingPeer(t *testing.T) {
 			image := node.CopyMachine()
 			g.commitKeys(5)
 			g.expectConvergence()
-			g.Drop(matchTo(lagging), matchAppend)
+			g.DropMessages(matchTo(lagging), matchAppend)
 			g.commitKeys(3)
 			other.Crash()
 			lagging.Crash()
@@ -59,7 +59,7 @@ func TestRolledBackReplicaDoesNotPairWithLaggingPeer(t *testing.T) {
 func TestRollbackDuringCatchUpRejoins(t *testing.T) {
 	g := startGroup(t, simcluster.Config{Options: replica.Options{MessageBytes: 200}})
 	leader, node := g.nodes[0], g.nodes[2]
-	appends := g.Drop(matchTo(node), matchAppend)
+	appends := g.DropMessages(matchTo(node), matchAppend)
 	g.commitKeys(30)
 	leader.Crash()
 	leader.Start()
@@ -68,7 +68,7 @@ func TestRollbackDuringCatchUpRejoins(t *testing.T) {
 	image, before := node.CopyMachine(), node.GetStatus()
 	appends.Remove()
 	g.waitUntil("the follower has part of the log", time.Second, func() bool { return node.GetStatus().LastIndex > before.LastIndex+5 })
-	g.Drop(matchTo(node), matchAppend)
+	g.DropMessages(matchTo(node), matchAppend)
 	g.RunFor(time.Second)
 	node.RestoreMachine(image)
 	node.Start()
@@ -80,12 +80,12 @@ func TestRollbackDuringCatchUpRejoins(t *testing.T) {
 func TestMessageWithOutdatedProgressGetsOnlyNotice(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
-	oldAppends := g.Observe(matchTo(node), matchAppend)
+	oldAppends := g.ObserveMessages(matchTo(node), matchAppend)
 	g.commitKeys(5)
-	g.Drop(matchTo(node))
+	g.DropMessages(matchTo(node))
 	g.RunFor(20 * time.Millisecond)
-	responses := g.Observe(matchFrom(node))
-	g.Deliver(oldAppends.Messages[0])
+	responses := g.ObserveMessages(matchFrom(node))
+	g.DeliverMessage(oldAppends.Messages[0])
 	g.RunFor(20 * time.Millisecond)
 	if len(responses.Messages) != 1 || responses.Messages[0].GetName() != "progress-notice" {
 		t.Errorf("%d responses, expected only a progress notice", len(responses.Messages))

@@ -19,8 +19,8 @@ func (g *group) startStarvation(node *simcluster.Node, maxPause time.Duration) (
 		}
 		node.Pause()
 		pause := maxPause/2 + time.Duration(random.Int64N(int64(maxPause/2)))
-		g.Schedule(pause, node.Resume)
-		g.Schedule(pause+2*time.Millisecond, pauseNode)
+		g.ScheduleAction(pause, node.Resume)
+		g.ScheduleAction(pause+2*time.Millisecond, pauseNode)
 	}
 	pauseNode()
 	return func() { isStopped = true }

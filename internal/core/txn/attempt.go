@@ -53,7 +53,7 @@ func (t *transaction) beginAttempt() {
 
 // HandleLoaded asks for the coordinator's own locks.
 func (t *transaction) HandleLoaded() {
-	if verdict := t.coordinator.locks.Acquire(&t.locks, t.coordinator.now); verdict != lock.Waiting {
+	if verdict := t.coordinator.locks.AcquireLocks(&t.locks, t.coordinator.now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
 	} else {
 		t.coordinator.admission.suspendTransaction(&t.ticket, classLockWait)
@@ -97,7 +97,7 @@ func (t *transaction) HandleWound() {
 	t.coordinator.counters.Wounds++
 	t.abortAttempt(false)
 	// The waiters get their verdicts first, or the next attempt could take the same lock again.
-	t.coordinator.locks.Dispatch()
+	t.coordinator.locks.DispatchEvents()
 	t.beginAttempt()
 }
 
@@ -279,7 +279,7 @@ func (t *transaction) abortAttempt(isLastAttempt bool) {
 	if isLastAttempt && t.hasReads() && !t.hasSentPrepares {
 		c.reader.releaseAdvisoryLocks(t.owner)
 	}
-	c.locks.Release(&t.locks)
+	c.locks.ReleaseRequest(&t.locks)
 	c.transactions.Remove(t.id.getHash(), t)
 }
 

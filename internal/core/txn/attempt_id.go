@@ -28,7 +28,7 @@ func (id attemptID) String() string {
 	return fmt.Sprintf("%d/%d/%d", id.getShard(), id.getTerm(), id.sequence)
 }
 
-func (id attemptID) append(buffer []byte) []byte {
+func (id attemptID) appendTo(buffer []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(buffer, id.origin), id.sequence)
 }
 

@@ -161,7 +161,7 @@ func (log *batchLog) addRow(entry *lock.Entry) {
 	open := log.open
 	if entry.WriteBatch != open.sequence {
 		entry.WriteBatch = open.sequence
-		log.locks.Pin(entry)
+		log.locks.PinEntry(entry)
 		open.entries = append(open.entries, entry)
 		open.rowBytes += len(entry.Key) + estimatedRowOverheadBytes
 	}
@@ -236,7 +236,7 @@ func (log *batchLog) takeAppliedBatch(term, sequence uint64) *batch {
 func (log *batchLog) releaseBatch(b *batch) {
 	b.visitMessages(func(to wire.Address, payload []byte) { log.hold.sendOrHold(b.clock, to, payload) })
 	for _, entry := range b.entries {
-		log.locks.Unpin(entry)
+		log.locks.UnpinEntry(entry)
 	}
 	for _, callback := range b.callbacks {
 		callback.run()

@@ -49,7 +49,7 @@ func (c *coordinator) hasWork() bool {
 
 func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reader) {
 	var v vote
-	if v.read(r); r.Finish() != nil {
+	if v.readFrom(r); r.Finish() != nil {
 		return
 	}
 	c.peers.recordReply(from)

@@ -19,7 +19,7 @@ const (
 
 // sendCutStep sends a method of the cut protocol to shard 1.
 func (h *harness) sendCutStep(method wire.Method) uint64 {
-	return h.send(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, HoldTimeout: testHoldTimeout})
+	return h.sendRequest(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, HoldTimeout: testHoldTimeout})
 }
 
 func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {
@@ -33,7 +33,7 @@ func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {
 func (h *harness) readCutCounters() map[string]int64 {
 	counters := map[string]int64{}
 	for page := (wire.Response{NextKey: "\x00"}); page.NextKey != ""; {
-		page = h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodCutScan, CutTimestamp: testCutTimestamp, Limit: 1, StartKey: page.NextKey}))
+		page = h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodCutScan, CutTimestamp: testCutTimestamp, Limit: 1, StartKey: page.NextKey}))
 		for _, stored := range page.StoredRows {
 			if keyspace.GetKeyClass(stored.Key) != keyspace.OutcomeKey {
 				counters[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value).Counter
@@ -65,7 +65,7 @@ func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 	if actual, expected := h.readCutCounters(), (map[string]int64{deletedKey: 0, stockKey: 4}); !maps.Equal(actual, expected) {
 		t.Errorf("cut has %v, expected %v", actual, expected)
 	}
-	h.run(openCutTimeout)
+	h.runFor(openCutTimeout)
 	h.expectIdle()
 	if count := len(h.engines[1].views.views); count != 0 {
 		t.Errorf("%d views after the cut's timeout, expected 0", count)
@@ -79,7 +79,7 @@ func TestAnswersAfterACutAreHeldUntilItEnds(t *testing.T) {
 	}{
 		"capture":   {func(h *harness) { h.sendCutStep(wire.MethodCutCapture) }, wire.CodeOK},
 		"close":     {func(h *harness) { h.sendCutStep(wire.MethodCutClose) }, wire.CodeRefused},
-		"timeout":   {func(h *harness) { h.run(testHoldTimeout) }, wire.CodeRefused},
+		"timeout":   {func(h *harness) { h.runFor(testHoldTimeout) }, wire.CodeRefused},
 		"step-down": {func(h *harness) { h.engines[1].SetLeader(h.now, 2, 1, true) }, wire.CodeRefused},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -88,10 +88,10 @@ func TestAnswersAfterACutAreHeldUntilItEnds(t *testing.T) {
 			h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
 			ids := []uint64{
 				h.sendCommit(getKey("a", 1), kv.Add(stockKey, -1)),
-				h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, IsConfirmed: true}),
-				h.send(1, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}),
-				h.send(1, wire.Request{Method: wire.MethodGetOutcome, TransactionID: getKey("a", 1)}),
-				h.send(1, wire.Request{Method: wire.MethodScan, Limit: 1}),
+				h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, IsConfirmed: true}),
+				h.sendRequest(1, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}),
+				h.sendRequest(1, wire.Request{Method: wire.MethodGetOutcome, TransactionID: getKey("a", 1)}),
+				h.sendRequest(1, wire.Request{Method: wire.MethodScan, Limit: 1}),
 			}
 			expectAnswers := func(isExpected bool) {
 				for index, id := range ids {
@@ -100,10 +100,10 @@ func TestAnswersAfterACutAreHeldUntilItEnds(t *testing.T) {
 					}
 				}
 			}
-			h.run(testHoldTimeout / 2)
+			h.runFor(testHoldTimeout / 2)
 			expectAnswers(false)
 			test.endHold(h)
-			h.run(time.Millisecond)
+			h.runFor(time.Millisecond)
 			expectAnswers(true)
 			h.expectCutStep(wire.MethodCutCapture, test.expectedCaptureCode)
 		})

@@ -52,7 +52,7 @@ func (table *decisionTable) addDecision(t *transaction, result *decisionResult) 
 	for _, p := range t.voters {
 		if p.state == voterPrepared {
 			d.pendingShards = append(d.pendingShards, p.shard)
-			table.scratch = result.append(table.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
+			table.scratch = result.appendTo(table.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
 			table.log.sendAfterBatch(table.peers.getPeer(p.shard).leader, table.scratch, 0)
 		}
 	}
@@ -63,7 +63,7 @@ func (table *decisionTable) addDecision(t *transaction, result *decisionResult) 
 	if t.outcomeShard != table.shard {
 		d.result.outcome = bytes.Clone(result.outcome)
 	}
-	table.scratch = d.result.append(t.id.append(table.scratch[:0]), true)
+	table.scratch = d.result.appendTo(t.id.appendTo(table.scratch[:0]), true)
 	for _, shard := range d.pendingShards {
 		table.scratch = codec.AppendUint(table.scratch, uint64(shard))
 	}
@@ -81,7 +81,7 @@ func (table *decisionTable) trackDecision(d *decision) {
 func (table *decisionTable) restoreDecision(index recordIndex, body []byte) {
 	r := codec.NewReader(body)
 	d := &decision{id: readAttemptID(&r), recordIndex: index, sendTime: table.now - resendInterval}
-	for d.result.read(&r); r.HasMore(); {
+	for d.result.readFrom(&r); r.HasMore(); {
 		d.pendingShards = append(d.pendingShards, keyspace.ShardID(r.ReadBounded(table.shards.ShardCount-1)))
 	}
 	mustFinishRecord(&r, "decision", d.id)
@@ -89,7 +89,7 @@ func (table *decisionTable) restoreDecision(index recordIndex, body []byte) {
 }
 
 func (table *decisionTable) sendDecision(to wire.Address, d *decision) {
-	table.sendMessage(to, d.result.append(table.beginMessage(kindDecision, d.id), true))
+	table.sendMessage(to, d.result.appendTo(table.beginMessage(kindDecision, d.id), true))
 }
 
 func (table *decisionTable) handleAcknowledge(from wire.Address, id attemptID) {

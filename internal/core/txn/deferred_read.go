@@ -112,7 +112,7 @@ func (d *deferredRead) HandleLoaded() {
 		r.sendRefusal(d.request.replyTo, kv.RefusalTimeout, 0)
 	}
 	for _, step := range d.steps {
-		r.locks.Release(step)
+		r.locks.ReleaseRequest(step)
 	}
 }
 

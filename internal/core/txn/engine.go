@@ -77,7 +77,7 @@ func (e *Engine) Restore(metadata []byte) error {
 }
 
 // EncodeMetadata returns the clock, prepare records and decision records as of the last Apply.
-func (e *Engine) EncodeMetadata() []byte { return e.state.encode() }
+func (e *Engine) EncodeMetadata() []byte { return e.state.encodeMetadata() }
 
 // Apply applies a committed batch, and retains data. On the leader it sends the batch's answers.
 func (e *Engine) Apply(now time.Duration, data []byte) {
@@ -157,7 +157,7 @@ func (e *Engine) handleRequest(from wire.Address, payload []byte) {
 		e.views.handleScan(request)
 	case e.leader != nil:
 		e.leader.handleRequest(request)
-		e.leader.locks.Dispatch()
+		e.leader.locks.DispatchEvents()
 	case request.Method != wire.MethodRelease:
 		e.sendNotLeader(request.replyTo)
 	}
@@ -188,7 +188,7 @@ func (e *Engine) HandleDisconnect(now time.Duration, address wire.Address) {
 	}
 	if address.IsClient() {
 		e.leader.reader.handleDisconnect(address)
-		e.leader.locks.Dispatch()
+		e.leader.locks.DispatchEvents()
 	} else {
 		e.peers.handleDisconnect(address)
 	}

@@ -21,7 +21,7 @@ func newStockedHarness(t *testing.T, seatCount int64) *harness {
 	h := newHarness(t)
 	h.expectStatus(h.sendCommit("load", kv.PutCounter(stockKey, seatCount, 0, math.MaxInt64),
 		kv.PutCounter(walletKey, 1000, 0, math.MaxInt64)), kv.StatusCommitted)
-	h.run(time.Second)
+	h.runFor(time.Second)
 	return h
 }
 
@@ -76,10 +76,10 @@ func TestSilentShardIsRefusedAndThenUsedAgain(t *testing.T) {
 		if outcome := h.expectStatus(h.sendPurchase("a"), kv.StatusRefused); outcome.Refusal != expected {
 			t.Errorf("refusal %v, expected %v", outcome.Refusal, expected)
 		}
-		h.run(unreachableSilence)
+		h.runFor(unreachableSilence)
 	}
 	h.isDropped = func(envelope) bool { return false }
-	h.run(time.Second)
+	h.runFor(time.Second)
 	h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
 	h.expectCounter(stockKey, 4)
 	h.expectIdle()
@@ -92,7 +92,7 @@ func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
 	for index := range 3 * burstCount {
 		ids = append(ids, h.sendCommit(getKey(strconv.Itoa(index)+"-", 0), kv.Add(stockKey, -1)))
 	}
-	expiredID := h.send(0, wire.Request{
+	expiredID := h.sendRequest(0, wire.Request{
 		Method: wire.MethodCommit, TransactionID: getKey("late", 0), Timeout: time.Millisecond, Operations: []kv.Operation{kv.Add(stockKey, -1)},
 	})
 	initialLimit := new(flow.Limit).GetLimit()
@@ -114,7 +114,7 @@ func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
 func TestLeaseOfASilentClientExpires(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	fetch := wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: lockAllAbortCount}
-	if response := h.waitForResponse(h.send(1, fetch)); !response.Fetched[0].IsLocked {
+	if response := h.waitForResponse(h.sendRequest(1, fetch)); !response.Fetched[0].IsLocked {
 		t.Fatalf("response %+v, expected an advisory lock", response)
 	}
 	h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted)
@@ -126,7 +126,7 @@ func TestLeaseOfASilentClientExpires(t *testing.T) {
 
 func TestKeyOfAnotherShardIsInvalid(t *testing.T) {
 	h := newHarness(t)
-	response := h.waitForResponse(h.send(0, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}))
+	response := h.waitForResponse(h.sendRequest(0, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}))
 	if response.Code != wire.CodeInvalid || !strings.Contains(response.Message, "belongs to shard 1") {
 		t.Errorf("response %+v, expected an error that names the owner", response)
 	}
@@ -146,11 +146,11 @@ func FuzzClientRequest(f *testing.F) {
 		h := newStockedHarness(t, 1)
 		h.sendPurchase("a")
 		for range 2 {
-			h.run(time.Millisecond)
+			h.runFor(time.Millisecond)
 			h.engines[1].HandleMessage(h.now, wire.FirstClientAddress, payload)
 		}
 		h.now += time.Millisecond
-		h.run(time.Second)
+		h.runFor(time.Second)
 		h.now += wire.MaxTimeout
 		h.expectIdle()
 	})
@@ -164,7 +164,7 @@ func FuzzRestoreMetadata(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if second, err := decodeReplicatedState(first.encode()); err != nil || string(second.encode()) != string(first.encode()) {
+		if second, err := decodeReplicatedState(first.encodeMetadata()); err != nil || string(second.encodeMetadata()) != string(first.encodeMetadata()) {
 			t.Errorf("state %+v became %+v with error %v", first, second, err)
 		}
 	})
@@ -175,7 +175,7 @@ func TestPrepareOfAnotherShardsKeyTakesNoLock(t *testing.T) {
 	// The coordinator sends the wallet's key to shard 1, which does not own it.
 	h.engines[0].shards.ShardCount = testShardCount - 1
 	h.sendCommit(getKey("a", 0), kv.Put(walletKey, nil))
-	h.run(10 * time.Millisecond)
+	h.runFor(10 * time.Millisecond)
 	if status := h.engines[1].GetStatus(h.now); status.Counters.MalformedMessages != 1 || status.LockCount != 0 {
 		t.Errorf("status %+v, expected one malformed message and no lock", status)
 	}
@@ -184,7 +184,7 @@ func TestPrepareOfAnotherShardsKeyTakesNoLock(t *testing.T) {
 func TestScanOmitsSystemKeys(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	h.engines[1].rows.Put(keyspace.SystemPrefix+"state", []byte{0xff})
-	response := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodScan, Limit: 10}))
+	response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodScan, Limit: 10}))
 	if len(response.Entries) != 1 || response.Entries[0].Key != stockKey {
 		t.Errorf("entries %+v, expected only %q", response.Entries, stockKey)
 	}

@@ -41,7 +41,7 @@ type replyAddress struct {
 
 // beginMessage starts a message in the scratch buffer.
 func (e *environment) beginMessage(kind wire.Kind, id attemptID) []byte {
-	return id.append(append(e.scratch[:0], byte(kind)))
+	return id.appendTo(append(e.scratch[:0], byte(kind)))
 }
 
 // sendMessage sends a message that beginMessage started.

@@ -35,7 +35,7 @@ func TestFormat1OutcomeMatchesEveryFingerprint(t *testing.T) {
 	h.startWithFormat1(1)
 	sendInteractive := func(transactionID, key string, fingerprint uint64) uint64 {
 		operations := []kv.Operation{kv.Delete(key)}
-		return h.send(1, wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations, IsInteractive: true, Fingerprint: fingerprint})
+		return h.sendRequest(1, wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations, IsInteractive: true, Fingerprint: fingerprint})
 	}
 	oldID, newID := getKey("old", 1), getKey("new", 1)
 	h.expectStatus(sendInteractive(oldID, "a", 1), kv.StatusCommitted)
@@ -56,7 +56,7 @@ func TestFormat1OutcomeOfIDWithWhitespaceIsReturned(t *testing.T) {
 	recorded.RequestHash, _ = format.HashRequest(nil, []kv.Operation{operation}, nil)
 	h.stores[shard].Put(keyspace.OutcomePrefix+transactionID, format.AppendOutcome(nil, &recorded))
 	for _, method := range []wire.Method{wire.MethodGetOutcome, wire.MethodResolve} {
-		h.expectStatus(h.send(shard, wire.Request{Method: method, TransactionID: transactionID}), kv.StatusCommitted)
+		h.expectStatus(h.sendRequest(shard, wire.Request{Method: method, TransactionID: transactionID}), kv.StatusCommitted)
 	}
 	h.expectStatus(h.sendCommit(transactionID, operation), kv.StatusCommitted)
 	if response := h.waitForResponse(h.sendCommit(" "+transactionID, operation)); response.Code != wire.CodeInvalid {

@@ -67,8 +67,8 @@ func getKey(prefix string, shard keyspace.ShardID) string {
 	}
 }
 
-// send delivers request to shard, and returns the ID of its response.
-func (h *harness) send(shard keyspace.ShardID, request wire.Request) uint64 {
+// sendRequest delivers request to shard, and returns the ID of its response.
+func (h *harness) sendRequest(shard keyspace.ShardID, request wire.Request) uint64 {
 	h.lastID++
 	request.ID = h.lastID
 	if request.Timeout == 0 {
@@ -83,16 +83,16 @@ func (h *harness) send(shard keyspace.ShardID, request wire.Request) uint64 {
 
 func (h *harness) sendCommit(transactionID string, operations ...kv.Operation) uint64 {
 	request := wire.Request{Method: wire.MethodCommit, TransactionID: transactionID, Operations: operations}
-	return h.send(testShards.GetTransactionShard(transactionID), request)
+	return h.sendRequest(testShards.GetTransactionShard(transactionID), request)
 }
 
-// run advances time by duration, in steps of one message delay.
-func (h *harness) run(duration time.Duration) {
+// runFor advances time by duration, in steps of one message delay.
+func (h *harness) runFor(duration time.Duration) {
 	for end := h.now + duration; h.now < end; h.now += time.Millisecond {
 		messages := h.inFlight
 		h.inFlight = nil
 		for _, message := range messages {
-			h.deliver(message)
+			h.deliverMessage(message)
 		}
 		for _, engine := range h.engines {
 			h.stores[engine.shard].Poll()
@@ -106,7 +106,7 @@ func (h *harness) run(duration time.Duration) {
 	}
 }
 
-func (h *harness) deliver(message envelope) {
+func (h *harness) deliverMessage(message envelope) {
 	if message.to.IsClient() {
 		var response wire.Response
 		if err := response.Decode(message.payload); err != nil {
@@ -120,7 +120,7 @@ func (h *harness) deliver(message envelope) {
 
 func (h *harness) waitForResponse(id uint64) wire.Response {
 	h.t.Helper()
-	for end := h.now + 10*time.Second; h.now < end; h.run(time.Millisecond) {
+	for end := h.now + 10*time.Second; h.now < end; h.runFor(time.Millisecond) {
 		if response, found := h.responses[id]; found {
 			return response
 		}
@@ -141,7 +141,7 @@ func (h *harness) expectStatus(id uint64, expected kv.Status) kv.Outcome {
 func (h *harness) expectCounter(key string, expected int64) {
 	h.t.Helper()
 	request := wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}
-	response := h.waitForResponse(h.send(testShards.GetShard(key), request))
+	response := h.waitForResponse(h.sendRequest(testShards.GetShard(key), request))
 	if len(response.Fetched) != 1 || response.Fetched[0].Row.Counter != expected {
 		h.t.Fatalf("read of %q: %+v, expected %d", key, response, expected)
 	}
@@ -150,7 +150,7 @@ func (h *harness) expectCounter(key string, expected int64) {
 // expectIdle verifies that nothing stays locked, recorded or scheduled.
 func (h *harness) expectIdle() {
 	h.t.Helper()
-	h.run(10 * time.Second)
+	h.runFor(10 * time.Second)
 	for _, engine := range h.engines {
 		s := engine.GetStatus(h.now)
 		if s.LockCount+s.WaiterCount+s.PreparedCount+s.DecisionCount+s.ActiveCount+s.QueuedCount > 0 || engine.Advance(h.now) != never {

@@ -56,7 +56,7 @@ func (l *leader) handleInbox() {
 	for index := range l.inbox.messages {
 		m := &l.inbox.messages[index]
 		l.handleShardMessage(m.from, l.inbox.payloads[start:m.end])
-		l.locks.Dispatch()
+		l.locks.DispatchEvents()
 		start = m.end
 	}
 	l.inbox.messages, l.inbox.payloads = l.inbox.messages[:0], l.inbox.payloads[:0]

@@ -18,14 +18,14 @@ func newLockingHarness(t *testing.T, holdTime time.Duration) *harness {
 	for range 20 {
 		owner := lock.Owner{Priority: int64(h.lastID + 1)}
 		h.waitForResponse(h.sendLockingFetch(0))
-		h.run(holdTime)
-		h.send(1, wire.Request{Method: wire.MethodValidate, Owner: owner})
+		h.runFor(holdTime)
+		h.sendRequest(1, wire.Request{Method: wire.MethodValidate, Owner: owner})
 	}
 	return h
 }
 
 func (h *harness) sendLockingFetch(abortCount int) uint64 {
-	return h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: abortCount})
+	return h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: abortCount})
 }
 
 func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
@@ -41,7 +41,7 @@ func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newLockingHarness(t, c.holdTime)
 			h.waitForResponse(h.sendLockingFetch(0))
-			h.run(2 * baseLease) // This expiry begins a strict period.
+			h.runFor(2 * baseLease) // This expiry begins a strict period.
 			for range 10 {
 				startTime := h.now
 				h.waitForResponse(h.sendLockingFetch(c.abortCount))
@@ -49,7 +49,7 @@ func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
 				if h.waitForResponse(h.sendLockingFetch(0)); h.now-startTime < c.minWait || h.now-startTime > c.maxWait {
 					t.Fatalf("the next fetch waited %v, expected %v to %v", h.now-startTime, c.minWait, c.maxWait)
 				}
-				h.send(1, wire.Request{Method: wire.MethodRelease, Owner: waiter})
+				h.sendRequest(1, wire.Request{Method: wire.MethodRelease, Owner: waiter})
 			}
 			h.expectIdle()
 		})
@@ -68,7 +68,7 @@ func TestSlowAttemptKeepsItsLockWhileNoneIsAbandoned(t *testing.T) {
 func TestLockWithoutWaitersKeepsItsFullLease(t *testing.T) {
 	h := newLockingHarness(t, time.Millisecond)
 	h.waitForResponse(h.sendLockingFetch(0))
-	if h.run(baseLease / 2); h.engines[1].GetStatus(h.now).LockCount != 1 {
+	if h.runFor(baseLease / 2); h.engines[1].GetStatus(h.now).LockCount != 1 {
 		t.Errorf("status %+v, expected one lock", h.engines[1].GetStatus(h.now))
 	}
 }
@@ -79,7 +79,7 @@ func TestQueuedFetchesOfAFrozenClientAreCanceled(t *testing.T) {
 	for range 1000 {
 		lastID = h.sendLockingFetch(0)
 	}
-	if h.run(2 * baseLease); h.responses[lastID].Outcome.Refusal != kv.RefusalUnavailable {
+	if h.runFor(2 * baseLease); h.responses[lastID].Outcome.Refusal != kv.RefusalUnavailable {
 		t.Errorf("last response %+v, expected a refusal that the session retries", h.responses[lastID])
 	}
 	h.expectIdle()
@@ -96,7 +96,7 @@ func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
 	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
 	var readIDs []uint64
 	for range readCount {
-		readIDs = append(readIDs, h.send(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true, Timeout: 2 * time.Second}))
+		readIDs = append(readIDs, h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true, Timeout: 2 * time.Second}))
 	}
 	h.expectStatus(h.sendCommit(getKey("second", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
 	if _, isAnswered := h.responses[readIDs[1]]; isAnswered {
@@ -119,11 +119,11 @@ func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
 func TestBulkTransactionWithReadsWaitsBehindPurchases(t *testing.T) {
 	h := newStockedHarness(t, 1000)
 	key := getKey("large", 1)
-	fetched := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, Lock: wire.LockExclusive})).Fetched[0]
+	fetched := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, Lock: wire.LockExclusive})).Fetched[0]
 	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
 	var ids []uint64
 	for index := range 3 {
-		ids = append(ids, h.send(1, wire.Request{
+		ids = append(ids, h.sendRequest(1, wire.Request{
 			Method: wire.MethodCommit, TransactionID: getKey(fmt.Sprint("id", index, "-"), 1), IsInteractive: true,
 			Reads:      []lock.ReadStamp{{Key: key, Token: fetched.Token}},
 			Operations: []kv.Operation{kv.Put(getKey(fmt.Sprint("row", index, "-"), 1), make([]byte, kv.MaxValueBytes))},
@@ -143,7 +143,7 @@ func TestCommitIsAcceptedWhileReadsFillTheBatch(t *testing.T) {
 	key := getKey("large", 1)
 	h.expectStatus(h.sendCommit(key, kv.Put(key, make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
 	for range 2 * maxHeldAnswerBytes / kv.MaxValueBytes {
-		h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true})
+		h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true})
 	}
 	h.expectStatus(h.sendCommit(getKey("purchase", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
 }

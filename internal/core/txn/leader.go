@@ -199,12 +199,12 @@ func (l *leader) advanceTime() time.Duration {
 	if request := l.reader.largeReads.takeDueRead(); request != nil {
 		l.reader.handleRead(request)
 	}
-	l.locks.Dispatch()
+	l.locks.DispatchEvents()
 	l.locks.DecayContention(l.now)
 	l.scanner.advancePages()
 	l.cuts.advanceCuts()
 	for l.admission.queuedCount > 0 && l.admission.admitNext() {
-		l.locks.Dispatch()
+		l.locks.DispatchEvents()
 	}
 	return l.getNextDeadline()
 }

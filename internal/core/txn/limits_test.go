@@ -21,7 +21,7 @@ func TestReadsGrantedTogetherRespectTheHeldAnswerLimit(t *testing.T) {
 	commitID := h.sendCommit(getKey("put", 1), kv.Put(key, make([]byte, kv.MaxValueBytes)), kv.Put(walletKey, nil))
 	var readIDs []uint64
 	for range readCount {
-		readIDs = append(readIDs, h.send(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}))
+		readIDs = append(readIDs, h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}))
 	}
 	h.expectStatus(commitID, kv.StatusCommitted)
 	answeredBytes := 0
@@ -44,7 +44,7 @@ func TestSmallTransactionDoesNotRetainTheBuffersOfALargeRequest(t *testing.T) {
 	for index := range operations {
 		operations[index] = kv.Delete("key" + strconv.Itoa(index))
 	}
-	h.send(0, wire.Request{Method: wire.MethodCommit, Operations: operations})
+	h.sendRequest(0, wire.Request{Method: wire.MethodCommit, Operations: operations})
 	h.sendPurchase("a")
 	purchase := h.engines[0].leader.coordinator.transactions.Select(nil)[0]
 	if cap(purchase.payload) > maxPooledBytes || cap(purchase.operations) >= len(operations) {
@@ -69,14 +69,14 @@ func TestClientCannotPinTheClock(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	for _, method := range []wire.Method{wire.MethodBounds, wire.MethodValidate, wire.MethodFetch} {
 		for _, timestamp := range []uint64{math.MaxUint64, 1 << 62, maxHintBudget * 2} {
-			response := h.waitForResponse(h.send(1, wire.Request{Method: method, Keys: []string{stockKey}, MinTimestamp: timestamp}))
+			response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: method, Keys: []string{stockKey}, MinTimestamp: timestamp}))
 			if response.Code == wire.CodeOK || method != wire.MethodValidate && !strings.Contains(response.Message, "min_timestamp") {
 				t.Errorf("method %d with min_timestamp %d: response %+v, expected an error that names it", method, timestamp, response)
 			}
 		}
 	}
 	for range 100 {
-		h.send(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: h.engines[1].leader.log.clock + maxHintBudget/2})
+		h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: h.engines[1].leader.log.clock + maxHintBudget/2})
 	}
 	if timestamp := h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted).Timestamp; timestamp < maxHintBudget || timestamp > maxHintBudget+freeHintAdvance {
 		t.Errorf("timestamp is %d after repeated hints, expected just above the budget of %d", timestamp, maxHintBudget)
@@ -88,9 +88,9 @@ func TestTimestampOfAnotherShardIsAcceptedAfterAPing(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	h.engines[2].leader.log.advanceClock(timestamp)
 	request := wire.Request{Method: wire.MethodValidate, MinTimestamp: timestamp + 1}
-	first := h.waitForResponse(h.send(1, request))
-	h.run(5 * time.Millisecond)
-	if second := h.waitForResponse(h.send(1, request)); first.Outcome.Refusal != kv.RefusalUnavailable || second.Timestamp != timestamp+1 {
+	first := h.waitForResponse(h.sendRequest(1, request))
+	h.runFor(5 * time.Millisecond)
+	if second := h.waitForResponse(h.sendRequest(1, request)); first.Outcome.Refusal != kv.RefusalUnavailable || second.Timestamp != timestamp+1 {
 		t.Errorf("responses %+v and %+v, expected a refusal that the session retries and then the timestamp", first, second)
 	}
 }
@@ -110,13 +110,13 @@ func TestOversizedReadStopsLoadingRows(t *testing.T) {
 		ScheduleRead: func(complete func()) { loadCount++; complete() },
 	}
 	const validCount = kv.MaxReadBytes / rowBytes
-	response := h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true}))
+	response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, IsConfirmed: true}))
 	if response.Code != wire.CodeInvalid || loadCount > 2*validCount {
 		t.Errorf("code %d after %d loads, expected an invalid request after at most %d", response.Code, loadCount, 2*validCount)
 	}
 	// A bounds request returns no values, so it needs all rows.
 	loadCount = 0
-	response = h.waitForResponse(h.send(1, wire.Request{Method: wire.MethodBounds, Keys: keys}))
+	response = h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBounds, Keys: keys}))
 	if len(response.Bounds) != rowCount || loadCount != rowCount {
 		t.Errorf("%d bounds after %d loads, expected %d of each", len(response.Bounds), loadCount, rowCount)
 	}
@@ -132,6 +132,6 @@ func TestColdTransactionsDoNotCrowdOutCachedOnes(t *testing.T) {
 	for index := range 2 * maxDiskWaitCount {
 		h.sendCommit(getKey("id"+strconv.Itoa(index)+"-", 1), kv.Add(getKey("cold"+strconv.Itoa(index)+"-", 1), 1))
 	}
-	h.run(5 * time.Millisecond)
+	h.runFor(5 * time.Millisecond)
 	h.expectStatus(h.sendCommit(getKey("cached", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
 }

@@ -61,7 +61,7 @@ type vote struct {
 	outcome   kv.Outcome
 }
 
-func (v *vote) append(buffer []byte) []byte {
+func (v *vote) appendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(v.kind))
 	switch v.kind {
 	case votePrepared, voteFailed:
@@ -73,7 +73,7 @@ func (v *vote) append(buffer []byte) []byte {
 	}
 }
 
-func (v *vote) read(r *codec.Reader) {
+func (v *vote) readFrom(r *codec.Reader) {
 	switch v.kind = voteKind(r.ReadBounded(int(voteLoading))); v.kind {
 	case votePrepared, voteFailed:
 		v.timestamp, v.failure = r.ReadUint(), format.ReadFailure(r)
@@ -94,7 +94,7 @@ type decisionResult struct {
 	outcome []byte
 }
 
-func (d *decisionResult) append(buffer []byte, includesOutcome bool) []byte {
+func (d *decisionResult) appendTo(buffer []byte, includesOutcome bool) []byte {
 	buffer = codec.AppendFlags(codec.AppendUint(buffer, d.timestamp), d.isCommitted)
 	if !includesOutcome {
 		return codec.AppendBytes(buffer, "")
@@ -102,7 +102,7 @@ func (d *decisionResult) append(buffer []byte, includesOutcome bool) []byte {
 	return codec.AppendBytes(buffer, d.outcome)
 }
 
-func (d *decisionResult) read(r *codec.Reader) {
+func (d *decisionResult) readFrom(r *codec.Reader) {
 	d.timestamp = r.ReadUint()
 	r.ReadFlags(&d.isCommitted)
 	d.outcome = r.ReadBytes()

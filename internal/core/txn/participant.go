@@ -63,7 +63,7 @@ func (p *participant) newBranch(id attemptID, request []byte) (b *branch, err er
 }
 
 func (p *participant) addBranch(b *branch) {
-	p.locks.Build(&b.locks)
+	p.locks.BuildClaims(&b.locks)
 	p.branches.Insert(b.id.getHash(), b)
 	p.peers.getPeer(b.id.getShard()).beginWork(p.now)
 }
@@ -109,7 +109,7 @@ func (b *branch) HandleLoaded() {
 		b.declineAttempt(&vote{kind: voteRedirect})
 	default:
 		// An attempt that waits for units at its coordinator holds nothing on other shards.
-		if verdict := p.locks.Acquire(&b.locks, p.now); verdict == lock.Waiting && mayRedirect && b.locks.NeedsHotKey() {
+		if verdict := p.locks.AcquireLocks(&b.locks, p.now); verdict == lock.Waiting && mayRedirect && b.locks.NeedsHotKey() {
 			b.declineAttempt(&vote{kind: voteRedirect})
 		} else {
 			b.HandleVerdict(verdict)
@@ -126,7 +126,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	switch verdict {
 	case lock.Granted:
 		b.voteTimestamp = p.log.takeTimestamp()
-		p.scratch = format.AppendFailure(codec.AppendUint(b.id.append(p.scratch[:0]), b.voteTimestamp), &b.locks.Failure)
+		p.scratch = format.AppendFailure(codec.AppendUint(b.id.appendTo(p.scratch[:0]), b.voteTimestamp), &b.locks.Failure)
 		p.scratch = append(p.scratch, b.request...)
 		b.recordIndex = p.log.addRecord(recordPrepare, p.scratch)
 		p.counters.Prepares++
@@ -169,7 +169,7 @@ func (b *branch) repeatVote() {
 // sendVote holds back a vote that can lead to a final outcome until the open batch is applied.
 func (b *branch) sendVote(v *vote) {
 	p := b.participant
-	p.scratch = v.append(p.beginMessage(kindVote, b.id))
+	p.scratch = v.appendTo(p.beginMessage(kindVote, b.id))
 	if v.kind.canDecideOutcome() {
 		p.log.sendAfterBatch(b.coordinator, p.scratch, 0)
 	} else {
@@ -187,7 +187,7 @@ func (b *branch) abortBranch() {
 	if b.locks.IsHolding() {
 		b.participant.log.forgetRecord(b.recordIndex)
 	}
-	b.participant.locks.Release(&b.locks)
+	b.participant.locks.ReleaseRequest(&b.locks)
 	b.removeBranch()
 }
 
@@ -222,7 +222,7 @@ func (p *participant) restoreLocks() bool {
 		return false
 	}
 	for _, b := range p.restoredBranches {
-		p.locks.Restore(&b.locks)
+		p.locks.RestoreLocks(&b.locks)
 	}
 	p.restoredBranches = nil
 	return true
@@ -230,7 +230,7 @@ func (p *participant) restoreLocks() bool {
 
 func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.Reader) {
 	var result decisionResult
-	if result.read(r); r.Finish() != nil {
+	if result.readFrom(r); r.Finish() != nil {
 		return
 	}
 	switch b := p.findBranch(id); {

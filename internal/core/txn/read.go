@@ -101,7 +101,7 @@ func (r *reader) handleFetch(request *clientRequest) {
 		}
 		f.pauseStart = r.now
 	}
-	if verdict := r.locks.Acquire(&f.locks, r.now); verdict != lock.Waiting {
+	if verdict := r.locks.AcquireLocks(&f.locks, r.now); verdict != lock.Waiting {
 		f.HandleVerdict(verdict)
 	}
 }
@@ -119,7 +119,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	*response = wire.Response{Fetched: response.Fetched[:0], Bounds: response.Bounds[:0], Timestamp: r.log.clock}
 	byteCount, needsBatch := 0, f.isConfirmed
 	for _, key := range f.keys {
-		fetched, entry := r.locks.Fetch(&f.locks, key)
+		fetched, entry := r.locks.FetchRow(&f.locks, key)
 		// Outside a lock queue, a Transact function sees only durably decided rows.
 		isHandedOff := fetched.IsLocked && !r.options.DisableEarlyHandoff
 		needsBatch = needsBatch || f.isExclusive && !isHandedOff && !r.log.isApplied(entry.DecisionBatch)
@@ -169,7 +169,7 @@ func (f *fetch) removeFetch() {
 	if f.pauseStart != 0 {
 		r.grouper.recordPause(r.now - f.pauseStart)
 	}
-	r.locks.Release(&f.locks)
+	r.locks.ReleaseRequest(&f.locks)
 	last := r.fetches[len(r.fetches)-1]
 	r.fetches[f.index], last.index = last, f.index
 	r.fetches[len(r.fetches)-1], r.fetches = nil, r.fetches[:len(r.fetches)-1]

@@ -154,8 +154,8 @@ func (s *replicatedState) countRecords(kind recordKind) (count int) {
 	return count
 }
 
-// encode returns a batch that recreates the state.
-func (s *replicatedState) encode() []byte {
+// encodeMetadata returns a batch that recreates the state.
+func (s *replicatedState) encodeMetadata() []byte {
 	buffer := appendBatchHeader(nil, 0, 0, s.clock)
 	if s.formatVersion != 0 {
 		buffer = appendFormatRecord(buffer, s.formatVersion)

@@ -82,4 +82,6 @@ func validateRow(row *kv.Row) error {
 
 // EncodeInitialMetadata returns the checkpoint metadata of a shard that has no transaction in
 // progress, and whose clock starts at clock.
-func EncodeInitialMetadata(clock uint64) []byte { return (&replicatedState{clock: clock}).encode() }
+func EncodeInitialMetadata(clock uint64) []byte {
+	return (&replicatedState{clock: clock}).encodeMetadata()
+}

@@ -190,5 +190,5 @@ func (t *transaction) buildLocks() {
 			locks.Reads = append(locks.Reads, t.reads[index-len(t.operations)])
 		}
 	}
-	c.locks.Build(locks)
+	c.locks.BuildClaims(locks)
 }

@@ -29,7 +29,7 @@ func (w *rowWriter) applyDecision(request *lock.Request, result *decisionResult,
 	if result.isCommitted {
 		w.commitSteps(request, result.timestamp, isOwnDecision)
 	} else {
-		w.locks.Release(request)
+		w.locks.ReleaseRequest(request)
 	}
 }
 
@@ -37,7 +37,7 @@ func (w *rowWriter) commitSteps(request *lock.Request, timestamp uint64, isOwnDe
 	for index := range request.Steps {
 		w.log.open.rowBytes += len(request.Steps[index].Value)
 	}
-	w.locks.Commit(request, timestamp, func(write lock.Write, timestamp uint64) {
+	w.locks.CommitWrites(request, timestamp, func(write lock.Write, timestamp uint64) {
 		entry := write.GetEntry()
 		w.recordWrite(entry, write, timestamp)
 		if isOwnDecision {

@@ -46,12 +46,12 @@ func (b *batch) clearSubmissions() {
 	b.submissions, b.requests = b.submissions[:0], b.requests[:0]
 }
 
-// Post runs run on the loop's goroutine, unless it returns ErrClosed. run must not block.
-func (l *Loop) Post(run func(*session.Session)) error {
+// PostTask runs run on the loop's goroutine, unless it returns ErrClosed. run must not block.
+func (l *Loop) PostTask(run func(*session.Session)) error {
 	return l.submitCall(submission{run: run}, nil)
 }
 
-// PostCall is Post for a call whose timeout runs from now. start receives options with the time that is left.
+// PostCall is PostTask for a call whose timeout runs from now. start receives options with the time that is left.
 func (l *Loop) PostCall(options session.Options, start func(*session.Session, session.Options)) error {
 	return l.submitCall(submission{start: start, options: options}, nil)
 }

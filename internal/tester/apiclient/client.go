@@ -21,6 +21,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -170,24 +171,29 @@ func (c *Client) CommitAsync(options client.CallOptions, transactionID string, o
 
 // commitWithRetries repeats request until a node answers with a status or a permanent error.
 func (c *Client) commitWithRetries(ctx context.Context, request []byte, wasUnknown bool) (kv.Outcome, error) {
-	for {
+	var response *puckettv1.Outcome
+	err := retry.RunUntilSuccess(ctx, retryDelay, func() error {
 		node := c.endpoints[c.nextIndex.Add(1)%uint64(len(c.endpoints))]
-		if node.callLimit.Acquire(ctx, 1) != nil {
-			return session.NewRefusedOutcome(session.RefusedError{Reason: kv.RefusalTimeout}, wasUnknown), nil //nolint:nilerr // A timeout is a status.
+		err := node.callLimit.Acquire(ctx, 1)
+		if err != nil {
+			return err
 		}
-		response, err := node.sendCommit(ctx, request)
-		node.callLimit.Release(1)
-		switch {
-		case errors.Is(err, errPermanent):
-			return kv.Outcome{}, err
-		case err != nil:
-			wasUnknown = true
-			time.Sleep(retryDelay)
-		case response.Status == puckettv1.Status_refused && wasUnknown:
-			return kv.Outcome{Status: kv.StatusUnknown, RetryAfter: response.RetryAfter.AsDuration()}, nil
-		default:
-			return decodeOutcome(response), nil
+		defer node.callLimit.Release(1)
+		if response, err = node.sendCommit(ctx, request); errors.Is(err, errPermanent) {
+			return retry.MarkPermanent(err)
 		}
+		wasUnknown = wasUnknown || err != nil
+		return err
+	})
+	switch {
+	case errors.Is(err, errPermanent):
+		return kv.Outcome{}, err
+	case err != nil:
+		return session.NewRefusedOutcome(session.RefusedError{Reason: kv.RefusalTimeout}, wasUnknown), nil //nolint:nilerr // A timeout is a status.
+	case response.Status == puckettv1.Status_refused && wasUnknown:
+		return kv.Outcome{Status: kv.StatusUnknown, RetryAfter: response.RetryAfter.AsDuration()}, nil
+	default:
+		return decodeOutcome(response), nil
 	}
 }
 

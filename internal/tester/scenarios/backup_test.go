@@ -16,16 +16,16 @@ func TestRuleBackupKeepsTheOrderOfOneClient(t *testing.T) {
 	for _, lateness := range []time.Duration{30 * time.Millisecond, 2 * time.Second} {
 		runScenario(t, newConfig(2), func(f *fixture) {
 			first, second := f.NewKey("note", 0), f.NewKey("note", 1)
-			lateAdvances := f.Hold(simcluster.MatchName("cut-advance-request"), matchToShard(1))
+			lateAdvances := f.HoldMessages(simcluster.MatchName("cut-advance-request"), matchToShard(1))
 			backup := f.AddClient(0).Backup()
 			f.waitForMessage(lateAdvances)
 			f.RunFor(10 * time.Millisecond)
-			f.Schedule(lateness, lateAdvances.Release)
+			f.ScheduleAction(lateness, lateAdvances.Release)
 			startTime := f.GetTime()
 			earlier := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(first, nil)), kv.StatusCommitted)
 			f.requireTrue(f.GetTime()-startTime < 300*time.Millisecond, "a purchase waited %v for a cut", f.GetTime()-startTime)
 			later := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Put(second, nil)), kv.StatusCommitted)
-			f.Await(backup)
+			f.AwaitCalls(backup)
 			cut := backup.Outcome.Timestamp
 			f.requireTrue(backup.Err != nil || earlier.Timestamp <= cut || later.Timestamp > cut,
 				"the cut at %d has the commit at %d without the earlier one at %d", cut, later.Timestamp, earlier.Timestamp)
@@ -38,13 +38,13 @@ func TestRuleBackupKeepsTheOrderOfOneClient(t *testing.T) {
 func TestRuleBackupSurvivesTheLossOfALeader(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seats, wallet := f.createStock(1, 10), f.createWallet(0)
-		pages := f.Hold(simcluster.MatchName("cut-scan-request"))
+		pages := f.HoldMessages(simcluster.MatchName("cut-scan-request"))
 		backup := f.AddClient(0).Backup()
 		f.waitForMessage(pages)
 		f.FindLeader(1).Crash()
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		pages.Release()
-		f.Await(backup)
+		f.AwaitCalls(backup)
 		// The checker compares the backup's rows with the history.
 		f.requireTrue(backup.Err == nil, "the backup failed: %v", backup.Err)
 	})
@@ -57,19 +57,19 @@ func TestRuleConcurrentBackupsHoldAnswersIndependently(t *testing.T) {
 		matchFrom := func(client *simulator.Client) simcluster.Filter {
 			return func(m *simcluster.Message) bool { return m.From == client.Address }
 		}
-		captures := f.Hold(simcluster.MatchName("cut-capture-request"), matchFrom(lowerClient))
-		lateAdvances := f.Hold(simcluster.MatchName("cut-advance-request"), matchFrom(higherClient), matchToShard(1))
+		captures := f.HoldMessages(simcluster.MatchName("cut-capture-request"), matchFrom(lowerClient))
+		lateAdvances := f.HoldMessages(simcluster.MatchName("cut-advance-request"), matchFrom(higherClient), matchToShard(1))
 		lower := lowerClient.Backup()
 		f.waitForMessage(captures)
 		higher := higherClient.Backup()
 		f.waitForMessage(lateAdvances)
 		f.RunFor(10 * time.Millisecond)
-		f.Schedule(10*time.Millisecond, captures.Release)
-		f.Schedule(50*time.Millisecond, lateAdvances.Release)
+		f.ScheduleAction(10*time.Millisecond, captures.Release)
+		f.ScheduleAction(50*time.Millisecond, lateAdvances.Release)
 		earlier := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(f.NewKey("note", 0), nil)), kv.StatusCommitted)
 		later := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Put(f.NewKey("note", 1), nil)), kv.StatusCommitted)
-		f.Await(lower)
-		f.Await(higher)
+		f.AwaitCalls(lower)
+		f.AwaitCalls(higher)
 		f.requireTrue(lower.Err == nil && higher.Err == nil, "the backups ended with the errors %v and %v", lower.Err, higher.Err)
 		cut := higher.Outcome.Timestamp
 		f.requireTrue(earlier.Timestamp > cut && later.Timestamp > cut, "the commits are at %d and %d, expected both above the cut at %d", earlier.Timestamp, later.Timestamp, cut)

@@ -20,14 +20,14 @@ func TestRuleAcknowledgementWaitsForAnEntry(t *testing.T) {
 			runScenario(t, newDualLeaderConfig(2), func(f *fixture) {
 				seat, wallet := f.createStock(1, 1), f.createWallet(0)
 				sale := newPurchase(f.NewTransactionID(0), wallet, seat)
-				decisions := f.Hold(simcluster.MatchName("decision"))
+				decisions := f.HoldMessages(simcluster.MatchName("decision"))
 				var deposed, successor *simcluster.Node
 				if isPreparedBefore {
 					f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
 					deposed, _ = f.deposeLeader(1)
 				} else {
 					deposed, successor = f.deposeLeader(1)
-					prepares := f.Hold(simcluster.MatchName("prepare"))
+					prepares := f.HoldMessages(simcluster.MatchName("prepare"))
 					started := sale.startCommit(f.client)
 					f.deliverTo(f.waitForMessage(prepares), successor)
 					f.requireStatus(started, kv.StatusCommitted)
@@ -36,7 +36,7 @@ func TestRuleAcknowledgementWaitsForAnEntry(t *testing.T) {
 				f.deliverTo(f.waitForMessage(decisions), deposed)
 				f.RunFor(time.Second)
 				f.requireTrue(simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 1, "the coordinator discarded the decision record")
-				f.Heal()
+				f.HealFaults()
 				f.requireCounter(seat, 0)
 			})
 		})
@@ -67,7 +67,7 @@ func TestRuleEscrowCoversPutsAndDeletes(t *testing.T) {
 			t.Run(c.name+" and "+name, func(t *testing.T) {
 				runScenario(t, newConfig(2), func(f *fixture) {
 					counter, writer := f.createCounter("counter/", 1, c.value), f.AddClient(0)
-					votes := f.Hold(simcluster.MatchName("vote"))
+					votes := f.HoldMessages(simcluster.MatchName("vote"))
 					writer.Timeout = time.Second
 					write := writer.Commit(f.NewTransactionID(0), c.getWrite(counter))
 					f.waitForMessage(votes)
@@ -95,12 +95,12 @@ func TestRuleDeposedCoordinatorIgnoresLaterAttempts(t *testing.T) {
 	runScenario(t, newDualLeaderConfig(2), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(0)
 		deposed, successor := f.deposeLeader(0)
-		f.Drop(simcluster.MatchName("decision"))
-		queries := f.Observe(simcluster.MatchName("query"))
+		f.DropMessages(simcluster.MatchName("decision"))
+		queries := f.ObserveMessages(simcluster.MatchName("query"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.addClientOf(successor)), kv.StatusCommitted)
 		f.deliverTo(f.waitForMessage(queries), deposed)
 		f.RunFor(100 * time.Millisecond)
-		f.Heal()
+		f.HealFaults()
 		f.requireCounter(seat, 0)
 	})
 }
@@ -111,7 +111,7 @@ func TestRuleDeposedCoordinatorIgnoresLaterAttempts(t *testing.T) {
 func TestRuleRepeatedPrepareIsNotAppliedAgain(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seats, wallet := f.createStock(1, 5), f.createWallet(0)
-		copies := f.Observe(simcluster.MatchName("prepare", "decision"))
+		copies := f.ObserveMessages(simcluster.MatchName("prepare", "decision"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		f.RunFor(100 * time.Millisecond)
 		copies.Remove()
@@ -127,12 +127,12 @@ func TestRuleRepeatedPrepareIsNotAppliedAgain(t *testing.T) {
 func TestRulePreparedLockOutlastsAnyPartition(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(0)
-		f.Drop(simcluster.MatchName("decision"))
+		f.DropMessages(simcluster.MatchName("decision"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.client), kv.StatusCommitted)
-		f.Isolate(getAddresses(f.GetGroup(0)...)...)
+		f.IsolateNodes(getAddresses(f.GetGroup(0)...)...)
 		f.RunFor(time.Minute)
 		f.requireBounds(seat, 0, 1)
-		f.Heal()
+		f.HealFaults()
 		f.RunFor(time.Second)
 		f.requireCounter(seat, 0)
 	})

@@ -64,7 +64,7 @@ func (f *fixture) deposeLeader(shard keyspace.ShardID) (deposed, successor *simc
 	f.RunFor(40 * time.Millisecond)
 	deposed = f.FindLeader(shard)
 	peers := f.getPeers(deposed)
-	f.Drop(simcluster.MatchBetween(getAddresses(deposed), getAddresses(peers...)))
+	f.DropMessages(simcluster.MatchBetween(getAddresses(deposed), getAddresses(peers...)))
 	f.RunFor(time.Millisecond)
 	for _, peer := range peers {
 		peer.JumpClock(time.Minute)
@@ -78,7 +78,7 @@ func (f *fixture) deposeLeader(shard keyspace.ShardID) (deposed, successor *simc
 // addClientOf returns a client that reaches only node in node's shard, until the cluster is healed.
 func (f *fixture) addClientOf(node *simcluster.Node) *simulator.Client {
 	client := f.AddClient(0)
-	f.Drop(simcluster.MatchBetween([]wire.Address{client.Address}, getAddresses(f.getPeers(node)...)))
+	f.DropMessages(simcluster.MatchBetween([]wire.Address{client.Address}, getAddresses(f.getPeers(node)...)))
 	return client
 }
 
@@ -86,5 +86,5 @@ func (f *fixture) addClientOf(node *simcluster.Node) *simulator.Client {
 func (f *fixture) deliverTo(message *simcluster.Message, node *simcluster.Node) {
 	redirected := *message
 	redirected.To = node.Address
-	f.Deliver(&redirected)
+	f.DeliverMessage(&redirected)
 }

@@ -62,7 +62,7 @@ func runOnce(t *testing.T, c config, script func(f *fixture)) {
 	f.client = f.AddClient(0)
 	script(f)
 	f.isFinishing = true
-	if err := f.Finish(); err != nil {
+	if err := f.FinishScenario(); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -97,7 +97,7 @@ func (f *fixture) waitForMessage(rule *simcluster.Rule) *simcluster.Message {
 // requireStatus waits for c, and requires one of the expected statuses.
 func (f *fixture) requireStatus(c *call, expected ...kv.Status) kv.Outcome {
 	f.t.Helper()
-	f.Await(c)
+	f.AwaitCalls(c)
 	f.requireTrue(c.Err == nil && slices.Contains(expected, c.Outcome.Status), "outcome is %+v with error %v, expected %v", c.Outcome, c.Err, expected)
 	return c.Outcome
 }
@@ -105,14 +105,14 @@ func (f *fixture) requireStatus(c *call, expected ...kv.Status) kv.Outcome {
 func (f *fixture) requireCounter(key string, expected int64) {
 	f.t.Helper()
 	read := f.AddClient(0).Read(key)
-	f.Await(read)
+	f.AwaitCalls(read)
 	f.requireTrue(read.Err == nil && read.Rows[0].Counter == expected, "read of %s returned %+v with error %v, expected %d", key, read.Rows, read.Err, expected)
 }
 
 func (f *fixture) requireBounds(key string, lowest, highest int64) kv.Bounds {
 	f.t.Helper()
 	read := f.AddClient(0).GetBounds(key)
-	f.Await(read)
+	f.AwaitCalls(read)
 	f.requireTrue(read.Err == nil && read.Bounds[0].Lowest == lowest && read.Bounds[0].Highest == highest,
 		"bounds of %s are %+v with error %v, expected %d to %d", key, read.Bounds, read.Err, lowest, highest)
 	return read.Bounds[0]
@@ -120,7 +120,7 @@ func (f *fixture) requireBounds(key string, lowest, highest int64) kv.Bounds {
 
 // countStatus waits for calls, and returns how many ended with status.
 func (f *fixture) countStatus(calls []*call, status kv.Status) (count int) {
-	f.Await(calls...)
+	f.AwaitCalls(calls...)
 	for _, c := range calls {
 		if c.Outcome.Status == status {
 			count++

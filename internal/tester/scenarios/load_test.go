@@ -54,7 +54,7 @@ func (f *fixture) startClosedLoop(concurrency int, startCall func() *call) *load
 func (l *load) addArrivals(getInterval func() time.Duration, startCall func() *call) {
 	if !l.isStopped {
 		l.addCall(startCall())
-		l.f.Schedule(getInterval(), func() { l.addArrivals(getInterval, startCall) })
+		l.f.ScheduleAction(getInterval(), func() { l.addArrivals(getInterval, startCall) })
 	}
 }
 
@@ -79,7 +79,7 @@ func (l *load) pollCalls() {
 			l.onEnd(c)
 		}
 	}
-	l.f.Schedule(loadPollInterval, l.pollCalls)
+	l.f.ScheduleAction(loadPollInterval, l.pollCalls)
 }
 
 func (l *load) stopCalls() { l.isStopped = true }

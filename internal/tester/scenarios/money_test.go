@@ -123,7 +123,7 @@ func TestCase16NegativePurchaseIsRejectedByTheStore(t *testing.T) {
 				f.requireCounter(stock, capacity)
 				f.requireCounter(wallet, initialBalance)
 				read := f.client.Read(rail.FormatOrderKey(transactionID))
-				f.Await(read)
+				f.AwaitCalls(read)
 				f.requireTrue(read.Err == nil && !read.Rows[0].Exists(), "read of the order returned %+v with error %v, expected no row", read.Rows, read.Err)
 			})
 		})

@@ -17,24 +17,24 @@ func TestCase10PausedLeaderServesNoStaleRead(t *testing.T) {
 		wallet, seat := f.createWallet(0), f.createStock(1, 1)
 		paused := f.FindLeader(0)
 		reader := f.addClientOf(paused)
-		f.Await(reader.Read(wallet))
-		delayedAcknowledgements := f.Hold(simcluster.MatchTo(paused.Address), simcluster.MatchName("MsgAppResp", "MsgHeartbeatResp"))
+		f.AwaitCalls(reader.Read(wallet))
+		delayedAcknowledgements := f.HoldMessages(simcluster.MatchTo(paused.Address), simcluster.MatchName("MsgAppResp", "MsgHeartbeatResp"))
 		inFlight := reader.Read(wallet)
 		f.waitForMessage(delayedAcknowledgements)
 		f.RunFor(150 * time.Millisecond)
 		paused.Pause()
-		f.Drop(simcluster.MatchTo(paused.Address), matchFromShard(0))
+		f.DropMessages(simcluster.MatchTo(paused.Address), matchFromShard(0))
 		f.waitForSuccessor(paused)
 		sale := newPurchase(f.NewTransactionID(0), wallet, seat)
 		f.requireStatus(sale.startCommit(f.addClientOf(f.FindLeader(0))), kv.StatusCommitted)
 
 		paused.Resume()
 		delayedAcknowledgements.Release()
-		f.Await(inFlight)
+		f.AwaitCalls(inFlight)
 		f.requireTrue(paused.GetStatus().IsServing, "node %v stepped down too early for this script", paused.Address)
 		reader.Timeout = 2 * time.Second
 		reads := []*call{reader.Read(wallet), reader.Read(wallet, seat), reader.GetBounds(wallet), reader.Scan(session.ScanRequest{}), reader.GetOutcome(sale.id)}
-		f.Await(reads...)
+		f.AwaitCalls(reads...)
 		for index, read := range reads {
 			f.requireTrue(read.Err != nil || read.Outcome.Status == kv.StatusRefused, "the replaced leader answered read %d with %+v", index, read)
 		}
@@ -62,7 +62,7 @@ func TestCase11OneWayAndPartialPartitions(t *testing.T) {
 			runScenario(t, newConfig(3), func(f *fixture) {
 				l := f.startPurchases(3, moderateRate)
 				f.RunFor(time.Second)
-				f.Drop(getFilter(f))
+				f.DropMessages(getFilter(f))
 				f.RunFor(3 * time.Second)
 				settledTerms := f.sumTerms()
 				f.requireFullGoodput(l, 27*time.Second)
@@ -96,7 +96,7 @@ const clockOffset = 8 * time.Hour
 
 func (f *fixture) runClockJumps(skewed *simcluster.Node, jumps ...time.Duration) {
 	seats, wallet := f.createStock(1, 10), f.createWallet(2)
-	lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
+	lostDecisions := f.DropMessages(simcluster.MatchName("decision"), matchToShard(1))
 	sale := newPurchase(f.NewTransactionID(0), wallet, seats)
 	f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
 	for _, jump := range jumps {
@@ -122,11 +122,11 @@ func (f *fixture) runClockJumps(skewed *simcluster.Node, jumps ...time.Duration)
 func TestRuleInDoubtHolderBlocksOnlyItsOwnUnits(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seats, wallet := f.createStock(1, 3), f.createWallet(1)
-		votes := f.Hold(simcluster.MatchName("vote"))
+		votes := f.HoldMessages(simcluster.MatchName("vote"))
 		newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.AddClient(0))
 		f.waitForMessage(votes)
 		votes.Remove()
-		f.Isolate(getAddresses(f.GetGroup(0)...)...)
+		f.IsolateNodes(getAddresses(f.GetGroup(0)...)...)
 		f.RunFor(3 * time.Second)
 		f.requireTrue(simulator.GetEngineStatus(f.FindLeader(1)).InDoubtCount == 1, "the reservation is not in doubt")
 
@@ -134,7 +134,7 @@ func TestRuleInDoubtHolderBlocksOnlyItsOwnUnits(t *testing.T) {
 		for _, expected := range []kv.Status{kv.StatusCommitted, kv.StatusCommitted, kv.StatusRefused} {
 			f.requireStatus(newPurchase(f.NewTransactionID(2), wallet, seats).startCommit(f.client), expected)
 		}
-		f.Await(reader)
+		f.AwaitCalls(reader)
 		f.requireTrue(reader.Err != nil && f.GetTime()-startTime < 100*time.Millisecond, "the read ended with error %v after %v, expected a prompt refusal", reader.Err, f.GetTime()-startTime)
 	})
 }

@@ -22,14 +22,14 @@ func TestRuleAbsentRowHasAVersion(t *testing.T) {
 			runScenario(t, newConfig(2), func(f *fixture) {
 				left, right := f.NewKey("token/", 0), f.NewKey("token/", 1)
 				f.commitOperations(0, kv.Put(right, nil))
-				delayedFetch := f.Hold(simcluster.MatchName("fetch-request"), matchToShard(1))
-				delayedValidation := f.Hold(simcluster.MatchName("validate-request"), matchToShard(0))
-				answers := f.Observe(simcluster.MatchName("fetch-response"))
+				delayedFetch := f.HoldMessages(simcluster.MatchName("fetch-request"), matchToShard(1))
+				delayedValidation := f.HoldMessages(simcluster.MatchName("validate-request"), matchToShard(0))
+				answers := f.ObserveMessages(simcluster.MatchName("fetch-response"))
 				read := f.AddClient(0).Read(left, right)
 				f.waitForMessage(answers)
 
 				f.commitOperations(1, kv.Delete(right), kv.Put(left, nil))
-				answers = f.Observe(simcluster.MatchName("validate-response"))
+				answers = f.ObserveMessages(simcluster.MatchName("validate-response"))
 				delayedFetch.Release()
 				f.waitForMessage(answers)
 
@@ -39,7 +39,7 @@ func TestRuleAbsentRowHasAVersion(t *testing.T) {
 					f.crashLeader(0)
 				}
 				delayedValidation.Release()
-				f.Await(read)
+				f.AwaitCalls(read)
 				f.requireTrue(read.Err == nil && read.Rows[0].Exists() != read.Rows[1].Exists(), "the read returned %+v with error %v, expected exactly one row", read.Rows, read.Err)
 			})
 		})
@@ -53,8 +53,8 @@ func TestRuleAbsentRowHasAVersion(t *testing.T) {
 func TestRuleReadIsConfirmedAfterItsEvaluation(t *testing.T) {
 	runScenario(t, newDualLeaderConfig(3), func(f *fixture) {
 		late, early, shared := f.NewKey("late/", 1), f.NewKey("early/", 1), f.NewKey("shared/", 2)
-		delayedPrepare := f.Hold(simcluster.MatchName("prepare"), matchFromShard(0), matchToShard(2))
-		votes := f.Observe(simcluster.MatchName("vote"), matchFromShard(1))
+		delayedPrepare := f.HoldMessages(simcluster.MatchName("prepare"), matchFromShard(0), matchToShard(2))
+		votes := f.ObserveMessages(simcluster.MatchName("vote"), matchFromShard(1))
 		lateWrite := f.client.Commit(f.NewTransactionID(0), kv.Put(late, nil), kv.Put(shared, []byte("late")))
 		f.waitForMessage(votes)
 		leader := f.FindLeader(1)
@@ -63,7 +63,7 @@ func TestRuleReadIsConfirmedAfterItsEvaluation(t *testing.T) {
 
 		_, successor := f.deposeLeader(1)
 		f.requireStatus(f.addClientOf(successor).Commit(f.NewTransactionID(1), kv.Put(early, nil), kv.Put(shared, []byte("early"))), kv.StatusCommitted)
-		decisions := f.Observe(simcluster.MatchName("decision"), matchFromShard(0), matchToShard(1))
+		decisions := f.ObserveMessages(simcluster.MatchName("decision"), matchFromShard(0), matchToShard(1))
 		delayedPrepare.Release()
 		f.requireStatus(lateWrite, kv.StatusCommitted)
 		f.deliverTo(f.waitForMessage(decisions), leader)
@@ -71,8 +71,8 @@ func TestRuleReadIsConfirmedAfterItsEvaluation(t *testing.T) {
 		f.requireTrue(simulator.GetEngineStatus(leader).Counters.Reads == 1, "the deposed leader did not evaluate the read, so the script tests nothing")
 		f.requireTrue(!read.IsDone, "the deposed leader answered with %+v", read.Rows)
 
-		f.Heal()
-		f.Await(read)
+		f.HealFaults()
+		f.AwaitCalls(read)
 		f.requireTrue(read.Err == nil && read.Rows[0].Exists() && read.Rows[1].Exists(), "the read returned %+v with error %v, expected both rows", read.Rows, read.Err)
 	})
 }
@@ -86,13 +86,13 @@ func TestRuleBoundsAndRejectionsAreConfirmedAfterTheirEvaluation(t *testing.T) {
 		deposed, successor := f.deposeLeader(1)
 		f.requireStatus(f.addClientOf(successor).Commit(f.NewTransactionID(1), kv.Add(seats, 5)), kv.StatusCommitted)
 
-		stalePrepares := f.Observe(simcluster.MatchName("prepare"), simcluster.MatchTo(deposed.Address))
+		stalePrepares := f.ObserveMessages(simcluster.MatchName("prepare"), simcluster.MatchTo(deposed.Address))
 		staleClient := f.addClientOf(deposed)
 		calls := []*call{staleClient.GetBounds(seats), staleClient.Commit(f.NewTransactionID(1), kv.Add(seats, -1)), f.client.Commit(f.NewTransactionID(0), kv.Add(seats, -1))}
 		f.waitForMessage(stalePrepares)
 		f.RunFor(500 * time.Millisecond)
-		f.Heal()
-		f.Await(calls...)
+		f.HealFaults()
+		f.AwaitCalls(calls...)
 		f.requireTrue(calls[0].Err == nil && calls[0].Bounds[0].Lowest >= 3, "bounds are %+v with error %v, expected at least 3", calls[0].Bounds, calls[0].Err)
 		f.requireStatus(calls[1], kv.StatusCommitted)
 		f.requireStatus(calls[2], kv.StatusCommitted)
@@ -120,7 +120,7 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 					f.client.MinTimestamp = highestTimestamp + 100
 				}
 				// These calls leave one shard's clock far ahead of the others.
-				f.Await(f.client.GetBounds(second, second, second), f.client.GetBounds(first, first, first, first, first, first))
+				f.AwaitCalls(f.client.GetBounds(second, second, second), f.client.GetBounds(first, first, first, first, first, first))
 				calls := []*call{
 					f.client.Commit(f.NewTransactionID(keyspace.ShardID(round%shardCount)), kv.Add(first, -3), kv.Add(second, 1)),
 					f.client.Read(first, second),
@@ -129,7 +129,7 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 					}}),
 				}
 				for _, finished := range calls {
-					f.Await(finished)
+					f.AwaitCalls(finished)
 					next := result{endTime: f.GetTime(), status: finished.Outcome.Status, attemptCount: finished.Outcome.AttemptCount}
 					for _, row := range finished.Rows {
 						next.counters = append(next.counters, row.Counter)
@@ -156,15 +156,15 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 func TestRuleBackupIncludesLateAddition(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seats, wallet := f.createStock(1, 10), f.createWallet(1)
-		lostDecisions := f.Drop(simcluster.MatchName("decision"))
+		lostDecisions := f.DropMessages(simcluster.MatchName("decision"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
-		cuts := f.Observe(simcluster.MatchName("cut-advance-request"), matchToShard(1))
+		cuts := f.ObserveMessages(simcluster.MatchName("cut-advance-request"), matchToShard(1))
 		backup := f.AddClient(0).Backup()
 		f.waitForMessage(cuts)
 		f.RunFor(10 * time.Millisecond)
 		later := f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		lostDecisions.Remove()
-		f.Await(backup)
+		f.AwaitCalls(backup)
 		// The checker compares the backup's rows with the history.
 		f.requireTrue(backup.Err == nil && backup.Outcome.Timestamp < later.Timestamp, "the backup ended at timestamp %d with error %v, expected one below %d", backup.Outcome.Timestamp, backup.Err, later.Timestamp)
 	})

@@ -14,8 +14,8 @@ import (
 func TestCase04PrepareAfterAbort(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seats, wallet := f.createStock(1, 2), f.createWallet(2)
-		delayed := f.Hold(simcluster.MatchName("prepare"), matchToShard(1))
-		aborts := f.Observe(simcluster.MatchName("abort"), matchToShard(1))
+		delayed := f.HoldMessages(simcluster.MatchName("prepare"), matchToShard(1))
+		aborts := f.ObserveMessages(simcluster.MatchName("abort"), matchToShard(1))
 		shortTimeoutClient := f.AddClient(0)
 		shortTimeoutClient.Timeout = 500 * time.Millisecond
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(shortTimeoutClient), kv.StatusRefused)
@@ -46,7 +46,7 @@ func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 		follower.Crash()
 		finished := newPurchase(f.NewTransactionID(1), wallet, seats)
 		original := f.requireStatus(finished.startCommit(f.client), kv.StatusCommitted)
-		lostDecisions := f.Drop(simcluster.MatchName("decision"))
+		lostDecisions := f.DropMessages(simcluster.MatchName("decision"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, remoteSeats).startCommit(f.client), kv.StatusCommitted)
 		lastIndex := leader.GetStatus().LastIndex
@@ -60,7 +60,7 @@ func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 			status := follower.GetStatus()
 			return status.SnapshotInstallCount > 0 && status.AppliedIndex == leader.GetStatus().LastIndex
 		})
-		f.Drop(simcluster.MatchFrom(other.Address), simcluster.MatchName("MsgPreVote", "MsgVote"))
+		f.DropMessages(simcluster.MatchFrom(other.Address), simcluster.MatchName("MsgPreVote", "MsgVote"))
 		f.requireTrue(f.crashLeader(1) == follower, "node %v did not become leader", follower.Address)
 
 		repeated := f.requireStatus(finished.startCommit(f.client), kv.StatusCommitted)
@@ -77,12 +77,12 @@ func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 func TestCase06NewLeaderRestoresReservationFirst(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seat, wallet, competingWallet := f.createStock(1, 1), f.createWallet(2), f.createWallet(2)
-		lostDecisions := f.Drop(simcluster.MatchName("decision"), matchToShard(1))
+		lostDecisions := f.DropMessages(simcluster.MatchName("decision"), matchToShard(1))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.client), kv.StatusCommitted)
 
 		var competingCalls []*call
 		for index := range 100 {
-			f.Schedule(time.Duration(index)*4*time.Millisecond, func() {
+			f.ScheduleAction(time.Duration(index)*4*time.Millisecond, func() {
 				competingCalls = append(competingCalls, newPurchase(f.NewTransactionID(keyspace.ShardID(index%3)), competingWallet, seat).startCommit(f.client))
 			})
 		}

@@ -23,7 +23,7 @@ func TestRuleReusedIDIsNotARerun(t *testing.T) {
 		f.requireStatus(rerun, kv.StatusCommitted)
 		f.requireTrue(rerun.Err == nil && rerun.Outcome.IsRerun, "the rerun returned %+v with error %v, expected IsRerun", rerun.Outcome, rerun.Err)
 		reuse := rewriteRow(otherKey)
-		f.Await(reuse)
+		f.AwaitCalls(reuse)
 		f.requireTrue(reuse.IsMismatch(), "the call with another key returned %+v with error %v, expected a mismatch", reuse.Outcome, reuse.Err)
 	})
 }

@@ -21,8 +21,8 @@ func TestRuleResendFollowsTheProbeThatPostponedIt(t *testing.T) {
 				runOnce(t, newConfig(2), func(f *fixture) {
 					seat, wallet := f.createStock(1, 1), f.createWallet(0)
 					f.RunFor(time.Second + startDelay)
-					f.Delay(pongDelay, simcluster.MatchName("shard-pong"))
-					f.Trigger(func(*simcluster.Message) bool { return false }, simcluster.MatchName("acknowledge"))
+					f.DelayMessages(pongDelay, simcluster.MatchName("shard-pong"))
+					f.AddTrigger(func(*simcluster.Message) bool { return false }, simcluster.MatchName("acknowledge"))
 					f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.client), kv.StatusCommitted)
 					f.waitUntil("the decision is acknowledged", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 0 })
 				})

@@ -13,7 +13,7 @@ func TestCase01AmbiguousCommitIsNeverReportedAsFailure(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(2)
 		sale := newPurchase(f.NewTransactionID(0), wallet, seat)
-		lostAnswers := f.Hold(simcluster.MatchName("commit-response"))
+		lostAnswers := f.HoldMessages(simcluster.MatchName("commit-response"))
 		f.client.Timeout = time.Second
 		first := sale.startCommit(f.client)
 		f.waitForMessage(lostAnswers)
@@ -22,13 +22,13 @@ func TestCase01AmbiguousCommitIsNeverReportedAsFailure(t *testing.T) {
 		coordinator := f.FindLeader(0)
 		coordinator.Crash()
 		followers := f.getPeers(coordinator)
-		f.Drop(simcluster.MatchBetween(getAddresses(followers[0]), getAddresses(followers[1])))
+		f.DropMessages(simcluster.MatchBetween(getAddresses(followers[0]), getAddresses(followers[1])))
 		f.requireStatus(first, kv.StatusUnknown)
 		retrier := f.AddClient(0)
 		retrier.Timeout, retrier.WasUnknown = 3*time.Second, true
 		f.requireStatus(sale.startCommit(retrier), kv.StatusUnknown)
 
-		f.Heal()
+		f.HealFaults()
 		outcome := f.requireStatus(sale.startCommit(retrier), kv.StatusCommitted)
 		f.requireTrue(outcome.IsDuplicate, "the retry executed the purchase again")
 		f.requireCounter(seat, 0)
@@ -41,7 +41,7 @@ func TestCase02QueryThatOvertakesItsTransaction(t *testing.T) {
 	overtake := func(f *fixture) (sale *purchase, seat string, delayed *simcluster.Rule) {
 		seat = f.createStock(1, 1)
 		sale = newPurchase(f.NewTransactionID(0), f.createWallet(2), seat)
-		delayed = f.Hold(simcluster.MatchName("commit-request"))
+		delayed = f.HoldMessages(simcluster.MatchName("commit-request"))
 		f.client.Timeout = time.Second
 		f.requireStatus(sale.startCommit(f.client), kv.StatusUnknown)
 		f.requireStatus(f.client.GetOutcome(sale.id), kv.StatusNotFound)
@@ -77,10 +77,10 @@ func TestCase03ReusedIDWithOtherOperations(t *testing.T) {
 				sales := []*purchase{newPurchase(id, f.createWallet(2), seats[0]), newPurchase(id, f.createWallet(4), seats[1])}
 				calls := []*call{sales[0].startCommit(f.AddClient(0))}
 				if !isConcurrent {
-					f.Await(calls[0])
+					f.AwaitCalls(calls[0])
 				}
 				calls = append(calls, sales[1].startCommit(f.AddClient(0)))
-				f.Await(calls...)
+				f.AwaitCalls(calls...)
 
 				committedIndex, mismatchedIndex := 0, 1
 				if calls[0].IsMismatch() {

@@ -26,7 +26,7 @@ func TestCase13PowerLossDuringWrite(t *testing.T) {
 			victim.LosePowerWhileWriting()
 		}
 		f.RunFor(2 * time.Second)
-		f.Heal()
+		f.HealFaults()
 		f.AwaitReadiness()
 		for _, victim := range victims {
 			f.getPeers(victim)[0].LosePower()
@@ -48,7 +48,7 @@ func (f *fixture) delayEveryFifthSync(node *simcluster.Node) {
 		if node.GetStatus().SyncCount%5 == 0 {
 			node.SetSyncDelay(3 * time.Second)
 		}
-		f.Schedule(time.Millisecond, adjustDelay)
+		f.ScheduleAction(time.Millisecond, adjustDelay)
 	}
 	adjustDelay()
 }

@@ -138,8 +138,8 @@ func (c *Cluster) Fail(err error) {
 	}
 }
 
-// Schedule calls action after delay.
-func (c *Cluster) Schedule(delay time.Duration, action func()) {
+// ScheduleAction calls action after delay.
+func (c *Cluster) ScheduleAction(delay time.Duration, action func()) {
 	c.events.pushEvent(event{time: c.now + delay, action: action})
 }
 
@@ -173,14 +173,14 @@ const maxEventsPerInstant = 1_000_000
 
 func (c *Cluster) runEvent(next event) {
 	if next.message != nil {
-		c.Deliver(next.message)
+		c.DeliverMessage(next.message)
 	} else {
 		next.action()
 	}
 }
 
-// Heal removes all rules and noise, repairs all disks, and resumes or starts every node.
-func (c *Cluster) Heal() {
+// HealFaults removes all rules and noise, repairs all disks, and resumes or starts every node.
+func (c *Cluster) HealFaults() {
 	c.Noise = Noise{}
 	for len(c.rules) > 0 {
 		c.rules[0].Remove()

@@ -66,7 +66,7 @@ func (f *faultInjector) silenceNode(node *Node) (undo func()) {
 		node.Pause()
 		return node.Resume
 	default:
-		return f.Isolate(node.Address).Remove
+		return f.IsolateNodes(node.Address).Remove
 	}
 	return node.Start
 }
@@ -92,7 +92,7 @@ func (f *faultInjector) rebootDuringExclusion() func() {
 	survivors := f.getPeers(silent)
 	copyRandomDisk := func() { f.copyDisk(DrawOne(f.random, survivors...)) }
 	// The lagging survivor lacks entries that the other has committed with the silent replica.
-	lag := f.Drop(MatchTo(DrawOne(f.random, survivors...).Address), MatchName("MsgApp"))
+	lag := f.DropMessages(MatchTo(DrawOne(f.random, survivors...).Address), MatchName("MsgApp"))
 	f.scheduleUndoAfter(f.drawDelay(2*time.Second), lag.Remove)
 	copyRandomDisk()
 	f.scheduleUndoAfter(f.drawDelay(100*time.Millisecond), func() {
@@ -117,7 +117,7 @@ func (f *faultInjector) rebootDuringExclusion() func() {
 func (f *faultInjector) interruptReadmission(returned *Node, survivors []*Node) {
 	separated := DrawOne(f.random, survivors...)
 	f.scheduleUndoAfter(f.drawDelay(400*time.Millisecond), func() {
-		partition := f.Isolate(separated.Address)
+		partition := f.IsolateNodes(separated.Address)
 		f.scheduleUndoAfter(f.drawDelay(2*time.Second), func() {
 			f.scheduleUndo(f.silenceNode(returned))
 			f.rebootNodes(survivors)

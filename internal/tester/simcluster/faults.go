@@ -54,7 +54,7 @@ func (c *Cluster) RunWithFaults(duration, meanInterval time.Duration) (faultCoun
 	for index := 0; index < len(injector.pendingUndos); index++ { //nolint:intrange // An undo may append another.
 		injector.runUndo(index)
 	}
-	c.Heal()
+	c.HealFaults()
 	return injector.faultCount
 }
 
@@ -79,7 +79,7 @@ func (f *faultInjector) scheduleUndo(undo func()) {
 func (f *faultInjector) scheduleUndoAfter(delay time.Duration, undo func()) {
 	index := len(f.pendingUndos)
 	f.pendingUndos = append(f.pendingUndos, undo)
-	f.Schedule(delay, func() { f.runUndo(index) })
+	f.ScheduleAction(delay, func() { f.runUndo(index) })
 }
 
 func (f *faultInjector) runUndo(index int) {
@@ -161,7 +161,7 @@ func (f *faultInjector) matchRandomStep() Filter {
 
 // crashAtMessage stops the sender or the receiver of a message, just before or after it is sent.
 func (f *faultInjector) crashAtMessage() func() {
-	return f.Trigger(func(m *Message) bool {
+	return f.AddTrigger(func(m *Message) bool {
 		target := m.From
 		if target.IsClient() || !m.To.IsClient() && f.random.IntN(4) == 0 {
 			target = m.To
@@ -196,13 +196,13 @@ func (f *faultInjector) jumpClock() func() {
 	return nil
 }
 
-func (f *faultInjector) isolateNode() func() { return f.Isolate(f.drawNode().Address).Remove }
+func (f *faultInjector) isolateNode() func() { return f.IsolateNodes(f.drawNode().Address).Remove }
 
 // partitionNode disconnects a node from its own group or from all others, but not from the clients.
 func (f *faultInjector) partitionNode(isOwnGroup bool) (undo func()) {
 	address := f.drawNode().Address
 	others := f.selectAddresses(func(a wire.Address) bool { return (a.GetShard() == address.GetShard()) == isOwnGroup })
-	return f.Drop(MatchBetween([]wire.Address{address}, others)).Remove
+	return f.DropMessages(MatchBetween([]wire.Address{address}, others)).Remove
 }
 
 func (f *faultInjector) isolateFromGroup() func() { return f.partitionNode(true) }
@@ -211,21 +211,21 @@ func (f *faultInjector) isolateFromShards() func() { return f.partitionNode(fals
 
 func (f *faultInjector) partitionOneWay() func() {
 	if f.random.IntN(2) == 0 {
-		return f.Drop(MatchFrom(f.drawNode().Address)).Remove
+		return f.DropMessages(MatchFrom(f.drawNode().Address)).Remove
 	}
-	return f.Drop(MatchTo(f.drawNode().Address)).Remove
+	return f.DropMessages(MatchTo(f.drawNode().Address)).Remove
 }
 
 func (f *faultInjector) partitionNodes() func() {
 	drawSide := func() []wire.Address {
 		return f.selectAddresses(func(wire.Address) bool { return f.random.IntN(3) == 0 })
 	}
-	return f.Drop(MatchBetween(drawSide(), drawSide())).Remove
+	return f.DropMessages(MatchBetween(drawSide(), drawSide())).Remove
 }
 
 func (f *faultInjector) partitionShards() func() {
 	shard := f.drawAnyNode().Address.GetShard()
-	return f.Drop(func(m *Message) bool {
+	return f.DropMessages(func(m *Message) bool {
 		return !m.From.IsClient() && !m.To.IsClient() && (m.From.GetShard() == shard) != (m.To.GetShard() == shard)
 	}).Remove
 }
@@ -233,9 +233,9 @@ func (f *faultInjector) partitionShards() func() {
 // holdMessages delays what one node sends, or one protocol step, possibly across several terms.
 func (f *faultInjector) holdMessages() func() {
 	if f.random.IntN(2) == 0 {
-		return f.Hold(MatchFrom(f.drawNode().Address)).Release
+		return f.HoldMessages(MatchFrom(f.drawNode().Address)).Release
 	}
-	rule := f.Hold(f.matchRandomStep())
+	rule := f.HoldMessages(f.matchRandomStep())
 	return func() {
 		rule.Remove()
 		f.scheduleUndo(rule.Release)
@@ -244,7 +244,7 @@ func (f *faultInjector) holdMessages() func() {
 
 // replayMessages delivers a copy of a whole exchange again, in order, after it has ended.
 func (f *faultInjector) replayMessages() func() {
-	rule := f.Observe(MatchTo(f.drawNode().Address), func(m *Message) bool { return !m.From.IsClient() })
+	rule := f.ObserveMessages(MatchTo(f.drawNode().Address), func(m *Message) bool { return !m.From.IsClient() })
 	return rule.Release
 }
 
@@ -253,7 +253,7 @@ func (f *faultInjector) replayMessages() func() {
 func (f *faultInjector) deposeLeader() func() {
 	node := f.drawNode()
 	group := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == node.Address.GetShard() })
-	cut := f.Drop(MatchBetween([]wire.Address{node.Address}, group))
+	cut := f.DropMessages(MatchBetween([]wire.Address{node.Address}, group))
 	node.Pause()
 	f.scheduleUndoAfter(time.Duration(600+f.random.IntN(400))*time.Millisecond, func() {
 		node.Resume()
@@ -262,7 +262,7 @@ func (f *faultInjector) deposeLeader() func() {
 	return nil
 }
 
-func (f *faultInjector) dropMessageName() func() { return f.Drop(f.matchRandomStep()).Remove }
+func (f *faultInjector) dropMessageName() func() { return f.DropMessages(f.matchRandomStep()).Remove }
 
 func (f *faultInjector) addNoise() func() {
 	drawProbability := func() float64 { return f.random.Float64() * 0.2 * float64(f.random.IntN(2)) }
@@ -327,11 +327,11 @@ func (f *faultInjector) loseDataDuringFailover() func() {
 	follower := f.GetGroup(shard)[(leader.Address.GetReplica()+1+f.random.IntN(2))%keyspace.ReplicaCount]
 	f.copyDisk(follower)
 	matchAppends := MatchName("MsgApp", "snapshot-chunk")
-	lag := f.Drop(func(m *Message) bool { return m.From == leader.Address && m.To != follower.Address }, matchAppends)
-	acknowledgements := f.Hold(MatchFrom(follower.Address), func(*Message) bool { return f.random.IntN(8) == 0 })
+	lag := f.DropMessages(func(m *Message) bool { return m.From == leader.Address && m.To != follower.Address }, matchAppends)
+	acknowledgements := f.HoldMessages(MatchFrom(follower.Address), func(*Message) bool { return f.random.IntN(8) == 0 })
 	f.scheduleUndoAfter(time.Duration(f.random.IntN(200))*time.Millisecond, func() {
 		acknowledgements.Remove()
-		catchUp := f.Drop(MatchFrom(leader.Address), matchAppends)
+		catchUp := f.DropMessages(MatchFrom(leader.Address), matchAppends)
 		f.replaceDisk(follower)
 		follower.Start()
 		f.scheduleUndoAfter(time.Duration(f.random.IntN(80))*time.Millisecond, func() {

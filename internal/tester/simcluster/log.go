@@ -187,7 +187,7 @@ func (l *simulatedLog) getRecovered() replica.Recovered {
 // disk postpones it.
 func (n *Node) scheduleDiskWork(latency time.Duration, complete func()) {
 	startCount := n.startCount
-	n.cluster.Schedule(n.cluster.drawLatency(latency)+n.syncDelay, func() {
+	n.cluster.ScheduleAction(n.cluster.drawLatency(latency)+n.syncDelay, func() {
 		switch {
 		case !n.IsRunning() || n.startCount != startCount:
 		case n.isDiskStalled:

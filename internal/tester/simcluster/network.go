@@ -85,21 +85,21 @@ func (c *Cluster) addRule(filters []Filter, intercept func(*Rule, *Message) bool
 	return rule
 }
 
-// Drop loses messages.
-func (c *Cluster) Drop(filters ...Filter) *Rule {
+// DropMessages loses messages.
+func (c *Cluster) DropMessages(filters ...Filter) *Rule {
 	return c.addRule(filters, func(*Rule, *Message) bool { return false })
 }
 
-// Hold keeps messages in Rule.Messages, for Rule.Release or Cluster.Deliver.
-func (c *Cluster) Hold(filters ...Filter) *Rule {
+// HoldMessages keeps messages in Rule.Messages, for Rule.Release or Cluster.Deliver.
+func (c *Cluster) HoldMessages(filters ...Filter) *Rule {
 	return c.addRule(filters, func(rule *Rule, m *Message) bool {
 		rule.Messages = append(rule.Messages, m)
 		return false
 	})
 }
 
-// Delay delivers messages after delay instead of the network's latency, and without noise.
-func (c *Cluster) Delay(delay time.Duration, filters ...Filter) *Rule {
+// DelayMessages delivers messages after delay instead of the network's latency, and without noise.
+func (c *Cluster) DelayMessages(delay time.Duration, filters ...Filter) *Rule {
 	return c.addRule(filters, func(_ *Rule, m *Message) bool {
 		c.lastDelayedArrival = max(c.lastDelayedArrival, c.now+delay)
 		c.events.pushEvent(event{time: c.now + delay, message: m})
@@ -107,26 +107,26 @@ func (c *Cluster) Delay(delay time.Duration, filters ...Filter) *Rule {
 	})
 }
 
-// Observe records messages in Rule.Messages, and lets them pass.
-func (c *Cluster) Observe(filters ...Filter) *Rule {
+// ObserveMessages records messages in Rule.Messages, and lets them pass.
+func (c *Cluster) ObserveMessages(filters ...Filter) *Rule {
 	return c.addRule(filters, func(rule *Rule, m *Message) bool {
 		rule.Messages = append(rule.Messages, m)
 		return true
 	})
 }
 
-// Trigger calls action for the next message, which continues if action returns true. If action
+// AddTrigger calls action for the next message, which continues if action returns true. If action
 // stops the sender, the rest of that step's messages are lost.
-func (c *Cluster) Trigger(action func(*Message) bool, filters ...Filter) *Rule {
+func (c *Cluster) AddTrigger(action func(*Message) bool, filters ...Filter) *Rule {
 	return c.addRule(filters, func(rule *Rule, m *Message) bool {
 		rule.Remove()
 		return action(m)
 	})
 }
 
-// Isolate loses all messages between the given addresses and the others, clients included.
-func (c *Cluster) Isolate(side ...wire.Address) *Rule {
-	return c.Drop(func(m *Message) bool { return slices.Contains(side, m.From) != slices.Contains(side, m.To) })
+// IsolateNodes loses all messages between the given addresses and the others, clients included.
+func (c *Cluster) IsolateNodes(side ...wire.Address) *Rule {
+	return c.DropMessages(func(m *Message) bool { return slices.Contains(side, m.From) != slices.Contains(side, m.To) })
 }
 
 // Remove ends the rule. Held messages stay in Messages.
@@ -139,7 +139,7 @@ func (r *Rule) Remove() {
 func (r *Rule) Release() {
 	r.Remove()
 	for _, message := range r.Messages {
-		r.cluster.Deliver(message)
+		r.cluster.DeliverMessage(message)
 	}
 	r.Messages = nil
 }
@@ -199,8 +199,8 @@ func (c *Cluster) applyNoise(message *Message, arrivalTime time.Duration) bool {
 // AwaitDelayedMessages runs until the messages that Noise or Delay has delayed so far have arrived.
 func (c *Cluster) AwaitDelayedMessages() { c.RunFor(max(c.lastDelayedArrival-c.now, 0)) }
 
-// Deliver passes message to its receiver now, without applying rules.
-func (c *Cluster) Deliver(message *Message) {
+// DeliverMessage passes message to its receiver now, without applying rules.
+func (c *Cluster) DeliverMessage(message *Message) {
 	receiver := c.getProcess(message.To)
 	if receiver.handler == nil {
 		c.traceMessage("refused", message)
@@ -214,7 +214,7 @@ func (c *Cluster) Deliver(message *Message) {
 }
 
 func (c *Cluster) reportDisconnect(observer, peer wire.Address) {
-	c.Schedule(c.drawLatency(c.config.NetworkLatency), func() {
+	c.ScheduleAction(c.drawLatency(c.config.NetworkLatency), func() {
 		process := c.getProcess(observer)
 		process.receiveInput(func() { process.handler.HandleDisconnect(peer) })
 	})

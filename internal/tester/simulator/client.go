@@ -202,7 +202,7 @@ func (c *Client) runRounds(attempt *session.Attempt, call *Call, remaining Trans
 			return
 		}
 		call.Rows, remaining.Rounds = append(call.Rows, rows...), remaining.Rounds[1:]
-		c.scenario.Schedule(remaining.ThinkTime, func() {
+		c.scenario.ScheduleAction(remaining.ThinkTime, func() {
 			if c.IsRunning() {
 				c.runRounds(attempt, call, remaining)
 				c.Wake()

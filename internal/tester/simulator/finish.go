@@ -13,9 +13,9 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// Finish heals the cluster, resolves every transaction ID, waits until no lock is left, reads the
+// FinishScenario heals the cluster, resolves every transaction ID, waits until no lock is left, reads the
 // final state and checks the history. It returns the first violation of the whole scenario.
-func (s *Scenario) Finish() error {
+func (s *Scenario) FinishScenario() error {
 	s.recoverFromFaults()
 	return s.checkHistory()
 }
@@ -23,7 +23,7 @@ func (s *Scenario) Finish() error {
 // checkHistory is the part of Finish that follows the recovery.
 func (s *Scenario) checkHistory() error {
 	for _, client := range s.clients {
-		s.Await(append([]*Call(nil), client.pending...)...)
+		s.AwaitCalls(append([]*Call(nil), client.pending...)...)
 	}
 	s.resolveTransactions()
 	s.AwaitDelayedMessages()
@@ -40,7 +40,7 @@ func (s *Scenario) checkHistory() error {
 }
 
 func (s *Scenario) recoverFromFaults() {
-	s.Heal()
+	s.HealFaults()
 	s.history.AddFault(history.Fault{Kind: "simulated faults", End: s.takeHistoryTime()})
 	s.resolveTransactions()
 	s.AwaitReadiness()
@@ -65,7 +65,7 @@ func (s *Scenario) resolveTransactions() {
 		if len(calls) == 0 {
 			return
 		}
-		s.Await(calls...)
+		s.AwaitCalls(calls...)
 		s.RunFor(pollInterval)
 	}
 }
@@ -114,7 +114,7 @@ func (s *Scenario) recordFinalState() {
 
 // expectAnswers waits for calls to a healthy cluster. It is a violation if one is refused or unknown.
 func (s *Scenario) expectAnswers(calls ...*Call) bool {
-	s.Await(calls...)
+	s.AwaitCalls(calls...)
 	for _, call := range calls {
 		_, isRefused := errors.AsType[*session.RefusedError](call.Err)
 		// A Transact that declines after a change of leader cannot know the outcome of its earlier attempt.

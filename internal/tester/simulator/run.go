@@ -106,10 +106,10 @@ func (r *run) executePhases() error {
 	}
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
 	for range burstCount {
-		r.Schedule(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })
+		r.ScheduleAction(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })
 	}
 	for range simcluster.DrawOne(r.random, 0, 0, 1, 4) {
-		r.Schedule(r.drawDuration(duration), r.startUnevenBackup)
+		r.ScheduleAction(r.drawDuration(duration), r.startUnevenBackup)
 	}
 	r.totals.FaultCount = r.RunWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))
 	r.RunFor(maxBurstSpread)
@@ -164,7 +164,7 @@ const maxBurstSpread = 60 * time.Millisecond
 func (r *run) startBurst(maxSize int) {
 	spread := maxBurstSpread >> r.random.IntN(6)
 	for range 1 + r.random.IntN(maxSize) {
-		r.Schedule(r.drawDuration(spread), func() {
+		r.ScheduleAction(r.drawDuration(spread), func() {
 			if r.config.CrossCheck && r.countOpenCalls() >= maxCrossCheckConcurrency {
 				return
 			}
@@ -174,7 +174,7 @@ func (r *run) startBurst(maxSize int) {
 		})
 	}
 	if r.random.IntN(12) == 0 {
-		r.Schedule(r.drawDuration(maxBurstSpread), func() {
+		r.ScheduleAction(r.drawDuration(maxBurstSpread), func() {
 			index := r.random.IntN(len(r.activeClients))
 			r.activeClients[index].Kill(r.random.IntN(2) == 0)
 			r.activeClients[index] = r.addSkewedClient()
@@ -194,7 +194,7 @@ func (r *run) startUnevenBackup() {
 	for shard := range keyspace.ShardID(r.shards.ShardCount) {
 		if delay := simcluster.DrawOne(r.random, 0, 0, 10*time.Millisecond, 80*time.Millisecond, 400*time.Millisecond); delay > 0 {
 			isToShard := func(m *simcluster.Message) bool { return m.From == client.Address && m.To.GetShard() == shard }
-			r.Delay(delay, append([]simcluster.Filter{isToShard}, filters...)...)
+			r.DelayMessages(delay, append([]simcluster.Filter{isToShard}, filters...)...)
 		}
 	}
 	r.totals.CallCount++
@@ -208,6 +208,6 @@ func (r *run) continueSequence(client *Client, backup *Call, remainingCount int)
 	r.totals.CallCount++
 	start := simcluster.DrawOne(r.random, (*workload).commitInsert, (*workload).startCall)
 	start(r.workload, client).onDone = func() {
-		r.Schedule(r.drawDuration(10*time.Millisecond), func() { r.continueSequence(client, backup, remainingCount-1) })
+		r.ScheduleAction(r.drawDuration(10*time.Millisecond), func() { r.continueSequence(client, backup, remainingCount-1) })
 	}
 }

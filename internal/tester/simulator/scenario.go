@@ -74,8 +74,8 @@ func GetEngineStatus(node *simcluster.Node) txn.Status {
 	return node.Engine.(*txn.Engine).GetStatus(node.GetClock())
 }
 
-// Await runs until all calls are done, and reports whether they were before any violation.
-func (s *Scenario) Await(calls ...*Call) bool {
+// AwaitCalls runs until all calls are done, and reports whether they were before any violation.
+func (s *Scenario) AwaitCalls(calls ...*Call) bool {
 	return s.RunUntil(wire.MaxTimeout, func() bool {
 		for len(calls) > 0 && calls[0].IsDone {
 			calls = calls[1:]

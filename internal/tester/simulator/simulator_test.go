@@ -66,11 +66,11 @@ func TestLossOutsideTheFaultModelFails(t *testing.T) {
 	for _, node := range s.GetGroup(0) {
 		disks = append(disks, node.CopyDisk())
 	}
-	s.Await(client.Commit(s.NewTransactionID(0), kv.Add(keys[0], 1)))
+	s.AwaitCalls(client.Commit(s.NewTransactionID(0), kv.Add(keys[0], 1)))
 	for index, node := range s.GetGroup(0) {
 		node.RestoreDisk(disks[index])
 	}
-	if s.Finish() == nil {
+	if s.FinishScenario() == nil {
 		t.Error("the scenario passed although all three replicas lost a commit")
 	}
 }
@@ -78,26 +78,26 @@ func TestLossOutsideTheFaultModelFails(t *testing.T) {
 func TestDeclinedTransactionNeverSeesHalfOfAnother(t *testing.T) {
 	s, writer, keys := startScenario(t)
 	// The writer holds the first key, and its prepare has not reached the shard of the second.
-	prepares := s.Hold(simcluster.MatchName("prepare"))
+	prepares := s.HoldMessages(simcluster.MatchName("prepare"))
 	write := writer.Transact(s.NewTransactionID(0), Transaction{
 		Rounds: [][]string{keys[:1]},
 		Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Add(keys[0], -1), kv.Add(keys[1], 1)} },
 	})
 	s.RunFor(5 * time.Millisecond)
 
-	validations := s.Hold(simcluster.MatchName("validate-request"), simcluster.MatchTo(s.FindLeader(0).Address))
+	validations := s.HoldMessages(simcluster.MatchName("validate-request"), simcluster.MatchTo(s.FindLeader(0).Address))
 	read := s.AddClient(0).Transact(s.NewTransactionID(0), Transaction{
 		Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return nil },
 	})
 	s.RunFor(10 * time.Millisecond)
 	prepares.Release()
-	s.Await(write)
+	s.AwaitCalls(write)
 	validations.Release()
-	s.Await(read)
+	s.AwaitCalls(read)
 	if !errors.Is(read.Err, ErrDeclined) || read.Rows[0].Counter+read.Rows[1].Counter != 6 {
 		t.Errorf("the reader ended with error %v and rows %v, expected to decline with a sum of 6", read.Err, read.Rows)
 	}
-	if err := s.Finish(); err != nil {
+	if err := s.FinishScenario(); err != nil {
 		t.Error(err)
 	}
 }
@@ -106,7 +106,7 @@ func TestWoundedIncreaseDoesNotOvertakeOlderDecrease(t *testing.T) {
 	s, older, keys := startScenario(t)
 	// The older transaction holds the second key. Whether it can take 4 from the first depends on
 	// the younger one, which waits for the second key.
-	prepares := s.Hold(simcluster.MatchName("prepare"))
+	prepares := s.HoldMessages(simcluster.MatchName("prepare"))
 	first := older.Commit(s.NewTransactionID(1), kv.PutCounter(keys[1], 5, 0, 100), kv.Add(keys[0], -4))
 	s.RunFor(5 * time.Millisecond)
 	second := s.AddClient(0).Commit(s.NewTransactionID(0), kv.Add(keys[0], 2), kv.Add(keys[1], 1))
@@ -116,7 +116,7 @@ func TestWoundedIncreaseDoesNotOvertakeOlderDecrease(t *testing.T) {
 	if first.Outcome.Status != kv.StatusRejected || second.Outcome.Status != kv.StatusCommitted {
 		t.Errorf("outcomes are %+v and %+v, expected a rejection and a commit", first.Outcome, second.Outcome)
 	}
-	if err := s.Finish(); err != nil {
+	if err := s.FinishScenario(); err != nil {
 		t.Error(err)
 	}
 }
