@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/ops/bulk"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -49,6 +51,7 @@ func TestBulk(t *testing.T) {
 	t.Run("file with a corrected header is written", func(t *testing.T) { testCorrectedHeader(t, c) })
 	t.Run("import completed in format 1 is not repeated", func(t *testing.T) { testFormat1Import(t, c) })
 	t.Run("import interrupted in format 1 is resumed", func(t *testing.T) { testFormat1Resume(t, c) })
+	t.Run("import of format 1 on another shard count is not repeated", func(t *testing.T) { testRestoredFormat1Import(t, c) })
 }
 
 func testLoad(t *testing.T, c *client.Client) {
@@ -166,6 +169,27 @@ func testFormat1Import(t *testing.T, c *client.Client) {
 	}
 	if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.Kind != bulk.ImportRepeat {
 		t.Fatalf("result %+v, error %v; expected a repeat", result, err)
+	}
+}
+
+// testRestoredFormat1Import has the markers that format 1 commits on one shard, as a restore copies them.
+func testRestoredFormat1Import(t *testing.T, c *client.Client) {
+	source, err := bulk.Inspect(t.Context(), strings.NewReader("key,counter\nold/1,100\n"), rowfile.Options{Format: rowfile.FormatCSV})
+	if err != nil {
+		t.Fatal(err)
+	}
+	options := bulk.ImportOptions{Overwrite: true, ID: "restored"}
+	for _, step := range []struct {
+		marker        string
+		expectedError error
+	}{{"start", bulk.ErrCannotResume}, {"end", nil}} {
+		transactionID := fmt.Sprintf("{bulk0}import-7a8cf21db53b75c82e05e9f0-1-true-%x-%s", xxhash.Sum64String(options.ID), step.marker)
+		if outcome, err := c.Commit(t.Context(), transactionID); outcome.Status != kv.StatusCommitted {
+			t.Fatalf("outcome %+v, error %v", outcome, err)
+		}
+		if result, err := bulk.Import(t.Context(), c, source, options); !errors.Is(err, step.expectedError) || result.WrittenCount > 0 {
+			t.Fatalf("after the %s marker: result %+v, error %v; expected no row and error %v", step.marker, result, err, step.expectedError)
+		}
 	}
 }
 

@@ -24,11 +24,13 @@ type committer struct {
 	tags []string
 }
 
+func formatTag(number int) string { return fmt.Sprintf("{bulk%d}", number) }
+
 func newCommitter(c *client.Client) *committer {
 	tags := make([]string, c.GetShardCount())
 	// The text of an ID up to its first '}' selects its shard.
 	for number, missingCount := 0, len(tags); missingCount > 0; number++ {
-		tag := fmt.Sprintf("{bulk%d}", number)
+		tag := formatTag(number)
 		if shard := c.GetTransactionShard(tag); tags[shard] == "" {
 			tags[shard] = tag
 			missingCount--

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -39,6 +42,8 @@ type importState struct {
 	// format1Prefix is the batchPrefix of format 1, which is the same for files that differ only in
 	// their CSV header.
 	format1Prefix string
+	// formatFormat1Prefix returns the format1Prefix of a cluster with shardCount shards.
+	formatFormat1Prefix func(shardCount int) string
 }
 
 func newImportState(c *client.Client, source *Source, options ImportOptions) importState {
@@ -46,12 +51,15 @@ func newImportState(c *client.Client, source *Source, options ImportOptions) imp
 	if options.ID != "" {
 		idHash = xxhash.Sum64String(options.ID)
 	}
-	format1Prefix := fmt.Sprintf("import-%s-%d-%t-%x", source.fileDigest, c.GetShardCount(), options.Overwrite, idHash)
+	formatFormat1Prefix := func(shardCount int) string {
+		return fmt.Sprintf("import-%s-%d-%t-%x", source.fileDigest, shardCount, options.Overwrite, idHash)
+	}
+	format1Prefix := formatFormat1Prefix(c.GetShardCount())
 	return importState{
 		committer:     newCommitter(c),
 		markerPrefix:  fmt.Sprintf("import-%x-%t-%x", source.rowDigest, options.Overwrite, idHash),
 		batchPrefix:   fmt.Sprintf("%s-%x", format1Prefix, source.rowDigest),
-		format1Prefix: format1Prefix,
+		format1Prefix: format1Prefix, formatFormat1Prefix: formatFormat1Prefix,
 	}
 }
 
@@ -74,7 +82,42 @@ func (s *importState) loadKind(ctx context.Context) (ImportKind, error) {
 			return marker.kind, err
 		}
 	}
-	return ImportNew, nil
+	return s.findRestoredFormat1Import(ctx)
+}
+
+// findRestoredFormat1Import looks for the markers of format 1 under every shard count, because the
+// cluster may have been restored onto another one since, and nothing records the earlier count.
+func (s *importState) findRestoredFormat1Import(ctx context.Context) (ImportKind, error) {
+	const concurrentLookupCount = 512
+	var isStarted, isEnded atomic.Bool
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentLookupCount)
+	// Shard 0 shrinks as the count grows, so the number of its first tag never decreases.
+	for shardCount, tagNumber := 1, 0; shardCount <= keyspace.SlotCount; shardCount++ {
+		for (keyspace.Map{ShardCount: shardCount}).GetTransactionShard(formatTag(tagNumber)) != 0 {
+			tagNumber++
+		}
+		prefix := formatTag(tagNumber) + s.formatFormat1Prefix(shardCount)
+		group.Go(func() error {
+			outcome, err := s.client.GetOutcome(ctx, prefix+"-start")
+			if err != nil || !outcome.Status.IsFinal() {
+				return err
+			}
+			isStarted.Store(true)
+			if outcome, err = s.client.GetOutcome(ctx, prefix+"-end"); outcome.Status.IsFinal() {
+				isEnded.Store(true)
+			}
+			return err
+		})
+	}
+	switch err := group.Wait(); {
+	case err != nil || isEnded.Load():
+		return ImportRepeat, err
+	case isStarted.Load():
+		return ImportResume, ErrCannotResume
+	default:
+		return ImportNew, nil
+	}
 }
 
 // markStart names batchPrefix in the marker's operation, so that the cluster reports a call with
