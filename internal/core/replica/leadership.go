@@ -124,6 +124,21 @@ func (l *leadership) isCommitStalled() bool {
 	return l.appends.uncommittedSince <= l.now-l.options.HeartbeatInterval-lateCommitFactor*(l.appends.commitLatency+l.delay.getGroupPeak(l.now))
 }
 
+// admitResponse reports whether Raft may now see a MsgAppResp or MsgHeartbeatResp of the current term.
+func (l *leadership) admitResponse(from int, response *raftpb.Message) bool {
+	// This answers a message of an earlier term, and only reports the current one. Raft would
+	// conclude that the follower's log is empty, and send it a snapshot.
+	if response.GetType() == raftpb.MsgAppResp && response.GetIndex() == 0 {
+		return false
+	}
+	follower := l.followers.getFollower(from)
+	if follower.gate.holdResponse(response, follower.matchIndex, l.state.commit) {
+		return false
+	}
+	follower.recordAcknowledgement(response)
+	return true
+}
+
 // releaseResponses passes Raft the held responses that are due. The caller must drain the Raft node.
 func (l *leadership) releaseResponses() {
 	isUrgent := !l.applier.published.isServing || l.isCommitStalled()

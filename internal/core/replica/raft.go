@@ -50,17 +50,8 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 			return
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if r.leadership != nil && message.GetTerm() == r.state.term {
-			// This answers a message of an earlier term, and only reports the current one. Raft would
-			// conclude that the follower's log is empty, and send it a snapshot.
-			if message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 {
-				return
-			}
-			follower := r.leadership.followers.getFollower(from)
-			if follower.gate.holdResponse(message, follower.matchIndex, r.state.commit) {
-				return
-			}
-			follower.recordAcknowledgement(message)
+		if r.leadership != nil && message.GetTerm() == r.state.term && !r.leadership.admitResponse(from, message) {
+			return
 		}
 	default:
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
 
@@ -59,6 +60,22 @@ func TestCPUStarvationCausesNoLeaderChange(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestLatePongsCauseNoTransferDuringCPUStarvation(t *testing.T) {
+	g := startGroup(t, simcluster.Config{ShardCount: 2})
+	g.starveGroup(200*time.Millisecond, 50*time.Millisecond)
+	g.RunFor(2 * time.Second)
+	// The answers of shard 1 reach the leader in bursts that are more than two normal rounds apart.
+	getEngine(g.nodes[0]).unreachableShards = []keyspace.ShardID{1}
+	for range 20 {
+		pongs := g.Hold(matchFrom(g.FindLeader(1)), matchTo(g.nodes[0]))
+		g.RunFor(1500 * time.Millisecond)
+		pongs.Release()
+	}
+	if count := g.nodes[0].GetStatus().TransferCount; count > 0 {
+		t.Errorf("%d transfers, expected none", count)
 	}
 }
 
