@@ -49,6 +49,8 @@ type Store interface {
 	rowstore.Store
 	// IsWarm reports whether the store has loaded its caches. Once true, it stays true.
 	IsWarm() bool
+	// SetWarmupPaused stops or resumes the loading of the caches, unless a lookup waits for it.
+	SetWarmupPaused(isPaused bool)
 }
 
 // Config connects a Loop to its environment.
@@ -211,6 +213,7 @@ func (l *Loop) pollDisk(now time.Duration) error {
 	}
 	l.store.Poll()
 	if now >= l.nextWarmupCheck {
+		l.store.SetWarmupPaused(!l.Replica.MayWarmUp())
 		isWarm := l.store.IsWarm()
 		l.Replica.SetWarm(isWarm)
 		l.nextWarmupCheck = now + warmupCheckInterval

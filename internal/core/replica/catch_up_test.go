@@ -118,3 +118,15 @@ func TestLeaderReadsOldEntriesOnlyAfterPrefetch(t *testing.T) {
 		t.Errorf("%d of %d entries were read without a prefetch, expected none", count, missedCount)
 	}
 }
+
+func TestFollowersWarmUpAfterTheirLeader(t *testing.T) {
+	const warmupDuration = 2 * time.Second
+	g := newGroup(t, simcluster.Config{WarmupDuration: warmupDuration})
+	g.RunFor(warmupDuration / 2)
+	for index, expected := range []bool{true, false, false} {
+		if actual := g.nodes[index].Replica.MayWarmUp(); actual != expected {
+			t.Errorf("MayWarmUp of replica %d is %t while the leader is cold, expected %t", index, actual, expected)
+		}
+	}
+	g.waitUntil("the followers warm up", warmupDuration, func() bool { return g.nodes[1].Replica.MayWarmUp() && g.nodes[2].Replica.MayWarmUp() })
+}

@@ -56,6 +56,8 @@ type header struct {
 	writeRate int
 	// hasApplyBacklog asks the leader to send no further old entries.
 	hasApplyBacklog bool
+	// isWarm is true if the sender has loaded its caches.
+	isWarm bool
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -65,7 +67,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
-	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog)
+	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -76,7 +78,7 @@ func readHeader(reader *codec.Reader) header {
 	h.supportedFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm)
 	return h
 }
 

@@ -35,7 +35,7 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 				r.distrustDisk(from)
 				return
 			}
-			r.retainIndex, r.pacer.writeRate = header.retainIndex, header.writeRate
+			r.retainIndex, r.pacer.writeRate, r.isLeaderWarm = header.retainIndex, header.writeRate, header.isWarm
 			r.election.recordLeaderContact(header.timeoutExtension)
 		}
 		if message.GetType() == raftpb.MsgApp && r.writer.isBacklogged() {

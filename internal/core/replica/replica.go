@@ -59,6 +59,8 @@ type Replica struct {
 
 	proposalInterval      time.Duration
 	isWarm, isHandingOver bool
+	// isLeaderWarm is that of the last header from a leader.
+	isLeaderWarm bool
 	// hasReportedBacklog is the hasApplyBacklog of the last header for the leader.
 	hasReportedBacklog bool
 }
@@ -313,6 +315,12 @@ func (r *Replica) IsHandedOver() bool {
 // leader only while they are. The initial value is true.
 func (r *Replica) SetWarm(isWarm bool) { r.isWarm = isWarm }
 
+// MayWarmUp reports whether the node should load its caches now. When a whole group starts, the
+// followers wait for the leader, whose caches the clients need.
+func (r *Replica) MayWarmUp() bool {
+	return r.leadership != nil || r.isLeaderWarm || r.leader == wire.NoLeader && r.self == r.getPreferredLeader()
+}
+
 func (r *Replica) buildHeader(to int) header {
 	canLead := r.canCampaign() && !r.store.IsFull() && r.log.countBytesAfter(r.applier.applied.index) <= maxTransferLagBytes
 	header := header{
@@ -322,6 +330,7 @@ func (r *Replica) buildHeader(to int) header {
 		retainIndex:         r.retainIndex,
 		syncLatency:         r.writer.getSyncLatency(),
 		schedulingDelay:     r.delay.peak,
+		isWarm:              r.isWarm,
 		canLead:             canLead,
 		prefersToLead:       canLead && r.isWarm && len(r.pinger.blockedShards) == 0,
 	}

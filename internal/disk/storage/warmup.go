@@ -35,6 +35,7 @@ type warmup struct {
 	minPause time.Duration
 	// isUrgent is set once a lookup has had to read from Pebble. Followers do no lookups.
 	isUrgent atomic.Bool
+	isPaused atomic.Bool
 
 	// The job owns the remaining fields until it ends.
 	page rowBatch
@@ -93,7 +94,17 @@ func (w *warmup) getPause(chunkTime time.Duration) time.Duration {
 	return max(min(idleWarmupPauseRatio*chunkTime, maxReadDelay), w.minPause)
 }
 
+// SetWarmupPaused stops or resumes the warm-up in progress. A lookup that reads from Pebble overrides it.
+func (s *DiskStore) SetWarmupPaused(isPaused bool) {
+	if s.warmup != nil {
+		s.warmup.isPaused.Store(isPaused)
+	}
+}
+
 func (w *warmup) sendPage(ctx context.Context) {
+	for w.isPaused.Load() && !w.isUrgent.Load() && ctx.Err() == nil {
+		_ = waitForDelay(ctx, maxReadDelay)
+	}
 	select {
 	case w.pages <- w.page:
 		w.wake()

@@ -116,8 +116,9 @@ func (t *simulatedTransport) isUrgent(peer wire.Address) bool {
 type simulatedStore struct {
 	*storage.MemoryStore
 	node *Node
-	// warmupEnd is on the cluster's clock.
-	warmupEnd time.Duration
+	// warmupEnd and warmupCheckTime are on the cluster's clock.
+	warmupEnd, warmupCheckTime time.Duration
+	isWarmupPaused             bool
 
 	isCheckpointScheduled, isCheckpointWritten bool
 }
@@ -135,6 +136,15 @@ func newSimulatedStore(node *Node) simulatedStore {
 }
 
 func (s *simulatedStore) IsWarm() bool { return s.node.cluster.now >= s.warmupEnd }
+
+// SetWarmupPaused is called at intervals, and does not count the one that has just ended if it was paused.
+func (s *simulatedStore) SetWarmupPaused(isPaused bool) {
+	now := s.node.cluster.now
+	if s.isWarmupPaused && s.warmupCheckTime < s.warmupEnd {
+		s.warmupEnd += now - s.warmupCheckTime
+	}
+	s.isWarmupPaused, s.warmupCheckTime = isPaused, now
+}
 
 func (s *simulatedStore) Poll() {
 	if s.isCheckpointWritten {
