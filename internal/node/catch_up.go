@@ -13,14 +13,16 @@ import (
 
 const (
 	// catchUpBytesPerCore is the rate that a host's nodes divide for each of its cores. If a third of them
-	// catch up together, that takes about a sixth of the CPU time. See journal/catch-up.md.
-	catchUpBytesPerCore = 16 << 20
+	// catch up together, that takes about a tenth of the CPU time. See journal/catch-up.md.
+	catchUpBytesPerCore = 8 << 20
 	// minCatchUpBytesPerSecond lets a snapshot chunk arrive within the retransmission timeout.
 	minCatchUpBytesPerSecond = 1 << 20
 
 	// recoveryRateFactor multiplies the catch-up rate for the scan of the log, which applies nothing.
-	recoveryRateFactor = 3
-	peerCheckInterval  = 500 * time.Millisecond
+	recoveryRateFactor = 4
+	// warmupRateFactor multiplies it for the loading of the caches.
+	warmupRateFactor  = 2
+	peerCheckInterval = 500 * time.Millisecond
 	// peerCheckTimeout is the delay that a silent peer adds to a start.
 	peerCheckTimeout = 500 * time.Millisecond
 )

@@ -68,6 +68,7 @@ func (a *applier) applyEntries(commitIndex uint64, afterEntry func()) (next time
 			return a.now
 		}
 		if resumeTime := a.pacer.getResumeTime(); resumeTime > a.now && a.countBacklogBytes(commitIndex) > a.options.MessageBytes/4 {
+			a.pacer.recordPause(resumeTime)
 			return resumeTime
 		}
 		entry := a.log.getEntry(a.applied.index + 1)

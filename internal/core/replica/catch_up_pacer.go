@@ -28,8 +28,8 @@ func (m *writeRateMeter) updateRate(now time.Duration) {
 }
 
 // catchUpPacer limits the bytes of old entries and of snapshots that a follower handles while its
-// leader serves clients. The limit is the leader's write rate plus at least as much again, so the
-// follower catches up under any load. See journal/catch-up.md.
+// leader serves clients. The limit is the leader's write rate plus at least as much again, or half of
+// that while CPU time is short, so the follower catches up under any load. See journal/catch-up.md.
 type catchUpPacer struct {
 	*environment
 	// writeRate is that of the leader's last header, in bytes a second. 0 disables pacing.
@@ -37,6 +37,8 @@ type catchUpPacer struct {
 	// excessBytes is the part of the bytes so far that exceeded the limit at updateTime.
 	excessBytes float64
 	updateTime  time.Duration
+	// pacingEnd is the time until which the last pause counts as a catch-up in progress.
+	pacingEnd time.Duration
 }
 
 // getResumeTime returns the time from which more bytes may be handled.
@@ -45,12 +47,21 @@ func (p *catchUpPacer) getResumeTime() time.Duration {
 		p.excessBytes = 0
 		return p.now
 	}
-	rate := float64(p.writeRate + max(p.writeRate, p.options.CatchUpBytesPerSecond))
+	extraRate := max(p.writeRate, p.options.CatchUpBytesPerSecond)
+	if p.delay.getGroupPeak(p.now) > normalSchedulingDelay {
+		extraRate /= 2
+	}
+	rate := float64(p.writeRate + extraRate)
 	p.excessBytes, p.updateTime = max(p.excessBytes-rate*(p.now-p.updateTime).Seconds(), 0), p.now
 	if pause := time.Duration(p.excessBytes / rate * float64(time.Second)); pause >= catchUpSlice {
 		return p.now + pause
 	}
 	return p.now
+}
+
+// recordPause records that the caller has work left until resumeTime.
+func (p *catchUpPacer) recordPause(resumeTime time.Duration) {
+	p.pacingEnd = resumeTime + p.options.ElectionTimeout
 }
 
 // recordBytes follows a call of getResumeTime. The limit bounds the pause after one huge entry.

@@ -76,6 +76,17 @@ func TestLeaderSendsNoFasterThanFollowerApplies(t *testing.T) {
 	}
 }
 
+func TestFollowerWarmsUpAfterItsCatchUp(t *testing.T) {
+	g, _ := startLaggingGroup(t, simcluster.Config{})
+	g.nodes[2].Start()
+	g.RunFor(time.Second)
+	if g.nodes[2].Replica.MayWarmUp() {
+		t.Error("MayWarmUp is true during the catch-up, expected false")
+	}
+	g.measureCatchUp()
+	g.waitUntil("the follower warms up", time.Second, g.nodes[2].Replica.MayWarmUp)
+}
+
 func TestPacingEndsWhenCommitsNeedTheFollower(t *testing.T) {
 	configs := map[string]simcluster.Config{
 		"log":      {},

@@ -316,9 +316,9 @@ func (r *Replica) IsHandedOver() bool {
 func (r *Replica) SetWarm(isWarm bool) { r.isWarm = isWarm }
 
 // MayWarmUp reports whether the node should load its caches now. When a whole group starts, the
-// followers wait for the leader, whose caches the clients need.
+// followers wait for the leader, whose caches the clients need. A follower also catches up first.
 func (r *Replica) MayWarmUp() bool {
-	return r.leadership != nil || r.isLeaderWarm || r.leader == wire.NoLeader && r.self == r.getPreferredLeader()
+	return r.leadership != nil || r.isLeaderWarm && r.now >= r.pacer.pacingEnd || r.leader == wire.NoLeader && r.self == r.getPreferredLeader()
 }
 
 func (r *Replica) buildHeader(to int) header {

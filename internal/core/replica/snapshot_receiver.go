@@ -112,6 +112,7 @@ func (r *snapshotReceiver) advanceSnapshot(term uint64) (next time.Duration, sta
 	}
 	next = snapshot.lastAckTime + r.options.ElectionTimeout
 	if resumeTime := r.pacer.getResumeTime(); resumeTime > r.now {
+		r.pacer.recordPause(resumeTime)
 		next = min(next, resumeTime)
 	}
 	return next, nil
