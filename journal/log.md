@@ -126,7 +126,7 @@ and only the smaller in-flight limit stays.
 What helped was not reading at all. With the larger `cached_log_bytes` of commit e754c61, the same 19 s
 outage caused no reads and no rise (29 ms, one run). A longer outage, or a higher rate, still blocks the
 leader. The full fix is to read in the background, and to withhold the follower's acknowledgement from Raft
-until the next entries are in memory. That is not built.
+until the next entries are in memory. See `catch-up.md`.
 
 ## A full disk
 

@@ -95,7 +95,7 @@ leaders' synchronous log reads caused it, and kept all missed entries in memory.
 | 16 MiB | 1,122, 798 | 12.6, 12.5 |
 
 The likelier cause is that 48 followers write and apply their backlog at full speed. Limiting catch-up to a
-small multiple of the current write rate is the next thing to try.
+small multiple of the current write rate was the next step: see `catch-up.md`.
 
 The logs of an earlier such run showed three needless snapshots. A follower answers a queued append of an old
 term with an acknowledgement of index 0. If the same node leads again and is still probing, the library

@@ -1,0 +1,62 @@
+# The return of a zone
+
+## Problem
+
+In `zone-return.yaml`, 48 replicas start together under 130,000 purchases a second. On 20 cores, of which the purchases take 14,
+the worst second committed 15%. I expected the cause to be the leaders, which read and send the missed entries. A system-wide
+profile of the first 2.5 s, taken with the log already paced, showed that the returning nodes took 32 core-seconds:
+
+| Work | Core-seconds |
+|---|--:|
+| Page faults for the row cache and the write buffers | 14 |
+| Warm-up: reading the tables, and filling the cache | 9 |
+| Applying the log | 5 |
+| The leaders' log reads, in other processes | 0.2 |
+
+They also read 1.3 GB of log in one second, which is all that the disk delivers.
+
+## Design
+
+A node has one rate, `catch_up_bytes_per_second`: 8 MiB for each core of its host, divided by the host's nodes. A node alone on
+a host is therefore hardly limited. Each step ends its pacing when clients wait for it.
+
+| Step | Pace | Full speed when |
+|---|---|---|
+| Scan of the log at the start | 4 times the rate, in reads of 128 KiB | A peer is not ready |
+| Replay, missed entries, snapshot | The leader's write rate, plus the larger of that and the rate. That addition halves while CPU time is short. | The leader is idle, or the replica leads |
+| Sending missed entries | The leader holds acknowledgements until the next entries are in the page cache and the follower has applied the last | A commit is late |
+| Warm-up | After the catch-up and after the leader's warm-up, at twice the rate | A lookup reads the disk |
+| Memory of the write buffers | Up to 4 MiB ahead of use, instead of all at once | |
+| Return of leadership | See `cpu-starvation.md` | |
+
+The cost is a longer time with two current copies: about as long as the outage, on a host with 144 nodes.
+
+Raft reads the log when it gets an acknowledgement, so holding that is the one place that controls both the read and the rate.
+`Storage.Entries` could return nothing instead, but the library uses it for committed entries too, and would loop.
+
+Considered and not built: the idle scheduling class, which an unprivileged thread cannot leave and which starves on a busy host,
+and a lock for the whole host, which a paused holder would keep. Snapshot installation still syncs on the follower's event loop.
+
+## Experiments
+
+Single runs after a kill, each with the changes above it. Other work shared the machine in all of them, and the tester's nodes have
+the lowest priority, so only large differences count.
+
+| Change | Cores | Worst second | Worst p99, ms | Seconds above 250 ms |
+|---|--:|--:|--:|--:|
+| None, at a load average above 100 | 32 | 12% | 5,000 | all 25 |
+| Entries paced and prefetched, at 16 MiB a core | 32 | 78% | 496 | 2 |
+| Warm-up paced, buffers populated ahead of use, small reads in the scan | 20 | 31% | 1,073 | 2 |
+| Scan paced | 20 | 57% | 1,212 | 9 |
+
+- Small reads alone did not help the scan: 48 of them at a time still fill the disk.
+- Pacing the scan removed the drop in the first second. Drops remained where the nodes began to apply and warm up together.
+- The first version paced only a backlog above one message. A follower that applies each message on arrival never has one, so
+  missed entries were hardly paced in the second and third row. A simulated test with realistic entry sizes showed it.
+- A new leader writes little, so it reported itself idle, and its followers took the CPUs while it loaded its caches.
+
+## All nodes lose power
+
+On 20 otherwise idle cores, all nodes had started after 1.7 s and all shards had a leader after 3 s. Unknown outcomes resolved within
+4.4 s, and goodput was normal after 8 s. In between, 45 of 75 core-seconds went into the warm-up of all 144 caches, although only 48 are
+needed. Followers now wait for their leader's. At a load average of 145 from work of higher priority, an earlier build took 10.6 s, and failed.
