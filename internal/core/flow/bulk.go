@@ -22,8 +22,8 @@ const (
 	toleratedLatencyFactor = 4
 	excessPauseRatio       = 100
 	minBulkRate            = 1 << 20
-	// Each bulk transaction raises that mean by at most 1/latencyGrowthDivisor.
-	latencyGrowthDivisor = 32
+	// That mean grows by at most its own value in latencyGrowthTime.
+	latencyGrowthTime = 30 * time.Second
 )
 
 // BulkPacer decides when a leader starts a bulk transaction. The zero value is ready for use.
@@ -31,9 +31,9 @@ type BulkPacer struct {
 	activeBytes int
 	// pacingEnd follows the last small transaction, and nextStart the last bulk one.
 	pacingEnd, nextStart time.Duration
-	// smallLatency is the mean latency of small transactions. It rises slowly, because bulk transactions
-	// would otherwise be tolerated for the delay that they have caused.
-	smallLatency time.Duration
+	// smallLatency is the mean latency of small transactions at sampleTime. It rises slowly, because
+	// bulk transactions would otherwise be tolerated for the delay that they have caused.
+	smallLatency, sampleTime time.Duration
 }
 
 // RecordSmallArrival notes a transaction that bulk ones must not delay.
@@ -48,8 +48,9 @@ func (p *BulkPacer) HasRoom(now time.Duration) bool {
 }
 
 // BeginWork counts a bulk transaction. smallLatency is the mean latency of small ones, or 0 if unknown.
-func (p *BulkPacer) BeginWork(byteCount int, smallLatency time.Duration) {
-	p.smallLatency = min(smallLatency, cmp.Or(p.smallLatency+p.smallLatency/latencyGrowthDivisor, smallLatency))
+func (p *BulkPacer) BeginWork(now time.Duration, byteCount int, smallLatency time.Duration) {
+	growth := time.Duration(float64(p.smallLatency) * float64(now-p.sampleTime) / float64(latencyGrowthTime))
+	p.smallLatency, p.sampleTime = min(smallLatency, cmp.Or(p.smallLatency+growth, smallLatency)), now
 	p.activeBytes += byteCount
 }
 

@@ -29,7 +29,7 @@ func TestBulkPacerLimitsTheShareOfTimeThatDelaysSmallTransactions(t *testing.T) 
 				now += time.Millisecond
 				continue
 			}
-			pacer.BeginWork(c.byteCount, smallLatency)
+			pacer.BeginWork(now, c.byteCount, smallLatency)
 			if now, busyTime = now+c.latency, busyTime+c.latency; c.hasSmallArrivals {
 				pacer.RecordSmallArrival(now)
 			}
@@ -38,5 +38,21 @@ func TestBulkPacerLimitsTheShareOfTimeThatDelaysSmallTransactions(t *testing.T) 
 		if share := busyTime.Seconds() / duration.Seconds(); share < c.minShare || share > c.maxShare {
 			t.Errorf("%s: bulk transactions ran for %.3f of the time, expected %v to %v", name, share, c.minShare, c.maxShare)
 		}
+	}
+}
+
+func TestBulkPacerDoesNotTolerateTheDelayThatItCauses(t *testing.T) {
+	const byteCount, latency = 256 << 10, 12 * time.Millisecond
+	var pacer BulkPacer
+	startCount, smallLatency := 0, 2*time.Millisecond
+	for now := time.Duration(0); now < 5*time.Second; now += latency {
+		if pacer.RecordSmallArrival(now); pacer.HasRoom(now) {
+			pacer.BeginWork(now, byteCount, smallLatency)
+			pacer.EndWork(now+latency, byteCount, latency)
+			startCount, smallLatency = startCount+1, latency
+		}
+	}
+	if startCount > 21 {
+		t.Errorf("%d bulk transactions in 5 s, expected about 20, the minimum rate", startCount)
 	}
 }

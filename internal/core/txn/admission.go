@@ -162,7 +162,7 @@ func (a *admission) startTransaction(t *transaction) {
 	if t.ticket.startTime = a.now; t.ticket.class == classRunning {
 		a.limit.BeginWork()
 	} else {
-		a.bulkPacer.BeginWork(int(t.ticket.bulkBytes), a.limit.GetLatency())
+		a.bulkPacer.BeginWork(a.now, int(t.ticket.bulkBytes), a.limit.GetLatency())
 	}
 	t.startExecution()
 }
