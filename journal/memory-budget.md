@@ -46,3 +46,17 @@ these changes and those of [cold-reads.md](cold-reads.md).
 
 Still on the event loop: the syncs of a snapshot's installation on a follower, the read of the checkpoint record when a snapshot opens,
 and clearing a buffer's index, which is at most 16 MiB.
+
+## On 125 GiB
+
+`crush --rate-scale 6.25 --duration 45s` on an otherwise idle 32-core machine, alternating the parent of 66ac76e with that parent plus
+66ac76e and 3e41529:
+
+| | p99 ms | CPU us a purchase | peak node memory GiB |
+|---|---|---|---|
+| 88 MiB | 5,001*, 45, 37 | 89.0*, 78.6, 77.3 | 21.4*, 17.2, 17.2 |
+| 541 MiB | 47, 39, 44 | 79.2, 77.6, 79.8 | 34.7, 35.6, 35.8 |
+
+\* The host withheld 117 CPU seconds, and the verdict was `fail`. The failed check was not recorded.
+
+The speed is the same, for twice the memory. Which structures took the additional 18 GiB was not measured.

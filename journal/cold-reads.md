@@ -1,0 +1,68 @@
+# Cold reads
+
+## Problem
+
+Workers already read the rows that memory lacks, but a lookup read a block of every uncompacted checkpoint. With `cold-rows.yaml` at
+10,000/s and 16 MiB, 3,800 cold purchases a second committed, lookups took 72% of the leader's CPU, and a quarter of the purchases of
+cached rows were refused. 800296e committed 800 a second, changed leaders, and failed the verdict.
+
+All figures are from a 32-vCPU machine that other work shared, at a load average of 20 to 160.
+
+## The cost of a lookup
+
+`BenchmarkColdGet -cpu 4`: 4M counters under 8 checkpoints, with 16 MiB. Single runs, and each row adds to the one above. The cold
+column evicts the tables' pages every 10 ms, and its CPU time includes that.
+
+| change | page cache warm: lookups/s, CPU us | cold: lookups/s, KiB read each |
+|---|---|---|
+| start | 15,000, 190 | 3,300, 44.6 |
+| Bloom filters in checkpoints, and 14% instead of 10% for the block cache | 68,000, 53 | 18,700, 9.1 |
+| 4 KiB blocks instead of 8 | 70,000, 51 | 22,800, 6.8 |
+| 64 workers instead of 16 (not kept) | 79,000, 50 | 20,000, 6.8 |
+
+The disk does 7,000 direct 4 KiB reads a second with one reader, 54,000 with 16 and 55,000 with 64. The kept variant reads 1.7 pages a
+lookup, or 39,000 a second: 72% of that roofline.
+
+Only checkpoints have filters, and only in a store that exceeds its memory, so the usual purchase does not pay for them. Pebble reads a
+table's filter whole, and that of a compacted table would not stay in a small block cache. What remains is mostly Pebble's cost of opening
+an iterator for each of 10 to 24 tables. Compacting without pauses would shorten that; it was not tried.
+
+## Purchases of cached rows
+
+| cause | change |
+|---|---|
+| 4M counters saturated the one key filter, so new transaction IDs were looked up on disk, behind the cold rows. | Outcome rows have their own filter and workers. |
+| Cold rows evicted the oldest row of a bucket, however hot. | SIEVE. It ignores uses of the newest row, because the transaction that loads a row also writes it. |
+| Each checkpoint made all queued lookups read again: 870,000 reads for 800,000 lookups at 25,000/s. | The generation is read when the worker starts. |
+| Transactions that waited for the disk filled an admission limit for all. | Loads are refused at three quarters of that limit. |
+| Rows above 80 bytes were never cached. | Rows of up to 228 bytes are cached once they have been read. |
+
+At 25,000/s offered, the third and fourth changes together raised cold commits from 9,500 to 14,300 a second, and cut the refusals of
+cached purchases from 23,259 to 1. The second run also had a smaller set of cached rows.
+
+With a warm page cache at 10,000/s, the cached purchases' p99 was 15 and 32 ms in two runs, and a third had two seconds at 289 and 373 ms.
+**With a cold page cache it was 355 to 755 ms in four runs, at a p50 of 7 ms. The target was 50 ms.** The cause was not isolated. Candidates are
+reads that delay log syncs on the shared disk, and the two seconds that a node takes to add processors.
+
+## Waits of the event loop
+
+`DB.Metrics` waits for the sync of Pebble's manifest, so a status request could stall a node. A goroutine now keeps a copy. A leader also
+read snapshot chunks on the loop; a worker does.
+
+## Tombstones
+
+A page visits a bounded number of keys, so a scan over deleted rows was harmless but stayed slow. Scans now count the deleted keys that they
+pass, and cause a checkpoint or a compaction of the range once those have cost about 0.1 s. Pebble's own tombstone compactions need table
+statistics, which are off.
+
+## Expensive calls, against 800296e
+
+`scripts/measure-interference`, two runs each, with the four cases running side by side. Cells have the purchases' p99 in ms in the worst
+second of the call. Normal seconds have 6 to 14. Compactions had removed some of the 6M tombstones before the scans.
+
+| case | 800296e | now |
+|---|---|---|
+| `read` | 154, 185 | 8, 10 |
+| `scan` | 442, 88 | 6, 9 |
+| `scan8` | 3,965, 590; term 3 in both | 13, 10; term 1 |
+| `backup` | 3,867, 133; took 27 and 38 s | 46, 23; took 11 and 10 s |
