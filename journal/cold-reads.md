@@ -41,7 +41,7 @@ At 25,000/s offered, the third and fourth changes together raised cold commits f
 cached purchases from 23,259 to 1. The second run also had a smaller set of cached rows.
 
 With a warm page cache at 10,000/s, the cached purchases' p99 was 15 and 32 ms in two runs, and a third had two seconds at 289 and 373 ms.
-**With a cold page cache it was 355 to 755 ms in four runs, at a p50 of 7 ms. The target was 50 ms.** The cause was not isolated. Candidates are
+**With a cold page cache it was 355 to 1,295 ms in six runs, at a p50 of 7 to 9 ms. The target was 50 ms.** The cause was not isolated. Candidates are
 reads that delay log syncs on the shared disk, and the two seconds that a node takes to add processors.
 
 ## Waits of the event loop
@@ -57,12 +57,12 @@ statistics, which are off.
 
 ## Expensive calls, against 800296e
 
-`scripts/measure-interference`, two runs each, with the four cases running side by side. Cells have the purchases' p99 in ms in the worst
+`scripts/measure-interference`, alternating, with the four cases running side by side. Cells have the purchases' p99 in ms in the worst
 second of the call. Normal seconds have 6 to 14. Compactions had removed some of the 6M tombstones before the scans.
 
 | case | 800296e | now |
 |---|---|---|
-| `read` | 154, 185 | 8, 10 |
-| `scan` | 442, 88 | 6, 9 |
-| `scan8` | 3,965, 590; term 3 in both | 13, 10; term 1 |
-| `backup` | 3,867, 133; took 27 and 38 s | 46, 23; took 11 and 10 s |
+| `read` | 154, 185 | 8, 10, 6 |
+| `scan` | 442, 88 | 6, 9, 16 |
+| `scan8` | 3,965, 590; term 3 in both | 13, 10, 16; term 1 |
+| `backup` | 3,867, 133; took 27 and 38 s | 46, 23, 10; took 11, 10 and 13 s |
