@@ -101,7 +101,7 @@ func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
 		target := time.Duration(max(p.fanIn-unpacedShardCount, 0)) * p.options.PacePerShard
 		maxPace := p.options.MaxPace
 		if stretchedPace > maxPace && maxPace > 0 {
-			target, maxPace = target*stretchedPace/maxPace, stretchedPace
+			target, maxPace = time.Duration(float64(target)*float64(stretchedPace)/float64(maxPace)), stretchedPace
 		}
 		// The pace falls at once, and rises gradually so that one burst does not delay its successors.
 		p.pace = max(min(target, (p.pace+target+1)/2, maxPace), p.options.MinPace)

@@ -63,8 +63,8 @@ func TestPaceStretchesWhilePausesEndLate(t *testing.T) {
 			l.RecordWakeDelay(c.wakeDelay)
 		}
 		start := time.Duration(index) * 2 * time.Second
-		for offset := range time.Duration(4) {
-			simulateTraffic(&l.pacer, start+offset*200*time.Millisecond, wire.FirstShardKind, testShardCount)
+		for offset := range 4 {
+			simulateTraffic(&l.pacer, start+time.Duration(offset)*200*time.Millisecond, wire.FirstShardKind, testShardCount)
 		}
 		if pause := l.pacer.pace; pause < c.minPause || pause > c.maxPause {
 			t.Errorf("wake delay %v: pause %v, expected %v to %v", c.wakeDelay, pause, c.minPause, c.maxPause)

@@ -23,7 +23,10 @@ const (
 )
 
 // MinRetryDelay and MaxRetryDelay bound the delay that a refused client is asked to wait.
-const MinRetryDelay, MaxRetryDelay = 100 * time.Millisecond, time.Second
+const (
+	MinRetryDelay = 100 * time.Millisecond
+	MaxRetryDelay = time.Second
+)
 
 // Backlog decides which arrivals a FIFO queue accepts. The zero value is an empty queue.
 //
