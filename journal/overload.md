@@ -63,3 +63,6 @@ They show directions, not sizes. Goodput is the typical second of the surge.
   most runs. It also lowered goodput in 9 of 12 runs on six machines, by up to 39%, and was dropped.
 - **Doubling was too slow for a burst.** With a limit that starts at 64 and doubles in each round, the last of 250,000 buyers was answered after
   0.93 s, against 0.65 s under the fixed limit. Far below the target the limit now quadruples.
+- **The rest of that slowdown was the tester.** With the faster ramp the burst still took 0.80 s against 0.57 s, and other purchases had a p99 of 280 ms
+  against 90. No stretched pace (0.79 s), a target of 150 ms (0.74 s), a large initial window (0.88 s) and a fixed limit of 1,024 (0.93 s) changed little.
+  With the nodes back at the generator's priority it took 0.45 s against the release's 0.51 s. The tester now lowers their priority only once it falls behind.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -110,15 +111,9 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 
 // runProcess starts command, reports that to started, and reaps the process.
 func (s *Supervisor) runProcess(node wire.Address, command *exec.Cmd, started chan<- error) {
-	// Linux sends the parent-death signal when the forking thread ends, so that thread is kept. It
-	// ends with this goroutine, because the node inherits its priority.
+	// Linux sends the parent-death signal when the forking thread ends, so that thread is kept.
 	runtime.LockOSThread()
-	if s.options.HasLowPriority {
-		if err := lowerThreadPriority(); err != nil {
-			started <- fmt.Errorf("lower the priority: %w", err)
-			return
-		}
-	}
+	defer runtime.UnlockOSThread()
 	if err := command.Start(); err != nil {
 		started <- err
 		return
@@ -135,6 +130,19 @@ func (s *Supervisor) runProcess(node wire.Address, command *exec.Cmd, started ch
 	process.state = command.ProcessState
 	s.exitedCPUTime += process.state.UserTime() + process.state.SystemTime()
 	close(process.exited)
+}
+
+// LowerPriority gives the running nodes that this supervisor started the lowest CPU priority.
+func (s *Supervisor) LowerPriority() {
+	const maxNiceValue = 19
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, process := range s.children {
+		if !process.hasExited() {
+			// A node leads its process group, which covers all its threads. It may just have exited.
+			_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, maxNiceValue)
+		}
+	}
 }
 
 func (s *Supervisor) getChild(node wire.Address) *child {

@@ -32,9 +32,3 @@ func readProcessUsage(pid int) Usage {
 	}
 	return usage
 }
-
-// lowerThreadPriority gives the calling thread the lowest priority. On Linux a nice value belongs to one thread.
-func lowerThreadPriority() error {
-	const maxNiceValue = 19
-	return syscall.Setpriority(syscall.PRIO_PROCESS, 0, maxNiceValue)
-}

@@ -11,5 +11,3 @@ func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 }
 
 func readProcessUsage(int) Usage { return Usage{} }
-
-func lowerThreadPriority() error { return nil }

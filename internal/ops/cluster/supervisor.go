@@ -56,8 +56,6 @@ type Options struct {
 	TestOptions map[string]string
 	// IsDetached lets the nodes outlive the supervisor's process.
 	IsDetached bool
-	// HasLowPriority lets the supervisor's own process run first when CPU time is short, on Linux.
-	HasLowPriority bool
 	// OnLockWait, if set, is called when an operation has to wait for another that holds lockPath.
 	OnLockWait  func(lockPath string)
 	Credentials CredentialsKind

@@ -42,8 +42,7 @@ func (r *run) openCluster(ctx context.Context, specification *workload.Workload)
 	if r.Generator.Count > 1 && r.ClusterFile == "" {
 		return nil, fmt.Errorf("%d generators need a running cluster to share", r.Generator.Count)
 	}
-	// Real clients have their own machines. At equal priority, overloaded nodes would slow the arrivals down.
-	options := cluster.Options{Executable: r.Executable, EnableFaultInjection: true, IsDetached: r.ClusterFile != "", HasLowPriority: r.ClusterFile == ""}
+	options := cluster.Options{Executable: r.Executable, EnableFaultInjection: true, IsDetached: r.ClusterFile != ""}
 	if r.ClusterFile != "" {
 		if err := r.attachToCluster(ctx, specification, options); err != nil {
 			return nil, err

@@ -49,6 +49,9 @@ type load struct {
 	timeline  *nemesis.Timeline
 	// orders is nil if the workload has no refunds.
 	orders *orderPool
+	// requestPriority, if not nil, lets the generator run before the nodes from then on. Real clients
+	// have their own machines, so an overloaded cluster cannot slow their arrivals down.
+	requestPriority func()
 	// commitsThroughSDK is true if committer is client.
 	commitsThroughSDK bool
 	// answered is done once every scheduled request has its answer.
@@ -86,6 +89,12 @@ func (r *run) runStreams(ctx context.Context) error {
 	shared := &load{
 		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, clock: &r.clock,
 		timeline: r.nemesis.Timeline, commitsThroughSDK: r.Protocol == "", orders: newOrderPool(r.plan.Workload),
+	}
+	if r.ClusterFile == "" {
+		shared.requestPriority = sync.OnceFunc(func() {
+			r.logger.Print("the generator is falling behind; lowering the nodes' CPU priority")
+			r.supervisor.LowerPriority()
+		})
 	}
 	if r.Protocol != "" {
 		apiClient, err := apiclient.New(r.supervisor.GetConfig(), r.Protocol, r.APINodeCount)

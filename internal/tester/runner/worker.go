@@ -22,6 +22,8 @@ const (
 	idleInterval = 10 * time.Millisecond
 	// maxArrivalsPerTurn keeps a burst in one stream from delaying the other streams.
 	maxArrivalsPerTurn = 256
+	// A worker that is more than 1/lagsPerTimeout of the timeout behind is being slowed down by the nodes.
+	lagsPerTimeout = 16
 	// maxResolvingCount limits the transaction IDs that one worker resolves at a time.
 	maxResolvingCount = 8192
 )
@@ -90,6 +92,9 @@ func (w *worker) runLoop(ctx context.Context) error {
 		}
 		if err := w.processCompletions(); err != nil {
 			return err
+		}
+		if w.statistics.maxLag > w.plan.Clients.Timeout/lagsPerTimeout && w.requestPriority != nil {
+			w.requestPriority()
 		}
 		nextRetry, err := w.submitRetries(now)
 		if err != nil {
