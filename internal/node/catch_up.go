@@ -21,7 +21,11 @@ const (
 	// recoveryRateFactor multiplies the catch-up rate for the scan of the log, which applies nothing.
 	recoveryRateFactor = 4
 	// warmupRateFactor multiplies it for the loading of the caches.
-	warmupRateFactor  = 2
+	warmupRateFactor = 2
+	// Nodes with empty disks join in emptyStartSlotCount slots that are emptyStartSpacing apart.
+	emptyStartSlotCount = 48
+	emptyStartSpacing   = 50 * time.Millisecond
+
 	peerCheckInterval = 500 * time.Millisecond
 	// peerCheckTimeout is the delay that a silent peer adds to a start.
 	peerCheckTimeout = 500 * time.Millisecond
@@ -61,6 +65,14 @@ func (n *node) checkPeersReady(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForStartSlot delays a node with an empty disk while its shard serves. Its leader must start a new
+// term for it, which aborts transactions, so the shards of a zone should not do that together.
+func (p *recoveryPacer) waitForStartSlot(ctx context.Context, shard keyspace.ShardID) {
+	if p.checkPeers(ctx) == nil {
+		_ = retry.Sleep(ctx, time.Duration(shard%emptyStartSlotCount)*emptyStartSpacing) // The event loop sees the end of ctx.
+	}
 }
 
 // paceRead returns when byteCount more bytes may be read.

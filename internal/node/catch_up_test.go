@@ -38,3 +38,15 @@ func TestRecoveryIsPacedOnlyWhilePeersAreReady(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyNodeWaitsForItsSlotOnlyWhilePeersAreReady(t *testing.T) {
+	for peerError, expected := range map[error]time.Duration{nil: 7 * emptyStartSpacing, errors.New("connection refused"): 0} {
+		synctest.Test(t, func(t *testing.T) {
+			startTime, pacer := time.Now(), recoveryPacer{checkPeers: func(context.Context) error { return peerError }}
+			pacer.waitForStartSlot(t.Context(), emptyStartSlotCount+7)
+			if actual := time.Since(startTime); actual != expected {
+				t.Errorf("the wait took %v with the peer error %v, expected %v", actual, peerError, expected)
+			}
+		})
+	}
+}

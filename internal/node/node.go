@@ -176,6 +176,9 @@ func (n *node) runLoop(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	if n.startedEmpty {
+		n.newRecoveryPacer().waitForStartSlot(ctx, n.Self.GetShard())
+	}
 	loop, err := retryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx) })
 	if err != nil {
 		return err
