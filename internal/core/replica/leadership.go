@@ -119,9 +119,10 @@ func (l *leadership) flushAppends() (next time.Duration) {
 	return l.appends.flushLazyAppends(l.state.commit, l.writer.getPendingAge(), isUrgent)
 }
 
-// isCommitStalled reports whether a commit may be waiting for a follower to catch up.
+// isCommitStalled reports whether a commit may be waiting for a follower to catch up. A commit that is
+// late for lack of CPU time does not count, because a catch-up at full speed would delay it further.
 func (l *leadership) isCommitStalled() bool {
-	return l.appends.uncommittedSince <= l.now-l.options.HeartbeatInterval-lateCommitFactor*(l.appends.commitLatency+l.delay.getGroupPeak(l.now))
+	return l.appends.uncommittedSince <= l.now-l.options.HeartbeatInterval-lateCommitFactor*l.appends.commitLatency-l.getDelayAllowance()
 }
 
 // admitResponse reports whether Raft may now see a MsgAppResp or MsgHeartbeatResp of the current term.
