@@ -26,6 +26,7 @@ a host is therefore hardly limited. Each step ends its pacing when clients wait 
 | Replay, missed entries, snapshot | The leader's write rate, plus the larger of that and the rate. That addition halves while CPU time is short. | The leader is idle, or the replica leads |
 | Sending missed entries | The leader holds acknowledgements until the next entries are in the page cache and the follower has applied the last | A commit is late |
 | Warm-up | After the catch-up and after the leader's warm-up, at twice the rate | A lookup reads the disk |
+| Start with an empty disk | 48 slots, 50 ms apart | A peer is not ready |
 | Memory of the write buffers | Up to 4 MiB ahead of use, instead of all at once | |
 | Return of leadership | See `cpu-starvation.md` | |
 
@@ -39,7 +40,7 @@ and a lock for the whole host, which a paused holder would keep. Snapshot instal
 
 ## Experiments
 
-Single runs after a kill, each with the changes above it. Other work shared the machine in all of them, and the tester's nodes have
+Single runs after a kill, each with the changes above it. Other work shared the machine in all but the last, and the tester's nodes have
 the lowest priority, so only large differences count.
 
 | Change | Cores | Worst second | Worst p99, ms | Seconds above 250 ms |
@@ -48,6 +49,7 @@ the lowest priority, so only large differences count.
 | Entries paced and prefetched, at 16 MiB a core | 32 | 78% | 496 | 2 |
 | Warm-up paced, buffers populated ahead of use, small reads in the scan | 20 | 31% | 1,073 | 2 |
 | Scan paced | 20 | 57% | 1,212 | 9 |
+| Half the rate, and the warm-up after the catch-up, on a quiet machine | 20 | 97% | 200 | 0 |
 
 - Small reads alone did not help the scan: 48 of them at a time still fill the disk.
 - Pacing the scan removed the drop in the first second. Drops remained where the nodes began to apply and warm up together.
@@ -55,8 +57,14 @@ the lowest priority, so only large differences count.
   missed entries were hardly paced in the second and third row. A simulated test with realistic entry sizes showed it.
 - A new leader writes little, so it reported itself idle, and its followers took the CPUs while it loaded its caches.
 
+With empty disks on 20 cores, the first second had a p99 of 272 and 334 ms, while 32 leaders began a new term. Staggered starts
+gave 172, 237 and 182 ms. Two of three runs also dropped 12 to 15 s later, to 79% and 53%. My explanation is feedback: commits that were
+late for lack of CPU time ended the pacing. With the delay allowance added to that threshold, two runs had worst seconds of 98% and 85%,
+the latter while the virtual CPUs waited 84 s for their host. That is too few runs to prove the cause.
+
 ## All nodes lose power
 
 On 20 otherwise idle cores, all nodes had started after 1.7 s and all shards had a leader after 3 s. Unknown outcomes resolved within
-4.4 s, and goodput was normal after 8 s. In between, 45 of 75 core-seconds went into the warm-up of all 144 caches, although only 48 are
-needed. Followers now wait for their leader's. At a load average of 145 from work of higher priority, an earlier build took 10.6 s, and failed.
+4.4 s of the call's timeout, and goodput was normal after 8 s. In between, 45 of 75 core-seconds went into the warm-up of all 144 caches, although only 48 are
+needed. Followers now wait for their leader's, and two runs gave 1.3 and 1.5 s, with normal goodput after 4 to 5 s.
+At a load average of 145 from work of higher priority, an earlier build took 10.6 s, and failed.

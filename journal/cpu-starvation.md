@@ -42,6 +42,7 @@ on a machine with other work. The counts include the start, the load and the fin
 |---|--:|--:|--:|--:|
 | Before | about 105 | 12 | 35 | 0 |
 | Without the rule for the probe | about 5 | 0 | 1 | 2 |
+| All rules, on a later build | 2 | 0 | 0 | 0 |
 
-The two timeouts of the second run were in the first second after the start, with a follower's delay below 20 ms. A follower cannot
+The two timeouts of each later run came within 2 s of the start, with a follower's delay of at most 21 ms. A follower cannot
 tell a leader that stalls alone, without warning, from a dead one.
