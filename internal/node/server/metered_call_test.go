@@ -144,8 +144,22 @@ func TestStalledStreamsAreEvicted(t *testing.T) {
 	c.waitForResponse("Read", `{"keys":["absent"]}`, `"rows"`)
 }
 
-// fillLargePool holds the memory for large messages with uploads that are slow but not stalled.
-func (c *isolationCluster) fillLargePool() {
+// fillLargePool adds uploads until a commit of value is refused. One batch does not always stay in the pool.
+func (c *isolationCluster) fillLargePool(value string) {
+	c.tb.Helper()
+	probe := `{"transaction_id":"probe","operations":[{"put":{"key":"probe","value":"` + value + `"}}]}`
+	for range 5 {
+		c.startSlowUploads()
+		time.Sleep(time.Second)
+		if strings.Contains(c.callMethod(c.tb.Context(), "Commit", strings.NewReader(probe)), `"overloaded"`) {
+			return
+		}
+	}
+	c.tb.Fatal("a large commit was accepted after 5 batches of uploads, expected a refusal")
+}
+
+// startSlowUploads holds the memory for large messages with uploads that are slow but not stalled.
+func (c *isolationCluster) startSlowUploads() {
 	for range 8 {
 		body, bodyWriter := io.Pipe()
 		request, _ := http.NewRequestWithContext(c.tb.Context(), http.MethodPost, c.config.GetURL(0)+servicePath+"Commit", body)
@@ -166,9 +180,8 @@ func (c *isolationCluster) fillLargePool() {
 
 func TestExcessIsRefusedWithRetryDelay(t *testing.T) {
 	c := startIsolationCluster(t)
-	c.fillLargePool()
 	value := strings.Repeat("x", 200<<10)
-	c.waitForResponse("Read", c.encodeLargeRead(largeRowCount), `"unavailable"`)
+	c.fillLargePool(value)
 	e := newEndpoint(t, c.config)
 	e.expectCommit("json", `{"put":{"key":"large","value":"`+value+`"}}`, 200, `"status":"refused"`, `"refusal":"overloaded"`, `"retry_after":"0.100s"`)
 	e.expectCommit("small", `{"put":{"key":"small","value":"x"}}`, 200, `"status":"committed"`)
