@@ -67,3 +67,9 @@ that the adaptive limits take to grow; no experiment has isolated it. These runs
 The gain is 0 to 6%, and lies within the range of the runs without it. In both pairs with a gain the optimized binary ran second,
 and in the other it ran first. A profile would also have to be renewed as the code changes. In a short profile of a leader, system calls
 and prefetches took about 40% of the samples, and the compiler changes neither.
+
+## Full-length runs at 6b6cd65
+
+Three alternating pairs of 60 s gave a p99 of 59.8, 39.1 and 44.6 ms, against 71.7, 35.4 and 35.0 ms for the release. The first pair ran on a
+contended host. The quiet pairs are 10% and 27% worse, which misses the 5% target, at an equal p50 and CPU time. The tail has not been profiled.
+Peak memory rose from 18 to 37 GB, so a smaller `memory_bytes` is the first thing to try.
