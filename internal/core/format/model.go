@@ -30,20 +30,23 @@ func encodeFlag(flag uint8, isSet bool) uint8 {
 	return 0
 }
 
-// appendLimits stores maximum as its distance from MaxInt64, so that the default takes one byte.
-func appendLimits(buffer []byte, minimum, maximum int64) []byte {
+// AppendLimits stores maximum as its distance from MaxInt64, so that the default takes one byte.
+func AppendLimits(buffer []byte, minimum, maximum int64) []byte {
 	return codec.AppendUint(codec.AppendInt(buffer, minimum), uint64(math.MaxInt64-maximum))
 }
 
-func readLimits(r *codec.Reader) (minimum, maximum int64) {
+// ReadLimits is the inverse of AppendLimits.
+func ReadLimits(r *codec.Reader) (minimum, maximum int64) {
 	return r.ReadInt(), math.MaxInt64 - int64(r.ReadUint())
 }
 
-func appendVersion(buffer []byte, version kv.Version) []byte {
+// AppendVersion appends the timestamp and the delta count.
+func AppendVersion(buffer []byte, version kv.Version) []byte {
 	return codec.AppendUint(codec.AppendUint(buffer, version.Timestamp), version.DeltaCount)
 }
 
-func readVersion(r *codec.Reader) kv.Version {
+// ReadVersion is the inverse of AppendVersion.
+func ReadVersion(r *codec.Reader) kv.Version {
 	return kv.Version{Timestamp: r.ReadUint(), DeltaCount: r.ReadUint()}
 }
 
@@ -57,12 +60,12 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 	case kv.OperationPutCounter, kv.OperationAdd:
 		buffer = codec.AppendInt(buffer, operation.Number)
 		if operation.Kind == kv.OperationPutCounter || operation.Create {
-			return appendLimits(buffer, operation.Min, operation.Max)
+			return AppendLimits(buffer, operation.Min, operation.Max)
 		}
 	case kv.OperationSetBounds:
-		return appendLimits(buffer, operation.Min, operation.Max)
+		return AppendLimits(buffer, operation.Min, operation.Max)
 	case kv.OperationCheckVersion:
-		return appendVersion(buffer, operation.Version)
+		return AppendVersion(buffer, operation.Version)
 	default:
 	}
 	return buffer
@@ -79,12 +82,12 @@ func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 	case kv.OperationPutCounter, kv.OperationAdd:
 		operation.Number = r.ReadInt()
 		if operation.Kind == kv.OperationPutCounter || operation.Create {
-			operation.Min, operation.Max = readLimits(r)
+			operation.Min, operation.Max = ReadLimits(r)
 		}
 	case kv.OperationSetBounds:
-		operation.Min, operation.Max = readLimits(r)
+		operation.Min, operation.Max = ReadLimits(r)
 	case kv.OperationCheckVersion:
-		operation.Version = readVersion(r)
+		operation.Version = ReadVersion(r)
 	default:
 	}
 }
@@ -96,7 +99,7 @@ func AppendRow(buffer []byte, row *kv.Row) []byte {
 	case kv.RowBytes:
 		return codec.AppendBytes(codec.AppendUint(buffer, row.Version.Timestamp), row.Value)
 	case kv.RowCounter:
-		return appendLimits(codec.AppendInt(appendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
+		return AppendLimits(codec.AppendInt(AppendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
 	default:
 		return buffer
 	}
@@ -110,8 +113,8 @@ func ReadRow(r *codec.Reader, row *kv.Row) {
 	case kv.RowBytes:
 		row.Version.Timestamp, row.Value = r.ReadUint(), r.ReadBytes()
 	case kv.RowCounter:
-		row.Version, row.Counter = readVersion(r), r.ReadInt()
-		row.Min, row.Max = readLimits(r)
+		row.Version, row.Counter = ReadVersion(r), r.ReadInt()
+		row.Min, row.Max = ReadLimits(r)
 	default:
 		r.Fail()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -151,13 +152,13 @@ func appendOperation(buffer []byte, operation *kv.Operation) []byte {
 	case operation.Kind == kv.OperationPut:
 		return appendValue(buffer, operation.Value)
 	case operation.Kind == kv.OperationPutCounter || create:
-		return appendLimits(codec.AppendInt(buffer, operation.Number), operation.Min, operation.Max)
+		return format.AppendLimits(codec.AppendInt(buffer, operation.Number), operation.Min, operation.Max)
 	case operation.Kind == kv.OperationSetBounds:
-		return appendLimits(buffer, operation.Min, operation.Max)
+		return format.AppendLimits(buffer, operation.Min, operation.Max)
 	case operation.Kind == kv.OperationAdd:
 		return codec.AppendInt(buffer, operation.Number)
 	case operation.Kind == kv.OperationCheckVersion:
-		return appendVersion(buffer, operation.Version)
+		return format.AppendVersion(buffer, operation.Version)
 	}
 	return buffer
 }
@@ -173,13 +174,13 @@ func readOperation(r *codec.Reader, operation *Operation) {
 		operation.Value = readValue(r)
 	case operation.Kind == kv.OperationPutCounter || operation.Create:
 		operation.Number = r.ReadInt()
-		operation.Min, operation.Max = readLimits(r)
+		operation.Min, operation.Max = format.ReadLimits(r)
 	case operation.Kind == kv.OperationSetBounds:
-		operation.Min, operation.Max = readLimits(r)
+		operation.Min, operation.Max = format.ReadLimits(r)
 	case operation.Kind == kv.OperationAdd:
 		operation.Number = r.ReadInt()
 	case operation.Kind == kv.OperationCheckVersion:
-		operation.Version = readVersion(r)
+		operation.Version = format.ReadVersion(r)
 	}
 }
 
@@ -195,9 +196,9 @@ func appendEntry(buffer []byte, key string, row *kv.Row) []byte {
 	buffer = append(codec.AppendBytes(buffer, key), byte(row.Kind))
 	switch row.Kind {
 	case kv.RowBytes:
-		return appendValue(appendVersion(buffer, row.Version), row.Value)
+		return appendValue(format.AppendVersion(buffer, row.Version), row.Value)
 	case kv.RowCounter:
-		return appendLimits(codec.AppendInt(appendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
+		return format.AppendLimits(codec.AppendInt(format.AppendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
 	default:
 		return buffer
 	}
@@ -211,10 +212,10 @@ func readEntries(r *codec.Reader, entries []Entry, entryCount int) []Entry {
 		*row = Row{Kind: kv.RowKind(r.ReadUint8())}
 		switch row.Kind {
 		case kv.RowBytes:
-			row.Version, row.Value = readVersion(r), readValue(r)
+			row.Version, row.Value = format.ReadVersion(r), readValue(r)
 		case kv.RowCounter:
-			row.Version, row.Counter = readVersion(r), r.ReadInt()
-			row.Min, row.Max = readLimits(r)
+			row.Version, row.Counter = format.ReadVersion(r), r.ReadInt()
+			row.Min, row.Max = format.ReadLimits(r)
 		default:
 		}
 	}
@@ -246,23 +247,6 @@ func appendValue(buffer, content []byte) []byte {
 
 func readValue(r *codec.Reader) Value {
 	return Value{Length: r.ReadBounded(math.MaxInt32), Digest: r.ReadFixed()}
-}
-
-// appendLimits stores maximum as its distance from MaxInt64, so that the default takes one byte.
-func appendLimits(buffer []byte, minimum, maximum int64) []byte {
-	return codec.AppendUint(codec.AppendInt(buffer, minimum), uint64(math.MaxInt64-maximum))
-}
-
-func readLimits(r *codec.Reader) (minimum, maximum int64) {
-	return r.ReadInt(), math.MaxInt64 - int64(r.ReadUint())
-}
-
-func appendVersion(buffer []byte, version kv.Version) []byte {
-	return codec.AppendUint(codec.AppendUint(buffer, version.Timestamp), version.DeltaCount)
-}
-
-func readVersion(r *codec.Reader) kv.Version {
-	return kv.Version{Timestamp: r.ReadUint(), DeltaCount: r.ReadUint()}
 }
 
 func appendAssets(buffer []byte, assets Assets) []byte {
