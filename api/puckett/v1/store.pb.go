@@ -2151,6 +2151,576 @@ func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
+type CommitBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 4,096. They take effect in any order.
+	Requests []*CommitRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Limits each request, from the arrival of this message: at most 60 s, and at most 90% of the time
+	// to the call's deadline. The default is that 90% for CommitBatch with a deadline, and otherwise 10 s.
+	Timeout       *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitBatchRequest) Reset() {
+	*x = CommitBatchRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitBatchRequest) ProtoMessage() {}
+
+func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
+func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *CommitBatchRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+type CommitBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// CommitBatch returns one result for each request, in the same order.
+	Results       []*CommitResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitBatchResponse) Reset() {
+	*x = CommitBatchResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitBatchResponse) ProtoMessage() {}
+
+func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
+func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *CommitBatchResponse) GetResults() []*CommitResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// CommitResult answers one request of CommitBatch or CommitStream.
+type CommitResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of earlier requests in the call, over all messages of a stream.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The request's ID. Empty if that is longer than 128 bytes or is not UTF-8.
+	TransactionId string `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// Unset if error is set, except that it is the recorded outcome for the code already_exists.
+	Outcome *Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// The error that Commit would have returned.
+	Error         *Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitResult) Reset() {
+	*x = CommitResult{}
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitResult) ProtoMessage() {}
+
+func (x *CommitResult) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
+func (*CommitResult) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CommitResult) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *CommitResult) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *CommitResult) GetOutcome() *Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *CommitResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+// Error is the failure of one request of a batch.
+type Error struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name of a gRPC status code, such as "invalid_argument".
+	Code    string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// As in Outcome.
+	RetryAfter    *durationpb.Duration `protobuf:"bytes,3,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Error) Reset() {
+	*x = Error{}
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Error) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Error) ProtoMessage() {}
+
+func (x *Error) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Error.ProtoReflect.Descriptor instead.
+func (*Error) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Error) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Error) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Error) GetRetryAfter() *durationpb.Duration {
+	if x != nil {
+		return x.RetryAfter
+	}
+	return nil
+}
+
+type GetBoundsBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 4,096.
+	Requests []*GetBoundsRequest `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// As in CommitBatchRequest.
+	Timeout       *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBoundsBatchRequest) Reset() {
+	*x = GetBoundsBatchRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBoundsBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBoundsBatchRequest) ProtoMessage() {}
+
+func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
+func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+func (x *GetBoundsBatchRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+type GetBoundsBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// GetBoundsBatch returns one result for each request, in the same order.
+	Results       []*GetBoundsResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBoundsBatchResponse) Reset() {
+	*x = GetBoundsBatchResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBoundsBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBoundsBatchResponse) ProtoMessage() {}
+
+func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
+func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// GetBoundsResult answers one request of GetBoundsBatch or GetBoundsStream.
+type GetBoundsResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CommitResult.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// One element for each key, in the same order. Empty if error is set.
+	Bounds []*Bounds `protobuf:"bytes,2,rep,name=bounds,proto3" json:"bounds,omitempty"`
+	// The error that GetBounds would have returned.
+	Error         *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBoundsResult) Reset() {
+	*x = GetBoundsResult{}
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBoundsResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBoundsResult) ProtoMessage() {}
+
+func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
+func (*GetBoundsResult) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetBoundsResult) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *GetBoundsResult) GetBounds() []*Bounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *GetBoundsResult) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+type ListNodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodesRequest) Reset() {
+	*x = ListNodesRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodesRequest) ProtoMessage() {}
+
+func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
+func (*ListNodesRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+}
+
+type ListNodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by shard and replica.
+	Nodes []*Node `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// As in Version.
+	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The server is a gateway. Its client should keep to the gateways that it was configured with,
+	// since it may have no route to the nodes.
+	FromGateway   bool `protobuf:"varint,3,opt,name=from_gateway,json=fromGateway,proto3" json:"from_gateway,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListNodesResponse) Reset() {
+	*x = ListNodesResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListNodesResponse) ProtoMessage() {}
+
+func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
+func (*ListNodesResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListNodesResponse) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ListNodesResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ListNodesResponse) GetFromGateway() bool {
+	if x != nil {
+		return x.FromGateway
+	}
+	return false
+}
+
+// Node is one replica.
+type Node struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Replica uint32                 `protobuf:"varint,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// HOST:PORT of the node's API.
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The node leads its shard while it is healthy. The others have more CPU time for API calls.
+	PreferredLeader bool `protobuf:"varint,4,opt,name=preferred_leader,json=preferredLeader,proto3" json:"preferred_leader,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Node) Reset() {
+	*x = Node{}
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Node) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Node) ProtoMessage() {}
+
+func (x *Node) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Node.ProtoReflect.Descriptor instead.
+func (*Node) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Node) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Node) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Node) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Node) GetPreferredLeader() bool {
+	if x != nil {
+		return x.PreferredLeader
+	}
+	return false
+}
+
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
 
 const file_puckett_v1_store_proto_rawDesc = "" +
@@ -2303,7 +2873,42 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\aoutcome\x18\x02 \x01(\v2\x13.puckett.v1.OutcomeR\aoutcome\"&\n" +
 	"\x0eReleaseRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\"\x11\n" +
-	"\x0fReleaseResponse*\x80\x01\n" +
+	"\x0fReleaseResponse\"\x80\x01\n" +
+	"\x12CommitBatchRequest\x125\n" +
+	"\brequests\x18\x01 \x03(\v2\x19.puckett.v1.CommitRequestR\brequests\x123\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"I\n" +
+	"\x13CommitBatchResponse\x122\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.puckett.v1.CommitResultR\aresults\"\xa3\x01\n" +
+	"\fCommitResult\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
+	"\x0etransaction_id\x18\x02 \x01(\tR\rtransactionId\x12-\n" +
+	"\aoutcome\x18\x03 \x01(\v2\x13.puckett.v1.OutcomeR\aoutcome\x12'\n" +
+	"\x05error\x18\x04 \x01(\v2\x11.puckett.v1.ErrorR\x05error\"q\n" +
+	"\x05Error\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12:\n" +
+	"\vretry_after\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"retryAfter\"\x86\x01\n" +
+	"\x15GetBoundsBatchRequest\x128\n" +
+	"\brequests\x18\x01 \x03(\v2\x1c.puckett.v1.GetBoundsRequestR\brequests\x123\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"O\n" +
+	"\x16GetBoundsBatchResponse\x125\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.puckett.v1.GetBoundsResultR\aresults\"|\n" +
+	"\x0fGetBoundsResult\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
+	"\x06bounds\x18\x02 \x03(\v2\x12.puckett.v1.BoundsR\x06bounds\x12'\n" +
+	"\x05error\x18\x03 \x01(\v2\x11.puckett.v1.ErrorR\x05error\"\x12\n" +
+	"\x10ListNodesRequest\"}\n" +
+	"\x11ListNodesResponse\x12&\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x10.puckett.v1.NodeR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12!\n" +
+	"\ffrom_gateway\x18\x03 \x01(\bR\vfromGateway\"{\n" +
+	"\x04Node\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12)\n" +
+	"\x10preferred_leader\x18\x04 \x01(\bR\x0fpreferredLeader*\x80\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tcommitted\x10\x01\x12\f\n" +
@@ -2331,7 +2936,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\atimeout\x10\x03\x12\x0f\n" +
 	"\vunavailable\x10\x04\x12\x0f\n" +
 	"\vunreachable\x10\x05\x12\f\n" +
-	"\bin_doubt\x10\x062\xd3\x04\n" +
+	"\bin_doubt\x10\x062\xf9\a\n" +
 	"\fStoreService\x128\n" +
 	"\x06Commit\x12\x19.puckett.v1.CommitRequest\x1a\x13.puckett.v1.Outcome\x129\n" +
 	"\x04Read\x12\x17.puckett.v1.ReadRequest\x1a\x18.puckett.v1.ReadResponse\x12H\n" +
@@ -2342,7 +2947,12 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x0eResolveOutcome\x12\x1a.puckett.v1.OutcomeRequest\x1a\x13.puckett.v1.Outcome\x12<\n" +
 	"\x05Fetch\x12\x18.puckett.v1.FetchRequest\x1a\x19.puckett.v1.FetchResponse\x12E\n" +
 	"\bValidate\x12\x1b.puckett.v1.ValidateRequest\x1a\x1c.puckett.v1.ValidateResponse\x12B\n" +
-	"\aRelease\x12\x1a.puckett.v1.ReleaseRequest\x1a\x1b.puckett.v1.ReleaseResponseB:Z8github.com/puckett-rail/puckett/api/puckett/v1;puckettv1b\x06proto3"
+	"\aRelease\x12\x1a.puckett.v1.ReleaseRequest\x1a\x1b.puckett.v1.ReleaseResponse\x12N\n" +
+	"\vCommitBatch\x12\x1e.puckett.v1.CommitBatchRequest\x1a\x1f.puckett.v1.CommitBatchResponse\x12S\n" +
+	"\fCommitStream\x12\x1e.puckett.v1.CommitBatchRequest\x1a\x1f.puckett.v1.CommitBatchResponse(\x010\x01\x12W\n" +
+	"\x0eGetBoundsBatch\x12!.puckett.v1.GetBoundsBatchRequest\x1a\".puckett.v1.GetBoundsBatchResponse\x12\\\n" +
+	"\x0fGetBoundsStream\x12!.puckett.v1.GetBoundsBatchRequest\x1a\".puckett.v1.GetBoundsBatchResponse(\x010\x01\x12H\n" +
+	"\tListNodes\x12\x1c.puckett.v1.ListNodesRequest\x1a\x1d.puckett.v1.ListNodesResponseB:Z8github.com/puckett-rail/puckett/api/puckett/v1;puckettv1b\x06proto3"
 
 var (
 	file_puckett_v1_store_proto_rawDescOnce sync.Once
@@ -2357,40 +2967,50 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_puckett_v1_store_proto_goTypes = []any{
-	(Status)(0),                   // 0: puckett.v1.Status
-	(FailureReason)(0),            // 1: puckett.v1.FailureReason
-	(RefusalReason)(0),            // 2: puckett.v1.RefusalReason
-	(*CommitRequest)(nil),         // 3: puckett.v1.CommitRequest
-	(*Operation)(nil),             // 4: puckett.v1.Operation
-	(*Put)(nil),                   // 5: puckett.v1.Put
-	(*PutCounter)(nil),            // 6: puckett.v1.PutCounter
-	(*SetBounds)(nil),             // 7: puckett.v1.SetBounds
-	(*Add)(nil),                   // 8: puckett.v1.Add
-	(*Delete)(nil),                // 9: puckett.v1.Delete
-	(*Check)(nil),                 // 10: puckett.v1.Check
-	(*Version)(nil),               // 11: puckett.v1.Version
-	(*Outcome)(nil),               // 12: puckett.v1.Outcome
-	(*Failure)(nil),               // 13: puckett.v1.Failure
-	(*Row)(nil),                   // 14: puckett.v1.Row
-	(*Counter)(nil),               // 15: puckett.v1.Counter
-	(*ReadRequest)(nil),           // 16: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),          // 17: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),      // 18: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil),     // 19: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),                // 20: puckett.v1.Bounds
-	(*ScanRequest)(nil),           // 21: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),          // 22: puckett.v1.ScanResponse
-	(*OutcomeRequest)(nil),        // 23: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),          // 24: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),         // 25: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),       // 26: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),      // 27: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),        // 28: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 29: puckett.v1.ReleaseResponse
-	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(Status)(0),                    // 0: puckett.v1.Status
+	(FailureReason)(0),             // 1: puckett.v1.FailureReason
+	(RefusalReason)(0),             // 2: puckett.v1.RefusalReason
+	(*CommitRequest)(nil),          // 3: puckett.v1.CommitRequest
+	(*Operation)(nil),              // 4: puckett.v1.Operation
+	(*Put)(nil),                    // 5: puckett.v1.Put
+	(*PutCounter)(nil),             // 6: puckett.v1.PutCounter
+	(*SetBounds)(nil),              // 7: puckett.v1.SetBounds
+	(*Add)(nil),                    // 8: puckett.v1.Add
+	(*Delete)(nil),                 // 9: puckett.v1.Delete
+	(*Check)(nil),                  // 10: puckett.v1.Check
+	(*Version)(nil),                // 11: puckett.v1.Version
+	(*Outcome)(nil),                // 12: puckett.v1.Outcome
+	(*Failure)(nil),                // 13: puckett.v1.Failure
+	(*Row)(nil),                    // 14: puckett.v1.Row
+	(*Counter)(nil),                // 15: puckett.v1.Counter
+	(*ReadRequest)(nil),            // 16: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),           // 17: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),       // 18: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),      // 19: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                 // 20: puckett.v1.Bounds
+	(*ScanRequest)(nil),            // 21: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),           // 22: puckett.v1.ScanResponse
+	(*OutcomeRequest)(nil),         // 23: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),           // 24: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),          // 25: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),        // 26: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),       // 27: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),         // 28: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 29: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),     // 30: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),    // 31: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),           // 32: puckett.v1.CommitResult
+	(*Error)(nil),                  // 33: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),  // 34: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil), // 35: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),        // 36: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),       // 37: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 38: puckett.v1.ListNodesResponse
+	(*Node)(nil),                   // 39: puckett.v1.Node
+	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	4,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -2404,8 +3024,8 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	0,  // 8: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
 	13, // 9: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 10: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	30, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	31, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	40, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	41, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
 	1,  // 13: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
 	15, // 14: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
 	11, // 15: puckett.v1.Row.version:type_name -> puckett.v1.Version
@@ -2414,31 +3034,53 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	14, // 18: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
 	14, // 19: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
 	2,  // 20: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	31, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	41, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
 	12, // 22: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	3,  // 23: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	16, // 24: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	18, // 25: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	21, // 26: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	23, // 27: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	23, // 28: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	24, // 29: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	26, // 30: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	28, // 31: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	12, // 32: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	17, // 33: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	19, // 34: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	22, // 35: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	12, // 36: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	12, // 37: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	25, // 38: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	27, // 39: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	29, // 40: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	32, // [32:41] is the sub-list for method output_type
-	23, // [23:32] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 23: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	41, // 24: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	32, // 25: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	12, // 26: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	33, // 27: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	41, // 28: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	18, // 29: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	41, // 30: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	36, // 31: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	20, // 32: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	33, // 33: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	39, // 34: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	3,  // 35: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	16, // 36: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	18, // 37: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	21, // 38: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	23, // 39: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	23, // 40: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	24, // 41: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	26, // 42: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	28, // 43: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	30, // 44: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	30, // 45: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	34, // 46: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	34, // 47: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	37, // 48: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	12, // 49: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	17, // 50: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	19, // 51: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	22, // 52: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	12, // 53: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	12, // 54: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	25, // 55: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	27, // 56: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	29, // 57: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	31, // 58: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	31, // 59: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	35, // 60: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	35, // 61: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	38, // 62: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	49, // [49:63] is the sub-list for method output_type
+	35, // [35:49] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -2481,7 +3123,7 @@ func file_puckett_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,15 +15,20 @@ import (
 // procedureRoles has the lowest role for each method of the API. Fetch can take locks, so it
 // counts as a write.
 var procedureRoles = map[string]wire.Role{
-	puckettv1connect.StoreServiceReadProcedure:           wire.RoleRead,
-	puckettv1connect.StoreServiceGetBoundsProcedure:      wire.RoleRead,
-	puckettv1connect.StoreServiceScanProcedure:           wire.RoleRead,
-	puckettv1connect.StoreServiceGetOutcomeProcedure:     wire.RoleRead,
-	puckettv1connect.StoreServiceCommitProcedure:         wire.RoleWrite,
-	puckettv1connect.StoreServiceResolveOutcomeProcedure: wire.RoleWrite,
-	puckettv1connect.StoreServiceFetchProcedure:          wire.RoleWrite,
-	puckettv1connect.StoreServiceValidateProcedure:       wire.RoleWrite,
-	puckettv1connect.StoreServiceReleaseProcedure:        wire.RoleWrite,
+	puckettv1connect.StoreServiceReadProcedure:            wire.RoleRead,
+	puckettv1connect.StoreServiceGetBoundsProcedure:       wire.RoleRead,
+	puckettv1connect.StoreServiceScanProcedure:            wire.RoleRead,
+	puckettv1connect.StoreServiceGetOutcomeProcedure:      wire.RoleRead,
+	puckettv1connect.StoreServiceListNodesProcedure:       wire.RoleRead,
+	puckettv1connect.StoreServiceGetBoundsBatchProcedure:  wire.RoleRead,
+	puckettv1connect.StoreServiceGetBoundsStreamProcedure: wire.RoleRead,
+	puckettv1connect.StoreServiceCommitBatchProcedure:     wire.RoleWrite,
+	puckettv1connect.StoreServiceCommitStreamProcedure:    wire.RoleWrite,
+	puckettv1connect.StoreServiceCommitProcedure:          wire.RoleWrite,
+	puckettv1connect.StoreServiceResolveOutcomeProcedure:  wire.RoleWrite,
+	puckettv1connect.StoreServiceFetchProcedure:           wire.RoleWrite,
+	puckettv1connect.StoreServiceValidateProcedure:        wire.RoleWrite,
+	puckettv1connect.StoreServiceReleaseProcedure:         wire.RoleWrite,
 }
 
 // newHandler returns all routes of the HTTP port. No route is without a role.

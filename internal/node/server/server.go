@@ -48,9 +48,10 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config:  config,
-		service: &storeService{clusterPath: config.Cluster.Path, token: config.Credentials.Token},
+		service: &storeService{token: config.Credentials.Token},
 		monitor: monitor.New(config.Cluster, config.Credentials),
 	}
+	s.service.cluster.Store(config.Cluster)
 	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.
 	_, _ = s.service.getClient(context.Background(), 0)
 	var protocols http.Protocols

@@ -7,6 +7,7 @@ import (
 	"math"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -31,7 +33,10 @@ const (
 
 // storeService implements the public API by forwarding each call through the Go SDK.
 type storeService struct {
-	clusterPath, token string
+	puckettv1connect.UnimplementedStoreServiceHandler
+	// cluster is the last valid content of the cluster file.
+	cluster atomic.Pointer[clusterfile.Config]
+	token   string
 
 	mutex sync.Mutex
 	// client is nil until it has been opened. It connects to nothing before its first call.
@@ -55,7 +60,7 @@ func (s *storeService) getClient(ctx context.Context, minTimestamp uint64) (*cli
 	}
 	if s.client == nil {
 		var err error
-		if s.client, err = client.Open(s.clusterPath, client.Config{Token: s.token, MaxQueuedBytes: maxForwardedBytes}); err != nil {
+		if s.client, err = client.Open(s.cluster.Load().Path, client.Config{Token: s.token, MaxQueuedBytes: maxForwardedBytes}); err != nil {
 			return nil, err
 		}
 	}

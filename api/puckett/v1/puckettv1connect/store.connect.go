@@ -52,6 +52,20 @@ const (
 	StoreServiceValidateProcedure = "/puckett.v1.StoreService/Validate"
 	// StoreServiceReleaseProcedure is the fully-qualified name of the StoreService's Release RPC.
 	StoreServiceReleaseProcedure = "/puckett.v1.StoreService/Release"
+	// StoreServiceCommitBatchProcedure is the fully-qualified name of the StoreService's CommitBatch
+	// RPC.
+	StoreServiceCommitBatchProcedure = "/puckett.v1.StoreService/CommitBatch"
+	// StoreServiceCommitStreamProcedure is the fully-qualified name of the StoreService's CommitStream
+	// RPC.
+	StoreServiceCommitStreamProcedure = "/puckett.v1.StoreService/CommitStream"
+	// StoreServiceGetBoundsBatchProcedure is the fully-qualified name of the StoreService's
+	// GetBoundsBatch RPC.
+	StoreServiceGetBoundsBatchProcedure = "/puckett.v1.StoreService/GetBoundsBatch"
+	// StoreServiceGetBoundsStreamProcedure is the fully-qualified name of the StoreService's
+	// GetBoundsStream RPC.
+	StoreServiceGetBoundsStreamProcedure = "/puckett.v1.StoreService/GetBoundsStream"
+	// StoreServiceListNodesProcedure is the fully-qualified name of the StoreService's ListNodes RPC.
+	StoreServiceListNodesProcedure = "/puckett.v1.StoreService/ListNodes"
 )
 
 // StoreServiceClient is a client for the puckett.v1.StoreService service.
@@ -79,6 +93,19 @@ type StoreServiceClient interface {
 	Validate(context.Context, *v1.ValidateRequest) (*v1.ValidateResponse, error)
 	// Release abandons a read-then-write transaction, so that its queued locks pass on at once.
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)
+	// CommitBatch runs independent Commit requests concurrently, and returns when each has a result.
+	CommitBatch(context.Context, *v1.CommitBatchRequest) (*v1.CommitBatchResponse, error)
+	// CommitStream is CommitBatch on a bidirectional stream, which requires HTTP/2. Results are sent as
+	// they complete, in any order and grouping. After the client closes its side, the server sends the
+	// remaining results and ends the stream. If the stream ends in any other way, each request without
+	// a result is unknown.
+	CommitStream(context.Context) (*connect.BidiStreamForClientSimple[v1.CommitBatchRequest, v1.CommitBatchResponse], error)
+	// GetBoundsBatch runs independent GetBounds requests, in the way of CommitBatch.
+	GetBoundsBatch(context.Context, *v1.GetBoundsBatchRequest) (*v1.GetBoundsBatchResponse, error)
+	// GetBoundsStream runs independent GetBounds requests, in the way of CommitStream.
+	GetBoundsStream(context.Context) (*connect.BidiStreamForClientSimple[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse], error)
+	// ListNodes returns the API addresses in the server's cluster file. It does not test them.
+	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 }
 
 // NewStoreServiceClient constructs a client for the puckett.v1.StoreService service. By default, it
@@ -146,20 +173,55 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Release")),
 			connect.WithClientOptions(opts...),
 		),
+		commitBatch: connect.NewClient[v1.CommitBatchRequest, v1.CommitBatchResponse](
+			httpClient,
+			baseURL+StoreServiceCommitBatchProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CommitBatch")),
+			connect.WithClientOptions(opts...),
+		),
+		commitStream: connect.NewClient[v1.CommitBatchRequest, v1.CommitBatchResponse](
+			httpClient,
+			baseURL+StoreServiceCommitStreamProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CommitStream")),
+			connect.WithClientOptions(opts...),
+		),
+		getBoundsBatch: connect.NewClient[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse](
+			httpClient,
+			baseURL+StoreServiceGetBoundsBatchProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("GetBoundsBatch")),
+			connect.WithClientOptions(opts...),
+		),
+		getBoundsStream: connect.NewClient[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse](
+			httpClient,
+			baseURL+StoreServiceGetBoundsStreamProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("GetBoundsStream")),
+			connect.WithClientOptions(opts...),
+		),
+		listNodes: connect.NewClient[v1.ListNodesRequest, v1.ListNodesResponse](
+			httpClient,
+			baseURL+StoreServiceListNodesProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ListNodes")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // storeServiceClient implements StoreServiceClient.
 type storeServiceClient struct {
-	commit         *connect.Client[v1.CommitRequest, v1.Outcome]
-	read           *connect.Client[v1.ReadRequest, v1.ReadResponse]
-	getBounds      *connect.Client[v1.GetBoundsRequest, v1.GetBoundsResponse]
-	scan           *connect.Client[v1.ScanRequest, v1.ScanResponse]
-	getOutcome     *connect.Client[v1.OutcomeRequest, v1.Outcome]
-	resolveOutcome *connect.Client[v1.OutcomeRequest, v1.Outcome]
-	fetch          *connect.Client[v1.FetchRequest, v1.FetchResponse]
-	validate       *connect.Client[v1.ValidateRequest, v1.ValidateResponse]
-	release        *connect.Client[v1.ReleaseRequest, v1.ReleaseResponse]
+	commit          *connect.Client[v1.CommitRequest, v1.Outcome]
+	read            *connect.Client[v1.ReadRequest, v1.ReadResponse]
+	getBounds       *connect.Client[v1.GetBoundsRequest, v1.GetBoundsResponse]
+	scan            *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	getOutcome      *connect.Client[v1.OutcomeRequest, v1.Outcome]
+	resolveOutcome  *connect.Client[v1.OutcomeRequest, v1.Outcome]
+	fetch           *connect.Client[v1.FetchRequest, v1.FetchResponse]
+	validate        *connect.Client[v1.ValidateRequest, v1.ValidateResponse]
+	release         *connect.Client[v1.ReleaseRequest, v1.ReleaseResponse]
+	commitBatch     *connect.Client[v1.CommitBatchRequest, v1.CommitBatchResponse]
+	commitStream    *connect.Client[v1.CommitBatchRequest, v1.CommitBatchResponse]
+	getBoundsBatch  *connect.Client[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]
+	getBoundsStream *connect.Client[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]
+	listNodes       *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 }
 
 // Commit calls puckett.v1.StoreService.Commit.
@@ -243,6 +305,43 @@ func (c *storeServiceClient) Release(ctx context.Context, req *v1.ReleaseRequest
 	return nil, err
 }
 
+// CommitBatch calls puckett.v1.StoreService.CommitBatch.
+func (c *storeServiceClient) CommitBatch(ctx context.Context, req *v1.CommitBatchRequest) (*v1.CommitBatchResponse, error) {
+	response, err := c.commitBatch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CommitStream calls puckett.v1.StoreService.CommitStream.
+func (c *storeServiceClient) CommitStream(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.CommitBatchRequest, v1.CommitBatchResponse], error) {
+	return c.commitStream.CallBidiStreamSimple(ctx)
+}
+
+// GetBoundsBatch calls puckett.v1.StoreService.GetBoundsBatch.
+func (c *storeServiceClient) GetBoundsBatch(ctx context.Context, req *v1.GetBoundsBatchRequest) (*v1.GetBoundsBatchResponse, error) {
+	response, err := c.getBoundsBatch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBoundsStream calls puckett.v1.StoreService.GetBoundsStream.
+func (c *storeServiceClient) GetBoundsStream(ctx context.Context) (*connect.BidiStreamForClientSimple[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse], error) {
+	return c.getBoundsStream.CallBidiStreamSimple(ctx)
+}
+
+// ListNodes calls puckett.v1.StoreService.ListNodes.
+func (c *storeServiceClient) ListNodes(ctx context.Context, req *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
+	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StoreServiceHandler is an implementation of the puckett.v1.StoreService service.
 type StoreServiceHandler interface {
 	// Commit applies operations atomically and in order, at most once per transaction_id.
@@ -268,6 +367,19 @@ type StoreServiceHandler interface {
 	Validate(context.Context, *v1.ValidateRequest) (*v1.ValidateResponse, error)
 	// Release abandons a read-then-write transaction, so that its queued locks pass on at once.
 	Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error)
+	// CommitBatch runs independent Commit requests concurrently, and returns when each has a result.
+	CommitBatch(context.Context, *v1.CommitBatchRequest) (*v1.CommitBatchResponse, error)
+	// CommitStream is CommitBatch on a bidirectional stream, which requires HTTP/2. Results are sent as
+	// they complete, in any order and grouping. After the client closes its side, the server sends the
+	// remaining results and ends the stream. If the stream ends in any other way, each request without
+	// a result is unknown.
+	CommitStream(context.Context, *connect.BidiStream[v1.CommitBatchRequest, v1.CommitBatchResponse]) error
+	// GetBoundsBatch runs independent GetBounds requests, in the way of CommitBatch.
+	GetBoundsBatch(context.Context, *v1.GetBoundsBatchRequest) (*v1.GetBoundsBatchResponse, error)
+	// GetBoundsStream runs independent GetBounds requests, in the way of CommitStream.
+	GetBoundsStream(context.Context, *connect.BidiStream[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]) error
+	// ListNodes returns the API addresses in the server's cluster file. It does not test them.
+	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 }
 
 // NewStoreServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -331,6 +443,36 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Release")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceCommitBatchHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceCommitBatchProcedure,
+		svc.CommitBatch,
+		connect.WithSchema(storeServiceMethods.ByName("CommitBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceCommitStreamHandler := connect.NewBidiStreamHandler(
+		StoreServiceCommitStreamProcedure,
+		svc.CommitStream,
+		connect.WithSchema(storeServiceMethods.ByName("CommitStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceGetBoundsBatchHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceGetBoundsBatchProcedure,
+		svc.GetBoundsBatch,
+		connect.WithSchema(storeServiceMethods.ByName("GetBoundsBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceGetBoundsStreamHandler := connect.NewBidiStreamHandler(
+		StoreServiceGetBoundsStreamProcedure,
+		svc.GetBoundsStream,
+		connect.WithSchema(storeServiceMethods.ByName("GetBoundsStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceListNodesHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceListNodesProcedure,
+		svc.ListNodes,
+		connect.WithSchema(storeServiceMethods.ByName("ListNodes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/puckett.v1.StoreService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StoreServiceCommitProcedure:
@@ -351,6 +493,16 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceValidateHandler.ServeHTTP(w, r)
 		case StoreServiceReleaseProcedure:
 			storeServiceReleaseHandler.ServeHTTP(w, r)
+		case StoreServiceCommitBatchProcedure:
+			storeServiceCommitBatchHandler.ServeHTTP(w, r)
+		case StoreServiceCommitStreamProcedure:
+			storeServiceCommitStreamHandler.ServeHTTP(w, r)
+		case StoreServiceGetBoundsBatchProcedure:
+			storeServiceGetBoundsBatchHandler.ServeHTTP(w, r)
+		case StoreServiceGetBoundsStreamProcedure:
+			storeServiceGetBoundsStreamHandler.ServeHTTP(w, r)
+		case StoreServiceListNodesProcedure:
+			storeServiceListNodesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -394,4 +546,24 @@ func (UnimplementedStoreServiceHandler) Validate(context.Context, *v1.ValidateRe
 
 func (UnimplementedStoreServiceHandler) Release(context.Context, *v1.ReleaseRequest) (*v1.ReleaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.Release is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) CommitBatch(context.Context, *v1.CommitBatchRequest) (*v1.CommitBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.CommitBatch is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) CommitStream(context.Context, *connect.BidiStream[v1.CommitBatchRequest, v1.CommitBatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.CommitStream is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) GetBoundsBatch(context.Context, *v1.GetBoundsBatchRequest) (*v1.GetBoundsBatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.GetBoundsBatch is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) GetBoundsStream(context.Context, *connect.BidiStream[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.GetBoundsStream is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.ListNodes is not implemented"))
 }
