@@ -24,7 +24,8 @@ goroutine, P, epoll set and connections.
 
 Unacknowledged segments go out directly as soon as the connection to the relay breaks, and otherwise after
 50 ms. Partitions are checked at the source, at each relay and at the destination. Injected latency is drawn
-once, at the source, and overlaps the time in the relays.
+once, at the source, and runs from the last relay. At first it overlapped the waits in the relays of one
+host, which flattered relayed frames by up to its whole length: the figures below were measured that way.
 
 ## Results
 

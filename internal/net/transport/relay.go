@@ -87,9 +87,8 @@ func (r *relay) handleFrame(now time.Duration, from *connection, header *frameHe
 		return nil
 	}
 	header.delay += faults.drawDelay() + faults.drawDelay() // the segment enters and leaves this node
-	if !from.sharesClock {
-		header.sendTime = makeTimestamp(now)
-	}
+	// The injected delay runs from the last relay, so that the waits in relays add to it.
+	header.sendTime = makeTimestamp(now)
 	e.sendFrame(e.getPeer(nextHop), header, body)
 	r.forwardedCount++
 	return nil

@@ -257,3 +257,27 @@ func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 		t.Errorf("timeout %v after 3 s without delays, expected %v", host.getTimeout(), minSegmentTimeout)
 	}
 }
+
+func TestInjectedLatencyIsAddedToWaitInRelay(t *testing.T) {
+	const relayInterval, oneWayLatency = 10 * time.Millisecond, 30 * time.Millisecond
+	r := newRelayTest(t, Config{Options: Options{RelayInterval: relayInterval}})
+	r.waitForAllMessages()
+	for _, node := range r.nodes {
+		requireNoError(t, node.SetFaults(Faults{RoundTrip: 2 * oneWayLatency}))
+	}
+	firstDelayed, endTime := len(r.sendTimes), time.Now().Add(30*relayInterval)
+	r.sendUntil("30 relay intervals have passed", func() bool { return time.Now().After(endTime) })
+	r.waitForAllMessages()
+	var latencies []time.Duration
+	receiver := r.nodes[r.destinations[0]]
+	for index, number := range receiver.getNumbers() {
+		if number >= firstDelayed {
+			latencies = append(latencies, receiver.messages[index].receiveTime.Sub(r.sendTimes[number]))
+		}
+	}
+	// Waits in the relay are uniform up to relayInterval.
+	slices.Sort(latencies)
+	if actual, expected := latencies[len(latencies)*3/4], oneWayLatency+relayInterval/3; actual < expected {
+		t.Errorf("the third quartile of the latency is %v, expected at least %v", actual, expected)
+	}
+}
