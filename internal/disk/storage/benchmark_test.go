@@ -59,7 +59,7 @@ func (s bufferedStore) finishEntry() {
 func (s bufferedStore) finishCheckpoint() {
 	waitForUnpacedCheckpoint := func() {
 		if s.IsCheckpointing() {
-			s.checkpointBacklogPercent.Store(100)
+			s.checkpointDuePercent.Store(100)
 			<-s.checkpointJob.done
 			s.Poll()
 		}

@@ -23,7 +23,7 @@ func NewBuilder(config Config) (*Builder, error) {
 		store.cancel()
 		return nil, store.describeError("create", err)
 	}
-	return &Builder{store: store, tables: store.newTableWriter(writePacer{ctx: store.ctx, getBacklogPercent: func() int { return 100 }})}, nil
+	return &Builder{store: store, tables: store.newTableWriter(newWritebackPacer(store.ctx))}, nil
 }
 
 // WriteRow copies a row. It fails unless key is above the previous one.

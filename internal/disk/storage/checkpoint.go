@@ -15,7 +15,14 @@ const (
 	minCheckpointPercent = 70
 	maxCheckpointPercent = 90
 	// unpacedFillPercent is the fill of the next buffer from which a checkpoint no longer pauses.
-	unpacedFillPercent = 60
+	unpacedFillPercent = 70
+	// A checkpoint is complete when the next buffer has completionSizePercent of its size. Replicas under
+	// the same load need their checkpoints together, so any higher speed makes waves of CPU use.
+	completionSizePercent = 80
+	// unpacedLagPercent is the part of its rows by which a checkpoint is behind when it no longer pauses.
+	unpacedLagPercent = 10
+	// checkpointChunkBytes and maxCheckpointDelay give a checkpoint without lag a speed of 0.5 MB/s.
+	checkpointChunkBytes, maxCheckpointDelay = 128 << 10, 250 * time.Millisecond
 	// A write buffer starts with initialBufferBytes. Its capacity doubles, up to the bound of the
 	// memory budget, whenever it fills within minBufferFillTime.
 	initialBufferBytes = 16 << 20
@@ -48,11 +55,15 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.adjustBufferCapacity()
 	s.active, s.immutable = s.immutable, s.active
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
-	s.checkpointBacklogPercent.Store(0)
+	s.checkpointDuePercent.Store(0)
 	s.tombstones.bufferedKeyCount = 0
-	records, needsFilter := s.immutable.getSortedRecords(), s.isLargerThanMemory()
+	records, keyCount, needsFilter := s.immutable.getSortedRecords(), s.immutable.keyCount, s.isLargerThanMemory()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
-		tables := s.newTableWriter(writePacer{ctx: ctx, getBacklogPercent: func() int { return int(s.checkpointBacklogPercent.Load()) }})
+		var tables *tableWriter
+		tables = s.newTableWriter(writePacer{ctx: ctx, chunkBytes: checkpointChunkBytes, maxDelay: maxCheckpointDelay, getBacklogPercent: func() int {
+			writtenPercent := tables.rowCount * 100 / max(keyCount, 1)
+			return (int(s.checkpointDuePercent.Load()) - writtenPercent + unpacedLagPercent) * 100 / unpacedLagPercent
+		}})
 		if needsFilter {
 			tables.options.FilterPolicy = tableFilterPolicy
 		}
@@ -98,7 +109,8 @@ func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, reco
 // buffer. Until then that buffer serves the reads of its keys, whether or not Pebble has them yet.
 func (s *DiskStore) pollCheckpoint() {
 	if !s.checkpointJob.hasSucceeded.Load() || len(s.immutable.copies) > 0 {
-		s.checkpointBacklogPercent.Store(int64(s.active.getFillPercent() * 100 / unpacedFillPercent))
+		sizePercent := len(s.active.records) * 100 / max(len(s.immutable.records), 1)
+		s.checkpointDuePercent.Store(int64(max(sizePercent*100/completionSizePercent, s.active.getFillPercent()*100/unpacedFillPercent)))
 		return
 	}
 	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil

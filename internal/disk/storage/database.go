@@ -133,7 +133,7 @@ func classifyOpenError(err error) error {
 func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
 	options := &pebble.Options{
-		FS:                 &pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, getBacklogPercent: s.getCompactionBacklogPercent}},
+		FS:                 &pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, getBacklogPercent: s.getCompactionBacklogPercent}},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,

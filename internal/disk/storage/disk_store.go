@@ -47,14 +47,15 @@ type DiskStore struct {
 	lastCheckpointTime time.Time
 
 	// Background jobs use only the fields below.
-	config                   Config
-	memory                   memoryBudget
-	database                 *pebble.DB
-	tableMetrics             atomic.Pointer[pebble.Metrics]
-	tableMetricsRequests     chan struct{}
-	tableOptions             sstable.WriterOptions
-	tableWriterCount         atomic.Uint64
-	checkpointBacklogPercent atomic.Int64
+	config               Config
+	memory               memoryBudget
+	database             *pebble.DB
+	tableMetrics         atomic.Pointer[pebble.Metrics]
+	tableMetricsRequests chan struct{}
+	tableOptions         sstable.WriterOptions
+	tableWriterCount     atomic.Uint64
+	// checkpointDuePercent is the part of the checkpoint in progress that should have been written by now.
+	checkpointDuePercent atomic.Int64
 	// generation counts the times that buffered writes were discarded, always after Pebble had them.
 	generation atomic.Uint64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.

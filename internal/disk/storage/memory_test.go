@@ -145,7 +145,7 @@ func TestMemoryFollowsTheDataWithinTheBudget(t *testing.T) {
 			store.Put(fmt.Sprint(index), []byte("value"))
 			if store.NeedsCheckpoint() {
 				store.BeginCheckpoint(rowstore.Checkpoint{Index: uint64(index)})
-				store.checkpointBacklogPercent.Store(100)
+				store.checkpointDuePercent.Store(100)
 				waitUntil(t, "the checkpoint's table", store.checkpointJob.hasSucceeded.Load)
 			}
 			store.Poll()

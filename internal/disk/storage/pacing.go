@@ -11,7 +11,7 @@ const (
 	// chunkBytes is the unit of background work: about a millisecond of CPU time, and a write that
 	// a log sync can wait behind.
 	chunkBytes = 256 << 10
-	// maxWriteDelay is the pause after each chunk of a table without backlog, for 2 MB/s.
+	// maxWriteDelay is the pause after each chunk of a compaction without backlog, for 2 MB/s.
 	maxWriteDelay = 125 * time.Millisecond
 	// maxReadDelay bounds the pause after each chunk of a background scan.
 	maxReadDelay = 60 * time.Millisecond
@@ -55,16 +55,24 @@ func (p *readPacer) paceRow(key string, value []byte) bool {
 // delay each other's log syncs with bursts.
 type writePacer struct {
 	ctx context.Context
+	// The pacer pauses for up to maxDelay after every chunkBytes.
+	chunkBytes int
+	maxDelay   time.Duration
 	// getBacklogPercent returns 0 for the longest pauses, up to 100 or more for none.
 	getBacklogPercent func() int
 }
 
+// newWritebackPacer returns a pacer that never pauses.
+func newWritebackPacer(ctx context.Context) writePacer {
+	return writePacer{ctx: ctx, chunkBytes: chunkBytes, getBacklogPercent: func() int { return 0 }}
+}
+
 func (p writePacer) wrapFile(file vfs.File) vfs.File {
-	return &pacedFile{File: file, pacer: p, chunk: make([]byte, 0, chunkBytes)}
+	return &pacedFile{File: file, pacer: p, chunk: make([]byte, 0, p.chunkBytes)}
 }
 
 func (p writePacer) waitAfterChunk() error {
-	return waitForDelay(p.ctx, maxWriteDelay*time.Duration(100-max(p.getBacklogPercent(), 0))/100)
+	return waitForDelay(p.ctx, p.maxDelay*time.Duration(100-max(p.getBacklogPercent(), 0))/100)
 }
 
 // pacedFile writes in chunks. It starts the writeback of each chunk and then pauses, so that the
@@ -78,9 +86,9 @@ type pacedFile struct {
 
 func (f *pacedFile) Write(data []byte) (int, error) {
 	for remaining := data; len(remaining) > 0; {
-		length := min(len(remaining), chunkBytes-len(f.chunk))
+		length := min(len(remaining), cap(f.chunk)-len(f.chunk))
 		f.chunk, remaining = append(f.chunk, remaining[:length]...), remaining[length:]
-		if len(f.chunk) == chunkBytes {
+		if len(f.chunk) == cap(f.chunk) {
 			if err := f.writeFullChunk(); err != nil {
 				return 0, err
 			}

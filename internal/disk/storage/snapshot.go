@@ -71,7 +71,7 @@ func (s *DiskStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.Snaps
 	writer := &diskSnapshotWriter{store: s, checkpoint: checkpoint, chunks: make(chan []byte, stagingQueueLength)}
 	writer.job = s.startJob("stage snapshot", func(ctx context.Context) error {
 		// The sender sets the pace, and a replica that catches up is urgent.
-		writer.tables = s.newTableWriter(writePacer{ctx: ctx, getBacklogPercent: func() int { return 100 }})
+		writer.tables = s.newTableWriter(newWritebackPacer(ctx))
 		return writer.stageChunks(ctx)
 	})
 	return writer

@@ -22,6 +22,7 @@ type tableWriter struct {
 	paths      []string
 	table      *sstable.Writer
 	tableBytes int
+	rowCount   int
 }
 
 func (s *DiskStore) newTableWriter(pacer writePacer) *tableWriter {
@@ -41,6 +42,7 @@ func (w *tableWriter) writeRow(key string, value []byte, isDeleted bool) error {
 		}
 	}
 	w.tableBytes += len(key) + len(value)
+	w.rowCount++
 	if isDeleted {
 		return w.table.Delete(viewBytes(key))
 	}

@@ -1,0 +1,114 @@
+package txn
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// counterRows is a store in which every client key is a large counter. It discards writes.
+type counterRows struct {
+	rowstore.Rows
+	counter []byte
+}
+
+func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
+	if keyspace.GetKeyClass(key) != keyspace.ClientKey {
+		return nil, rowstore.Absent
+	}
+	return r.counter, rowstore.Present
+}
+
+func (counterRows) Put(string, []byte) {}
+
+// benchmarkLeader is an engine with its queued input, and the batch that it has proposed.
+type benchmarkLeader struct {
+	*Engine
+	network         []*benchmarkLeader
+	input, proposal []byte
+}
+
+func (l *benchmarkLeader) Send(to wire.Address, payload []byte) {
+	if !to.IsClient() {
+		l.network[to.GetShard()].queueMessage(l.self, payload)
+	}
+}
+
+func (l *benchmarkLeader) queueMessage(from wire.Address, payload []byte) {
+	l.input = codec.AppendBytes(codec.AppendUint(l.input, uint64(from)), payload)
+}
+
+func (l *benchmarkLeader) runIteration(now time.Duration, mayPropose bool) {
+	for r := codec.NewReader(l.input); r.HasMore(); {
+		l.HandleMessage(now, wire.Address(r.ReadUint()), r.ReadBytes())
+	}
+	if l.input = l.input[:0]; l.proposal != nil {
+		l.Apply(now, l.proposal)
+		l.proposal = nil
+	}
+	if l.Advance(now); mayPropose && l.HasBatch() {
+		l.proposal = bytes.Clone(l.TakeBatch())
+	}
+}
+
+// encodePurchases returns commit requests with one or two stock rows, a wallet, an order and a route.
+func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordinators []keyspace.ShardID) {
+	random := rand.New(rand.NewPCG(1, 2))
+	trains, order := rand.NewZipf(random, 1.01, 1, 300), []byte(strings.Repeat("x", 96))
+	for index := range count {
+		id := strconv.FormatUint(random.Uint64(), 32)
+		request := wire.Request{Method: wire.MethodCommit, ID: uint64(index), Timeout: time.Minute, TransactionID: id}
+		request.Owner = lock.Owner{Priority: int64(index), Nonce: random.Uint64()}
+		for range 1 + index%2 {
+			request.Operations = append(request.Operations, kv.Add("s/"+strconv.FormatUint(trains.Uint64(), 10)+"/"+strconv.Itoa(random.IntN(4)), -1))
+		}
+		request.Operations = append(request.Operations, kv.Add("w/"+strconv.Itoa(random.IntN(30e6)), -100),
+			kv.Put("order/{"+id+"}", order), kv.Add("r/"+strconv.FormatUint(trains.Uint64(), 10), 1))
+		payloads, coordinators = append(payloads, request.Append(nil)), append(coordinators, shards.GetTransactionShard(id))
+	}
+	return payloads, coordinators
+}
+
+// BenchmarkPurchase measures the CPU time that all leaders together spend on one purchase, without
+// network, log or store. The leaders take turns on one core, with the batch sizes of 500,000 a second.
+func BenchmarkPurchase(b *testing.B) {
+	const pace, pacesPerProposal, purchasesPerPace = 2 * time.Millisecond, 3, 1000
+	shards := keyspace.Map{ShardCount: 48}
+	rows := counterRows{counter: format.AppendRow(nil, &kv.Row{Kind: kv.RowCounter, Counter: 1 << 40, Max: 1 << 50})}
+	leaders, now := make([]*benchmarkLeader, shards.ShardCount), time.Second
+	for index := range leaders {
+		shard := keyspace.ShardID(index)
+		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
+		leaders[index] = &benchmarkLeader{network: leaders}
+		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards}, rows, leaders[index])
+		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
+	}
+	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards)
+	b.ReportAllocs()
+	b.ResetTimer()
+	for number, step := 0, 0; number < b.N; step++ {
+		for end := number + purchasesPerPace; number < end; number++ {
+			leaders[coordinators[number%len(payloads)]].queueMessage(wire.FirstClientAddress, payloads[number%len(payloads)])
+		}
+		now += pace
+		for index, l := range leaders {
+			l.runIteration(now, (step+index)%pacesPerProposal == 0)
+		}
+	}
+	var committedCount uint64
+	for _, l := range leaders {
+		committedCount += l.counters.Committed
+	}
+	b.ReportMetric(float64(committedCount)/float64(b.N), "commits/op")
+}
