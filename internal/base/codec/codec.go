@@ -5,12 +5,16 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 	"unsafe"
 )
 
 // ErrMalformed reports input that is truncated, out of range or followed by extra bytes.
 var ErrMalformed = errors.New("malformed binary data")
+
+// continuationBit is set in each byte of a varint but the last.
+const continuationBit = 0x80
 
 // AppendUint appends value as an unsigned varint.
 func AppendUint(buffer []byte, value uint64) []byte { return binary.AppendUvarint(buffer, value) }
@@ -33,13 +37,13 @@ func AppendBytes[T string | []byte](buffer []byte, data T) []byte {
 
 // AppendFlags appends up to eight flags as one byte, the first in bit 0.
 func AppendFlags(buffer []byte, flags ...bool) []byte {
-	var bits byte
+	var encoded byte
 	for index, flag := range flags {
 		if flag {
-			bits |= 1 << index
+			encoded |= 1 << index
 		}
 	}
-	return append(buffer, bits)
+	return append(buffer, encoded)
 }
 
 // Reader decodes a buffer. After the first error every method returns a zero value, and Finish
@@ -58,6 +62,9 @@ func (r *Reader) Fail() { r.offset, r.hasFailed = len(r.data), true }
 
 // HasMore reports whether unread bytes remain.
 func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
+
+// CountRemainingBytes returns the number of unread bytes.
+func (r *Reader) CountRemainingBytes() int { return len(r.data) - r.offset }
 
 // Finish returns ErrMalformed if a read failed or unread bytes remain.
 func (r *Reader) Finish() error {
@@ -79,15 +86,39 @@ func (r *Reader) ReadUint8() uint8 {
 
 // ReadFlags reads the byte that AppendFlags wrote.
 func (r *Reader) ReadFlags(flags ...*bool) {
-	bits := r.ReadUint8()
+	encoded := r.ReadUint8()
 	for index, flag := range flags {
-		*flag = bits&(1<<index) != 0
+		*flag = encoded&(1<<index) != 0
 	}
+}
+
+// readSmallUint reads a varint of one byte, which most lengths and indexes are.
+func (r *Reader) readSmallUint() (value byte, isSmall bool) {
+	if uint(r.offset) < uint(len(r.data)) && r.data[r.offset] < continuationBit {
+		r.offset++
+		return r.data[r.offset-1], true
+	}
+	return 0, false
 }
 
 // ReadUint reads an unsigned varint.
 func (r *Reader) ReadUint() uint64 {
-	value, size := binary.Uvarint(r.data[r.offset:])
+	if value, isSmall := r.readSmallUint(); isSmall {
+		return uint64(value)
+	}
+	data := r.data[r.offset:]
+	if len(data) >= 8 {
+		// Without a branch for each byte, this takes a third of the instructions of binary.Uvarint.
+		word := binary.LittleEndian.Uint64(data)
+		if lastBytes := ^word & (continuationBit * 0x0101010101010101); lastBytes != 0 {
+			r.offset += bits.TrailingZeros64(lastBytes)/8 + 1
+			word &= lastBytes ^ (lastBytes - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
+	value, size := binary.Uvarint(data)
 	if size <= 0 {
 		r.Fail()
 		return 0
@@ -128,13 +159,18 @@ func (r *Reader) ReadCount() int { return r.ReadBounded(max(len(r.data)-r.offset
 
 // ReadBytes reads length-prefixed bytes.
 func (r *Reader) ReadBytes() []byte {
-	length := r.ReadCount()
-	if length > len(r.data)-r.offset {
+	smallLength, isSmall := r.readSmallUint()
+	length := uint64(smallLength)
+	if !isSmall {
+		length = r.ReadUint()
+	}
+	rest := r.data[r.offset:]
+	if length > uint64(len(rest)) {
 		r.Fail()
 		return nil
 	}
-	r.offset += length
-	return r.data[r.offset-length : r.offset : r.offset]
+	r.offset += int(length)
+	return rest[:length:length]
 }
 
 // ReadString reads a length-prefixed string.

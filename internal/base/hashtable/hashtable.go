@@ -49,14 +49,8 @@ func (t *Table[T]) PrefetchSlot(hash uint64) {
 	}
 }
 
-// PrefetchValue starts to load a value with this hash and returns it, or returns nil.
-func (t *Table[T]) PrefetchValue(hash uint64) *T {
-	value := t.Find(hash, func(*T) bool { return true })
-	if value != nil {
-		prefetch.LoadObject(value)
-	}
-	return value
-}
+// FindAny returns a value with this hash, or nil. It reads no value, so its result can be prefetched.
+func (t *Table[T]) FindAny(hash uint64) *T { return t.Find(hash, func(*T) bool { return true }) }
 
 // Insert adds a value that is not in the table.
 func (t *Table[T]) Insert(hash uint64, value *T) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -144,4 +145,12 @@ func (e *Entry) getProjectedRow() kv.Row {
 		holder.applySteps(&row, kv.UndecidedTimestamp)
 	}
 	return row
+}
+
+// PrefetchAhead starts to load the entry that a pass over entries reaches shortly after index.
+func PrefetchAhead(entries []*Entry, index int) {
+	const distance = 4
+	if index+distance < len(entries) {
+		prefetch.LoadObject(entries[index+distance])
+	}
 }

@@ -97,6 +97,10 @@ type Request struct {
 	isInvalidated bool
 	// doubt is the refusal that this holder causes, or RefusalNone if it is not in doubt.
 	doubt kv.RefusalReason
+
+	// firstStep and firstClaim are the memory of Steps and claims until they need more.
+	firstStep  [1]Step
+	firstClaim [1]claim
 }
 
 // claim is what a request needs of one key.
@@ -123,13 +127,19 @@ type claim struct {
 
 // Reset clears a released request and keeps its buffers.
 func (r *Request) Reset() {
-	*r = Request{Steps: r.Steps[:0], Reads: r.Reads[:0], claims: r.claims[:0]}
+	steps, reads, claims := r.Steps, r.Reads, r.claims
+	if *r = (Request{}); steps == nil {
+		steps, claims = r.firstStep[:], r.firstClaim[:]
+	}
+	r.Steps, r.Reads, r.claims = steps[:0], reads[:0], claims[:0]
 }
 
-// PrefetchClaims starts to load the request's steps and claims.
+// PrefetchClaims starts to load the steps and claims that lie outside the request.
 func (r *Request) PrefetchClaims() {
-	prefetch.LoadSlice(r.Steps)
-	prefetch.LoadSlice(r.claims)
+	if cap(r.Steps) > len(r.firstStep) || cap(r.claims) > len(r.firstClaim) {
+		prefetch.LoadSlice(r.Steps)
+		prefetch.LoadSlice(r.claims)
+	}
 }
 
 // PrefetchEntries starts to load the entries of the request's keys.

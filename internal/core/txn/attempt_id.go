@@ -36,6 +36,15 @@ func readAttemptID(r *codec.Reader) attemptID {
 	return attemptID{origin: r.ReadUint(), sequence: r.ReadUint()}
 }
 
+// readShardAttemptID fails unless the attempt has coordinatorShard as its coordinator.
+func readShardAttemptID(r *codec.Reader, coordinatorShard keyspace.ShardID) attemptID {
+	id := readAttemptID(r)
+	if id.getShard() != coordinatorShard {
+		r.Fail()
+	}
+	return id
+}
+
 // getHash is Fibonacci hashing, with the well-mixed high bits moved to where the table reads them.
 func (id attemptID) getHash() uint64 {
 	const goldenRatio = 0x9e3779b97f4a7c15

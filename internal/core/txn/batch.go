@@ -33,12 +33,19 @@ type batch struct {
 	// clock is the leader's when the batch was sealed.
 	clock uint64
 	// messages holds the address and payload pairs that wait for the batch.
-	messages  []byte
+	messages []byte
+	// votes has one message for each coordinator.
+	votes     []voteList
 	callbacks []batchCallback
 	// tickets are those of the transactions that the batch decides.
 	tickets []admissionTicket
 	// dueTime is when the batch must be proposed, or never while it is empty.
 	dueTime time.Duration
+}
+
+type voteList struct {
+	coordinator wire.Address
+	message     []byte
 }
 
 // batchCallback continues a request once a batch is applied.
@@ -78,7 +85,9 @@ type batchLog struct {
 	// freeIndexes are the unused record indexes below indexCount, once all batches are applied.
 	freeIndexes []recordIndex
 	indexCount  recordIndex
-	rowScratch  []byte
+	// voteListIndexes has, for each shard, a hint of its index in open.votes.
+	voteListIndexes []int
+	rowScratch      []byte
 }
 
 func (log *batchLog) advanceClock(timestamp uint64) { log.clock = max(log.clock, timestamp) }
@@ -93,6 +102,7 @@ func (log *batchLog) openBatch(sequence uint64) {
 	*b = batch{
 		sequence: sequence, dueTime: never,
 		data: appendBatchHeader(b.data[:0], 0, 0, 0), entries: b.entries[:0], messages: b.messages[:0], tickets: b.tickets[:0],
+		votes: b.votes[:0],
 	}
 	log.open = b
 }
@@ -175,6 +185,18 @@ func (log *batchLog) sendAfterBatch(to wire.Address, payload []byte, delay time.
 	log.scheduleBatch(delay)
 }
 
+// sendVoteAfterBatch sends an encoded vote once the open batch is applied.
+func (log *batchLog) sendVoteAfterBatch(coordinator wire.Address, id attemptID, vote []byte) {
+	open, index := log.open, &log.voteListIndexes[coordinator.GetShard()]
+	if *index >= len(open.votes) || open.votes[*index].coordinator != coordinator || len(open.votes[*index].message) >= maxInboxBytes {
+		*index = len(open.votes)
+		open.votes = slices.Grow(open.votes, 1)[:*index+1]
+		open.votes[*index] = voteList{coordinator, append(open.votes[*index].message[:0], byte(kindVote))}
+		log.scheduleBatch(0)
+	}
+	open.votes[*index].message = appendListElement(open.votes[*index].message, id, vote)
+}
+
 // respondAfterBatch answers once the open batch is applied.
 func (log *batchLog) respondAfterBatch(to replyAddress, response *wire.Response) {
 	log.sendAfterBatch(to.client, log.encodeResponse(to, response), 0)
@@ -196,7 +218,8 @@ func (log *batchLog) sealIfFull() {
 
 func (log *batchLog) sealBatch() {
 	b := log.open
-	for _, entry := range b.entries {
+	for index, entry := range b.entries {
+		lock.PrefetchAhead(b.entries, index)
 		row := log.locks.GetRow(entry)
 		if !row.Exists() {
 			b.data = codec.AppendBytes(append(b.data, byte(recordDeleteRow)), entry.Key)
@@ -235,7 +258,11 @@ func (log *batchLog) takeAppliedBatch(term, sequence uint64) *batch {
 // releaseBatch sends the messages that waited for an applied batch, and reuses its memory.
 func (log *batchLog) releaseBatch(b *batch) {
 	b.visitMessages(func(to wire.Address, payload []byte) { log.hold.sendOrHold(b.clock, to, payload) })
-	for _, entry := range b.entries {
+	for _, votes := range b.votes {
+		log.sender.Send(votes.coordinator, votes.message)
+	}
+	for index, entry := range b.entries {
+		lock.PrefetchAhead(b.entries, index)
 		log.locks.UnpinEntry(entry)
 	}
 	for _, callback := range b.callbacks {

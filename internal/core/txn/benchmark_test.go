@@ -69,7 +69,7 @@ func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordin
 	for index := range count {
 		id := strconv.FormatUint(random.Uint64(), 32)
 		request := wire.Request{Method: wire.MethodCommit, ID: uint64(index), Timeout: time.Minute, TransactionID: id}
-		request.Owner = lock.Owner{Priority: int64(index), Nonce: random.Uint64()}
+		request.Owner = lock.Owner{Priority: int64(index), Nonce: uint64(index)}
 		for range 1 + index%2 {
 			request.Operations = append(request.Operations, kv.Add("s/"+strconv.FormatUint(trains.Uint64(), 10)+"/"+strconv.Itoa(random.IntN(4)), -1))
 		}

@@ -44,7 +44,7 @@ func (c *coordinator) findTransaction(id attemptID) *transaction {
 }
 
 func (c *coordinator) hasWork() bool {
-	return c.transactions.Len()+c.decisions.unacknowledged.Len() > 0
+	return c.transactions.Len()+c.decisions.groupCount > 0
 }
 
 func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reader) {
@@ -69,10 +69,10 @@ func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reade
 //
 // An attempt of this or an earlier term that is neither running nor recorded can never commit.
 // This leader has applied an entry of its own term, so no other record of an earlier term can
-// commit, and a record is forgotten only after every participant has durably applied it. That
+// commit, and a delivery ends only after its participant has durably applied it. That
 // holds even if this leader has been deposed. An attempt of a later term is not known here.
 func (c *coordinator) handleQuery(from wire.Address, id attemptID, isWound bool) {
-	t, d := c.findTransaction(id), c.decisions.findDecision(id)
+	t, d := c.findTransaction(id), c.decisions.findDelivery(from.GetShard(), id)
 	switch {
 	case id.getTerm() > c.term:
 	case t != nil:
@@ -81,8 +81,8 @@ func (c *coordinator) handleQuery(from wire.Address, id attemptID, isWound bool)
 		}
 	case d == nil:
 		c.sendMessage(from, c.beginMessage(kindAbort, id))
-	case c.log.isApplied(d.batch):
-		c.decisions.sendDecision(from, d)
+	case c.log.isApplied(d.group.batch):
+		c.sender.Send(from, d.message)
 	}
 }
 

@@ -1,27 +1,52 @@
 package txn
 
 import (
-	"bytes"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
-	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// decision is a logged result that some participant has not acknowledged.
-type decision struct {
-	id          attemptID
-	recordIndex recordIndex
-	result      decisionResult
-	// pendingShards have not acknowledged.
-	pendingShards []keyspace.ShardID
-	// batch holds the decision record. The result is revealed only after it is applied.
-	batch    uint64
+// maxDeliveryBytes is the size at which a delivery is full. It bounds the cost of answering a query.
+const maxDeliveryBytes = maxPooledBytes / 2
+
+// decisionGroup is the decision records of one batch. They are forgotten together.
+type decisionGroup struct {
+	// batch holds the records. Their results are revealed only after it is applied.
+	batch         uint64
+	recordIndexes []recordIndex
+	// deliveries is valid until they are sent.
+	deliveries          []*delivery
+	unacknowledgedCount int
+}
+
+// delivery is the message that tells one participant decisions of one group. Its content never
+// changes once it is sent, and no other leader uses its ID, so one acknowledgement covers all of it.
+type delivery struct {
+	id       attemptID
+	shard    keyspace.ShardID
+	group    *decisionGroup
+	message  []byte
 	sendTime time.Duration
+	// No attempt of the message has a sequence outside this range.
+	lowestSequence, highestSequence uint64
+}
+
+func (d *delivery) hasAttempt(id attemptID) bool {
+	if id.sequence < d.lowestSequence || id.sequence > d.highestSequence {
+		return false
+	}
+	r := codec.NewReader(d.message[1:])
+	for readAttemptID(&r); r.HasMore(); r.ReadBytes() {
+		if readAttemptID(&r) == id {
+			return true
+		}
+	}
+	return false
 }
 
 // decisionTable delivers logged decisions until every prepared participant has acknowledged them.
@@ -33,90 +58,156 @@ type decisionTable struct {
 	peers *peerTable
 	log   *batchLog
 
-	// unacknowledged has one value for each decision record that is not forgotten.
-	unacknowledged hashtable.Table[decision]
-	pool           pool.Pool[decision]
+	// unacknowledged has the deliveries to each shard, oldest first.
+	unacknowledged [][]*delivery
+	// unsentGroups are in the order of their batches, which are not applied.
+	unsentGroups []*decisionGroup
+	// restoredGroup receives the records of earlier terms.
+	restoredGroup *decisionGroup
+	groupCount    int
+	// lastSequence is that of the last delivery ID of this term.
+	lastSequence uint64
+
+	groupPool    pool.Pool[decisionGroup]
+	deliveryPool pool.Pool[delivery]
 }
 
-func (table *decisionTable) findDecision(id attemptID) *decision {
-	return table.unacknowledged.Find(id.getHash(), func(d *decision) bool { return d.id == id })
-}
-
-// addDecision logs the result for the prepared participants of t, and sends it once it is durable.
-func (table *decisionTable) addDecision(t *transaction, result *decisionResult) {
-	d := table.pool.Get()
-	*d = decision{
-		id: t.id, pendingShards: d.pendingShards[:0], batch: table.log.open.sequence, sendTime: table.now,
-		result: decisionResult{timestamp: result.timestamp, isCommitted: result.isCommitted},
-	}
-	for _, p := range t.voters {
-		if p.state == voterPrepared {
-			d.pendingShards = append(d.pendingShards, p.shard)
-			table.scratch = result.appendTo(table.beginMessage(kindDecision, t.id), p.shard == t.outcomeShard)
-			table.log.sendAfterBatch(table.peers.getPeer(p.shard).leader, table.scratch, 0)
+// findDelivery returns the message that tells shard the result of an attempt, or nil if the shard has
+// acknowledged that result, or is not one of its prepared participants.
+func (table *decisionTable) findDelivery(shard keyspace.ShardID, id attemptID) *delivery {
+	for _, d := range table.unacknowledged[shard] {
+		if d.hasAttempt(id) {
+			return d
 		}
 	}
-	if len(d.pendingShards) == 0 {
-		table.pool.Put(d)
+	return nil
+}
+
+func (table *decisionTable) newGroup(batch uint64) *decisionGroup {
+	group := table.groupPool.Get()
+	*group = decisionGroup{batch: batch, recordIndexes: group.recordIndexes[:0], deliveries: group.deliveries[:0]}
+	table.groupCount++
+	return group
+}
+
+func (table *decisionTable) getOpenGroup() *decisionGroup {
+	if count := len(table.unsentGroups); count == 0 || table.unsentGroups[count-1].batch != table.log.open.sequence {
+		table.unsentGroups = append(table.unsentGroups, table.newGroup(table.log.open.sequence))
+		table.log.scheduleBatch(0)
+	}
+	return table.unsentGroups[len(table.unsentGroups)-1]
+}
+
+// queueResult adds an encoded decisionResult to a delivery of the newest group.
+func (table *decisionTable) queueResult(group *decisionGroup, shard keyspace.ShardID, id attemptID, result []byte) {
+	var d *delivery
+	if queue := table.unacknowledged[shard]; len(queue) > 0 {
+		d = queue[len(queue)-1]
+	}
+	if d == nil || d.group != group || len(d.message) >= maxDeliveryBytes {
+		d = table.addDelivery(group, shard)
+	}
+	d.message = appendListElement(d.message, id, result)
+	d.lowestSequence, d.highestSequence = min(d.lowestSequence, id.sequence), max(d.highestSequence, id.sequence)
+}
+
+func (table *decisionTable) addDelivery(group *decisionGroup, shard keyspace.ShardID) *delivery {
+	table.lastSequence++
+	d := table.deliveryPool.Get()
+	d.id, d.shard, d.group = newAttemptID(table.shard, table.term, table.lastSequence), shard, group
+	d.sendTime, d.lowestSequence, d.highestSequence = table.now-resendInterval, math.MaxUint64, 0
+	d.message = d.id.appendTo(append(d.message[:0], byte(kindDecision)))
+	table.unacknowledged[shard], group.deliveries = append(table.unacknowledged[shard], d), append(group.deliveries, d)
+	group.unacknowledgedCount++
+	table.peers.getPeer(shard).beginWork(table.now)
+	return d
+}
+
+// addDecision logs the result for the prepared participants of t. sendGroup sends it once it is durable.
+func (table *decisionTable) addDecision(t *transaction, result *decisionResult) {
+	if !slices.ContainsFunc(t.voters, func(p voter) bool { return p.state == voterPrepared }) {
 		return
 	}
-	if t.outcomeShard != table.shard {
-		d.result.outcome = bytes.Clone(result.outcome)
+	logged := *result
+	if t.outcomeShard == table.shard {
+		logged.outcome = nil
 	}
-	table.scratch = d.result.appendTo(t.id.appendTo(table.scratch[:0]), true)
-	for _, shard := range d.pendingShards {
-		table.scratch = codec.AppendUint(table.scratch, uint64(shard))
+	record := t.id.appendTo(table.scratch[:0])
+	idLength := len(record)
+	record = logged.appendTo(record)
+	group, encodedResult := table.getOpenGroup(), record[idLength:]
+	for _, p := range t.voters {
+		if p.state == voterPrepared {
+			table.queueResult(group, p.shard, t.id, encodedResult)
+			record = codec.AppendUint(record, uint64(p.shard))
+		}
 	}
-	d.recordIndex = table.log.addRecord(recordDecision, table.scratch)
-	table.trackDecision(d)
+	group.recordIndexes, table.scratch = append(group.recordIndexes, table.log.addRecord(recordDecision, record)), record
 }
 
-func (table *decisionTable) trackDecision(d *decision) {
-	table.unacknowledged.Insert(d.id.getHash(), d)
-	for _, shard := range d.pendingShards {
-		table.peers.getPeer(shard).beginWork(table.now)
-	}
-}
-
+// restoreDecision leaves the sending to sweepDecisions.
 func (table *decisionTable) restoreDecision(index recordIndex, body []byte) {
-	r := codec.NewReader(body)
-	d := &decision{id: readAttemptID(&r), recordIndex: index, sendTime: table.now - resendInterval}
-	for d.result.readFrom(&r); r.HasMore(); {
-		d.pendingShards = append(d.pendingShards, keyspace.ShardID(r.ReadBounded(table.shards.ShardCount-1)))
+	if table.restoredGroup == nil {
+		table.restoredGroup = table.newGroup(0)
 	}
-	mustFinishRecord(&r, "decision", d.id)
-	table.trackDecision(d)
+	r, group := codec.NewReader(body), table.restoredGroup
+	id, result := readAttemptID(&r), decisionResult{}
+	result.readFrom(&r)
+	for table.scratch = result.appendTo(table.scratch[:0]); r.HasMore(); {
+		table.queueResult(group, keyspace.ShardID(r.ReadBounded(table.shards.ShardCount-1)), id, table.scratch)
+	}
+	mustFinishRecord(&r, "decision", id)
+	group.recordIndexes = append(group.recordIndexes, index)
 }
 
-func (table *decisionTable) sendDecision(to wire.Address, d *decision) {
-	table.sendMessage(to, d.result.appendTo(table.beginMessage(kindDecision, d.id), true))
-}
-
-func (table *decisionTable) handleAcknowledge(from wire.Address, id attemptID) {
-	table.peers.recordReply(from)
-	d := table.findDecision(id)
-	if d == nil {
+// sendGroup sends the decisions of a batch that has just been applied.
+func (table *decisionTable) sendGroup(batch uint64) {
+	if len(table.unsentGroups) == 0 || table.unsentGroups[0].batch != batch {
 		return
 	}
-	if index := slices.Index(d.pendingShards, from.GetShard()); index >= 0 {
-		d.pendingShards = slices.Delete(d.pendingShards, index, index+1)
-		table.peers.getPeer(from.GetShard()).endWork()
+	for _, d := range table.unsentGroups[0].deliveries {
+		table.sendDelivery(d)
 	}
-	if len(d.pendingShards) == 0 {
-		table.log.forgetRecord(d.recordIndex)
-		table.unacknowledged.Remove(id.getHash(), d)
-		table.pool.Put(d)
+	table.unsentGroups = slices.Delete(table.unsentGroups, 0, 1)
+}
+
+func (table *decisionTable) sendDelivery(d *delivery) {
+	d.sendTime = table.now
+	table.sender.Send(table.peers.getPeer(d.shard).leader, d.message)
+}
+
+func (table *decisionTable) handleAcknowledge(from wire.Address, deliveryID attemptID) {
+	table.peers.recordReply(from)
+	queue := &table.unacknowledged[from.GetShard()]
+	index := slices.IndexFunc(*queue, func(d *delivery) bool { return d.id == deliveryID })
+	if index < 0 {
+		return
 	}
+	d := (*queue)[index]
+	*queue = slices.Delete(*queue, index, index+1)
+	table.peers.getPeer(d.shard).endWork()
+	if d.group.unacknowledgedCount--; d.group.unacknowledgedCount == 0 {
+		table.forgetGroup(d.group)
+	}
+	if cap(d.message) <= maxPooledBytes {
+		table.deliveryPool.Put(d)
+	}
+}
+
+func (table *decisionTable) forgetGroup(group *decisionGroup) {
+	for _, index := range group.recordIndexes {
+		table.log.forgetRecord(index)
+	}
+	table.groupCount--
+	table.groupPool.Put(group)
 }
 
 func (table *decisionTable) sweepDecisions() {
-	for _, d := range table.unacknowledged.Select(func(d *decision) bool { return table.log.isApplied(d.batch) }) {
-		sendTime := d.sendTime
-		for _, shard := range d.pendingShards {
-			if table.peers.isResendDue(table.peers.getPeer(shard), sendTime) {
+	for _, queue := range table.unacknowledged {
+		for _, d := range queue {
+			if table.log.isApplied(d.group.batch) && table.peers.isResendDue(table.peers.getPeer(d.shard), d.sendTime) {
 				table.counters.Resends++
-				table.sendDecision(table.peers.getPeer(shard).leader, d)
-				d.sendTime = table.now
+				table.sendDelivery(d)
 			}
 		}
 	}

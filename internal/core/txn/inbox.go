@@ -21,47 +21,86 @@ type inbox struct {
 	messages []inboxMessage
 }
 
+// inboxMessage is a message, or one element of a message that has a list.
 type inboxMessage struct {
 	from wire.Address
 	kind wire.Kind
-	// end is the offset in inbox.payloads after the message.
-	end  int
-	hash uint64
+	id   attemptID
+	// start and end are the offsets in inbox.payloads of what follows the ID.
+	start, end int
 	// At most one of these is set. They are hints, which may be stale when the message is handled.
 	transaction *transaction
-	decision    *decision
 	branch      *branch
 }
 
 func (l *leader) queueShardMessage(from wire.Address, payload []byte) {
-	r := codec.NewReader(payload)
+	count := len(l.inbox.messages)
 	l.inbox.payloads = append(l.inbox.payloads, payload...)
-	m := inboxMessage{from: from, kind: wire.Kind(r.ReadUint8()), end: len(l.inbox.payloads), hash: readAttemptID(&r).getHash()}
-	switch m.kind {
-	case kindVote:
-		l.coordinator.transactions.PrefetchSlot(m.hash)
-	case kindAcknowledge:
-		l.coordinator.decisions.unacknowledged.PrefetchSlot(m.hash)
-	default:
-		l.participant.branches.PrefetchSlot(m.hash)
+	r := codec.NewReader(payload)
+	if l.splitShardMessage(from, &r); r.Finish() != nil {
+		l.inbox.messages = l.inbox.messages[:count]
+		l.counters.MalformedMessages++
 	}
-	if l.inbox.messages = append(l.inbox.messages, m); len(l.inbox.messages) == maxInboxCount || m.end >= maxInboxBytes {
+	if len(l.inbox.messages) >= maxInboxCount || len(l.inbox.payloads) >= maxInboxBytes {
 		l.handleInbox()
+	}
+}
+
+// splitShardMessage adds the message at the end of inbox.payloads, which r reads, to inbox.messages.
+func (l *leader) splitShardMessage(from wire.Address, r *codec.Reader) {
+	kind := wire.Kind(r.ReadUint8())
+	addMessage := func(kind wire.Kind, id attemptID, body []byte) {
+		end := len(l.inbox.payloads) - r.CountRemainingBytes()
+		l.inbox.messages = append(l.inbox.messages, inboxMessage{from: from, kind: kind, id: id, start: end - len(body), end: end})
+	}
+	switch kind {
+	case kindPing, kindPong:
+		addMessage(kind, attemptID{}, r.ReadRest())
+	case kindPrepare, kindAbort:
+		id := readShardAttemptID(r, from.GetShard())
+		l.participant.branches.PrefetchSlot(id.getHash())
+		addMessage(kind, id, r.ReadRest())
+	case kindVote:
+		for r.HasMore() {
+			id := readShardAttemptID(r, l.shard)
+			l.coordinator.transactions.PrefetchSlot(id.getHash())
+			addMessage(kind, id, r.ReadBytes())
+		}
+	case kindDecision:
+		deliveryID := readShardAttemptID(r, from.GetShard())
+		for r.HasMore() {
+			id := readShardAttemptID(r, from.GetShard())
+			l.participant.branches.PrefetchSlot(id.getHash())
+			addMessage(kind, id, r.ReadBytes())
+		}
+		addMessage(kindDeliveryEnd, deliveryID, nil)
+	case kindAcknowledge, kindQuery, kindWound:
+		addMessage(kind, readShardAttemptID(r, l.shard), nil)
+	default:
+		r.Fail()
 	}
 }
 
 func (l *leader) handleInbox() {
 	l.prefetchInbox()
-	start := 0
+	// A delivery with a malformed decision is not acknowledged.
+	hasMalformedDecision := false
 	for index := range l.inbox.messages {
 		m := &l.inbox.messages[index]
-		l.handleShardMessage(m.from, l.inbox.payloads[start:m.end])
+		if m.kind == kindDeliveryEnd && hasMalformedDecision {
+			hasMalformedDecision = false
+			continue
+		}
+		r := codec.NewReader(l.inbox.payloads[m.start:m.end])
+		if l.handleShardMessage(m, &r); r.Finish() != nil {
+			l.counters.MalformedMessages++
+			hasMalformedDecision = m.kind == kindDecision
+		}
 		l.locks.DispatchEvents()
-		start = m.end
 	}
 	l.inbox.messages, l.inbox.payloads = l.inbox.messages[:0], l.inbox.payloads[:0]
 	if cap(l.inbox.payloads) > 4*maxInboxBytes {
-		l.inbox.payloads = nil
+		l.inbox = inbox{}
 	}
 }
 
@@ -71,31 +110,37 @@ func (l *leader) prefetchInbox() {
 	for index := range messages {
 		switch m := &messages[index]; m.kind {
 		case kindVote:
-			m.transaction = l.coordinator.transactions.PrefetchValue(m.hash)
-		case kindAcknowledge:
-			m.decision = l.coordinator.decisions.unacknowledged.PrefetchValue(m.hash)
+			if m.transaction = l.coordinator.transactions.FindAny(m.id.getHash()); m.transaction != nil {
+				prefetch.LoadObject(&m.transaction.voteState)
+			}
 		case kindDecision:
-			m.branch = l.participant.branches.PrefetchValue(m.hash)
+			if m.branch = l.participant.branches.FindAny(m.id.getHash()); m.branch != nil {
+				prefetch.LoadObject(m.branch)
+			}
 		default:
 		}
 	}
 	for index := range messages {
 		switch m := &messages[index]; {
+		case m.transaction != nil && m.transaction.pendingVoteCount > 1:
+			// Only the last vote needs the rest of the transaction.
+			m.transaction = nil
 		case m.transaction != nil:
-			prefetch.LoadSlice(m.transaction.voters)
-			m.transaction.locks.PrefetchClaims()
-		case m.decision != nil:
-			prefetch.LoadSlice(m.decision.pendingShards)
+			prefetch.LoadObject(m.transaction)
 		case m.branch != nil:
 			m.branch.locks.PrefetchClaims()
+			m.branch.locks.PrefetchEntries()
 		}
 	}
 	for index := range messages {
-		switch m := &messages[index]; {
-		case m.transaction != nil:
-			m.transaction.locks.PrefetchEntries()
-		case m.branch != nil:
-			m.branch.locks.PrefetchEntries()
+		if t := messages[index].transaction; t != nil {
+			t.locks.PrefetchClaims()
+			prefetch.LoadSlice(t.payload[:min(len(t.payload), maxPooledBytes)])
+		}
+	}
+	for index := range messages {
+		if t := messages[index].transaction; t != nil {
+			t.locks.PrefetchEntries()
 		}
 	}
 }

@@ -51,6 +51,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.log = batchLog{
 		environment: env, locks: locks, clock: state.clock, formatVersion: state.getFormatVersion(),
 		indexCount: recordIndex(len(state.records)), hold: answerHold{environment: env, timestamp: noHoldTimestamp},
+		voteListIndexes: make([]int, env.shards.ShardCount),
 	}
 	l.writer = rowWriter{locks: locks, log: log}
 	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, ownerFetches: map[lock.Owner][]*fetch{}}
@@ -58,7 +59,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.coordinator = coordinator{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission,
-		decisions: decisionTable{environment: env, peers: peers, log: log},
+		decisions: decisionTable{environment: env, peers: peers, log: log, unacknowledged: make([][]*delivery, env.shards.ShardCount)},
 	}
 	l.participant = participant{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader,
@@ -125,50 +126,31 @@ func (l *leader) handleRequest(request *clientRequest) {
 	}
 }
 
-func (l *leader) handleShardMessage(from wire.Address, payload []byte) {
-	r := codec.NewReader(payload)
-	switch kind := wire.Kind(r.ReadUint8()); kind {
+// handleShardMessage leaves a decoding error in r. Handlers act only on a complete message.
+func (l *leader) handleShardMessage(m *inboxMessage, r *codec.Reader) {
+	from, id := m.from, m.id
+	switch m.kind {
 	case kindPing:
 		l.peers.sendPong(from, r.ReadUint(), l.log.clock)
 	case kindPong:
-		l.log.advanceClock(l.peers.handlePong(from, &r))
+		l.log.advanceClock(l.peers.handlePong(from, r))
 	case kindPrepare:
-		if len(payload) < maxSmallPrepareBytes {
+		if m.end-m.start < maxSmallPrepareBytes {
 			l.admission.bulkPacer.RecordSmallArrival(l.now)
 		}
-		fallthrough
-	default:
-		l.handleAttemptMessage(from, kind, &r)
-	}
-	if r.Finish() != nil {
-		l.counters.MalformedMessages++
-	}
-}
-
-// handleAttemptMessage leaves a decoding error in r. Handlers act only on a complete message.
-func (l *leader) handleAttemptMessage(from wire.Address, kind wire.Kind, r *codec.Reader) {
-	id := readAttemptID(r)
-	coordinatorShard := l.shard
-	if kind == kindPrepare || kind == kindDecision || kind == kindAbort {
-		coordinatorShard = from.GetShard()
-	}
-	if id.getShard() != coordinatorShard {
-		r.Fail()
-		return
-	}
-	switch kind {
-	case kindPrepare:
 		l.participant.handlePrepare(from, id, r)
 	case kindVote:
 		l.coordinator.handleVote(from, id, r)
 	case kindDecision:
 		l.participant.handleDecision(from, id, r)
+	case kindDeliveryEnd:
+		l.participant.acknowledgeDelivery(from, id)
 	case kindAbort:
 		l.participant.handleAbort(id, r)
 	case kindAcknowledge:
 		l.coordinator.decisions.handleAcknowledge(from, id)
 	case kindQuery, kindWound:
-		l.coordinator.handleQuery(from, id, kind == kindWound)
+		l.coordinator.handleQuery(from, id, m.kind == kindWound)
 	default:
 		r.Fail()
 	}
@@ -180,6 +162,7 @@ func (l *leader) finishBatch(term, sequence uint64) {
 	for index := range b.tickets {
 		l.admission.returnTicket(&b.tickets[index], true)
 	}
+	l.coordinator.decisions.sendGroup(sequence)
 	l.log.releaseBatch(b)
 }
 

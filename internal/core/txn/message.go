@@ -7,7 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The messages between shards. All but ping and pong start with an attemptID. Any of them may be
+// The messages between shards. All but ping, pong and vote start with an attemptID. Any of them may be
 // lost, duplicated or delayed without harm to safety.
 const (
 	// kindPing has the sender's time.
@@ -16,16 +16,20 @@ const (
 	kindPong
 	// kindPrepare has the coordinator's clock, the time until the client's deadline, and a branch request.
 	kindPrepare
+	// kindVote has a list of attempt IDs, each with a length-prefixed vote.
 	kindVote
-	// kindDecision has a decisionResult, which is durable in the coordinator's group.
+	// kindDecision has the ID of a delivery, and then a list of attempt IDs, each with a length-prefixed
+	// decisionResult that is durable in the coordinator's group.
 	kindDecision
 	// kindAbort says that the attempt can never commit. It may name an owner whose advisory locks end.
 	kindAbort
-	// kindAcknowledge says that the participant has durably applied the decision.
+	// kindAcknowledge says that the participant has durably applied all decisions of a delivery.
 	kindAcknowledge
 	// kindQuery asks for the result of an attempt, and kindWound also says that an older request waits for it.
 	kindQuery
 	kindWound
+	// kindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
+	kindDeliveryEnd
 )
 
 // timeoutShift makes the unit of the timeout in a prepare about 17 ms, so that it fits in two bytes.
@@ -90,20 +94,21 @@ type decisionResult struct {
 	// timestamp is above that of every vote that the decision counted.
 	timestamp   uint64
 	isCommitted bool
-	// outcome is the value of the outcome row. Only the shard of that row needs it.
+	// outcome is the value of the outcome row. It is empty if the coordinator has that row.
 	outcome []byte
 }
 
-func (d *decisionResult) appendTo(buffer []byte, includesOutcome bool) []byte {
-	buffer = codec.AppendFlags(codec.AppendUint(buffer, d.timestamp), d.isCommitted)
-	if !includesOutcome {
-		return codec.AppendBytes(buffer, "")
-	}
-	return codec.AppendBytes(buffer, d.outcome)
+func (d *decisionResult) appendTo(buffer []byte) []byte {
+	return codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.timestamp), d.isCommitted), d.outcome)
 }
 
 func (d *decisionResult) readFrom(r *codec.Reader) {
 	d.timestamp = r.ReadUint()
 	r.ReadFlags(&d.isCommitted)
 	d.outcome = r.ReadBytes()
+}
+
+// appendListElement appends one element of a kindVote or kindDecision message.
+func appendListElement(message []byte, id attemptID, body []byte) []byte {
+	return codec.AppendBytes(id.appendTo(message), body)
 }

@@ -49,11 +49,15 @@ type branch struct {
 	recordIndex          recordIndex
 	startTime, queryTime time.Duration
 	isPinned             bool
-	locks                lock.Request
+	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
+	requestBuffer [48]byte
+	locks         lock.Request
 }
 
 func (p *participant) newBranch(id attemptID, request []byte) (b *branch, err error) {
-	b = p.pool.Get()
+	if b = p.pool.Get(); b.request == nil {
+		b.request = b.requestBuffer[:]
+	}
 	b.participant, b.id, b.request, b.startTime, b.queryTime = p, id, append(b.request[:0], request...), p.now, p.now
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.origin, id.sequence}
@@ -169,11 +173,13 @@ func (b *branch) repeatVote() {
 // sendVote holds back a vote that can lead to a final outcome until the open batch is applied.
 func (b *branch) sendVote(v *vote) {
 	p := b.participant
-	p.scratch = v.appendTo(p.beginMessage(kindVote, b.id))
+	p.scratch = v.appendTo(p.scratch[:0])
 	if v.kind.canDecideOutcome() {
-		p.log.sendAfterBatch(b.coordinator, p.scratch, 0)
+		p.log.sendVoteAfterBatch(b.coordinator, b.id, p.scratch)
 	} else {
-		p.sender.Send(b.coordinator, p.scratch)
+		voteLength := len(p.scratch)
+		p.scratch = appendListElement(append(p.scratch, byte(kindVote)), b.id, p.scratch)
+		p.sender.Send(b.coordinator, p.scratch[voteLength:])
 	}
 }
 
@@ -246,11 +252,14 @@ func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.R
 		p.writer.applyDecision(&b.locks, &result, false)
 		b.removeBranch()
 	}
-	// Even for an unknown attempt the acknowledgement waits for a batch: this leader may have been
-	// deposed, or may have applied the decision only in memory.
-	p.scratch = p.beginMessage(kindAcknowledge, id)
-	p.log.sendAfterBatch(from, p.scratch, lazyFlushDelay)
 	p.log.sealIfFull()
+}
+
+// acknowledgeDelivery waits for a batch even if all attempts of the delivery were unknown: this leader
+// may have been deposed, or may have applied their decisions only in memory.
+func (p *participant) acknowledgeDelivery(from wire.Address, deliveryID attemptID) {
+	p.scratch = p.beginMessage(kindAcknowledge, deliveryID)
+	p.log.sendAfterBatch(from, p.scratch, lazyFlushDelay)
 }
 
 func (p *participant) handleAbort(id attemptID, r *codec.Reader) {

@@ -17,9 +17,9 @@ const maxPooledBytes = 1024
 
 // transaction is a commit or resolve request at its coordinator, until it is decided or refused.
 type transaction struct {
-	coordinator *coordinator
-	replyTo     replyAddress
-	owner       lock.Owner
+	voteState
+	replyTo replyAddress
+	owner   lock.Owner
 	// payload is the memory of the keys and values.
 	payload       []byte
 	outcomeKey    string
@@ -30,18 +30,25 @@ type transaction struct {
 	// isCongested is true if the transaction waited long for the leader's own limit.
 	isCongested bool
 	deadline    time.Duration
-	ticket      admissionTicket
 
 	// keyShards has the shard of each operation, and then of each read.
 	keyShards    []keyspace.ShardID
-	outcomeShard keyspace.ShardID
-	voters       []voter
 	requestHash  uint64
 	fingerprint  uint64
 	attemptCount int
 
-	attempt
 	locks lock.Request
+}
+
+// voteState is the part of a transaction that every vote uses. It is contiguous, so that it takes few cache lines.
+type voteState struct {
+	coordinator *coordinator
+	attempt
+	ticket       admissionTicket
+	outcomeShard keyspace.ShardID
+	voters       []voter
+	// voterBuffer is the memory of voters until they need more.
+	voterBuffer [5]voter
 }
 
 // attempt is the state of a transaction's current execution.
@@ -137,7 +144,7 @@ func (t *transaction) getLatestStart() time.Duration {
 // findVoters assigns every key to its shard.
 func (t *transaction) findVoters() {
 	shards := t.coordinator.shards
-	t.keyShards, t.voters = t.keyShards[:0], t.voters[:0]
+	t.keyShards, t.voters = t.keyShards[:0], t.voterBuffer[:0]
 	t.outcomeShard = shards.GetShard(t.outcomeKey)
 	t.addVoter(t.outcomeShard)
 	for index := range t.operations {

@@ -23,13 +23,18 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "reveal-decision-before-it-is-durable", promise: 2, path: "internal/core/txn/coordinator.go",
-		original:    "case c.log.isApplied(d.batch):",
+		original:    "case c.log.isApplied(d.group.batch):",
 		replacement: "default:",
 	},
 	{
 		name: "acknowledge-decision-at-once", promise: 2, path: "internal/core/txn/participant.go",
 		original:    "p.log.sendAfterBatch(from, p.scratch, lazyFlushDelay)",
 		replacement: "p.sender.Send(from, p.scratch)",
+	},
+	{
+		name: "forget-decisions-at-first-acknowledgement", promise: 2, path: "internal/core/txn/decision.go",
+		original:    "d.group.unacknowledgedCount--; d.group.unacknowledgedCount == 0",
+		replacement: "d.group.unacknowledgedCount--; d.group.unacknowledgedCount == len(d.group.deliveries)-1",
 	},
 	{
 		name: "release-prepared-lock-on-timeout", promise: 2, path: "internal/core/txn/participant.go",
