@@ -95,7 +95,7 @@ func TestRoleLimitsRequestsOnBinaryPort(t *testing.T) {
 		token, err := os.ReadFile(config.CredentialsDirectory + "/" + tokenName + ".token")
 		requireSuccess(t, err)
 		connection, err := transport.New(transport.Config{
-			ClusterID: config.ClusterID.String(), NodeAddresses: config.GetBinaryAddresses(),
+			ClusterID: config.ClusterID.String(), Placement: config.NewPlacementTable(),
 			DialTLS: credentials.DialTLS, Token: strings.TrimSpace(string(token)),
 		})
 		requireSuccess(t, err)

@@ -64,7 +64,7 @@ func (discardingHandler) HandleDisconnect(wire.Address)      {}
 // openIdleClient completes the handshake of the binary port of node, and sends no request.
 func (f *fixture) openIdleClient(node wire.Address) {
 	config := f.GetConfig()
-	idle, err := transport.New(transport.Config{ClusterID: config.ClusterID.String(), NodeAddresses: config.GetBinaryAddresses()})
+	idle, err := transport.New(transport.Config{ClusterID: config.ClusterID.String(), Placement: config.NewPlacementTable()})
 	f.requireSuccess(err)
 	f.t.Cleanup(idle.Close)
 	for deadline := time.Now().Add(conditionTimeout); !idle.IsConnected(node); idle.Poll(pollInterval, discardingHandler{}) {
@@ -93,7 +93,7 @@ func TestIdleConnectionsDoNotExhaustDescriptors(t *testing.T) {
 		"HTTP with a partial header": sendHTTP("GET /healthz HTTP/1.1\r\n"),
 		"HTTP after a request":       sendHTTP("GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n"),
 		"HTTP 2 without a stream":    sendHTTP(http2Preface),
-		"binary without a handshake": func(f *fixture) { f.openIdleConnection(f.GetConfig().GetBinaryAddresses()[node], "") },
+		"binary without a handshake": func(f *fixture) { f.openIdleConnection(f.GetConfig().Nodes[node].BinaryAddress, "") },
 		"binary after the handshake": func(f *fixture) { f.openIdleClient(node) },
 	} {
 		t.Run(name, func(t *testing.T) {

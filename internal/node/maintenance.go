@@ -2,18 +2,20 @@ package node
 
 import (
 	"context"
+	"errors"
 	"runtime"
+	"syscall"
 	"time"
 )
 
 const maintenanceInterval = time.Second
 
-// runMaintenance adjusts the processor count, and follows peers that the cluster file moves to another
-// machine, until ctx ends. Other changes of that file need a restart.
+// runMaintenance adjusts the processor count, and keeps the locations of the nodes in step with the
+// cluster file, until ctx ends. Other changes of that file need a restart.
 func (n *node) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	scaler, cluster := newProcessorScaler(), n.Cluster
+	scaler, cluster, hasReportedFailure := newProcessorScaler(), n.Cluster, false
 	for {
 		select {
 		case <-ctx.Done():
@@ -27,19 +29,14 @@ func (n *node) runMaintenance(ctx context.Context) {
 		runtime.GOMAXPROCS(processorCount)
 		if reloaded := cluster.Reload(); reloaded != cluster {
 			cluster = reloaded
-			n.setPeerAddresses(cluster.GetBinaryAddresses())
+			n.locations.MergeConfigured(cluster.GetLocations())
+			n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
+		}
+		if moved := cluster.FilterUnknownEntries(n.locations.GetSnapshot().GetMovedEntries(nil)); len(moved) > 0 {
+			if err := cluster.SaveMoves(moved); err != nil && !errors.Is(err, syscall.EWOULDBLOCK) && !hasReportedFailure {
+				hasReportedFailure = true
+				n.Logger.Warn("cannot save the moves of replicas; copy the current cluster file to this host", "error", err)
+			}
 		}
 	}
-}
-
-func (n *node) setPeerAddresses(addresses []string) {
-	n.mutex.Lock()
-	n.peerAddresses = addresses
-	err := n.configureTransport()
-	n.mutex.Unlock()
-	if err != nil {
-		n.Logger.Warn("cannot use the peer addresses of the changed cluster file", "error", err)
-		return
-	}
-	n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 func TestMemoryBudgetDividesTheHost(t *testing.T) {
@@ -21,7 +22,7 @@ func TestNodesOfOneMachineAreCounted(t *testing.T) {
 	for expectedCount, hosts := range map[int][]string{1: {"a", "b", "c"}, 2: {"a", "b", "c", "a", "b", "c"}, 3: {"127.0.0.1", "127.0.0.2", "localhost"}} {
 		var cluster clusterfile.Config
 		for _, host := range hosts {
-			cluster.Nodes = append(cluster.Nodes, clusterfile.Node{Host: host})
+			cluster.Nodes = append(cluster.Nodes, clusterfile.Node{Location: placement.Location{Host: host}})
 		}
 		if count := countHostNodes(&cluster, 0); count != expectedCount {
 			t.Errorf("hosts %v: %d nodes on the first, expected %d", hosts, count, expectedCount)

@@ -25,6 +25,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/server"
 )
@@ -50,10 +51,12 @@ type node struct {
 	tuning      Tuning
 	descriptors descriptorBudget
 	credentials *clusterfile.Credentials
-	startTime   time.Time
-	directory   dataDirectory
-	marker      *marker
-	fs          *retryingFS
+	// locations is at least as current as Cluster.
+	locations *placement.Table
+	startTime time.Time
+	directory dataDirectory
+	marker    *marker
+	fs        *retryingFS
 	// injector is nil unless EnableFaultInjection is set.
 	injector *diskfault.Injector
 
@@ -65,9 +68,8 @@ type node struct {
 	// mutex guards the fields below. It is never held during I/O.
 	mutex sync.Mutex
 	// loop is nil while the node opens or closes its files.
-	loop          *eventLoop
-	faults        admin.Faults
-	peerAddresses []string
+	loop   *eventLoop
+	faults admin.Faults
 }
 
 // Run runs a node until ctx ends, and then hands over leadership and stops. It returns within
@@ -106,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newNode(config Config) (*node, error) {
-	n := &node{Config: config, startTime: time.Now(), peerAddresses: config.Cluster.GetBinaryAddresses()}
+	n := &node{Config: config, startTime: time.Now(), locations: config.Cluster.NewPlacementTable()}
 	n.fs = &retryingFS{FS: vfs.Default, logger: config.Logger}
 	if config.EnableFaultInjection {
 		n.injector = diskfault.NewInjector(vfs.Default)
@@ -199,16 +201,12 @@ func (n *node) publishLoop(loop *eventLoop) error {
 	return n.configureTransport()
 }
 
-// configureTransport passes the peer addresses and the network faults to the transport. The caller holds n.mutex.
+// configureTransport passes the network faults to the transport. The caller holds n.mutex.
 func (n *node) configureTransport() error {
-	if n.loop == nil {
+	if n.loop == nil || !n.EnableFaultInjection {
 		return nil
 	}
-	err := n.loop.transport.SetNodeAddresses(n.peerAddresses)
-	if n.EnableFaultInjection {
-		err = errors.Join(err, n.loop.transport.SetFaults(n.faults.Network))
-	}
-	return err
+	return n.loop.transport.SetFaults(n.faults.Network)
 }
 
 var errNoLoop = errors.New("the node is opening or closing its files")

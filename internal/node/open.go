@@ -37,7 +37,8 @@ func (n *node) openTransport() (*transport.Transport, error) {
 	}
 	opened, err := transport.New(transport.Config{
 		ClusterID:            n.Cluster.ClusterID.String(),
-		NodeAddresses:        n.Cluster.GetBinaryAddresses(),
+		Placement:            n.locations,
+		Generation:           n.Cluster.Nodes[n.Self].Generation,
 		Self:                 n.Self,
 		Listener:             listener,
 		MaxClientCount:       n.descriptors.clientCount,
@@ -82,7 +83,7 @@ func (n *node) recoverReplica(ctx context.Context, loop *eventLoop) (err error) 
 	loop.Loop, err = eventloop.New(eventloop.Config{
 		Engine:  txn.Config{Self: n.Self, Keyspace: n.Cluster.GetKeyspace(), Options: n.tuning.Txn},
 		Replica: n.tuning.Replica, Pacing: n.tuning.Pacing,
-		Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker), Marker: n.marker, Logger: n.Logger,
+		Generation: n.Cluster.Nodes[n.Self].Generation, Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker), Marker: n.marker, Logger: n.Logger,
 		Transport: loop.transport, Log: replicaLog{loop.log, loop.requestStop}, Store: loop.store, GetTime: n.getUptime,
 	})
 	return err

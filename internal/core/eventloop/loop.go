@@ -60,11 +60,12 @@ type Config struct {
 	Replica replica.Options
 	Pacing  PacingOptions
 
-	// Seed, Recovered, Marker and Logger are those of replica.Config.
-	Seed      uint64
-	Recovered replica.Recovered
-	Marker    replica.Marker
-	Logger    *slog.Logger
+	// Generation, Seed, Recovered, Marker and Logger are those of replica.Config.
+	Generation replica.Generation
+	Seed       uint64
+	Recovered  replica.Recovered
+	Marker     replica.Marker
+	Logger     *slog.Logger
 
 	Transport Transport
 	Log       Log
@@ -123,7 +124,7 @@ func New(config Config) (*Loop, error) {
 	}
 	var err error
 	l.Replica, err = replica.New(l.getTime(), replica.Config{
-		Self: config.Engine.Self, Options: config.Replica, Seed: config.Seed, Recovered: config.Recovered,
+		Self: config.Engine.Self, Generation: config.Generation, Options: config.Replica, Seed: config.Seed, Recovered: config.Recovered,
 		Log: config.Log, Marker: config.Marker, Store: config.Store, Engine: engine, Sender: config.Transport,
 		Logger: config.Logger,
 	})

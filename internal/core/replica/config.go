@@ -81,8 +81,10 @@ type Recovered struct {
 
 // Config connects a Replica to its environment.
 type Config struct {
-	Self    wire.Address
-	Options Options
+	Self wire.Address
+	// Generation is that of this holder of Self.
+	Generation Generation
+	Options    Options
 	// Seed drives election jitter and handshake nonces. It must differ at every start.
 	Seed      uint64
 	Recovered Recovered

@@ -17,10 +17,11 @@ const never = time.Duration(math.MaxInt64)
 type environment struct {
 	address wire.Address
 	// self is the replica number of address.
-	self    int
-	options Options
-	random  *rand.Rand
-	logger  *slog.Logger
+	self       int
+	generation Generation
+	options    Options
+	random     *rand.Rand
+	logger     *slog.Logger
 	// now is the time passed to the call of Replica that is in progress.
 	now      time.Duration
 	delay    schedulingDelay

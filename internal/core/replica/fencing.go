@@ -16,13 +16,18 @@ func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 	}
 	// What Raft has produced so far is addressed to the incarnations known so far.
 	r.drainRaft()
-	r.mergeIncarnations(from, &message)
-	if r.rejoin.handleMessage(from, &message) {
+	if !r.rejoin.isRetired {
+		r.mergeIncarnations(from, &message)
+	}
+	if !r.rejoin.isRetired && r.rejoin.handleMessage(from, &message) {
 		r.startRaft()
 	}
 }
 
 func (r *Replica) advanceHandshake() (next time.Duration) {
+	if r.rejoin.isRetired {
+		return never
+	}
 	if r.rejoin.completeHandshakeIfProven() {
 		r.startRaft()
 		return r.now
@@ -82,7 +87,8 @@ func (r *Replica) handleExclusionReport(from int, reader *codec.Reader) {
 }
 
 // mergeIncarnations adopts the higher incarnations in message. If the sender knows another
-// incarnation of this replica that is not lower, the replica proposes one above it.
+// incarnation of this replica that is not lower, the replica proposes one above it, or retires if
+// that one is of a later holder.
 func (r *Replica) mergeIncarnations(from int, message *handshakeMessage) {
 	for _, peer := range r.getPeers() {
 		if message.incarnations[peer].number > r.state.incarnations[peer].number {
@@ -99,6 +105,7 @@ func (r *Replica) mergeIncarnations(from int, message *handshakeMessage) {
 			r.rejoin.startHandshake()
 		}
 		r.rejoin.proposeIncarnation(reported.number + 1)
+		r.rejoin.isRetired = reported.getGeneration() > r.generation
 	}
 }
 

@@ -28,6 +28,9 @@ type rejoin struct {
 	sender *peerSender
 	// handshake is nil once the disk is trusted. While it is not nil, the marker proves nothing.
 	handshake *handshake
+	// isRetired is true once a later holder of the replica is known. The handshake then never
+	// completes, and the replica sends its peers nothing.
+	isRetired bool
 }
 
 // handshake is one proposal of an incarnation.
@@ -48,7 +51,10 @@ func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTruste
 	last := r.log.getLastPosition()
 	// A commit index beyond the log means that the store is older than the log.
 	hasOlderStore := r.state.commit > last.index
-	isTrusted = marker.isSatisfiedBy(r.state, r.self) && !hasOlderStore
+	// A new holder needs a handshake even with the latest disk, so that the peers ignore the former one.
+	diskGeneration := r.state.incarnations[r.self].getGeneration()
+	isTrusted = marker.isSatisfiedBy(r.state, r.self) && !hasOlderStore && diskGeneration == r.generation
+	r.isRetired = diskGeneration > r.generation
 	if hasOlderStore && r.state.exclusion.getPhase() == phaseConfirmed {
 		// Unlike a copy of the whole disk, this one lacks commits from before the confirmation.
 		r.state.exclusion = r.state.exclusion.withPhase(phaseFenced)
@@ -77,7 +83,7 @@ func (r *rejoin) startHandshake() {
 
 func (r *rejoin) proposeIncarnation(number uint64) {
 	r.handshake = &handshake{
-		proposal:        incarnation{number: number, nonce: r.random.Uint64()},
+		proposal:        incarnation{number: max(number, r.generation.getFirstIncarnationNumber()), nonce: r.random.Uint64()},
 		singleReplyTime: r.now + r.options.ElectionTimeout,
 		retryTime:       r.now, retryInterval: r.options.HeartbeatInterval / 2,
 	}
@@ -327,6 +333,8 @@ func (r *rejoin) hasRejoined() bool {
 // overrideWait drops the floors, and completes a handshake with the replies received so far.
 func (r *rejoin) overrideWait() error {
 	switch {
+	case r.isRetired:
+		return errors.New("override rejoin: the replica has moved to another host")
 	case r.handshake == nil && r.hasReachedFloors():
 		return errors.New("override rejoin: the replica is not waiting to rejoin")
 	case r.handshake != nil && !r.isGroupInitialized():
@@ -343,6 +351,9 @@ func (r *rejoin) overrideWait() error {
 }
 
 func (r *rejoin) explainHandshake() string {
+	if r.isRetired {
+		return "the replica has moved to another host"
+	}
 	var missing []string
 	for _, peer := range r.getPeers() {
 		if !r.hasUsableReply(peer) {

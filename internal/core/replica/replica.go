@@ -77,7 +77,7 @@ func New(now time.Duration, config Config) (*Replica, error) {
 	}
 	state.isInitialized = state.isInitialized || config.Recovered.IsInitialized
 	env := &environment{
-		address: config.Self, self: config.Self.GetReplica(), options: config.Options.applyDefaults(),
+		address: config.Self, self: config.Self.GetReplica(), generation: config.Generation, options: config.Options.applyDefaults(),
 		random: rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), now: now,
 	}

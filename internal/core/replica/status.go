@@ -55,6 +55,8 @@ type Status struct {
 	Reason  string `json:"reason,omitempty"`
 	// HasRejoined is true once the replica has synced all that it may ever have acknowledged.
 	HasRejoined bool `json:"has_rejoined"`
+	// IsRetired is true once a later holder of the replica is known. It then takes no part in its group.
+	IsRetired bool `json:"is_retired"`
 	// IsExcluded is true while a peer reports that it has excluded this replica.
 	IsExcluded bool `json:"is_excluded"`
 	// ExcludedPeer is the address of the peer that this replica has excluded, or empty. Once
@@ -82,7 +84,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	return Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing,
 		IsReady: reason == "", Reason: reason,
-		HasRejoined: r.rejoin.hasRejoined(), IsExcluded: r.exclusion.isExcluded(),
+		HasRejoined: r.rejoin.hasRejoined(), IsRetired: r.rejoin.isRetired, IsExcluded: r.exclusion.isExcluded(),
 		ExcludedPeer: r.formatExcludedPeer(), IsExclusionConfirmed: r.state.exclusion.getPhase() == phaseConfirmed,
 		Incarnation: r.state.incarnations[r.self].number,
 		FirstIndex:  r.log.baseIndex + 1, LastIndex: r.log.getLastIndex(), CommitIndex: r.state.commit,

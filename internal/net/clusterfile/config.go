@@ -18,6 +18,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 const (
@@ -40,6 +41,8 @@ type Config struct {
 	ShardCount int
 	// Nodes is indexed by wire.Address.
 	Nodes []Node
+	// Incoming has the destination of each planned move, in ascending order of address.
+	Incoming []Node
 	// Tuning holds named switches, which package node parses.
 	Tuning map[string]string
 	// CredentialsDirectory is empty for a loopback cluster without TLS.
@@ -52,10 +55,10 @@ type Config struct {
 	contentHash uint64
 }
 
-// Node is the location of one replica.
+// Node is one holder of a replica.
 type Node struct {
 	Address wire.Address
-	Host    string
+	placement.Location
 	// BinaryAddress is the HOST:PORT for peers and the Go SDK.
 	BinaryAddress string
 	// HTTPAddress is the HOST:PORT of the public API, administration, metrics and the dashboard.
@@ -64,6 +67,23 @@ type Node struct {
 	BinaryListenAddress, HTTPListenAddress string
 	DataDirectory                          string
 }
+
+// GetName returns the name of the holder's files: SHARD.REPLICA, and from its first move on -gGENERATION.
+// Two holders of a replica can share a directory, as those on loopback addresses do.
+func (n *Node) GetName() string {
+	if n.Generation == 0 {
+		return n.Address.String()
+	}
+	return fmt.Sprintf("%v-g%d", n.Address, n.Generation)
+}
+
+// GetEntry returns the address and the location.
+func (n *Node) GetEntry() placement.Entry {
+	return placement.Entry{Node: n.Address, Location: n.Location}
+}
+
+// GetResize returns the change that planned Incoming. It stays until its command has finished.
+func (c *Config) GetResize() Resize { return c.document.Resize }
 
 // IsSecure reports whether the cluster uses TLS and tokens.
 func (c *Config) IsSecure() bool { return c.CredentialsDirectory != "" }
@@ -74,21 +94,27 @@ func (c *Config) GetDirectory() string { return filepath.Dir(c.Path) }
 // GetKeyspace returns the map from keys to shards.
 func (c *Config) GetKeyspace() keyspace.Map { return keyspace.Map{ShardCount: c.ShardCount} }
 
-// GetBinaryAddresses returns the BinaryAddress of every node, indexed by wire.Address.
-func (c *Config) GetBinaryAddresses() []string {
-	addresses := make([]string, len(c.Nodes))
+// GetLocations returns the location of every node, indexed by wire.Address.
+func (c *Config) GetLocations() []placement.Location {
+	locations := make([]placement.Location, len(c.Nodes))
 	for index := range c.Nodes {
-		addresses[index] = c.Nodes[index].BinaryAddress
+		locations[index] = c.Nodes[index].Location
 	}
-	return addresses
+	return locations
 }
 
+// NewPlacementTable returns a table that starts with GetLocations.
+func (c *Config) NewPlacementTable() *placement.Table { return placement.NewTable(c.GetLocations()) }
+
 // GetURL returns the base URL of a node's HTTP listener, without a trailing slash.
-func (c *Config) GetURL(node wire.Address) string {
+func (c *Config) GetURL(node wire.Address) string { return c.FormatURL(c.Nodes[node].HTTPAddress) }
+
+// FormatURL returns the base URL of the HTTP listener at httpAddress, a HOST:PORT.
+func (c *Config) FormatURL(httpAddress string) string {
 	if c.IsSecure() {
-		return "https://" + c.Nodes[node].HTTPAddress
+		return "https://" + httpAddress
 	}
-	return "http://" + c.Nodes[node].HTTPAddress
+	return "http://" + httpAddress
 }
 
 // GetHosts returns the host addresses in the order of the file.
@@ -114,10 +140,10 @@ func (c *Config) GetLastShardNodes() []wire.Address {
 	return c.GetAllNodes()[len(c.Nodes)-keyspace.ReplicaCount:]
 }
 
-// GetHostNodes returns the nodes of host in ascending order.
+// GetHostNodes returns the nodes of host in ascending order. They do not include those of Incoming.
 func (c *Config) GetHostNodes(host string) ([]wire.Address, error) {
 	nodes := slices.DeleteFunc(c.GetAllNodes(), func(node wire.Address) bool { return c.Nodes[node].Host != host })
-	if len(nodes) == 0 {
+	if !slices.Contains(c.GetHosts(), host) {
 		return nil, fmt.Errorf("host %q is not in %s, which lists %s", host, c.Path, strings.Join(c.GetHosts(), ", "))
 	}
 	return nodes, nil

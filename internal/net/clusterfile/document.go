@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/strictyaml"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 const formatVersion = 1
@@ -26,6 +29,7 @@ type document struct {
 	DataDirectory        string            `yaml:"data_directory"`
 	CredentialsDirectory string            `yaml:"credentials_directory,omitempty"`
 	Tuning               map[string]string `yaml:"tuning,omitempty"`
+	Resize               Resize            `yaml:"resize,omitempty"`
 	Hosts                []hostEntry       `yaml:"hosts"`
 }
 
@@ -36,17 +40,27 @@ type hostEntry struct {
 	// ListenAddress is the IP address to bind if it differs from Address, as behind NAT.
 	ListenAddress string      `yaml:"listen_address,omitempty"`
 	Nodes         []nodeEntry `yaml:"nodes"`
+	// Incoming has the nodes that will move to the host. Each is in Nodes of another host.
+	Incoming []nodeEntry `yaml:"incoming,omitempty"`
+}
+
+func (h *hostEntry) getLocation(entry nodeEntry) placement.Location {
+	return placement.Location{Generation: entry.Generation, Host: h.Address, HTTPPort: entry.HTTPPort, BinaryPort: entry.BinaryPort}
 }
 
 type nodeEntry struct {
-	ID         string `yaml:"id"`
-	HTTPPort   int    `yaml:"http_port"`
-	BinaryPort int    `yaml:"binary_port"`
-	// DataDirectory overrides the default, which is ID inside the cluster's data directory.
+	ID         string             `yaml:"id"`
+	HTTPPort   int                `yaml:"http_port"`
+	BinaryPort int                `yaml:"binary_port"`
+	Generation replica.Generation `yaml:"generation,omitempty"`
+	// DataDirectory overrides the default, which is Node.GetName inside the cluster's data directory.
 	DataDirectory string `yaml:"data_directory,omitempty"`
 }
 
-// Load reads and validates a cluster file. path is the file or its directory.
+func (e nodeEntry) usesPort(port int) bool { return e.HTTPPort == port || e.BinaryPort == port }
+
+// Load reads and validates a cluster file, and applies the moves that SaveMoves has recorded beside
+// it. path is the file or its directory.
 func Load(path string) (*Config, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {
@@ -55,25 +69,25 @@ func Load(path string) (*Config, error) {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		path = filepath.Join(path, FileName)
 	}
-	content, err := os.ReadFile(path)
+	content, err := readContent(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
-	config, err := parseConfig(path, content)
+	config, err := parseContent(path, content)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file %s: %w", path, err)
 	}
 	return config, nil
 }
 
-// Reload returns the current content of the cluster file, in which hosts may have been replaced.
+// Reload returns the current content of the cluster file, in which nodes may have moved.
 // It returns c itself if the file is unchanged, is invalid, or describes another cluster.
 func (c *Config) Reload() *Config {
-	content, err := os.ReadFile(c.Path)
-	if err != nil || xxhash.Sum64(content) == c.contentHash {
+	content, err := readContent(c.Path)
+	if err != nil || content.computeHash() == c.contentHash {
 		return c
 	}
-	config, err := parseConfig(c.Path, content)
+	config, err := parseContent(c.Path, content)
 	if err != nil || config.ClusterID != c.ClusterID || config.ShardCount != c.ShardCount {
 		return c
 	}
@@ -94,16 +108,32 @@ func (c *Config) CheckFileMatches() error {
 	return fmt.Errorf("cluster file %s has changed since this command read it", c.Path)
 }
 
+// fileContent is the content of a cluster file and of its moveCache.
+type fileContent struct{ document, moves []byte }
+
+func readContent(path string) (content fileContent, err error) {
+	content.moves, _ = os.ReadFile(getMoveCachePath(path)) // See applyMoveCache.
+	content.document, err = os.ReadFile(path)
+	return content, err
+}
+
+func (f fileContent) computeHash() uint64 { return xxhash.Sum64(slices.Concat(f.document, f.moves)) }
+
 func parseConfig(path string, content []byte) (*Config, error) {
 	var parsed document
 	if err := strictyaml.Decode(content, &parsed); err != nil {
 		return nil, err
 	}
-	config, err := buildConfig(path, &parsed)
-	if err == nil {
-		config.contentHash = xxhash.Sum64(content)
+	return buildConfig(path, &parsed)
+}
+
+func parseContent(path string, content fileContent) (*Config, error) {
+	config, err := parseConfig(path, content.document)
+	if err != nil {
+		return nil, err
 	}
-	return config, err
+	config.contentHash = content.computeHash()
+	return config.applyMoveCache(content.moves), nil
 }
 
 // Save writes the cluster file to c.Path, replacing an existing one atomically.

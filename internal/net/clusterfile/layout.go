@@ -112,8 +112,12 @@ func (l *Layout) assignNodes() []hostEntry {
 	return hosts
 }
 
-// ReplaceHost returns a copy of the configuration in which newHost has the nodes of oldHost. It
-// writes nothing.
+// replacementGenerationStep is what ReplaceHost adds to a generation. It also supersedes a move from
+// the old host, which adds 1, in case that host had begun one before it failed.
+const replacementGenerationStep = 2
+
+// ReplaceHost returns a copy of the configuration in which newHost has the nodes of oldHost, with
+// the same data directories. It writes nothing.
 func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
 	nodes, err := c.GetHostNodes(oldHost)
 	if err != nil {
@@ -122,9 +126,20 @@ func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
 	if len(nodes) == len(c.Nodes) {
 		return nil, fmt.Errorf("host %q has every replica, so a replacement has no peers to copy from", oldHost)
 	}
-	source := c.document
-	source.Hosts = slices.Clone(source.Hosts)
+	if len(c.Incoming) > 0 {
+		return nil, fmt.Errorf("%d moves of '%v' are pending; run that command with --cancel first", len(c.Incoming), c.GetResize())
+	}
+	source := c.cloneDocument()
 	host := &source.Hosts[slices.Index(c.GetHosts(), oldHost)]
 	host.Address, host.ListenAddress = newHost, ""
-	return buildConfig(c.Path, &source)
+	for index := range host.Nodes {
+		entry := &host.Nodes[index]
+		address, err := c.ParseNodeID(entry.ID)
+		if err != nil {
+			return nil, err
+		}
+		entry.DataDirectory = source.getDataDirectory(&c.Nodes[address], *entry)
+		entry.Generation += replacementGenerationStep
+	}
+	return buildConfig(c.Path, source)
 }

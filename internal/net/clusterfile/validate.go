@@ -4,17 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"net/netip"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
-
-var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9_.-]{0,251}[A-Za-z0-9])?$`)
 
 // configBuilder validates a document while it derives the Config.
 type configBuilder struct {
@@ -51,7 +49,18 @@ func buildConfig(path string, source *document) (*Config, error) {
 			return nil, fmt.Errorf("node %v is on no host", wire.Address(index))
 		}
 	}
-	return config, nil
+	return config, config.validateIncoming()
+}
+
+func (c *Config) validateIncoming() error {
+	slices.SortFunc(c.Incoming, func(a, b Node) int { return cmp.Compare(a.Address, b.Address) })
+	for _, destination := range c.Incoming {
+		if holder := &c.Nodes[destination.Address]; destination.Generation != holder.Generation+1 || destination.Host == holder.Host {
+			return fmt.Errorf("incoming node %v has generation %d on host %q, expected generation %d on a host other than %q",
+				destination.Address, destination.Generation, destination.Host, holder.Generation+1, holder.Host)
+		}
+	}
+	return nil
 }
 
 func validateHeader(source *document) (ID, error) {
@@ -79,29 +88,33 @@ func (b *configBuilder) addHost(host *hostEntry) error {
 	if err := b.validateHost(host); err != nil {
 		return err
 	}
-	for _, entry := range host.Nodes {
-		if err := b.addNode(host, entry); err != nil {
+	for index, entry := range slices.Concat(host.Nodes, host.Incoming) {
+		node, err := b.buildNode(host, entry, index >= len(host.Nodes))
+		if err != nil {
 			return err
+		}
+		if index < len(host.Nodes) {
+			b.config.Nodes[node.Address] = node
+		} else {
+			b.config.Incoming = append(b.config.Incoming, node)
 		}
 	}
 	return nil
 }
 
 func (b *configBuilder) validateHost(host *hostEntry) error {
-	address, addressErr := netip.ParseAddr(host.Address)
+	if err := placement.ValidateHost(host.Address); err != nil {
+		return err
+	}
 	_, listenErr := netip.ParseAddr(host.ListenAddress)
 	switch {
-	case addressErr != nil && !hostNamePattern.MatchString(host.Address):
-		return errors.New("address is neither an IP address nor a host name; it must not include a port")
-	case address.IsUnspecified():
-		return errors.New("address must be one that peers can connect to; set listen_address to bind all interfaces")
 	case host.ListenAddress != "" && listenErr != nil:
 		return fmt.Errorf("listen_address %q is not an IP address", host.ListenAddress)
 	case !b.config.IsSecure() && (!IsLoopback(host.Address) || !IsLoopback(host.getListenHost())):
 		return errors.New("a host other than loopback requires credentials_directory")
 	case host.Zone == nil && len(b.config.document.Hosts) > 1:
 		return errors.New("zone is required in a cluster of several hosts")
-	case len(host.Nodes) == 0:
+	case len(host.Nodes)+len(host.Incoming) == 0:
 		return errors.New("the host has no nodes")
 	}
 	return b.reserveResource("address "+host.Address, "another host")
@@ -116,32 +129,30 @@ func (h *hostEntry) getListenHost() string {
 	return h.ListenAddress
 }
 
-func (b *configBuilder) addNode(host *hostEntry, entry nodeEntry) error {
+func (b *configBuilder) buildNode(host *hostEntry, entry nodeEntry, isIncoming bool) (Node, error) {
 	address, err := b.config.ParseNodeID(entry.ID)
 	if err != nil {
-		return err
+		return Node{}, err
 	}
-	owner := "node " + address.String()
-	switch {
-	case b.config.Nodes[address].Host != "":
-		return fmt.Errorf("%s is listed twice", owner)
+	owner, location := "node "+address.String(), host.getLocation(entry)
+	switch err := location.Validate(); {
+	case !isIncoming && b.config.Nodes[address].Host != "", isIncoming && b.config.FindIncoming(address) != nil:
+		return Node{}, fmt.Errorf("%s is listed twice", owner)
 	case host.Zone != nil && *host.Zone != address.GetReplica():
-		return fmt.Errorf("%s belongs in zone %d, but the host is in zone %d", owner, address.GetReplica(), *host.Zone)
-	case min(entry.HTTPPort, entry.BinaryPort) < 1 || max(entry.HTTPPort, entry.BinaryPort) > math.MaxUint16:
-		return fmt.Errorf("%s has http_port %d and binary_port %d, expected 1 to %d", owner, entry.HTTPPort, entry.BinaryPort, math.MaxUint16)
+		return Node{}, fmt.Errorf("%s belongs in zone %d, but the host is in zone %d", owner, address.GetReplica(), *host.Zone)
+	case err != nil:
+		return Node{}, fmt.Errorf("%s has %w", owner, err)
 	}
-	dataDirectory := cmp.Or(entry.DataDirectory, filepath.Join(b.config.document.DataDirectory, address.String()))
 	node := Node{
 		Address:             address,
-		Host:                host.Address,
-		BinaryAddress:       joinHostPort(host.Address, entry.BinaryPort),
-		HTTPAddress:         joinHostPort(host.Address, entry.HTTPPort),
+		Location:            location,
+		BinaryAddress:       location.GetBinaryAddress(),
+		HTTPAddress:         location.GetHTTPAddress(),
 		BinaryListenAddress: joinHostPort(host.getListenHost(), entry.BinaryPort),
 		HTTPListenAddress:   joinHostPort(host.getListenHost(), entry.HTTPPort),
-		DataDirectory:       b.config.resolvePath(dataDirectory),
 	}
-	b.config.Nodes[address] = node
-	return errors.Join(
+	node.DataDirectory = b.config.resolvePath(b.config.document.getDataDirectory(&node, entry))
+	return node, errors.Join(
 		b.reserveResource("address "+node.HTTPAddress, owner),
 		b.reserveResource("address "+node.BinaryAddress, owner),
 		b.reserveResource("data directory "+host.Address+":"+node.DataDirectory, owner),
@@ -161,4 +172,9 @@ func (c *Config) resolvePath(path string) string {
 		return filepath.Clean(path)
 	}
 	return filepath.Join(c.GetDirectory(), path)
+}
+
+// getDataDirectory returns the unresolved data directory of node, which entry describes.
+func (d *document) getDataDirectory(node *Node, entry nodeEntry) string {
+	return cmp.Or(entry.DataDirectory, filepath.Join(d.DataDirectory, node.GetName()))
 }

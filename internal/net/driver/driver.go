@@ -37,21 +37,21 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool := &Pool{}
+	pool, locations := &Pool{}, cluster.NewPlacementTable()
 	loopCount := min(max(config.LoopCount, 1), cluster.ShardCount)
 	for range loopCount {
 		network, err := transport.New(transport.Config{
-			ClusterID:     cluster.ClusterID.String(),
-			NodeAddresses: cluster.GetBinaryAddresses(),
-			DialTLS:       credentials.DialTLS,
-			Token:         credentials.Token,
+			ClusterID: cluster.ClusterID.String(),
+			Placement: locations,
+			DialTLS:   credentials.DialTLS,
+			Token:     credentials.Token,
 		})
 		if err != nil {
 			pool.Close()
 			return nil, fmt.Errorf("start client transport: %w", err)
 		}
 		maxQueuedBytes := max(cmp.Or(config.MaxQueuedBytes, session.DefaultMaxQueuedBytes)/loopCount, 1)
-		pool.loops = append(pool.loops, startLoop(cluster, network, maxQueuedBytes))
+		pool.loops = append(pool.loops, startLoop(cluster, locations, network, maxQueuedBytes))
 	}
 	return pool, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
@@ -46,11 +47,12 @@ type Loop struct {
 	isClockStale bool
 
 	cluster        *clusterfile.Config
+	locations      *placement.Table
 	nextReloadTime time.Duration
 }
 
-func startLoop(cluster *clusterfile.Config, network *transport.Transport, maxQueuedBytes int) *Loop {
-	l := &Loop{cluster: cluster, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
+func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int) *Loop {
+	l := &Loop{cluster: cluster, locations: locations, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
 	l.gates = make([]overloadGate, cluster.ShardCount)
 	l.session = session.New(session.Config{
 		Keyspace:        cluster.GetKeyspace(),
@@ -146,13 +148,14 @@ func (h *eventHandler) getShardRefusal(shard keyspace.ShardID) error {
 	return nil
 }
 
-// reloadAddresses follows a replaced machine to its new address in the cluster file.
+// reloadAddresses follows edits of the cluster file. The transport follows moves without them.
 func (l *Loop) reloadAddresses() {
 	if l.getTime() < l.nextReloadTime {
 		return
 	}
 	l.nextReloadTime = l.now + reloadInterval
-	if cluster := l.cluster.Reload(); cluster != l.cluster && l.network.SetNodeAddresses(cluster.GetBinaryAddresses()) == nil {
+	if cluster := l.cluster.Reload(); cluster != l.cluster {
+		l.locations.MergeConfigured(cluster.GetLocations())
 		l.cluster = cluster
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 const testTimeout = 20 * time.Second
@@ -58,10 +59,12 @@ func makeRange(count int) (numbers []int) {
 
 // testCluster drives all its members from the test's goroutine.
 type testCluster struct {
-	t       *testing.T
-	config  Config
-	nodes   []*testMember
-	members []*testMember
+	t      *testing.T
+	config Config
+	// addresses has the binary address of each node.
+	addresses []string
+	nodes     []*testMember
+	members   []*testMember
 }
 
 // newTestCluster starts nodeCount nodes, which it assigns in turn to hosts, aliases of 127.0.0.1.
@@ -72,16 +75,29 @@ func newTestCluster(t *testing.T, nodeCount int, config Config, hosts ...string)
 	}
 	config.ClusterID = "test-cluster"
 	var listeners []net.Listener
+	var addresses []string
 	for node := range nodeCount {
 		listeners = append(listeners, openListener(t, "127.0.0.1:0"))
 		hostPort := strings.Replace(listeners[node].Addr().String(), "127.0.0.1", hosts[node%len(hosts)], 1)
-		config.NodeAddresses = append(config.NodeAddresses, hostPort)
+		addresses = append(addresses, hostPort)
 	}
-	c := &testCluster{t: t, config: config}
+	c := &testCluster{t: t, config: config, addresses: addresses}
 	for node, listener := range listeners {
 		c.nodes = append(c.nodes, c.startNode(wire.Address(node), listener))
 	}
 	return c
+}
+
+func parseLocations(addresses []string) []placement.Location {
+	locations, err := placement.ParseBinaryAddresses(addresses)
+	if err != nil {
+		panic(err)
+	}
+	return locations
+}
+
+func makeTable(addresses ...string) *placement.Table {
+	return placement.NewTable(parseLocations(addresses))
 }
 
 func openListener(t *testing.T, hostPort string) net.Listener {
@@ -108,6 +124,7 @@ func (c *testCluster) startClient() *testMember { return c.startMember(func(*Con
 func (c *testCluster) startMember(modify func(*Config)) *testMember {
 	c.t.Helper()
 	config := c.config
+	config.Placement = makeTable(c.addresses...)
 	modify(&config)
 	transport, err := New(config)
 	requireNoError(c.t, err)

@@ -8,7 +8,9 @@ import (
 	"net"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // Errors that a node reports when it refuses a connection. GetRefusal wraps them.
@@ -33,12 +35,15 @@ type Handler interface {
 
 // Config describes one endpoint: a node if Listener is set, otherwise a client.
 type Config struct {
-	// ClusterID and the length of NodeAddresses must be equal at both ends of a connection.
+	// ClusterID and the node count of Placement must be equal at both ends of a connection.
 	ClusterID string
-	// NodeAddresses has the host:port of every node's binary port, indexed by wire.Address.
-	NodeAddresses []string
-	// Self is the address of this node. A client ignores it.
-	Self wire.Address
+	// Placement has the location of every node. The transport follows its changes, and adds the moves
+	// that nodes report. Several transports may share it.
+	Placement *placement.Table
+	// Self and Generation identify this node. A client ignores them. Once Placement has a higher
+	// generation for Self, the node neither makes nor accepts connections.
+	Self       wire.Address
+	Generation replica.Generation
 	// Listener accepts peers and clients. It must yield *net.TCPConn. Close closes it.
 	Listener net.Listener
 	// MaxClientCount limits the connections of clients, and MaxHandshakeCount the incoming connections
@@ -81,25 +86,19 @@ type Options struct {
 
 func (c *Config) isClient() bool { return c.Listener == nil }
 
+func (c *Config) countNodes() int { return len(c.Placement.GetSnapshot().Locations) }
+
 func (c *Config) validateFields() error {
-	if !c.isClient() && uint64(c.Self) >= uint64(len(c.NodeAddresses)) {
-		return fmt.Errorf("node %v is outside a cluster of %d nodes", c.Self, len(c.NodeAddresses))
+	nodeCount := c.countNodes()
+	if nodeCount == 0 || nodeCount > int(relayFlag) {
+		return fmt.Errorf("%d nodes, expected 1 to %d", nodeCount, int(relayFlag))
+	}
+	if !c.isClient() && uint64(c.Self) >= uint64(nodeCount) {
+		return fmt.Errorf("node %v is outside a cluster of %d nodes", c.Self, nodeCount)
 	}
 	if c.Options.RelayCount < 0 || c.Options.RelayInterval < 0 || c.Options.RelayInterval > acknowledgementDelay {
 		return fmt.Errorf("relay count %d and relay interval %v: expected at least 0, and 0s to %v",
 			c.Options.RelayCount, c.Options.RelayInterval, acknowledgementDelay)
-	}
-	return checkNodeAddresses(c.NodeAddresses)
-}
-
-func checkNodeAddresses(nodeAddresses []string) error {
-	if len(nodeAddresses) == 0 || len(nodeAddresses) > int(relayFlag) {
-		return fmt.Errorf("%d node addresses, expected 1 to %d", len(nodeAddresses), int(relayFlag))
-	}
-	for node, hostPort := range nodeAddresses {
-		if _, _, err := net.SplitHostPort(hostPort); err != nil {
-			return fmt.Errorf("node %v: %w", wire.Address(node), err)
-		}
 	}
 	return nil
 }

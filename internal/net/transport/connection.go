@@ -3,6 +3,8 @@ package transport
 import (
 	"errors"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // connection is an established stream of frames. It implements socketHandler.
@@ -16,6 +18,8 @@ type connection struct {
 
 	clientBuffers
 
+	// location is that of the peer, unless it is a client.
+	location  placement.Location
 	startTime time.Duration
 	// gracePeriodEnd is the time from which the connection of a client may be evicted.
 	gracePeriodEnd time.Duration
@@ -111,6 +115,8 @@ func (c *connection) handleFrames(data []byte) (handledBytes int) {
 		case header.flags&flagGoodbye != 0:
 			c.hasReceivedGoodbye = true
 			c.closeIfRetired()
+		case header.flags&flagPlacement != 0:
+			err = c.mergeAnnouncement(body)
 		default:
 			c.gracePeriodEnd = now + clientGracePeriod
 			err = c.endpoint.owner.handleFrame(now, c, header, body)

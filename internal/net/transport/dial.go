@@ -22,7 +22,9 @@ var errDialUnneeded = errors.New("the peer connected first")
 
 // dialState is the part of a peer that schedules connection attempts.
 type dialState struct {
-	isDialing    bool
+	isDialing bool
+	// isDiscovery is true if discoverPlacement started the attempt in progress.
+	isDiscovery  bool
 	dialInterval time.Duration
 	nextDialTime time.Duration
 	refusal      error
@@ -39,7 +41,7 @@ func (e *endpoint) startDial(p *peer) {
 	}
 	now := readClock()
 	backoff := max(p.nextDialTime-now, 0)
-	p.isDialing = true
+	p.isDialing, p.isDiscovery = true, false
 	p.dialInterval = min(max(2*p.dialInterval, minDialInterval), maxDialInterval)
 	p.nextDialTime = now + backoff + p.dialInterval
 	e.goroutines.Go(func() {
@@ -54,20 +56,20 @@ func (e *endpoint) startDial(p *peer) {
 
 // dialPeer blocks until the handshake with remote has completed.
 func (e *endpoint) dialPeer(remote wire.Address) (*handshake, error) {
-	nodeAddresses := *e.nodeAddresses.Load()
-	hostPort := nodeAddresses[getNode(remote)]
+	location := e.config.Placement.GetSnapshot().Locations[getNode(remote)]
+	hostPort := location.GetBinaryAddress()
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(e.ctx, "tcp", hostPort)
 	if err != nil {
 		return nil, err
 	}
-	h := &handshake{config: &e.config, nodeAddresses: nodeAddresses, conn: conn.(*net.TCPConn), local: e.self, remote: remote, isOutgoing: true}
+	h := &handshake{config: &e.config, conn: conn.(*net.TCPConn), local: e.self, remote: remote, remoteLocation: location, isOutgoing: true}
 	if conn.LocalAddr().String() == conn.RemoteAddr().String() {
 		// With no listener, the kernel can pick the dialed port as the source port. A reset frees
 		// it at once for the node that owns it.
 		return nil, errors.Join(fmt.Errorf("dial %s: connected to itself", hostPort), h.conn.SetLinger(0), conn.Close())
 	}
-	if err := runHandshake(e.ctx, h, func() error { return h.runDialerSide(getHost(hostPort)) }); err != nil {
+	if err := runHandshake(e.ctx, h, h.runDialerSide); err != nil {
 		return nil, fmt.Errorf("connect to node %v at %s: %w", getNode(remote), hostPort, err)
 	}
 	return h, nil
@@ -76,8 +78,11 @@ func (e *endpoint) dialPeer(remote wire.Address) (*handshake, error) {
 func (e *endpoint) finishDial(p *peer, h *handshake, err error) {
 	p.isDialing = false
 	switch {
-	case err == nil:
+	case err == nil && !h.isOutdated():
 		e.adoptConnection(h)
+	case err == nil:
+		h.closeConnection()
+		e.startDial(p)
 	case p.current != nil:
 	case isRefusal(err):
 		if p.refusal == nil {
@@ -88,5 +93,8 @@ func (e *endpoint) finishDial(p *peer, h *handshake, err error) {
 	default:
 		p.refusal = nil
 		e.disconnectPeer(p)
+		if !p.isDiscovery {
+			e.discoverPlacement()
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 const (
@@ -32,6 +33,8 @@ type endpoint struct {
 	self   wire.Address
 	owner  endpointOwner
 	poller poller
+	// announced is the placement that all connected peers have been sent.
+	announced *placement.Snapshot
 
 	peers             map[wire.Address]*peer
 	unflushed         []*peer
@@ -62,7 +65,7 @@ func newEndpoint(state *shared, self wire.Address, owner endpointOwner) (*endpoi
 	if err != nil {
 		return nil, err
 	}
-	return &endpoint{shared: state, self: self, owner: owner, poller: poller, peers: map[wire.Address]*peer{}}, nil
+	return &endpoint{shared: state, self: self, owner: owner, poller: poller, announced: state.config.Placement.GetSnapshot(), peers: map[wire.Address]*peer{}}, nil
 }
 
 // getPeer returns the peer for a node or relay, and creates it on first use.
@@ -190,11 +193,15 @@ func (e *endpoint) adoptConnection(h *handshake) {
 		h.closeConnection()
 		return
 	}
+	if h.isOutdated() {
+		h.closeConnection()
+		return
+	}
 	if h.remote.IsClient() {
 		h.remote = e.allocateClientAddress()
 	}
 	p := e.getPeer(h.remote)
-	c := &connection{endpoint: e, peer: p, tls: h.tls, startTime: readClock(), isOutgoing: h.isOutgoing, sharesClock: h.sharesClock}
+	c := &connection{endpoint: e, peer: p, tls: h.tls, location: h.remoteLocation, startTime: readClock(), isOutgoing: h.isOutgoing, sharesClock: h.sharesClock}
 	c.gracePeriodEnd = c.startTime
 	var err error
 	if c.socket, err = e.poller.addSocket(h.conn, e.getScope(p.address), c); err != nil {
@@ -207,6 +214,9 @@ func (e *endpoint) adoptConnection(h *handshake) {
 	p.recordConnection()
 	e.installConnection(p, c)
 	e.markUnflushed(p)
+	if h.remoteDigest != e.announced.Digest {
+		e.announceEntries(p, e.announced.GetMovedEntries(nil))
+	}
 	if c.tls != nil {
 		c.handleData(nil) // the TLS session may have read frames along with the handshake
 	}

@@ -40,7 +40,7 @@ func (t *Transport) SetFaults(faults Faults) error {
 	if !t.config.EnableFaultInjection {
 		return errFaultInjectionDisabled
 	}
-	injector, err := newFaultInjector(faults, len(t.config.NodeAddresses), &t.counters)
+	injector, err := newFaultInjector(faults, t.nodeCount, &t.counters)
 	if err != nil {
 		return fmt.Errorf("set network faults: %w", err)
 	}

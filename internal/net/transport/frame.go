@@ -41,6 +41,8 @@ const (
 	flagAcknowledgement
 	// flagGoodbye marks the sender's last frame on a redundant connection.
 	flagGoodbye
+	// flagPlacement marks a body of placement entries instead of messages.
+	flagPlacement
 )
 
 type frameHeader struct {

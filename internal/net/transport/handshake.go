@@ -11,6 +11,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // A handshake has three steps, and the dialer speaks first in each:
@@ -18,13 +19,17 @@ import (
 //  1. Preambles, in plaintext so that a mismatch can be named: protocol versions, cluster ID,
 //     node count and whether TLS follows.
 //  2. The TLS handshake, if configured.
-//  3. A hello with both addresses, and the token or the dialer's host, answered by a welcome that may be a refusal.
+//  3. A hello with both addresses, and the token or the dialer's location, answered by a welcome that may be a
+//     refusal. Either can report that one of the two nodes has moved.
 const (
 	maxHandshakeBytes = 4 << 10
 	handshakeTimeout  = 3 * time.Second
 	// keepAliveInterval frees idle connections to a dead host.
 	keepAliveInterval = 30 * time.Second
 )
+
+// errMoved ends a dial for which the location of one end is out of date.
+var errMoved = errors.New("the replica has moved")
 
 // refusalErrors maps a welcome's refusal code to its error.
 var refusalErrors = [...]error{nil, ErrWrongCluster, ErrUnauthenticated}
@@ -43,28 +48,35 @@ type hello struct {
 	// from is wire.FirstClientAddress for a client.
 	from, to       wire.Address
 	token, clockID string
-	// host is that of a node in its own cluster file, and empty for a client.
-	host string
+	// entries has the dialer's own location, and is empty for a client.
+	entries []placement.Entry
+	// digest is that of the sender's placement.
+	digest uint64
 }
 
 type welcome struct {
 	code            uint8
 	reason, clockID string
+	// entries has the locations of the node that was dialled and of the dialer, if that is a node.
+	// It is empty unless the dialer is authenticated.
+	entries []placement.Entry
+	digest  uint64
 }
 
 // handshake is a connection on its way to an endpoint.
 type handshake struct {
 	config *Config
-	// nodeAddresses is the current list, in which hosts may have been replaced since the start.
-	nodeAddresses []string
-	conn          *net.TCPConn
-	stream        io.ReadWriter // conn, or the TLS session
-	tls           *tlsStream
+	conn   *net.TCPConn
+	stream io.ReadWriter // conn, or the TLS session
+	tls    *tlsStream
 
 	local, remote wire.Address
-	role          wire.Role
-	isOutgoing    bool
-	sharesClock   bool
+	// remoteLocation is zero for a client. remoteDigest is that of the other end's placement.
+	remoteLocation placement.Location
+	remoteDigest   uint64
+	role           wire.Role
+	isOutgoing     bool
+	sharesClock    bool
 }
 
 // runHandshake runs exchange, which is handshake.runDialerSide or runListenerSide, and closes h.conn
@@ -95,7 +107,7 @@ func runHandshake(ctx context.Context, h *handshake, exchange func() error) erro
 func (h *handshake) closeConnection() { _ = h.conn.Close() }
 
 // runDialerSide is the dialer's side.
-func (h *handshake) runDialerSide(serverName string) error {
+func (h *handshake) runDialerSide() error {
 	tlsConfig := h.config.DialTLS
 	if err := h.writePreamble(tlsConfig != nil); err != nil {
 		return err
@@ -105,14 +117,18 @@ func (h *handshake) runDialerSide(serverName string) error {
 	}
 	if tlsConfig != nil && tlsConfig.ServerName == "" {
 		tlsConfig = tlsConfig.Clone()
-		tlsConfig.ServerName = serverName
+		tlsConfig.ServerName = h.remoteLocation.Host
 	}
 	if err := h.startTLS(tlsConfig, tls.Client); err != nil {
 		return err
 	}
-	request := hello{from: h.local, to: h.remote, token: h.config.Token, clockID: hostClockID}
+	known := h.config.Placement.GetSnapshot()
+	request := hello{from: h.local, to: h.remote, token: h.config.Token, clockID: hostClockID, digest: known.Digest}
 	if !h.local.IsClient() {
-		request.host = getHost(h.nodeAddresses[getNode(h.local)])
+		if known.Locations[h.config.Self].Generation != h.config.Generation {
+			return fmt.Errorf("%w: node %v", errMoved, h.config.Self)
+		}
+		request.entries = []placement.Entry{known.GetEntry(h.config.Self)}
 	}
 	if err := h.writeBlock(encodeHello(request)); err != nil {
 		return err
@@ -125,10 +141,22 @@ func (h *handshake) runDialerSide(serverName string) error {
 	if err != nil {
 		return fmt.Errorf("%w: welcome: %w", ErrWrongProtocol, err)
 	}
-	if answer.code != codeAccepted {
-		return fmt.Errorf("%w: %s", refusalErrors[answer.code], answer.reason)
-	}
+	return h.handleWelcome(&answer)
+}
+
+func (h *handshake) handleWelcome(answer *welcome) error {
+	h.config.Placement.MergeEntries(answer.entries)
+	h.remoteDigest = answer.digest
 	h.compareClocks(answer.clockID)
+	switch {
+	case h.isOutdated():
+		// The address is out of date, so a refusal says nothing about the node.
+		return fmt.Errorf("%w: node %v", errMoved, getNode(h.remote))
+	case answer.code != codeAccepted:
+		return fmt.Errorf("%w: %s", refusalErrors[answer.code], answer.reason)
+	case len(answer.entries) == 0 || answer.entries[0].Generation != h.remoteLocation.Generation:
+		return fmt.Errorf("%w: reached an earlier holder of node %v than generation %d", ErrWrongCluster, getNode(h.remote), h.remoteLocation.Generation)
+	}
 	return nil
 }
 
@@ -153,17 +181,20 @@ func (h *handshake) runListenerSide() error {
 	if err != nil {
 		return fmt.Errorf("%w: hello: %w", ErrWrongProtocol, err)
 	}
-	h.local, h.remote = request.to, request.from
+	h.local, h.remote, h.remoteDigest = request.to, request.from, request.digest
 	h.compareClocks(request.clockID)
-	code, reason := h.authorizePeer(&request)
-	err = h.writeBlock(encodeWelcome(welcome{code, reason, hostClockID}))
-	if code != codeAccepted {
-		return fmt.Errorf("%w: %s", refusalErrors[code], reason)
+	answer := welcome{clockID: hostClockID}
+	if answer.code, answer.reason = h.authorizePeer(&request); answer.code == codeAccepted {
+		h.compareLocations(&request, &answer)
+	}
+	err = h.writeBlock(encodeWelcome(answer))
+	if answer.code != codeAccepted {
+		return fmt.Errorf("%w: %s", refusalErrors[answer.code], answer.reason)
 	}
 	return err
 }
 
-// authorizePeer checks a hello, and sets the role of a client.
+// authorizePeer checks the dialer's credentials, and sets the role of a client.
 func (h *handshake) authorizePeer(request *hello) (code uint8, reason string) {
 	switch {
 	case h.remote.IsClient():
@@ -176,17 +207,41 @@ func (h *handshake) authorizePeer(request *hello) (code uint8, reason string) {
 		}
 	case h.tls != nil && len(h.tls.session.ConnectionState().PeerCertificates) == 0:
 		return codeUnauthenticated, fmt.Sprintf("node %v presented no certificate", getNode(h.remote))
-	case int(getNode(h.remote)) >= len(h.config.NodeAddresses):
-		return codeWrongCluster, fmt.Sprintf("node %v is outside a cluster of %d nodes", getNode(h.remote), len(h.config.NodeAddresses))
-	case request.host != getHost(h.nodeAddresses[getNode(h.remote)]):
-		// A replaced machine that comes back would otherwise take the connections of its replacement.
-		return codeWrongCluster, fmt.Sprintf("node %v is on host %q in its own cluster file, and on host %q in that of node %v",
-			getNode(h.remote), request.host, getHost(h.nodeAddresses[getNode(h.remote)]), h.config.Self)
-	}
-	if getNode(h.local) != h.config.Self || h.remote.IsClient() && isRelay(h.local) {
-		return codeWrongCluster, fmt.Sprintf("reached node %v, expected node %v", h.config.Self, getNode(h.local))
+	case int(getNode(h.remote)) >= h.config.countNodes():
+		return codeWrongCluster, fmt.Sprintf("node %v is outside a cluster of %d nodes", getNode(h.remote), h.config.countNodes())
+	case len(request.entries) != 1 || request.entries[0].Node != getNode(h.remote):
+		return codeWrongCluster, fmt.Sprintf("node %v sent %d locations, expected only its own", getNode(h.remote), len(request.entries))
 	}
 	return codeAccepted, ""
+}
+
+// compareLocations completes the answer to an authorized dialer. It refuses unless each end is the
+// latest known holder of its replica. A former holder would otherwise take the connections of that one.
+func (h *handshake) compareLocations(request *hello, answer *welcome) {
+	if !h.remote.IsClient() {
+		h.config.Placement.MergeEntries(request.entries)
+	}
+	known, self := h.config.Placement.GetSnapshot(), h.config.Self
+	answer.digest = known.Digest
+	if dialled := getNode(h.local); uint64(dialled) < uint64(len(known.Locations)) {
+		answer.entries = append(answer.entries, known.GetEntry(dialled))
+	}
+	if dialer := getNode(h.remote); !dialer.IsClient() {
+		h.remoteLocation = known.Locations[dialer]
+		answer.entries = append(answer.entries, known.GetEntry(dialer))
+		if claimed := request.entries[0]; claimed.Generation != h.remoteLocation.Generation || claimed.Host != h.remoteLocation.Host {
+			answer.code = codeWrongCluster
+			answer.reason = fmt.Sprintf("node %v is on host %q in its own cluster file, and on host %q in that of node %v (generations %d and %d)",
+				dialer, claimed.Host, h.remoteLocation.Host, self, claimed.Generation, h.remoteLocation.Generation)
+			return
+		}
+	}
+	switch own := known.Locations[self]; {
+	case getNode(h.local) != self || h.remote.IsClient() && isRelay(h.local):
+		answer.code, answer.reason = codeWrongCluster, fmt.Sprintf("reached node %v, expected node %v", self, getNode(h.local))
+	case own.Generation != h.config.Generation:
+		answer.code, answer.reason = codeWrongCluster, fmt.Sprintf("node %v has moved to host %q", self, own.Host)
+	}
 }
 
 // compareClocks also compares the IP addresses, because cloned virtual machines share a boot ID.
@@ -249,25 +304,30 @@ func (h *handshake) readBlock() ([]byte, error) {
 func encodeHello(message hello) []byte {
 	block := codec.AppendUint(nil, uint64(message.from))
 	block = codec.AppendUint(block, uint64(message.to))
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(block, message.token), message.clockID), message.host)
+	block = codec.AppendBytes(codec.AppendBytes(block, message.token), message.clockID)
+	return codec.AppendFixed(placement.AppendEntries(block, message.entries), message.digest)
 }
 
 func decodeHello(block []byte) (hello, error) {
 	reader := codec.NewReader(block)
 	message := hello{
 		from: wire.Address(reader.ReadUint()), to: wire.Address(reader.ReadUint()),
-		token: reader.ReadString(), clockID: reader.ReadString(), host: reader.ReadString(),
+		token: reader.ReadString(), clockID: reader.ReadString(), entries: placement.ReadEntries(&reader), digest: reader.ReadFixed(),
 	}
 	return message, reader.Finish()
 }
 
 func encodeWelcome(message welcome) []byte {
-	return codec.AppendBytes(codec.AppendBytes([]byte{message.code}, message.reason), message.clockID)
+	block := codec.AppendBytes(codec.AppendBytes([]byte{message.code}, message.reason), message.clockID)
+	return codec.AppendFixed(placement.AppendEntries(block, message.entries), message.digest)
 }
 
 func decodeWelcome(block []byte) (welcome, error) {
 	reader := codec.NewReader(block)
-	message := welcome{code: reader.ReadUint8(), reason: reader.ReadString(), clockID: reader.ReadString()}
+	message := welcome{
+		code: reader.ReadUint8(), reason: reader.ReadString(), clockID: reader.ReadString(),
+		entries: placement.ReadEntries(&reader), digest: reader.ReadFixed(),
+	}
 	if int(message.code) >= len(refusalErrors) {
 		reader.Fail()
 	}

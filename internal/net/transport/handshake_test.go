@@ -5,11 +5,13 @@ import (
 	"errors"
 	"io"
 	"net"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 func newSecureCluster(t *testing.T) *testCluster {
@@ -33,6 +35,14 @@ func TestTokenDeterminesRole(t *testing.T) {
 	}
 }
 
+func editAddresses(config *Config, edit func(addresses []string) []string) {
+	var addresses []string
+	for _, location := range config.Placement.GetSnapshot().Locations {
+		addresses = append(addresses, location.GetBinaryAddress())
+	}
+	config.Placement = makeTable(edit(addresses)...)
+}
+
 func TestRefusalNamesItsCause(t *testing.T) {
 	otherTLS := makeTLSConfig(t)
 	cases := []struct {
@@ -45,16 +55,17 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		{"client of another cluster", false, func(c *Config) { c.ClusterID = "other" }, ErrWrongCluster, `"test-cluster", expected "other"`},
 		{"node of another cluster", true, func(c *Config) { c.ClusterID, c.DialTLS = "other", otherTLS }, ErrWrongCluster, `"test-cluster"`},
 		{"swapped addresses", true, func(c *Config) {
-			c.NodeAddresses = []string{c.NodeAddresses[1], c.NodeAddresses[0], c.NodeAddresses[2]}
+			editAddresses(c, func(a []string) []string { return []string{a[1], a[0], a[2]} })
 		}, ErrWrongCluster, "reached node 0.1, expected node 0.0"},
 		{"node with another shard count", true, func(c *Config) {
-			c.NodeAddresses, c.Self = slices.Repeat(c.NodeAddresses, 2), 5
+			editAddresses(c, func(a []string) []string { return slices.Repeat(a, 2) })
+			c.Self = 5
 		}, ErrWrongCluster, "the peer has shard_count 1, and the local cluster file has shard_count 2"},
 		{"client with another shard count", false, func(c *Config) {
-			c.NodeAddresses = slices.Repeat(c.NodeAddresses, 2)
+			editAddresses(c, func(a []string) []string { return slices.Repeat(a, 2) })
 		}, ErrWrongCluster, "the peer has shard_count 1, and the local cluster file has shard_count 2"},
 		{"node on a replaced host", true, func(c *Config) {
-			c.NodeAddresses = []string{c.NodeAddresses[0], c.NodeAddresses[1], "127.0.0.9:7401"}
+			editAddresses(c, func(a []string) []string { return []string{a[0], a[1], "127.0.0.9:7401"} })
 		}, ErrWrongCluster, `node 0.2 is on host "127.0.0.9" in its own cluster file, and on host "127.0.0.1" in that of node 0.0`},
 		{"wrong token", false, func(c *Config) { c.Token = "wrong" }, ErrUnauthenticated, "token"},
 		{"client without TLS", false, func(c *Config) { c.DialTLS = nil }, ErrUnauthenticated, "TLS"},
@@ -92,7 +103,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 func TestOtherProtocolsAreRefused(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
 	for index, greeting := range []string{"GET / HTTP/1.1\r\n\r\n", protocolMagic + "\x02" + strings.Repeat("\xff", frameHeaderBytes)} {
-		conn, err := net.Dial("tcp", c.config.NodeAddresses[0])
+		conn, err := net.Dial("tcp", c.addresses[0])
 		requireNoError(t, err)
 		_, err = io.WriteString(conn, greeting)
 		requireNoError(t, err)
@@ -105,11 +116,12 @@ func TestOtherProtocolsAreRefused(t *testing.T) {
 }
 
 func FuzzDecodeHandshake(f *testing.F) {
-	f.Add(encodeHello(hello{from: 1, to: 2 | relayFlag, token: "token", clockID: "clock"}))
-	f.Add(encodeWelcome(welcome{codeUnauthenticated, "reason", "clock"}))
+	entries := []placement.Entry{{Node: 1, Location: placement.Location{Generation: 2, Host: "host", HTTPPort: 3, BinaryPort: 4}}}
+	f.Add(encodeHello(hello{from: 1, to: 2 | relayFlag, token: "token", clockID: "clock", entries: entries, digest: 7}))
+	f.Add(encodeWelcome(welcome{code: codeUnauthenticated, reason: "reason", clockID: "clock", entries: entries}))
 	f.Fuzz(func(t *testing.T, block []byte) {
 		if expected, err := decodeHello(block); err == nil {
-			if actual, err := decodeHello(encodeHello(expected)); err != nil || actual != expected {
+			if actual, err := decodeHello(encodeHello(expected)); err != nil || !reflect.DeepEqual(actual, expected) {
 				t.Errorf("hello %+v (%v) after a round trip, expected %+v", actual, err, expected)
 			}
 		}

@@ -49,7 +49,7 @@ func (t *Transport) acceptConnections() {
 // serveHandshake passes a connection to the node's or the relay's endpoint, as its hello asks. The
 // connection holds slot until the endpoint has it, which a stalled loop can delay indefinitely.
 func (t *Transport) serveHandshake(conn *net.TCPConn, slot *connlimit.Slot) {
-	h := &handshake{config: &t.config, nodeAddresses: *t.nodeAddresses.Load(), conn: conn}
+	h := &handshake{config: &t.config, conn: conn}
 	err := runHandshake(t.ctx, h, func() error {
 		if err := waitUntilReadable(conn); err != nil {
 			return err

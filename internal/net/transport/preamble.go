@@ -89,7 +89,7 @@ func (p *preamble) checkPeer(peer *preamble) error {
 }
 
 func (h *handshake) getPreamble(usesTLS bool) *preamble {
-	return &preamble{GetSupportedVersions(), h.config.ClusterID, uint64(len(h.config.NodeAddresses)), usesTLS}
+	return &preamble{GetSupportedVersions(), h.config.ClusterID, uint64(h.config.countNodes()), usesTLS}
 }
 
 func (h *handshake) writePreamble(usesTLS bool) error {

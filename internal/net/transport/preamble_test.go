@@ -21,7 +21,7 @@ func encodeFirstReleasePreamble(clusterID string) []byte {
 
 func TestDialerOfFirstReleaseReceivesTheVersion(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
-	conn, err := net.Dial("tcp", c.config.NodeAddresses[0])
+	conn, err := net.Dial("tcp", c.addresses[0])
 	requireNoError(t, err)
 	defer conn.Close()
 	_, err = conn.Write(encodeFirstReleasePreamble(c.config.ClusterID))
@@ -45,7 +45,7 @@ func TestListenerOfFirstReleaseIsRefusedByName(t *testing.T) {
 		}
 	}()
 	client := c.startMember(func(config *Config) {
-		config.NodeAddresses = []string{listener.Addr().String(), config.NodeAddresses[1], config.NodeAddresses[2]}
+		config.Placement = makeTable(listener.Addr().String(), c.addresses[1], c.addresses[2])
 	})
 	client.Send(0, makeMessage(wire.KindRequest, 1))
 	c.waitForDisconnect(client, 0)

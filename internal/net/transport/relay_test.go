@@ -200,7 +200,7 @@ func TestTopologyChoosesFollowersInAllZones(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
 	sourceCounts := map[wire.Address]int{}
 	for shard := range keyspace.ShardID(48) {
-		relays := newTopology(addresses, wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard)), 0).relaysByHost[0]
+		relays := newTopology(parseLocations(addresses), wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard)), 0).relaysByHost[0]
 		sourceCounts[getNode(relays[0])]++
 		zones := map[int]bool{}
 		for _, relay := range relays {
@@ -215,7 +215,7 @@ func TestTopologyChoosesFollowersInAllZones(t *testing.T) {
 			t.Errorf("relay %v has %d sources, expected %d", relay, sourceCount, leadersPerRelay)
 		}
 	}
-	if small := newTopology(addresses[:8*keyspace.ReplicaCount], 0, 0); small.relaysByHost != nil {
+	if small := newTopology(parseLocations(addresses[:8*keyspace.ReplicaCount]), 0, 0); small.relaysByHost != nil {
 		t.Errorf("8 shards have relays %d, expected none", small.relaysByHost)
 	}
 }
@@ -241,7 +241,7 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 
 func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
-	table := newRouteTable(newTopology(addresses, 0, 0), 0)
+	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0)
 	host := table.getHost(4)
 	for _, step := range []struct{ delay, expected time.Duration }{
 		{time.Millisecond, minSegmentTimeout}, {minSegmentTimeout, 2 * minSegmentTimeout}, {time.Hour, maxSegmentTimeout},

@@ -46,7 +46,7 @@ type router struct {
 }
 
 func newRouter(e *endpoint) *router {
-	r := &router{endpoint: e, links: make([]*link, len(e.config.NodeAddresses)), startRate: startRelayRate, nextScanTime: never}
+	r := &router{endpoint: e, links: make([]*link, e.nodeCount), startRate: startRelayRate, nextScanTime: never}
 	r.updateTopology()
 	return r
 }
@@ -55,7 +55,7 @@ func (r *router) updateTopology() {
 	e := r.endpoint
 	if !e.self.IsClient() && !e.config.Options.DisableRelays {
 		r.fallBackIf(readClock(), func(route) bool { return true })
-		r.routes = newRouteTable(newTopology(*e.nodeAddresses.Load(), e.self, e.config.Options.RelayCount), e.self)
+		r.routes = newRouteTable(newTopology(e.config.Placement.GetSnapshot().Locations, e.self, e.config.Options.RelayCount), e.self)
 	}
 }
 

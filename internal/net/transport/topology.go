@@ -1,11 +1,11 @@
 package transport
 
 import (
-	"net"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 const (
@@ -30,11 +30,6 @@ func getNode(address wire.Address) wire.Address {
 	return address
 }
 
-func getHost(hostPort string) string {
-	host, _, _ := net.SplitHostPort(hostPort) // validated by checkNodeAddresses
-	return host
-}
-
 // topology says which relays one node uses. All nodes derive the same relays from the addresses.
 type topology struct {
 	hostByNode []int
@@ -43,22 +38,22 @@ type topology struct {
 	relaysByHost [][]wire.Address
 }
 
-func newTopology(nodeAddresses []string, self wire.Address, relaysPerHost int) topology {
+func newTopology(locations []placement.Location, self wire.Address, relaysPerHost int) topology {
 	hostIndexes := map[string]int{}
 	var nodesByHost [][]wire.Address
-	layout := topology{hostByNode: make([]int, len(nodeAddresses))}
-	for node, hostPort := range nodeAddresses {
-		host, found := hostIndexes[getHost(hostPort)]
+	layout := topology{hostByNode: make([]int, len(locations))}
+	for node, location := range locations {
+		host, found := hostIndexes[location.Host]
 		if !found {
 			host = len(nodesByHost)
-			hostIndexes[getHost(hostPort)] = host
+			hostIndexes[location.Host] = host
 			nodesByHost = append(nodesByHost, nil)
 		}
 		layout.hostByNode[node] = host
 		nodesByHost[host] = append(nodesByHost[host], wire.Address(node))
 	}
 	if relaysPerHost == 0 {
-		shardCount := len(nodeAddresses) / keyspace.ReplicaCount
+		shardCount := len(locations) / keyspace.ReplicaCount
 		leadersPerHost := shardCount / len(nodesByHost)
 		if shardCount < minRelayShardCount || leadersPerHost < 2 {
 			return layout

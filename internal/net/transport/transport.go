@@ -14,7 +14,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,16 +23,16 @@ import (
 
 // shared is the state that the loop, the relay and the handshake goroutines all use.
 type shared struct {
-	config        Config
-	ctx           context.Context // ends at Close
-	goroutines    sync.WaitGroup  // the listener, dials and handshakes
-	nodeAddresses atomic.Pointer[[]string]
-	faults        atomic.Pointer[faultInjector]
-	counters      counters
+	config     Config
+	ctx        context.Context // ends at Close
+	goroutines sync.WaitGroup  // the listener, dials and handshakes
+	nodeCount  int
+	faults     atomic.Pointer[faultInjector]
+	counters   counters
 }
 
 func (s *shared) isNode(address wire.Address) bool {
-	return uint64(address) < uint64(len(s.config.NodeAddresses))
+	return uint64(address) < uint64(s.nodeCount)
 }
 
 // sleepUnlessClosed returns early at Close.
@@ -76,14 +75,12 @@ func New(config Config) (*Transport, error) {
 	if config.isClient() {
 		config.Self = wire.FirstClientAddress
 	}
-	config.NodeAddresses = slices.Clone(config.NodeAddresses)
 	config.DialTLS, config.ListenTLS = cloneTLSConfig(config.DialTLS), cloneTLSConfig(config.ListenTLS)
 	config.MaxClientCount = cmp.Or(config.MaxClientCount, defaultConnectionLimit)
 	config.MaxHandshakeCount = cmp.Or(config.MaxHandshakeCount, defaultConnectionLimit)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 
-	t := &Transport{shared: &shared{config: config}, clientLinks: map[wire.Address]*link{}}
-	t.nodeAddresses.Store(&config.NodeAddresses)
+	t := &Transport{shared: &shared{config: config, nodeCount: config.countNodes()}, clientLinks: map[wire.Address]*link{}}
 	t.faults.Store(&faultInjector{})
 	var err error
 	if t.endpoint, err = newEndpoint(t.shared, config.Self, t); err != nil {
@@ -91,9 +88,11 @@ func New(config Config) (*Transport, error) {
 	}
 	t.router = newRouter(t.endpoint)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	initialPlacement := t.endpoint.announced
+	t.goroutines.Go(func() { t.followPlacement(initialPlacement) })
 	if !config.isClient() {
 		t.goroutines.Go(t.acceptConnections)
-		t.goroutines.Go(func() { growDescriptorTable(config.MaxHandshakeCount + 2*len(config.NodeAddresses)) })
+		t.goroutines.Go(func() { growDescriptorTable(config.MaxHandshakeCount + 2*t.nodeCount) })
 	}
 	return t, nil
 }
@@ -219,29 +218,6 @@ func (t *Transport) Close() {
 
 // Wake makes the current or next Poll or PollUrgent return. Any goroutine may call it, also after Close.
 func (t *Transport) Wake() { t.endpoint.poller.wake() }
-
-// SetNodeAddresses replaces Config.NodeAddresses with a list of the same length, and closes the
-// connections to nodes that moved. Any goroutine may call it.
-func (t *Transport) SetNodeAddresses(nodeAddresses []string) error {
-	if len(nodeAddresses) != len(t.config.NodeAddresses) {
-		return fmt.Errorf("set node addresses: %d addresses, expected %d", len(nodeAddresses), len(t.config.NodeAddresses))
-	}
-	if err := checkNodeAddresses(nodeAddresses); err != nil {
-		return fmt.Errorf("set node addresses: %w", err)
-	}
-	current := slices.Clone(nodeAddresses)
-	previous := *t.nodeAddresses.Swap(&current)
-	if slices.Equal(previous, current) {
-		return nil
-	}
-	t.endpoint.postTask(t.router.updateTopology)
-	t.postToEndpoints(func(e *endpoint) {
-		e.disconnectIf(func(address wire.Address) bool {
-			return !address.IsClient() && previous[getNode(address)] != current[getNode(address)]
-		})
-	})
-	return nil
-}
 
 // postToEndpoints runs task on the loop, and on the relay's goroutine if there is one.
 func (t *Transport) postToEndpoints(task func(*endpoint)) {

@@ -94,7 +94,7 @@ func TestRestartedNodeIsReconnected(t *testing.T) {
 			t.Errorf("after a failed dial: %d bytes queued and refusal %v, expected none", countQueuedBytes(sender, 1), sender.GetRefusal(1))
 		}
 
-		restarted := c.startNode(1, openListener(t, c.config.NodeAddresses[1]))
+		restarted := c.startNode(1, openListener(t, c.addresses[1]))
 		sender.Send(1, makeMessage(wire.FirstGroupKind, 2))
 		c.waitForMessages(restarted, 1)
 		requireNumbers(t, restarted, 2)
@@ -114,26 +114,21 @@ func TestNewConnectionReplacesHalfOpenConnection(t *testing.T) {
 	requireNumbers(t, successor, 7)
 }
 
-func TestSetNodeAddressesMovesConnection(t *testing.T) {
+func TestEditedAddressMovesConnection(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})
 	sender := c.nodes[0]
 	c.connectMember(sender, 1)
 	c.connectMember(sender, 2)
 	listener := openListener(t, "127.0.0.1:0")
 	replacement := c.startNode(1, listener)
-	addresses := slices.Clone(c.config.NodeAddresses)
+	addresses := slices.Clone(c.addresses)
 	addresses[1] = listener.Addr().String()
-	requireNoError(t, sender.SetNodeAddresses(addresses))
+	sender.config.Placement.MergeConfigured(parseLocations(addresses))
 	c.waitForDisconnect(sender, 1)
 	sender.Send(1, makeMessage(wire.FirstGroupKind, 1))
 	c.waitForMessages(replacement, 1)
 	if slices.Contains(sender.disconnects, 2) {
 		t.Error("node 0.2 was disconnected although its address did not change")
-	}
-	for _, invalid := range [][]string{addresses[:2], {"a:1", "b:1", "missing-port"}} {
-		if sender.SetNodeAddresses(invalid) == nil {
-			t.Errorf("SetNodeAddresses(%q) succeeded, expected an error", invalid)
-		}
 	}
 }
 
@@ -243,12 +238,11 @@ func TestPollWithoutEventWaitsForTimeout(t *testing.T) {
 }
 
 func TestNewRejectsInvalidConfig(t *testing.T) {
-	addresses := []string{"127.0.0.1:1"}
+	table := makeTable("127.0.0.1:1")
 	for name, config := range map[string]Config{
-		"no nodes":             {},
-		"missing port":         {NodeAddresses: []string{"127.0.0.1"}},
-		"self out of range":    {NodeAddresses: addresses, Self: 1, Listener: openListener(t, "127.0.0.1:0")},
-		"negative relay count": {NodeAddresses: addresses, Options: Options{RelayCount: -1}},
+		"no nodes":             {Placement: makeTable()},
+		"self out of range":    {Placement: table, Self: 1, Listener: openListener(t, "127.0.0.1:0")},
+		"negative relay count": {Placement: table, Options: Options{RelayCount: -1}},
 	} {
 		if _, err := New(config); err == nil {
 			t.Errorf("%s: New succeeded, expected an error", name)

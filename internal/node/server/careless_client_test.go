@@ -152,7 +152,7 @@ func (discardingHandler) HandleDisconnect(wire.Address)      {}
 // openStalledBinaryConnection sends messages to the binary port, as far as the socket accepts them
 // at once, and then neither reads nor writes.
 func (c *isolationCluster) openStalledBinaryConnection(messages ...[]byte) {
-	network, err := transport.New(transport.Config{ClusterID: c.config.ClusterID.String(), NodeAddresses: c.config.GetBinaryAddresses()})
+	network, err := transport.New(transport.Config{ClusterID: c.config.ClusterID.String(), Placement: c.config.NewPlacementTable()})
 	c.requireNoError(err)
 	c.tb.Cleanup(network.Close)
 	for !network.IsConnected(0) {

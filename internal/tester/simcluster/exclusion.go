@@ -24,7 +24,10 @@ func (n *Node) describeState(data []byte) replica.StateInfo {
 // exclusion has every committed entry.
 func (n *Node) checkExclusion() {
 	disk := &n.log.durable
-	if n.hasLostData || !n.describeState(disk.state).IsExclusionConfirmed() {
+	if !n.describeState(disk.state).IsExclusionConfirmed() {
+		return
+	}
+	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData {
 		return
 	}
 	lastIndex, committedIndex := n.Store.GetCheckpoint().Index, uint64(len(n.getMonitor().appliedHashes))

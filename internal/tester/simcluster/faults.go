@@ -21,6 +21,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 	(*faultInjector).rebootDuringExclusion, (*faultInjector).rebootDuringExclusion, (*faultInjector).rollBackMachine,
+	(*faultInjector).moveReplica,
 }
 
 // faultInjector starts overlapping random faults within the fault model.

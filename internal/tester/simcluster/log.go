@@ -42,6 +42,8 @@ type logOperation struct {
 	kind        operationKind
 	index, term uint64
 	data        []byte
+	// isSuperseded is true for an entry that the node appended after a later holder took over.
+	isSuperseded bool
 }
 
 func (l *logContent) applyOperation(operation logOperation) {
@@ -90,7 +92,7 @@ func (l *simulatedLog) addOperation(operation logOperation) {
 }
 
 func (l *simulatedLog) Append(index, term uint64, data []byte) {
-	l.addOperation(logOperation{kind: operationAppend, index: index, term: term, data: data})
+	l.addOperation(logOperation{kind: operationAppend, index: index, term: term, data: data, isSuperseded: l.node.isSuperseded()})
 }
 
 func (l *simulatedLog) SaveState(state []byte) {
@@ -158,7 +160,7 @@ func (l *simulatedLog) Poll() (sequence uint64, err error) {
 func (l *simulatedLog) persistOperations(count int) {
 	for _, operation := range l.unsynced[:count] {
 		l.durable.applyOperation(operation)
-		if operation.kind == operationAppend {
+		if operation.kind == operationAppend && !operation.isSuperseded {
 			l.node.getMonitor().recordSync(l.node.Address.GetReplica(), operation.index, operation.data)
 		}
 	}

@@ -20,6 +20,8 @@ type shardMonitor struct {
 	// appliedHashes has the hash of the entry that was first applied at each index, from 1.
 	appliedHashes []uint64
 	leaders       map[uint64]wire.Address
+	// hasConfirmedExclusion is true once any disk has had a confirmed exclusion.
+	hasConfirmedExclusion bool
 }
 
 func newShardMonitor() shardMonitor {

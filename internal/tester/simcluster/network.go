@@ -202,6 +202,11 @@ func (c *Cluster) AwaitDelayedMessages() { c.RunFor(max(c.lastDelayedArrival-c.n
 // DeliverMessage passes message to its receiver now, without applying rules.
 func (c *Cluster) DeliverMessage(message *Message) {
 	receiver := c.getProcess(message.To)
+	if !message.To.IsClient() {
+		if node := c.nodes[message.To]; node.hasRunningFormer() && node.isForFormer(message) {
+			receiver = &node.former.process
+		}
+	}
 	if receiver.handler == nil {
 		c.traceMessage("refused", message)
 		if receiver.isConnectionRefused {

@@ -37,6 +37,13 @@ type Node struct {
 	// servingTerm is 0 unless the engine is serving.
 	servingTerm uint64
 
+	generation replica.Generation
+	// former is the previous holder after MoveReplica, and successor is set on that holder.
+	former, successor *Node
+	isForFormer       Filter
+	// hasTakenOver is true once the node has completed a handshake since MoveReplica.
+	hasTakenOver bool
+
 	syncDelay          time.Duration
 	isDiskStalled      bool
 	stalledCompletions []func()
@@ -72,7 +79,7 @@ func (n *Node) Start() {
 	config := eventloop.Config{
 		Engine:  txn.Config{Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction},
 		Replica: cluster.config.Options, Pacing: cluster.config.Pacing,
-		Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
+		Generation: n.generation, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
 	}
 	config.Recovered.IsInitialized, config.Recovered.Marker = n.isInitialized, n.marker
@@ -160,7 +167,7 @@ func (n *Node) WipeDisk() {
 // have caught up since theirs last changed.
 func (n *Node) CanLoseData() bool {
 	for _, peer := range n.cluster.GetGroup(n.Address.GetShard()) {
-		if peer != n && peer.hasLostData {
+		if peer != n && (peer.hasLostData || peer.isFormerHolderLoss()) {
 			return false
 		}
 	}

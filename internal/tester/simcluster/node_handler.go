@@ -75,6 +75,7 @@ func (h *nodeHandler) Advance() (next time.Duration) {
 		node.cluster.Fail(fmt.Errorf("invariant of node %v: %w", node.Address, err))
 	}
 	node.trackRejoin()
+	node.trackTakeover()
 	h.store.scheduleCheckpoint()
 	return max(h.wait.PauseEnd, h.wait.Deadline)
 }

@@ -29,7 +29,7 @@ func (n *Node) RestoreMachine(image MachineImage) {
 // contacts first has evidence of the rollback, even after a restart.
 func (n *Node) canRestoreMachine(image MachineImage) bool {
 	for _, peer := range n.cluster.GetGroup(n.Address.GetShard()) {
-		if peer != n && !peer.describeState(peer.log.durable.state).HasEvidenceAgainst(n.Address.GetReplica(), n.describeState(image.disk.log.state)) {
+		if peer.hasRunningFormer() || peer != n && !peer.describeState(peer.log.durable.state).HasEvidenceAgainst(n.Address.GetReplica(), n.describeState(image.disk.log.state)) {
 			return false
 		}
 	}
@@ -38,7 +38,7 @@ func (n *Node) canRestoreMachine(image MachineImage) bool {
 
 // trackRejoin ends the data loss of a running node that has rejoined after a handshake.
 func (n *Node) trackRejoin() {
-	if !n.hasLostData {
+	if !n.hasLostData || n.successor != nil {
 		return
 	}
 	status := n.GetStatus()

@@ -22,6 +22,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
@@ -143,8 +144,9 @@ func getLeader(shard keyspace.ShardID) wire.Address {
 func runNode() report {
 	n := &node{address: wire.Address(*self)}
 	n.isLeader = n.address == getLeader(n.address.GetShard())
+	locations := requireValue(placement.ParseBinaryAddresses(strings.Split(*nodeAddresses, ",")))
 	n.transport = requireValue(transport.New(transport.Config{
-		NodeAddresses: strings.Split(*nodeAddresses, ","), Self: n.address, EnableFaultInjection: true,
+		Placement: placement.NewTable(locations), Self: n.address, EnableFaultInjection: true,
 		Listener: requireValue(net.FileListener(os.NewFile(3, "listener"))),
 		Options: transport.Options{
 			UseGoroutinePoller: *useGoroutines, DisableRelays: *disableRelays,

@@ -1,0 +1,179 @@
+package clusterfile
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+)
+
+// moveCache is the file in which nodes save the moves that they have heard of. Load applies it, so
+// the nodes and commands of a host follow a move although nobody copies the cluster file there.
+type moveCache struct {
+	ClusterID string            `json:"cluster_id"`
+	Entries   []placement.Entry `json:"entries"`
+}
+
+func getMoveCachePath(clusterPath string) string {
+	return strings.TrimSuffix(clusterPath, filepath.Ext(clusterPath)) + ".moves.json"
+}
+
+// applyMoveCache ignores content that is missing, invalid or of another cluster, because a node
+// learns the same moves again from its peers.
+func (c *Config) applyMoveCache(content []byte) *Config {
+	var cache moveCache
+	if json.Unmarshal(content, &cache) != nil || cache.ClusterID != c.ClusterID.String() {
+		return c
+	}
+	merged, err := c.MergeEntries(cache.Entries)
+	if err != nil {
+		return c
+	}
+	return merged
+}
+
+// SaveMoves makes Load return at least the generations of entries. It fails instead of waiting
+// while another process saves.
+func (c *Config) SaveMoves(entries []placement.Entry) error {
+	directory, err := os.Open(c.GetDirectory())
+	if err != nil {
+		return fmt.Errorf("open cluster directory: %w", err)
+	}
+	defer directory.Close()
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("lock %s: %w", c.GetDirectory(), err)
+	}
+	table := c.Reload().NewPlacementTable()
+	table.MergeEntries(entries)
+	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: table.GetSnapshot().GetMovedEntries(nil)})
+	if err != nil {
+		return fmt.Errorf("encode moves: %w", err)
+	}
+	return fileutil.WriteFile(getMoveCachePath(c.Path), append(content, '\n'), publicFileMode)
+}
+
+// FilterUnknownEntries returns those of entries that have a higher generation than c.
+func (c *Config) FilterUnknownEntries(entries []placement.Entry) []placement.Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry placement.Entry) bool {
+		return uint64(entry.Node) >= uint64(len(c.Nodes)) || entry.Generation <= c.Nodes[entry.Node].Generation
+	})
+}
+
+// MergeEntries returns the configuration after the moves in entries, or c if it has them all. The
+// result omits the planned moves that are complete or obsolete, and the hosts that are left empty.
+func (c *Config) MergeEntries(entries []placement.Entry) (*Config, error) {
+	if entries = c.FilterUnknownEntries(entries); len(entries) == 0 {
+		return c, nil
+	}
+	source := c.cloneDocument()
+	var added []nodeEntry
+	for _, entry := range entries {
+		added = append(added, source.removeNode(entry))
+	}
+	for index, entry := range entries {
+		source.insertNode(entry, added[index])
+	}
+	source.removeEmptyHosts()
+	merged, err := buildConfig(c.Path, source)
+	if err != nil {
+		return nil, fmt.Errorf("apply the moves of %d nodes: %w", len(entries), err)
+	}
+	merged.contentHash = c.contentHash
+	return merged, nil
+}
+
+// CompleteMoves returns the configuration after all planned moves.
+func (c *Config) CompleteMoves() (*Config, error) {
+	entries := make([]placement.Entry, len(c.Incoming))
+	for index, destination := range c.Incoming {
+		entries[index] = destination.GetEntry()
+	}
+	return c.MergeEntries(entries)
+}
+
+// ClearResize returns the configuration without its Resize, its planned moves, and the hosts that have no node.
+func (c *Config) ClearResize() (*Config, error) {
+	source := c.cloneDocument()
+	source.Resize = Resize{}
+	for index := range source.Hosts {
+		source.Hosts[index].Incoming = nil
+	}
+	source.removeEmptyHosts()
+	return buildConfig(c.Path, source)
+}
+
+// FindIncoming returns the destination of the planned move of node, or nil.
+func (c *Config) FindIncoming(node wire.Address) *Node {
+	if index := slices.IndexFunc(c.Incoming, func(destination Node) bool { return destination.Address == node }); index >= 0 {
+		return &c.Incoming[index]
+	}
+	return nil
+}
+
+// ErrNotOnHost means that a host neither holds a node nor is the destination of its move.
+var ErrNotOnHost = errors.New("the node is on another host")
+
+// FindHolder returns the entry of node on host, which is its holder or the destination of its move.
+func (c *Config) FindHolder(node wire.Address, host string) (*Node, error) {
+	for _, holder := range []*Node{&c.Nodes[node], c.FindIncoming(node)} {
+		if holder != nil && holder.Host == host {
+			return holder, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrNotOnHost, c.Path, node, c.Nodes[node].Host, host)
+}
+
+func (c *Config) cloneDocument() *document {
+	source := c.document
+	source.Hosts = slices.Clone(source.Hosts)
+	for index := range source.Hosts {
+		host := &source.Hosts[index]
+		host.Nodes, host.Incoming = slices.Clone(host.Nodes), slices.Clone(host.Incoming)
+	}
+	return &source
+}
+
+// removeNode removes the holder and the planned move of the node of moved. It returns the entry for
+// the new location, which is the planned one if that matches, because it may have a data_directory.
+func (d *document) removeNode(moved placement.Entry) nodeEntry {
+	result := nodeEntry{ID: moved.Node.String(), HTTPPort: moved.HTTPPort, BinaryPort: moved.BinaryPort, Generation: moved.Generation}
+	hasID := func(entry nodeEntry) bool { return entry.ID == result.ID }
+	for index := range d.Hosts {
+		host := &d.Hosts[index]
+		if planned := slices.IndexFunc(host.Incoming, hasID); planned >= 0 && host.getLocation(host.Incoming[planned]) == moved.Location {
+			result = host.Incoming[planned]
+		}
+		host.Nodes, host.Incoming = slices.DeleteFunc(host.Nodes, hasID), slices.DeleteFunc(host.Incoming, hasID)
+	}
+	return result
+}
+
+// insertNode adds entry to the host of moved. A planned move with one of its ports was cancelled.
+func (d *document) insertNode(moved placement.Entry, entry nodeEntry) {
+	index := slices.IndexFunc(d.Hosts, func(host hostEntry) bool { return host.Address == moved.Host })
+	if index < 0 {
+		index, d.Hosts = len(d.Hosts), append(d.Hosts, hostEntry{Address: moved.Host})
+	}
+	host := &d.Hosts[index]
+	if len(host.Nodes) == 0 {
+		host.Zone = new(moved.Node.GetReplica())
+	}
+	host.Incoming = slices.DeleteFunc(host.Incoming, func(planned nodeEntry) bool {
+		return planned.usesPort(entry.HTTPPort) || planned.usesPort(entry.BinaryPort)
+	})
+	host.Nodes = append(host.Nodes, entry)
+	slices.SortStableFunc(host.Nodes, func(a, b nodeEntry) int { return cmp.Compare(a.HTTPPort, b.HTTPPort) })
+}
+
+func (d *document) removeEmptyHosts() {
+	d.Hosts = slices.DeleteFunc(d.Hosts, func(host hostEntry) bool { return len(host.Nodes)+len(host.Incoming) == 0 })
+}

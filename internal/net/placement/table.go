@@ -1,0 +1,98 @@
+package placement
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// Snapshot is the content of a Table at one time. It must not be modified.
+type Snapshot struct {
+	// Locations is indexed by wire.Address.
+	Locations []Location
+	// Digest is a hash of the generations. Two processes with the same digest have no entry to exchange.
+	Digest uint64
+	// Replaced is closed once the table has a later snapshot.
+	Replaced chan struct{}
+}
+
+func newSnapshot(locations []Location) *Snapshot {
+	var generations []byte
+	for _, location := range locations {
+		generations = codec.AppendUint(generations, uint64(location.Generation))
+	}
+	return &Snapshot{Locations: locations, Digest: xxhash.Sum64(generations), Replaced: make(chan struct{})}
+}
+
+// GetEntry returns the entry of node.
+func (s *Snapshot) GetEntry(node wire.Address) Entry {
+	return Entry{Node: node, Location: s.Locations[node]}
+}
+
+// GetMovedEntries returns the entries whose generation is above that in previous, or above 0 if previous is nil.
+func (s *Snapshot) GetMovedEntries(previous *Snapshot) []Entry {
+	entries := []Entry{}
+	for node, location := range s.Locations {
+		if location.Generation > 0 && (previous == nil || location.Generation > previous.Locations[node].Generation) {
+			entries = append(entries, s.GetEntry(wire.Address(node)))
+		}
+	}
+	return entries
+}
+
+// Table has the latest location of every node that a process knows. It is safe for concurrent use.
+type Table struct {
+	// mutex serializes the changes of current.
+	mutex   sync.Mutex
+	current atomic.Pointer[Snapshot]
+}
+
+// NewTable returns a table with a copy of locations, which is indexed by wire.Address.
+func NewTable(locations []Location) *Table {
+	table := &Table{}
+	table.current.Store(newSnapshot(slices.Clone(locations)))
+	return table
+}
+
+// GetSnapshot returns the current content.
+func (t *Table) GetSnapshot() *Snapshot { return t.current.Load() }
+
+// MergeEntries adopts those of entries that have a higher generation. It ignores unknown nodes.
+func (t *Table) MergeEntries(entries []Entry) {
+	t.updateLocations(entries, func(known, other Location) bool { return other.Generation > known.Generation })
+}
+
+// MergeConfigured adopts the locations of a cluster file, unless their generation is lower. So an
+// edited address takes effect, and an outdated file has none.
+func (t *Table) MergeConfigured(locations []Location) {
+	entries := make([]Entry, len(locations))
+	for node, location := range locations {
+		entries[node] = Entry{Node: wire.Address(node), Location: location}
+	}
+	t.updateLocations(entries, func(known, other Location) bool { return other.Generation >= known.Generation && other != known })
+}
+
+func (t *Table) updateLocations(entries []Entry, isAdopted func(known, other Location) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := t.current.Load()
+	locations, isChanged := previous.Locations, false
+	for _, entry := range entries {
+		if uint64(entry.Node) >= uint64(len(locations)) || !isAdopted(locations[entry.Node], entry.Location) {
+			continue
+		}
+		if !isChanged {
+			locations, isChanged = slices.Clone(locations), true
+		}
+		locations[entry.Node] = entry.Location
+	}
+	if isChanged {
+		t.current.Store(newSnapshot(locations))
+		close(previous.Replaced)
+	}
+}

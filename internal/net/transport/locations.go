@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+)
+
+// This file keeps Config.Placement current. A node tells each process that it is connected to about
+// the moves that the process may lack: all of them when it connects with another digest, and
+// afterwards each new one. So a move reaches every process that has a path of connections to its holder.
+
+// discoveryDialCount is the number of other nodes that a client without any connection dials after a failed dial.
+const discoveryDialCount = 8
+
+// followPlacement applies each change of Config.Placement after initial, until Close.
+func (t *Transport) followPlacement(initial *placement.Snapshot) {
+	for snapshot := initial; ; {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-snapshot.Replaced:
+		}
+		snapshot = t.config.Placement.GetSnapshot()
+		t.endpoint.postTask(t.router.updateTopology)
+		t.postToEndpoints((*endpoint).applyPlacement)
+	}
+}
+
+// applyPlacement closes the connections to the former locations of nodes, and announces the moves.
+func (e *endpoint) applyPlacement() {
+	previous := e.announced
+	e.announced = e.config.Placement.GetSnapshot()
+	moved := e.announced.GetMovedEntries(previous)
+	for address, p := range e.peers {
+		switch {
+		case p.current == nil:
+		case !address.IsClient() && p.current.location != e.announced.Locations[getNode(address)]:
+			e.disconnectPeer(p)
+		default:
+			e.announceEntries(p, moved)
+		}
+	}
+}
+
+// isOutdated reports whether the node at the other end of h has moved since the handshake.
+func (h *handshake) isOutdated() bool {
+	return !h.remote.IsClient() && h.remoteLocation != h.config.Placement.GetSnapshot().Locations[getNode(h.remote)]
+}
+
+// announceEntries queues entries for p even if its queue is full, because nothing repeats them.
+func (e *endpoint) announceEntries(p *peer, entries []placement.Entry) {
+	if len(entries) > 0 && e.self < relayFlag && !isRelay(p.address) {
+		appendFrame(&p.output, &frameHeader{flags: flagPlacement}, placement.AppendEntries(nil, entries))
+		e.markUnflushed(p)
+	}
+}
+
+// mergeAnnouncement handles the body of a frame with flagPlacement.
+func (c *connection) mergeAnnouncement(body []byte) error {
+	reader := codec.NewReader(body)
+	entries := placement.ReadEntries(&reader)
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("%w: placement: %w", errCorruptFrame, err)
+	}
+	if c.peer.address.IsClient() {
+		return fmt.Errorf("%w: a client announced a placement", errCorruptFrame)
+	}
+	c.endpoint.config.Placement.MergeEntries(entries)
+	return nil
+}
+
+// discoverPlacement makes a client that reaches no node dial others. All replicas that it needs may
+// have moved, and any node tells it their locations.
+func (e *endpoint) discoverPlacement() {
+	if !e.self.IsClient() || e.counters.connectionCount.Load() > 0 {
+		return
+	}
+	for range discoveryDialCount {
+		if p := e.getPeer(wire.Address(rand.IntN(e.nodeCount))); !p.isDialing {
+			e.startDial(p)
+			p.isDiscovery = true
+		}
+	}
+}

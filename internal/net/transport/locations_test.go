@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+)
+
+// startSuccessor starts the holder of node with generation 1, of which no other member knows.
+func (c *testCluster) startSuccessor(node wire.Address) *testMember {
+	listener := openListener(c.t, "127.0.0.1:0")
+	location := parseLocations([]string{listener.Addr().String()})[0]
+	location.Generation = 1
+	return c.startMember(func(config *Config) {
+		config.Self, config.Listener, config.Generation = node, listener, 1
+		config.Placement.MergeEntries([]placement.Entry{{Node: node, Location: location}})
+	})
+}
+
+func (c *testCluster) waitForMove(member *testMember, node wire.Address) {
+	c.t.Helper()
+	c.waitUntil("the member knows of the move", func() bool { return member.config.Placement.GetSnapshot().Locations[node].Generation == 1 })
+}
+
+// sendUntilReceived repeats a message as a caller does after each disconnection.
+func (c *testCluster) sendUntilReceived(sender *testMember, to wire.Address, receiver *testMember) {
+	c.t.Helper()
+	c.waitUntil("the new holder has a message", func() bool {
+		sender.Send(to, makeMessage(wire.KindRequest, 1))
+		return len(receiver.messages) > 0
+	})
+}
+
+func TestMoveReachesConnectedNodesAndClients(t *testing.T) {
+	c := newTestCluster(t, 6, Config{})
+	client := c.startClient()
+	c.connectMember(c.nodes[0], 3)
+	c.connectMember(client, 3)
+	c.connectMember(client, 1)
+	successor := c.startSuccessor(1)
+	c.connectMember(successor, 0)
+	c.waitForDisconnect(client, 1)
+	c.sendUntilReceived(client, 1, successor)
+
+	lateClient := c.startClient()
+	c.connectMember(lateClient, 3)
+	c.waitForMove(lateClient, 1)
+}
+
+func TestFormerHolderIsRefusedAndLearnsOfTheMove(t *testing.T) {
+	c := newTestCluster(t, 3, Config{})
+	former := c.nodes[1]
+	c.connectMember(c.startSuccessor(1), 0)
+	former.Send(0, makeMessage(wire.FirstGroupKind, 1))
+	c.waitForDisconnect(former, 0)
+	c.waitForMove(former, 1)
+	requireNumbers(t, c.nodes[0])
+
+	// It neither dials nor accepts a node that has not heard of the move.
+	former.Send(2, makeMessage(wire.FirstGroupKind, 2))
+	c.waitForDisconnect(former, 2)
+	c.nodes[2].Send(1, makeMessage(wire.FirstGroupKind, 3))
+	c.waitForMove(c.nodes[2], 1)
+	requireNumbers(t, c.nodes[2])
+	requireNumbers(t, former)
+}
+
+func TestClientFindsMovedShardThroughOtherNodes(t *testing.T) {
+	c := newTestCluster(t, 6, Config{})
+	var successors []*testMember
+	for node := range wire.Address(3) {
+		c.stopMember(c.nodes[node])
+		successors = append(successors, c.startSuccessor(node))
+		for other := range wire.Address(3) {
+			c.connectMember(successors[node], 3+other)
+		}
+	}
+	c.sendUntilReceived(c.startClient(), 0, successors[0])
+}
+
+// A refusal would make the SDK fail its calls.
+func TestReusedPortIsNoRefusal(t *testing.T) {
+	c := newTestCluster(t, 3, Config{})
+	c.stopMember(c.nodes[0])
+	c.stopMember(c.nodes[1])
+	c.startNode(1, openListener(t, c.addresses[0]))
+	other := c.members[len(c.members)-1]
+	other.config.Placement.MergeEntries(c.startSuccessor(0).config.Placement.GetSnapshot().GetMovedEntries(nil))
+	client := c.startClient()
+	client.Send(0, makeMessage(wire.KindRequest, 1))
+	c.waitForDisconnect(client, 0)
+	if generation := client.config.Placement.GetSnapshot().Locations[0].Generation; generation != 1 || client.GetRefusal(0) != nil {
+		t.Errorf("generation %d and refusal %v, expected generation 1 and no refusal", generation, client.GetRefusal(0))
+	}
+}

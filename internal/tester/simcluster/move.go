@@ -1,0 +1,90 @@
+package simcluster
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+)
+
+// routeDuration is the time for which a sender keeps reaching the same holder of a moved replica.
+const routeDuration = 150 * time.Millisecond
+
+// MoveReplica kills the process, and makes n the next holder of its replica, with the same disk and
+// restart marker. It returns the former holder, which is stopped and has a copy of both.
+//
+// While the former holder runs, it sends with the address of n, and receives the messages for that
+// address that pass isForFormer. So only the replicas keep the two apart, which the transport also does in a real cluster.
+func (n *Node) MoveReplica(isForFormer Filter) (former *Node) {
+	n.Crash()
+	if n.former != nil {
+		n.former.LosePower()
+	}
+	n.cluster.Logf("%v moves to generation %d", n.Address, n.generation+1)
+	former = newNode(n.cluster, n.Address)
+	former.RestoreDisk(n.CopyDisk())
+	former.generation, former.marker, former.successor = n.generation, bytes.Clone(n.marker), n
+	n.generation, n.former, n.isForFormer, n.hasTakenOver = n.generation+1, former, isForFormer, false
+	return former
+}
+
+// isSuperseded reports whether a later holder has completed a handshake. The entries that n appends
+// from then on must not count for a commit.
+func (n *Node) isSuperseded() bool { return n.successor != nil && n.successor.hasTakenOver }
+
+func (n *Node) trackTakeover() {
+	if n.former != nil && !n.hasTakenOver {
+		n.hasTakenOver = n.GetStatus().Role != replica.RoleJoining
+	}
+}
+
+// hasRunningFormer reports whether a former holder of the replica is running.
+func (n *Node) hasRunningFormer() bool { return n.former != nil && n.former.IsRunning() }
+
+// isFormerHolderLoss reports whether a running former holder counts as a replica that lost data. Its
+// disk is an old copy, and with a confirmed exclusion one old copy suffices for a peer's handshake.
+func (n *Node) isFormerHolderLoss() bool {
+	return n.hasRunningFormer() && n.getMonitor().hasConfirmedExclusion
+}
+
+// moveReplica gives a replica a new holder, and runs the former one beside it.
+func (f *faultInjector) moveReplica() func() {
+	node, routeSeed := f.drawNode(), f.random.Uint64()
+	if node.isRollbackUndetected {
+		return nil
+	}
+	former := node.MoveReplica(func(m *Message) bool {
+		return routeSeed>>((uint64(f.now/routeDuration)*7+uint64(m.From))%64)&1 == 0
+	})
+	if f.random.IntN(2) == 0 && node.CanLoseData() {
+		// The former holder was only presumed dead, and the new one starts without its latest writes.
+		f.replaceDisk(node)
+		f.startFormerHolder(node, former)
+		return node.Start
+	}
+	// The new holder has the whole disk. The former one returns later, from a copy.
+	if copies := f.diskCopies[node.Address]; len(copies) > 0 && f.random.IntN(2) == 0 {
+		former.RestoreDisk(f.drawDisk(copies))
+	}
+	f.scheduleUndoAfter(f.drawDelay(time.Second), node.Start)
+	f.runAfterCondition(3*time.Second, former.isSuperseded, func() {
+		if former.isSuperseded() && (node.CanLoseData() || !node.getMonitor().hasConfirmedExclusion) {
+			f.startFormerHolder(node, former)
+		}
+	})
+	return nil
+}
+
+// startFormerHolder runs former until an undo, unless node has moved again or a peer was rolled back
+// with its marker, of which former has no evidence.
+func (f *faultInjector) startFormerHolder(node, former *Node) {
+	for _, peer := range f.getPeers(node) {
+		if peer.isRollbackUndetected {
+			return
+		}
+	}
+	if node.former == former {
+		former.Start()
+		f.scheduleUndo(former.Crash)
+	}
+}
