@@ -42,6 +42,8 @@ type Entry struct {
 	// referenceCount counts claims, pins and nonzero contention score.
 	referenceCount int32
 	inDoubtCount   int32
+	// omittedValueBytes is the size of a large value that row lacks, or 0. The store has that value.
+	omittedValueBytes int32
 	// lastWriterID is the request that last committed with a delta or exclusive lock.
 	lastWriterID uint64
 	// builderID and builderIndex locate this entry's claim in the request under construction.
@@ -75,9 +77,9 @@ func (e *Entry) resetEntry(key string, hash uint64) {
 	}
 }
 
-// copyValue makes the row independent of the memory that its value came from.
+// copyValue makes a full row independent of the memory that its value came from.
 func (e *Entry) copyValue() {
-	if e.row.Kind == kv.RowBytes {
+	if e.omittedValueBytes = 0; e.row.Kind == kv.RowBytes {
 		e.valueBuffer = append(e.valueBuffer[:0], e.row.Value...)
 		e.row.Value = e.valueBuffer
 	}

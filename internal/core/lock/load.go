@@ -8,22 +8,52 @@ type RowSource interface {
 	GetCachedRow(key string) (row kv.Row, isCached bool)
 	// BeginLoad starts to read the row from the disk. It never calls onDone before it returns.
 	BeginLoad(key string, onDone func(kv.Row))
-	// GetRow waits for the disk if it must. It serves only rows that BeginLoads could not foresee.
+	// GetRow waits for the disk if it must. The table calls it only for rows that are cached.
 	GetRow(key string) kv.Row
 }
 
-// CountValueBytes sums the values of keys, unless reading one would wait for the disk. It copies nothing.
-func (t *Table) CountValueBytes(keys []string) (byteCount int, areInMemory bool) {
+// maxEagerValueBytes is the largest value that every load keeps. It exceeds every outcome row. No guard
+// reads a value, so an entry has a larger one only if it was written, or a request has a budget for it.
+const maxEagerValueBytes = 2 << 10
+
+// Residency is the part of some rows that is in memory.
+type Residency uint8
+
+// The residencies.
+const (
+	ResidencyNone Residency = iota
+	// ResidencyMetadata is all but some values, whose sizes are known.
+	ResidencyMetadata
+	ResidencyFull
+)
+
+// hasFullRow reports whether the entry has its row with the value.
+func (e *Entry) hasFullRow() bool { return e.isLoaded && e.omittedValueBytes == 0 }
+
+// CountValueBytes sums the values of keys, unless the result is ResidencyNone. It copies nothing.
+func (t *Table) CountValueBytes(keys []string) (byteCount int, residency Residency) {
+	residency = ResidencyFull
 	for _, key := range keys {
-		if entry, _ := t.findEntry(key); entry != nil && entry.isLoaded {
+		if entry, _ := t.findEntry(key); entry != nil && entry.hasFullRow() {
 			byteCount += len(entry.row.Value)
 		} else if row, isCached := t.rows.GetCachedRow(key); isCached {
 			byteCount += len(row.Value)
+		} else if entry != nil && entry.isLoaded {
+			byteCount, residency = byteCount+int(entry.omittedValueBytes), ResidencyMetadata
 		} else {
-			return 0, false
+			return 0, ResidencyNone
 		}
 	}
-	return byteCount, true
+	return byteCount, residency
+}
+
+// PeekFullRow returns the row of entry with its value, which is valid until the next call, unless
+// that would wait for the disk.
+func (t *Table) PeekFullRow(entry *Entry) (row kv.Row, isInMemory bool) {
+	if entry.hasFullRow() {
+		return entry.row, true
+	}
+	return t.rows.GetCachedRow(entry.Key)
 }
 
 // BuildLoad derives the claims of a request that only keeps the rows of keys in the table.
@@ -34,8 +64,33 @@ func (t *Table) BuildLoad(r *Request, keys []string) {
 	}
 }
 
-// needsLoad reports whether the claim reads a row that the entry does not have.
-func (c *claim) needsLoad() bool { return !c.entry.isLoaded && (c.read != nil || !c.isBlind()) }
+// SetWriteBudget sets the ValueBudget of each transaction that BuildClaims builds from now on.
+func (t *Table) SetWriteBudget(byteCount int32) { t.writeBudget = byteCount }
+
+// ListPartialKeys returns the keys of the entries that lack their row or its value.
+func (t *Table) ListPartialKeys() (keys []string) {
+	for _, entry := range t.entries.Select(func(entry *Entry) bool { return !entry.hasFullRow() }) {
+		keys = append(keys, entry.Key)
+	}
+	return keys
+}
+
+// needsLoad reports whether the entry lacks a row that the claim reads, or a value within its budget.
+func (c *claim) needsLoad() bool {
+	if entry := c.entry; entry.isLoaded {
+		return entry.omittedValueBytes != 0 && entry.omittedValueBytes <= c.request.ValueBudget
+	}
+	return c.read != nil || !c.isBlind() || c.request.ValueBudget > 0
+}
+
+// chargeValue takes a large value from the budget, and reports whether it fits.
+func (r *Request) chargeValue(value []byte) (fitsBudget bool) {
+	if len(value) <= maxEagerValueBytes || len(value) > int(r.ValueBudget) {
+		return false
+	}
+	r.ValueBudget -= int32(len(value))
+	return true
+}
 
 // LoadCachedRows reports whether a built request has all the rows that it reads, after taking those
 // that are in memory.
@@ -45,7 +100,7 @@ func (t *Table) LoadCachedRows(r *Request) (isComplete bool) {
 		if c := &r.claims[index]; !c.needsLoad() {
 			continue
 		} else if row, isCached := t.rows.GetCachedRow(c.entry.Key); isCached {
-			c.entry.setLoadedRow(row)
+			c.entry.setLoadedRow(row, r.chargeValue(row.Value))
 		} else {
 			isComplete = false
 		}
@@ -57,15 +112,18 @@ func (t *Table) LoadCachedRows(r *Request) (isComplete bool) {
 // Handler.HandleLoaded when they have arrived. Meanwhile the request holds nothing and is in no
 // queue, so it delays no other request, and ReleaseRequest ends it.
 func (t *Table) BeginLoads(r *Request) {
+	r.state = stateLoading
 	for index := range r.claims {
 		if c := &r.claims[index]; c.needsLoad() {
 			t.beginLoad(r, c.entry)
 		}
 	}
+	if r.pendingLoadCount == 0 { // Cached values have taken the budget of the missing ones.
+		t.loadedRequests = append(t.loadedRequests, r.getReference())
+	}
 }
 
 func (t *Table) beginLoad(r *Request, entry *Entry) {
-	r.state = stateLoading
 	r.pendingLoadCount++
 	waiters, isLoading := t.loads[entry]
 	t.loads[entry] = append(waiters, r.getReference())
@@ -75,19 +133,21 @@ func (t *Table) beginLoad(r *Request, entry *Entry) {
 	}
 }
 
-// finishLoad ignores row if a blind write has set the entry's row meanwhile, because the store
-// does not have that write until its batch is applied.
+// finishLoad ignores row if a write has set the entry's row meanwhile, because the store does not
+// have that write until its batch is applied.
 func (t *Table) finishLoad(entry *Entry, row kv.Row) {
-	if !entry.isLoaded {
-		entry.setLoadedRow(row)
-	}
+	keepsLargeValue := false
 	for _, waiter := range t.loads[entry] {
 		if !waiter.isInState(stateLoading) {
 			continue
 		}
+		keepsLargeValue = waiter.request.chargeValue(row.Value) || keepsLargeValue
 		if waiter.request.pendingLoadCount--; waiter.request.pendingLoadCount == 0 {
 			t.loadedRequests = append(t.loadedRequests, waiter)
 		}
+	}
+	if !entry.hasFullRow() {
+		entry.setLoadedRow(row, keepsLargeValue)
 	}
 	delete(t.loads, entry)
 	t.UnpinEntry(entry)
@@ -103,7 +163,10 @@ func (t *Table) dispatchLoaded() {
 	}
 }
 
-func (e *Entry) setLoadedRow(row kv.Row) {
-	e.row, e.isLoaded = row, true
-	e.copyValue()
+func (e *Entry) setLoadedRow(row kv.Row, keepsLargeValue bool) {
+	if e.row, e.isLoaded = row, true; len(row.Value) <= maxEagerValueBytes || keepsLargeValue {
+		e.copyValue()
+	} else {
+		e.row.Value, e.omittedValueBytes = nil, int32(len(row.Value))
+	}
 }

@@ -1,6 +1,9 @@
 package lock
 
 import (
+	"fmt"
+	"math"
+
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -15,7 +18,8 @@ const (
 	ScopeAll
 )
 
-// BuildFetch derives the claims of an advisory request, in mode, on those keys that scope selects.
+// BuildFetch derives the claims of an advisory request, in mode, on those keys that scope selects. It
+// copies their rows, which must have ResidencyFull, because the cache may evict them during a wait.
 func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 	t.assignID(r)
 	r.isAdvisory = true
@@ -31,6 +35,9 @@ func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 		if scope == ScopeAll || scope == ScopeContended && (isContended || entry.isHot) {
 			c.mode = mode
 		}
+	}
+	if r.ValueBudget = math.MaxInt32; !t.LoadCachedRows(r) {
+		panic(fmt.Sprintf("fetch of %d keys: a row is not in memory", len(keys)))
 	}
 }
 

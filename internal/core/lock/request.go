@@ -78,6 +78,9 @@ type Request struct {
 	AllowsHandoff bool
 	// IsMultiShardRerun is true for the fetch of an aborted transaction that also locks keys on other shards.
 	IsMultiShardRerun bool
+	// ValueBudget is the bytes of large values that the request may still load. With a budget it also
+	// loads the rows that it overwrites blindly.
+	ValueBudget int32
 	// RevocationTime, if it is not 0, is when younger waiters too may revoke the advisory locks.
 	RevocationTime time.Duration
 

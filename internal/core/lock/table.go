@@ -38,6 +38,7 @@ type Table struct {
 	loads map[*Entry][]requestReference
 	// loadedRequests have received their last row since the last DispatchEvents.
 	loadedRequests []requestReference
+	writeBudget    int32
 
 	queues        []*waitQueue
 	changedQueues []*waitQueue
@@ -98,10 +99,10 @@ func (t *Table) UnpinEntry(entry *Entry) {
 	}
 }
 
-// GetRow returns the row of entry after all decided writes.
+// GetRow returns the row of entry after all decided writes. It may lack a large value.
 func (t *Table) GetRow(entry *Entry) *kv.Row {
 	if !entry.isLoaded {
-		entry.setLoadedRow(t.rows.GetRow(entry.Key))
+		entry.setLoadedRow(t.rows.GetRow(entry.Key), false)
 	}
 	return &entry.row
 }
@@ -119,7 +120,7 @@ func (t *Table) getDeleteCount(entry *Entry) *uint32 {
 // BuildClaims derives the claims of a transaction's request from its exported fields.
 func (t *Table) BuildClaims(r *Request) {
 	t.assignID(r)
-	if r.OutcomeKey != "" {
+	if r.ValueBudget = t.writeBudget; r.OutcomeKey != "" {
 		t.getClaim(r, r.OutcomeKey).mode = ModeExclusive
 	}
 	for index := range r.Reads {

@@ -196,7 +196,7 @@ func (g *group) expectConvergence() {
 	})
 	for _, node := range g.nodes {
 		for key := range g.acknowledged {
-			if _, found := node.Store.Get(key); !found {
+			if _, found := node.Store.PeekValue(key); !found {
 				g.t.Fatalf("node %v lacks the acknowledged %s", node.Address, key)
 			}
 		}

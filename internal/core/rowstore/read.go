@@ -53,7 +53,7 @@ type Rows interface {
 	// BeginGet starts to read key. Store.Poll calls onDone with the value that key has at that
 	// time, which is valid until the next call on the store.
 	BeginGet(key string, onDone func(value []byte, found bool))
-	// Get is GetCached, but waits for the disk if it must.
+	// Get is GetCached, but waits for the disk if it must. The simulator verifies that it never does.
 	Get(key string) (value []byte, found bool)
 	// Put copies key and value into the store. The key must be below KeyLimit.
 	Put(key string, value []byte)

@@ -63,15 +63,32 @@ type armedCut struct {
 	// holdDeadline is never until an answer is held for this cut.
 	holdDeadline time.Duration
 
-	// isReleased is set by the capture request, which replyTo names. It waits for writers.
+	// load, unless it is nil, reads the rows of the transactions that began before the cut was armed.
+	// The arm request waits for it.
+	load *cutLoad
+	// isReleased is set by the capture request, which waits for writers.
 	isReleased bool
-	replyTo    replyAddress
-	writers    writerList
+	// replyTo names the request that waits.
+	replyTo replyAddress
+	writers writerList
 
 	// preserved maps a key to its stored value at timestamp, or to nil if it was absent.
 	preserved      map[string][]byte
 	preservedBytes int
+	// hasLostRow is true if a row was overwritten while only the disk had it. The cut is then abandoned.
+	hasLostRow bool
 }
+
+func (c *armedCut) hasWaitingRequest() bool { return c.isReleased || c.load != nil }
+
+// cutLoad is polled by advanceCuts.
+type cutLoad struct {
+	loadHandler
+	locks  lock.Request
+	isDone bool
+}
+
+func (l *cutLoad) HandleLoaded() { l.isDone = true }
 
 type openCut struct {
 	timestamp uint64
@@ -117,13 +134,32 @@ func (t *cutTable) handleArm(request *clientRequest) {
 		t.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 		return
 	default:
-		t.armedCuts = append(t.armedCuts, &armedCut{
-			timestamp: timestamp, deadline: t.now + armedCutTimeout, preserved: map[string][]byte{},
-			holdTimeout: min(request.HoldTimeout, maxHoldTimeout), holdDeadline: never,
-		})
-		t.updateHooks()
+		t.armCut(request)
+		return
 	}
 	t.confirmRequest(request.replyTo)
+}
+
+// armCut makes every transaction load the rows that it overwrites, which the cut may have to preserve.
+func (t *cutTable) armCut(request *clientRequest) {
+	load := &cutLoad{}
+	load.locks = lock.Request{Handler: load, ValueBudget: maxPreservedBytes}
+	t.locks.BuildLoad(&load.locks, t.locks.ListPartialKeys())
+	if load.isDone = t.locks.LoadCachedRows(&load.locks); !load.isDone {
+		t.locks.BeginLoads(&load.locks)
+	}
+	t.armedCuts = append(t.armedCuts, &armedCut{
+		timestamp: request.CutTimestamp, deadline: t.now + armedCutTimeout, preserved: map[string][]byte{},
+		holdTimeout: min(request.HoldTimeout, maxHoldTimeout), holdDeadline: never, load: load, replyTo: request.replyTo,
+	})
+	t.updateHooks()
+}
+
+func (t *cutTable) endLoad(cut *armedCut) {
+	if cut.load != nil {
+		t.locks.ReleaseRequest(&cut.load.locks)
+		cut.load = nil
+	}
 }
 
 func (t *cutTable) handleAdvance(request *clientRequest) {
@@ -140,6 +176,7 @@ func (t *cutTable) handleAdvance(request *clientRequest) {
 func (t *cutTable) handleCapture(request *clientRequest) {
 	switch cut := t.findArmedCut(request.CutTimestamp); {
 	case cut != nil && t.log.clock >= cut.timestamp:
+		t.endLoad(cut)
 		cut.isReleased, cut.replyTo = true, request.replyTo
 		cut.writers = t.participant.listWriters(func(b *branch) bool { return b.voteTimestamp <= cut.timestamp })
 		t.updateHooks()
@@ -173,9 +210,10 @@ func (t *cutTable) closeCut(index int) {
 }
 
 func (t *cutTable) abandonCut(cut *armedCut, reason kv.RefusalReason) {
-	if cut.isReleased {
+	if cut.hasWaitingRequest() {
 		t.sendRefusal(cut.replyTo, reason, 0)
 	}
+	t.endLoad(cut)
 	t.disarmCut(cut)
 }
 
@@ -184,11 +222,13 @@ func (t *cutTable) disarmCut(cut *armedCut) {
 	t.updateHooks()
 }
 
-// updateHooks makes the write observer and the answer hold follow the armed cuts.
+// updateHooks makes the write observer, the loads of overwritten rows and the answer hold follow the armed cuts.
 func (t *cutTable) updateHooks() {
 	holdTimestamp := uint64(noHoldTimestamp)
 	t.writer.observer = nil
+	t.locks.SetWriteBudget(0)
 	for _, cut := range t.armedCuts {
+		t.locks.SetWriteBudget(kv.MaxReadBytes)
 		if t.writer.observer = t; !cut.isReleased {
 			holdTimestamp = min(holdTimestamp, cut.timestamp)
 		}
@@ -202,8 +242,10 @@ func (t *cutTable) observeWrite(entry *lock.Entry, write lock.Write, timestamp u
 		switch {
 		case timestamp > cut.timestamp && !isPreserved:
 			key := strings.Clone(entry.Key)
-			if row := t.locks.GetRow(entry); row.Exists() {
-				value = appendStoredValue(nil, key, row)
+			if row, isInMemory := t.locks.PeekFullRow(entry); !isInMemory {
+				cut.hasLostRow = true
+			} else if row.Exists() {
+				value = appendStoredValue(nil, key, &row)
 			}
 			cut.preserved[key] = value
 			cut.preservedBytes += len(key) + len(value) + preservedRowOverheadBytes
@@ -230,6 +272,11 @@ func (t *cutTable) advanceCuts() {
 			t.abandonCut(cut, kv.RefusalTimeout)
 		case cut.preservedBytes > maxPreservedBytes || isHolding && len(t.log.hold.answers) > maxHeldAnswerBytes:
 			t.abandonCut(cut, kv.RefusalOverloaded)
+		case cut.hasLostRow:
+			t.abandonCut(cut, kv.RefusalConflict)
+		case cut.load != nil && cut.load.isDone:
+			t.endLoad(cut)
+			t.confirmRequest(cut.replyTo)
 		case cut.isReleased && len(cut.writers) == 0:
 			t.captureCut(cut)
 		}
@@ -259,7 +306,7 @@ func (t *cutTable) captureCut(cut *armedCut) {
 // stepDown sends the held answers, whose batches are applied. No capture can follow from this leader.
 func (t *cutTable) stepDown() {
 	for _, cut := range t.armedCuts {
-		if cut.isReleased {
+		if cut.hasWaitingRequest() {
 			t.sendNotLeader(cut.replyTo)
 		}
 	}

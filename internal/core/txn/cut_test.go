@@ -29,18 +29,18 @@ func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {
 	}
 }
 
-// readCutCounters returns the counter of each client key of shard 1 in the cut.
-func (h *harness) readCutCounters() map[string]int64 {
-	counters := map[string]int64{}
+// readCutRows returns the row of each client key of shard 1 in the cut.
+func (h *harness) readCutRows() map[string]kv.Row {
+	rows := map[string]kv.Row{}
 	for page := (wire.Response{NextKey: "\x00"}); page.NextKey != ""; {
 		page = h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodCutScan, CutTimestamp: testCutTimestamp, Limit: 1, StartKey: page.NextKey}))
 		for _, stored := range page.StoredRows {
 			if keyspace.GetKeyClass(stored.Key) != keyspace.OutcomeKey {
-				counters[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value).Counter
+				rows[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value)
 			}
 		}
 	}
-	return counters
+	return rows
 }
 
 func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
@@ -51,18 +51,19 @@ func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 	h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
 
 	// The decision of an included delta arrives after a later delta has committed.
-	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindDecision }
+	deliverDecisions := h.dropDecisions()
 	h.expectStatus(h.sendPurchase("before"), kv.StatusCommitted)
 	h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
 	captureID := h.sendCutStep(wire.MethodCutCapture)
 	h.expectStatus(h.sendCommit(getKey("after", 1), kv.Add(stockKey, -2), kv.Delete(deletedKey), kv.Put(getKey("new", 1), nil)), kv.StatusCommitted)
-	h.isDropped = func(envelope) bool { return false }
+	deliverDecisions()
 	h.waitForResponse(captureID)
 
 	// Neither later writes nor a new term affect an open cut.
 	h.engines[1].SetLeader(h.now, 2, 1, true)
 	h.expectStatus(h.sendCommit(getKey("last", 1), kv.Delete(stockKey)), kv.StatusCommitted)
-	if actual, expected := h.readCutCounters(), (map[string]int64{deletedKey: 0, stockKey: 4}); !maps.Equal(actual, expected) {
+	hasCounter := func(row kv.Row, counter int64) bool { return row.Counter == counter }
+	if actual, expected := h.readCutRows(), (map[string]int64{deletedKey: 0, stockKey: 4}); !maps.EqualFunc(actual, expected, hasCounter) {
 		t.Errorf("cut has %v, expected %v", actual, expected)
 	}
 	h.runFor(openCutTimeout)

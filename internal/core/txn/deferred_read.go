@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,14 +13,18 @@ import (
 
 const (
 	maxDeferredReadCount = 1 << 13
-	// loadStepKeyCount is the number of keys that a read loads at a time. It bounds the memory by which
-	// a fetch can exceed kv.MaxReadBytes before it fails.
+	// loadStepKeyCount is the number of keys that a read loads at a time, so that others wait behind
+	// few of them, and an oversized fetch fails early.
 	loadStepKeyCount = 64
 )
 
 // deferredRead is a read request that waits for rows from the disk. It is evaluated only once they
 // are all in memory, so to the protocol the wait is a network delay.
+//
+// A fetch keeps largeReadBytes of large values. One that has more learns their sizes, waits in the
+// largeReadQueue, and loads them again in one step, so that few such fetches hold memory at a time.
 type deferredRead struct {
+	loadHandler
 	reader      *reader
 	request     clientRequest
 	arrivalTime time.Duration
@@ -50,22 +55,45 @@ func (r *reader) listKeys(request *clientRequest) []string {
 // handleRead evaluates a fetch, validation, bounds request or outcome query, now or after its rows are loaded.
 func (r *reader) handleRead(request *clientRequest) {
 	keys := r.listKeys(request)
-	switch valueBytes, areInMemory := r.locks.CountValueBytes(keys); {
-	case areInMemory:
-		r.evaluateRead(request, valueBytes)
-	case len(r.deferredReads) >= maxDeferredReadCount || !r.loader.acceptsLoad(request.Timeout):
-		r.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
+	switch valueBytes, residency := r.locks.CountValueBytes(keys); {
+	case residency == lock.ResidencyNone:
+		r.deferRead(request, keys)
+	case request.Method != wire.MethodFetch:
+		r.evaluateRead(request)
+	case valueBytes > kv.MaxReadBytes:
+		r.rejectOversizedRead(request.replyTo)
+	case !r.largeReads.admitRead(request, valueBytes):
+	case residency == lock.ResidencyFull:
+		r.evaluateRead(request)
 	default:
-		d := &deferredRead{reader: r, request: *request, arrivalTime: r.now, remainingKeys: slices.Clone(keys)}
-		*request = clientRequest{}
-		r.deferredReads = append(r.deferredReads, d)
-		d.beginStep()
+		request.isPaced = true
+		r.deferRead(request, keys)
 	}
+}
+
+func (r *reader) rejectOversizedRead(replyTo replyAddress) {
+	r.sendInvalid(replyTo, fmt.Errorf("the values read from shard %d exceed the limit of %d bytes", r.shard, kv.MaxReadBytes))
+}
+
+func (r *reader) deferRead(request *clientRequest, keys []string) {
+	if len(r.deferredReads) >= maxDeferredReadCount || !r.loader.acceptsLoad(request.Timeout) {
+		r.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
+		return
+	}
+	d := &deferredRead{reader: r, request: *request, arrivalTime: r.now, remainingKeys: slices.Clone(keys)}
+	*request = clientRequest{}
+	r.deferredReads = append(r.deferredReads, d)
+	d.beginStep()
 }
 
 // beginStep loads the rows of the next keys.
 func (d *deferredRead) beginStep() {
 	locks, step, keyCount := d.reader.locks, &lock.Request{Handler: d}, min(len(d.remainingKeys), loadStepKeyCount)
+	if d.request.isPaced {
+		step.ValueBudget, keyCount = kv.MaxReadBytes, len(d.remainingKeys)
+	} else if d.request.Method == wire.MethodFetch {
+		step.ValueBudget = int32(max(largeReadBytes-d.valueBytes, 0))
+	}
 	d.stepKeys, d.remainingKeys, d.steps = d.remainingKeys[:keyCount], d.remainingKeys[keyCount:], append(d.steps, step)
 	if locks.BuildLoad(step, d.stepKeys); locks.LoadCachedRows(step) {
 		d.HandleLoaded()
@@ -74,10 +102,7 @@ func (d *deferredRead) beginStep() {
 	}
 }
 
-func (r *reader) evaluateRead(request *clientRequest, valueBytes int) {
-	if !r.largeReads.admitRead(request, valueBytes) {
-		return
-	}
+func (r *reader) evaluateRead(request *clientRequest) {
 	switch request.Method {
 	case wire.MethodFetch:
 		r.handleFetch(request)
@@ -90,14 +115,11 @@ func (r *reader) evaluateRead(request *clientRequest, valueBytes int) {
 	}
 }
 
-// HandleLoaded begins the next step, or evaluates the request. An oversized fetch fails within the
-// rows that are already loaded.
+// HandleLoaded begins the next step, or handles the request again while the steps keep its rows.
 func (d *deferredRead) HandleLoaded() {
 	r := d.reader
-	for _, key := range d.stepKeys {
-		row, _ := r.locks.PeekRow(key)
-		d.valueBytes += len(row.Value)
-	}
+	stepBytes, _ := r.locks.CountValueBytes(d.stepKeys)
+	d.valueBytes += stepBytes
 	remainingTimeout := d.request.Timeout - (r.now - d.arrivalTime)
 	isOversized := d.request.Method == wire.MethodFetch && d.valueBytes > kv.MaxReadBytes
 	if len(d.remainingKeys) > 0 && remainingTimeout > 0 && !isOversized {
@@ -106,9 +128,12 @@ func (d *deferredRead) HandleLoaded() {
 	}
 	index := slices.Index(r.deferredReads, d)
 	r.deferredReads = slices.Delete(r.deferredReads, index, index+1)
-	if d.request.Timeout = remainingTimeout; remainingTimeout > 0 {
-		r.evaluateRead(&d.request, d.valueBytes)
-	} else {
+	switch d.request.Timeout = remainingTimeout; {
+	case isOversized:
+		r.rejectOversizedRead(d.request.replyTo)
+	case remainingTimeout > 0:
+		r.handleRead(&d.request)
+	default:
 		r.sendRefusal(d.request.replyTo, kv.RefusalTimeout, 0)
 	}
 	for _, step := range d.steps {
@@ -116,8 +141,8 @@ func (d *deferredRead) HandleLoaded() {
 	}
 }
 
-// HandleVerdict is never called, because the request takes no lock.
-func (*deferredRead) HandleVerdict(lock.Verdict) {}
+// loadHandler has the methods of lock.Handler that a request which takes no lock never receives.
+type loadHandler struct{}
 
-// HandleWound is never called, because the request takes no lock.
-func (*deferredRead) HandleWound() {}
+func (loadHandler) HandleVerdict(lock.Verdict) {}
+func (loadHandler) HandleWound()               {}

@@ -37,7 +37,7 @@ type largeRead struct {
 
 // admitRead reports whether a fetch of valueBytes may run now. Otherwise it queues or refuses it.
 func (q *largeReadQueue) admitRead(request *clientRequest, valueBytes int) bool {
-	if request.Method != wire.MethodFetch || valueBytes <= largeReadBytes || request.isPaced {
+	if valueBytes <= largeReadBytes || request.isPaced {
 		return true
 	}
 	startTime := max(q.now, q.nextStartTime)
@@ -50,7 +50,7 @@ func (q *largeReadQueue) admitRead(request *clientRequest, valueBytes int) bool 
 	if q.bulkPacer.IsPacing(q.now) {
 		rate = sharedLargeReadRate
 	}
-	if q.nextStartTime = startTime + time.Duration(min(valueBytes, kv.MaxReadBytes))*time.Second/rate; waitTime == 0 && len(q.reads) == 0 {
+	if q.nextStartTime = startTime + time.Duration(valueBytes)*time.Second/rate; waitTime == 0 && len(q.reads) == 0 {
 		return true
 	}
 	request.isPaced, request.Timeout = true, request.Timeout-waitTime

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -126,7 +125,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 		fetched.IsLocked = fetched.IsLocked && !f.isConfirmed
 		response.Fetched = append(response.Fetched, fetched)
 		if byteCount += len(fetched.Row.Value); byteCount > kv.MaxReadBytes {
-			r.sendInvalid(f.replyTo, fmt.Errorf("the values read from shard %d exceed the limit of %d bytes", r.shard, kv.MaxReadBytes))
+			r.rejectOversizedRead(f.replyTo)
 			f.removeFetch()
 			return
 		}

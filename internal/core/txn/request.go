@@ -14,7 +14,7 @@ type clientRequest struct {
 	wire.Request
 	replyTo replyAddress
 	payload []byte
-	// isPaced is true for a copy that has waited in the largeReadQueue.
+	// isPaced is true for a fetch that the largeReadQueue has admitted.
 	isPaced bool
 }
 

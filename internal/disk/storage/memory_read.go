@@ -11,18 +11,30 @@ import (
 type MemoryDisk struct {
 	// IsCached reports whether GetCached can answer for key now.
 	IsCached func(key string) bool
+	// OnBlockingGet, if set, is called by Get for a key that is not cached.
+	OnBlockingGet func(key string)
 	// ScheduleRead must call complete once, or never after a crash. The next Poll delivers the result.
 	ScheduleRead func(complete func())
 	// MaxPageRowCount, if not 0, ends pages early, as deleted rows do on a disk.
 	MaxPageRowCount int
 }
 
+func (d *MemoryDisk) needsRead(key string) bool { return d.IsCached != nil && !d.IsCached(key) }
+
+// Get implements Store.
+func (s *MemoryStore) Get(key string) (value []byte, found bool) {
+	if s.Disk.OnBlockingGet != nil && s.Disk.needsRead(key) {
+		s.Disk.OnBlockingGet(key)
+	}
+	return s.PeekValue(key)
+}
+
 // GetCached implements Store.
 func (s *MemoryStore) GetCached(key string) (value []byte, presence rowstore.Presence) {
-	if s.Disk.IsCached != nil && !s.Disk.IsCached(key) {
+	if s.Disk.needsRead(key) {
 		return nil, rowstore.NotCached
 	}
-	if value, found := s.Get(key); found {
+	if value, found := s.PeekValue(key); found {
 		return value, rowstore.Present
 	}
 	return nil, rowstore.Absent
@@ -31,7 +43,7 @@ func (s *MemoryStore) GetCached(key string) (value []byte, presence rowstore.Pre
 // BeginGet implements Store.
 func (s *MemoryStore) BeginGet(key string, onDone func(value []byte, found bool)) {
 	key = strings.Clone(key)
-	s.beginRead(func() { onDone(s.Get(key)) })
+	s.beginRead(func() { onDone(s.PeekValue(key)) })
 }
 
 // BeginScan implements Store.

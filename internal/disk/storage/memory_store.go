@@ -70,8 +70,8 @@ func (s *MemoryStore) CompleteCheckpoint() {
 	}
 }
 
-// Get implements Store.
-func (s *MemoryStore) Get(key string) (value []byte, found bool) {
+// PeekValue returns the value of key, and bypasses the simulated disk.
+func (s *MemoryStore) PeekValue(key string) (value []byte, found bool) {
 	row, found := s.rows.Get(memoryRow{key: key})
 	return row.value, found
 }

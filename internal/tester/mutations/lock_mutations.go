@@ -8,7 +8,7 @@ var lockMutations = []mutation{
 	},
 	{
 		name: "load-overwrites-later-write", promise: 1, path: "internal/core/lock/load.go",
-		original:    "if !entry.isLoaded {",
+		original:    "if !entry.hasFullRow() {",
 		replacement: "if true {",
 	},
 	{

@@ -124,11 +124,18 @@ type simulatedStore struct {
 	isCheckpointScheduled, isCheckpointWritten bool
 }
 
+// evictionInterval is the time in which a hundredth of the keys leave the cache, and as many enter it.
+const evictionInterval = time.Millisecond
+
 func newSimulatedStore(node *Node) simulatedStore {
 	config := &node.cluster.config
 	node.Store.Disk = storage.MemoryDisk{
 		MaxPageRowCount: config.MaxPageRowCount,
-		IsCached:        func(key string) bool { return xxhash.Sum64String(key)%100 >= uint64(config.UncachedPercent) },
+		// The uncached keys change over time, as evictions change them.
+		IsCached: func(key string) bool {
+			return (xxhash.Sum64String(key)+uint64(node.cluster.now/evictionInterval))%100 >= uint64(config.UncachedPercent)
+		},
+		OnBlockingGet: func(key string) { panic(fmt.Sprintf("the event loop waited for the disk to read %q", key)) },
 		ScheduleRead: func(complete func()) {
 			node.scheduleDiskWork(config.ReadLatency, func() { node.receiveInput(complete) })
 		},
