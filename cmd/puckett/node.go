@@ -34,11 +34,7 @@ directory is empty, outdated or corrupt copies the data from its peers by itself
 			if config.Self, err = config.Cluster.ParseNodeID(nodeID); err != nil {
 				return err
 			}
-			var handler slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), nil)
-			if isJSON {
-				handler = slog.NewJSONHandler(command.ErrOrStderr(), nil)
-			}
-			config.Logger = slog.New(handler).With("node", config.Self.String())
+			config.Logger = newLogger(command, isJSON).With("node", config.Self.String())
 			return node.Run(command.Context(), config)
 		},
 	}
@@ -48,6 +44,15 @@ directory is empty, outdated or corrupt copies the data from its peers by itself
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")
-	flags.BoolVar(&isJSON, "log-json", false, "log JSON objects instead of key=value lines")
+	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
 	return command
+}
+
+const logJSONUsage = "log JSON objects instead of key=value lines"
+
+func newLogger(command *cobra.Command, isJSON bool) *slog.Logger {
+	if isJSON {
+		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+	}
+	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 }

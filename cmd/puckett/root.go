@@ -24,6 +24,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newClusterCommand(),
 		newNodeCommand(),
+		newGatewayCommand(),
 		newGetCommand(),
 		newPutCommand(),
 		newAddCommand(),

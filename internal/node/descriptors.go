@@ -35,21 +35,43 @@ type descriptorBudget struct {
 	clientCount, handshakeCount int
 }
 
-// readDescriptorBudget divides RLIMIT_NOFILE, which the Go runtime has raised to its hard limit.
-func readDescriptorBudget(nodeCount int) (descriptorBudget, error) {
+// readDescriptorLimit returns RLIMIT_NOFILE, which the Go runtime has raised to its hard limit.
+func readDescriptorLimit() (int, error) {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return descriptorBudget{}, fmt.Errorf("read the limit of open files: %w", err)
+		return 0, fmt.Errorf("read the limit of open files: %w", err)
 	}
-	return computeDescriptorBudget(int(min(limit.Cur, 1<<30)), nodeCount)
+	return int(min(limit.Cur, 1<<30)), nil
+}
+
+func readDescriptorBudget(nodeCount int) (descriptorBudget, error) {
+	limit, err := readDescriptorLimit()
+	if err != nil {
+		return descriptorBudget{}, err
+	}
+	return computeDescriptorBudget(limit, nodeCount)
+}
+
+// computeGatewayConnectionCount returns the HTTP connections that limit leaves to a gateway, whose
+// loops may each connect to every node.
+func computeGatewayConnectionCount(limit, nodeCount, loopCount int) (int, error) {
+	reservedCount := fixedDescriptorCount + loopCount*nodeCount
+	return min(limit-reservedCount, maxClientCount), checkDescriptorLimit(limit, reservedCount+minConnectionCount, nodeCount)
+}
+
+func checkDescriptorLimit(limit, requiredCount, nodeCount int) error {
+	if limit < requiredCount {
+		return fmt.Errorf(
+			"the limit of open files is %d, expected at least %d for a cluster of %d nodes; raise it with ulimit -n or LimitNOFILE",
+			limit, requiredCount, nodeCount)
+	}
+	return nil
 }
 
 func computeDescriptorBudget(limit, nodeCount int) (descriptorBudget, error) {
 	requiredCount := fixedDescriptorCount + descriptorsPerNode*nodeCount + storage.MinOpenTableCount + minConnectionCount
-	if limit < requiredCount {
-		return descriptorBudget{}, fmt.Errorf(
-			"the limit of open files is %d, expected at least %d for a cluster of %d nodes; raise it with ulimit -n or LimitNOFILE",
-			limit, requiredCount, nodeCount)
+	if err := checkDescriptorLimit(limit, requiredCount, nodeCount); err != nil {
+		return descriptorBudget{}, err
 	}
 	surplusCount := limit - requiredCount
 	extraTableCount := min(surplusCount/4, maxTableCount-storage.MinOpenTableCount)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -30,12 +31,12 @@ const (
 func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, loopResult <-chan error) error {
 	n.Logger.Info("shutting down")
 	startTime := time.Now()
-	n.runShutdownStep("hand over leadership", handOverTimeout, func(ctx context.Context) error {
+	runShutdownStep(n.Logger, "hand over leadership", handOverTimeout, func(ctx context.Context) error {
 		return n.waitForReplica(ctx, (*replica.Replica).BeginHandOver, n.hasHandOverEnded)
 	})
 	redirectEnd := time.Now().Add(redirectPeriod)
-	n.runShutdownStep("finish HTTP calls", drainTimeout, httpServer.Shutdown)
-	n.runShutdownStep("write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
+	runShutdownStep(n.Logger, "finish HTTP calls", drainTimeout, httpServer.Shutdown)
+	runShutdownStep(n.Logger, "write a checkpoint", checkpointTimeout, func(ctx context.Context) error {
 		return n.waitForReplica(ctx, (*replica.Replica).RequestCheckpoint, func(loop *eventLoop) bool {
 			return loop.Replica.IsCheckpointed()
 		})
@@ -61,11 +62,11 @@ func (n *node) hasHandOverEnded(loop *eventLoop) bool {
 	return true
 }
 
-func (n *node) runShutdownStep(action string, timeout time.Duration, step func(context.Context) error) {
+func runShutdownStep(logger *slog.Logger, action string, timeout time.Duration, step func(context.Context) error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if err := step(ctx); err != nil {
-		n.Logger.Warn("shutdown step did not complete", "action", action, "timeout", timeout, "error", err)
+		logger.Warn("shutdown step did not complete", "action", action, "timeout", timeout, "error", err)
 	}
 }
 

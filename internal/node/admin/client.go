@@ -62,6 +62,12 @@ func (c Client) CutPower(ctx context.Context) (diskfault.PowerLoss, error) {
 	return queryJSON[diskfault.PowerLoss](ctx, c, http.MethodPost, powerLossPath)
 }
 
+// CheckReadiness fails unless ReadyPath answers 200. Gateways serve it too.
+func (c Client) CheckReadiness(ctx context.Context) error {
+	_, err := c.sendRequest(ctx, http.MethodGet, ReadyPath, nil)
+	return err
+}
+
 // GetCPUProfile records the node's CPU profile for the given time, and returns it in pprof format.
 func (c Client) GetCPUProfile(ctx context.Context, seconds int) ([]byte, error) {
 	return c.sendRequest(ctx, http.MethodGet, fmt.Sprintf("%sprofile?seconds=%d", profilePath, seconds), nil)

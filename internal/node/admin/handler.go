@@ -52,7 +52,7 @@ type Node interface {
 // NewHandler returns the handler for PathPrefix, HealthPath and ReadyPath. Profiles are below
 // /admin/debug/pprof/.
 func NewHandler(node Node) http.Handler {
-	mux := http.NewServeMux()
+	mux := newProfileMux()
 	mux.Handle("GET "+StatusPath, serveQuery(node.GetStatus))
 	mux.Handle("GET "+digestPath, serveQuery(node.GetDigest))
 	mux.Handle("POST "+forceRejoinPath, serveCommand(node.ForceRejoin))
@@ -70,6 +70,19 @@ func NewHandler(node Node) http.Handler {
 		}
 		return err
 	}))
+	return mux
+}
+
+// NewGatewayHandler returns a handler for the profiles, HealthPath and ReadyPath.
+func NewGatewayHandler(checkReadiness func(context.Context) error) http.Handler {
+	mux := newProfileMux()
+	mux.Handle("GET "+HealthPath, serveCommand(func(context.Context) error { return nil }))
+	mux.Handle("GET "+ReadyPath, serveCommand(checkReadiness))
+	return mux
+}
+
+func newProfileMux() *http.ServeMux {
+	mux := http.NewServeMux()
 	mux.Handle("GET "+profilePath, http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)))
 	mux.HandleFunc("GET "+profilePath+"profile", pprof.Profile)
 	mux.HandleFunc("GET "+profilePath+"trace", pprof.Trace)

@@ -86,7 +86,7 @@ func (s *Server) checkOrigin(request *http.Request) error {
 func requireContentType(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		contentType := request.Header.Get("Content-Type")
-		for _, prefix := range [...]string{"application/json", "application/grpc", "application/proto"} {
+		for _, prefix := range [...]string{"application/json", "application/grpc", "application/proto", "application/connect+"} {
 			if request.Method == http.MethodPost && strings.HasPrefix(contentType, prefix) {
 				handler.ServeHTTP(writer, request)
 				return

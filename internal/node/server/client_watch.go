@@ -68,6 +68,22 @@ func (w *clientWatch) setWriteTimeout(timeout time.Duration) {
 	}
 }
 
+// expireReadDeadline makes all reads of the request fail instead of waiting. It may follow detachCall.
+func (w *clientWatch) expireReadDeadline() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.controller != nil {
+		_ = w.controller.SetReadDeadline(time.Now().Add(-time.Second)) // It fails only for a closed connection.
+	}
+}
+
+// detachCall ends the use of the ResponseWriter by goroutines that may outlast the handler.
+func (w *clientWatch) detachCall() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.phase, w.controller = phaseExecuting, nil
+}
+
 func (w *clientWatch) evictIfStalled(now time.Time) (isEvicted bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -1,11 +1,11 @@
 package server
 
 import (
-	"fmt"
-
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
 )
 
 // strictJSONCodec replaces Connect's JSON codec, which ignores a misspelled field and omits a
@@ -19,7 +19,7 @@ var jsonOutput = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues
 func (c strictJSONCodec) Name() string { return string(c) }
 
 func (strictJSONCodec) Marshal(value any) ([]byte, error) {
-	message, err := convertToMessage(value)
+	message, err := apiwire.ConvertToMessage(value)
 	if err != nil {
 		return nil, err
 	}
@@ -29,18 +29,17 @@ func (strictJSONCodec) Marshal(value any) ([]byte, error) {
 	return jsonOutput.MarshalAppend(make([]byte, 0, minCapacity+proto.Size(message)*3/2), message)
 }
 
-func (strictJSONCodec) Unmarshal(data []byte, value any) error {
-	message, err := convertToMessage(value)
+func (c strictJSONCodec) Unmarshal(data []byte, value any) (err error) {
+	if encoded, isEncoded := value.(apiwire.EncodedMessage); isEncoded {
+		message := encoded.NewMessage()
+		if err = c.Unmarshal(data, message); err == nil {
+			*encoded.GetData(), err = proto.Marshal(message)
+		}
+		return err
+	}
+	message, err := apiwire.ConvertToMessage(value)
 	if err != nil {
 		return err
 	}
 	return protojson.Unmarshal(data, message)
-}
-
-func convertToMessage(value any) (proto.Message, error) {
-	message, isMessage := value.(proto.Message)
-	if !isMessage {
-		return nil, fmt.Errorf("%T is not a protobuf message", value)
-	}
-	return message, nil
 }

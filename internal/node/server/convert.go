@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -17,91 +16,14 @@ import (
 
 // The enums of the schema have the numeric values of their counterparts in package kv.
 
-func decodeOperations(messages []*puckettv1.Operation) ([]kv.Operation, error) {
-	if len(messages) == 0 || len(messages) > kv.MaxOperationCount {
-		return nil, fmt.Errorf("%w: %d operations, expected 1 to %d", kv.ErrInvalid, len(messages), kv.MaxOperationCount)
-	}
-	operations := make([]kv.Operation, len(messages))
-	for index, message := range messages {
-		var err error
-		if operations[index], err = decodeOperation(message); err != nil {
-			return nil, fmt.Errorf("operations[%d]: %w: %w", index, kv.ErrInvalid, err)
-		}
-	}
-	return operations, nil
-}
-
-func decodeOperation(message *puckettv1.Operation) (kv.Operation, error) {
-	switch kind := message.GetKind().(type) {
-	case *puckettv1.Operation_Put:
-		return decodePut(kind.Put)
-	case *puckettv1.Operation_PutCounter:
-		counter := kind.PutCounter
-		operation := kv.PutCounter(counter.Key, counter.Value, counter.Min, decodeMaximum(counter.Max))
-		operation.KeepsMin, operation.KeepsMax = counter.KeepMin, counter.KeepMax
-		return operation, nil
-	case *puckettv1.Operation_SetBounds:
-		bounds := kind.SetBounds
-		operation := kv.SetBounds(bounds.Key, bounds.GetMin(), bounds.GetMax())
-		operation.KeepsMin, operation.KeepsMax = bounds.Min == nil, bounds.Max == nil
-		return operation, nil
-	case *puckettv1.Operation_Add:
-		return decodeAdd(kind.Add)
-	case *puckettv1.Operation_Delete:
-		return kv.Delete(kind.Delete.Key), nil
-	case *puckettv1.Operation_Check:
-		return decodeCheck(kind.Check)
-	default:
-		return kv.Operation{}, errors.New("expected one of put, put_counter, set_bounds, add, delete and check")
-	}
-}
-
-func decodeMaximum(maximum *int64) int64 {
-	if maximum == nil {
-		return math.MaxInt64
-	}
-	return *maximum
-}
-
-func decodePut(put *puckettv1.Put) (kv.Operation, error) {
-	switch content := put.Content.(type) {
-	case *puckettv1.Put_Value:
-		return kv.Put(put.Key, []byte(content.Value)), nil
-	case *puckettv1.Put_BinaryValue:
-		return kv.Put(put.Key, content.BinaryValue), nil
-	default:
-		return kv.Operation{}, errors.New("put requires value or binary_value")
-	}
-}
-
-func decodeAdd(add *puckettv1.Add) (kv.Operation, error) {
-	switch {
-	case add.Delta == nil:
-		return kv.Operation{}, errors.New("add requires delta")
-	case add.Create:
-		return kv.AddOrCreate(add.Key, add.GetDelta(), add.GetMin(), decodeMaximum(add.Max)), nil
-	case add.Min != nil || add.Max != nil:
-		return kv.Operation{}, errors.New("add has min or max without create; an existing counter keeps its own bounds")
-	default:
-		return kv.Add(add.Key, add.GetDelta()), nil
-	}
-}
-
-func decodeCheck(check *puckettv1.Check) (kv.Operation, error) {
-	switch version := check.GetVersion(); {
-	case check.GetExists():
-		return kv.CheckExists(check.Key), nil
-	case check.GetAbsent():
-		return kv.CheckAbsent(check.Key), nil
-	case version != nil:
-		return kv.CheckVersion(check.Key, kv.Version{Timestamp: version.Timestamp, DeltaCount: version.DeltaCount, ClusterID: version.ClusterId}), nil
-	default:
-		return kv.Operation{}, errors.New("check requires exists: true, absent: true or version")
-	}
-}
-
 func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
-	message := &puckettv1.Outcome{
+	message := new(puckettv1.Outcome)
+	fillOutcome(message, outcome, retryToken)
+	return message
+}
+
+func fillOutcome(message *puckettv1.Outcome, outcome *kv.Outcome, retryToken []byte) {
+	*message = puckettv1.Outcome{
 		Status:       puckettv1.Status(outcome.Status),
 		Duplicate:    outcome.IsDuplicate,
 		Rerun:        outcome.IsRerun,
@@ -126,7 +48,6 @@ func encodeOutcome(outcome *kv.Outcome, retryToken []byte) *puckettv1.Outcome {
 	if !outcome.Status.IsFinal() {
 		message.RetryToken = retryToken
 	}
-	return message
 }
 
 func encodeRetryDelay(retryDelay time.Duration) *durationpb.Duration {
@@ -180,6 +101,14 @@ func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 		message.Content = &puckettv1.Row_BinaryValue{BinaryValue: row.Value}
 	}
 	return message
+}
+
+func encodeAllBounds(keys []string, allBounds []kv.Bounds) []*puckettv1.Bounds {
+	messages := make([]*puckettv1.Bounds, len(allBounds))
+	for index, bounds := range allBounds {
+		messages[index] = encodeBounds(keys[index], bounds)
+	}
+	return messages
 }
 
 func encodeBounds(key string, bounds kv.Bounds) *puckettv1.Bounds {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/puckett-rail/puckett/internal/core/session"
 )
 
 const (
@@ -30,10 +32,12 @@ type memoryPool struct {
 	// reservations has the bytes of each member.
 	reservations                  map[poolMember]int64
 	nextEvictionTime, releaseTime time.Time
+	// freeBytes is the size of the pool minus all reservations.
+	freeBytes int64
 }
 
 func newMemoryPool(byteCount int64) *memoryPool {
-	return &memoryPool{available: semaphore.NewWeighted(byteCount), reservations: map[poolMember]int64{}}
+	return &memoryPool{available: semaphore.NewWeighted(byteCount), reservations: map[poolMember]int64{}, freeBytes: byteCount}
 }
 
 // reserveBytes adds byteCount to the reservation of member, if it fits.
@@ -44,7 +48,31 @@ func (p *memoryPool) reserveBytes(member poolMember, byteCount int64) (isReserve
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.reservations[member] += byteCount
+	p.freeBytes -= byteCount
 	return true
+}
+
+// reserveOrRefuse is reserveBytes with the error session.ErrOverloaded.
+func (p *memoryPool) reserveOrRefuse(member poolMember, byteCount int64) error {
+	if !p.reserveBytes(member, byteCount) {
+		return session.ErrOverloaded
+	}
+	return nil
+}
+
+// releaseBytes undoes a part of the reservation of member.
+func (p *memoryPool) releaseBytes(member poolMember, byteCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.available.Release(byteCount)
+	p.reservations[member] -= byteCount
+	p.freeBytes += byteCount
+}
+
+func (p *memoryPool) getFreeBytes() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.freeBytes
 }
 
 func (p *memoryPool) reserveAfterEviction(byteCount int64) (isReserved bool) {
@@ -77,5 +105,6 @@ func (p *memoryPool) releaseMember(member poolMember) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.available.Release(p.reservations[member])
+	p.freeBytes += p.reservations[member]
 	delete(p.reservations, member)
 }

@@ -21,8 +21,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The memory of the API calls in progress is in three pools, so that large messages cannot exclude
-// purchases, nor purchases the outcome queries. See journal/client-isolation.md.
+// The memory of the API calls in progress is in four pools, so that large messages and batches cannot
+// exclude purchases, nor purchases the outcome queries. See journal/client-isolation.md.
 const (
 	// Each call reserves callOverheadBytes in the ordinary or the outcome pool.
 	ordinaryPoolBytes, outcomePoolBytes = 64 << 20, 16 << 20
@@ -34,6 +34,8 @@ const (
 	messageCopyCount  = 4
 	largeMessageBytes = 16 << 10
 	largePoolBytes    = 128 << 20
+	// The batch pool has the streams, and the requests of batches and streams until their results are sent.
+	batchPoolBytes = 64 << 20
 )
 
 const (
@@ -52,21 +54,36 @@ const (
 
 var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d bytes", maxRequestBytes)
 
+// callMemory is what all API calls of a server share.
+type callMemory struct {
+	ordinaryPool, outcomePool, largePool, batchPool *memoryPool
+	// codecMutex is held while Connect decodes or encodes a large message. One at a time leaves a
+	// processor for the event loop and the small calls.
+	codecMutex sync.Mutex
+}
+
+func newCallMemory() *callMemory {
+	return &callMemory{
+		ordinaryPool: newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
+		largePool: newMemoryPool(largePoolBytes), batchPool: newMemoryPool(batchPoolBytes),
+	}
+}
+
 // meteredCall is the body and the ResponseWriter of one API call, and reserves their memory.
 type meteredCall struct {
 	http.ResponseWriter
 	clientWatch
-	request             *http.Request
-	basePool, largePool *memoryPool
-	// codecMutex is held while Connect decodes or encodes a large message. One at a time leaves a
-	// processor for the event loop and the small calls.
-	codecMutex *sync.Mutex
+	*callMemory
+	request  *http.Request
+	basePool *memoryPool
 
 	// source is the body on the connection, and received is the copy that Connect reads.
 	source   io.Reader
 	received bytes.Reader
 	// responseBytes is the size of the response that has been reserved.
 	responseBytes int
+	// releaseResults runs once the response of a batch is sent.
+	releaseResults func()
 	// isRefused is true for a Commit whose request was discarded.
 	isRefused, isSending, usesLargePool, holdsCodecMutex bool
 }
@@ -78,16 +95,18 @@ func getMeteredCall(ctx context.Context) *meteredCall {
 }
 
 // meterCalls wraps a Connect handler that has the gate admitCall and the interceptor limitResponse.
-func meterCalls(handler http.Handler) http.Handler {
-	ordinaryPool, outcomePool, largePool := newMemoryPool(ordinaryPoolBytes), newMemoryPool(outcomePoolBytes), newMemoryPool(largePoolBytes)
-	var codecMutex sync.Mutex
+func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		call := &meteredCall{ResponseWriter: writer, basePool: ordinaryPool, largePool: largePool, codecMutex: &codecMutex, source: request.Body}
+		call := &meteredCall{ResponseWriter: writer, callMemory: m, basePool: m.ordinaryPool, source: request.Body}
 		call.controller, call.connection = http.NewResponseController(writer), getBatchingConnection(request.Context())
 		switch request.URL.Path {
 		case puckettv1connect.StoreServiceResolveOutcomeProcedure, puckettv1connect.StoreServiceGetOutcomeProcedure,
 			puckettv1connect.StoreServiceReleaseProcedure:
-			call.basePool = outcomePool
+			call.basePool = m.outcomePool
+		case puckettv1connect.StoreServiceCommitBatchProcedure, puckettv1connect.StoreServiceGetBoundsBatchProcedure:
+			call.releaseResults = func() {}
+			defer m.batchPool.releaseMember(call)
+			defer func() { call.releaseResults() }()
 		}
 		call.request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, call))
 		call.request.Body = io.NopCloser(&call.received)
@@ -113,15 +132,21 @@ func admitCall(ctx context.Context, spec connect.Spec, _ connect.Peer, header ht
 	}
 	call.received.Reset(body)
 	call.lockCodec(len(body))
-	switch {
-	case errors.Is(err, errRequestTooLarge):
-		return nil, connect.NewError(connect.CodeResourceExhausted, err)
-	case errors.Is(err, session.ErrOverloaded):
-		return nil, convertError(err)
-	case err != nil:
-		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("read the request: %w", err))
+	if err != nil {
+		return nil, convertReceiveError(err)
 	}
 	return ctx, nil
+}
+
+func convertReceiveError(err error) error {
+	switch {
+	case errors.Is(err, errRequestTooLarge):
+		return connect.NewError(connect.CodeResourceExhausted, err)
+	case errors.Is(err, session.ErrOverloaded):
+		return convertError(err)
+	default:
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("read the request: %w", err))
+	}
 }
 
 func encodeEmptyRequest(contentType string) (message []byte) {
@@ -226,7 +251,7 @@ func (c *meteredCall) unlockCodec() {
 }
 
 // limitResponse reserves the memory of a response before Connect encodes it. It never refuses an
-// Outcome, which may report a commit.
+// Outcome, which may report a commit, nor the results of a batch, which are reserved already.
 func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		call := getMeteredCall(ctx)
@@ -241,7 +266,8 @@ func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
-		if _, isOutcome := response.Any().(*puckettv1.Outcome); isOutcome {
+		switch response.Any().(type) {
+		case *puckettv1.Outcome, *puckettv1.CommitBatchResponse, *puckettv1.GetBoundsBatchResponse:
 			return response, nil
 		}
 		if err := call.reserveResponse(proto.Size(response.Any().(proto.Message))); err != nil {

@@ -3,15 +3,12 @@ package server
 import (
 	"context"
 	"net/http"
-	"path"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/internal/base/histogram"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
@@ -21,47 +18,22 @@ const (
 	scrapeTimeout = 5 * time.Second
 )
 
-// metrics is a Prometheus collector that reads the node's status once per scrape, so the event
+// nodeCollector is a Prometheus collector that reads the node's status once per scrape, so the event
 // loop only increments plain integers.
-type metrics struct {
-	node         admin.Node
-	callDuration *prometheus.HistogramVec
-}
+type nodeCollector struct{ node admin.Node }
 
-func newMetrics(node admin.Node) *metrics {
-	return &metrics{node: node, callDuration: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    metricPrefix + "api_call_duration_seconds",
-		Help:    "Duration of gRPC and HTTP/JSON calls, by method and by status or error code.",
-		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 15),
-	}, []string{"method", "result"})}
-}
-
-func (m *metrics) newHandler() http.Handler {
+// newMetricsHandler serves the metrics of sources and of the process.
+func newMetricsHandler(sources ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(m, m.callDuration, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(append(sources, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 
-func (m *metrics) observeCalls(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		startTime := time.Now()
-		response, err := next(ctx, request)
-		result := "ok"
-		if err != nil {
-			result = connect.CodeOf(err).String()
-		} else if outcome, isOutcome := response.Any().(*puckettv1.Outcome); isOutcome {
-			result = outcome.Status.String()
-		}
-		m.callDuration.WithLabelValues(path.Base(request.Spec().Procedure), result).Observe(time.Since(startTime).Seconds())
-		return response, err
-	}
-}
-
 // Describe sends nothing, which registers the collector without querying the node.
-func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+func (m nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
-func (m *metrics) Collect(channel chan<- prometheus.Metric) {
+func (m nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
 	status, err := m.node.GetStatus(ctx)

@@ -11,7 +11,7 @@ import (
 func (s *storeService) ListNodes(context.Context, *puckettv1.ListNodesRequest) (*puckettv1.ListNodesResponse, error) {
 	cluster := s.cluster.Load().Reload()
 	s.cluster.Store(cluster)
-	response := &puckettv1.ListNodesResponse{ClusterId: uint64(cluster.ClusterID)}
+	response := &puckettv1.ListNodesResponse{ClusterId: uint64(cluster.ClusterID), FromGateway: s.isGateway}
 	for _, node := range cluster.Nodes {
 		shard, replica := node.Address.GetShard(), node.Address.GetReplica()
 		response.Nodes = append(response.Nodes, &puckettv1.Node{

@@ -1,76 +1,99 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
+	"google.golang.org/protobuf/proto"
 
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
-// procedureRoles has the lowest role for each method of the API. Fetch can take locks, so it
-// counts as a write.
-var procedureRoles = map[string]wire.Role{
-	puckettv1connect.StoreServiceReadProcedure:            wire.RoleRead,
-	puckettv1connect.StoreServiceGetBoundsProcedure:       wire.RoleRead,
-	puckettv1connect.StoreServiceScanProcedure:            wire.RoleRead,
-	puckettv1connect.StoreServiceGetOutcomeProcedure:      wire.RoleRead,
-	puckettv1connect.StoreServiceListNodesProcedure:       wire.RoleRead,
-	puckettv1connect.StoreServiceGetBoundsBatchProcedure:  wire.RoleRead,
-	puckettv1connect.StoreServiceGetBoundsStreamProcedure: wire.RoleRead,
-	puckettv1connect.StoreServiceCommitBatchProcedure:     wire.RoleWrite,
-	puckettv1connect.StoreServiceCommitStreamProcedure:    wire.RoleWrite,
-	puckettv1connect.StoreServiceCommitProcedure:          wire.RoleWrite,
-	puckettv1connect.StoreServiceResolveOutcomeProcedure:  wire.RoleWrite,
-	puckettv1connect.StoreServiceFetchProcedure:           wire.RoleWrite,
-	puckettv1connect.StoreServiceValidateProcedure:        wire.RoleWrite,
-	puckettv1connect.StoreServiceReleaseProcedure:         wire.RoleWrite,
+// Without gzip, the size of a request on the wire bounds its size in memory.
+var noCompression = connect.WithCompression("gzip", nil, nil)
+
+// addRoute is the only way to add a route, so none is without a role.
+func (s *Server) addRoute(pattern string, role wire.Role, handler http.Handler) {
+	s.mux.Handle(pattern, s.requireRole(role, handler))
 }
 
-// newHandler returns all routes of the HTTP port. No route is without a role.
-func (s *Server) newHandler() http.Handler {
-	mux := http.NewServeMux()
-	addRoute := func(pattern string, role wire.Role, handler http.Handler) {
-		mux.Handle(pattern, s.requireRole(role, handler))
-	}
-	// Without gzip, the size of a request on the wire bounds its size in memory.
-	noCompression := connect.WithCompression("gzip", nil, nil)
-	metrics := newMetrics(s.config.Node)
+// methodRouter adds the routes of the API's methods.
+type methodRouter struct {
+	*Server
+	memory                      *callMemory
+	unaryOptions, streamOptions connect.HandlerOption
+}
 
-	_, apiHandler := puckettv1connect.NewStoreServiceHandler(s.service, noCompression, connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCodec(strictJSONCodec("json")),
-		connect.WithCodec(strictJSONCodec("json; charset=utf-8")),
-		connect.WithRequestGate(admitCall),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(metrics.observeCalls), connect.UnaryInterceptorFunc(limitResponse)),
-	)
-	apiHandler = requireContentType(meterCalls(apiHandler))
-	for procedure, role := range procedureRoles {
-		addRoute(procedure, role, apiHandler)
-	}
+// addAPIRoutes adds the routes that nodes and gateways share. Fetch can take locks, so it counts as a write.
+func (s *Server) addAPIRoutes() {
+	r := methodRouter{Server: s, memory: newCallMemory()}
+	r.streamOptions = connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCodec(apiwire.Codec{}), connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")))
+	r.unaryOptions = connect.WithHandlerOptions(r.streamOptions, connect.WithRequestGate(admitCall),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.service.metrics.observeCalls), connect.UnaryInterceptorFunc(limitResponse)))
+
+	addMethod(r, puckettv1connect.StoreServiceReadProcedure, wire.RoleRead, s.service.Read)
+	addMethod(r, puckettv1connect.StoreServiceGetBoundsProcedure, wire.RoleRead, s.service.GetBounds)
+	addMethod(r, puckettv1connect.StoreServiceScanProcedure, wire.RoleRead, s.service.Scan)
+	addMethod(r, puckettv1connect.StoreServiceGetOutcomeProcedure, wire.RoleRead, s.service.GetOutcome)
+	addMethod(r, puckettv1connect.StoreServiceListNodesProcedure, wire.RoleRead, s.service.ListNodes)
+	addMethod(r, puckettv1connect.StoreServiceCommitProcedure, wire.RoleWrite, s.service.Commit)
+	addMethod(r, puckettv1connect.StoreServiceResolveOutcomeProcedure, wire.RoleWrite, s.service.ResolveOutcome)
+	addMethod(r, puckettv1connect.StoreServiceFetchProcedure, wire.RoleWrite, s.service.Fetch)
+	addMethod(r, puckettv1connect.StoreServiceValidateProcedure, wire.RoleWrite, s.service.Validate)
+	addMethod(r, puckettv1connect.StoreServiceReleaseProcedure, wire.RoleWrite, s.service.Release)
+	addBatchMethods[*puckettv1.GetBoundsBatchRequest](r,
+		puckettv1connect.StoreServiceGetBoundsBatchProcedure, puckettv1connect.StoreServiceGetBoundsStreamProcedure, wire.RoleRead, boundsKind)
+	addBatchMethods[*puckettv1.CommitBatchRequest](r,
+		puckettv1connect.StoreServiceCommitBatchProcedure, puckettv1connect.StoreServiceCommitStreamProcedure, wire.RoleWrite, commitKind)
 
 	limits := connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(largeMessageBytes))
 	reflector := grpcreflect.NewStaticReflector(puckettv1connect.StoreServiceName)
 	reflectionPath, reflectionHandler := grpcreflect.NewHandlerV1(reflector, limits)
-	addRoute(reflectionPath, wire.RoleRead, reflectionHandler)
+	s.addRoute(reflectionPath, wire.RoleRead, reflectionHandler)
 	reflectionPath, reflectionHandler = grpcreflect.NewHandlerV1Alpha(reflector, limits)
-	addRoute(reflectionPath, wire.RoleRead, reflectionHandler)
+	s.addRoute(reflectionPath, wire.RoleRead, reflectionHandler)
+	s.addRoute("/", wire.RoleRead, http.HandlerFunc(serveUnknownPath))
+}
 
-	adminHandler := admin.NewHandler(s.config.Node)
-	addRoute(admin.PathPrefix, wire.RoleAdmin, adminHandler)
+func addMethod[Request, Response any](r methodRouter, procedure string, role wire.Role, method func(context.Context, *Request) (*Response, error)) {
+	r.addRoute(procedure, role, requireContentType(r.memory.meterCalls(connect.NewUnaryHandlerSimple(procedure, method, r.unaryOptions))))
+}
+
+func addBatchMethods[Request proto.Message, Response any](r methodRouter, batchProcedure, streamProcedure string, role wire.Role, kind itemKind[Response]) {
+	addMethod(r, batchProcedure, role, newBatchMethod[Request](r.service, kind, batchProcedure))
+	r.addRoute(streamProcedure, role, requireContentType(r.memory.meterStreams(newStreamHandler[Request](r.service, kind, streamProcedure, r.streamOptions))))
+}
+
+func (s *Server) addNodeRoutes(node admin.Node) {
+	adminHandler := admin.NewHandler(node)
+	s.addRoute(admin.PathPrefix, wire.RoleAdmin, adminHandler)
 	for _, path := range []string{admin.StatusPath, admin.HealthPath, admin.ReadyPath} {
-		addRoute(path, wire.RoleRead, adminHandler)
+		s.addRoute(path, wire.RoleRead, adminHandler)
 	}
-	addRoute("GET /metrics", wire.RoleRead, metrics.newHandler())
+	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(append(s.service.metrics.getCollectors(), nodeCollector{node})...))
 
-	dashboard := newDashboard(s.monitor)
-	addRoute("GET /{$}", wire.RoleRead, dashboard)
-	addRoute("GET "+dashboardPrefix, wire.RoleRead, dashboard)
-	addRoute("/", wire.RoleRead, http.HandlerFunc(serveUnknownPath))
-	return mux
+	clusterMonitor := monitor.New(s.config.Cluster, s.config.Credentials)
+	s.httpServer.RegisterOnShutdown(clusterMonitor.CloseConnections)
+	dashboard := newDashboard(clusterMonitor)
+	s.addRoute("GET /{$}", wire.RoleRead, dashboard)
+	s.addRoute("GET "+dashboardPrefix, wire.RoleRead, dashboard)
+}
+
+func (s *Server) addGatewayRoutes() {
+	adminHandler := admin.NewGatewayHandler(s.service.checkClusterAnswers)
+	s.addRoute(admin.PathPrefix, wire.RoleAdmin, adminHandler)
+	s.addRoute(admin.HealthPath, wire.RoleRead, adminHandler)
+	s.addRoute(admin.ReadyPath, wire.RoleRead, adminHandler)
+	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(s.service.metrics.getCollectors()...))
 }
 
 func serveUnknownPath(writer http.ResponseWriter, request *http.Request) {

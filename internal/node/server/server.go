@@ -1,5 +1,5 @@
-// Package server is the HTTP listener of a node: the public API as gRPC and HTTP/JSON, the
-// administrative interface, metrics and the dashboard, all behind one access check.
+// Package server is the HTTP listener of a node or a gateway: the public API as gRPC and HTTP/JSON,
+// the administrative interface, metrics and a node's dashboard, all behind one access check.
 package server
 
 import (
@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
@@ -24,51 +23,66 @@ const (
 	maxStreamCount = 1024
 )
 
-// Config describes the server of one node.
+// Config describes a server.
 type Config struct {
 	Cluster *clusterfile.Config
-	// Credentials are the node's.
+	// Credentials are a node's.
 	Credentials *clusterfile.Credentials
-	Self        wire.Address
-	Node        admin.Node
+	Self wire.Address
+	// Node is nil for a gateway.
+	Node admin.Node
 	Logger      *slog.Logger
 	// MaxConnectionCount limits the open connections. It must be positive.
 	MaxConnectionCount int
+	// LoopCount is as in client.Config.
+	LoopCount int
 }
 
-// Server serves the HTTP port of one node.
+// Server serves the HTTP port of one node or gateway. It opens no connection until a request needs one.
 type Server struct {
 	config     Config
 	service    *storeService
-	monitor    *monitor.Monitor
+	mux        *http.ServeMux
 	httpServer *http.Server
 }
 
-// New returns a server. It opens no connection until a request needs one.
+// New returns a server.
 func New(config Config) *Server {
+	draining, beginDraining := context.WithCancel(context.Background())
 	s := &Server{
-		config:  config,
-		service: &storeService{token: config.Credentials.Token},
-		monitor: monitor.New(config.Cluster, config.Credentials),
+		config: config, mux: http.NewServeMux(),
+		service: &storeService{
+token: config.Credentials.Token, loopCount: config.LoopCount, isGateway: config.Node == nil,
+metrics: newCallMetrics(), draining: draining,
+},
 	}
 	s.service.cluster.Store(config.Cluster)
 	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.
-	_, _ = s.service.getClient(context.Background(), 0)
+	_, _ = s.service.getClient()
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(!config.Cluster.IsSecure())
 	s.httpServer = &http.Server{
-		Handler:        s.newHandler(),
-		TLSConfig:      config.Credentials.ListenTLS.Clone(),
-		Protocols:      &protocols,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: writeTimeout},
+		Handler:   s.mux,
+		TLSConfig: config.Credentials.ListenTLS.Clone(),
+		Protocols: &protocols,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: writeTimeout,
+			MaxReceiveBufferPerStream: streamReceiveBytes, MaxReceiveBufferPerConnection: 2 * streamReceiveBytes,
+		},
 		ReadTimeout:    readTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		ConnContext:    attachConnection,
 		ConnState:      updateGracePeriod,
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	s.httpServer.RegisterOnShutdown(beginDraining)
+	if s.addAPIRoutes(); s.service.isGateway {
+		s.addGatewayRoutes()
+	} else {
+		s.addNodeRoutes(config.Node)
 	}
 	return s
 }
@@ -89,9 +103,8 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 // Shutdown closes the listener, waits for the requests in progress until ctx ends, and closes all
-// connections. The node should keep running meanwhile.
+// connections. A stream ends once it has sent the results of the requests that it has started. A node should keep running meanwhile.
 func (s *Server) Shutdown(ctx context.Context) error {
-	defer s.monitor.CloseConnections()
 	defer s.service.closeClient()
 	return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close())
 }

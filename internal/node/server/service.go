@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,9 +15,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
-	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -33,10 +34,14 @@ const (
 
 // storeService implements the public API by forwarding each call through the Go SDK.
 type storeService struct {
-	puckettv1connect.UnimplementedStoreServiceHandler
 	// cluster is the last valid content of the cluster file.
-	cluster atomic.Pointer[clusterfile.Config]
-	token   string
+	cluster   atomic.Pointer[clusterfile.Config]
+	token     string
+	loopCount int
+	isGateway bool
+	metrics   *callMetrics
+	// draining ends when the server shuts down.
+	draining context.Context
 
 	mutex sync.Mutex
 	// client is nil until it has been opened. It connects to nothing before its first call.
@@ -44,15 +49,17 @@ type storeService struct {
 	isClosed bool
 }
 
-var _ puckettv1connect.StoreServiceHandler = (*storeService)(nil)
-
-// getClient returns a view of the SDK client with the options of one call.
-func (s *storeService) getClient(ctx context.Context, minTimestamp uint64) (*client.Client, error) {
-	options := client.CallOptions{MinTimestamp: minTimestamp}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		remaining := time.Until(deadline)
-		options.Timeout = min(remaining-remaining/responseTimeDivisor, maxCallTimeout)
+// computeCallTimeout returns the SDK's timeout for the deadline of ctx, or 0 if there is none.
+func computeCallTimeout(ctx context.Context) time.Duration {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return 0
 	}
+	remaining := time.Until(deadline)
+	return cmp.Or(min(remaining-remaining/responseTimeDivisor, maxCallTimeout), -1)
+}
+
+func (s *storeService) getClient() (*client.Client, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -60,11 +67,11 @@ func (s *storeService) getClient(ctx context.Context, minTimestamp uint64) (*cli
 	}
 	if s.client == nil {
 		var err error
-		if s.client, err = client.Open(s.cluster.Load().Path, client.Config{Token: s.token, MaxQueuedBytes: maxForwardedBytes}); err != nil {
+		if s.client, err = client.Open(s.cluster.Load().Path, client.Config{Token: s.token, LoopCount: s.loopCount, MaxQueuedBytes: maxForwardedBytes}); err != nil {
 			return nil, err
 		}
 	}
-	return s.client.WithOptions(options), nil
+	return s.client, nil
 }
 
 func (s *storeService) closeClient() {
@@ -78,18 +85,18 @@ func (s *storeService) closeClient() {
 
 // forwardCall runs call with the SDK client, and gives its error a Connect code.
 func forwardCall[Response any](ctx context.Context, s *storeService, minTimestamp uint64, call func(*client.Client) (*Response, error)) (*Response, error) {
-	store, err := s.getClient(ctx, minTimestamp)
+	store, err := s.getClient()
 	if err != nil {
 		return nil, convertError(err)
 	}
-	response, err := call(store)
+	response, err := call(store.WithOptions(client.CallOptions{Timeout: computeCallTimeout(ctx), MinTimestamp: minTimestamp}))
 	if err != nil {
 		return nil, convertError(err)
 	}
 	return response, nil
 }
 
-func convertError(err error) error {
+func convertError(err error) *connect.Error {
 	if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 		return newDetailedError(connect.CodeAlreadyExists, err, encodeOutcome(&mismatch.Outcome, nil))
 	}
@@ -118,17 +125,18 @@ func newDetailedError(code connect.Code, err error, message proto.Message) *conn
 	return converted
 }
 
-func (s *storeService) Commit(ctx context.Context, request *puckettv1.CommitRequest) (*puckettv1.Outcome, error) {
+func (s *storeService) Commit(ctx context.Context, encoded *apiwire.Encoded[*puckettv1.CommitRequest]) (*puckettv1.Outcome, error) {
+	const typicalOperationCount = 6
+	request := apiwire.CommitRequest{Operations: make([]kv.Operation, 0, typicalOperationCount)}
+	if err := request.Decode(encoded.Data); err != nil {
+		return nil, convertError(err)
+	}
 	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.Outcome, error) {
-		operations, err := decodeOperations(request.Operations)
-		if err != nil {
-			return nil, err
-		}
 		if len(request.Token) == 0 {
-			outcome, err := store.Commit(ctx, request.TransactionId, operations...)
+			outcome, err := store.Commit(ctx, request.TransactionID, request.Operations...)
 			return encodeOutcome(&outcome, nil), err
 		}
-		outcome, retryToken, err := store.CommitFetched(ctx, request.Token, request.TransactionId, operations...)
+		outcome, retryToken, err := store.CommitFetched(ctx, request.Token, request.TransactionID, request.Operations...)
 		return encodeOutcome(&outcome, retryToken), err
 	})
 }
@@ -147,11 +155,7 @@ func (s *storeService) Read(ctx context.Context, request *puckettv1.ReadRequest)
 func (s *storeService) GetBounds(ctx context.Context, request *puckettv1.GetBoundsRequest) (*puckettv1.GetBoundsResponse, error) {
 	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.GetBoundsResponse, error) {
 		allBounds, err := store.GetBounds(ctx, request.Keys...)
-		response := &puckettv1.GetBoundsResponse{Bounds: make([]*puckettv1.Bounds, len(allBounds))}
-		for index, bounds := range allBounds {
-			response.Bounds[index] = encodeBounds(request.Keys[index], bounds)
-		}
-		return response, err
+		return &puckettv1.GetBoundsResponse{Bounds: encodeAllBounds(request.Keys, allBounds)}, err
 	})
 }
 

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
+)
+
+// defaultGatewayAddress is just below the default ports of nodes.
+const defaultGatewayAddress = "127.0.0.1:7399"
+
+func newGatewayCommand() *cobra.Command {
+	var config node.GatewayConfig
+	var clusterPath string
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve the API from a process without a replica",
+		Long: `Serve the gRPC and HTTP/JSON API in the foreground, and log to standard error.
+
+A gateway keeps no state, so any number can run, and a client can switch between them. It needs the
+cluster file and a node's credentials. On SIGTERM it finishes the requests that it has started and exits.`,
+		Example: "  puckett gateway --cluster /var/lib/puckett/cluster.yaml --listen :7399",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if clusterPath == "" {
+				return errors.New("--cluster FILE is required")
+			}
+			if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
+				return err
+			}
+			config.Logger = newLogger(command, isJSON)
+			return node.RunGateway(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&clusterPath, "cluster", os.Getenv(clusterfile.PathVariable), "cluster `FILE` or its directory")
+	flags.StringVar(&config.ListenAddress, "listen", defaultGatewayAddress, "`HOST:PORT` to serve on; a loopback host unless the cluster uses TLS")
+	flags.StringVar(&config.CertificatePath, "tls-certificate", "", "PEM `FILE` to present to clients instead of the node certificate")
+	flags.StringVar(&config.KeyPath, "tls-key", "", "PEM `FILE` with the key of --tls-certificate")
+	flags.IntVar(&config.LoopCount, "loops", 0, "goroutines that forward to the shards (default: half of the cores, at most 4)")
+	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
+	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
+	return command
+}

@@ -1,0 +1,237 @@
+package apiwire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"unicode/utf8"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The tags of Operation, and of the messages in it.
+const (
+	tagPut        = 1*numberUnit + typeBytes
+	tagPutCounter = 2*numberUnit + typeBytes
+	tagAdd        = 3*numberUnit + typeBytes
+	tagDelete     = 4*numberUnit + typeBytes
+	tagCheck      = 5*numberUnit + typeBytes
+	tagSetBounds  = 6*numberUnit + typeBytes
+
+	tagKey = 1*numberUnit + typeBytes
+
+	tagPutText   = 2*numberUnit + typeBytes
+	tagPutBinary = 3*numberUnit + typeBytes
+
+	tagCounterValue   = 2*numberUnit + typeVarint
+	tagCounterMin     = 3*numberUnit + typeVarint
+	tagCounterMax     = 4*numberUnit + typeVarint
+	tagCounterKeepMin = 5*numberUnit + typeVarint
+	tagCounterKeepMax = 6*numberUnit + typeVarint
+
+	tagBoundsMin = 2*numberUnit + typeVarint
+	tagBoundsMax = 3*numberUnit + typeVarint
+
+	tagAddDelta  = 2*numberUnit + typeVarint
+	tagAddCreate = 3*numberUnit + typeVarint
+	tagAddMin    = 4*numberUnit + typeVarint
+	tagAddMax    = 5*numberUnit + typeVarint
+
+	tagCheckExists  = 2*numberUnit + typeVarint
+	tagCheckAbsent  = 3*numberUnit + typeVarint
+	tagCheckVersion = 4*numberUnit + typeBytes
+
+	tagVersionTimestamp  = 1*numberUnit + typeVarint
+	tagVersionDeltaCount = 2*numberUnit + typeVarint
+	tagVersionClusterID  = 3*numberUnit + typeFixed64
+)
+
+// operationFields holds the fields of one Operation while it is decoded.
+type operationFields struct {
+	// kindTag is the case of the Operation's oneof. caseTag is that of a Put's or a Check's.
+	kindTag, caseTag uint64
+	key              string
+	value            []byte
+	version          kv.Version
+	// integers has the varint fields by number, and presenceMask has a bit for each that is set.
+	integers     [tagCounterKeepMax/numberUnit + 1]uint64
+	presenceMask uint8
+}
+
+func decodeOperation(data []byte) (kv.Operation, error) {
+	var fields operationFields
+	reader := fieldReader{data: data}
+	for reader.readField() {
+		switch reader.tag {
+		case tagPut, tagPutCounter, tagAdd, tagDelete, tagCheck, tagSetBounds:
+			if reader.tag != fields.kindTag {
+				fields = operationFields{kindTag: reader.tag}
+			}
+			reader.err = fields.mergeKind(reader.content)
+		}
+	}
+	if reader.err != nil {
+		return kv.Operation{}, reader.err
+	}
+	operation, err := fields.buildOperation()
+	if err != nil {
+		return operation, fmt.Errorf("%w: %w", kv.ErrInvalid, err)
+	}
+	return operation, nil
+}
+
+// mergeKind reads the message that f.kindTag selects.
+func (f *operationFields) mergeKind(data []byte) error {
+	reader := fieldReader{data: data}
+	for reader.readField() {
+		switch tag := reader.tag; {
+		case tag == tagKey:
+			f.key = reader.getString()
+		case f.kindTag == tagPut && (tag == tagPutText || tag == tagPutBinary):
+			f.caseTag, f.value = tag, reader.content
+		case f.kindTag == tagCheck && tag == tagCheckVersion:
+			f.caseTag, reader.err = tag, mergeVersion(&f.version, reader.content)
+		case tag%numberUnit == typeVarint && tag/numberUnit < uint64(len(f.integers)):
+			f.integers[tag/numberUnit] = reader.integer
+			f.presenceMask |= 1 << (tag / numberUnit)
+			if f.kindTag == tagCheck && (tag == tagCheckExists || tag == tagCheckAbsent) {
+				f.caseTag, f.version = tag, kv.Version{}
+			}
+		}
+	}
+	return reader.err
+}
+
+func mergeVersion(version *kv.Version, data []byte) error {
+	reader := fieldReader{data: data}
+	for reader.readField() {
+		switch reader.tag {
+		case tagVersionTimestamp:
+			version.Timestamp = reader.integer
+		case tagVersionDeltaCount:
+			version.DeltaCount = reader.integer
+		case tagVersionClusterID:
+			version.ClusterID = reader.integer
+		}
+	}
+	return reader.err
+}
+
+func (f *operationFields) hasField(tag uint64) bool { return f.presenceMask>>(tag/numberUnit)&1 != 0 }
+
+func (f *operationFields) getInteger(tag uint64) int64 { return int64(f.integers[tag/numberUnit]) }
+
+func (f *operationFields) getFlag(tag uint64) bool { return f.getInteger(tag) != 0 }
+
+func (f *operationFields) getMaximum(tag uint64) int64 {
+	if !f.hasField(tag) {
+		return math.MaxInt64
+	}
+	return f.getInteger(tag)
+}
+
+func (f *operationFields) buildOperation() (operation kv.Operation, err error) {
+	switch f.kindTag {
+	case tagPut:
+		return f.buildPut()
+	case tagPutCounter:
+		operation = kv.PutCounter(f.key, f.getInteger(tagCounterValue), f.getInteger(tagCounterMin), f.getMaximum(tagCounterMax))
+		operation.KeepsMin, operation.KeepsMax = f.getFlag(tagCounterKeepMin), f.getFlag(tagCounterKeepMax)
+	case tagSetBounds:
+		operation = kv.SetBounds(f.key, f.getInteger(tagBoundsMin), f.getInteger(tagBoundsMax))
+		operation.KeepsMin, operation.KeepsMax = !f.hasField(tagBoundsMin), !f.hasField(tagBoundsMax)
+	case tagAdd:
+		return f.buildAdd()
+	case tagDelete:
+		operation = kv.Delete(f.key)
+	case tagCheck:
+		return f.buildCheck()
+	default:
+		err = errors.New("expected one of put, put_counter, set_bounds, add, delete and check")
+	}
+	return operation, err
+}
+
+func (f *operationFields) buildPut() (kv.Operation, error) {
+	switch {
+	case f.caseTag == 0:
+		return kv.Operation{}, errors.New("put requires value or binary_value")
+	case f.caseTag == tagPutText && !utf8.Valid(f.value):
+		return kv.Operation{}, errors.New("the value of put is not valid UTF-8; use binary_value")
+	default:
+		return kv.Put(f.key, f.value), nil
+	}
+}
+
+func (f *operationFields) buildAdd() (kv.Operation, error) {
+	switch {
+	case !f.hasField(tagAddDelta):
+		return kv.Operation{}, errors.New("add requires delta")
+	case f.getFlag(tagAddCreate):
+		return kv.AddOrCreate(f.key, f.getInteger(tagAddDelta), f.getInteger(tagAddMin), f.getMaximum(tagAddMax)), nil
+	case f.hasField(tagAddMin) || f.hasField(tagAddMax):
+		return kv.Operation{}, errors.New("add has min or max without create; an existing counter keeps its own bounds")
+	default:
+		return kv.Add(f.key, f.getInteger(tagAddDelta)), nil
+	}
+}
+
+func (f *operationFields) buildCheck() (kv.Operation, error) {
+	switch {
+	case f.caseTag == tagCheckExists && f.getFlag(tagCheckExists):
+		return kv.CheckExists(f.key), nil
+	case f.caseTag == tagCheckAbsent && f.getFlag(tagCheckAbsent):
+		return kv.CheckAbsent(f.key), nil
+	case f.caseTag == tagCheckVersion:
+		return kv.CheckVersion(f.key, f.version), nil
+	default:
+		return kv.Operation{}, errors.New("check requires exists: true, absent: true or version")
+	}
+}
+
+// kindTags has the case of Operation for each kv.OperationKind.
+var kindTags = [...]uint64{
+	kv.OperationPut: tagPut, kv.OperationPutCounter: tagPutCounter, kv.OperationAdd: tagAdd, kv.OperationDelete: tagDelete,
+	kv.OperationCheckExists: tagCheck, kv.OperationCheckAbsent: tagCheck, kv.OperationCheckVersion: tagCheck, kv.OperationSetBounds: tagSetBounds,
+}
+
+// AppendOperation appends the fields of an Operation message. The kind of operation must be valid.
+func AppendOperation(output []byte, operation *kv.Operation) []byte {
+	output, contentStart := beginMessage(output, kindTags[operation.Kind])
+	output = appendContent(output, tagKey, operation.Key)
+	number, minimum, maximum := uint64(operation.Number), uint64(operation.Min), uint64(operation.Max)
+	//exhaustive:enforce
+	switch operation.Kind {
+	case kv.OperationPut:
+		output = appendContent(output, tagPutBinary, operation.Value)
+	case kv.OperationPutCounter:
+		output = appendInteger(appendInteger(appendInteger(output, tagCounterValue, number), tagCounterMin, minimum), tagCounterMax, maximum)
+		output = appendFlag(appendFlag(output, tagCounterKeepMin, operation.KeepsMin), tagCounterKeepMax, operation.KeepsMax)
+	case kv.OperationSetBounds:
+		if !operation.KeepsMin {
+			output = appendInteger(output, tagBoundsMin, minimum)
+		}
+		if !operation.KeepsMax {
+			output = appendInteger(output, tagBoundsMax, maximum)
+		}
+	case kv.OperationAdd:
+		if output = appendInteger(output, tagAddDelta, number); operation.Create {
+			output = appendInteger(appendInteger(appendFlag(output, tagAddCreate, true), tagAddMin, minimum), tagAddMax, maximum)
+		}
+	case kv.OperationDelete:
+	case kv.OperationCheckExists:
+		output = appendFlag(output, tagCheckExists, true)
+	case kv.OperationCheckAbsent:
+		output = appendFlag(output, tagCheckAbsent, true)
+	case kv.OperationCheckVersion:
+		output = appendVersion(output, operation.Version)
+	}
+	return endMessage(output, contentStart)
+}
+
+func appendVersion(output []byte, version kv.Version) []byte {
+	output, contentStart := beginMessage(output, tagCheckVersion)
+	output = appendInteger(appendInteger(output, tagVersionTimestamp, version.Timestamp), tagVersionDeltaCount, version.DeltaCount)
+	return endMessage(binary.LittleEndian.AppendUint64(append(output, byte(tagVersionClusterID)), version.ClusterID), contentStart)
+}

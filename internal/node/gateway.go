@@ -1,0 +1,91 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/server"
+)
+
+const (
+	// gatewayDrainTimeout lets the calls with the default timeout finish.
+	gatewayDrainTimeout = client.DefaultTimeout + time.Second
+	// By default a gateway has one SDK loop for each processorsPerLoop, up to maxDefaultLoopCount.
+	processorsPerLoop, maxDefaultLoopCount = 2, 4
+)
+
+// GatewayConfig describes a process that serves the API and has no replica.
+type GatewayConfig struct {
+	Cluster *clusterfile.Config
+	// ListenAddress is HOST:PORT. The host must be loopback unless the cluster uses TLS.
+	ListenAddress string
+	// CertificatePath and KeyPath, if set, name the PEM files that replace the node certificate toward clients.
+	CertificatePath, KeyPath string
+	// LoopCount is as in client.Config. The default follows the number of processors.
+	LoopCount int
+	Logger    *slog.Logger
+}
+
+// RunGateway serves until ctx ends, and then lets the calls in progress finish. It changes settings
+// of the Go runtime, so it must be all that the process does.
+func RunGateway(ctx context.Context, config GatewayConfig) error {
+	serverConfig, err := config.buildServerConfig()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("open the port of the gateway: %w", err)
+	}
+	httpServer := server.New(serverConfig)
+	config.Logger.Info("gateway started", "address", listener.Addr().String(), "cluster_id", config.Cluster.ClusterID.String(), "loop_count", serverConfig.LoopCount)
+	serverResult := make(chan error, 1)
+	go func() { serverResult <- httpServer.Serve(listener) }()
+	select {
+	case err := <-serverResult:
+		return fmt.Errorf("serve HTTP: %w", err)
+	case <-ctx.Done():
+		config.Logger.Info("shutting down")
+		runShutdownStep(config.Logger, "finish HTTP calls", gatewayDrainTimeout, httpServer.Shutdown)
+		return nil
+	}
+}
+
+func (c GatewayConfig) buildServerConfig() (config server.Config, err error) {
+	host, _, err := net.SplitHostPort(c.ListenAddress)
+	switch {
+	case err != nil:
+		return config, fmt.Errorf("the listen address is %q, expected HOST:PORT: %w", c.ListenAddress, err)
+	case !c.Cluster.IsSecure() && !clusterfile.IsLoopback(host):
+		return config, fmt.Errorf("the listen address is %q, but a cluster without TLS and tokens is served only on loopback", c.ListenAddress)
+	case !c.Cluster.IsSecure() && c.CertificatePath != "":
+		return config, fmt.Errorf("the certificate is %s, but the cluster of %s does not use TLS", c.CertificatePath, c.Cluster.Path)
+	case c.LoopCount < 0:
+		return config, fmt.Errorf("the loop count is %d, expected a positive number", c.LoopCount)
+	}
+	config = server.Config{Cluster: c.Cluster, Logger: c.Logger}
+	config.LoopCount = min(cmp.Or(c.LoopCount, min(max(runtime.GOMAXPROCS(0)/processorsPerLoop, 1), maxDefaultLoopCount)), c.Cluster.ShardCount)
+	if config.Credentials, err = c.Cluster.LoadNodeCredentials(); err != nil {
+		return config, err
+	}
+	if c.CertificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(c.CertificatePath, c.KeyPath)
+		if err != nil {
+			return config, fmt.Errorf("load the certificate %s with the key %s: %w", c.CertificatePath, c.KeyPath, err)
+		}
+		config.Credentials.ListenTLS.Certificates = []tls.Certificate{certificate}
+	}
+	limit, err := readDescriptorLimit()
+	if err == nil {
+		config.MaxConnectionCount, err = computeGatewayConnectionCount(limit, len(c.Cluster.Nodes), config.LoopCount)
+	}
+	return config, err
+}

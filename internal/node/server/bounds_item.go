@@ -1,0 +1,52 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// boundsBytes is the memory of the result for one key.
+const boundsBytes = 256
+
+var boundsKind = itemKind[puckettv1.GetBoundsBatchResponse]{
+	acquireItem: func() batchItem[puckettv1.GetBoundsBatchResponse] { return new(boundsItem) },
+	estimateBytes: func(request []byte) int {
+		return itemOverheadBytes + 2*len(request) + boundsBytes*apiwire.CountKeys(request)
+	},
+}
+
+// boundsItem runs one GetBounds request.
+type boundsItem struct {
+	itemState[puckettv1.GetBoundsBatchResponse]
+	request apiwire.BoundsRequest
+	bounds  []kv.Bounds
+}
+
+func (b *boundsItem) startRequest(submitter *itemSubmitter, encoded []byte) {
+	if err := b.request.Decode(bytes.Clone(encoded)); err != nil {
+		b.handleBounds(nil, err)
+		return
+	}
+	submitter.store.GetBoundsAsync(submitter.getOptions(b.request.MinTimestamp), b.request.Keys, b.handleBounds)
+}
+
+func (b *boundsItem) handleBounds(bounds []kv.Bounds, err error) {
+	b.bounds, b.err = slices.Clone(bounds), err
+	b.queue.addItem(b)
+}
+
+func (b *boundsItem) appendResult(response *puckettv1.GetBoundsBatchResponse) (label string) {
+	result := &puckettv1.GetBoundsResult{Index: b.index}
+	if response.Results = append(response.Results, result); b.err != nil {
+		result.Error = encodeItemError(b.err)
+		return result.Error.Code
+	}
+	result.Bounds = encodeAllBounds(b.request.Keys, b.bounds)
+	return resultOK
+}
+
+func (*boundsItem) releaseItem() {}

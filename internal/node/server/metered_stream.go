@@ -1,0 +1,165 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/puckett-rail/puckett/internal/core/session"
+)
+
+const (
+	// streamOverheadBytes is the memory of an idle stream.
+	streamOverheadBytes = 2 * callOverheadBytes
+	// streamReceiveBytes is HTTP/2's receive window for one call. It is half of a connection's, so
+	// that a stream which is not read leaves room for other calls, such as ResolveOutcome.
+	streamReceiveBytes = 512 << 10
+	// idleStreamTimeout is the time without a message after which a full pool may end a stream.
+	idleStreamTimeout = 5 * time.Second
+)
+
+// meteredStream is the body and the ResponseWriter of one stream, and holds its reservations. It
+// implements poolMember.
+type meteredStream struct {
+	http.ResponseWriter
+	*callMemory
+	receiving, sending clientWatch
+	// writeTimer ends a response that its client does not read, even if no pool is full.
+	writeTimer *time.Timer
+
+	// The remaining fields belong to the receiving goroutine.
+	source io.Reader
+	// received is the current message with its prefix, which Connect reads.
+	received bytes.Reader
+	// messagePool has messageBytes for the current message.
+	messagePool  *memoryPool
+	messageBytes int64
+}
+
+type meteredStreamKey struct{}
+
+func getMeteredStream(ctx context.Context) *meteredStream {
+	return ctx.Value(meteredStreamKey{}).(*meteredStream)
+}
+
+// meterStreams wraps the Connect handler of a stream method.
+func (m *callMemory) meterStreams(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ProtoMajor < 2 {
+			writeError(writer, request, connect.CodeInvalidArgument, fmt.Errorf("%s is a stream, which requires HTTP/2; the request uses %s", request.URL.Path, request.Proto))
+			return
+		}
+		s := &meteredStream{ResponseWriter: writer, callMemory: m, source: request.Body}
+		for _, watch := range []*clientWatch{&s.receiving, &s.sending} {
+			watch.controller, watch.connection = http.NewResponseController(writer), getBatchingConnection(request.Context())
+			defer watch.detachCall()
+		}
+		// The server's ReadTimeout would end the stream.
+		_ = s.receiving.controller.SetReadDeadline(time.Time{}) // It fails only for a closed connection.
+		s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.sending.evictIfStalled(time.Now()) })
+		defer s.writeTimer.Stop()
+		defer m.batchPool.releaseMember(s)
+		defer m.largePool.releaseMember(s)
+		request = request.WithContext(context.WithValue(request.Context(), meteredStreamKey{}, s))
+		request.Body = io.NopCloser(&s.received)
+		handler.ServeHTTP(s, request)
+	})
+}
+
+func (s *meteredStream) evictIfStalled(now time.Time) (isEvicted bool) {
+	return s.sending.evictIfStalled(now) || s.receiving.evictIfStalled(now)
+}
+
+func (s *meteredStream) reserveStream() error {
+	return s.batchPool.reserveOrRefuse(s, streamOverheadBytes)
+}
+
+// interruptReceive makes the current and all later calls of receiveMessage fail instead of waiting.
+func (s *meteredStream) interruptReceive() { s.receiving.expireReadDeadline() }
+
+// receiveMessage reads the next message, and calls decode. The message's reservation lasts until the next call.
+func (s *meteredStream) receiveMessage(decode func() error) error {
+	if s.messagePool != nil {
+		s.messagePool.releaseBytes(s, s.messageBytes)
+		s.messagePool = nil
+	}
+	message, err := s.readMessage()
+	if s.receiving.beginPhase(phaseExecuting, 0) {
+		err = session.ErrOverloaded
+	}
+	if err != nil {
+		return convertReceiveError(err)
+	}
+	if len(message) >= slowCodecBytes {
+		s.codecMutex.Lock()
+		defer s.codecMutex.Unlock()
+	}
+	s.received.Reset(message)
+	defer s.received.Reset(nil)
+	return decode()
+}
+
+// readMessage returns io.EOF only between messages.
+func (s *meteredStream) readMessage() ([]byte, error) {
+	s.receiving.beginPhase(phaseReceiving, idleStreamTimeout)
+	var prefix [grpcPrefixBytes]byte
+	if _, err := io.ReadFull(s.source, prefix[:]); err != nil {
+		return nil, err
+	}
+	length := int64(binary.BigEndian.Uint32(prefix[1:]))
+	if length > maxRequestBytes {
+		return nil, errRequestTooLarge
+	}
+	pool := s.batchPool
+	if length >= slowCodecBytes {
+		pool = s.largePool
+	}
+	if s.receiving.beginPhase(phaseReceiving, stallTimeout) || !pool.reserveBytes(s, messageCopyCount*length) {
+		return nil, session.ErrOverloaded
+	}
+	s.messagePool, s.messageBytes = pool, messageCopyCount*length
+	message := make([]byte, grpcPrefixBytes+length)
+	for offset := copy(message, prefix[:]); offset < len(message); {
+		byteCount, err := s.source.Read(message[offset:])
+		if offset += byteCount; err != nil && offset < len(message) {
+			return nil, fmt.Errorf("the message ends after %d of %d bytes: %v", offset-grpcPrefixBytes, length, err) //nolint:errorlint // It must not be io.EOF.
+		}
+		s.receiving.recordProgress(byteCount)
+	}
+	return message, nil
+}
+
+// Write implements http.ResponseWriter.
+func (s *meteredStream) Write(data []byte) (writtenBytes int, err error) {
+	defer s.endSending()
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		s.beginSending()
+		byteCount, err := s.ResponseWriter.Write(chunk)
+		if writtenBytes += byteCount; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+// Flush implements http.Flusher.
+func (s *meteredStream) Flush() {
+	s.beginSending()
+	defer s.endSending()
+	_ = s.sending.controller.Flush() // It fails only if the client has disconnected.
+}
+
+func (s *meteredStream) beginSending() {
+	s.sending.beginPhase(phaseSending, smallResponseTimeout)
+	s.writeTimer.Reset(writeTimeout)
+}
+
+func (s *meteredStream) endSending() { s.sending.beginPhase(phaseExecuting, 0) }

@@ -1,0 +1,151 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"path"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
+)
+
+const (
+	// maxResponseItemBytes limits the reservedBytes of the items in one response of a stream. The
+	// encoding is smaller, and far below the 4 MiB that gRPC clients accept by default.
+	maxResponseItemBytes = 1 << 20
+	// A stream's unanswered requests may take 1/freeShareDivisor of the batch pool's free memory. So
+	// any number of saturated streams leave room for one that is not. See journal/api-streams.md.
+	freeShareDivisor = 2
+)
+
+var errShuttingDown = errors.New("the server is shutting down; send the requests that have no result to another one")
+
+// itemStream is one call of a stream method. One goroutine receives and starts the requests, and the
+// handler's sends the results.
+type itemStream[Request proto.Message, Response any] struct {
+	*batchRunner[Response]
+	meter      *meteredStream
+	connection connect.StreamingHandlerConn
+	// pendingBytes is the sum of reservedBytes of the items that have started and are not released.
+	pendingBytes atomic.Int64
+	// released has a value if pendingBytes has decreased since the last receive.
+	released chan struct{}
+}
+
+// newStreamHandler serves a method that answers a stream of requests with a stream of results.
+func newStreamHandler[Request proto.Message, Response any](service *storeService, kind itemKind[Response], procedure string, options connect.HandlerOption) http.Handler {
+	streamCount := service.metrics.streamCount.WithLabelValues(path.Base(procedure))
+	return connect.NewBidiStreamHandler(procedure, func(ctx context.Context, stream *connect.BidiStream[apiwire.Encoded[Request], Response]) error {
+		streamCount.Inc()
+		defer streamCount.Dec()
+		s := &itemStream[Request, Response]{
+			batchRunner: newBatchRunner(service, kind, procedure), meter: getMeteredStream(ctx), connection: stream.Conn(), released: make(chan struct{}, 1),
+		}
+		return s.serveStream(ctx)
+	}, options)
+}
+
+// serveStream returns once every request that has started has finished, even if its result cannot be sent.
+func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
+	if err := s.meter.reserveStream(); err != nil {
+		return convertError(err)
+	}
+	receiving, stopReceiving := context.WithCancelCause(ctx)
+	defer stopReceiving(nil)
+	defer context.AfterFunc(s.service.draining, func() { stopReceiving(connect.NewError(connect.CodeUnavailable, errShuttingDown)) })()
+	context.AfterFunc(receiving, s.meter.interruptReceive)
+	receiveResult := make(chan error, 1)
+	go func() { receiveResult <- s.receiveRequests(receiving) }()
+
+	sendErr := s.connection.Send(nil) // It sends the headers.
+	var receiveErr error
+	var items []batchItem[Response]
+	for receiveResult != nil || s.pendingBytes.Load() > 0 {
+		if sendErr != nil {
+			stopReceiving(sendErr)
+		}
+		select {
+		case receiveErr = <-receiveResult:
+			receiveResult = nil
+		case <-s.queue.changed:
+			items = s.queue.takeItems(items)
+			sendErr = s.sendResults(items, sendErr)
+		}
+	}
+	return cmp.Or(sendErr, receiveErr)
+}
+
+// receiveRequests returns nil once the client has closed its side.
+func (s *itemStream[Request, Response]) receiveRequests(ctx context.Context) error {
+	for {
+		var message apiwire.Encoded[Request]
+		err := s.meter.receiveMessage(func() error { return s.connection.Receive(&message) })
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
+		err = s.startRequests(ctx, message.Data, session.DefaultTimeout, func(byteCount int64) error { return s.reserveItems(ctx, byteCount) })
+		if err != nil {
+			return cmp.Or[error](context.Cause(ctx), convertError(err))
+		}
+	}
+}
+
+// reserveItems waits until byteCount is within the stream's share, or the stream has no other items.
+// Meanwhile HTTP/2's flow control stops the client.
+func (s *itemStream[Request, Response]) reserveItems(ctx context.Context, byteCount int64) error {
+	pool := s.meter.batchPool
+	exceedsShare := func() bool {
+		pendingBytes := s.pendingBytes.Load()
+		return pendingBytes > 0 && pendingBytes+byteCount > pool.getFreeBytes()/freeShareDivisor
+	}
+	if exceedsShare() {
+		// The client can now fill the receive buffer.
+		if err := pool.reserveOrRefuse(s.meter, streamReceiveBytes); err != nil {
+			return err
+		}
+		defer pool.releaseBytes(s.meter, streamReceiveBytes)
+		for ; exceedsShare(); pool.evictStalledMembers() {
+			select {
+			case <-s.released:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+	err := pool.reserveOrRefuse(s.meter, byteCount)
+	if err == nil {
+		s.pendingBytes.Add(byteCount)
+	}
+	return err
+}
+
+// sendResults releases items. It returns the first error of sending, after which it sends nothing.
+func (s *itemStream[Request, Response]) sendResults(items []batchItem[Response], sendErr error) error {
+	for len(items) > 0 {
+		itemCount := 0
+		for byteCount := int64(0); itemCount < len(items) && byteCount < maxResponseItemBytes; itemCount++ {
+			byteCount += items[itemCount].getState().reservedBytes
+		}
+		if response := s.buildResponse(items[:itemCount]); sendErr == nil {
+			sendErr = s.connection.Send(response)
+		}
+		releasedBytes := releaseItems(items[:itemCount])
+		s.meter.batchPool.releaseBytes(s.meter, releasedBytes)
+		s.pendingBytes.Add(-releasedBytes)
+		sendSignal(s.released)
+		items = items[itemCount:]
+	}
+	return sendErr
+}
