@@ -10,9 +10,9 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
-	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 const (
@@ -28,10 +28,10 @@ type Config struct {
 	Cluster *clusterfile.Config
 	// Credentials are a node's.
 	Credentials *clusterfile.Credentials
-	Self wire.Address
+	Self        wire.Address
 	// Node is nil for a gateway.
-	Node admin.Node
-	Logger      *slog.Logger
+	Node   admin.Node
+	Logger *slog.Logger
 	// MaxConnectionCount limits the open connections. It must be positive.
 	MaxConnectionCount int
 	// LoopCount is as in client.Config.
@@ -52,9 +52,9 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, mux: http.NewServeMux(),
 		service: &storeService{
-token: config.Credentials.Token, loopCount: config.LoopCount, isGateway: config.Node == nil,
-metrics: newCallMetrics(), draining: draining,
-},
+			token: config.Credentials.Token, loopCount: config.LoopCount, isGateway: config.Node == nil,
+			metrics: newCallMetrics(), draining: draining,
+		},
 	}
 	s.service.cluster.Store(config.Cluster)
 	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.

@@ -20,7 +20,7 @@ import (
 // overrides them. The runtime sizes its threads before main runs, so a node cannot set them as well itself.
 var nodeEnvironment = []string{"GOMAXPROCS=2"}
 
-// child is a node process that this supervisor started.
+// child is a process that this supervisor started.
 type child struct {
 	pid int
 	// exited is closed once the process is reaped. state is valid from then on.
@@ -98,38 +98,52 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 	command.Dir = s.config.GetDirectory()
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = newProcessAttributes(s.options.IsDetached)
-	started := make(chan error)
-	go s.runProcess(node, command, started)
-	if err := <-started; err != nil {
-		return fmt.Errorf("start process: %w", err)
+	process, err := startChild(command)
+	if err != nil {
+		return err
 	}
+	s.replaceChild(node, process)
 	if _, err := fmt.Fprintln(pidFile, command.Process.Pid); err != nil {
 		return errors.Join(fmt.Errorf("write PID file: %w", err), command.Process.Kill())
 	}
 	return nil
 }
 
-// runProcess starts command, reports that to started, and reaps the process.
-func (s *Supervisor) runProcess(node wire.Address, command *exec.Cmd, started chan<- error) {
-	// Linux sends the parent-death signal when the forking thread ends, so that thread is kept.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := command.Start(); err != nil {
-		started <- err
-		return
+// startChild starts command, and reaps its process in the background.
+func startChild(command *exec.Cmd) (*child, error) {
+	process, started := &child{exited: make(chan struct{})}, make(chan error)
+	go func() {
+		// Linux sends the parent-death signal when the forking thread ends, so that thread is kept.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		if started <- err; err == nil {
+			_ = command.Wait() // The exit status is in ProcessState.
+			process.state = command.ProcessState
+			close(process.exited)
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, fmt.Errorf("start process: %w", err)
 	}
-	process := &child{pid: command.Process.Pid, exited: make(chan struct{})}
-	s.mutex.Lock()
-	s.children[node] = process
-	s.mutex.Unlock()
-	started <- nil
+	process.pid = command.Process.Pid
+	return process, nil
+}
 
-	_ = command.Wait() // The exit status is in ProcessState.
+func (c *child) getUsage() Usage {
+	if c.hasExited() {
+		return Usage{CPUTime: c.state.UserTime() + c.state.SystemTime()}
+	}
+	return readProcessUsage(c.pid)
+}
+
+func (s *Supervisor) replaceChild(node wire.Address, process *child) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	process.state = command.ProcessState
-	s.exitedCPUTime += process.state.UserTime() + process.state.SystemTime()
-	close(process.exited)
+	if previous := s.children[node]; previous != nil {
+		s.exitedCPUTime += previous.getUsage().CPUTime
+	}
+	s.children[node] = process
 }
 
 // LowerPriority gives the running nodes that this supervisor started the lowest CPU priority.
@@ -193,8 +207,8 @@ func (s *Supervisor) GetUsage() Usage {
 	defer s.mutex.Unlock()
 	total := Usage{CPUTime: s.exitedCPUTime}
 	for _, process := range s.children {
-		if process != nil && !process.hasExited() {
-			usage := readProcessUsage(process.pid)
+		if process != nil {
+			usage := process.getUsage()
 			total.CPUTime += usage.CPUTime
 			total.MemoryBytes += usage.MemoryBytes
 		}
