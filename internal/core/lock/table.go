@@ -67,10 +67,17 @@ func NewTable(term uint64, rows RowSource) *Table {
 	return &Table{term: term, rows: rows, loads: map[*Entry][]requestReference{}}
 }
 
-func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
+func hashKey(key string) uint64 {
 	// The low bits of the xxhash select the shard, so they hardly differ between its keys. Indexing by
 	// the high bits halves the time of a bulk load. See journal/cache-misses.md.
-	hash = bits.ReverseBytes64(xxhash.Sum64String(key))
+	return bits.ReverseBytes64(xxhash.Sum64String(key))
+}
+
+// PrefetchKey starts to load what a lookup of key reads first.
+func (t *Table) PrefetchKey(key string) { t.entries.PrefetchSlot(hashKey(key)) }
+
+func (t *Table) findEntry(key string) (entry *Entry, hash uint64) {
+	hash = hashKey(key)
 	return t.entries.Find(hash, func(entry *Entry) bool { return entry.Key == key }), hash
 }
 

@@ -31,6 +31,7 @@ func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
 }
 
 func (counterRows) Put(string, []byte) {}
+func (counterRows) PrefetchRow(string) {}
 
 // benchmarkLeader is an engine with its queued input, and the batch that it has proposed.
 type benchmarkLeader struct {

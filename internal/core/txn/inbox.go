@@ -28,7 +28,8 @@ type inboxMessage struct {
 	id   attemptID
 	// start and end are the offsets in inbox.payloads of what follows the ID.
 	start, end int
-	// At most one of these is set. They are hints, which may be stale when the message is handled.
+	// At most one of these is set. A prepare has its new branch. Otherwise they are hints, which may be
+	// stale when the message is handled.
 	transaction *transaction
 	branch      *branch
 }
@@ -56,10 +57,13 @@ func (l *leader) splitShardMessage(from wire.Address, r *codec.Reader) {
 	switch kind {
 	case kindPing, kindPong:
 		addMessage(kind, attemptID{}, r.ReadRest())
-	case kindPrepare, kindAbort:
+	case kindAbort:
+		id := readShardAttemptID(r, from.GetShard())
+		addMessage(kind, id, r.ReadRest())
+	case kindPrepare:
 		id := readShardAttemptID(r, from.GetShard())
 		l.participant.branches.PrefetchSlot(id.getHash())
-		addMessage(kind, id, r.ReadRest())
+		l.inbox.messages = append(l.inbox.messages, inboxMessage{from: from, kind: kind, id: id, branch: l.participant.readPrepare(from, id, r)})
 	case kindVote:
 		for r.HasMore() {
 			id := readShardAttemptID(r, l.shard)
@@ -127,7 +131,7 @@ func (l *leader) prefetchInbox() {
 			m.transaction = nil
 		case m.transaction != nil:
 			prefetch.LoadObject(m.transaction)
-		case m.branch != nil:
+		case m.branch != nil && m.kind == kindDecision:
 			m.branch.locks.PrefetchClaims()
 			m.branch.locks.PrefetchEntries()
 		}

@@ -135,10 +135,10 @@ func (l *leader) handleShardMessage(m *inboxMessage, r *codec.Reader) {
 	case kindPong:
 		l.log.advanceClock(l.peers.handlePong(from, r))
 	case kindPrepare:
-		if m.end-m.start < maxSmallPrepareBytes {
+		if len(m.branch.request) < maxSmallPrepareBytes {
 			l.admission.bulkPacer.RecordSmallArrival(l.now)
 		}
-		l.participant.handlePrepare(from, id, r)
+		l.participant.handlePrepare(m.branch)
 	case kindVote:
 		l.coordinator.handleVote(from, id, r)
 	case kindDecision:

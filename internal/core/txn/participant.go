@@ -44,13 +44,16 @@ type branch struct {
 	// request is the encoded branch request, which the prepare record repeats.
 	request []byte
 	// coordinator sent the prepare, and is the only node that can count the vote.
-	coordinator          wire.Address
+	coordinator wire.Address
+	// coordinatorClock and timeout are those of the first prepare.
+	coordinatorClock     uint64
+	timeout              time.Duration
 	voteTimestamp        uint64
 	recordIndex          recordIndex
 	startTime, queryTime time.Duration
 	isPinned             bool
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
-	requestBuffer [48]byte
+	requestBuffer [40]byte
 	locks         lock.Request
 }
 
@@ -72,28 +75,39 @@ func (p *participant) addBranch(b *branch) {
 	p.peers.getPeer(b.id.getShard()).beginWork(p.now)
 }
 
-func (p *participant) handlePrepare(from wire.Address, id attemptID, r *codec.Reader) {
-	coordinatorClock, timeout, request := r.ReadUint(), time.Duration(r.ReadUint()<<timeoutShift), r.ReadRest()
-	p.peers.recordLeader(from, id.getTerm())
-	if b := p.findBranch(id); b != nil {
-		b.coordinator = from
-		b.repeatVote()
-		return
-	}
-	b, err := p.newBranch(id, request)
-	if err != nil || p.validateBranchOwnership(&b.locks) != nil {
+// readPrepare returns the branch that a prepare asks for, without adding it, and starts to load its
+// first row into the CPU cache. It returns nil for a malformed message.
+func (p *participant) readPrepare(from wire.Address, id attemptID, r *codec.Reader) *branch {
+	coordinatorClock, timeout := r.ReadUint(), time.Duration(r.ReadUint()<<timeoutShift)
+	b, err := p.newBranch(id, r.ReadRest())
+	if err != nil || r.Finish() != nil || p.validateBranchOwnership(&b.locks) != nil {
 		r.Fail()
+		return nil
+	}
+	b.coordinator, b.coordinatorClock, b.timeout = from, coordinatorClock, timeout
+	if len(b.locks.Steps) > 0 {
+		p.locks.PrefetchKey(b.locks.Steps[0].Key)
+		p.loader.rows.PrefetchRow(b.locks.Steps[0].Key)
+	}
+	return b
+}
+
+// handlePrepare takes ownership of a result of readPrepare.
+func (p *participant) handlePrepare(b *branch) {
+	p.peers.recordLeader(b.coordinator, b.id.getTerm())
+	if existing := p.findBranch(b.id); existing != nil {
+		existing.coordinator = b.coordinator
+		existing.repeatVote()
 		return
 	}
-	b.coordinator = from
 	p.addBranch(b)
-	p.log.advanceClock(coordinatorClock)
+	p.log.advanceClock(b.coordinatorClock)
 	switch {
 	case !p.log.canLogSteps(b.locks.Steps):
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
 	case p.locks.LoadCachedRows(&b.locks):
 		b.HandleLoaded()
-	case !p.loader.acceptsLoad(timeout):
+	case !p.loader.acceptsLoad(b.timeout):
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})
 	default:
 		if p.locks.BeginLoads(&b.locks); p.loader.isQueueLong() {

@@ -125,6 +125,8 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 		t.operations, request.Operations = request.Operations, t.operations
 		t.reads, request.Reads = request.Reads, t.reads
 	}
+	c.loader.rows.PrefetchRow(t.outcomeKey)
+	c.locks.PrefetchKey(t.outcomeKey)
 	t.findVoters()
 	return t
 }

@@ -29,6 +29,8 @@ type DiskStore struct {
 	cache               *rowCache
 	// filters have at least the keys written since the last warm-up began.
 	filters keyFilters
+	// isInsertingSmallRows is true if the last small row that was written needed the filter.
+	isInsertingSmallRows bool
 	// warmup is nil unless one is in progress.
 	warmup *warmup
 	// outcomeGets is separate, so that a transaction whose rows are cached does not queue behind cold rows.

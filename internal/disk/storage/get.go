@@ -21,6 +21,15 @@ func (s *DiskStore) GetCached(key string) (value []byte, presence rowstore.Prese
 	return s.findInMemory(xxhash.Sum64String(key), key)
 }
 
+// PrefetchRow implements Store.
+func (s *DiskStore) PrefetchRow(key string) {
+	if hash := xxhash.Sum64String(key); isOutcomeKey(key) {
+		s.filters[outcomeFilter].prefetchBlock(hash)
+	} else {
+		s.cache.prefetchBucket(hash, true)
+	}
+}
+
 func (s *DiskStore) findInMemory(hash uint64, key string) (value []byte, presence rowstore.Presence) {
 	s.drainWrites()
 	if !isOutcomeKey(key) {

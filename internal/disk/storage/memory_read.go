@@ -89,3 +89,6 @@ func (v memoryView) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 }
 
 func (memoryView) Close() {}
+
+// PrefetchRow implements Store, and does nothing.
+func (*MemoryStore) PrefetchRow(string) {}

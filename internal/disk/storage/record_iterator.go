@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -12,10 +13,11 @@ const recordLineCount = 3
 
 // runCursor is a position in one sorted run.
 type runCursor struct {
-	// key belongs to offsets[0].
-	key     string
-	offsets []uint32
-	records recordArena
+	// key belongs to offsets[0]. abbreviation is its first 16 bytes, which decide most comparisons.
+	key          string
+	abbreviation [2]uint64
+	offsets      []uint32
+	records      recordArena
 	// age is the index of the run's buffer, 0 for the newest.
 	age int
 }
@@ -25,6 +27,7 @@ func (c *runCursor) skipSuperseded() bool {
 	for ; len(c.offsets) > 0; c.offsets = c.offsets[1:] {
 		if c.records.getValueLength(c.offsets[0]) != supersededLength {
 			c.key = c.records.getKey(c.offsets[0])
+			c.abbreviation = [2]uint64{abbreviateKey(c.key), abbreviateKey(c.key[min(len(c.key), abbreviationBytes):])}
 			if len(c.offsets) > 1 {
 				prefetch.LoadLines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
 			}
@@ -35,7 +38,13 @@ func (c *runCursor) skipSuperseded() bool {
 }
 
 func (c *runCursor) isBefore(other *runCursor) bool {
-	return c.key < other.key || c.age < other.age && c.key == other.key
+	if c.abbreviation == other.abbreviation {
+		return c.key < other.key || c.age < other.age && c.key == other.key
+	}
+	// The outcome is unpredictable, so a 128-bit subtraction is faster than branches.
+	_, borrow := bits.Sub64(c.abbreviation[1], other.abbreviation[1], 0)
+	_, borrow = bits.Sub64(c.abbreviation[0], other.abbreviation[0], borrow)
+	return borrow != 0
 }
 
 // recordIterator merges the runs of write buffers. It yields the newest record of each key in
@@ -72,7 +81,7 @@ func (i *recordIterator) getValue() (value []byte, isDeleted bool) {
 
 // advanceKey moves past every record of the current key.
 func (i *recordIterator) advanceKey() {
-	for key := i.getKey(); i.isValid() && i.getKey() == key; {
+	for key, abbreviation := i.getKey(), i.heap[0].abbreviation; i.isValid() && i.heap[0].abbreviation == abbreviation && i.getKey() == key; {
 		cursor := i.heap[0]
 		cursor.offsets = cursor.offsets[1:]
 		if !cursor.skipSuperseded() {

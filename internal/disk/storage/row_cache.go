@@ -110,14 +110,15 @@ func (c *rowCache) getValue(hash uint64, key string) (value []byte, found bool) 
 // putRow drops any earlier value of key. It caches the row if its key and value have at most
 // maxRowBytes, or if the key was cached and the row fits. The arguments must not share the memory
 // of the cache.
-func (c *rowCache) putRow(hash uint64, key string, value []byte, maxRowBytes int) {
+func (c *rowCache) putRow(hash uint64, key string, value []byte, maxRowBytes int) (wasCached bool) {
 	if isOutcomeKey(key) {
-		return
+		return false
 	}
-	if cached, found := c.getValue(hash, key); found {
+	cached, wasCached := c.getValue(hash, key)
+	if wasCached {
 		if len(cached) == len(value) {
 			copy(cached, value)
-			return
+			return true
 		}
 		c.removeRow(hash, key)
 		maxRowBytes = maxReadRowBytes
@@ -125,6 +126,7 @@ func (c *rowCache) putRow(hash uint64, key string, value []byte, maxRowBytes int
 	if len(key)+len(value) <= maxRowBytes {
 		c.insertRow(hash, key, value)
 	}
+	return wasCached
 }
 
 func (c *rowCache) removeRow(hash uint64, key string) {

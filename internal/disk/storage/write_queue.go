@@ -34,10 +34,14 @@ func (s *DiskStore) Delete(key string) { s.queueWrite(key, nil, true) }
 func (s *DiskStore) queueWrite(key string, value []byte, isDeleted bool) {
 	checkKey(key)
 	hash := xxhash.Sum64String(key)
-	s.filters.selectFilter(key).prefetchBlock(hash)
 	s.active.prefetchSlot(hash)
-	if !isOutcomeKey(key) {
-		s.cache.prefetchBucket(hash, isCachedOnWrite(key, value))
+	// A small row is usually cached already, and a large one is usually new. See writeRow.
+	isSmall := !isOutcomeKey(key) && isCachedOnWrite(key, value)
+	if isSmall {
+		s.cache.prefetchBucket(hash, true)
+	}
+	if !isSmall || s.isInsertingSmallRows {
+		s.filters.selectFilter(key).prefetchBlock(hash)
 	}
 	s.queue.addRow(hash, key, value, isDeleted)
 	if len(s.queue.rows) >= maxQueuedWriteCount || len(s.queue.records) >= maxQueuedWriteBytes {
@@ -53,13 +57,28 @@ func (s *DiskStore) drainWrites() {
 	for _, write := range queue.rows {
 		key := queue.records.getKey(write.offset)
 		value, isDeleted := queue.records.getValue(write.offset)
-		s.filters.selectFilter(key).addHash(write.hash)
-		s.active.putRecord(write.hash, key, value, isDeleted)
-		if isDeleted {
-			s.cache.removeRow(write.hash, key)
-		} else {
-			s.cache.putRow(write.hash, key, value, maxWrittenRowBytes)
-		}
+		s.writeRow(write.hash, key, value, isDeleted)
 	}
 	queue.records, queue.rows = queue.records[:0], queue.rows[:0]
+}
+
+// writeRow usually touches only one of the cache and the filter, each of which costs a CPU cache miss.
+// A complete filter has every cached key.
+func (s *DiskStore) writeRow(hash uint64, key string, value []byte, isDeleted bool) {
+	s.active.putRecord(hash, key, value, isDeleted)
+	filter := s.filters.selectFilter(key)
+	isFilterComplete := filter.isComplete && s.warmup == nil
+	switch {
+	case isOutcomeKey(key):
+	case isDeleted:
+		s.cache.removeRow(hash, key)
+	case isCachedOnWrite(key, value):
+		wasCached := s.cache.putRow(hash, key, value, maxWrittenRowBytes)
+		if s.isInsertingSmallRows = !wasCached || !isFilterComplete; !s.isInsertingSmallRows {
+			return
+		}
+	case !isFilterComplete || filter.mayContain(hash):
+		s.cache.putRow(hash, key, value, maxWrittenRowBytes)
+	}
+	filter.addHash(hash)
 }

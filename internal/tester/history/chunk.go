@@ -3,6 +3,8 @@ package history
 import (
 	"encoding/binary"
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 )
@@ -25,12 +27,21 @@ func (c *chunk) hasRoom(recordBytes int) bool {
 	return len(c.data)+binary.MaxVarintLen32+recordBytes <= min(cap(c.data), maxChunkBytes)
 }
 
-func (h *History) addChunk(previous *chunk, recordBytes int) *chunk {
-	capacity := minChunkBytes
-	if previous != nil {
-		capacity = min(4*cap(previous.data), maxChunkBytes)
+// allocateChunkData returns the memory of the chunk that follows one of previousCapacity, which may be 0.
+func allocateChunkData(previousCapacity int) []byte {
+	return Allocate[byte](min(max(4*previousCapacity, minChunkBytes), maxChunkBytes))[:0]
+}
+
+// populatePages makes the capacity of unused data resident.
+func populatePages(data []byte) []byte {
+	for page := range slices.Chunk(data[:cap(data)], os.Getpagesize()) {
+		page[0] = 0
 	}
-	added := &chunk{data: Allocate[byte](max(capacity, binary.MaxVarintLen32+recordBytes))[:0]}
+	return data
+}
+
+func (h *History) addChunk(data []byte) *chunk {
+	added := &chunk{data: data}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.chunks = append(h.chunks, added)

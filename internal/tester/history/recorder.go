@@ -1,6 +1,8 @@
 package history
 
 import (
+	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -94,10 +96,20 @@ type Recorder struct {
 	current     *chunk
 	buffer      []byte
 	hashScratch []byte
+	// nextData, if it is not nil, receives the resident memory of the next chunk.
+	nextData chan []byte
 }
 
 // NewRecorder returns a recorder for one goroutine.
 func (h *History) NewRecorder() *Recorder { return &Recorder{history: h} }
+
+// NewLowLatencyRecorder returns a recorder whose memory another goroutine makes resident ahead of use.
+// In a virtual machine the first use of a huge page can take 10 ms, which would delay requests.
+func (h *History) NewLowLatencyRecorder() *Recorder {
+	r := &Recorder{history: h, nextData: make(chan []byte, 1)}
+	r.nextData <- allocateChunkData(0)
+	return r
+}
 
 // RecordCommit records a call of Commit.
 func (r *Recorder) RecordCommit(call *Commit) {
@@ -200,8 +212,21 @@ func (r *Recorder) beginCall(kind Kind, interval Interval) []byte {
 func (r *Recorder) storeRecord(record []byte) {
 	r.buffer = record
 	if r.current == nil || !r.current.hasRoom(len(record)) {
-		r.current = r.history.addChunk(r.current, len(record))
+		r.current = r.history.addChunk(slices.Grow(r.takeChunkData(), binary.MaxVarintLen32+len(record)))
 	}
 	r.current.data = codec.AppendBytes(r.current.data, record)
 	r.current.recordCount++
+}
+
+func (r *Recorder) takeChunkData() []byte {
+	switch {
+	case r.nextData != nil:
+		data := <-r.nextData
+		go func() { r.nextData <- populatePages(allocateChunkData(cap(data))) }()
+		return data
+	case r.current != nil:
+		return allocateChunkData(cap(r.current.data))
+	default:
+		return allocateChunkData(0)
+	}
 }

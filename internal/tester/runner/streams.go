@@ -106,7 +106,7 @@ func (r *run) runStreams(ctx context.Context) error {
 	}
 	workers := make([]*worker, r.WorkerCount)
 	for index := range workers {
-		workers[index] = newWorker(shared, r.Generator.GetSubpartition(index, len(workers)), r.history.NewRecorder())
+		workers[index] = newWorker(shared, r.Generator.GetSubpartition(index, len(workers)), r.history.NewLowLatencyRecorder())
 	}
 	r.logger.Printf("running %d streams and %d faults for %v", len(r.plan.Streams), len(r.plan.Faults), r.plan.GetDuration())
 	err := r.runWorkers(ctx, shared, workers)
