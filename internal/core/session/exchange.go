@@ -152,11 +152,15 @@ func (s *Session) detachExchange(e *exchange) {
 		route.getInFlightList(e).removeExchange(e)
 	default:
 	}
+	s.releaseWindow(e)
+	e.state = stateBackoff
+}
+
+func (s *Session) releaseWindow(e *exchange) {
 	if e.holdsWindow {
 		e.holdsWindow = false
 		s.routes[e.shard].window.EndRequest()
 	}
-	e.state = stateBackoff
 }
 
 // requeueExchange sends e again as soon as its shard has a leader.
@@ -223,14 +227,20 @@ func (s *Session) handleResponse(route *route, replica int, response *wire.Respo
 	if e == nil || e.method != response.Method {
 		return
 	}
+	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
+	if response.Code == wire.CodeLoading {
+		if isLatestCopy {
+			s.releaseWindow(e)
+		}
+		return
+	}
 	e.attemptCount += int32(response.Outcome.AttemptCount)
 	if response.Code != wire.CodeUnknown {
 		e.unansweredSends &^= 1 << sendNumber
 	}
-	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
 	isPending := e.awaitsDecision && response.Outcome.Status == kv.StatusPending
 	// A quick refusal is no sign of spare capacity.
-	if isLatestCopy && e.isNewCommit() && (response.Code == wire.CodeOK || response.IsCongested) {
+	if isLatestCopy && e.holdsWindow && (response.Code == wire.CodeOK || response.IsCongested) {
 		route.window.RecordResponse(response.IsCongested, s.config.Clock()-e.sendTime)
 	}
 	switch {

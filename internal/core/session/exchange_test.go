@@ -195,6 +195,28 @@ func TestBurstIsQueuedAndServed(t *testing.T) {
 	requireEqual(t, "slots retained", len(h.exchanges.slots), 0)
 }
 
+func TestCommitsThatWaitForTheDiskLeaveTheWindow(t *testing.T) {
+	const callCount = 5000
+	h := newHarness(t, Config{})
+	results := make([]outcomeResult, callCount)
+	for index := range results {
+		h.Commit(Options{}, getKey(0, "id"), []kv.Operation{kv.Delete("key")}, results[index].setResult)
+	}
+	h.respondToProbes()
+	if len(h.requests) >= callCount {
+		t.Fatalf("%d commits were sent at once, expected a window below %d", len(h.requests), callCount)
+	}
+	for index := 0; index < len(h.requests); index++ {
+		h.sendResponse(h.requests[index], wire.Response{Code: wire.CodeLoading, Leader: wire.NoLeader})
+	}
+	requests := h.takeRequests(wire.MethodCommit, callCount)
+	h.sendResponse(requests[0], newOutcomeResponse(kv.StatusCommitted))
+	results[0].requireStatus(t, kv.StatusCommitted, kv.RefusalNone)
+	// The notice does not show that the commit had no effect.
+	h.advanceTime(2 * DefaultTimeout)
+	results[1].requireStatus(t, kv.StatusUnknown, kv.RefusalNone)
+}
+
 func TestMemoryLimitIsolatesShardWithoutLeader(t *testing.T) {
 	const limit = 64 << 10
 	h := newHarness(t, Config{MaxQueuedBytes: limit})

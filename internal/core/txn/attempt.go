@@ -46,8 +46,17 @@ func (t *transaction) beginAttempt() {
 		t.refuseRequest(kv.RefusalOverloaded)
 	default:
 		if c.locks.BeginLoads(&t.locks); c.loader.isQueueLong() {
-			c.admission.suspendTransaction(&t.ticket, classDiskWait)
+			t.beginDiskWait()
 		}
+	}
+}
+
+// beginDiskWait takes the transaction out of the leader's limit and its client's window, so that it
+// does not delay the transactions whose rows are cached.
+func (t *transaction) beginDiskWait() {
+	if t.ticket.class == classRunning {
+		t.coordinator.admission.suspendTransaction(&t.ticket, classDiskWait)
+		t.coordinator.sendResponse(t.replyTo, &wire.Response{Code: wire.CodeLoading, Leader: wire.NoLeader})
 	}
 }
 
@@ -150,11 +159,11 @@ func (t *transaction) sendPrepare(p *voter) {
 
 func (t *transaction) countVote(p *voter, v *vote) {
 	if v.kind == voteBlocked || v.kind == voteLoading {
-		class := classLockWait
 		if v.kind == voteLoading {
-			class = classDiskWait
+			t.beginDiskWait()
+		} else {
+			t.coordinator.admission.suspendTransaction(&t.ticket, classLockWait)
 		}
-		t.coordinator.admission.suspendTransaction(&t.ticket, class)
 		if t.setState(p, voterBlocked); t.isWounded {
 			t.HandleWound()
 		}

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"maps"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -162,6 +164,21 @@ func TestRowsOfAWaitingReadMayLeaveTheCache(t *testing.T) {
 	h.evictRows()
 	deliverDecisions()
 	h.expectValues(id, 2, 1)
+}
+
+func TestClientLearnsThatItsCommitWaitsForTheDisk(t *testing.T) {
+	for coordinator := range keyspace.ShardID(2) {
+		h := newHarness(t)
+		disk := h.evictRows()
+		disk.isPaused = true
+		h.sendRead(h.storeRows("queued", longLoadCount, 1)...)
+		id := h.sendCommit(getKey("cold", coordinator), kv.CheckExists(h.storeRows("row", 1, 1)[0]))
+		if h.runFor(5 * time.Millisecond); !slices.Equal(h.loadingIDs, []uint64{id}) {
+			t.Errorf("coordinator %d: notices for the requests %v, expected one for %d", coordinator, h.loadingIDs, id)
+		}
+		disk.resumeReads()
+		h.expectStatus(id, kv.StatusCommitted)
+	}
 }
 
 func TestCutPreservesUncachedRowsWithoutBlocking(t *testing.T) {

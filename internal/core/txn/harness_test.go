@@ -31,7 +31,9 @@ type harness struct {
 	stores    []*storage.MemoryStore
 	inFlight  []envelope
 	responses map[uint64]wire.Response
-	lastID    uint64
+	// loadingIDs are the requests that have received wire.CodeLoading.
+	loadingIDs []uint64
+	lastID     uint64
 	// isDropped selects the messages between shards that are lost.
 	isDropped func(envelope) bool
 }
@@ -112,7 +114,11 @@ func (h *harness) deliverMessage(message envelope) {
 		if err := response.Decode(message.payload); err != nil {
 			h.t.Fatal(err)
 		}
-		h.responses[response.ID] = response
+		if response.Code == wire.CodeLoading {
+			h.loadingIDs = append(h.loadingIDs, response.ID)
+		} else {
+			h.responses[response.ID] = response
+		}
 	} else if engine := h.engines[message.to.GetShard()]; engine.self == message.to && !h.isDropped(message) {
 		engine.HandleMessage(h.now, message.from, message.payload)
 	}

@@ -13,7 +13,7 @@ import (
 // Code classifies a Response.
 type Code uint8
 
-// The codes. A request answered with any code but CodeOK and CodeUnknown had no effect.
+// The codes. A request answered with any code but CodeOK, CodeUnknown and CodeLoading had no effect.
 const (
 	// CodeOK carries the method's results.
 	CodeOK Code = iota
@@ -36,6 +36,8 @@ const (
 	// CodeDefer asks the caller to release the locks of its fetch, and to repeat it with a new priority
 	// at the next multiple of GroupInterval on its wall clock.
 	CodeDefer
+	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk.
+	CodeLoading
 )
 
 // Response answers the Request with the same ID. Fetched and Bounds follow the order of Request.Keys.
