@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"runtime"
 	"syscall"
 	"time"
 )
@@ -15,18 +14,15 @@ const maintenanceInterval = time.Second
 func (n *node) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	scaler, cluster, hasReportedFailure := newProcessorScaler(), n.Cluster, false
+	cluster, hasReportedFailure := n.Cluster, false
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		processorCount := scaler.computeProcessorCount(n.getUptime(), readCPUTime())
-		if loop, err := n.getLoop(); err == nil && loop.transport.HasRelay() {
-			processorCount++
-		}
-		runtime.GOMAXPROCS(processorCount)
+		loop, err := n.getLoop()
+		n.processors.updateCount(n.getUptime(), readCPUTime(), err == nil && loop.transport.HasRelay())
 		if reloaded := cluster.Reload(); reloaded != cluster {
 			cluster = reloaded
 			n.locations.MergeConfigured(cluster.GetLocations())

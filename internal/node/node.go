@@ -50,6 +50,7 @@ type node struct {
 	Config
 	tuning      Tuning
 	descriptors descriptorBudget
+	processors  *processorScaler
 	credentials *clusterfile.Credentials
 	// locations is at least as current as Cluster.
 	locations *placement.Table
@@ -87,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	httpServer := server.New(server.Config{
 		Cluster: config.Cluster, Credentials: n.credentials, Self: config.Self, Node: n, Logger: config.Logger,
-		MaxConnectionCount: n.descriptors.httpConnectionCount,
+		MaxConnectionCount: n.descriptors.httpConnectionCount, ReserveProcessors: n.processors.reserveProcessors,
 	})
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
@@ -124,6 +125,7 @@ func newNode(config Config) (*node, error) {
 	if _, ignored := SplitTuning(config.Cluster.Tuning); len(ignored) > 0 {
 		n.Logger.Warn("ignoring test options in the cluster file; remove them", "file", config.Cluster.Path, "options", ignored)
 	}
+	n.processors = newProcessorScaler(countHostNodes(n.Cluster, n.Self))
 	n.applyDefaultCatchUpRate()
 	if err = n.applyDefaultMemoryBudget(); err != nil {
 		return nil, err

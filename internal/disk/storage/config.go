@@ -79,6 +79,8 @@ type Config struct {
 	// Wake, if set, is called from any goroutine when Poll has work, or when the result of
 	// SnapshotWriter.CanWrite or IsStaged may have changed. It must not block.
 	Wake func()
+	// ReserveProcessors, if set, receives the number of goroutines that read for the caller, whenever a read begins.
+	ReserveProcessors func(workerCount int)
 	// OnFatal is called from any goroutine, possibly more than once, after an I/O error or on
 	// corruption. The error wraps ErrCorrupt, or the cause such as syscall.ENOSPC. It should end
 	// the process, and nil selects a panic. If it returns, a failed read or install panics, and
@@ -96,6 +98,9 @@ func (c Config) applyDefaults() Config {
 	}
 	if c.Wake == nil {
 		c.Wake = func() {}
+	}
+	if c.ReserveProcessors == nil {
+		c.ReserveProcessors = func(int) {}
 	}
 	if c.OnFatal == nil {
 		c.OnFatal = func(err error) { panic(err) }

@@ -56,6 +56,8 @@ type DiskStore struct {
 	tableMetricsRequests chan struct{}
 	tableOptions         sstable.WriterOptions
 	tableWriterCount     atomic.Uint64
+	// readWorkerCount sums the workers of all read queues.
+	readWorkerCount atomic.Int32
 	// checkpointDuePercent is the part of the checkpoint in progress that should have been written by now.
 	checkpointDuePercent atomic.Int64
 	// generation counts the times that buffered writes were discarded, always after Pebble had them.

@@ -23,10 +23,15 @@ type readQueue struct {
 
 func (q *readQueue) submitTask(task readTask) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	q.tasks = append(q.tasks, task)
-	if q.workerCount < q.maxWorkerCount {
+	needsWorker := q.workerCount < q.maxWorkerCount
+	if needsWorker {
 		q.workerCount++
+		q.store.readWorkerCount.Add(1)
+	}
+	workerCount := int(q.store.readWorkerCount.Load())
+	q.mutex.Unlock()
+	if q.store.config.ReserveProcessors(workerCount); needsWorker {
 		q.store.jobs.Go(q.runWorker)
 	}
 }
@@ -52,6 +57,7 @@ func (q *readQueue) takeTask() (task readTask) {
 	defer q.mutex.Unlock()
 	if len(q.tasks) == 0 {
 		q.workerCount--
+		q.store.readWorkerCount.Add(-1)
 		return nil
 	}
 	task, q.tasks[0], q.tasks = q.tasks[0], nil, q.tasks[1:]

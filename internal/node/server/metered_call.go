@@ -48,6 +48,9 @@ const (
 	writeChunkBytes = 64 << 10
 	// slowCodecBytes of JSON take a millisecond or more to decode or encode.
 	slowCodecBytes = 256 << 10
+	// Such a message occupies largeMessageWorkerCount processors: for its transfer, the codec, the SDK
+	// client and the garbage collector.
+	largeMessageWorkerCount = 4
 	// refusalTimeout limits the rest of a call that holds no reservation.
 	refusalTimeout = time.Second
 )
@@ -59,11 +62,16 @@ type callMemory struct {
 	ordinaryPool, outcomePool, largePool, batchPool *memoryPool
 	// codecMutex is held while Connect decodes or encodes a large message. One at a time leaves a
 	// processor for the event loop and the small calls.
-	codecMutex sync.Mutex
+	codecMutex        sync.Mutex
+	reserveProcessors func(workerCount int)
 }
 
-func newCallMemory() *callMemory {
+func newCallMemory(reserveProcessors func(workerCount int)) *callMemory {
+	if reserveProcessors == nil {
+		reserveProcessors = func(int) {}
+	}
 	return &callMemory{
+		reserveProcessors: reserveProcessors,
 		ordinaryPool: newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
 		largePool: newMemoryPool(largePoolBytes), batchPool: newMemoryPool(batchPoolBytes),
 	}
@@ -216,6 +224,9 @@ func (c *meteredCall) reserveMessage(reservedBytes, byteCount int) (isReserved b
 	pool, addedBytes := c.basePool, byteCount-max(reservedBytes, includedMessageBytes)
 	if byteCount >= largeMessageBytes {
 		pool, c.usesLargePool = c.largePool, true
+	}
+	if byteCount >= slowCodecBytes {
+		c.reserveProcessors(largeMessageWorkerCount)
 	}
 	return addedBytes <= 0 || pool.reserveBytes(c, messageCopyCount*int64(addedBytes))
 }

@@ -121,6 +121,7 @@ func (s *meteredStream) readMessage() ([]byte, error) {
 	pool := s.batchPool
 	if length >= slowCodecBytes {
 		pool = s.largePool
+		s.reserveProcessors(largeMessageWorkerCount)
 	}
 	if s.receiving.beginPhase(phaseReceiving, stallTimeout) || !pool.reserveBytes(s, messageCopyCount*length) {
 		return nil, session.ErrOverloaded

@@ -36,6 +36,8 @@ type Config struct {
 	MaxConnectionCount int
 	// LoopCount is as in client.Config.
 	LoopCount int
+	// ReserveProcessors, if set, is called when a large message needs workerCount further processors.
+	ReserveProcessors func(workerCount int)
 }
 
 // Server serves the HTTP port of one node or gateway. It opens no connection until a request needs one.
