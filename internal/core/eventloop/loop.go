@@ -26,7 +26,7 @@ const (
 
 // Transport buffers messages from Send until a flush.
 type Transport interface {
-	wire.Sender
+	txn.Sender
 	// GetRole returns the role of a connected client.
 	GetRole(client wire.Address) wire.Role
 	// Flush transmits all buffered messages.

@@ -40,6 +40,8 @@ type benchmarkLeader struct {
 	input, proposal []byte
 }
 
+func (*benchmarkLeader) GetUnsentBytes(wire.Address) int { return 0 }
+
 func (l *benchmarkLeader) Send(to wire.Address, payload []byte) {
 	if !to.IsClient() {
 		l.network[to.GetShard()].queueMessage(l.self, payload)

@@ -35,6 +35,13 @@ type Config struct {
 	Options  Options
 }
 
+// Sender is a wire.Sender that reports how far a client is behind.
+type Sender interface {
+	wire.Sender
+	// GetUnsentBytes returns the size of the messages for client that its connection has not accepted.
+	GetUnsentBytes(client wire.Address) int
+}
+
 // Engine is the transaction layer of a replica in any role. All calls come from one goroutine.
 type Engine struct {
 	environment
@@ -55,7 +62,7 @@ type Engine struct {
 }
 
 // NewEngine returns the engine of an empty shard.
-func NewEngine(config Config, rows rowstore.Rows, sender wire.Sender) *Engine {
+func NewEngine(config Config, rows rowstore.Rows, sender Sender) *Engine {
 	e := &Engine{rows: rows, supportedFormat: format.MinPeerVersion, redirectedPeer: config.Self, environment: environment{
 		self: config.Self, shard: config.Self.GetShard(), shards: config.Keyspace,
 		options: config.Options, sender: sender, leaderReplica: wire.NoLeader,

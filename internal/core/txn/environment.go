@@ -27,7 +27,7 @@ type environment struct {
 	counters      Counters
 	commitLatency histogram.Latency
 
-	sender wire.Sender
+	sender Sender
 	// scratch holds the message or record under construction. No call preserves it.
 	scratch []byte
 }

@@ -34,6 +34,8 @@ type harness struct {
 	// loadingIDs are the requests that have received wire.CodeLoading.
 	loadingIDs []uint64
 	lastID     uint64
+	// client sends the requests. The messages for stalledClient stay in inFlight.
+	client, stalledClient wire.Address
 	// isDropped selects the messages between shards that are lost.
 	isDropped func(envelope) bool
 }
@@ -47,9 +49,18 @@ func (s harnessSender) Send(to wire.Address, payload []byte) {
 	s.inFlight = append(s.inFlight, envelope{s.from, to, bytes.Clone(payload)})
 }
 
+func (s harnessSender) GetUnsentBytes(client wire.Address) (byteCount int) {
+	for _, message := range s.inFlight {
+		if message.to == client {
+			byteCount += len(message.payload)
+		}
+	}
+	return byteCount
+}
+
 func newHarness(t *testing.T) *harness {
 	t.Helper()
-	h := &harness{t: t, now: time.Second, responses: map[uint64]wire.Response{}, isDropped: func(envelope) bool { return false }}
+	h := &harness{t: t, now: time.Second, client: wire.FirstClientAddress, responses: map[uint64]wire.Response{}, isDropped: func(envelope) bool { return false }}
 	for shard := range keyspace.ShardID(testShardCount) {
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 		h.stores = append(h.stores, storage.NewMemoryStore(1<<20))
@@ -79,7 +90,7 @@ func (h *harness) sendRequest(shard keyspace.ShardID, request wire.Request) uint
 	if request.Owner == (lock.Owner{}) {
 		request.Owner.Priority = int64(h.lastID)
 	}
-	h.engines[shard].HandleMessage(h.now, wire.FirstClientAddress, request.Append(nil))
+	h.engines[shard].HandleMessage(h.now, h.client, request.Append(nil))
 	return h.lastID
 }
 
@@ -109,7 +120,9 @@ func (h *harness) runFor(duration time.Duration) {
 }
 
 func (h *harness) deliverMessage(message envelope) {
-	if message.to.IsClient() {
+	if message.to == h.stalledClient && message.to.IsClient() {
+		h.inFlight = append(h.inFlight, message)
+	} else if message.to.IsClient() {
 		var response wire.Response
 		if err := response.Decode(message.payload); err != nil {
 			h.t.Fatal(err)

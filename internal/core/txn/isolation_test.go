@@ -116,6 +116,36 @@ func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
 	h.expectIdle()
 }
 
+func TestAnswersFollowTheRateAtWhichTheirClientReads(t *testing.T) {
+	const readCount, rowCount = 200, kv.MaxReadBytes / kv.MaxValueBytes
+	// The transport disconnects a client with this much unsent output.
+	const overflowBytes = 32 << 20
+	for _, name := range []string{"large reads", "single rows", "scans"} {
+		h := newHarness(t)
+		keys := h.storeRows("row", rowCount, kv.MaxValueBytes)
+		request := map[string]wire.Request{
+			"large reads": {Method: wire.MethodFetch, Keys: keys, IsConfirmed: true},
+			"single rows": {Method: wire.MethodFetch, Keys: keys[:1]},
+			"scans":       {Method: wire.MethodScan, Limit: rowCount},
+		}[name]
+		h.stalledClient = h.client
+		var lastID uint64
+		for range readCount {
+			lastID = h.sendRequest(1, request)
+		}
+		h.runFor(time.Second)
+		if unsentBytes := (harnessSender{harness: h}).GetUnsentBytes(h.client); unsentBytes >= overflowBytes {
+			t.Errorf("%s: %d bytes are unsent, expected fewer than %d", name, unsentBytes, overflowBytes)
+		}
+		h.client++
+		h.expectValues(h.sendRead(keys...), rowCount, kv.MaxValueBytes)
+		h.stalledClient = 0
+		if response := h.waitForResponse(lastID); response.Code != wire.CodeOK && response.Outcome.Refusal != kv.RefusalUnavailable {
+			t.Errorf("%s: the last request has code %d and refusal %v, expected rows or a refusal that the session retries", name, response.Code, response.Outcome.Refusal)
+		}
+	}
+}
+
 func TestBulkTransactionWithReadsWaitsBehindPurchases(t *testing.T) {
 	h := newStockedHarness(t, 1000)
 	key := getKey("large", 1)

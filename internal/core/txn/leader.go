@@ -55,7 +55,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	}
 	l.writer = rowWriter{locks: locks, log: log}
 	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, ownerFetches: map[lock.Owner][]*fetch{}}
-	l.reader.largeReads = largeReadQueue{environment: env, bulkPacer: &admission.bulkPacer}
+	l.reader.largeReads = largeReadQueue{environment: env, log: log, bulkPacer: &admission.bulkPacer}
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.coordinator = coordinator{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission,

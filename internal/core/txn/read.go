@@ -130,7 +130,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 			return
 		}
 	}
-	if needsBatch && r.log.open.exceedsAnswerLimit() {
+	if needsBatch && r.log.open.exceedsAnswerLimit() || !r.log.acceptsAnswer(f.replyTo.client, byteCount) {
 		// One release can grant a whole queue. The session retries this refusal.
 		r.sendRefusal(f.replyTo, kv.RefusalUnavailable, 0)
 		f.removeFetch()

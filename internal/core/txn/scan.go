@@ -83,10 +83,13 @@ func (s *scanner) advancePages() {
 	})
 	for len(s.confirmedPages) > 0 && s.readingCount < maxReadingPageCount {
 		page := s.confirmedPages[0]
-		if s.confirmedPages = s.confirmedPages[1:]; s.now < page.deadline {
-			s.readPage(page)
-		} else {
+		switch s.confirmedPages = s.confirmedPages[1:]; {
+		case s.now >= page.deadline:
 			s.refusePage(page, kv.RefusalTimeout)
+		case !s.log.acceptsAnswer(page.replyTo.client, maxPageBytes):
+			s.refusePage(page, kv.RefusalUnavailable)
+		default:
+			s.readPage(page)
 		}
 	}
 }

@@ -194,6 +194,14 @@ func (t *Transport) GetRole(client wire.Address) wire.Role {
 	return wire.RoleNone
 }
 
+// GetUnsentBytes returns the output for a client that its socket has not accepted.
+func (t *Transport) GetUnsentBytes(client wire.Address) int {
+	if l := t.getLink(client); l != nil {
+		return len(l.pending.data) + l.peer.getQueuedBytes()
+	}
+	return 0
+}
+
 // Close closes the listener and all connections, and waits for the transport's goroutines. It
 // discards unflushed messages. Further calls do nothing.
 func (t *Transport) Close() {

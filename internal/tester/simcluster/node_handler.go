@@ -90,6 +90,9 @@ func (t *simulatedTransport) Send(to wire.Address, payload []byte) {
 	t.unflushed = append(t.unflushed, t.sender.newMessage(to, payload))
 }
 
+// GetUnsentBytes returns 0, because a simulated connection accepts every message.
+func (*simulatedTransport) GetUnsentBytes(wire.Address) int { return 0 }
+
 func (t *simulatedTransport) GetRole(client wire.Address) wire.Role {
 	return t.sender.cluster.clients[client-wire.FirstClientAddress].Role
 }
