@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/runner"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/workloads"
@@ -20,6 +21,7 @@ import (
 
 const (
 	defaultRunShardCount = 48
+	defaultAPINodeCount  = 12
 	dataDirectoryUsage   = "directory that holds the cluster's data during the run (default $TMPDIR)"
 )
 
@@ -63,8 +65,8 @@ func newRunCommand() *cobra.Command {
 	flags.Int64Var(&f.seed, "seed", 0, "replace the workload's seed")
 	flags.DurationVar(&f.duration, "duration", 0, "shorten or extend the streams to end at this time")
 	flags.IntVar(&f.options.WorkerCount, "workers", 0, "goroutines that generate requests (default: by the peak rate)")
-	flags.TextVar(&f.options.Protocol, "protocol", f.options.Protocol, "send one-request transactions as http (JSON) or grpc calls instead of through the Go SDK")
-	flags.IntVar(&f.options.APINodeCount, "api-nodes", 12, "with --protocol: number of nodes that receive the calls")
+	flags.TextVar(&f.options.Protocol, "protocol", f.options.Protocol, "send one-request transactions through the API instead of the Go SDK: http (JSON), grpc or grpc-stream")
+	flags.IntVar(&f.options.APINodeCount, "api-nodes", 0, "with --protocol: send to this many nodes instead of starting gateways (default 12 for http and grpc with --cluster)")
 	flags.DurationSliceVar(&f.options.BackupTimes, "backup-at", nil, "take a backup at each of these times, and check that it is a prefix of the serial order")
 	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
 	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")
@@ -85,6 +87,13 @@ func (f *runFlags) executeRun(command *cobra.Command, path string) (err error) {
 	}
 	if f.options.WorkerCount < 0 {
 		return fmt.Errorf("--workers is %d, expected a positive number", f.options.WorkerCount)
+	}
+	if f.options.APINodeCount < 0 {
+		return fmt.Errorf("--api-nodes is %d, expected a positive number", f.options.APINodeCount)
+	}
+	// A gateway needs a node's credentials, which the user of a running cluster may not have.
+	if f.options.ClusterFile != "" && f.options.APINodeCount == 0 && f.options.Protocol != apiclient.ProtocolGRPCStream {
+		f.options.APINodeCount = defaultAPINodeCount
 	}
 	specification, err := loadWorkload(path)
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -45,8 +46,18 @@ func listRoutes() []route {
 }
 
 func TestEveryRouteRequiresItsRole(t *testing.T) {
-	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
-	e := newEndpoint(t, config)
+	testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true})
+	config := testCluster.GetConfig()
+	expectRoles(t, config, newEndpoint(t, config), listRoutes())
+	_, gateway := startGateway(t, testCluster)
+	expectRoles(t, config, gateway, slices.DeleteFunc(listRoutes(), func(r route) bool {
+		isAdministrative := strings.HasPrefix(r.path, "/admin/") && !strings.Contains(r.path, "pprof")
+		return isAdministrative || r.path == "/" || strings.HasPrefix(r.path, "/dashboard/")
+	}))
+}
+
+func expectRoles(t *testing.T, config *clusterfile.Config, e endpoint, routes []route) {
+	t.Helper()
 	roles := map[string]wire.Role{"": wire.RoleNone, "Bearer ": wire.RoleNone, "Bearer wrong": wire.RoleNone}
 	for name, role := range map[string]wire.Role{"read": wire.RoleRead, "write": wire.RoleWrite, "admin": wire.RoleAdmin} {
 		content, err := os.ReadFile(filepath.Join(config.CredentialsDirectory, name+".token"))
@@ -56,7 +67,7 @@ func TestEveryRouteRequiresItsRole(t *testing.T) {
 		roles["Basic "+base64.StdEncoding.EncodeToString([]byte("user:"+token))] = role
 	}
 	for authorization, role := range roles {
-		for _, route := range listRoutes() {
+		for _, route := range routes {
 			code, body := e.sendRequest(route.method, route.path, "{}", "Authorization: "+authorization)
 			if (code == 401) != (role == wire.RoleNone) || (code == 403) != (role != wire.RoleNone && role < route.role) || code == 404 {
 				t.Errorf("%+v with role %d: %d %.200s", route, role, code, body)

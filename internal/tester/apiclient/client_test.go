@@ -2,36 +2,59 @@ package apiclient_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 const callTimeout = time.Minute
 
-func commitOperations(t *testing.T, apiClient *apiclient.Client, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
+type committer interface {
+	CommitAsync(options client.CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error))
+	Close()
+}
+
+var protocols = []apiclient.Protocol{apiclient.ProtocolHTTP, apiclient.ProtocolGRPC, apiclient.ProtocolGRPCStream}
+
+// openClient returns a client that calls two followers.
+func openClient(t *testing.T, cluster *clusterfile.Config, protocol apiclient.Protocol, network workload.Network) (apiClient committer) {
+	t.Helper()
+	config := apiclient.Config{Cluster: cluster, Addresses: apiclient.SelectNodeAddresses(cluster, 2), Network: network}
+	var err error
+	if protocol == apiclient.ProtocolGRPCStream {
+		apiClient, err = apiclient.NewStreamClient(config)
+	} else {
+		apiClient, err = apiclient.New(config, protocol)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(apiClient.Close)
+	return apiClient
+}
+
+func commitOperations(t *testing.T, apiClient committer, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
 	return driver.Await(t.Context(), func(done func(kv.Outcome, error)) {
 		apiClient.CommitAsync(client.CallOptions{Timeout: callTimeout}, transactionID, operations, done)
 	})
 }
 
 func TestProtocols(t *testing.T) {
-	for _, protocol := range []apiclient.Protocol{apiclient.ProtocolHTTP, apiclient.ProtocolGRPC} {
+	for _, protocol := range protocols {
 		for _, usesTLS := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s with TLS %v", protocol, usesTLS), func(t *testing.T) {
 				testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: usesTLS})
-				apiClient, err := apiclient.New(testCluster.GetConfig(), protocol, 2)
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer apiClient.Close()
+				apiClient := openClient(t, testCluster.GetConfig(), protocol, workload.Network{})
 				testMatchesSDK(t, apiClient, testCluster.GetConfig())
 				testConcurrentCalls(t, apiClient, func() error { return testCluster.Kill(1) })
 			})
@@ -40,7 +63,7 @@ func TestProtocols(t *testing.T) {
 }
 
 // testMatchesSDK repeats a request through the SDK, which is a duplicate only if all operations are equal.
-func testMatchesSDK(t *testing.T, apiClient *apiclient.Client, config *clusterfile.Config) {
+func testMatchesSDK(t *testing.T, apiClient committer, config *clusterfile.Config) {
 	operations := []kv.Operation{
 		kv.CheckAbsent("a\"\n"), kv.Put("a\"\n", []byte(strings.Repeat("\xff", 40000))), kv.Put("empty", nil), kv.PutCounter("b", 2, -1, 9), kv.Add("b", -1),
 		kv.AddOrCreate("c", 1, -3, 4), kv.CheckExists("c"), kv.Delete("d"), kv.CheckVersion("e", kv.Version{Timestamp: 5, DeltaCount: 6, ClusterID: 7}),
@@ -65,7 +88,7 @@ func testMatchesSDK(t *testing.T, apiClient *apiclient.Client, config *clusterfi
 }
 
 // testConcurrentCalls sends more than one flow-control window, and kills a node during the calls.
-func testConcurrentCalls(t *testing.T, apiClient *apiclient.Client, killNode func() error) {
+func testConcurrentCalls(t *testing.T, apiClient committer, killNode func() error) {
 	const callCount = 400
 	statuses := make(chan kv.Status, callCount)
 	operations := []kv.Operation{kv.Put("large", make([]byte, 8000))}
@@ -81,5 +104,61 @@ func testConcurrentCalls(t *testing.T, apiClient *apiclient.Client, killNode fun
 				t.Fatal(err)
 			}
 		}
+	}
+}
+
+func TestRoundTripCoversTheHopToTheAPI(t *testing.T) {
+	const roundTrip = 300 * time.Millisecond
+	config := clustertest.Start(t, 1).GetConfig()
+	for _, protocol := range protocols {
+		apiClient := openClient(t, config, protocol, workload.Network{RoundTrip: roundTrip})
+		startTime := time.Now()
+		outcome, err := commitOperations(t, apiClient, string(protocol), kv.Delete("key"))
+		if latency := time.Since(startTime); err != nil || outcome.Status != kv.StatusCommitted || latency < roundTrip {
+			t.Errorf("%s: %v and error %v after %v, expected a commit after at least %v", protocol, outcome.Status, err, latency, roundTrip)
+		}
+	}
+}
+
+func TestStreamReportsUnknownOnlyAfterSending(t *testing.T) {
+	testCluster := clustertest.Start(t, 1)
+	config := testCluster.GetConfig()
+	apiClient, err := apiclient.NewStreamClient(apiclient.Config{Cluster: config, Addresses: apiclient.SelectNodeAddresses(config, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer apiClient.Close()
+	if _, err := commitOperations(t, apiClient, "counter", kv.PutCounter("counter", 3, 0, 9)); err != nil {
+		t.Fatal(err)
+	}
+	bounds, err := driver.Await(t.Context(), func(done func([]kv.Bounds, error)) {
+		apiClient.GetBoundsAsync(client.CallOptions{}, []string{"counter", "absent"}, func(bounds []kv.Bounds, err error) { done(slices.Clone(bounds), err) })
+	})
+	if err != nil || len(bounds) != 2 || !bounds[0].MayBeCounter || bounds[0].Lowest != 3 || bounds[0].Highest != 3 || bounds[1].MayBeCounter || !bounds[1].MayBeMissing {
+		t.Errorf("bounds %+v and error %v, expected a counter of 3 and an absent row", bounds, err)
+	}
+	for _, step := range []struct {
+		injectFault    func(...wire.Address) error
+		expectedStatus kv.Status
+	}{{testCluster.Pause, kv.StatusUnknown}, {testCluster.Kill, kv.StatusRefused}} {
+		if err := step.injectFault(config.GetAllNodes()...); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second) // The client notices a closed connection meanwhile.
+		outcome, err := driver.Await(t.Context(), func(done func(kv.Outcome, error)) {
+			apiClient.CommitAsync(client.CallOptions{Timeout: time.Second}, "fault", []kv.Operation{kv.Delete("key")}, done)
+		})
+		if err != nil || outcome.Status != step.expectedStatus {
+			t.Errorf("%v and error %v, expected %v", outcome.Status, err, step.expectedStatus)
+		}
+	}
+}
+
+func TestStreamReportsInvalidToken(t *testing.T) {
+	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
+	t.Setenv(clusterfile.TokenVariable, "not one of the tokens")
+	apiClient := openClient(t, config, apiclient.ProtocolGRPCStream, workload.Network{})
+	if _, err := commitOperations(t, apiClient, "denied", kv.Delete("key")); err == nil || !strings.Contains(err.Error(), "unauthenticated") {
+		t.Errorf("error %v, expected unauthenticated", err)
 	}
 }

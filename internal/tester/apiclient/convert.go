@@ -10,66 +10,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// encodeGRPCRequest returns a length-prefixed message.
-func encodeGRPCRequest(transactionID string, operations []kv.Operation) ([]byte, error) {
-	request := &puckettv1.CommitRequest{
-		TransactionId: transactionID, Operations: make([]*puckettv1.Operation, len(operations)),
-	}
-	for index := range operations {
-		request.Operations[index] = buildOperationMessage(&operations[index])
-	}
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, grpcPrefixBytes), request)
-	if err == nil {
-		binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-grpcPrefixBytes))
-	}
-	return encoded, err
-}
+const typicalRequestBytes = 512
 
-func buildOperationMessage(operation *kv.Operation) *puckettv1.Operation {
-	key, message := operation.Key, new(puckettv1.Operation)
-	//exhaustive:enforce
-	switch operation.Kind {
-	case kv.OperationPut:
-		content := &puckettv1.Put_BinaryValue{BinaryValue: operation.Value}
-		message.Kind = &puckettv1.Operation_Put{Put: &puckettv1.Put{Key: key, Content: content}}
-	case kv.OperationPutCounter:
-		counter := &puckettv1.PutCounter{Key: key, Value: operation.Number, Min: operation.Min, Max: &operation.Max}
-		counter.KeepMin, counter.KeepMax = operation.KeepsMin, operation.KeepsMax
-		message.Kind = &puckettv1.Operation_PutCounter{PutCounter: counter}
-	case kv.OperationSetBounds:
-		bounds := &puckettv1.SetBounds{Key: key}
-		if !operation.KeepsMin {
-			bounds.Min = &operation.Min
-		}
-		if !operation.KeepsMax {
-			bounds.Max = &operation.Max
-		}
-		message.Kind = &puckettv1.Operation_SetBounds{SetBounds: bounds}
-	case kv.OperationAdd:
-		add := &puckettv1.Add{Key: key, Delta: &operation.Number, Create: operation.Create}
-		if operation.Create {
-			add.Min, add.Max = &operation.Min, &operation.Max
-		}
-		message.Kind = &puckettv1.Operation_Add{Add: add}
-	case kv.OperationDelete:
-		message.Kind = &puckettv1.Operation_Delete{Delete: &puckettv1.Delete{Key: key}}
-	case kv.OperationCheckExists:
-		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Exists{Exists: true}}}
-	case kv.OperationCheckAbsent:
-		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Absent{Absent: true}}}
-	case kv.OperationCheckVersion:
-		version := &puckettv1.Version{Timestamp: operation.Version.Timestamp, DeltaCount: operation.Version.DeltaCount, ClusterId: operation.Version.ClusterID}
-		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Version{Version: version}}}
-	}
-	return message
+// encodeGRPCRequest returns a length-prefixed message.
+func encodeGRPCRequest(transactionID string, operations []kv.Operation) []byte {
+	encoded := apiwire.AppendCommitRequest(make([]byte, grpcPrefixBytes, typicalRequestBytes), transactionID, operations)
+	binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-grpcPrefixBytes))
+	return encoded
 }
 
 // encodeJSONRequest formats the text directly, which is several times faster than package protojson.
-func encodeJSONRequest(transactionID string, operations []kv.Operation) ([]byte, error) {
-	const typicalRequestBytes = 512
+func encodeJSONRequest(transactionID string, operations []kv.Operation) []byte {
 	text := fmt.Appendf(make([]byte, 0, typicalRequestBytes), `{"transaction_id":%s,"operations":[`, quoteJSON(transactionID))
 	for index := range operations {
 		if index > 0 {
@@ -77,7 +32,7 @@ func encodeJSONRequest(transactionID string, operations []kv.Operation) ([]byte,
 		}
 		text = appendJSONOperation(text, &operations[index])
 	}
-	return append(text, "]}"...), nil
+	return append(text, "]}"...)
 }
 
 func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
@@ -87,7 +42,9 @@ func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
 		return fmt.Appendf(text, `{"put":{"key":%s,"binary_value":"%s"}}`, key, base64.StdEncoding.EncodeToString(operation.Value))
 	case kind == kv.OperationSetBounds, operation.KeepsMin, operation.KeepsMax:
 		// These are rare, so the slower encoder suffices. It fails only for a key that is not UTF-8.
-		text, _ = protojson.MarshalOptions{}.MarshalAppend(text, buildOperationMessage(operation))
+		var message puckettv1.Operation
+		_ = proto.Unmarshal(apiwire.AppendOperation(nil, operation), &message)
+		text, _ = protojson.MarshalOptions{}.MarshalAppend(text, &message)
 		return text
 	case kind == kv.OperationPutCounter:
 		return fmt.Appendf(text, `{"put_counter":{"key":%s,"value":%d,"min":%d,"max":%d}}`, key, number, minimum, maximum)
@@ -112,7 +69,11 @@ func quoteJSON(text string) []byte {
 	return quoted
 }
 
-func decodeOutcome(message *puckettv1.Outcome) kv.Outcome {
+// decodeOutcome returns unknown in place of refused if an earlier try may have had an effect.
+func decodeOutcome(message *puckettv1.Outcome, wasUnknown bool) kv.Outcome {
+	if message.Status == puckettv1.Status_refused && wasUnknown {
+		return kv.Outcome{Status: kv.StatusUnknown, RetryAfter: message.RetryAfter.AsDuration()}
+	}
 	failure := message.GetFailure()
 	return kv.Outcome{
 		Status:       kv.Status(message.Status),

@@ -125,13 +125,9 @@ func dialGRPC(ctx context.Context, node target) (*grpcConnection, error) {
 }
 
 func buildGRPCHeaders(node target) []hpack.HeaderField {
-	scheme := "http"
-	if node.credentials.DialTLS != nil {
-		scheme = "https"
-	}
 	return []hpack.HeaderField{
 		{Name: ":method", Value: "POST"},
-		{Name: ":scheme", Value: scheme},
+		{Name: ":scheme", Value: node.getScheme()},
 		{Name: ":authority", Value: node.address},
 		{Name: ":path", Value: puckettv1connect.StoreServiceCommitProcedure},
 		{Name: "content-type", Value: "application/grpc"},

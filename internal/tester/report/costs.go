@@ -9,7 +9,9 @@ type Costs struct {
 	Followers RoleCosts `json:"followers"`
 	// GeneratorCPUMicroseconds covers request generation, the SDK and the history.
 	GeneratorCPUMicroseconds float64 `json:"generator_cpu_us"`
-	// BusyCores is the mean number of cores that the nodes and this generator used.
+	// GatewayCPUMicroseconds covers the gateways that the run started.
+	GatewayCPUMicroseconds float64 `json:"gateway_cpu_us"`
+	// BusyCores is the mean number of cores that the nodes, the gateways and this generator used.
 	BusyCores float64 `json:"busy_cores"`
 }
 
@@ -30,9 +32,13 @@ func (c *Costs) getFigures() [][]string {
 	if c == nil {
 		return nil
 	}
-	total := c.Leaders.CPUMicroseconds + c.Followers.CPUMicroseconds + c.GeneratorCPUMicroseconds
+	total := c.Leaders.CPUMicroseconds + c.Followers.CPUMicroseconds + c.GeneratorCPUMicroseconds + c.GatewayCPUMicroseconds
+	shares := fmt.Sprintf("%.1f us in the generator", c.GeneratorCPUMicroseconds)
+	if c.GatewayCPUMicroseconds > 0 {
+		shares += fmt.Sprintf(" and %.1f us in gateways", c.GatewayCPUMicroseconds)
+	}
 	return [][]string{
-		{"CPU per commit", fmt.Sprintf("%.1f us, of which %.1f us in the generator; %.1f cores busy", total, c.GeneratorCPUMicroseconds, c.BusyCores)},
+		{"CPU per commit", fmt.Sprintf("%.1f us, of which %s; %.1f cores busy", total, shares, c.BusyCores)},
 		{"Leaders per commit", c.Leaders.formatCosts()},
 		{"Followers per commit", c.Followers.formatCosts()},
 	}

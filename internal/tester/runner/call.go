@@ -75,7 +75,7 @@ func (w *worker) submitCall(c *call) {
 		if c.onBounds == nil {
 			c.onBounds = c.handleBounds
 		}
-		w.client.GetBoundsAsync(options, w.builder.BuildReadKeys(request), c.onBounds)
+		w.boundsReader.GetBoundsAsync(options, w.builder.BuildReadKeys(request), c.onBounds)
 	case request.Stream.Kind == workload.KindStrictRead:
 		// The SDK retains the keys of this and of an interactive call, so they get their own builder.
 		w.client.ReadAsync(options, w.plan.NewBuilder().BuildReadKeys(request), c.handleRead)

@@ -18,10 +18,10 @@ import (
 
 const maxProfileSeconds = 20
 
-// saveProfiles records CPU profiles in the middle of the streams: of this process, of the hottest
+// saveProfiles records CPU profiles in the middle of the streams: of this process, of a gateway, of the hottest
 // shard's preferred leader, and of the preferred leader and a follower of another shard. A profile
 // that fails, as it does on a killed node, is reported and does not end the run.
-func (r *run) saveProfiles(ctx context.Context) error {
+func (r *run) saveProfiles(ctx context.Context, gateways gatewayGroup) error {
 	if r.ProfileDirectory == "" {
 		return nil
 	}
@@ -45,6 +45,9 @@ func (r *run) saveProfiles(ctx context.Context) error {
 	other := keyspace.ShardID((int(hottest) + 1) % r.plan.Keyspace.ShardCount)
 	if profilers["follower"] = profileNode(other, 1); other != hottest {
 		profilers["leader"] = profileNode(other, 0)
+	}
+	if len(gateways) > 0 {
+		profilers["gateway"] = func() ([]byte, error) { return gateways[0].Admin.GetCPUProfile(ctx, seconds) }
 	}
 	var group errgroup.Group
 	for name, recordProfile := range profilers {

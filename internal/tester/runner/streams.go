@@ -25,7 +25,7 @@ const (
 	// ratePerWorker is the request rate that one worker and one SDK loop are given. It leaves them
 	// most of a core idle. See journal/load-generator.md.
 	ratePerWorker = 150_000
-	// ratePerAPIWorker replaces it for calls of the public API, which a worker also has to encode.
+	// ratePerAPIWorker replaces it for unary calls of the public API, which a worker also has to encode.
 	ratePerAPIWorker = 15_000
 	// burstDuration is the shortest time over which selectWorkerCount spreads a stream's count.
 	burstDuration = 500 * time.Millisecond
@@ -39,14 +39,21 @@ type committer interface {
 	CommitAsync(options client.CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error))
 }
 
+// boundsReader sends availability reads. It copies its arguments before it returns.
+type boundsReader interface {
+	GetBoundsAsync(options client.CallOptions, keys []string, done func([]kv.Bounds, error))
+}
+
 // load is what the workers of one generator share.
 type load struct {
-	plan      *workload.Plan
-	number    workload.RunNumber
-	client    *client.Client
-	committer committer
-	clock     *clock
-	timeline  *nemesis.Timeline
+	plan         *workload.Plan
+	number       workload.RunNumber
+	client       *client.Client
+	committer    committer
+	boundsReader boundsReader
+	gateways     gatewayGroup
+	clock        *clock
+	timeline     *nemesis.Timeline
 	// orders is nil if the workload has no refunds.
 	orders *orderPool
 	// requestPriority, if not nil, lets the generator run before the nodes from then on. Real clients
@@ -62,11 +69,15 @@ type load struct {
 
 // selectWorkerCount returns enough workers for one generator's share of the workload's peak rate.
 func selectWorkerCount(plan *workload.Plan, generatorCount int, protocol apiclient.Protocol) int {
-	var peakRate float64
 	workerRate := float64(ratePerWorker)
-	if protocol != "" {
+	if protocol == apiclient.ProtocolHTTP || protocol == apiclient.ProtocolGRPC {
 		workerRate = ratePerAPIWorker
 	}
+	return max(1, min(countUnits(computePeakRate(plan, generatorCount), workerRate), runtime.GOMAXPROCS(0)/2))
+}
+
+// computePeakRate returns one generator's share of the workload's highest request rate.
+func computePeakRate(plan *workload.Plan, generatorCount int) (peakRate float64) {
 	for _, started := range plan.Streams {
 		var rate float64
 		for _, stream := range plan.Streams {
@@ -76,18 +87,23 @@ func selectWorkerCount(plan *workload.Plan, generatorCount int, protocol apiclie
 		}
 		peakRate = max(peakRate, rate)
 	}
-	return max(1, min(int(math.Ceil(peakRate/float64(generatorCount)/workerRate)), runtime.GOMAXPROCS(0)/2))
+	return peakRate / float64(generatorCount)
 }
 
 // runStreams sends all requests, injects the faults and resolves unknown outcomes. It fills in the
 // stream statistics even if it ends early.
-func (r *run) runStreams(ctx context.Context) error {
+func (r *run) runStreams(ctx context.Context) (err error) {
+	gateways, err := r.startGateways(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, gateways.closeGateways()) }()
 	if err := r.rendezvous.passBarrier(ctx, barrierStart); err != nil {
 		return err
 	}
 	r.connectToLeaders(ctx)
 	shared := &load{
-		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, clock: &r.clock,
+		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, boundsReader: r.client, gateways: gateways, clock: &r.clock,
 		timeline: r.nemesis.Timeline, commitsThroughSDK: r.Protocol == "", orders: newOrderPool(r.plan.Workload),
 	}
 	if r.ClusterFile == "" {
@@ -96,23 +112,23 @@ func (r *run) runStreams(ctx context.Context) error {
 			r.supervisor.LowerPriority()
 		})
 	}
+	closeAPIClient := func() {}
 	if r.Protocol != "" {
-		apiClient, err := apiclient.New(r.supervisor.GetConfig(), r.Protocol, r.APINodeCount)
-		if err != nil {
+		if closeAPIClient, err = r.openAPIClient(shared); err != nil {
 			return err
 		}
-		defer apiClient.Close()
-		shared.committer = apiClient
+		defer closeAPIClient()
 	}
 	workers := make([]*worker, r.WorkerCount)
 	for index := range workers {
 		workers[index] = newWorker(shared, r.Generator.GetSubpartition(index, len(workers)), r.history.NewLowLatencyRecorder())
 	}
 	r.logger.Printf("running %d streams and %d faults for %v", len(r.plan.Streams), len(r.plan.Faults), r.plan.GetDuration())
-	err := r.runWorkers(ctx, shared, workers)
+	err = r.runWorkers(ctx, shared, workers)
 	if err != nil {
 		// A call in flight may have committed, so the history needs it. Close ends it as unknown.
 		r.client.Close()
+		closeAPIClient()
 		for _, current := range workers {
 			err = errors.Join(err, current.processCompletions())
 		}
@@ -135,19 +151,20 @@ func (r *run) connectToLeaders(ctx context.Context) {
 }
 
 func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) error {
-	usageBefore := r.measureUsage(ctx)
+	usageBefore, gatewayCPUTime := r.measureUsage(ctx), shared.gateways.measureCPUTime()
 	group, ctx := errgroup.WithContext(ctx)
 	r.clock.origin = time.Now()
 	shared.answered.Add(len(workers))
 	for _, current := range workers {
 		group.Go(func() error { return current.runLoop(ctx) })
 	}
-	group.Go(func() error { return r.saveProfiles(ctx) })
+	group.Go(func() error { return r.saveProfiles(ctx, shared.gateways) })
 	group.Go(func() error { return r.runBackups(ctx, shared.answered.Wait) })
 	group.Go(func() error {
 		shared.answered.Wait()
 		elapsed := r.clock.getElapsed()
 		r.reportCosts(usageBefore, r.measureUsage(ctx), elapsed, workers)
+		r.reportGateways(shared.gateways.measureCPUTime()-gatewayCPUTime, workers)
 		return nil
 	})
 	abandonTimer := time.AfterFunc(math.MaxInt64, func() { shared.isAbandoned.Store(true) })
