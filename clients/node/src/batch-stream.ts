@@ -1,0 +1,125 @@
+import { type Duration, durationFromMs } from "@bufbuild/protobuf/wkt";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { AttemptError, DeniedError } from "./errors.js";
+import type { Sized } from "./operations.js";
+
+// Small messages let the server work on one while the client encodes the next.
+const MAX_BATCH_COUNT = 128;
+const MAX_BATCH_SIZE = 64 << 10;
+/** The share of a request's timeout that the server gets. The rest is for queues and the response. */
+const SERVER_TIMEOUT_SHARE = 0.9;
+
+interface Batch<Request> {
+  requests: Request[];
+  timeout: Duration;
+}
+
+interface Entry<Request, Result> extends Sized<Request> {
+  readonly timeoutMs: number;
+  readonly resolve: (result: Result) => void;
+  readonly reject: (error: Error) => void;
+  readonly timer: NodeJS.Timeout;
+  /** The request's index in the stream. Undefined until it is sent. */
+  index: number | undefined;
+}
+
+/**
+ * Sends concurrent requests in batches on one bidirectional stream. Each request has its own result
+ * and timeout, so a slow shard delays no other. A request that fails before it is sent is refused.
+ */
+export class BatchStream<Request, Result extends { index: bigint }> {
+  readonly #queued = new Set<Entry<Request, Result>>();
+  readonly #sent = new Map<number, Entry<Request, Result>>();
+  #nextIndex = 0;
+  #resumeSender: (() => void) | undefined;
+  #endReason: string | undefined;
+
+  constructor(open: (batches: AsyncIterable<Batch<Request>>) => AsyncIterable<{ results: Result[] }>) {
+    void this.#receiveResults(open(this.#generateBatches()));
+  }
+
+  get hasEnded(): boolean {
+    return this.#endReason !== undefined;
+  }
+
+  send({ request, size }: Sized<Request>, timeoutMs: number): Promise<Result> {
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => this.#failEntry(entry, `no response in ${timeoutMs} ms`), timeoutMs);
+      const entry: Entry<Request, Result> = { request, size, timeoutMs, resolve, reject, timer, index: undefined };
+      this.#queued.add(entry);
+      if (this.#endReason !== undefined) this.#failEntry(entry, this.#endReason);
+      // The calls of this iteration of the event loop join the batch.
+      if (this.#resumeSender) setImmediate(this.#resumeSender);
+      this.#resumeSender = undefined;
+    });
+  }
+
+  /** Fails all unanswered requests. */
+  end(reason: string): void {
+    this.#endReason ??= reason;
+    for (const entry of [...this.#queued, ...this.#sent.values()]) this.#failEntry(entry, reason);
+    this.#resumeSender?.();
+  }
+
+  #failEntry(entry: Entry<Request, Result>, reason: string): void {
+    clearTimeout(entry.timer);
+    if (entry.index === undefined) this.#queued.delete(entry);
+    else this.#sent.delete(entry.index);
+    entry.reject(
+      new AttemptError(reason, { refusal: entry.index === undefined ? "unavailable" : undefined, isConnectionLost: true }),
+    );
+  }
+
+  async *#generateBatches(): AsyncGenerator<Batch<Request>> {
+    while (!this.hasEnded) {
+      if (this.#queued.size > 0) yield this.#takeBatch();
+      else await new Promise<void>((resolve) => (this.#resumeSender = resolve));
+    }
+  }
+
+  /** A message has one timeout, so a batch ends before a request with another. */
+  #takeBatch(): Batch<Request> {
+    const requests: Request[] = [];
+    let [size, timeoutMs] = [0, 0];
+    for (const entry of this.#queued) {
+      size += entry.size;
+      if (requests.length === 0) timeoutMs = entry.timeoutMs;
+      else if (
+        requests.length === MAX_BATCH_COUNT ||
+        size > MAX_BATCH_SIZE ||
+        Math.abs(entry.timeoutMs - timeoutMs) > timeoutMs / 20
+      )
+        break;
+      this.#queued.delete(entry);
+      entry.index = this.#nextIndex++;
+      this.#sent.set(entry.index, entry);
+      requests.push(entry.request);
+    }
+    return { requests, timeout: durationFromMs(Math.ceil(timeoutMs * SERVER_TIMEOUT_SHARE)) };
+  }
+
+  async #receiveResults(responses: AsyncIterable<{ results: Result[] }>): Promise<void> {
+    let hasResponded = false;
+    try {
+      for await (const { results } of responses) {
+        hasResponded = true;
+        for (const result of results) {
+          const index = Number(result.index);
+          const entry = this.#sent.get(index);
+          if (entry === undefined) continue; // It has timed out.
+          this.#sent.delete(index);
+          clearTimeout(entry.timer);
+          entry.resolve(result);
+        }
+      }
+      this.end("the server ended the stream");
+    } catch (error) {
+      const { code, rawMessage } = ConnectError.from(error);
+      // The server checks the token before it reads a request. Other codes say nothing about the unanswered ones.
+      if (!hasResponded && (code === Code.Unauthenticated || code === Code.PermissionDenied)) {
+        for (const entry of [...this.#queued, ...this.#sent.values()]) entry.reject(new DeniedError(rawMessage));
+      }
+      this.end(rawMessage);
+    }
+  }
+}

@@ -1,0 +1,86 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Connection } from "./connection.js";
+import { AttemptError, MismatchError, PuckettError, UnavailableError } from "./errors.js";
+import type { NodePool } from "./node-pool.js";
+import { convertFinalOutcome, type FinalOutcome, type Outcome } from "./results.js";
+
+const FIRST_BACKOFF_MS = 10;
+const MAX_BACKOFF_MS = 250;
+/** A retry with less time would tend to end as unknown, although the earlier requests were refused. */
+const MIN_RETRY_TIMEOUT_MS = 50;
+/** A request gets a third of the call's timeout, but at least this, so that a silent node leaves time for another. */
+const MIN_REQUEST_TIMEOUT_MS = 1000;
+
+/** The deadline and retry state of one call of a client method. */
+export class Call {
+  readonly #deadline: number;
+  readonly #requestTimeoutMs: number;
+  #backoffMs = FIRST_BACKOFF_MS;
+
+  constructor(
+    private readonly pool: NodePool,
+    timeoutMs: number,
+    /** A request with the call's transaction ID may have had an effect, or may still have one. */
+    public wasUnknown = false,
+  ) {
+    this.#deadline = performance.now() + timeoutMs;
+    this.#requestTimeoutMs = Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS);
+  }
+
+  /**
+   * Repeats request until it has a result. Throws an UnavailableError at the deadline. An
+   * AttemptError escapes only if it has a retryToken, after its retry delay.
+   */
+  async retryRequest<Result>(
+    request: (connection: Connection, timeoutMs: number) => Promise<Result>,
+    isWrite = false,
+  ): Promise<Result> {
+    for (;;) {
+      try {
+        const connection = this.pool.getConnection() ?? (await this.pool.waitForConnection(this.#getRemainingMs()));
+        const timeoutMs = Math.ceil(Math.min(this.#getRemainingMs(), this.#requestTimeoutMs));
+        return await this.pool.runRequest(connection, () => request(connection, timeoutMs));
+      } catch (error) {
+        if (!(error instanceof AttemptError)) throw error;
+        if (isWrite && error.details.refusal === undefined) this.wasUnknown = true;
+        await this.#waitBeforeRetry(error);
+        if (error.details.retryToken) throw error;
+      }
+    }
+  }
+
+  resolveOutcome(transactionId: string): Promise<FinalOutcome> {
+    return this.retryRequest(async (connection, timeoutMs) =>
+      convertFinalOutcome(
+        await connection.callUnary(timeoutMs, (service, options) => service.resolveOutcome({ transactionId }, options)),
+      ),
+    );
+  }
+
+  /** Returns the outcome of a write that error ended, or throws error if the write certainly had no effect. */
+  convertToOutcome(error: unknown): Outcome {
+    if (!(error instanceof PuckettError) || error instanceof MismatchError) throw error;
+    const retryAfterMs = error instanceof UnavailableError ? error.retryAfterMs : 0;
+    if (this.wasUnknown) return { status: "unknown", retryAfterMs, detail: error.message };
+    if (error instanceof UnavailableError)
+      return { status: "refused", refusal: error.refusal, retryAfterMs, detail: error.message };
+    throw error;
+  }
+
+  #getRemainingMs(): number {
+    const remainingMs = this.#deadline - performance.now();
+    if (remainingMs <= 0) throw new UnavailableError("the deadline passed before the request was sent", "timeout");
+    return remainingMs;
+  }
+
+  async #waitBeforeRetry({ message, details: { refusal, retryAfterMs = 0 } }: AttemptError): Promise<void> {
+    // After a conflict the retry waits in the row's lock queue instead.
+    const delayMs = refusal === "conflict" ? 0 : Math.max(retryAfterMs, this.#backoffMs) * (1 + Math.random() / 2);
+    if (performance.now() + delayMs + MIN_RETRY_TIMEOUT_MS > this.#deadline) {
+      throw new UnavailableError(message, refusal ?? (retryAfterMs > 0 ? "overloaded" : "unavailable"), retryAfterMs);
+    }
+    if (delayMs === 0) return;
+    this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
+    await sleep(delayMs);
+  }
+}

@@ -1,0 +1,176 @@
+import { readFile } from "node:fs/promises";
+import { Call } from "./call.js";
+import { AttemptError, InvalidRequestError, UnavailableError } from "./errors.js";
+import { NodePool } from "./node-pool.js";
+import { buildCommit, type Operation } from "./operations.js";
+import {
+  type Bounds,
+  convertRecordedOutcome,
+  convertRows,
+  type FinalOutcome,
+  type Outcome,
+  type RecordedOutcome,
+  Row,
+  type Rows,
+} from "./results.js";
+import { runTransaction, type TransactionFunction } from "./transaction.js";
+import { checkKeys, checkPositive, checkString, checkTransactionId, getTotalLength, throwInvalid } from "./validation.js";
+
+const DEFAULT_TIMEOUT_MS = 10_000;
+
+export interface CallOptions {
+  /** Limits the call, with all its retries. The default is the client's, or else 10,000. */
+  readonly timeoutMs?: number | undefined;
+}
+
+export interface ClientOptions extends CallOptions {
+  /** The default is the environment variable PUCKETT_TOKEN. */
+  readonly token?: string | undefined;
+  /** The path of the cluster's ca.pem, for https URLs. */
+  readonly caFile?: string | undefined;
+}
+
+export interface WriteOptions extends CallOptions {
+  /** An earlier call with the ID was `unknown`, or its result was lost. This call then never ends as `refused`. */
+  readonly wasUnknown?: boolean | undefined;
+}
+
+export interface ScanOptions extends CallOptions {
+  /** The number of rows of one request: 1,000 by default, and at most 10,000. The timeout applies to each request. */
+  readonly pageSize?: number | undefined;
+}
+
+/** A client of one cluster. Share it within a process: it batches concurrent calls. */
+export class Client {
+  readonly #pool: NodePool;
+  readonly #timeoutMs: number;
+
+  private constructor(pool: NodePool, timeoutMs: number) {
+    this.#pool = pool;
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /** Connects to one of the seed URLs, which are nodes or gateways, and discovers the other nodes. */
+  static async connect(seeds: string | readonly string[], options: ClientOptions = {}): Promise<Client> {
+    const { timeoutMs = DEFAULT_TIMEOUT_MS, token = process.env.PUCKETT_TOKEN, caFile } = options;
+    const urls = [seeds].flat().map((seed) => parseSeed(seed, caFile !== undefined));
+    if (urls.length === 0) throwInvalid("seeds", seeds, "at least one URL");
+    if (token !== undefined && !/^[!-~]*$/.test(token.trim()))
+      throw new InvalidRequestError("token has whitespace or a character that is not ASCII");
+    const pool = new NodePool(urls, { token: token?.trim(), ca: caFile === undefined ? undefined : await readFile(caFile) });
+    const client = new Client(pool, checkPositive("timeoutMs", timeoutMs));
+    try {
+      await pool.connect();
+    } catch (error) {
+      throw error instanceof AttemptError ? new UnavailableError(error.message, "unreachable") : error;
+    }
+    return client;
+  }
+
+  /** Closes the connections, which otherwise keep the process alive. Writes in progress end as `unknown`. */
+  close(): void {
+    this.#pool.close();
+  }
+
+  /** Applies operations atomically and in order, at most once for transactionId. Always check the status. */
+  async commit(transactionId: string, operations: readonly Operation[], options: WriteOptions = {}): Promise<Outcome> {
+    const request = buildCommit(checkTransactionId(transactionId), operations);
+    const call = this.#startCall(options);
+    try {
+      return await call.retryRequest((connection, timeoutMs) => connection.commit(request, timeoutMs), true);
+    } catch (error) {
+      return call.convertToOutcome(error);
+    }
+  }
+
+  /**
+   * Commits the operations that transactionFunction returns if the rows that it read are unchanged,
+   * and otherwise runs it again. Its error is thrown only if those rows were current and
+   * transactionId has not committed. The `fingerprint` identifies the request, to detect the reuse of
+   * an ID; the default is the set of keys of the first read.
+   */
+  async transact(
+    transactionId: string,
+    transactionFunction: TransactionFunction,
+    options: WriteOptions & { fingerprint?: string } = {},
+  ): Promise<Outcome> {
+    const fingerprint = checkString("fingerprint", options.fingerprint ?? "");
+    return runTransaction(this.#startCall(options), checkTransactionId(transactionId), fingerprint, transactionFunction);
+  }
+
+  /** Reads keys, strictly serializably. */
+  async read<const Keys extends readonly string[]>(keys: Keys, options: CallOptions = {}): Promise<Rows<Keys>> {
+    const request = { keys: checkKeys(keys) };
+    if (keys.length === 0) return convertRows([]);
+    const { rows } = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+      connection.callUnary(timeoutMs, (service, callOptions) => service.read(request, callOptions)),
+    );
+    return convertRows(rows);
+  }
+
+  /** Returns the lowest and highest possible value of counters. It never waits for a lock. */
+  async getBounds<const Keys extends readonly string[]>(
+    keys: Keys,
+    options: CallOptions = {},
+  ): Promise<{ -readonly [Index in keyof Keys]: Bounds }> {
+    const request = { request: { keys: checkKeys(keys) }, size: getTotalLength(keys) };
+    const messages =
+      keys.length === 0
+        ? []
+        : await this.#startCall(options).retryRequest((connection, timeoutMs) => connection.getBounds(request, timeoutMs));
+    return messages.map(({ key, lowest, highest, mayBeMissing }) => ({ key, lowest, highest, mayBeMissing })) as {
+      [Index in keyof Keys]: Bounds;
+    };
+  }
+
+  /** Yields the rows with prefix in key order, including all that were committed before. It is not a snapshot. */
+  async *scan(prefix: string, options: ScanOptions = {}): AsyncGenerator<Row, void> {
+    const request = {
+      prefix: checkString("prefix", prefix),
+      limit: checkPositive("pageSize", options.pageSize ?? 1000),
+      pageToken: "",
+    };
+    do {
+      const page = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+        connection.callUnary(timeoutMs, (service, callOptions) => service.scan(request, callOptions)),
+      );
+      for (const message of page.rows) yield new Row(message);
+      request.pageToken = page.nextPageToken;
+    } while (request.pageToken !== "");
+  }
+
+  /** Returns the recorded outcome of an ID, without a side effect. */
+  async getOutcome(transactionId: string, options: CallOptions = {}): Promise<RecordedOutcome> {
+    checkTransactionId(transactionId);
+    return this.#startCall(options).retryRequest(async (connection, timeoutMs) =>
+      convertRecordedOutcome(
+        await connection.callUnary(timeoutMs, (service, callOptions) => service.getOutcome({ transactionId }, callOptions)),
+      ),
+    );
+  }
+
+  /** Returns the final outcome of an ID, and aborts it if it has none. The status is `unknown` if the deadline passes first. */
+  async resolveOutcome(
+    transactionId: string,
+    options: CallOptions = {},
+  ): Promise<FinalOutcome | Extract<Outcome, { status: "unknown" }>> {
+    try {
+      return await this.#startCall(options).resolveOutcome(checkTransactionId(transactionId));
+    } catch (error) {
+      if (error instanceof UnavailableError)
+        return { status: "unknown", retryAfterMs: error.retryAfterMs, detail: error.message };
+      throw error;
+    }
+  }
+
+  #startCall({ timeoutMs, wasUnknown }: WriteOptions): Call {
+    return new Call(this.#pool, timeoutMs === undefined ? this.#timeoutMs : checkPositive("timeoutMs", timeoutMs), wasUnknown);
+  }
+}
+
+function parseSeed(seed: string, hasCaFile: boolean): string {
+  if (!/^https?:\/\/[^/?#@]+\/?$/.test(seed) || !URL.canParse(seed))
+    throwInvalid("seed", seed, "http://HOST:PORT or https://HOST:PORT");
+  if (hasCaFile && seed.startsWith("http:")) throwInvalid("seed", seed, "https://HOST:PORT, because caFile is set");
+  return new URL(seed).origin;
+}

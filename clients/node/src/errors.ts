@@ -1,0 +1,63 @@
+import type { FinalOutcome, Refusal } from "./results.js";
+
+/** The base class of this package's errors. A write that throws one had no effect. */
+export class PuckettError extends Error {
+  override name = this.constructor.name;
+}
+
+/** An argument is malformed or past a limit. */
+export class InvalidRequestError extends PuckettError {}
+
+/** The token is missing or wrong, or its role is too low. */
+export class DeniedError extends PuckettError {}
+
+/** The client is closed. */
+export class ClosedError extends PuckettError {}
+
+/** The transaction ID was used for another transaction, whose result is `outcome`. */
+export class MismatchError extends PuckettError {
+  constructor(
+    message: string,
+    readonly outcome: FinalOutcome,
+  ) {
+    super(message);
+  }
+}
+
+/** `connect` or a read got no result before its deadline. */
+export class UnavailableError extends PuckettError {
+  constructor(
+    message: string,
+    readonly refusal: Refusal,
+    /** The delay that an overloaded cluster asks for, or 0. */
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+/** @internal One request failed, and a retry may succeed. */
+export class AttemptError extends Error {
+  constructor(
+    message: string,
+    readonly details: {
+      /** Undefined if the request may have had an effect. */
+      readonly refusal?: Refusal;
+      readonly retryAfterMs?: number;
+      /** Set if a read-then-write transaction must start again, with this token. */
+      readonly retryToken?: Uint8Array;
+      /** The node has stopped responding, so no further request should go to it. */
+      readonly isConnectionLost?: boolean;
+    } = {},
+  ) {
+    super(message);
+  }
+}
+
+/** @internal Converts an API error. Only the listed codes prove that a write had no effect. */
+export function convertError(code: string, message: string, retryAfterMs: number, recorded?: FinalOutcome): Error {
+  if (code === "invalid_argument") return new InvalidRequestError(message);
+  if (code === "unauthenticated" || code === "permission_denied") return new DeniedError(message);
+  if (code === "already_exists" && recorded) return new MismatchError(message, recorded);
+  return new AttemptError(message, { retryAfterMs, isConnectionLost: code === "deadline_exceeded" });
+}

@@ -1,0 +1,162 @@
+import { Connection, type Credentials } from "./connection.js";
+import { AttemptError, ClosedError, DeniedError } from "./errors.js";
+
+const HANDSHAKE_TIMEOUT_MS = 3000;
+/** The number of nodes that are dialed at once, so that a silent one costs no time. */
+const CONCURRENT_DIAL_COUNT = 3;
+/** Limits the switching between responsive nodes while a shard is unreachable from all of them. */
+const MIN_CONNECTION_AGE_MS = 1000;
+
+/**
+ * Discovers the nodes and keeps one connection, so that all commits share batches. A node gets
+ * requests only after a handshake, so a failure to connect never makes an outcome unknown.
+ */
+export class NodePool {
+  readonly #connections = new Set<Connection>();
+  #current: Connection | undefined;
+  #replacement: Promise<Connection> | undefined;
+  #nodes: { url: string; isLeader: boolean }[] = [];
+  #clusterId: bigint | undefined;
+  #isClosed = false;
+
+  constructor(
+    private readonly seedUrls: readonly string[],
+    private readonly credentials: Credentials,
+  ) {}
+
+  /** Connects to a seed, and then moves to a follower in the background, which spreads the clients. */
+  async connect(): Promise<void> {
+    await this.#replaceConnection();
+    if (this.#nodes.length > 0) void this.#replaceConnection();
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.#current = undefined;
+    for (const connection of this.#connections) connection.close();
+  }
+
+  /** Returns the current connection if it is usable. */
+  getConnection(): Connection | undefined {
+    return this.#current?.isUsable ? this.#current : undefined;
+  }
+
+  async waitForConnection(timeoutMs: number): Promise<Connection> {
+    let timer: NodeJS.Timeout | undefined;
+    const timeout = new Promise<never>((_, reject) => {
+      timer = setTimeout(
+        () => reject(new AttemptError("no node responded before the deadline", { refusal: "unreachable" })),
+        timeoutMs,
+      );
+    });
+    try {
+      return await Promise.race([this.#replaceConnection(), timeout]);
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  /** Runs request, and switches to another node after a failure that this one may have caused. */
+  async runRequest<Result>(connection: Connection, request: () => Promise<Result>): Promise<Result> {
+    connection.requestCount++;
+    try {
+      return await request();
+    } catch (error) {
+      if (error instanceof AttemptError) this.#handleFailure(connection, error);
+      throw error;
+    } finally {
+      connection.requestCount--;
+      this.#closeIfUnused(connection);
+    }
+  }
+
+  #handleFailure(connection: Connection, { details }: AttemptError): void {
+    if (details.isConnectionLost) connection.isLost = true;
+    const mayBePartitioned = !details.retryAfterMs && [undefined, "unavailable", "unreachable"].includes(details.refusal);
+    if (mayBePartitioned && connection === this.#current && performance.now() - connection.createdAt > MIN_CONNECTION_AGE_MS) {
+      void this.#replaceConnection();
+    }
+  }
+
+  #closeIfUnused(connection: Connection): void {
+    if (connection !== this.#current && connection.requestCount === 0 && this.#connections.delete(connection)) connection.close();
+  }
+
+  /** The current connection serves until its replacement is ready, and closes after its last request. */
+  #replaceConnection(): Promise<Connection> {
+    if (this.#replacement === undefined) {
+      this.#replacement = this.#dialCandidates().finally(() => (this.#replacement = undefined));
+      this.#replacement.catch(() => undefined); // Only the calls that wait for it report its error.
+    }
+    return this.#replacement;
+  }
+
+  async #dialCandidates(): Promise<Connection> {
+    const errors: Error[] = [];
+    for (const urls of this.#listCandidateGroups()) {
+      this.#checkOpen();
+      const dialed = urls.map((url) => new Connection(url, this.credentials));
+      for (const connection of dialed) this.#connections.add(connection);
+      const previous = this.#current;
+      try {
+        return this.#setCurrent(await Promise.any(dialed.map((connection) => this.#performHandshake(connection))));
+      } catch (error) {
+        errors.push(...(error instanceof AggregateError ? (error.errors as Error[]) : []));
+      } finally {
+        for (const connection of previous ? [previous, ...dialed] : dialed) this.#closeIfUnused(connection);
+      }
+    }
+    this.#checkOpen();
+    for (const error of errors) if (error instanceof DeniedError) throw error;
+    const messages = errors.slice(0, CONCURRENT_DIAL_COUNT).map((error) => error.message);
+    throw new AttemptError(`cannot connect: ${messages.join("; ")}`, { refusal: "unreachable" });
+  }
+
+  #setCurrent(connection: Connection): Connection {
+    this.#checkOpen();
+    return (this.#current = connection);
+  }
+
+  #checkOpen(): void {
+    if (this.#isClosed) throw new ClosedError("the client is closed");
+  }
+
+  /**
+   * Followers have the most CPU time. The seeds come early, because a client behind a proxy has no
+   * route to the nodes. The current node comes last and alone: a partitioned one can win a handshake.
+   */
+  #listCandidateGroups(): string[][] {
+    const currentUrl = this.#current?.url;
+    const nodeUrls = this.#nodes
+      .filter(({ url }) => url !== currentUrl)
+      .map(({ url, isLeader }) => ({ url, rank: Number(isLeader) + Math.random() }))
+      .sort((first, second) => first.rank - second.rank)
+      .map(({ url }) => url);
+    const urls = [...new Set([...nodeUrls.slice(0, CONCURRENT_DIAL_COUNT), ...this.seedUrls, ...nodeUrls])].filter(
+      (url) => url !== currentUrl,
+    );
+    const groups = [];
+    while (urls.length > 0) groups.push(urls.splice(0, CONCURRENT_DIAL_COUNT));
+    return currentUrl === undefined ? groups : [...groups, [currentUrl]];
+  }
+
+  async #performHandshake(connection: Connection): Promise<Connection> {
+    try {
+      const { nodes, clusterId, fromGateway } = await connection.callUnary(HANDSHAKE_TIMEOUT_MS, (service, options) =>
+        service.listNodes({}, options),
+      );
+      // Another cluster has no record of the IDs, so a retry there would commit twice.
+      if (clusterId !== (this.#clusterId ??= clusterId)) {
+        throw new AttemptError(`the cluster ID is ${clusterId.toString(16)}, expected ${this.#clusterId.toString(16)}`);
+      }
+      const { protocol } = new URL(connection.url);
+      this.#nodes = fromGateway
+        ? []
+        : nodes.map((node) => ({ url: `${protocol}//${node.address}`, isLeader: node.preferredLeader }));
+      return connection;
+    } catch (error) {
+      if (error instanceof Error) error.message = `${connection.url}: ${error.message}`;
+      throw error;
+    }
+  }
+}

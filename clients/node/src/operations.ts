@@ -1,0 +1,123 @@
+// The steps of a transaction. Each function validates and copies its arguments.
+
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import * as api from "./generated/puckett/v1/store_pb.js";
+import type { Version } from "./results.js";
+import { checkInt64, checkList, checkRequestSize, checkString, checkUint64, throwInvalid } from "./validation.js";
+
+/** A number must be a safe integer. Use a bigint beyond 2^53-1. */
+export type Integer = number | bigint;
+
+/** The inclusive bounds of a counter. A new counter has a `min` of 0 and no `max` by default. */
+export interface CounterBounds {
+  readonly min?: Integer | undefined;
+  readonly max?: Integer | undefined;
+}
+
+/** One step of a transaction. It is immutable, so many transactions can share it. */
+export class Operation {
+  /** Makes the type nominal. */
+  declare private readonly brand: never;
+  /** @internal */
+  readonly message: api.Operation;
+  /** @internal The length of the key and value, counting UTF-16 code units for a string. */
+  readonly size: number;
+
+  /** @internal */
+  constructor(kind: MessageInitShape<typeof api.OperationSchema>["kind"], key: string, valueSize = 0) {
+    this.size = checkString("key", key).length + valueSize;
+    this.message = create(api.OperationSchema, { kind });
+  }
+}
+
+/** Stores a bytes row. */
+export function put(key: string, value: string | Uint8Array): Operation {
+  const content =
+    value instanceof Uint8Array
+      ? { case: "binaryValue" as const, value: new Uint8Array(value) }
+      : { case: "value" as const, value: checkString("value", value) };
+  return new Operation({ case: "put", value: { key, content } }, key, value.length);
+}
+
+/** Stores a counter. With `keepMin` or `keepMax`, an existing counter keeps that bound. */
+export function putCounter(
+  key: string,
+  value: Integer,
+  options: CounterBounds & { keepMin?: boolean; keepMax?: boolean } = {},
+): Operation {
+  const [keepMin, keepMax] = [Boolean(options.keepMin), Boolean(options.keepMax)];
+  return new Operation(
+    { case: "putCounter", value: { key, value: checkInt64("value", value), ...checkBounds(options), keepMin, keepMax } },
+    key,
+  );
+}
+
+/** Changes the given bounds of a counter, and keeps its value. */
+export function setBounds(key: string, bounds: CounterBounds): Operation {
+  return new Operation({ case: "setBounds", value: { key, ...checkBounds(bounds) } }, key);
+}
+
+/** Adds to a counter. With `create`, an absent row counts as a counter of 0 with the given bounds. */
+export function add(key: string, delta: Integer, options: CounterBounds & { create?: boolean } = {}): Operation {
+  const { min, max } = checkBounds(options);
+  return new Operation(
+    { case: "add", value: { key, delta: checkInt64("delta", delta), create: Boolean(options.create), min, max } },
+    key,
+  );
+}
+
+/** Removes a row, if it exists. */
+export function deleteRow(key: string): Operation {
+  return new Operation({ case: "delete", value: { key } }, key);
+}
+
+/** Rejects the transaction unless the row exists. */
+export function checkExists(key: string): Operation {
+  return new Operation({ case: "check", value: { key, condition: { case: "exists", value: true } } }, key);
+}
+
+/** Rejects the transaction if the row exists. */
+export function checkAbsent(key: string): Operation {
+  return new Operation({ case: "check", value: { key, condition: { case: "absent", value: true } } }, key);
+}
+
+/** Rejects the transaction unless the row has the `version` that a read returned. */
+export function checkVersion(key: string, version: Version): Operation {
+  const fields = version as Partial<Version> | undefined;
+  const value = {
+    timestamp: checkUint64("version.timestamp", fields?.timestamp),
+    deltaCount: checkUint64("version.deltaCount", fields?.deltaCount),
+    clusterId: checkUint64("version.clusterId", fields?.clusterId),
+  };
+  return new Operation({ case: "check", value: { key, condition: { case: "version", value } } }, key);
+}
+
+function checkBounds({ min, max }: CounterBounds): { min: bigint | undefined; max: bigint | undefined } {
+  return { min: min === undefined ? min : checkInt64("min", min), max: max === undefined ? max : checkInt64("max", max) };
+}
+
+/** @internal A request of a batch, with an estimate of its encoded size. */
+export interface Sized<Request> {
+  readonly request: Request;
+  readonly size: number;
+}
+
+/** @internal */
+export function buildCommit(
+  transactionId: string,
+  operations: readonly Operation[],
+  token?: Uint8Array,
+): Sized<api.CommitRequest> {
+  let size = 0;
+  const messages = [];
+  for (const operation of checkList("operations", operations)) {
+    if (!(operation instanceof Operation))
+      throwInvalid(`operations[${messages.length}]`, operation, "the result of a function such as add or put");
+    size += operation.size;
+    messages.push(operation.message);
+  }
+  return {
+    request: create(api.CommitRequestSchema, { transactionId, operations: messages, token }),
+    size: checkRequestSize(size) + (token?.length ?? 0),
+  };
+}

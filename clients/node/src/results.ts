@@ -1,0 +1,152 @@
+// The types that calls return, and their conversion from protobuf messages.
+
+import { type Duration, durationMs, timestampDate } from "@bufbuild/protobuf/wkt";
+import { AttemptError } from "./errors.js";
+import * as api from "./generated/puckett/v1/store_pb.js";
+
+export type Refusal = "conflict" | "overloaded" | "timeout" | "unavailable" | "unreachable" | "in_doubt";
+
+/** The operation whose bound or check failed. */
+export interface Failure {
+  readonly key: string;
+  readonly reason: "below_minimum" | "above_maximum" | "row_absent" | "row_exists" | "version_mismatch" | "not_counter";
+  readonly operationIndex: number;
+}
+
+interface Recorded {
+  /** An earlier request with the ID recorded the outcome. That can be a retried request of the same call. */
+  readonly duplicate: boolean;
+  /** The outcome is that of an earlier run of a transaction function, whose operations may have differed. */
+  readonly rerun: boolean;
+}
+
+interface Restorable {
+  /** Set in a restored cluster. The source cluster may have committed the ID after this time. */
+  readonly restorePoint: Date | undefined;
+}
+
+/** An outcome that never changes. */
+export type FinalOutcome =
+  | (Recorded & { readonly status: "committed" })
+  | (Recorded & { readonly status: "rejected"; readonly failure: Failure })
+  | (Restorable & { readonly status: "aborted" });
+
+/**
+ * The result of a write. With `refused`, this call had no effect. With `unknown`, it may have
+ * committed or may still commit. After either, repeat it with the same ID, or call `resolveOutcome`.
+ */
+export type Outcome =
+  | FinalOutcome
+  | { readonly status: "refused"; readonly refusal: Refusal; readonly retryAfterMs: number; readonly detail: string }
+  | { readonly status: "unknown"; readonly retryAfterMs: number; readonly detail: string };
+
+/** The result of `getOutcome`. An ID that is `not_found` or `pending` may still commit. */
+export type RecordedOutcome = FinalOutcome | (Restorable & { readonly status: "not_found" | "pending" });
+
+/** Identifies one state of a row, for `checkVersion`. */
+export interface Version {
+  readonly timestamp: bigint;
+  readonly deltaCount: bigint;
+  readonly clusterId: bigint;
+}
+
+/** The range of a counter over all outcomes of its undecided transactions. */
+export interface Bounds {
+  readonly key: string;
+  /** Undefined if the row is a counter in no outcome. */
+  readonly lowest: bigint | undefined;
+  readonly highest: bigint | undefined;
+  /** The row is absent or a bytes row in at least one outcome. */
+  readonly mayBeMissing: boolean;
+}
+
+/** The content of one key. */
+export class Row {
+  readonly key: string;
+  readonly exists: boolean;
+  /** A bigint for a counter, a string for valid UTF-8, and otherwise bytes. Undefined if the row is absent. */
+  readonly value: bigint | string | Uint8Array | undefined;
+  /** The bounds of a counter. `max` is undefined for an unbounded one. */
+  readonly min: bigint | undefined;
+  readonly max: bigint | undefined;
+  /** Undefined if the row is absent, or was read in a transaction function. */
+  readonly version: Version | undefined;
+
+  /** @internal */
+  constructor({ key, exists, content, version }: api.Row) {
+    this.key = key;
+    this.exists = exists;
+    this.value = content.case === "counter" ? content.value.value : content.value;
+    if (content.case === "counter") ({ min: this.min, max: this.max } = content.value);
+    this.version = version && { timestamp: version.timestamp, deltaCount: version.deltaCount, clusterId: version.clusterId };
+  }
+
+  /** Throws a TypeError unless the row is a counter. */
+  getCounter(): bigint {
+    return typeof this.value === "bigint" ? this.value : this.throwTypeError("a counter");
+  }
+
+  /** Throws a TypeError unless the row is valid UTF-8. */
+  getText(): string {
+    return typeof this.value === "string" ? this.value : this.throwTypeError("UTF-8 text");
+  }
+
+  /** Throws a TypeError if the row is absent or a counter. */
+  getBytes(): Uint8Array {
+    if (typeof this.value === "string") return new TextEncoder().encode(this.value);
+    return typeof this.value === "object" ? this.value : this.throwTypeError("a bytes row");
+  }
+
+  private throwTypeError(expected: string): never {
+    const kind = typeof this.value === "bigint" ? "a counter" : "a bytes row";
+    throw new TypeError(`row ${JSON.stringify(this.key)} is ${this.exists ? kind : "absent"}, expected ${expected}`);
+  }
+}
+
+/** One row for each key, in the same order. */
+export type Rows<Keys extends readonly string[]> = { -readonly [Index in keyof Keys]: Row };
+
+/** @internal */
+export function convertRows<Keys extends readonly string[]>(messages: api.Row[]): Rows<Keys> {
+  return messages.map((message) => new Row(message)) as Rows<Keys>;
+}
+
+/** @internal */
+export function convertDelay(delay: Duration | undefined): number {
+  return delay ? durationMs(delay) : 0;
+}
+
+/** @internal */
+export function convertRefusal(
+  reason: api.RefusalReason,
+  retryAfter: Duration | undefined,
+  retryToken: Uint8Array | undefined,
+): AttemptError {
+  const refusal = api.RefusalReason[reason] as Refusal;
+  return new AttemptError(`refused: ${refusal}`, { refusal, retryAfterMs: convertDelay(retryAfter), retryToken });
+}
+
+/** @internal Throws an AttemptError unless the status is final. */
+export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutcome {
+  if (message?.status === api.Status.committed)
+    return { status: "committed", duplicate: message.duplicate, rerun: message.rerun };
+  if (message?.status === api.Status.rejected && message.failure) {
+    const { key, reason, operationIndex } = message.failure;
+    const failure = { key, reason: api.FailureReason[reason] as Failure["reason"], operationIndex };
+    return { status: "rejected", duplicate: message.duplicate, rerun: message.rerun, failure };
+  }
+  if (message?.status === api.Status.aborted) return { status: "aborted", restorePoint: convertRestorePoint(message) };
+  if (message?.status === api.Status.refused && message.refusal)
+    throw convertRefusal(message.refusal, message.retryAfter, message.retryToken);
+  throw new AttemptError("the node could not determine the outcome", { retryAfterMs: convertDelay(message?.retryAfter) });
+}
+
+/** @internal */
+export function convertRecordedOutcome(message: api.Outcome): RecordedOutcome {
+  if (message.status !== api.Status.not_found && message.status !== api.Status.pending) return convertFinalOutcome(message);
+  return { status: message.status === api.Status.pending ? "pending" : "not_found", restorePoint: convertRestorePoint(message) };
+}
+
+function convertRestorePoint({ restorePoint }: api.Outcome): Date | undefined {
+  return restorePoint && timestampDate(restorePoint);
+}

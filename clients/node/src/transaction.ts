@@ -1,0 +1,114 @@
+import type { Call } from "./call.js";
+import { AttemptError, InvalidRequestError } from "./errors.js";
+import { buildCommit, type Operation } from "./operations.js";
+import { convertFinalOutcome, convertRefusal, convertRows, type FinalOutcome, type Outcome, type Rows } from "./results.js";
+import { checkKeys } from "./validation.js";
+
+/** One run of a transaction function. */
+export interface Transaction {
+  /** Reads keys in parallel. The rows are provisional: the transaction commits only if they are still current. */
+  read<const Keys extends readonly string[]>(keys: Keys): Promise<Rows<Keys>>;
+}
+
+/** Returns the operations to commit, or throws to commit nothing. It can run several times. */
+export type TransactionFunction = (transaction: Transaction) => readonly Operation[] | Promise<readonly Operation[]>;
+
+/** An error of the transaction function that is safe to report: its reads were valid, and the ID has not committed. */
+interface ConfirmedError {
+  readonly error: unknown;
+}
+
+class Attempt implements Transaction {
+  /** The token of the last successful Fetch. */
+  #token: Uint8Array | undefined;
+  /** The last Fetch. Each waits for the previous one, so that the token has all reads, and fails if that has failed. */
+  #lastFetch: Promise<unknown> = Promise.resolve();
+
+  constructor(
+    private readonly call: Call,
+    private readonly transactionId: string,
+    private readonly fingerprint: string,
+    private readonly retryToken: Uint8Array | undefined,
+  ) {}
+
+  async read<const Keys extends readonly string[]>(keys: Keys): Promise<Rows<Keys>> {
+    const checkedKeys = checkKeys(keys);
+    const rows = this.#lastFetch.then(() => this.#fetchRows<Keys>(checkedKeys));
+    this.#lastFetch = rows;
+    return rows;
+  }
+
+  async runFunction(transactionFunction: TransactionFunction): Promise<FinalOutcome | ConfirmedError> {
+    let operations: readonly Operation[];
+    try {
+      operations = await transactionFunction(this);
+    } catch (error) {
+      return this.#confirmError(error);
+    }
+    try {
+      await this.#lastFetch; // The function may have caught its error.
+      const request = buildCommit(this.transactionId, operations, this.#token);
+      return await this.call.retryRequest((connection, timeoutMs) => connection.commit(request, timeoutMs), true);
+    } catch (error) {
+      // Inconsistent rows can lead to invalid operations, or to none.
+      if (error instanceof InvalidRequestError) return this.#confirmError(error);
+      throw error;
+    }
+  }
+
+  async #fetchRows<Keys extends readonly string[]>(keys: string[]): Promise<Rows<Keys>> {
+    if (keys.length === 0) return convertRows([]);
+    const request = { keys, token: this.#token ?? this.retryToken, fingerprint: this.fingerprint };
+    return this.call.retryRequest(async (connection, timeoutMs) => {
+      const { rows, token, refusal, retryAfter } = await connection.callUnary(timeoutMs, (service, options) =>
+        service.fetch(request, options),
+      );
+      if (refusal !== undefined) throw convertRefusal(refusal, retryAfter, token);
+      this.#token = token;
+      return convertRows(rows);
+    });
+  }
+
+  async #confirmError(error: unknown): Promise<FinalOutcome | ConfirmedError> {
+    await this.#lastFetch.catch((fetchError: unknown) => {
+      if (!(fetchError instanceof InvalidRequestError)) throw fetchError;
+    });
+    const request = { transactionId: this.transactionId, token: this.#token };
+    if (request.token) {
+      const recorded = await this.call.retryRequest(async (connection, timeoutMs) => {
+        const { valid, outcome } = await connection.callUnary(timeoutMs, (service, options) =>
+          service.validate(request, options),
+        );
+        return valid ? undefined : convertFinalOutcome(outcome);
+      });
+      if (recorded) return recorded;
+    }
+    if (this.call.wasUnknown) {
+      // A delayed commit request could otherwise take effect after the caller has reported the error.
+      const resolved = await this.call.resolveOutcome(this.transactionId);
+      if (resolved.status !== "aborted") return { ...resolved, duplicate: true, rerun: true };
+    }
+    return { error };
+  }
+}
+
+/** @internal */
+export async function runTransaction(
+  call: Call,
+  transactionId: string,
+  fingerprint: string,
+  transactionFunction: TransactionFunction,
+): Promise<Outcome> {
+  let result: Outcome | ConfirmedError | undefined;
+  let retryToken: Uint8Array | undefined;
+  while (result === undefined) {
+    try {
+      result = await new Attempt(call, transactionId, fingerprint, retryToken).runFunction(transactionFunction);
+    } catch (error) {
+      if (error instanceof AttemptError) retryToken = error.details.retryToken;
+      else result = call.convertToOutcome(error);
+    }
+  }
+  if ("error" in result) throw result.error;
+  return result;
+}

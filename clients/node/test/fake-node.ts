@@ -1,0 +1,98 @@
+// A scripted server, for the responses that a cluster does not produce on demand.
+
+import { once } from "node:events";
+import { createServer, type Http2Session } from "node:http2";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { ConnectError, type ConnectRouter } from "@connectrpc/connect";
+import { connectNodeAdapter } from "@connectrpc/connect-node";
+import * as api from "../src/generated/puckett/v1/store_pb.js";
+
+interface Result {
+  readonly outcome?: MessageInitShape<typeof api.OutcomeSchema>;
+  readonly error?: MessageInitShape<typeof api.ErrorSchema>;
+}
+
+/** An error ends the stream. */
+export type Step = Result | ConnectError | "silence";
+
+export const COMMITTED: Step = { outcome: { status: api.Status.committed } };
+export const UNKNOWN: Step = { outcome: { status: api.Status.unknown } };
+export const UNREACHABLE: Step = { outcome: { status: api.Status.refused, refusal: api.RefusalReason.unreachable } };
+export const CONFLICT: Step = {
+  outcome: { status: api.Status.refused, refusal: api.RefusalReason.conflict, retryToken: Buffer.from("retry") },
+};
+export const OVERLOADED: Step = {
+  outcome: { status: api.Status.refused, refusal: api.RefusalReason.overloaded, retryAfter: { nanos: 300e6 } },
+};
+export const DENIED: Step = { error: { code: "unauthenticated", message: "the token has changed" } };
+export const INTERNAL: Step = { error: { code: "internal", message: "failure" } };
+
+/** Answers the n-th commit with script[n], and repeats the last step. */
+export class FakeNode {
+  address = "";
+  url = "";
+  readonly nodeList = { clusterId: 1n, fromGateway: false, nodes: [] as { address: string }[] };
+  resolvedStatus = api.Status.aborted;
+  readonly commits: api.CommitRequest[] = [];
+  readonly commitTimes: number[] = [];
+  batchCount = 0;
+  readonly fetchTokens: string[] = [];
+  readonly resolvedIds = new Set<string>();
+
+  readonly #server = createServer(connectNodeAdapter({ routes: (router) => this.#addRoutes(router) }));
+  readonly #sessions: Http2Session[] = [];
+
+  private constructor(private readonly script: readonly Step[]) {}
+
+  static async startServer(context: TestContext, script: readonly Step[] = [COMMITTED]): Promise<FakeNode> {
+    const node = new FakeNode(script);
+    node.#server.on("session", (session) => node.#sessions.push(session));
+    await once(node.#server.listen(0, "127.0.0.1"), "listening");
+    node.address = `127.0.0.1:${(node.#server.address() as AddressInfo).port}`;
+    node.url = `http://${node.address}`;
+    context.after(() => node.stopServer());
+    return node;
+  }
+
+  stopServer(): void {
+    this.#server.close();
+    for (const session of this.#sessions) session.destroy();
+  }
+
+  #addRoutes(router: ConnectRouter): void {
+    router.service(api.StoreService, {
+      listNodes: () => this.nodeList,
+      commitStream: (batches) => this.#answerCommits(batches),
+      fetch: ({ keys, token }) => {
+        this.fetchTokens.push(Buffer.from(token).toString());
+        return { rows: keys.map((key) => ({ key })), token: Buffer.from(`fetch ${this.fetchTokens.length}`) };
+      },
+      validate: () => ({ valid: true }),
+      resolveOutcome: ({ transactionId }) => {
+        this.resolvedIds.add(transactionId);
+        return { status: this.resolvedStatus };
+      },
+    });
+  }
+
+  async *#answerCommits(
+    batches: AsyncIterable<api.CommitBatchRequest>,
+  ): AsyncGenerator<{ results: (Result & { index: bigint })[] }> {
+    let index = 0n;
+    for await (const { requests } of batches) {
+      this.batchCount++;
+      const results = [];
+      for (const request of requests) {
+        const step = this.script[this.commits.length] ?? this.script.at(-1);
+        this.commits.push(request);
+        this.commitTimes.push(performance.now());
+        if (step instanceof ConnectError) throw step;
+        if (step !== "silence") results.push({ ...step, index });
+        index++;
+      }
+      yield { results };
+    }
+  }
+}

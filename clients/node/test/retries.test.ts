@@ -1,0 +1,168 @@
+// Retries and failover, against scripted servers.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { Status } from "../src/generated/puckett/v1/store_pb.js";
+import { add, Client, ClosedError } from "../src/index.js";
+import { COMMITTED, CONFLICT, DENIED, FakeNode, INTERNAL, OVERLOADED, type Step, UNKNOWN, UNREACHABLE } from "./fake-node.js";
+
+const OPERATIONS = [add("seats", -1)];
+const STREAM_ERROR = new ConnectError("the stream has ended", Code.InvalidArgument);
+
+async function connectClient(context: TestContext, ...nodes: FakeNode[]): Promise<Client> {
+  const client = await Client.connect(nodes.map((node) => node.url));
+  context.after(() => client.close());
+  return client;
+}
+
+async function startClient(context: TestContext, ...script: Step[]): Promise<{ node: FakeNode; client: Client }> {
+  const node = await FakeNode.startServer(context, script);
+  return { node, client: await connectClient(context, node) };
+}
+
+async function waitUntil(isDone: () => boolean): Promise<void> {
+  const deadline = performance.now() + 10_000;
+  while (!isDone()) {
+    assert(performance.now() < deadline);
+    await sleep(5);
+  }
+}
+
+const STATUS_CASES: [string, Step[], string][] = [
+  ["transient failures", [UNREACHABLE, UNKNOWN, INTERNAL, STREAM_ERROR, COMMITTED], "committed"],
+  ["only refusals", [UNREACHABLE], "refused"],
+  ["unknown and refusals", [UNKNOWN, UNREACHABLE], "unknown"],
+  ["an error and refusals", [INTERNAL, UNREACHABLE], "unknown"],
+  ["a broken stream and refusals", [STREAM_ERROR, UNREACHABLE], "unknown"],
+  ["a timeout and refusals", ["silence", UNREACHABLE], "unknown"],
+  ["unknown and a permanent error", [UNKNOWN, DENIED], "unknown"],
+];
+for (const [name, script, expectedStatus] of STATUS_CASES) {
+  test(`a commit is ${expectedStatus} after ${name}`, async (context) => {
+    const { node, client } = await startClient(context, ...script);
+    assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: 2000 })).status, expectedStatus);
+    assert(node.commits.length > 1);
+    for (const request of node.commits) assert.deepEqual(request, node.commits[0]);
+  });
+}
+
+test("wasUnknown prevents refused", async (context) => {
+  const { client } = await startClient(context, UNREACHABLE);
+  assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: 200, wasUnknown: true })).status, "unknown");
+});
+
+test("the retry delay is honored", async (context) => {
+  const { node, client } = await startClient(context, OVERLOADED, COMMITTED, OVERLOADED);
+  assert.equal((await client.commit("first", OPERATIONS)).status, "committed");
+  assert(Math.max(...node.commitTimes) - Math.min(...node.commitTimes) >= 299);
+  const expected = { status: "refused", refusal: "overloaded", retryAfterMs: 300, detail: "refused: overloaded" };
+  assert.deepEqual(await client.commit("second", OPERATIONS, { timeoutMs: 300 }), expected);
+  assert.equal(node.commits.length, 3);
+});
+
+test("a silent request ends at its deadline, and delays no other", { timeout: 5000 }, async (context) => {
+  const { client } = await startClient(context, "silence", COMMITTED);
+  const calls = ["silent", "other"].map(async (id) => (await client.commit(id, OPERATIONS, { timeoutMs: 1000 })).status);
+  assert.equal(await Promise.race(calls), "committed");
+  assert.equal(await calls[0], "unknown");
+});
+
+test("concurrent commits share batches", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  await Promise.all(Array.from({ length: 2000 }, (_, index) => client.commit(`order-${index}`, OPERATIONS)));
+  assert.equal(node.commits.length, 2000);
+  assert(node.batchCount < 100);
+});
+
+for (const [name, step] of Object.entries<Step>({ silent: "silence", partitioned: UNREACHABLE, failing: STREAM_ERROR })) {
+  test(`a commit fails over from a ${name} node`, async (context) => {
+    const [faulty, healthy] = [await FakeNode.startServer(context, [step]), await FakeNode.startServer(context)];
+    healthy.nodeList.clusterId = 2n; // The client cannot move to it yet.
+    faulty.nodeList.nodes.push({ address: healthy.address });
+    const client = await connectClient(context, faulty);
+    await sleep(200);
+    const outcome = client.commit("order", OPERATIONS, { timeoutMs: 4000 });
+    await waitUntil(() => faulty.commits.length > 0);
+    healthy.nodeList.clusterId = 1n;
+    assert.equal((await outcome).status, "committed");
+    assert.deepEqual(healthy.commits, faulty.commits.slice(0, 1));
+  });
+}
+
+for (const [name, fromGateway, clusterId, expectedStatus] of [
+  ["replaces a dead seed", false, 1n, "committed"],
+  ["does not replace a gateway", true, 1n, "refused"],
+  ["of another cluster is not used", false, 2n, "refused"],
+] as const) {
+  test(`a discovered node ${name}`, async (context) => {
+    const [seed, other] = [await FakeNode.startServer(context), await FakeNode.startServer(context)];
+    seed.nodeList.nodes.push({ address: other.address });
+    seed.nodeList.fromGateway = fromGateway;
+    other.nodeList.clusterId = clusterId;
+    const client = await connectClient(context, seed);
+    assert.equal((await client.commit("first", OPERATIONS)).status, "committed");
+    seed.stopServer();
+    await sleep(200); // The client notices the end of the stream, so it sends nothing to the seed.
+    assert.equal((await client.commit("second", OPERATIONS, { timeoutMs: 500 })).status, expectedStatus);
+  });
+}
+
+test("connect skips a dead seed", async (context) => {
+  const [dead, live] = [await FakeNode.startServer(context), await FakeNode.startServer(context)];
+  dead.stopServer();
+  await assert.rejects(Client.connect(dead.url), { name: "UnavailableError", message: new RegExp(dead.address) });
+  const client = await connectClient(context, dead, live);
+  assert.equal((await client.commit("order", OPERATIONS)).status, "committed");
+});
+
+test("close leaves a sent commit unknown", async (context) => {
+  const { node, client } = await startClient(context, "silence");
+  const outcome = client.commit("order", OPERATIONS);
+  await waitUntil(() => node.commits.length > 0);
+  client.close();
+  assert.deepEqual(await outcome, { status: "unknown", retryAfterMs: 0, detail: "the client is closed" });
+  await assert.rejects(client.commit("late", OPERATIONS), ClosedError);
+});
+
+for (const [resolvedStatus, expected] of [
+  [Status.aborted, "Error: sold out"],
+  [Status.committed, "committed"],
+  [Status.unknown, "unknown"],
+] as const) {
+  test(`a function's error after an unknown commit is resolved first, to ${Status[resolvedStatus]}`, async (context) => {
+    const { node, client } = await startClient(context, UNKNOWN, CONFLICT);
+    node.resolvedStatus = resolvedStatus;
+    const outcome = client.transact(
+      "order",
+      async (transaction) => {
+        await transaction.read(["seats"]);
+        if (node.commits.length > 0) throw new Error("sold out");
+        return OPERATIONS;
+      },
+      { timeoutMs: 1000 },
+    );
+    assert.equal(await outcome.then(({ status }) => status, String), expected);
+    assert.deepEqual(node.fetchTokens, ["", "retry"]);
+    assert.deepEqual([...node.resolvedIds], ["order"]);
+  });
+}
+
+test("concurrent reads of a transaction extend one token", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  await client.transact("order", async (transaction) => {
+    await Promise.all([transaction.read(["first"]), transaction.read(["second"])]);
+    return OPERATIONS;
+  });
+  assert.deepEqual(
+    [...node.fetchTokens, ...node.commits.map(({ token }) => Buffer.from(token).toString())],
+    ["", "fetch 1", "fetch 2"],
+  );
+});
+
+test("a transaction sends no commit after its deadline", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  const outcome = await client.transact("order", () => sleep(100, OPERATIONS), { timeoutMs: 50 });
+  assert.deepEqual([outcome.status === "refused" && outcome.refusal, node.commits], ["timeout", []]);
+});

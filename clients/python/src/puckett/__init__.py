@@ -1,0 +1,47 @@
+"""Client for Puckett, a sharded transactional store. Client blocks, and AsyncClient is for asyncio."""
+
+from ._async_client import AsyncClient
+from ._client import Client, Transaction
+from ._errors import ClosedError, DeniedError, InvalidRequestError, MismatchError, PuckettError, UnavailableError
+from ._operations import (
+    Operation,
+    add,
+    check_absent,
+    check_exists,
+    check_version,
+    delete_row,
+    put,
+    put_counter,
+    set_bounds,
+)
+from ._results import Bounds, Failure, Outcome, Refusal, Row, Status, Version
+from ._transaction import AsyncTransaction
+
+__all__ = [
+    "AsyncClient",
+    "AsyncTransaction",
+    "Bounds",
+    "Client",
+    "ClosedError",
+    "DeniedError",
+    "Failure",
+    "InvalidRequestError",
+    "MismatchError",
+    "Operation",
+    "Outcome",
+    "PuckettError",
+    "Refusal",
+    "Row",
+    "Status",
+    "Transaction",
+    "UnavailableError",
+    "Version",
+    "add",
+    "check_absent",
+    "check_exists",
+    "check_version",
+    "delete_row",
+    "put",
+    "put_counter",
+    "set_bounds",
+]

@@ -1,0 +1,187 @@
+"""The client for asyncio, which also holds the logic of the blocking one."""
+
+import os
+import re
+from collections.abc import AsyncGenerator, Iterable, Sequence
+from pathlib import Path
+from typing import Self
+
+from ._call import Call
+from ._connection import Credentials
+from ._errors import AttemptError, InvalidRequestError, PuckettError, UnavailableError
+from ._node_pool import NodePool
+from ._operations import Operation, encode_commit
+from ._results import Bounds, Outcome, Row, convert_bounds, convert_recorded_outcome, convert_row
+from ._scheduler import AsyncioScheduler, Scheduler
+from ._transaction import AsyncTransactionFunction, run_transaction
+from ._validation import check_int64, check_keys, check_request_size, check_string, check_timeout, raise_invalid
+from .v1 import store_pb2 as api
+
+DEFAULT_TIMEOUT = 10.0
+DEFAULT_PAGE_SIZE = 1000
+
+
+class AsyncClient:
+    """A client of one cluster. Share it among the tasks of an event loop: it batches concurrent calls.
+
+    A `timeout` is in seconds, and limits a call with all its retries. A cancelled write is unknown.
+    """
+
+    def __init__(self, pool: NodePool, timeout: float) -> None:
+        """Use `connect`."""
+        self._pool = pool
+        self._timeout = timeout
+
+    @classmethod
+    async def connect(
+        cls,
+        seeds: str | Iterable[str],
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Self:
+        """Connects to one of the seed URLs, which are nodes or gateways, and discovers the other nodes.
+
+        `token` defaults to the environment variable PUCKETT_TOKEN, and `ca_file` is the cluster's ca.pem.
+        """
+        return cls(await connect_pool(seeds, token, ca_file, AsyncioScheduler(), timeout), timeout)
+
+    def close(self) -> None:
+        """Closes the connections. Writes in progress end as unknown."""
+        self._pool.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    async def commit(
+        self,
+        transaction_id: str,
+        operations: Sequence[Operation],
+        *,
+        timeout: float | None = None,
+        was_unknown: bool = False,
+    ) -> Outcome:
+        """Applies `operations` atomically and in order, at most once for `transaction_id`. Always check the status.
+
+        Set `was_unknown` if an earlier call with the ID was unknown, or its result was lost. This
+        call then never ends as refused.
+        """
+        request = encode_commit(check_string("transaction_id", transaction_id), operations)
+        call = self._start_call(timeout, was_unknown)
+        try:
+            return await call.commit_request(request)
+        except PuckettError as error:
+            return call.convert_to_outcome(error)
+
+    async def transact(
+        self,
+        transaction_id: str,
+        function: AsyncTransactionFunction,
+        *,
+        fingerprint: str = "",
+        timeout: float | None = None,
+        was_unknown: bool = False,
+    ) -> Outcome:
+        """Commits the operations that `function` returns if the rows that it read are unchanged, or else reruns it.
+
+        Its exception is raised only if those rows were current and `transaction_id` has not committed.
+        `fingerprint` identifies the request, to detect the reuse of an ID; the default is the set of
+        keys of the first read.
+        """
+        check_string("transaction_id", transaction_id)
+        check_string("fingerprint", fingerprint)
+        return await run_transaction(self._start_call(timeout, was_unknown), transaction_id, fingerprint, function)
+
+    async def read(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Row]:
+        """Returns one row for each key, strictly serializably."""
+        request = api.ReadRequest(keys=check_keys(keys))
+        if not request.keys:
+            return []
+        rows = await self._start_call(timeout).call_unary(
+            "Read", request, api.ReadResponse, lambda response: response.rows
+        )
+        return [convert_row(row) for row in rows]
+
+    async def get_bounds(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Bounds]:
+        """Returns the lowest and highest possible value of counters. It never waits for a lock."""
+        batch = api.GetBoundsBatchRequest()
+        if not batch.requests.add(keys=check_keys(keys)).keys:
+            return []
+        request = check_request_size(batch.SerializeToString())
+        messages = await self._start_call(timeout).retry_request(
+            lambda connection, request_timeout: connection.get_bounds(request, request_timeout, self._pool.scheduler)
+        )
+        return [convert_bounds(message) for message in messages]
+
+    async def scan(
+        self, prefix: str, *, page_size: int = DEFAULT_PAGE_SIZE, timeout: float | None = None
+    ) -> AsyncGenerator[Row, None]:
+        """Yields the rows with `prefix` in key order, including all that were committed before. It is not a snapshot.
+
+        `timeout` applies to each page.
+        """
+        if not 0 < check_int64("page_size", page_size) <= 10_000:
+            raise_invalid("page_size", page_size, "1 to 10000")
+        request = api.ScanRequest(prefix=check_string("prefix", prefix), limit=page_size)
+        while True:
+            page = await self._start_call(timeout).call_unary("Scan", request, api.ScanResponse, lambda page: page)
+            for row in page.rows:
+                yield convert_row(row)
+            if not page.next_page_token:
+                return
+            request.page_token = page.next_page_token
+
+    async def get_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:
+        """Returns the recorded outcome of an ID, or the non-final not_found or pending. It has no side effect."""
+        request = api.OutcomeRequest(transaction_id=check_string("transaction_id", transaction_id))
+        return await self._start_call(timeout).call_unary("GetOutcome", request, api.Outcome, convert_recorded_outcome)
+
+    async def resolve_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:
+        """Returns the final outcome of an ID, and aborts it if it has none. At the deadline it is unknown."""
+        try:
+            return await self._start_call(timeout).resolve_outcome(check_string("transaction_id", transaction_id))
+        except UnavailableError as error:
+            return Outcome("unknown", retry_after=error.retry_after, detail=str(error))
+
+    def _start_call(self, timeout: float | None, was_unknown: bool = False) -> Call:
+        return Call(self._pool, self._timeout if timeout is None else check_timeout(timeout), was_unknown)
+
+
+async def connect_pool(
+    seeds: str | Iterable[str],
+    token: str | None,
+    ca_file: str | os.PathLike[str] | None,
+    scheduler: Scheduler,
+    timeout: float,
+) -> NodePool:
+    urls = [_parse_seed(seed, ca_file is not None) for seed in ([seeds] if isinstance(seeds, str) else seeds)]
+    if not urls:
+        raise_invalid("seeds", seeds, "at least one URL")
+    pool = NodePool(urls, _load_credentials(token, ca_file), scheduler)
+    try:
+        await pool.connect(check_timeout(timeout))
+    except BaseException as error:
+        pool.close()
+        if isinstance(error, AttemptError):
+            raise UnavailableError(str(error), "unreachable") from None
+        raise
+    return pool
+
+
+def _parse_seed(seed: str, has_ca_file: bool) -> str:
+    if not re.fullmatch(r"https?://[^/?#@\s]+:\d+/?", check_string("seed", seed)):
+        raise_invalid("seed", seed, "http://HOST:PORT or https://HOST:PORT")
+    if has_ca_file and seed.startswith("http:"):
+        raise_invalid("seed", seed, "https://HOST:PORT, because ca_file is set")
+    return seed.rstrip("/")
+
+
+def _load_credentials(token: str | None, ca_file: str | os.PathLike[str] | None) -> Credentials:
+    token = (os.environ.get("PUCKETT_TOKEN", "") if token is None else token).strip()
+    if not re.fullmatch(r"[!-~]*", token):
+        raise InvalidRequestError("token has whitespace or a character that is not ASCII")
+    return Credentials(token, None if ca_file is None else Path(ca_file).read_bytes())

@@ -1,0 +1,104 @@
+"""Retries within the deadline of one call."""
+
+import random
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from google.protobuf.message import Message
+
+from ._connection import Connection, Response
+from ._errors import AttemptError, MismatchError, PuckettError, UnavailableError
+from ._node_pool import NodePool
+from ._results import Outcome, convert_final_outcome
+from .v1 import store_pb2 as api
+
+T = TypeVar("T")
+
+_FIRST_BACKOFF = 0.01
+_MAX_BACKOFF = 0.25
+# A retry with less time would tend to end as unknown, although the earlier requests were refused.
+_MIN_RETRY_TIMEOUT = 0.05
+# A request gets a third of the call's timeout, but at least this, so that a silent node leaves time for another.
+_MIN_REQUEST_TIMEOUT = 1.0
+
+
+class Call:
+    """The deadline and retry state of one call of a client method."""
+
+    __slots__ = ("_backoff", "_deadline", "_pool", "_request_timeout", "was_unknown")
+
+    def __init__(self, pool: NodePool, timeout: float, was_unknown: bool) -> None:
+        self._pool = pool
+        self._deadline = time.monotonic() + timeout
+        self._request_timeout = max(timeout / 3, _MIN_REQUEST_TIMEOUT)
+        self._backoff = _FIRST_BACKOFF
+        self.was_unknown = was_unknown
+        """A request with the call's transaction ID may have had an effect, or may still have one."""
+
+    async def retry_request(self, send: Callable[[Connection, float], Awaitable[T]], is_write: bool = False) -> T:
+        """Repeats `send` until it has a result. Raises UnavailableError at the deadline.
+
+        An AttemptError escapes only if it has a `retry_token`, after its retry delay.
+        """
+        pool = self._pool
+        while True:
+            try:
+                while (connection := pool.acquire_connection()) is None:
+                    await pool.wait_for_connection(self._get_remaining_time())
+                try:
+                    return await send(connection, min(self._get_remaining_time(), self._request_timeout))
+                except AttemptError as error:
+                    pool.handle_failure(connection, error)
+                    raise
+                finally:
+                    pool.release_connection(connection)
+            except AttemptError as error:
+                if is_write and error.refusal is None:
+                    self.was_unknown = True
+                await self._wait_before_retry(error)
+                if error.retry_token:
+                    raise
+
+    def commit_request(self, request: bytes) -> Awaitable[Outcome]:
+        scheduler = self._pool.scheduler
+        return self.retry_request(lambda connection, timeout: connection.commit(request, timeout, scheduler), True)
+
+    def call_unary(
+        self, method: str, request: Message, response_type: type[Response], convert: Callable[[Response], T]
+    ) -> Awaitable[T]:
+        """`convert` raises AttemptError for a response that calls for a retry."""
+
+        async def send_request(connection: Connection, timeout: float) -> T:
+            return convert(await connection.call_unary(method, request, response_type, timeout, self._pool.scheduler))
+
+        return self.retry_request(send_request)
+
+    def resolve_outcome(self, transaction_id: str) -> Awaitable[Outcome]:
+        request = api.OutcomeRequest(transaction_id=transaction_id)
+        return self.call_unary("ResolveOutcome", request, api.Outcome, convert_final_outcome)
+
+    def convert_to_outcome(self, error: PuckettError) -> Outcome:
+        """Returns the outcome of a write that `error` ended, or raises it if the write certainly had no effect."""
+        retry_after = error.retry_after if isinstance(error, UnavailableError) else 0
+        if self.was_unknown and not isinstance(error, MismatchError):
+            return Outcome("unknown", retry_after=retry_after, detail=str(error))
+        if isinstance(error, UnavailableError):
+            return Outcome("refused", refusal=error.refusal, retry_after=retry_after, detail=str(error))
+        raise error
+
+    def _get_remaining_time(self) -> float:
+        remaining = self._deadline - time.monotonic()
+        if remaining <= 0:
+            raise UnavailableError("the deadline passed before the request was sent", "timeout")
+        return remaining
+
+    async def _wait_before_retry(self, error: AttemptError) -> None:
+        # After a conflict the retry waits in the row's lock queue instead.
+        delay = 0 if error.refusal == "conflict" else max(error.retry_after, self._backoff) * random.uniform(1, 1.5)
+        if time.monotonic() + delay + _MIN_RETRY_TIMEOUT > self._deadline:
+            refusal = error.refusal or ("overloaded" if error.retry_after else "unavailable")
+            raise UnavailableError(str(error), refusal, error.retry_after) from None
+        if delay:
+            self._backoff = min(2 * self._backoff, _MAX_BACKOFF)
+            await self._pool.scheduler.sleep_for(delay)

@@ -1,0 +1,110 @@
+"""The blocking client. It runs the coroutines of AsyncClient in the caller's thread, without an event loop."""
+
+import os
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Self
+
+from ._async_client import DEFAULT_PAGE_SIZE, DEFAULT_TIMEOUT, AsyncClient, connect_pool
+from ._operations import Operation
+from ._results import Bounds, Outcome, Row
+from ._scheduler import BlockingScheduler, run_blocking
+from ._transaction import AsyncTransaction
+
+
+class Transaction:
+    """One run of a transaction function."""
+
+    def __init__(self, transaction: AsyncTransaction) -> None:
+        self._transaction = transaction
+
+    def read(self, keys: Iterable[str]) -> list[Row]:
+        """Reads keys in parallel. The rows are provisional: the transaction commits only if they are still current."""
+        return run_blocking(self._transaction.read(keys))
+
+
+class Client:
+    """A client of one cluster. Share it among the threads of a process: it batches concurrent calls.
+
+    AsyncClient documents the methods in full.
+    """
+
+    def __init__(self, client: AsyncClient) -> None:
+        """Use `connect`."""
+        self._client = client
+
+    @classmethod
+    def connect(
+        cls,
+        seeds: str | Iterable[str],
+        *,
+        token: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Self:
+        """Connects to one of the seed URLs, and discovers the other nodes."""
+        return cls(
+            AsyncClient(run_blocking(connect_pool(seeds, token, ca_file, BlockingScheduler(), timeout)), timeout)
+        )
+
+    def close(self) -> None:
+        """Closes the connections. Writes in progress end as unknown."""
+        self._client.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def commit(
+        self,
+        transaction_id: str,
+        operations: Sequence[Operation],
+        *,
+        timeout: float | None = None,
+        was_unknown: bool = False,
+    ) -> Outcome:
+        """Applies `operations` atomically and in order, at most once for `transaction_id`. Always check the status."""
+        return run_blocking(self._client.commit(transaction_id, operations, timeout=timeout, was_unknown=was_unknown))
+
+    def transact(
+        self,
+        transaction_id: str,
+        function: Callable[[Transaction], Sequence[Operation]],
+        *,
+        fingerprint: str = "",
+        timeout: float | None = None,
+        was_unknown: bool = False,
+    ) -> Outcome:
+        """Commits the operations that `function` returns if the rows that it read are unchanged, or else reruns it."""
+
+        async def run_function(transaction: AsyncTransaction) -> Sequence[Operation]:
+            return function(Transaction(transaction))
+
+        return run_blocking(
+            self._client.transact(
+                transaction_id, run_function, fingerprint=fingerprint, timeout=timeout, was_unknown=was_unknown
+            )
+        )
+
+    def read(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Row]:
+        """Returns one row for each key, strictly serializably."""
+        return run_blocking(self._client.read(keys, timeout=timeout))
+
+    def get_bounds(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Bounds]:
+        """Returns the lowest and highest possible value of counters. It never waits for a lock."""
+        return run_blocking(self._client.get_bounds(keys, timeout=timeout))
+
+    def scan(self, prefix: str, *, page_size: int = DEFAULT_PAGE_SIZE, timeout: float | None = None) -> Iterator[Row]:
+        """Yields the rows with `prefix` in key order. It is not a snapshot."""
+        rows = self._client.scan(prefix, page_size=page_size, timeout=timeout)
+        while (row := run_blocking(anext(rows, None))) is not None:
+            yield row
+
+    def get_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:
+        """Returns the recorded outcome of an ID, or the non-final not_found or pending. It has no side effect."""
+        return run_blocking(self._client.get_outcome(transaction_id, timeout=timeout))
+
+    def resolve_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:
+        """Returns the final outcome of an ID, and aborts it if it has none."""
+        return run_blocking(self._client.resolve_outcome(transaction_id, timeout=timeout))

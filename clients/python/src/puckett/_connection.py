@@ -1,0 +1,132 @@
+"""One gRPC channel to a node or gateway."""
+
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import grpc
+from google.protobuf.duration_pb2 import Duration
+from google.protobuf.message import Message
+from grpc_status import rpc_status
+
+from ._batch_stream import BatchStream
+from ._errors import AttemptError, convert_error
+from ._results import Outcome, convert_delay, convert_final_outcome
+from ._scheduler import Scheduler, Waiter
+from ._validation import check_request_size
+from .v1 import store_pb2 as api
+
+Response = TypeVar("Response", bound=Message)
+
+_SERVICE_PATH = "/puckett.v1.StoreService/"
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.enable_http_proxy", 0),
+    # Otherwise a new channel inherits the reconnection backoff of an earlier one to the same address.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+
+
+@dataclass(frozen=True)
+class Credentials:
+    token: str = field(repr=False)
+    ca: bytes | None
+    """The CA certificate in PEM."""
+
+
+class Connection:
+    """Its methods make one request, and never retry. They are thread-safe."""
+
+    def __init__(self, url: str, credentials: Credentials) -> None:
+        self.url = url
+        self.created_at = time.monotonic()
+        self.request_count = 0
+        """The number of requests in progress, which NodePool maintains."""
+        self.is_lost = False
+        """A request got no response, or a stream has ended."""
+        scheme, address = url.split("://")
+        self._channel = (
+            grpc.secure_channel(f"dns:///{address}", grpc.ssl_channel_credentials(credentials.ca), _CHANNEL_OPTIONS)
+            if scheme == "https"
+            else grpc.insecure_channel(f"dns:///{address}", _CHANNEL_OPTIONS)
+        )
+        self._metadata = [("authorization", f"Bearer {credentials.token}")] if credentials.token else []
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._commit_stream: BatchStream[api.CommitResult] | None = None
+        self._bounds_stream: BatchStream[api.GetBoundsResult] | None = None
+
+    async def commit(self, request: bytes, timeout: float, scheduler: Scheduler) -> Outcome:
+        with self._lock:
+            if self._commit_stream is None:
+                self._commit_stream = BatchStream(api.CommitBatchRequest, self._open_commit_stream, self._mark_lost)
+        result = await self._commit_stream.send_request(request, timeout, scheduler)
+        if result.HasField("error"):
+            recorded = convert_final_outcome(result.outcome) if result.HasField("outcome") else None
+            raise convert_error(
+                result.error.code, result.error.message, convert_delay(result.error.retry_after), recorded
+            )
+        return convert_final_outcome(result.outcome)
+
+    async def get_bounds(self, request: bytes, timeout: float, scheduler: Scheduler) -> Iterable[api.Bounds]:
+        with self._lock:
+            if self._bounds_stream is None:
+                self._bounds_stream = BatchStream(api.GetBoundsBatchRequest, self._open_bounds_stream, self._mark_lost)
+        result = await self._bounds_stream.send_request(request, timeout, scheduler)
+        if result.HasField("error"):
+            raise convert_error(result.error.code, result.error.message, convert_delay(result.error.retry_after))
+        return result.bounds
+
+    async def call_unary(
+        self, method: str, request: Message, response_type: type[Response], timeout: float, scheduler: Scheduler
+    ) -> Response:
+        encoded = check_request_size(request.SerializeToString())
+        waiter: Waiter[bool] = scheduler.create_waiter()
+        with self._lock:
+            self._check_open()
+            future = self._channel.unary_unary(_SERVICE_PATH + method).future(encoded, timeout, self._metadata)
+        future.add_done_callback(lambda _: waiter.set_value(True))
+        if not await waiter.wait_for_value(timeout):
+            raise AttemptError(f"no response in {timeout:.3f} s", is_connection_lost=True)
+        if future.code() != grpc.StatusCode.OK:
+            raise _convert_status(future)
+        return response_type.FromString(future.result())
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+        self._channel.close()
+
+    def _open_commit_stream(self, batches: Iterator[bytes]) -> Iterator[Iterable[api.CommitResult]]:
+        responses = self._open_stream("CommitStream", batches)
+        return (api.CommitBatchResponse.FromString(response).results for response in responses)
+
+    def _open_bounds_stream(self, batches: Iterator[bytes]) -> Iterator[Iterable[api.GetBoundsResult]]:
+        responses = self._open_stream("GetBoundsStream", batches)
+        return (api.GetBoundsBatchResponse.FromString(response).results for response in responses)
+
+    def _open_stream(self, method: str, batches: Iterator[bytes]) -> Iterator[bytes]:
+        self._check_open()
+        responses: Iterator[bytes] = self._channel.stream_stream(_SERVICE_PATH + method)(
+            batches, metadata=self._metadata
+        )
+        return responses
+
+    def _mark_lost(self) -> None:
+        self.is_lost = True
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise AttemptError("the connection was closed", "unavailable")
+
+
+def _convert_status(call: grpc.Call) -> Exception:
+    status = rpc_status.from_call(call)
+    recorded, retry_after = None, Duration()
+    for detail in status.details if status else ():
+        detail.Unpack(retry_after)
+        if detail.Unpack(outcome := api.Outcome()):
+            recorded = convert_final_outcome(outcome)
+    return convert_error(call.code().name.lower(), call.details(), convert_delay(retry_after), recorded)

@@ -1,0 +1,198 @@
+"""Discovery of the nodes, and failover between them."""
+
+import copy
+import os
+import random
+import threading
+import time
+from queue import SimpleQueue
+
+from ._connection import Connection, Credentials
+from ._errors import AttemptError, ClosedError, DeniedError, PuckettError
+from ._scheduler import BlockingScheduler, Scheduler, Waiter, run_blocking
+from .v1 import store_pb2 as api
+
+_HANDSHAKE_TIMEOUT = 3.0
+# The number of nodes that are dialed at once, so that a silent one costs no time.
+_CONCURRENT_DIAL_COUNT = 3
+# Limits the switching between responsive nodes while a shard is unreachable from all of them.
+_MIN_CONNECTION_AGE = 1.0
+
+_Handshake = tuple[Connection, api.ListNodesResponse | Exception]
+
+
+class NodePool:
+    """Keeps one connection, so that all commits share batches. It is thread-safe.
+
+    A node gets requests only after a handshake, so a failure to connect never makes an outcome unknown.
+    """
+
+    def __init__(self, seed_urls: list[str], credentials: Credentials, scheduler: Scheduler) -> None:
+        self.scheduler = scheduler
+        self._seed_urls = seed_urls
+        self._credentials = credentials
+        self._process_id = os.getpid()
+        self._lock = threading.Lock()
+        self._connections: set[Connection] = set()
+        self._current: Connection | None = None
+        self._dial_waiters: set[Waiter[Exception | None]] | None = None
+        """The calls that wait for the dialer thread. None unless that runs."""
+        self._is_closed = False
+        # Only the dialer thread writes these.
+        self._is_leader_by_url: dict[str, bool] = {}
+        self._cluster_id: int | None = None
+
+    async def connect(self, timeout: float) -> None:
+        """Connects to a seed, and then moves to a follower in the background, which spreads the clients."""
+        await self.wait_for_connection(max(timeout, _HANDSHAKE_TIMEOUT))
+        if self._is_leader_by_url:
+            with self._lock:
+                self._start_dialer()
+
+    def close(self) -> None:
+        if os.getpid() != self._process_id:
+            return
+        with self._lock:
+            self._is_closed, self._current = True, None
+            connections, self._connections = self._connections, set()
+        for connection in connections:
+            connection.close()
+
+    def acquire_connection(self) -> Connection | None:
+        """Returns the current connection if it is usable. The caller must release it."""
+        if os.getpid() != self._process_id:
+            raise ClosedError(f"the client belongs to process {self._process_id}; connect after the fork")
+        with self._lock:
+            connection = self._current
+            if connection is None or connection.is_lost:
+                return None
+            connection.request_count += 1
+            return connection
+
+    def release_connection(self, connection: Connection) -> None:
+        with self._lock:
+            connection.request_count -= 1
+            if connection is self._current:
+                return
+        self._close_if_unused(connection)
+
+    def handle_failure(self, connection: Connection, error: AttemptError) -> None:
+        """Switches to another node after a failure that this one may have caused."""
+        if error.is_connection_lost:
+            connection.is_lost = True
+        may_be_partitioned = not error.retry_after and error.refusal in (None, "unavailable", "unreachable")
+        if may_be_partitioned and time.monotonic() - connection.created_at > _MIN_CONNECTION_AGE:
+            with self._lock:
+                if connection is self._current:
+                    self._start_dialer()
+
+    async def wait_for_connection(self, timeout: float) -> None:
+        waiter: Waiter[Exception | None] = self.scheduler.create_waiter()
+        with self._lock:
+            self._check_open()
+            if self._current is not None and not self._current.is_lost:
+                return
+            waiters = self._start_dialer()
+            waiters.add(waiter)
+        error = await waiter.wait_for_value(timeout)
+        with self._lock:
+            if waiters is self._dial_waiters:
+                waiters.discard(waiter)
+                raise AttemptError("no node responded before the deadline", "unreachable")
+        if error is not None:
+            raise copy.copy(error)
+
+    def _check_open(self) -> None:
+        if self._is_closed:
+            raise ClosedError("the client is closed")
+
+    def _close_if_unused(self, connection: Connection) -> None:
+        with self._lock:
+            if connection is self._current or connection.request_count > 0 or connection not in self._connections:
+                return
+            self._connections.remove(connection)
+        connection.close()
+
+    def _start_dialer(self) -> set[Waiter[Exception | None]]:
+        """Requires the lock. The current connection serves until its replacement is ready."""
+        if self._dial_waiters is None:
+            self._dial_waiters = set()
+            threading.Thread(target=self._run_dialer, name="puckett-dialer", daemon=True).start()
+        return self._dial_waiters
+
+    def _run_dialer(self) -> None:
+        failure = None
+        try:
+            self._dial_candidates()
+        except Exception as error:
+            failure = error
+        with self._lock:
+            for waiter in self._dial_waiters or ():
+                waiter.set_value(failure)
+            self._dial_waiters = None
+
+    def _dial_candidates(self) -> None:
+        errors: list[tuple[str, Exception]] = []
+        for urls in self._list_candidate_groups():
+            with self._lock:
+                self._check_open()
+                previous = [self._current] if self._current else []
+                dialed = [Connection(url, self._credentials) for url in urls]
+                self._connections.update(dialed)
+            handshakes: SimpleQueue[_Handshake] = SimpleQueue()
+            for connection in dialed:
+                threading.Thread(target=_perform_handshake, args=(connection, handshakes), daemon=True).start()
+            try:
+                for _ in dialed:
+                    connection, response = handshakes.get()
+                    try:
+                        return self._adopt_connection(connection, response)
+                    except (AttemptError, PuckettError) as error:
+                        errors.append((connection.url, error))
+            finally:
+                for connection in previous + dialed:
+                    self._close_if_unused(connection)
+        self._check_open()
+        for url, failure in errors:
+            if isinstance(failure, DeniedError):
+                raise DeniedError(f"{url}: {failure}")
+        messages = [f"{url}: {failure}" for url, failure in errors[:_CONCURRENT_DIAL_COUNT]]
+        raise AttemptError(f"cannot connect: {'; '.join(messages)}", "unreachable")
+
+    def _adopt_connection(self, connection: Connection, response: api.ListNodesResponse | Exception) -> None:
+        if isinstance(response, Exception):
+            raise response
+        # Another cluster has no record of the IDs, so a retry there would commit twice.
+        if self._cluster_id not in (None, response.cluster_id):
+            raise AttemptError(f"the cluster ID is {response.cluster_id:x}, expected {self._cluster_id:x}")
+        self._cluster_id = response.cluster_id
+        scheme, _ = connection.url.split("://")
+        nodes = () if response.from_gateway else response.nodes
+        self._is_leader_by_url = {f"{scheme}://{node.address}": node.preferred_leader for node in nodes}
+        with self._lock:
+            self._check_open()
+            self._current = connection
+
+    def _list_candidate_groups(self) -> list[list[str]]:
+        """Followers have the most CPU time, so they come first.
+
+        The seeds come early, because a client behind a proxy has no route to the nodes. The current
+        node comes last and alone: a partitioned one can win a handshake.
+        """
+        current = self._current
+        current_urls = [current.url] if current else []
+        node_urls = [url for url in self._is_leader_by_url if url not in current_urls]
+        node_urls.sort(key=lambda url: self._is_leader_by_url[url] + random.random())
+        ordered_urls = dict.fromkeys(node_urls[:_CONCURRENT_DIAL_COUNT] + self._seed_urls + node_urls)
+        urls = [url for url in ordered_urls if url not in current_urls]
+        groups = [urls[start : start + _CONCURRENT_DIAL_COUNT] for start in range(0, len(urls), _CONCURRENT_DIAL_COUNT)]
+        return [*groups, current_urls] if current_urls else groups
+
+
+def _perform_handshake(connection: Connection, handshakes: SimpleQueue[_Handshake]) -> None:
+    request, scheduler = api.ListNodesRequest(), BlockingScheduler()
+    try:
+        call = connection.call_unary("ListNodes", request, api.ListNodesResponse, _HANDSHAKE_TIMEOUT, scheduler)
+        handshakes.put((connection, run_blocking(call)))
+    except Exception as error:
+        handshakes.put((connection, error))

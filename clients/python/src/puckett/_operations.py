@@ -1,0 +1,103 @@
+"""The steps of a transaction. Each function validates and encodes its arguments."""
+
+import dataclasses
+from collections.abc import Sequence
+
+from ._results import Version
+from ._validation import check_int64, check_request_size, check_string, raise_invalid
+from .v1 import store_pb2 as api
+
+
+class Operation:
+    """One step of a transaction. It is immutable, so many transactions can share it."""
+
+    __slots__ = ("_message",)
+
+    def __init__(self, message: api.Operation) -> None:
+        self._message = message
+
+    def __repr__(self) -> str:
+        return f"Operation({' '.join(str(self._message).split())})"
+
+
+def put(key: str, value: str | bytes) -> Operation:
+    """Stores a bytes row."""
+    message = api.Operation()
+    message.put.key = check_string("key", key)
+    if isinstance(value, bytes):
+        message.put.binary_value = value
+    else:
+        message.put.value = check_string("value", value)
+    return Operation(message)
+
+
+def put_counter(
+    key: str, value: int, *, min: int = 0, max: int | None = None, keep_min: bool = False, keep_max: bool = False
+) -> Operation:
+    """Stores a counter with inclusive bounds. With `keep_min` or `keep_max`, an existing counter keeps that bound."""
+    counter = api.PutCounter(
+        key=check_string("key", key), value=check_int64("value", value), keep_min=keep_min, keep_max=keep_max
+    )
+    _assign_bounds(counter, min, max)
+    return Operation(api.Operation(put_counter=counter))
+
+
+def set_bounds(key: str, *, min: int | None = None, max: int | None = None) -> Operation:
+    """Changes the given bounds of a counter, and keeps its value."""
+    bounds = api.SetBounds(key=check_string("key", key))
+    _assign_bounds(bounds, min, max)
+    return Operation(api.Operation(set_bounds=bounds))
+
+
+def add(key: str, delta: int, *, create: bool = False, min: int | None = None, max: int | None = None) -> Operation:
+    """Adds to a counter. With `create`, an absent row counts as a counter of 0 with the bounds `min` (0) and `max`."""
+    message = api.Operation()
+    addition = message.add
+    addition.key = check_string("key", key)
+    addition.delta = check_int64("delta", delta)
+    addition.create = create
+    _assign_bounds(addition, min, max)
+    return Operation(message)
+
+
+def delete_row(key: str) -> Operation:
+    """Removes a row, if it exists."""
+    return Operation(api.Operation(delete=api.Delete(key=check_string("key", key))))
+
+
+def check_exists(key: str) -> Operation:
+    """Rejects the transaction unless the row exists."""
+    return Operation(api.Operation(check=api.Check(key=check_string("key", key), exists=True)))
+
+
+def check_absent(key: str) -> Operation:
+    """Rejects the transaction if the row exists."""
+    return Operation(api.Operation(check=api.Check(key=check_string("key", key), absent=True)))
+
+
+def check_version(key: str, version: Version) -> Operation:
+    """Rejects the transaction unless the row has the `version` that a read returned."""
+    if not isinstance(version, Version):
+        raise_invalid("version", version, "the version of an existing row")
+    return Operation(api.Operation(check=api.Check(key=check_string("key", key), version=dataclasses.asdict(version))))
+
+
+def _assign_bounds(message: api.PutCounter | api.SetBounds | api.Add, min: int | None, max: int | None) -> None:
+    if min is not None:
+        message.min = check_int64("min", min)
+    if max is not None:
+        message.max = check_int64("max", max)
+
+
+def encode_commit(transaction_id: str, operations: Sequence[Operation], token: bytes = b"") -> bytes:
+    """Returns a CommitBatchRequest with one request. Protobuf merges concatenated messages into one batch."""
+    # A generator could read rows of its transaction after `token` was taken.
+    if not isinstance(operations, list | tuple):
+        raise_invalid("operations", operations, "a list")
+    batch = api.CommitBatchRequest()
+    request = batch.requests.add(transaction_id=transaction_id, token=token)
+    for index, operation in enumerate(operations):
+        if not isinstance(operation, Operation):
+            raise_invalid(f"operations[{index}]", operation, "the result of a function such as add or put")
+        request.operations.append(operation._message)
+    return check_request_size(batch.SerializeToString())

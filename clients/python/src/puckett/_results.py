@@ -1,0 +1,165 @@
+"""The types that calls return, and their conversion from protobuf messages."""
+
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Literal, NoReturn, cast
+
+from google.protobuf.duration_pb2 import Duration
+
+from ._errors import AttemptError
+from .v1 import store_pb2 as api
+
+Status = Literal["committed", "rejected", "aborted", "refused", "unknown", "not_found", "pending"]
+Refusal = Literal["conflict", "overloaded", "timeout", "unavailable", "unreachable", "in_doubt"]
+FailureReason = Literal["below_minimum", "above_maximum", "row_absent", "row_exists", "version_mismatch", "not_counter"]
+
+
+@dataclass(frozen=True, slots=True)
+class Failure:
+    """The operation whose bound or check failed."""
+
+    key: str
+    reason: FailureReason
+    operation_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """The result of a transaction. Only committed, rejected and aborted are final.
+
+    With refused, this call had no effect. With unknown, it may have committed or may still commit.
+    After either, repeat it with the same ID, or call `resolve_outcome`. Only `get_outcome` returns
+    not_found and pending.
+    """
+
+    status: Status
+    duplicate: bool = False
+    """An earlier request with the ID recorded the outcome. That can be a retried request of the same call."""
+    rerun: bool = False
+    """The outcome is that of an earlier run of a transaction function, whose operations may have differed."""
+    failure: Failure | None = None
+    """Set for rejected."""
+    restore_point: datetime | None = None
+    """Set for not_found and aborted in a restored cluster. The source may have committed the ID after this time."""
+    refusal: Refusal | None = None
+    """Set for refused."""
+    retry_after: float = 0
+    """The delay in seconds that an overloaded cluster asks for."""
+    detail: str = ""
+    """The last failure of a call that ended as refused or unknown."""
+
+    def __bool__(self) -> NoReturn:
+        raise TypeError("an Outcome has no truth value; compare its status")
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    """Identifies one state of a row, for `check_version`."""
+
+    timestamp: int
+    delta_count: int
+    cluster_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class Bounds:
+    """The range of a counter over all outcomes of its undecided transactions."""
+
+    key: str
+    lowest: int | None
+    """None if the row is a counter in no outcome, like `highest`."""
+    highest: int | None
+    may_be_missing: bool
+    """The row is absent or a bytes row in at least one outcome."""
+
+
+@dataclass(frozen=True, slots=True)
+class Row:
+    """The content of one key."""
+
+    key: str
+    value: int | str | bytes | None
+    """An int for a counter, a str for valid UTF-8, and otherwise bytes. None if the row is absent."""
+    version: Version | None = None
+    """None if the row is absent, or was read in a transaction function."""
+    min: int | None = None
+    max: int | None = None
+    """The bounds of a counter. `max` is None for an unbounded one."""
+
+    @property
+    def exists(self) -> bool:
+        return self.value is not None
+
+    def get_counter(self) -> int:
+        """Raises TypeError unless the row is a counter."""
+        return self.value if isinstance(self.value, int) else self._raise_type_error("a counter")
+
+    def get_text(self) -> str:
+        """Raises TypeError unless the row is valid UTF-8."""
+        return self.value if isinstance(self.value, str) else self._raise_type_error("UTF-8 text")
+
+    def get_bytes(self) -> bytes:
+        """Raises TypeError if the row is absent or a counter."""
+        if isinstance(self.value, str):
+            return self.value.encode()
+        return self.value if isinstance(self.value, bytes) else self._raise_type_error("a bytes row")
+
+    def _raise_type_error(self, expected: str) -> NoReturn:
+        kind = "a counter" if isinstance(self.value, int) else "a bytes row"
+        raise TypeError(f"row {self.key!r} is {kind if self.exists else 'absent'}, expected {expected}")
+
+
+_COMMITTED = Outcome("committed")
+
+
+def convert_row(message: api.Row) -> Row:
+    fields = message.version
+    version = Version(fields.timestamp, fields.delta_count, fields.cluster_id) if message.HasField("version") else None
+    kind = message.WhichOneof("content")
+    if kind == "counter":
+        counter = message.counter
+        return Row(message.key, counter.value, version, counter.min, counter.max if counter.HasField("max") else None)
+    return Row(message.key, getattr(message, kind) if kind else None, version)
+
+
+def convert_bounds(message: api.Bounds) -> Bounds:
+    lowest, highest = (message.lowest, message.highest) if message.HasField("lowest") else (None, None)
+    return Bounds(message.key, lowest, highest, message.may_be_missing)
+
+
+def convert_delay(delay: Duration) -> float:
+    return delay.ToNanoseconds() / 1e9
+
+
+def convert_refusal(message: api.Outcome | api.FetchResponse, retry_token: bytes) -> AttemptError:
+    refusal = cast("Refusal", api.RefusalReason.Name(message.refusal))
+    retry_after = convert_delay(message.retry_after)
+    return AttemptError(f"refused: {refusal}", refusal, retry_after=retry_after, retry_token=retry_token)
+
+
+def convert_final_outcome(message: api.Outcome) -> Outcome:
+    """Raises AttemptError unless the status is final."""
+    status = message.status
+    if status == api.committed:
+        return Outcome("committed", True, message.rerun) if message.duplicate else _COMMITTED
+    if status == api.rejected:
+        reason = cast("FailureReason", api.FailureReason.Name(message.failure.reason))
+        failure = Failure(message.failure.key, reason, message.failure.operation_index)
+        return Outcome("rejected", message.duplicate, message.rerun, failure)
+    if status == api.aborted:
+        return Outcome("aborted", restore_point=_convert_restore_point(message))
+    if status == api.refused:
+        raise convert_refusal(message, message.retry_token)
+    raise AttemptError("the node could not determine the outcome", retry_after=convert_delay(message.retry_after))
+
+
+def convert_recorded_outcome(message: api.Outcome) -> Outcome:
+    if message.status not in (api.not_found, api.pending):
+        return convert_final_outcome(message)
+    return Outcome(
+        "pending" if message.status == api.pending else "not_found", restore_point=_convert_restore_point(message)
+    )
+
+
+def _convert_restore_point(message: api.Outcome) -> datetime | None:
+    return message.restore_point.ToDatetime(UTC) if message.HasField("restore_point") else None

@@ -1,0 +1,434 @@
+from google.protobuf import duration_pb2 as _duration_pb2
+from google.protobuf import timestamp_pb2 as _timestamp_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Status(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    status_unspecified: _ClassVar[Status]
+    committed: _ClassVar[Status]
+    rejected: _ClassVar[Status]
+    aborted: _ClassVar[Status]
+    refused: _ClassVar[Status]
+    unknown: _ClassVar[Status]
+    not_found: _ClassVar[Status]
+    pending: _ClassVar[Status]
+
+class FailureReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    failure_unspecified: _ClassVar[FailureReason]
+    below_minimum: _ClassVar[FailureReason]
+    above_maximum: _ClassVar[FailureReason]
+    row_absent: _ClassVar[FailureReason]
+    row_exists: _ClassVar[FailureReason]
+    version_mismatch: _ClassVar[FailureReason]
+    not_counter: _ClassVar[FailureReason]
+
+class RefusalReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    refusal_unspecified: _ClassVar[RefusalReason]
+    conflict: _ClassVar[RefusalReason]
+    overloaded: _ClassVar[RefusalReason]
+    timeout: _ClassVar[RefusalReason]
+    unavailable: _ClassVar[RefusalReason]
+    unreachable: _ClassVar[RefusalReason]
+    in_doubt: _ClassVar[RefusalReason]
+status_unspecified: Status
+committed: Status
+rejected: Status
+aborted: Status
+refused: Status
+unknown: Status
+not_found: Status
+pending: Status
+failure_unspecified: FailureReason
+below_minimum: FailureReason
+above_maximum: FailureReason
+row_absent: FailureReason
+row_exists: FailureReason
+version_mismatch: FailureReason
+not_counter: FailureReason
+refusal_unspecified: RefusalReason
+conflict: RefusalReason
+overloaded: RefusalReason
+timeout: RefusalReason
+unavailable: RefusalReason
+unreachable: RefusalReason
+in_doubt: RefusalReason
+
+class CommitRequest(_message.Message):
+    __slots__ = ("transaction_id", "operations", "token", "min_timestamp")
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    operations: _containers.RepeatedCompositeFieldContainer[Operation]
+    token: bytes
+    min_timestamp: int
+    def __init__(self, transaction_id: _Optional[str] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., token: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+
+class Operation(_message.Message):
+    __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds")
+    PUT_FIELD_NUMBER: _ClassVar[int]
+    PUT_COUNTER_FIELD_NUMBER: _ClassVar[int]
+    ADD_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    CHECK_FIELD_NUMBER: _ClassVar[int]
+    SET_BOUNDS_FIELD_NUMBER: _ClassVar[int]
+    put: Put
+    put_counter: PutCounter
+    add: Add
+    delete: Delete
+    check: Check
+    set_bounds: SetBounds
+    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., put_counter: _Optional[_Union[PutCounter, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., set_bounds: _Optional[_Union[SetBounds, _Mapping]] = ...) -> None: ...
+
+class Put(_message.Message):
+    __slots__ = ("key", "value", "binary_value")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    BINARY_VALUE_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    value: str
+    binary_value: bytes
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., binary_value: _Optional[bytes] = ...) -> None: ...
+
+class PutCounter(_message.Message):
+    __slots__ = ("key", "value", "min", "max", "keep_min", "keep_max")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    KEEP_MIN_FIELD_NUMBER: _ClassVar[int]
+    KEEP_MAX_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    value: int
+    min: int
+    max: int
+    keep_min: bool
+    keep_max: bool
+    def __init__(self, key: _Optional[str] = ..., value: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ..., keep_min: bool = ..., keep_max: bool = ...) -> None: ...
+
+class SetBounds(_message.Message):
+    __slots__ = ("key", "min", "max")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    min: int
+    max: int
+    def __init__(self, key: _Optional[str] = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
+
+class Add(_message.Message):
+    __slots__ = ("key", "delta", "create", "min", "max")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    CREATE_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    delta: int
+    create: bool
+    min: int
+    max: int
+    def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., create: bool = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
+
+class Delete(_message.Message):
+    __slots__ = ("key",)
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    def __init__(self, key: _Optional[str] = ...) -> None: ...
+
+class Check(_message.Message):
+    __slots__ = ("key", "exists", "absent", "version")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    EXISTS_FIELD_NUMBER: _ClassVar[int]
+    ABSENT_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    exists: bool
+    absent: bool
+    version: Version
+    def __init__(self, key: _Optional[str] = ..., exists: bool = ..., absent: bool = ..., version: _Optional[_Union[Version, _Mapping]] = ...) -> None: ...
+
+class Version(_message.Message):
+    __slots__ = ("timestamp", "delta_count", "cluster_id")
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    DELTA_COUNT_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    timestamp: int
+    delta_count: int
+    cluster_id: int
+    def __init__(self, timestamp: _Optional[int] = ..., delta_count: _Optional[int] = ..., cluster_id: _Optional[int] = ...) -> None: ...
+
+class Outcome(_message.Message):
+    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after")
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    DUPLICATE_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_HASH_FIELD_NUMBER: _ClassVar[int]
+    RETRY_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    RESTORE_POINT_FIELD_NUMBER: _ClassVar[int]
+    RERUN_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
+    status: Status
+    duplicate: bool
+    timestamp: int
+    failure: Failure
+    refusal: RefusalReason
+    attempt_count: int
+    request_hash: int
+    retry_token: bytes
+    restore_point: _timestamp_pb2.Timestamp
+    rerun: bool
+    retry_after: _duration_pb2.Duration
+    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class Failure(_message.Message):
+    __slots__ = ("key", "reason", "operation_index")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    OPERATION_INDEX_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    reason: FailureReason
+    operation_index: int
+    def __init__(self, key: _Optional[str] = ..., reason: _Optional[_Union[FailureReason, str]] = ..., operation_index: _Optional[int] = ...) -> None: ...
+
+class Row(_message.Message):
+    __slots__ = ("key", "exists", "value", "binary_value", "counter", "version")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    EXISTS_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    BINARY_VALUE_FIELD_NUMBER: _ClassVar[int]
+    COUNTER_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    exists: bool
+    value: str
+    binary_value: bytes
+    counter: Counter
+    version: Version
+    def __init__(self, key: _Optional[str] = ..., exists: bool = ..., value: _Optional[str] = ..., binary_value: _Optional[bytes] = ..., counter: _Optional[_Union[Counter, _Mapping]] = ..., version: _Optional[_Union[Version, _Mapping]] = ...) -> None: ...
+
+class Counter(_message.Message):
+    __slots__ = ("value", "min", "max")
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    MIN_FIELD_NUMBER: _ClassVar[int]
+    MAX_FIELD_NUMBER: _ClassVar[int]
+    value: int
+    min: int
+    max: int
+    def __init__(self, value: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
+
+class ReadRequest(_message.Message):
+    __slots__ = ("keys", "min_timestamp")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    min_timestamp: int
+    def __init__(self, keys: _Optional[_Iterable[str]] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ("rows", "timestamp")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    timestamp: int
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class GetBoundsRequest(_message.Message):
+    __slots__ = ("keys", "min_timestamp")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    min_timestamp: int
+    def __init__(self, keys: _Optional[_Iterable[str]] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+
+class GetBoundsResponse(_message.Message):
+    __slots__ = ("bounds",)
+    BOUNDS_FIELD_NUMBER: _ClassVar[int]
+    bounds: _containers.RepeatedCompositeFieldContainer[Bounds]
+    def __init__(self, bounds: _Optional[_Iterable[_Union[Bounds, _Mapping]]] = ...) -> None: ...
+
+class Bounds(_message.Message):
+    __slots__ = ("key", "lowest", "highest", "may_be_missing", "timestamp")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    LOWEST_FIELD_NUMBER: _ClassVar[int]
+    HIGHEST_FIELD_NUMBER: _ClassVar[int]
+    MAY_BE_MISSING_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    lowest: int
+    highest: int
+    may_be_missing: bool
+    timestamp: int
+    def __init__(self, key: _Optional[str] = ..., lowest: _Optional[int] = ..., highest: _Optional[int] = ..., may_be_missing: bool = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class ScanRequest(_message.Message):
+    __slots__ = ("prefix", "page_token", "limit")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    page_token: str
+    limit: int
+    def __init__(self, prefix: _Optional[str] = ..., page_token: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class ScanResponse(_message.Message):
+    __slots__ = ("rows", "next_page_token")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    next_page_token: str
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class OutcomeRequest(_message.Message):
+    __slots__ = ("transaction_id", "min_timestamp")
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    min_timestamp: int
+    def __init__(self, transaction_id: _Optional[str] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+
+class FetchRequest(_message.Message):
+    __slots__ = ("keys", "token", "fingerprint")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[str]
+    token: bytes
+    fingerprint: str
+    def __init__(self, keys: _Optional[_Iterable[str]] = ..., token: _Optional[bytes] = ..., fingerprint: _Optional[str] = ...) -> None: ...
+
+class FetchResponse(_message.Message):
+    __slots__ = ("rows", "token", "refusal", "retry_after")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    token: bytes
+    refusal: RefusalReason
+    retry_after: _duration_pb2.Duration
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., token: _Optional[bytes] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class ValidateRequest(_message.Message):
+    __slots__ = ("transaction_id", "token")
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    token: bytes
+    def __init__(self, transaction_id: _Optional[str] = ..., token: _Optional[bytes] = ...) -> None: ...
+
+class ValidateResponse(_message.Message):
+    __slots__ = ("valid", "outcome")
+    VALID_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    valid: bool
+    outcome: Outcome
+    def __init__(self, valid: bool = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
+
+class ReleaseRequest(_message.Message):
+    __slots__ = ("token",)
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    token: bytes
+    def __init__(self, token: _Optional[bytes] = ...) -> None: ...
+
+class ReleaseResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class CommitBatchRequest(_message.Message):
+    __slots__ = ("requests", "timeout")
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[CommitRequest]
+    timeout: _duration_pb2.Duration
+    def __init__(self, requests: _Optional[_Iterable[_Union[CommitRequest, _Mapping]]] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class CommitBatchResponse(_message.Message):
+    __slots__ = ("results",)
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[CommitResult]
+    def __init__(self, results: _Optional[_Iterable[_Union[CommitResult, _Mapping]]] = ...) -> None: ...
+
+class CommitResult(_message.Message):
+    __slots__ = ("index", "transaction_id", "outcome", "error")
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    OUTCOME_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    transaction_id: str
+    outcome: Outcome
+    error: Error
+    def __init__(self, index: _Optional[int] = ..., transaction_id: _Optional[str] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+
+class Error(_message.Message):
+    __slots__ = ("code", "message", "retry_after")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
+    code: str
+    message: str
+    retry_after: _duration_pb2.Duration
+    def __init__(self, code: _Optional[str] = ..., message: _Optional[str] = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class GetBoundsBatchRequest(_message.Message):
+    __slots__ = ("requests", "timeout")
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[GetBoundsRequest]
+    timeout: _duration_pb2.Duration
+    def __init__(self, requests: _Optional[_Iterable[_Union[GetBoundsRequest, _Mapping]]] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class GetBoundsBatchResponse(_message.Message):
+    __slots__ = ("results",)
+    RESULTS_FIELD_NUMBER: _ClassVar[int]
+    results: _containers.RepeatedCompositeFieldContainer[GetBoundsResult]
+    def __init__(self, results: _Optional[_Iterable[_Union[GetBoundsResult, _Mapping]]] = ...) -> None: ...
+
+class GetBoundsResult(_message.Message):
+    __slots__ = ("index", "bounds", "error")
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    BOUNDS_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    bounds: _containers.RepeatedCompositeFieldContainer[Bounds]
+    error: Error
+    def __init__(self, index: _Optional[int] = ..., bounds: _Optional[_Iterable[_Union[Bounds, _Mapping]]] = ..., error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
+
+class ListNodesRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListNodesResponse(_message.Message):
+    __slots__ = ("nodes", "cluster_id", "from_gateway")
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    FROM_GATEWAY_FIELD_NUMBER: _ClassVar[int]
+    nodes: _containers.RepeatedCompositeFieldContainer[Node]
+    cluster_id: int
+    from_gateway: bool
+    def __init__(self, nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., from_gateway: bool = ...) -> None: ...
+
+class Node(_message.Message):
+    __slots__ = ("shard", "replica", "address", "preferred_leader")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    PREFERRED_LEADER_FIELD_NUMBER: _ClassVar[int]
+    shard: int
+    replica: int
+    address: str
+    preferred_leader: bool
+    def __init__(self, shard: _Optional[int] = ..., replica: _Optional[int] = ..., address: _Optional[str] = ..., preferred_leader: bool = ...) -> None: ...

@@ -1,0 +1,175 @@
+"""Retries and failover, against scripted servers."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from fake_node import COMMITTED, CONFLICT, DENIED, INTERNAL, OVERLOADED, UNKNOWN, UNREACHABLE, FakeNode, Step
+
+import puckett
+from puckett import AsyncClient, Client, Operation, Transaction, add
+from puckett.v1 import store_pb2 as api
+
+OPERATIONS = [add("seats", -1)]
+StartNode = Callable[[], FakeNode]
+
+
+def wait_until(is_done: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 10
+    while not is_done():
+        assert time.monotonic() < deadline
+        time.sleep(0.005)
+
+
+@pytest.mark.parametrize(
+    ("script", "expected_status"),
+    [
+        ([UNREACHABLE, UNKNOWN, INTERNAL, "CANCELLED", COMMITTED], "committed"),
+        ([UNREACHABLE], "refused"),
+        ([UNKNOWN, UNREACHABLE], "unknown"),
+        ([INTERNAL, UNREACHABLE], "unknown"),
+        (["INVALID_ARGUMENT", UNREACHABLE], "unknown"),
+        ([None, UNREACHABLE], "unknown"),
+        ([UNKNOWN, DENIED], "unknown"),
+    ],
+)
+def test_status_after_retries(start_node: StartNode, script: list[Step], expected_status: str) -> None:
+    node = start_node()
+    node.script = script
+    with Client.connect(node.url) as client:
+        assert client.commit("order", OPERATIONS, timeout=2).status == expected_status
+    assert len(node.commits) > 1
+    assert all(request == node.commits[0] for request in node.commits)
+
+
+def test_was_unknown_prevents_refused(start_node: StartNode) -> None:
+    node = start_node()
+    node.script = [UNREACHABLE]
+    with Client.connect(node.url) as client:
+        assert client.commit("order", OPERATIONS, timeout=0.2, was_unknown=True).status == "unknown"
+
+
+def test_retry_delay_is_honored(start_node: StartNode) -> None:
+    node = start_node()
+    node.script = [OVERLOADED, COMMITTED, OVERLOADED]
+    with Client.connect(node.url) as client:
+        assert client.commit("first", OPERATIONS).status == "committed"
+        assert node.commit_times[1] - node.commit_times[0] >= 0.3
+        outcome = client.commit("second", OPERATIONS, timeout=0.3)
+    assert (outcome.status, outcome.refusal, outcome.retry_after) == ("refused", "overloaded", 0.3)
+    assert len(node.commits) == 3
+
+
+def test_silent_request_ends_at_deadline_and_delays_no_other(start_node: StartNode) -> None:
+    node = start_node()
+    node.script = [None, COMMITTED]
+
+    async def run_calls() -> None:
+        async with await AsyncClient.connect(node.url) as client:
+            silent = asyncio.create_task(client.commit("silent", OPERATIONS, timeout=1))
+            other = asyncio.create_task(client.commit("other", OPERATIONS, timeout=1))
+            assert (await other).status == "committed"
+            assert not silent.done()
+            assert (await asyncio.wait_for(silent, 5)).status == "unknown"
+
+    asyncio.run(run_calls())
+
+
+def test_concurrent_commits_share_batches(start_node: StartNode) -> None:
+    node = start_node()
+
+    async def run_calls() -> None:
+        async with await AsyncClient.connect(node.url) as client:
+            await asyncio.gather(*(client.commit(f"order-{index}", OPERATIONS) for index in range(2000)))
+
+    asyncio.run(run_calls())
+    assert len(node.commits) == 2000
+    assert node.batch_count < 1000
+
+
+@pytest.mark.parametrize("step", [None, UNREACHABLE, "UNAVAILABLE"])
+def test_failover_from_faulty_node(start_node: StartNode, step: Step) -> None:
+    faulty, healthy = start_node(), start_node()
+    faulty.script = [step]
+    healthy.node_list.cluster_id = 2  # The client cannot move to it yet.
+    faulty.node_list.nodes.add(address=healthy.address)
+    with Client.connect(faulty.url, timeout=4) as client, ThreadPoolExecutor() as executor:
+        time.sleep(0.2)
+        outcome = executor.submit(client.commit, "order", OPERATIONS)
+        wait_until(lambda: faulty.commits)
+        healthy.node_list.cluster_id = 1
+        assert outcome.result().status == "committed"
+    assert healthy.commits == faulty.commits[:1]
+
+
+@pytest.mark.parametrize(
+    ("from_gateway", "cluster_id", "expected_status"),
+    [(False, 1, "committed"), (True, 1, "refused"), (False, 2, "refused")],
+)
+def test_discovered_node_replaces_dead_seed(
+    start_node: StartNode, from_gateway: bool, cluster_id: int, expected_status: str
+) -> None:
+    seed, other = start_node(), start_node()
+    seed.node_list.nodes.add(address=other.address)
+    seed.node_list.from_gateway = from_gateway
+    other.node_list.cluster_id = cluster_id
+    with Client.connect(seed.url) as client:
+        assert client.commit("first", OPERATIONS).status == "committed"
+        seed.stop_server()
+        time.sleep(0.2)  # The client notices the end of the stream, so it sends nothing to the seed.
+        assert client.commit("second", OPERATIONS, timeout=0.5).status == expected_status
+
+
+def test_connect_skips_dead_seed(start_node: StartNode) -> None:
+    dead, live = start_node(), start_node()
+    dead.stop_server()
+    with pytest.raises(puckett.UnavailableError, match=dead.address):
+        Client.connect(dead.url)
+    with Client.connect([dead.url, live.url]) as client:
+        assert client.commit("order", OPERATIONS).status == "committed"
+
+
+def test_close_leaves_sent_commit_unknown(start_node: StartNode) -> None:
+    node = start_node()
+    node.script = [None]
+    with ThreadPoolExecutor() as executor, Client.connect(node.url) as client:
+        outcome = executor.submit(client.commit, "order", OPERATIONS)
+        wait_until(lambda: node.commits)
+    assert (outcome.result().status, outcome.result().detail) == ("unknown", "the client is closed")
+    with pytest.raises(puckett.ClosedError):
+        client.commit("late", OPERATIONS)
+
+
+@pytest.mark.parametrize("resolved_status", [api.aborted, api.committed, api.unknown])
+def test_exception_after_unknown_commit_is_resolved_first(start_node: StartNode, resolved_status: api.Status) -> None:
+    node = start_node()
+    node.script = [UNKNOWN, CONFLICT]
+    node.resolved_status = resolved_status
+
+    def buy_last_seat(transaction: Transaction) -> list[Operation]:
+        transaction.read(["seats"])
+        if node.commits:
+            raise LookupError("sold out")
+        return OPERATIONS
+
+    status = "raised"
+    with Client.connect(node.url) as client, contextlib.suppress(LookupError):
+        status = client.transact("order", buy_last_seat, timeout=1).status
+    assert status == ("raised" if resolved_status == api.aborted else api.Status.Name(resolved_status))
+    assert node.fetch_tokens == [b"", b"retry"]
+    assert set(node.resolved_ids) == {"order"}
+
+
+def test_transaction_sends_no_commit_after_deadline(start_node: StartNode) -> None:
+    node = start_node()
+
+    def run_slowly(_: Transaction) -> list[Operation]:
+        time.sleep(0.1)
+        return OPERATIONS
+
+    with Client.connect(node.url) as client:
+        outcome = client.transact("order", run_slowly, timeout=0.05)
+    assert (outcome.status, outcome.refusal, node.commits) == ("refused", "timeout", [])
