@@ -62,3 +62,5 @@ tool (
 	github.com/puckett-rail/puckett/cmd/puckett
 	google.golang.org/protobuf/cmd/protoc-gen-go
 )
+
+ignore node_modules
