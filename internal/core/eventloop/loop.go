@@ -192,15 +192,20 @@ func (l *Loop) Advance() (Wait, error) {
 
 // flushOutput ends the iteration that began at batchStart, unless it waits for a commit.
 func (l *Loop) flushOutput(batchStart, now, deadline time.Duration) Wait {
+	isUrgent := l.Engine.IsAwaitingLockHolder()
 	// A paced leader holds its output briefly for a commit, whose responses then share the packets.
 	isCommitPending := l.hadProposalsInFlight && l.Replica.GetAppliedIndex() == l.initialAppliedIndex
-	if commitDeadline := l.pacer.getCommitDeadline(); isCommitPending && now < commitDeadline {
+	if commitDeadline := l.pacer.getCommitDeadline(); isCommitPending && now < commitDeadline && !isUrgent {
 		l.transport.FlushUrgent()
 		return Wait{PauseEnd: commitDeadline, IsForCommit: true}
 	}
 	l.transport.Flush()
 	l.hadProposalsInFlight, l.initialAppliedIndex = l.Replica.HasProposalsInFlight(), l.Replica.GetAppliedIndex()
-	return Wait{PauseEnd: l.pacer.endIteration(batchStart), Deadline: deadline}
+	wait := Wait{PauseEnd: l.pacer.endIteration(batchStart), Deadline: deadline}
+	if isUrgent {
+		wait.PauseEnd = batchStart
+	}
+	return wait
 }
 
 // pollDisk passes the completions of the log and the store to the replica.

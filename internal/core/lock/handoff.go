@@ -8,8 +8,9 @@ import (
 // previous one before that is decided. This leader decides both, in chain order, and aborts the
 // later one if the earlier one does not commit. See journal/hot-keys.md.
 
-// maxChainLength bounds the transactions that one abort can invalidate on a row.
-const maxChainLength = 32
+// maxChainLength bounds the transactions that one abort can invalidate on a row. A chain grows by one
+// for each round trip to a client, and must cover the slowest commit that it contains.
+const maxChainLength = 128
 
 // A token with Timestamp 0 describes no committed row. Its Count is even for an absent row, and
 // odd for the result of a holder.
@@ -67,4 +68,21 @@ func (t *Table) dispatchSuccessors() {
 			r.Handler.HandleVerdict(Granted)
 		}
 	}
+}
+
+// getWoundableHolders returns only the head of a hand-off chain. A wound would abort each later member,
+// which waits for its predecessor, but that wait is in a deadlock only if the head is. Each becomes the
+// head in turn.
+func (e *Entry) getWoundableHolders() []*claim {
+	if e.getHolderMode() == ModeExclusive {
+		return e.holders[:1]
+	}
+	return e.holders
+}
+
+// HasQueuedSuccessor reports whether an exclusive request waits for a key that r locks.
+func (r *Request) HasQueuedSuccessor() bool {
+	return slices.ContainsFunc(r.claims, func(c claim) bool {
+		return c.mode == ModeExclusive && c.entry.queue != nil && len(c.entry.queue.waiters[ModeExclusive]) > 0
+	})
 }

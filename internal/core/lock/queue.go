@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -12,6 +13,9 @@ const (
 	// revokeGrace is the time after which a waiter revokes younger advisory locks. It covers the
 	// round trip in which a client turns such a lock into a commit.
 	revokeGrace = 8 * time.Millisecond
+	// maxSkippedWaiterCount is the number of waiters that stay blocked after which DispatchEvents leaves
+	// the rest of a queue to DispatchLongQueues. Otherwise each release would cost a pass over all waiters.
+	maxSkippedWaiterCount = 8
 )
 
 // waitQueue holds the waiters of one entry.
@@ -25,6 +29,8 @@ type waitQueue struct {
 	unitWaiterCount int
 	bypassCount     int
 	isChanged       bool
+	// isIncomplete is true if a change has reached only the first waiters.
+	isIncomplete bool
 	drain
 }
 
@@ -143,15 +149,36 @@ func (t *Table) DispatchEvents() {
 		t.changedQueues = t.changedQueues[:len(t.changedQueues)-1]
 		queue.isChanged = false
 		for mode := range queue.waiters {
-			t.dispatchWaiters(queue, Mode(mode))
+			t.dispatchWaiters(queue, Mode(mode), maxSkippedWaiterCount)
 		}
+	}
+}
+
+// DispatchLongQueues is DispatchEvents for all the waiters of long queues. The table's user calls it
+// after each batch of events, and at least every WoundGrace while HasWaiters is true.
+func (t *Table) DispatchLongQueues() {
+	t.DispatchEvents()
+	queues := t.incompleteQueues
+	t.incompleteQueues = nil
+	for _, queue := range queues {
+		queue.isIncomplete = false
+		for mode := range queue.waiters {
+			t.dispatchWaiters(queue, Mode(mode), math.MaxInt)
+		}
+		t.DispatchEvents()
 	}
 }
 
 // dispatchWaiters evaluates the waiters of one mode, oldest first. A handler may remove any waiter,
 // which marks the queue as changed, so one that the index skips is reached in the next pass.
-func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode) {
+func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int) {
 	for index := 0; index < len(queue.waiters[mode]); {
+		if index == maxSkippedCount {
+			if !queue.isIncomplete {
+				queue.isIncomplete, t.incompleteQueues = true, append(t.incompleteQueues, queue)
+			}
+			return
+		}
 		c := queue.waiters[mode][index]
 		r := c.request
 		verdict := t.evaluateRequest(r)
@@ -188,7 +215,7 @@ func (t *Table) WoundHolders(now time.Duration) {
 			}
 			waitTime := now - waiters[0].request.waitingSince
 			if waitTime >= WoundGrace {
-				t.collectVictims(waiters[0], queue.entry.holders, now, true)
+				t.collectVictims(waiters[0], queue.entry.getWoundableHolders(), now, true)
 			}
 			t.collectVictims(waiters[0], queue.entry.advisoryHolders, now, waitTime >= waiters[0].request.getRevokeGrace())
 		}
@@ -203,7 +230,7 @@ func (t *Table) WoundHolders(now time.Duration) {
 // getRevokeGrace is short for a rerun on several shards. It blocks the queues of its other keys while it
 // waits, and is in a deadlock if the younger holder asks for one of them next. See journal/hot-keys.md.
 func (r *Request) getRevokeGrace() time.Duration {
-	if r.IsMultiShardRerun {
+	if r.IsRerun && r.IsMultiShard {
 		return WoundGrace
 	}
 	return revokeGrace

@@ -2,6 +2,7 @@ package lock
 
 import (
 	"fmt"
+	"iter"
 	"math"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -28,7 +29,8 @@ func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 		entry := c.entry
 		isContended := entry.hasWriter() || entry.queue != nil ||
 			len(entry.advisoryHolders) > 0 && !entry.advisoryHolders[0].mode.isCompatible(mode)
-		if isContended {
+		// Reruns heat a key before their next conflict, which matters once a new leader has no scores.
+		if isContended || r.IsRerun {
 			t.addContention(entry, waitWeight)
 		}
 		c.mode = ModeNone
@@ -138,4 +140,33 @@ func (t *Table) AreReadsUsable(r *Request) bool {
 // entry's last holder.
 func (t *Table) isReadUsable(c *claim) bool {
 	return c.read == nil || t.isReadCurrent(c.entry, *c.read) || c.entry.isHandoffToken(*c.read, t.term)
+}
+
+// ListWriters yields the requests with a prepared delta or exclusive lock on the entry.
+func (e *Entry) ListWriters() iter.Seq[*Request] {
+	return func(yield func(*Request) bool) {
+		for index := 0; e.hasWriter() && index < len(e.holders) && yield(e.holders[index].request); index++ {
+		}
+	}
+}
+
+// GetDelta returns the sum and number of the additions of a write under a delta lock, and otherwise 0, 0.
+func (w Write) GetDelta() (sum int64, count uint64) {
+	c := w.claim
+	if c.mode != ModeDelta {
+		return 0, 0
+	}
+	for index := c.firstStep; index != noStep; index = c.request.Steps[index].next {
+		count++
+	}
+	return c.delta, count
+}
+
+// KeepFullRow gives a pinned entry its row with the value, unless that would wait for the disk.
+func (t *Table) KeepFullRow(entry *Entry) (isInMemory bool) {
+	row, isInMemory := t.PeekFullRow(entry)
+	if isInMemory && !entry.hasFullRow() {
+		entry.setLoadedRow(row, true)
+	}
+	return isInMemory
 }

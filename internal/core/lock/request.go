@@ -76,11 +76,11 @@ type Request struct {
 	// AllowsHandoff lets the request read the result of an undecided exclusive holder, and pass on
 	// its own. Only requests that this leader decides may set it.
 	AllowsHandoff bool
-	// IsMultiShardRerun is true for the fetch of an aborted transaction that also locks keys on other shards.
-	IsMultiShardRerun bool
 	// ValueBudget is the bytes of large values that the request may still load. With a budget it also
 	// loads the rows that it overwrites blindly.
 	ValueBudget int32
+	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.
+	IsRerun, IsMultiShard bool
 	// RevocationTime, if it is not 0, is when younger waiters too may revoke the advisory locks.
 	RevocationTime time.Duration
 

@@ -40,8 +40,9 @@ type Table struct {
 	loadedRequests []requestReference
 	writeBudget    int32
 
-	queues        []*waitQueue
-	changedQueues []*waitQueue
+	queues           []*waitQueue
+	changedQueues    []*waitQueue
+	incompleteQueues []*waitQueue
 	// successors are the holders whose predecessor in a hand-off chain has finished.
 	successors       []requestReference
 	scratch          []requestReference

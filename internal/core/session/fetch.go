@@ -3,6 +3,7 @@ package session
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -77,7 +78,7 @@ func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
 	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
 	request.IsConfirmed = f.policy == wire.LockShared && len(f.groups) == 1
 	request.IsMultiShard = len(f.groups) > 1
-	d.rerunsConflicts = !request.IsConfirmed
+	d.rerunsConflicts, f.reads.isConfirmed = !request.IsConfirmed, request.IsConfirmed
 	for groupIndex, group := range f.groups {
 		d.shard, d.groupIndex = group.shard, int32(groupIndex)
 		request.Keys = appendSelected(request.Keys[:0], f.keys, group.indexes)
@@ -102,15 +103,31 @@ func (f *fetchRound) deferRound(interval time.Duration) {
 func (f *fetchRound) joinGroup() {
 	s := f.session
 	s.Release(f.reads)
-	owner, interval := s.newOwner(), f.groupInterval.Microseconds()
-	delay := interval - owner.Priority%interval
+	owner, delay := s.newOwner(), s.getBoundaryDelay(f.groupInterval)
 	// The requests leave within sweepInterval of the boundary.
-	owner.Priority += delay + (sweepInterval / 2).Microseconds()
+	owner.Priority += (delay + sweepInterval/2).Microseconds()
 	if f.policy == wire.LockShared {
 		owner.Priority++
 	}
 	*f.reads = ReadSet{owner: owner, wasUnknown: f.reads.wasUnknown, fingerprint: f.reads.fingerprint}
-	f.sendRequests(s.config.Clock()+time.Duration(delay)*time.Microsecond, false)
+	f.sendRequests(s.config.Clock()+delay, false)
+}
+
+// getBoundaryDelay returns the time until the next multiple of interval on the wall clock.
+func (s *Session) getBoundaryDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(s.getWallClock()%interval.Microseconds())*time.Microsecond
+}
+
+// joinSnapshot reads the round's keys without locks, or else in a group.
+func (f *fetchRound) joinSnapshot() {
+	f.session.Release(f.reads)
+	f.session.snapshots.queueRead(&snapshotRead{
+		scope: f.scope, keys: f.keys, groups: f.groups, takeLocks: f.joinGroup,
+		done: func(fetched []lock.FetchedRow, timestamp uint64) {
+			f.fetched, f.err, f.reads.highestClock, f.reads.isConfirmed = fetched, nil, timestamp, true
+			f.done()
+		},
+	})
 }
 
 // deduplicateKeys returns the distinct keys in order, and the position of each among them.
@@ -142,18 +159,23 @@ func (f *fetchRound) handleResponse(groupIndex int, response *wire.Response, _ b
 	}
 	switch {
 	case f.remainingCount > 0:
-	case f.groupInterval > 0 && (f.err == nil || isConflict(f.err)):
-		f.joinGroup()
-	default:
+	case f.groupInterval == 0 || f.err != nil && !isConflict(f.err):
 		f.done()
+	case f.policy == wire.LockShared:
+		f.joinSnapshot()
+	default:
+		f.joinGroup()
 	}
 }
 
 // Release releases the advisory locks of reads. Delivery is not confirmed: the locks also expire.
 func (s *Session) Release(reads *ReadSet) {
 	for _, shard := range reads.lockedShards {
-		request := wire.Request{Method: wire.MethodRelease, Owner: reads.owner}
-		s.sendRequest(wire.GetNodeAddress(shard, s.routes[shard].leader), &request)
+		s.sendRelease(shard, reads.owner)
 	}
 	reads.lockedShards = nil
+}
+
+func (s *Session) sendRelease(shard keyspace.ShardID, owner lock.Owner) {
+	s.sendRequest(wire.GetNodeAddress(shard, s.routes[shard].leader), &wire.Request{Method: wire.MethodRelease, Owner: owner})
 }

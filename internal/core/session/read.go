@@ -1,8 +1,6 @@
 package session
 
 import (
-	"slices"
-
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -21,22 +19,19 @@ type ReadResult struct {
 type ReadCallback func(ReadResult, error)
 
 type readCall struct {
-	session       *Session
-	scope         callScope
-	keys          []string
-	isSingleShard bool
-	reads         ReadSet
-	result        ReadResult
-	done          ReadCallback
+	session *Session
+	scope   callScope
+	keys    []string
+	reads   ReadSet
+	result  ReadResult
+	done    ReadCallback
 }
 
 // Read reads one or more keys at one point of the serial order. Keys on one shard take one round.
-// Otherwise it fetches, validates, and repeats both after a conflict. The caller must not modify
-// keys before done runs.
+// Otherwise it fetches, validates, and repeats both after a conflict. A read of a hot key with
+// undecided deltas joins a snapshot instead. The caller must not modify keys before done runs.
 func (s *Session) Read(options Options, keys []string, done ReadCallback) {
-	firstShard := s.shardMap.GetShard(keys[0])
-	isSingleShard := !slices.ContainsFunc(keys[1:], func(key string) bool { return s.shardMap.GetShard(key) != firstShard })
-	call := &readCall{session: s, scope: s.newScope(options), keys: keys, isSingleShard: isSingleShard, done: done}
+	call := &readCall{session: s, scope: s.newScope(options), keys: keys, done: done}
 	call.startAttempt()
 }
 
@@ -44,7 +39,7 @@ func (c *readCall) startAttempt() {
 	c.result.AttemptCount++
 	c.session.fetchRows(c.scope, &c.reads, c.keys, wire.LockShared, func(rows []kv.Row, err error) {
 		c.result.Rows = rows
-		if err != nil || c.isSingleShard {
+		if err != nil || c.reads.isConfirmed {
 			c.finishAttempt(c.reads.highestClock, err)
 		} else {
 			c.session.validateStamps(c.scope, &c.reads, c.finishAttempt)

@@ -28,6 +28,8 @@ type ReadSet struct {
 	stamps []lock.ReadStamp
 	// highestClock is the highest shard clock that a fetch returned.
 	highestClock uint64
+	// isConfirmed is true if the rows of a read-only fetch need no validation, and held at highestClock.
+	isConfirmed bool
 	// contendedShard owns the fetched key with the highest score. It is valid if contentionScore is not 0.
 	contendedShard  keyspace.ShardID
 	contentionScore uint64

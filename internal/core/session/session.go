@@ -86,6 +86,7 @@ type Session struct {
 	// routesDueTime is at most the earliest dueTime of routes.
 	routesDueTime time.Duration
 	exchanges     exchangeTable
+	snapshots     snapshotScheduler
 	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
 	queuedBytes, bulkBytes int
 	retryBudget            int
@@ -109,6 +110,7 @@ func New(config Config) *Session {
 		exchanges:     exchangeTable{sweepTime: Never},
 	}
 	s.retryBudget = maxRetryBudget
+	s.snapshots = snapshotScheduler{session: s, dueTime: Never}
 	s.nonce = s.random.Uint64()
 	for index := range s.routes {
 		s.routes[index] = newRoute(keyspace.ShardID(index))
@@ -159,16 +161,18 @@ func hasRetainedResults(response *wire.Response) bool {
 func (s *Session) Advance() (next time.Duration) {
 	now := s.config.Clock()
 	s.exchanges.visitDue(now, s.handleDueExchange)
+	s.snapshots.startDueSnapshots(now)
 	if now >= s.routesDueTime {
 		s.advanceRoutes(now)
 	}
-	return min(s.exchanges.sweepTime, s.routesDueTime)
+	return min(s.exchanges.sweepTime, s.routesDueTime, s.snapshots.dueTime)
 }
 
 // Close ends every unfinished call as refused or unknown. Later calls are refused.
 func (s *Session) Close() {
 	s.isClosed = true
 	s.exchanges.visitAll(func(e *exchange) { s.failExchange(e, kv.RefusalUnavailable) })
+	s.snapshots.startDueSnapshots(Never)
 }
 
 func (s *Session) newScope(options Options) callScope {
@@ -178,7 +182,12 @@ func (s *Session) newScope(options Options) callScope {
 
 func (s *Session) newOwner() lock.Owner {
 	s.nonce++
-	return lock.Owner{Priority: s.config.WallClockOrigin + s.config.Clock().Microseconds(), Nonce: s.nonce & nonceMask}
+	return lock.Owner{Priority: s.getWallClock(), Nonce: s.nonce & nonceMask}
+}
+
+// getWallClock returns Unix microseconds.
+func (s *Session) getWallClock() int64 {
+	return s.config.WallClockOrigin + s.config.Clock().Microseconds()
 }
 
 // sendRequest sends a request that is neither tracked nor retried.

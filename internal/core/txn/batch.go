@@ -93,7 +93,9 @@ type batchLog struct {
 func (log *batchLog) advanceClock(timestamp uint64) { log.clock = max(log.clock, timestamp) }
 
 func (log *batchLog) takeTimestamp() uint64 {
-	log.clock++
+	if log.clock++; log.clock%wire.SnapshotAlignment == 0 {
+		log.clock++
+	}
 	return log.clock
 }
 

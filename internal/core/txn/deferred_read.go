@@ -110,6 +110,8 @@ func (r *reader) evaluateRead(request *clientRequest) {
 		r.handleValidate(request)
 	case wire.MethodBounds:
 		r.handleBounds(request)
+	case wire.MethodSnapshotArm:
+		r.snapshots.handleArm(request)
 	default:
 		r.handleGetOutcome(request)
 	}

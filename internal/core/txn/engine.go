@@ -210,6 +210,12 @@ func (e *Engine) Advance(now time.Duration) time.Duration {
 	return e.leader.advanceTime()
 }
 
+// IsAwaitingLockHolder reports whether a lock queue waits for its holder's next request. Such a queue
+// advances by one client for each round trip, so the caller must delay neither input nor output.
+func (e *Engine) IsAwaitingLockHolder() bool {
+	return e.leader != nil && e.leader.reader.awaitedCount > 0
+}
+
 // HasBatch reports whether TakeBatch has a batch that is due.
 func (e *Engine) HasBatch() bool { return e.leader != nil && e.leader.log.isDue() }
 

@@ -16,6 +16,8 @@ const (
 	pausesPerInterval = 3
 	// loneReadGap is the time since the previous such read after which one is not deferred.
 	loneReadGap = 250 * time.Millisecond
+	// loneReadInterval is the shortest interval that a response can encode.
+	loneReadInterval = time.Millisecond
 	// pauseWeight is the inverse weight of a new sample in the moving average.
 	pauseWeight = 8
 )

@@ -35,6 +35,7 @@ type leader struct {
 	participant participant
 	scanner     scanner
 	cuts        cutTable
+	snapshots   snapshotTable
 	hints       hintLimiter
 	inbox       inbox
 
@@ -50,11 +51,11 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.admission.peerQueues = make([]transactionQueue, env.shards.ShardCount)
 	l.log = batchLog{
 		environment: env, locks: locks, clock: state.clock, formatVersion: state.getFormatVersion(),
-		indexCount: recordIndex(len(state.records)), hold: answerHold{environment: env, timestamp: noHoldTimestamp},
+		indexCount: recordIndex(len(state.records)), hold: newAnswerHold(env),
 		voteListIndexes: make([]int, env.shards.ShardCount),
 	}
-	l.writer = rowWriter{locks: locks, log: log}
-	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, ownerFetches: map[lock.Owner][]*fetch{}}
+	l.writer = rowWriter{locks: locks, log: log, snapshots: &l.snapshots}
+	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
 	l.reader.largeReads = largeReadQueue{environment: env, log: log, bulkPacer: &admission.bulkPacer}
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.coordinator = coordinator{
@@ -66,6 +67,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	}
 	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
 	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
+	l.snapshots = snapshotTable{environment: env, peers: peers, locks: locks, log: log, participant: &l.participant}
 	l.cuts.restoreOpenCuts(state.openCuts)
 	log.openBatch(1)
 	l.restoreRecords(state.records)
@@ -106,10 +108,17 @@ func (l *leader) handleRequest(request *clientRequest) {
 			return
 		}
 		l.reader.handleRead(request)
-	case wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome:
+	case wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome, wire.MethodSnapshotArm:
 		l.reader.handleRead(request)
 	case wire.MethodRelease:
 		l.reader.cancelOwnerFetches(request.Owner)
+		l.snapshots.handleRelease(request)
+	case wire.MethodSnapshotAdvance:
+		l.snapshots.handleAdvance(request)
+	case wire.MethodSnapshotRead:
+		l.snapshots.handleRead(request)
+	case wire.MethodSnapshotConfirm:
+		l.snapshots.handleConfirm(request)
 	case wire.MethodScan:
 		l.scanner.handleScan(request)
 	case wire.MethodCutArm:
@@ -182,10 +191,11 @@ func (l *leader) advanceTime() time.Duration {
 	if request := l.reader.largeReads.takeDueRead(); request != nil {
 		l.reader.handleRead(request)
 	}
-	l.locks.DispatchEvents()
+	l.locks.DispatchLongQueues()
 	l.locks.DecayContention(l.now)
 	l.scanner.advancePages()
 	l.cuts.advanceCuts()
+	l.snapshots.advanceSnapshots()
 	for l.admission.queuedCount > 0 && l.admission.admitNext() {
 		l.locks.DispatchEvents()
 	}
@@ -216,7 +226,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
 		next = min(next, dueTime)
 	}
-	return min(next, l.reader.largeReads.getNextStartTime())
+	return min(next, l.reader.largeReads.getNextStartTime(), l.snapshots.getNextDeadline())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.
@@ -226,5 +236,6 @@ func (l *leader) stepDown() {
 	l.reader.stepDown()
 	l.scanner.stepDown()
 	l.cuts.stepDown()
+	l.snapshots.stepDown()
 	l.log.stepDown()
 }

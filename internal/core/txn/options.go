@@ -32,4 +32,10 @@ type Options struct {
 	// the reader up to 400 ms, but a few dozen such reads a second then stall the deltas. Turn it on
 	// only if those reads matter more than the writes (journal/read-groups.md).
 	DisableReadGroups bool `yaml:"disable_read_groups"`
+	// DisableSnapshotReads makes exact reads of hot rows take locks, in groups. That saves three requests
+	// to every shard for each snapshot, but each group stops the deltas for a whole commit. Turn it on
+	// only if clients cannot reach all shards quickly (journal/snapshot-reads.md).
+	DisableSnapshotReads bool `yaml:"disable_snapshot_reads"`
+	// DeferAllReads sends every exact read to a snapshot, whatever its keys, so that tests take many.
+	DeferAllReads bool `test:"defer_all_reads"`
 }

@@ -10,8 +10,13 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// lockAllAbortCount is the number of aborts after which a transaction locks all that it reads.
-const lockAllAbortCount = 2
+const (
+	// lockAllAbortCount is the number of aborts after which a transaction locks all that it reads.
+	lockAllAbortCount = 2
+	// noHandoffAbortCount is that after which it reads only decided rows, and so delays its whole queue by a
+	// commit. The first abort is the optimistic attempt, and a change of leader causes the second.
+	noHandoffAbortCount = 3
+)
 
 // reader answers fetches, validations, bounds and outcome queries, and holds the advisory locks.
 //
@@ -20,9 +25,10 @@ const lockAllAbortCount = 2
 // provisional fetch is answered at once, since its caller validates it later.
 type reader struct {
 	*environment
-	locks  *lock.Table
-	log    *batchLog
-	loader *rowLoader
+	locks     *lock.Table
+	log       *batchLog
+	loader    *rowLoader
+	snapshots *snapshotTable
 
 	// fetches wait for advisory locks or hold them. ownerFetches has the same fetches by owner.
 	fetches       []*fetch
@@ -31,8 +37,10 @@ type reader struct {
 	largeReads    largeReadQueue
 	grouper       readGrouper
 	leases        leaseTracker
-	keyScratch    []string
-	response      wire.Response
+	// awaitedCount is the number of fetches with isAwaited.
+	awaitedCount int
+	keyScratch   []string
+	response     wire.Response
 }
 
 // fetch is a read that waits for advisory locks or holds them.
@@ -50,6 +58,8 @@ type fetch struct {
 	deadline time.Duration
 	// pauseStart is when the fetch began to stop deltas on a hot key, or 0.
 	pauseStart time.Duration
+	// isAwaited is true if the fetch was granted while another waited for the same exclusive lock.
+	isAwaited bool
 	// index is the position in reader.fetches.
 	index int
 	locks lock.Request
@@ -81,9 +91,10 @@ func (r *reader) handleFetch(request *clientRequest) {
 		abortCount:  request.AbortCount, holdTimes: r.leases.getEstimate(request.IsMultiShard),
 		deadline: r.now + request.Timeout, index: len(r.fetches),
 	}
-	f.locks.Handler, f.locks.Owner, f.locks.IsMultiShardRerun = f, request.Owner, request.IsMultiShard && f.isExclusive && f.abortCount > 0
+	f.locks.Handler, f.locks.Owner = f, request.Owner
+	f.locks.IsRerun, f.locks.IsMultiShard = f.isExclusive && f.abortCount > 0, request.IsMultiShard
 	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
-	f.locks.AllowsHandoff = f.isExclusive && !r.options.DisableEarlyHandoff && request.AbortCount < lockAllAbortCount
+	f.locks.AllowsHandoff = f.isExclusive && !r.options.DisableEarlyHandoff && request.AbortCount < noHandoffAbortCount
 	r.fetches = append(r.fetches, f)
 	r.ownerFetches[request.Owner] = append(r.ownerFetches[request.Owner], f)
 
@@ -92,8 +103,13 @@ func (r *reader) handleFetch(request *clientRequest) {
 		mode = lock.ModeExclusive
 	}
 	r.locks.BuildFetch(&f.locks, f.keys, mode, r.getLockScope(request))
-	if f.locks.StopsHotDeltas() && !r.options.DisableReadGroups {
-		if interval := r.grouper.getInterval(r.now, request.Timeout); interval > 0 && request.MayDefer {
+	if (f.locks.StopsHotDeltas() || r.options.DeferAllReads && !f.isExclusive) && !r.options.DisableReadGroups {
+		interval := r.grouper.getInterval(r.now, request.Timeout)
+		if !f.isExclusive && !r.options.DisableSnapshotReads {
+			// Even a lone read stops no delta if it can take a snapshot.
+			interval = max(interval, loneReadInterval)
+		}
+		if interval > 0 && request.MayDefer {
 			r.sendResponse(request.replyTo, &wire.Response{Code: wire.CodeDefer, Leader: wire.NoLeader, GroupInterval: interval})
 			f.removeFetch()
 			return
@@ -147,6 +163,8 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	f.grantTime, f.locks.RevocationTime = r.now, r.now+f.holdTimes.getContendedLease(r.now, f.abortCount)
 	if f.deadline = r.now + getLease(f.abortCount); f.isConfirmed || !f.locks.HasLocks() {
 		f.removeFetch()
+	} else if f.isAwaited = f.locks.HasQueuedSuccessor(); f.isAwaited {
+		r.awaitedCount++
 	}
 }
 
@@ -167,6 +185,9 @@ func (f *fetch) removeFetch() {
 	r, owner := f.reader, f.locks.Owner
 	if f.pauseStart != 0 {
 		r.grouper.recordPause(r.now - f.pauseStart)
+	}
+	if f.isAwaited {
+		r.awaitedCount--
 	}
 	r.locks.ReleaseRequest(&f.locks)
 	last := r.fetches[len(r.fetches)-1]

@@ -14,8 +14,9 @@ type writeObserver interface {
 // rowWriter is the only component that changes rows. Every change goes to the lock table and to the
 // open batch in one step, so the table always has the rows as they will be once the log is applied.
 type rowWriter struct {
-	locks *lock.Table
-	log   *batchLog
+	locks     *lock.Table
+	log       *batchLog
+	snapshots *snapshotTable
 	// observer may be nil.
 	observer writeObserver
 }
@@ -56,6 +57,9 @@ func (w *rowWriter) writeRow(entry *lock.Entry, row kv.Row, timestamp uint64) {
 func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp uint64) {
 	if w.observer != nil {
 		w.observer.observeWrite(entry, write, timestamp)
+	}
+	if entry.SnapshotCount > 0 {
+		w.snapshots.observeWrite(entry, write, timestamp)
 	}
 	w.log.addRow(entry)
 }

@@ -63,16 +63,33 @@ const (
 	MethodCutRenew
 	// MethodCutClose discards the cut.
 	MethodCutClose
+	// MethodSnapshotArm begins Owner's snapshot read of Keys, which may be empty, and returns a threshold
+	// above the shard's clock in Timestamp. The leader holds the answers above it. A snapshot takes three
+	// rounds, each accepted by all shards before the next begins: this one, MethodSnapshotAdvance and
+	// MethodSnapshotConfirm. No request of a snapshot may be sent twice. MethodRelease abandons it.
+	MethodSnapshotArm
+	// MethodSnapshotAdvance makes MinTimestamp the snapshot's timestamp. It must be at least every
+	// threshold, and a multiple of SnapshotAlignment.
+	MethodSnapshotAdvance
+	// MethodSnapshotRead follows the shard's MethodSnapshotAdvance, and returns the armed Keys as of
+	// the timestamp in Fetched. They are valid once all shards have accepted MethodSnapshotConfirm.
+	MethodSnapshotRead
+	// MethodSnapshotConfirm releases the held answers, and confirms that none was sent earlier.
+	MethodSnapshotConfirm
 )
 
+// SnapshotAlignment divides the timestamp of every snapshot and of no write, so the two never tie.
+const SnapshotAlignment = 1 << 10
+
 // LastMethod is the highest method.
-const LastMethod = MethodCutClose
+const LastMethod = MethodSnapshotConfirm
 
 // GetRequiredRole returns the lowest role that may call the method.
 func (m Method) GetRequiredRole() Role {
 	//exhaustive:enforce
 	switch m {
-	case MethodProbe, MethodFetch, MethodValidate, MethodRelease, MethodBounds, MethodScan, MethodGetOutcome:
+	case MethodProbe, MethodFetch, MethodValidate, MethodRelease, MethodBounds, MethodScan, MethodGetOutcome,
+		MethodSnapshotArm, MethodSnapshotAdvance, MethodSnapshotRead, MethodSnapshotConfirm:
 		return RoleRead
 	case MethodCommit, MethodResolve:
 		return RoleWrite

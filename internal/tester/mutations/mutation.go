@@ -19,4 +19,4 @@ type mutation struct {
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, lockMutations, sessionMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, lockMutations, snapshotReadMutations, sessionMutations)

@@ -11,6 +11,8 @@ var methodNames = map[wire.Method]string{
 	wire.MethodCommit: "commit", wire.MethodResolve: "resolve",
 	wire.MethodCutArm: "cut-arm", wire.MethodCutAdvance: "cut-advance", wire.MethodCutCapture: "cut-capture",
 	wire.MethodCutScan: "cut-scan", wire.MethodCutRenew: "cut-renew", wire.MethodCutClose: "cut-close",
+	wire.MethodSnapshotArm: "snapshot-arm", wire.MethodSnapshotAdvance: "snapshot-advance",
+	wire.MethodSnapshotRead: "snapshot-read", wire.MethodSnapshotConfirm: "snapshot-confirm",
 }
 
 // getMessageName returns a name such as "commit-request" or "commit-response" for a client's

@@ -86,6 +86,8 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableInDoubtRefusal: random.IntN(8) == 0,
 			DisableEarlyHandoff:   random.IntN(4) == 0,
 			DisableReadGroups:     random.IntN(8) == 0,
+			DisableSnapshotReads:  random.IntN(8) == 0,
+			DeferAllReads:         random.IntN(3) == 0,
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
@@ -110,6 +112,7 @@ func (r *run) executePhases() error {
 	}
 	for range simcluster.DrawOne(r.random, 0, 0, 1, 4) {
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenBackup)
+		r.ScheduleAction(r.drawDuration(duration), r.startUnevenRead)
 	}
 	r.totals.FaultCount = r.RunWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))
 	r.RunFor(maxBurstSpread)
@@ -182,15 +185,34 @@ func (r *run) startBurst(maxSize int) {
 	}
 }
 
-// maxSequenceLength limits the calls that one client makes in turn during a backup.
+// maxSequenceLength limits the calls that one client makes in turn during a backup or read.
 const maxSequenceLength = 30
 
 // startUnevenBackup takes a backup whose requests reach some shards late, while a client makes one call
 // after another. Only real time orders those calls, so a wrong cut has a later one without an earlier one.
 func (r *run) startUnevenBackup() {
-	client := r.addSkewedClient()
 	// A delay of this request alone is one that the earlier rounds have not measured.
-	filters := simcluster.DrawOne(r.random, nil, []simcluster.Filter{simcluster.MatchName("cut-advance-request")})
+	client := r.addUnevenClient(simcluster.DrawOne(r.random, nil, []simcluster.Filter{simcluster.MatchName("cut-advance-request")})...)
+	r.continueSequence(r.addSkewedClient(), client.Backup(), maxSequenceLength, (*workload).commitInsert, (*workload).startCall)
+}
+
+// startUnevenRead is startUnevenBackup for a read of all stock rows, which may take a snapshot.
+func (r *run) startUnevenRead() {
+	client := r.addUnevenClient(simcluster.MatchName("snapshot-advance-request", "snapshot-read-request"))
+	keys := r.workload.listKeys(stockPrefix)
+	// The first read discovers the leaders.
+	client.Read(keys...).onDone = func() {
+		r.ScheduleAction(r.drawDuration(maxBurstSpread), func() {
+			if !r.isHealing {
+				r.continueSequence(r.addSkewedClient(), client.Read(keys...), maxSequenceLength, (*workload).commitLocalDelta)
+			}
+		})
+	}
+}
+
+// addUnevenClient returns a client for one call, whose requests that pass filters reach some shards late.
+func (r *run) addUnevenClient(filters ...simcluster.Filter) *Client {
+	client := r.addSkewedClient()
 	for shard := range keyspace.ShardID(r.shards.ShardCount) {
 		if delay := simcluster.DrawOne(r.random, 0, 0, 10*time.Millisecond, 80*time.Millisecond, 400*time.Millisecond); delay > 0 {
 			isToShard := func(m *simcluster.Message) bool { return m.From == client.Address && m.To.GetShard() == shard }
@@ -198,16 +220,16 @@ func (r *run) startUnevenBackup() {
 		}
 	}
 	r.totals.CallCount++
-	r.continueSequence(r.addSkewedClient(), client.Backup(), maxSequenceLength)
+	return client
 }
 
-func (r *run) continueSequence(client *Client, backup *Call, remainingCount int) {
-	if remainingCount == 0 || backup.IsDone || r.isHealing {
+func (r *run) continueSequence(client *Client, observer *Call, remainingCount int, kinds ...callKind) {
+	if remainingCount == 0 || observer.IsDone || r.isHealing {
 		return
 	}
 	r.totals.CallCount++
-	start := simcluster.DrawOne(r.random, (*workload).commitInsert, (*workload).startCall)
+	start := simcluster.DrawOne(r.random, kinds...)
 	start(r.workload, client).onDone = func() {
-		r.ScheduleAction(r.drawDuration(10*time.Millisecond), func() { r.continueSequence(client, backup, remainingCount-1) })
+		r.ScheduleAction(r.drawDuration(10*time.Millisecond), func() { r.continueSequence(client, observer, remainingCount-1, kinds...) })
 	}
 }

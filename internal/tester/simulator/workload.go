@@ -229,6 +229,19 @@ func (w *workload) commitResize(client *Client) *Call {
 // commitInsert writes only on the shard of its ID, so that it does not advance any other clock.
 func (w *workload) commitInsert(client *Client) *Call { return w.startCommit(client, w.newOrder()) }
 
+// commitLocalDelta adds to a stock row with an ID of the same shard, so that it does not advance any other clock.
+func (w *workload) commitLocalDelta(client *Client) *Call {
+	key := w.drawKey(stockPrefix)
+	return client.Commit(w.scenario.NewKey("local", w.scenario.shards.GetShard(key)), kv.Add(key, w.drawDelta()))
+}
+
+func (w *workload) listKeys(prefix string) (keys []string) {
+	for index := range w.keyCount {
+		keys = append(keys, w.getKey(prefix, index))
+	}
+	return keys
+}
+
 func (w *workload) newOrder() kv.Operation {
 	return kv.Put("order/{"+w.getNextTransactionID()+"}", w.newValue())
 }

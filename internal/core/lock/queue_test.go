@@ -1,0 +1,42 @@
+package lock
+
+import (
+	"math"
+	"testing"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// A release costs a pass over the first waiters only, and DispatchLongQueues reaches the others.
+func TestLongQueueIsEvaluatedOncePerBatch(t *testing.T) {
+	f := newFixture(3, math.MaxInt64)
+	first := f.prepareRequest(1, kv.Add("a", -1))
+	f.prepareRequest(2, kv.Add("a", -2))
+	var blocked []*testRequest
+	for index := range int64(maxSkippedWaiterCount) {
+		blocked = append(blocked, f.prepareRequest(10+index, kv.Add("a", -1)))
+	}
+	last := f.prepareRequest(100, kv.Add("a", -3))
+	f.commitRequest(first)
+	expectVerdict(t, Waiting, last)
+	f.DispatchLongQueues()
+	expectVerdict(t, Failed, last)
+	expectVerdict(t, Waiting, blocked...)
+}
+
+// A wound aborts a holder that has a predecessor, and with it the rest of the chain.
+func TestOlderWaiterWoundsOnlyTheHeadOfAChain(t *testing.T) {
+	f := newFixture(10, math.MaxInt64)
+	head := f.decrementCounter(f.fetchRow(2, ScopeAll))
+	follower := f.decrementCounter(f.fetchRow(3, ScopeAll))
+	expectVerdict(t, Waiting, f.fetchRow(1, ScopeAll))
+	f.WoundHolders(WoundGrace)
+	if head.woundCount != 1 || follower.woundCount != 0 {
+		t.Fatalf("the head has %d wounds and its follower %d, expected 1 and 0", head.woundCount, follower.woundCount)
+	}
+	f.commitRequest(head)
+	f.WoundHolders(2 * WoundGrace)
+	if follower.woundCount != 1 {
+		t.Fatalf("the new head has %d wounds, expected 1", follower.woundCount)
+	}
+}
