@@ -36,6 +36,9 @@ type Report struct {
 	// HotWriteFraction is the fraction of writes that hit the busiest 0.01% of the loaded keys.
 	HotWriteFraction float64 `json:"hot_write_fraction"`
 
+	// LeaderChanges counts the Raft terms that began while the streams ran, over all shards.
+	LeaderChanges int `json:"leader_changes"`
+
 	FaultsInjected        int             `json:"faults_injected"`
 	Faults                []history.Fault `json:"faults"`
 	MaxResolveAfterHealMS float64         `json:"max_resolve_after_heal_ms"`

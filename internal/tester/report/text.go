@@ -94,6 +94,7 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.HotWriteFraction > 0, "Writes to the hottest 0.01% of keys", fmt.Sprintf("%.1f%%", 100*r.HotWriteFraction))
 	addFigure(r.FaultsInjected > 0, "Faults injected", strconv.Itoa(r.FaultsInjected))
 	addFigure(r.FaultsInjected > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", r.MaxResolveAfterHealMS))
+	addFigure(r.LeaderChanges > 0, "Leader changes", strconv.Itoa(r.LeaderChanges))
 	addFigure(r.MaxShardStallMS > 0, "Longest shard stall", fmt.Sprintf("%.0f ms (shard %d, from %.1f s)", r.MaxShardStallMS, r.StalledShard, r.StallStartSeconds))
 	addFigure(r.MaxGeneratorLagMS > 0, "Longest generator lag", fmt.Sprintf("%.1f ms", r.MaxGeneratorLagMS))
 	return rows

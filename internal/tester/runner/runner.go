@@ -135,6 +135,7 @@ func (r *run) executePrimary(ctx context.Context) error {
 	if err := r.loadDataset(ctx); err != nil {
 		return err
 	}
+	r.waitForPreferredLeaders(ctx)
 	if err := r.runWithLatency(ctx, r.runStreams); err != nil {
 		return err
 	}

@@ -143,6 +143,9 @@ faults:
 	if buyers := result.Report.Streams["buyers"]; result.Report.FaultsInjected != 2 || buyers.ReachableOffered >= buyers.Offered || buyers.Committed == 0 {
 		t.Errorf("report:\n%s", result.Report.FormatText())
 	}
+	if count := result.Report.LeaderChanges; count < 4 {
+		t.Errorf("%d leader changes, expected at least 1 for zone 0 and 3 for the restart of all", count)
+	}
 }
 
 func TestEveryFaultKindTakesEffect(t *testing.T) {
