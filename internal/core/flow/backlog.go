@@ -11,15 +11,19 @@ const (
 	rateInterval = 200 * time.Millisecond
 	// minRefusalCount is the shortest queue whose service rate says anything about the capacity.
 	minRefusalCount = 32
-	// A wait of more than maxRateGrowth timeouts is refused even in the first third of a timeout.
-	maxRateGrowth = 2
+	// A wait of more than maxRateGrowth timeouts is refused from the first tenth of a timeout on.
+	maxRateGrowth      = 2
+	earlyRefusalFactor = 10
 	// maxWaitSeconds bounds the predicted wait of a queue that serves nothing.
 	maxWaitSeconds = 1e6
 	// Overload is sustained once refusals have continued for sustainedTime, with no gap that long.
 	sustainedTime = time.Second
 	// sustainedWait is the longest predicted wait under sustained overload. It keeps the queue from
 	// running empty, and lets it drain at once when the overload ends.
-	sustainedWait = 200 * time.Millisecond
+	sustainedWait = 250 * time.Millisecond
+	// advisedWait replaces it in GetAdvisedTimeout. The difference leaves room for the arrivals that follow
+	// the same advice.
+	advisedWait = 100 * time.Millisecond
 )
 
 // MinRetryDelay and MaxRetryDelay bound the delay that a refused client is asked to wait.
@@ -88,29 +92,34 @@ func (b *Backlog) updateRate(now time.Duration) {
 // CheckArrival returns 0 if the queue should accept an item that has this timeout left. Otherwise it
 // records a refusal, and returns the delay after which the client may try again.
 func (b *Backlog) CheckArrival(now, timeout time.Duration) (retryDelay time.Duration) {
-	if b.count < minRefusalCount || timeout >= b.GetMinTimeout(now) {
+	if b.count < minRefusalCount || timeout >= b.getMinTimeout(now, sustainedWait) {
 		return 0
 	}
 	b.RecordRefusal(now)
 	return b.GetRetryDelay(now)
 }
 
-// GetMinTimeout returns the shortest timeout with which an arrival is accepted.
-func (b *Backlog) GetMinTimeout(now time.Duration) time.Duration {
+// GetAdvisedTimeout returns the shortest timeout with which a caller should submit an item. It is at
+// least what CheckArrival requires, so few items are refused after the cost of building them.
+func (b *Backlog) GetAdvisedTimeout(now time.Duration) time.Duration {
+	return b.getMinTimeout(now, advisedWait)
+}
+
+func (b *Backlog) getMinTimeout(now, maxSustainedWait time.Duration) time.Duration {
 	if b.count < minRefusalCount {
 		return 0
 	}
 	b.updateRate(now)
 	wait := time.Duration(min(float64(b.count)/b.rate, maxWaitSeconds) * float64(time.Second))
 	switch {
-	case !b.IsRefusing(now) && now-b.busyStart < 2*rateInterval:
+	case !b.IsRefusing(now) && now-b.busyStart < rateInterval:
 		return min(2*wait, 3*(now-b.busyStart))
 	case !b.IsRefusing(now) && b.rate > 0:
 		// The rate may still be rising with the limits, but not by more than a few times.
-		return min(2*wait, max(3*(now-b.busyStart), wait/maxRateGrowth))
+		return min(2*wait, max(3*(now-b.busyStart), min(earlyRefusalFactor*(now-b.busyStart), wait/maxRateGrowth)))
 	case !b.IsRefusing(now):
 		return 3 * (now - b.busyStart)
-	case now-b.refusalStart >= sustainedTime && wait > sustainedWait:
+	case now-b.refusalStart >= sustainedTime && wait > maxSustainedWait:
 		return math.MaxInt64
 	default:
 		return 2 * wait

@@ -20,11 +20,34 @@ func runRounds(limit *Limit, roundCount int, baseLatency, itemTime, target time.
 func TestLimitFollowsTheCapacity(t *testing.T) {
 	const target = 200 * time.Millisecond
 	var limit Limit
-	for _, itemTime := range []time.Duration{100 * time.Microsecond, 4 * time.Millisecond, 50 * time.Microsecond} {
+	for _, itemTime := range []time.Duration{400 * time.Microsecond, 1500 * time.Microsecond, 200 * time.Microsecond} {
 		runRounds(&limit, 20, 0, itemTime, target)
 		if actual, expected := limit.GetLimit(), int(target/itemTime); actual < expected*9/10 || actual > expected*11/10 {
 			t.Errorf("limit is %d at %v an item, expected about %d", actual, itemTime, expected)
 		}
+	}
+}
+
+func TestLimitOfAFastServerStaysNearTheEfficientCount(t *testing.T) {
+	var limit Limit
+	runRounds(&limit, 20, 0, 100*time.Microsecond, maxTarget)
+	if actual := limit.GetLimit(); actual < efficientCount || actual > 3*efficientCount {
+		t.Errorf("limit is %d on a server that finishes 5000 within the target, expected %d to %d", actual, efficientCount, 3*efficientCount)
+	}
+}
+
+// The fixed cost of a round exceeds the target, as on a host with too few cores. Small batches would waste it.
+func TestLimitKeepsLargeBatchesUnderAHighFixedCost(t *testing.T) {
+	const target = 200 * time.Millisecond
+	var limit Limit
+	runRounds(&limit, 5, 0, 10*time.Microsecond, target)
+	for range 40 {
+		if runRounds(&limit, 1, 2*target, time.Millisecond, target); limit.GetLimit() < minLimit {
+			t.Fatalf("limit is %d, expected at least %d", limit.GetLimit(), minLimit)
+		}
+	}
+	if limit.GetLimit() < spareLimit {
+		t.Errorf("limit is %d, expected at least %d", limit.GetLimit(), spareLimit)
 	}
 }
 
@@ -83,6 +106,46 @@ func TestBacklogServesABurstAndRefusesOverload(t *testing.T) {
 		if servedCount := factor*20_000 - refusedCount - length; servedCount != 20_000 || length > 2*int(sustainedWait/time.Millisecond) {
 			t.Errorf("%d served and %d queued at %d times the capacity, expected 20000 and a short queue", servedCount, length, factor)
 		}
+	}
+}
+
+func TestBacklogRefusesAnUnservableSurgeAfterATenthOfTheTimeout(t *testing.T) {
+	for timeout, expectsRefusals := range map[time.Duration]bool{2 * time.Second: true, 5 * time.Second: false} {
+		refusedCount, _ := runQueue(450*time.Millisecond, timeout, func(elapsed time.Duration) int {
+			if elapsed < 250*time.Millisecond || !expectsRefusals {
+				return 50
+			}
+			return 0
+		})
+		if refusedCount > 0 != expectsRefusals {
+			t.Errorf("%d refusals with a timeout of %v, expected some: %t", refusedCount, timeout, expectsRefusals)
+		}
+	}
+}
+
+// Callers read the advice every 10 ms, and all that arrive until the next reading follow it.
+func TestBacklogAcceptsTheArrivalsThatFollowItsAdvice(t *testing.T) {
+	const timeout, arrivalsPerItem = 2 * time.Second, 10
+	var backlog Backlog
+	var advisedTimeout time.Duration
+	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+		if now%(10*time.Millisecond) == 0 && backlog.IsRefusing(now) {
+			advisedTimeout = backlog.GetAdvisedTimeout(now)
+		}
+		for range arrivalsPerItem {
+			switch {
+			case timeout < advisedTimeout:
+				backlog.RecordRefusal(now)
+			case backlog.CheckArrival(now, timeout) == 0:
+				backlog.AddItem(now)
+			case now > 3*time.Second:
+				t.Fatalf("at %v: an advised arrival was refused at length %d", now, backlog.GetCount())
+			}
+		}
+		if backlog.GetCount() == 0 {
+			t.Fatalf("at %v: the queue is empty, expected work for the server", now)
+		}
+		backlog.RemoveItem(now, true)
 	}
 }
 

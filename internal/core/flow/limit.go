@@ -11,19 +11,25 @@ import "time"
 
 const (
 	// The latency target is a fraction of the clients' timeout within these bounds.
-	minTarget, maxTarget = 40 * time.Millisecond, 750 * time.Millisecond
-	targetsPerTimeout    = 3
+	minTarget, maxTarget = 40 * time.Millisecond, 500 * time.Millisecond
+	targetsPerTimeout    = 6
 	// baseLatencyFactor keeps the target above what a distant or slow shard needs without any queue.
-	baseLatencyFactor = 2.5
-	// baseCount is the highest concurrency at which latency counts as free of queueing.
-	baseCount = 16
+	baseLatencyFactor = 2
+	// Batches gain little from more than efficientCount transactions, which only take more memory and
+	// cache. Above it, the target falls in proportion to the count.
+	efficientCount = 1024
 	// smoothingWeight is the inverse weight of a sample in the moving average.
 	smoothingWeight = 16
 
 	// A limit stays between minLimit and maxLimit. It exceeds twice its use by at most spareLimit, so
 	// that a surge meets a limit that the cluster has recently carried.
-	minLimit, maxLimit = 8, 1 << 14
-	spareLimit         = 64
+	minLimit, maxLimit = 32, 1 << 14
+	spareLimit         = 256
+	// baseCount is the highest concurrency at which latency counts as free of queueing. Below it, the
+	// fixed cost of an iteration dominates, and a lower limit would lower the throughput but not the latency.
+	baseCount = 64
+	// peerShift scales minLimit, spareLimit and baseCount to a quarter.
+	peerShift = 2
 	// A sample changes the limit by at most maxIncrease or maxDecrease, so one round of samples can
 	// quadruple or halve it.
 	maxIncrease, maxDecrease = 3, 0.5
@@ -39,21 +45,26 @@ func GetTarget(timeout time.Duration) time.Duration {
 // Limit bounds the work in progress so that its latency stays near a target. Latency is work in
 // progress over throughput, so the limit follows the throughput. The zero value is ready for use.
 type Limit struct {
-	// count is the work in progress. The limit is spareLimit + offset.
+	// count is the work in progress. The limit is spareLimit>>shift + offset.
 	count  int
 	offset float64
+	shift  uint8
 	// Work begins and ends in batches, so the use of the limit is the highest count of this round
-	// and the one before. A round is as many samples as that use.
+	// and the one before. A round is as many samples as that use, or as the limit once that has fallen below it.
 	peakCount, previousPeakCount, roundSampleCount int
 	// latency is the moving average of the samples, and baseLatency its value without queueing.
 	latency, baseLatency time.Duration
 }
 
+// NewPeerLimit returns a Limit for one participant's share of the work. It starts lower, so that a slow
+// participant cannot take all of a leader's limit.
+func NewPeerLimit() Limit { return Limit{shift: peerShift} }
+
 // GetCount returns the work in progress.
 func (l *Limit) GetCount() int { return l.count }
 
 // GetLimit returns the count from which HasRoom is false.
-func (l *Limit) GetLimit() int { return int(spareLimit + l.offset) }
+func (l *Limit) GetLimit() int { return int(float64(int(spareLimit)>>l.shift) + l.offset) }
 
 // GetLatency returns the moving average of the samples.
 func (l *Limit) GetLatency() time.Duration { return l.latency }
@@ -73,12 +84,15 @@ func (l *Limit) EndWork() { l.count-- }
 // RecordLatency adjusts the limit for work that has just been completed, and has yet to call EndWork.
 func (l *Limit) RecordLatency(latency, target time.Duration) {
 	usedCount := max(l.peakCount, l.previousPeakCount)
-	if l.roundSampleCount++; l.roundSampleCount >= usedCount {
+	if l.roundSampleCount++; l.roundSampleCount >= min(usedCount, l.GetLimit()) {
 		l.peakCount, l.previousPeakCount, l.roundSampleCount = l.count, l.peakCount, 0
 	}
 	l.latency += (latency - l.latency) / smoothingWeight
-	if usedCount <= baseCount || l.latency < l.baseLatency {
+	if usedCount <= baseCount>>l.shift || l.latency < l.baseLatency {
 		l.baseLatency = l.latency
+	}
+	if usedCount > efficientCount {
+		target = max(target*efficientCount/time.Duration(usedCount), minTarget)
 	}
 	// Far below the target, one round covers half of the distance to it.
 	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(l.baseLatency))
@@ -90,5 +104,5 @@ func (l *Limit) RecordLatency(latency, target time.Duration) {
 		l.offset -= excess / unusedWeight
 		return
 	}
-	l.offset = min(max(l.offset+min(max(step, -maxDecrease), maxIncrease), minLimit-spareLimit), maxLimit)
+	l.offset = min(max(l.offset+min(max(step, -maxDecrease), maxIncrease), float64(int(minLimit-spareLimit)>>l.shift)), maxLimit)
 }

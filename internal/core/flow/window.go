@@ -5,7 +5,7 @@ import "time"
 const (
 	// A window stays between minWindow and maxWindow, and exceeds twice its use by at most spareWindow.
 	minWindow, maxWindow = 8, 1 << 15
-	spareWindow          = 1024
+	spareWindow          = 256
 	// windowStep is the change for one response, so a round of responses changes a window by a quarter.
 	windowStep = 0.25
 	// fairIncrease is added in every round, which lets a small window gain on a large one.
@@ -21,13 +21,22 @@ type Window struct {
 	offset float64
 	// latency is the moving average of the time to a response.
 	latency time.Duration
+	// congestedLatency is the same average, in which a response without a mark counts as 0.
+	congestedLatency time.Duration
 }
 
 // HasRoom reports whether another commit may be sent.
 func (w *Window) HasRoom() bool { return float64(w.count) < spareWindow+w.offset }
 
+// IsEmpty reports whether every commit has been answered.
+func (w *Window) IsEmpty() bool { return w.count == 0 }
+
 // GetLatency returns the typical time from sending a commit to its outcome.
 func (w *Window) GetLatency() time.Duration { return w.latency }
+
+// GetResponseMargin returns the part of a timeout that a congested leader needs besides the execution: for
+// the unread request, the commit of its decision and the response. That is about half of the latency.
+func (w *Window) GetResponseMargin() time.Duration { return min(w.congestedLatency, w.latency/2) }
 
 // BeginRequest counts a commit that has been sent.
 func (w *Window) BeginRequest() { w.count++ }
@@ -38,6 +47,10 @@ func (w *Window) EndRequest() { w.count-- }
 // RecordResponse adjusts the window for a commit that has yet to call EndRequest.
 func (w *Window) RecordResponse(isCongested bool, latency time.Duration) {
 	w.latency += (latency - w.latency) / smoothingWeight
+	w.congestedLatency -= w.congestedLatency / smoothingWeight
+	if isCongested {
+		w.congestedLatency += latency / smoothingWeight
+	}
 	size, count := spareWindow+w.offset, float64(w.count)
 	switch {
 	case isCongested:

@@ -103,7 +103,7 @@ func (s *Session) startExchange(d exchangeConfig, request *wire.Request) {
 	e := s.exchanges.allocateExchange()
 	e.exchangeConfig, e.method, e.state, e.timeout = d, request.Method, stateBackoff, d.deadline-now
 	s.retryBudget = min(s.retryBudget+1, maxRetryBudget)
-	request.ID, request.Timeout = e.getRequestID(0), getServerTimeout(d.deadline-now)
+	request.ID, request.Timeout = e.getRequestID(0), route.getServerTimeout(d.deadline-now)
 	request.MinTimestamp, request.ClusterID = max(request.MinTimestamp, d.minTimestamp), s.config.ClusterID
 	s.buffer = request.Append(s.buffer[:0])
 	e.payload = append(e.payload, s.buffer...)
@@ -139,8 +139,10 @@ func (s *Session) sendDirect(e *exchange) {
 	s.config.Sender.Send(wire.GetNodeAddress(e.shard, int(e.groupIndex)), e.payload)
 }
 
-func getServerTimeout(remaining time.Duration) time.Duration {
-	return max(remaining-min(remaining/8, maxResponseMargin), time.Millisecond)
+// getServerTimeout reserves a part of remaining for the response.
+func (r *route) getServerTimeout(remaining time.Duration) time.Duration {
+	margin := max(min(remaining/8, maxResponseMargin), min(r.window.GetResponseMargin(), remaining/3))
+	return max(remaining-margin, time.Millisecond)
 }
 
 // detachExchange removes e from its list.
@@ -189,7 +191,7 @@ func (s *Session) resendExchange(route *route, e *exchange) {
 		// The answers to two copies with one send number are indistinguishable.
 		e.wasUnknown = true
 	}
-	s.request.ID, s.request.Timeout = e.getRequestID(e.sendNumber), getServerTimeout(remaining)
+	s.request.ID, s.request.Timeout = e.getRequestID(e.sendNumber), route.getServerTimeout(remaining)
 	s.request.IsPinned = s.request.IsPinned || e.isRedirected
 	s.buffer = s.request.Append(s.buffer[:0])
 	s.sendPayload(route, e, s.buffer)

@@ -52,12 +52,13 @@ func (r *route) canSendNow(e *exchange) bool {
 	}
 }
 
-// getUsefulTimeout returns the least time that a commit needs while the window is full.
+// getUsefulTimeout returns the least time that a commit needs under overload. It is 0 once nothing is in
+// flight, because only a response can lower the measured latency.
 func (p *parking) getUsefulTimeout() time.Duration {
-	if p.commits.first == nil {
+	if p.window.IsEmpty() {
 		return 0
 	}
-	return p.window.GetLatency() * 3 / 2
+	return 2 * p.window.GetLatency()
 }
 
 // isFull reports whether new calls exceed the memory limit. A shard without a leader gets half of
@@ -91,7 +92,7 @@ func (s *Session) GetOverload(shard keyspace.ShardID, hasRefused bool) (minTimeo
 		return 0, 0
 	}
 	// Half of the backlog's minimum is its predicted wait.
-	minTimeout = route.backlog.GetMinTimeout(now)
+	minTimeout = route.backlog.GetAdvisedTimeout(now)
 	return max(minTimeout, minTimeout/2+route.getUsefulTimeout()), route.backlog.GetRetryDelay(now)
 }
 

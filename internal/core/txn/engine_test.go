@@ -95,10 +95,11 @@ func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
 	expiredID := h.sendRequest(0, wire.Request{
 		Method: wire.MethodCommit, TransactionID: getKey("late", 0), Timeout: time.Millisecond, Operations: []kv.Operation{kv.Add(stockKey, -1)},
 	})
-	initialLimit := new(flow.Limit).GetLimit()
+	// Every transaction needs the shard of stockKey, whose limit is below the leader's.
+	peerLimit := flow.NewPeerLimit()
 	status := h.engines[0].GetStatus(h.now)
-	if status.ActiveCount != status.AdmissionLimit || status.ActiveCount < initialLimit || status.ActiveCount >= burstCount {
-		t.Errorf("%d active transactions with a limit of %d, expected them equal and from %d to below %d", status.ActiveCount, status.AdmissionLimit, initialLimit, burstCount)
+	if status.ActiveCount != peerLimit.GetLimit() || status.ActiveCount > status.AdmissionLimit || status.AdmissionLimit >= burstCount {
+		t.Errorf("%d active transactions with a limit of %d, expected %d and a limit from that to below %d", status.ActiveCount, status.AdmissionLimit, peerLimit.GetLimit(), burstCount)
 	}
 	if expected := len(ids) + 1 - status.ActiveCount; status.QueuedCount != expected {
 		t.Errorf("%d queued transactions, expected %d", status.QueuedCount, expected)

@@ -52,6 +52,7 @@ func newPeerTable(env *environment) *peerTable {
 		shard := keyspace.ShardID(index)
 		t.peers[index].leader = wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 	}
+	t.resetWatches()
 	return t
 }
 
@@ -61,7 +62,7 @@ func (t *peerTable) getPeer(shard keyspace.ShardID) *peer { return &t.peers[shar
 func (t *peerTable) resetWatches() {
 	t.isProbing = false
 	for index := range t.peers {
-		t.peers[index].peerWatch = peerWatch{}
+		t.peers[index].peerWatch = peerWatch{voteLimit: flow.NewPeerLimit()}
 	}
 }
 
@@ -146,7 +147,10 @@ func (t *peerTable) isResendDue(p *peer, sendTime time.Duration) bool {
 
 // getAllowance returns the time by which every timeout of p is extended. A distant shard, or any
 // shard on machines that are short of CPU time, is slow and not dead.
-func (t *peerTable) getAllowance(p *peer) time.Duration { return 2 * max(p.roundTrip, t.voteDelay) }
+func (t *peerTable) getAllowance(p *peer) time.Duration { return max(2*p.roundTrip, 4*t.voteDelay) }
+
+// GetVoteDelay returns the recent average of the time from a prepare to its vote, or 0.
+func (e *Engine) GetVoteDelay() time.Duration { return e.peers.voteDelay }
 
 func (t *peerTable) recordVoteDelay(shard keyspace.ShardID, delay, target time.Duration) {
 	t.peers[shard].voteLimit.RecordLatency(delay, target)

@@ -165,8 +165,11 @@ func TestCase09AdmissionBoundsWorkInProgress(t *testing.T) {
 	c.Cluster.SyncLatency = 4 * time.Millisecond
 	runOnce(t, c, func(f *fixture) {
 		operations := []kv.Operation{kv.Put(f.NewKey("row/", 0), nil), kv.Put(f.NewKey("row/", 1), nil)}
-		// One client would keep half of the calls in its own queue.
-		clients := []*simulator.Client{f.client, f.AddClient(0)}
+		// Fewer clients would keep calls in their own queues.
+		clients := []*simulator.Client{f.client}
+		for range 7 {
+			clients = append(clients, f.AddClient(0))
+		}
 		for index := range callCount {
 			client := clients[index%len(clients)]
 			client.Timeout = 250 * time.Millisecond

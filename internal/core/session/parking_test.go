@@ -1,0 +1,47 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// completeSlowCommits answers commits at shard 0 after latency, until the session's average is close to that.
+func (h *harness) completeSlowCommits(latency time.Duration, isCongested bool) {
+	response := newOutcomeResponse(kv.StatusCommitted)
+	response.IsCongested = isCongested
+	for range 100 {
+		h.startCommit(0, Options{})
+		request := h.takeRequest(wire.MethodCommit)
+		h.advanceTime(latency)
+		h.sendResponse(request, response)
+	}
+}
+
+func TestOnlyCongestionExtendsTheResponseMargin(t *testing.T) {
+	const timeout, latency = 2 * time.Second, 800 * time.Millisecond
+	for isCongested, expectedMargin := range map[bool]time.Duration{false: maxResponseMargin, true: latency / 2} {
+		h := newHarness(t, Config{})
+		h.completeSlowCommits(latency, isCongested)
+		h.startCommit(0, Options{Timeout: timeout})
+		if margin := timeout - h.takeRequest(wire.MethodCommit).Timeout; (margin - expectedMargin).Abs() > 5*time.Millisecond {
+			t.Errorf("margin is %v with IsCongested %t, expected %v", margin, isCongested, expectedMargin)
+		}
+	}
+}
+
+func TestOverloadRefusesShortTimeoutsWhileCommitsAreInFlight(t *testing.T) {
+	const latency = 400 * time.Millisecond
+	h := newHarness(t, Config{})
+	h.completeSlowCommits(latency, true)
+	h.startCommit(0, Options{})
+	if minTimeout, _ := h.GetOverload(0, true); minTimeout < latency*3/2 {
+		t.Errorf("minTimeout is %v at a latency of %v, expected at least %v", minTimeout, latency, latency*3/2)
+	}
+	h.sendResponse(h.takeRequest(wire.MethodCommit), newOutcomeResponse(kv.StatusCommitted))
+	if minTimeout, _ := h.GetOverload(0, true); minTimeout != 0 {
+		t.Errorf("minTimeout is %v with nothing in flight, expected 0", minTimeout)
+	}
+}
