@@ -11,7 +11,12 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
-const taskQueueLength = 64
+const (
+	taskQueueLength = 64
+	// minIdlePause is the shortest pause in which the loop gives up its thread. The runtime would interrupt
+	// a longer sleepPrecisely with a preemption signal.
+	minIdlePause = 6 * time.Millisecond
+)
 
 // eventLoop runs an eventloop.Loop on real sockets, files and time. Other goroutines may use only
 // tasks, stopped, requestStop and the methods of transport that allow it.
@@ -69,7 +74,11 @@ func (l *eventLoop) pollInput(wait eventloop.Wait) {
 	if wait.IsForCommit {
 		l.transport.PollUrgent(wait.PauseEnd-now, l.Loop)
 	} else if wait.PauseEnd > now {
-		sleepPrecisely(wait.PauseEnd - now)
+		if pause := wait.PauseEnd - now; pause < minIdlePause {
+			sleepPrecisely(pause)
+		} else {
+			l.transport.Pause(pause)
+		}
 		now = l.getTime()
 		l.RecordWakeDelay(now - wait.PauseEnd)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -13,14 +14,14 @@ const (
 	// unpacedShardCount is the highest fan-in that causes no pause. It covers a lone purchase.
 	unpacedShardCount = 6
 
-	// When the host is short of CPU time, a pause ends late. The longest pace is then wakeDelayFactor
-	// times the usual delay beyond toleratedWakeDelay, up to maxStretchedPace, so that the cluster does fewer and larger
-	// iterations instead of waiting in the run queue. See journal/overload.md.
-	wakeDelayFactor    = 6
-	toleratedWakeDelay = 500 * time.Microsecond
-	maxStretchedPace   = 24 * time.Millisecond
-	// wakeDelayWeight is the inverse weight of a sample in the moving average.
-	wakeDelayWeight = 32
+	// When the host is short of CPU time, a pause ends late. The longest pace is then wakeDelayFactor times
+	// the excess of that delay, up to maxStretchedPace, so that the cluster does fewer and larger iterations
+	// instead of waiting in the run queue. See journal/overload.md.
+	wakeDelayFactor  = 24
+	maxStretchedPace = 60 * time.Millisecond
+	// A stretched pace is at most the vote delay over pacesPerVote. A vote takes about three paces, so
+	// the pace falls again once queueing no longer adds to the vote delay.
+	pacesPerVote = 5
 )
 
 // PacingOptions are the switches of the pacer. A zero field selects the default.
@@ -54,8 +55,9 @@ type pacer struct {
 	windowStart time.Duration
 	fanIn       int
 
-	// wakeDelay is the moving average of the time from the end of a pause until the loop runs.
-	wakeDelay                   time.Duration
+	wakeDelay flow.WakeDelay
+	// stretchedPace replaces options.MaxPace while it is longer.
+	stretchedPace               time.Duration
 	pace, lastStart             time.Duration
 	iterations, pacedIterations uint64
 }
@@ -86,8 +88,12 @@ func (p *pacer) getProposalInterval() time.Duration {
 
 // RecordWakeDelay reports how long after Wait.PauseEnd the owner ran again.
 func (l *Loop) RecordWakeDelay(delay time.Duration) {
-	p := &l.pacer
-	p.wakeDelay += (min(max(delay, 0), maxStretchedPace/2) - p.wakeDelay) / wakeDelayWeight
+	l.pacer.recordDelays(delay, l.Engine.GetVoteDelay())
+}
+
+func (p *pacer) recordDelays(wakeDelay, voteDelay time.Duration) {
+	p.wakeDelay.RecordSample(wakeDelay)
+	p.stretchedPace = min(wakeDelayFactor*p.wakeDelay.GetExcess(), voteDelay/pacesPerVote, maxStretchedPace)
 }
 
 // getCommitDeadline returns the time until which the current iteration may wait for a commit.
@@ -96,12 +102,11 @@ func (p *pacer) getCommitDeadline() time.Duration { return p.lastStart + 2*p.pac
 // endIteration returns the earliest start of the next iteration. now is the start of the last batch
 // of work, so a leader whose work takes longer than the pace never pauses.
 func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
-	stretchedPace := min(wakeDelayFactor*(p.wakeDelay-toleratedWakeDelay), maxStretchedPace)
-	if now-p.windowStart >= max(fanInWindow, 2*stretchedPace) {
+	if now-p.windowStart >= max(fanInWindow, 2*p.stretchedPace) {
 		target := time.Duration(max(p.fanIn-unpacedShardCount, 0)) * p.options.PacePerShard
 		maxPace := p.options.MaxPace
-		if stretchedPace > maxPace && maxPace > 0 {
-			target, maxPace = time.Duration(float64(target)*float64(stretchedPace)/float64(maxPace)), stretchedPace
+		if p.stretchedPace > maxPace && maxPace > 0 {
+			target, maxPace = time.Duration(float64(target)*float64(p.stretchedPace)/float64(maxPace)), p.stretchedPace
 		}
 		// The pace falls at once, and rises gradually so that one burst does not delay its successors.
 		p.pace = max(min(target, (p.pace+target+1)/2, maxPace), p.options.MinPace)

@@ -53,21 +53,22 @@ func TestDisabledPacerNeverPauses(t *testing.T) {
 }
 
 func TestPaceStretchesWhilePausesEndLate(t *testing.T) {
-	l := Loop{pacer: newPacer(PacingOptions{}, testShardCount)}
-	for index, c := range []struct{ wakeDelay, minPause, maxPause time.Duration }{
-		{2500 * time.Microsecond, 11 * time.Millisecond, 12 * time.Millisecond},
-		{time.Second, maxStretchedPace - time.Millisecond, maxStretchedPace},
-		{800 * time.Microsecond, 2 * time.Millisecond, 2 * time.Millisecond},
+	p := newPacer(PacingOptions{}, testShardCount)
+	for index, c := range []struct{ wakeDelay, voteDelay, minPause, maxPause time.Duration }{
+		{1500 * time.Microsecond, time.Second, 11 * time.Millisecond, 12 * time.Millisecond},
+		{time.Second, time.Second, maxStretchedPace - time.Millisecond, maxStretchedPace},
+		{time.Second, 100 * time.Millisecond, 20 * time.Millisecond, 20 * time.Millisecond},
+		{time.Millisecond, time.Second, 2 * time.Millisecond, 2 * time.Millisecond},
 	} {
 		for range 400 {
-			l.RecordWakeDelay(c.wakeDelay)
+			p.recordDelays(c.wakeDelay, c.voteDelay)
 		}
 		start := time.Duration(index) * 2 * time.Second
-		for offset := range 4 {
-			simulateTraffic(&l.pacer, start+time.Duration(offset)*200*time.Millisecond, wire.FirstShardKind, testShardCount)
+		for offset := range 8 {
+			simulateTraffic(&p, start+time.Duration(offset)*200*time.Millisecond, wire.FirstShardKind, testShardCount)
 		}
-		if pause := l.pacer.pace; pause < c.minPause || pause > c.maxPause {
-			t.Errorf("wake delay %v: pause %v, expected %v to %v", c.wakeDelay, pause, c.minPause, c.maxPause)
+		if pause := p.pace; pause < c.minPause || pause > c.maxPause {
+			t.Errorf("wake delay %v, vote delay %v: pause %v, expected %v to %v", c.wakeDelay, c.voteDelay, pause, c.minPause, c.maxPause)
 		}
 	}
 }

@@ -19,6 +19,18 @@ func (t *Transport) PollUrgent(timeout time.Duration, handler Handler) {
 	t.pollSources(timeout, scopeUrgent, handler)
 }
 
+// Pause blocks for duration without reading any socket, and lets the process become idle. A call of Wake or
+// a ready descriptor in that time ends the next poll at once.
+func (t *Transport) Pause(duration time.Duration) {
+	isWoken := false
+	for deadline := readClock() + duration; duration > 0; duration = deadline - readClock() {
+		isWoken = t.endpoint.poller.waitForEvents(duration, scopeLocal) || isWoken
+	}
+	if isWoken {
+		t.Wake()
+	}
+}
+
 func (t *Transport) pollSources(timeout time.Duration, pollScope scope, handler Handler) {
 	t.handler, t.hasDelivered = handler, false
 	now := readClock()

@@ -6,11 +6,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// defaultRelayInterval is the default of Options.RelayInterval.
-const defaultRelayInterval = time.Millisecond
+const (
+	// defaultRelayInterval is the default of Options.RelayInterval.
+	defaultRelayInterval = time.Millisecond
+	// Each cycle writes to every destination. While the host is short of CPU time, the interval grows to
+	// relayWakeDelayFactor times the excess of the wake delay, up to maxStretchedRelayInterval.
+	relayWakeDelayFactor      = 8
+	maxStretchedRelayInterval = 16 * time.Millisecond
+)
 
 // relay forwards segments without parsing their messages, and merges all those for one next hop
 // into one write. It keeps no state that must survive: sources detect loss end to end. It has its
@@ -53,16 +60,18 @@ func (r *relay) runLoop() {
 	defer close(r.stopped)
 	e := r.endpoint
 	interval := cmp.Or(e.config.Options.RelayInterval, defaultRelayInterval)
+	var wakeDelay flow.WakeDelay
 	for !r.isStopping.Load() {
 		e.waitForEvents(interval, scopeAll)
 		for r.forwardedCount == 0 && !r.isStopping.Load() {
 			e.waitForEvents(never, scopeAll)
 		}
-		nextCycleTime := readClock() + interval
+		nextCycleTime := readClock() + max(interval, min(relayWakeDelayFactor*wakeDelay.GetExcess(), maxStretchedRelayInterval))
 		e.flushPeers()
 		e.counters.forwardedSegments.Add(r.forwardedCount)
 		r.forwardedCount = 0
 		e.waitForEvents(nextCycleTime-readClock(), scopeLocal)
+		wakeDelay.RecordSample(readClock() - nextCycleTime)
 	}
 }
 
