@@ -21,10 +21,11 @@ type leaderView struct {
 // applier passes committed entries and changes of leader to the engine.
 type applier struct {
 	*environment
-	pacer  *catchUpPacer
-	log    *entryLog
-	store  rowstore.Store
-	engine Engine
+	pacer      *catchUpPacer
+	log        *entryLog
+	store      rowstore.Store
+	engine     Engine
+	prefetcher logPrefetcher
 	// applied is the position of the last entry that the engine has seen.
 	// Invariant: the store's checkpoint index <= applied.index <= the commit index.
 	applied position
@@ -61,9 +62,9 @@ func (a *applier) publishLeader(term uint64, leader int) (hasBegunServing bool) 
 }
 
 // applyEntries applies the entries up to commitIndex, and calls afterEntry after each. It pauses
-// while the store is full, and paces a backlog of more than a quarter of a message.
+// while the store is full or the entries are only on the disk, and paces a backlog of more than a quarter of a message.
 func (a *applier) applyEntries(commitIndex uint64, afterEntry func()) (next time.Duration) {
-	for byteCount := 0; a.applied.index < commitIndex && !a.store.IsFull(); {
+	for byteCount := 0; a.applied.index < commitIndex && !a.store.IsFull() && a.prefetcher.prefetchEntries(a.applied.index); {
 		if byteCount >= maxApplyBytes {
 			return a.now
 		}

@@ -121,12 +121,24 @@ func TestSnapshotIsPacedAndSentOnce(t *testing.T) {
 	}
 }
 
-func TestLeaderReadsOldEntriesOnlyAfterPrefetch(t *testing.T) {
-	g, missedCount := startLaggingGroup(t, simcluster.Config{ReadLatency: 10 * time.Millisecond})
-	g.nodes[2].Start()
-	g.measureCatchUp()
-	if count := g.nodes[0].CountBlockingLogReads(); count > 0 {
-		t.Errorf("%d of %d entries were read without a prefetch, expected none", count, missedCount)
+func TestOldEntriesAreReadOnlyAfterPrefetch(t *testing.T) {
+	for name, disturb := range map[string]func(*group){
+		"paced":            func(*group) {},
+		"urgent":           func(g *group) { g.nodes[1].Crash() },
+		"follower restart": func(g *group) { g.nodes[1].Crash(); g.nodes[1].Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, missedCount := startLaggingGroup(t, simcluster.Config{ReadLatency: 10 * time.Millisecond})
+			g.nodes[2].Start()
+			disturb(g)
+			g.measureCatchUp()
+			for _, node := range g.nodes {
+				// After a start Raft reads the entry whose commit was not saved. The recovery has just read it too.
+				if count := node.CountBlockingLogReads(); count > 1 {
+					t.Errorf("node %v read %d of %d entries without a prefetch, expected at most 1", node.Address, count, missedCount)
+				}
+			}
+		})
 	}
 }
 

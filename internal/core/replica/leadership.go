@@ -66,7 +66,7 @@ func newLeadership(d leaderDependencies, electionDuration time.Duration) *leader
 		l.followers[index] = &follower{
 			environment: d.environment, sender: d.sender, replica: peer, silentSince: never, eligibleSince: never,
 			snapshots: snapshotSender{environment: d.environment, node: d.node, store: d.store, sender: d.sender, to: peer},
-			gate:      catchUpGate{environment: d.environment, log: d.log, writer: d.writer},
+			gate:      catchUpGate{logPrefetcher: logPrefetcher{environment: d.environment, log: d.log, writer: d.writer}},
 		}
 	}
 	l.appends = appendSender{

@@ -171,10 +171,10 @@ func (r *Replica) releaseMessage(held heldMessage) {
 	}
 }
 
-// installSnapshot replaces the store and then the log. After a crash between the two,
+// installSnapshot replaces the log, after the store has been replaced. After a crash between the two,
 // recoverEntryLog discards the log.
 func (r *Replica) installSnapshot() {
-	r.applier.restoreCheckpoint(r.receiver.installSnapshot())
+	r.applier.restoreCheckpoint(r.receiver.takeInstalled())
 	r.writer.resetLog(r.applier.applied)
 	r.rejoin.clearReachedFloors()
 }

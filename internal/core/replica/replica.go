@@ -90,12 +90,13 @@ func New(now time.Duration, config Config) (*Replica, error) {
 	r.pacer = catchUpPacer{environment: env, writeRate: minPacedWriteRate}
 	r.applier = applier{
 		environment: env, pacer: &r.pacer, log: &r.log, store: r.store, engine: r.engine, applied: applied, published: leaderView{leader: wire.NoLeader},
+		prefetcher: logPrefetcher{environment: env, log: &r.log, writer: &r.writer},
 	}
 	r.checkpointer = checkpointer{environment: env, log: &r.log, store: r.store, engine: r.engine, deadline: never}
 	r.rejoin = rejoin{environment: env, state: &r.state, log: &r.log, writer: &r.writer, sender: &r.sender}
 	r.exclusion = exclusion{environment: env, state: &r.state, log: &r.log, writer: &r.writer, sender: &r.sender, rejoin: &r.rejoin}
 	r.detector = failureDetector{environment: env, lastUpdateTime: now}
-	r.receiver = snapshotReceiver{environment: env, pacer: &r.pacer, store: r.store, sender: &r.sender}
+	r.receiver = snapshotReceiver{environment: env, pacer: &r.pacer, log: &r.log, store: r.store, sender: &r.sender}
 	r.election = electionTimer{environment: env}
 	r.pinger = shardPinger{environment: env, network: config.Sender}
 	if r.rejoin.verifyDisk(decodeMarker(config.Recovered.Marker), applied.index) {
@@ -127,7 +128,7 @@ func (r *Replica) HandleMessage(now time.Duration, from wire.Address, payload []
 		r.handlePong(from, reachedLeader, &reader)
 	case kind == kindFollowerPong:
 		r.handlePong(from, reachedFollower, &reader)
-	case !r.isPeer(from):
+	case !r.isPeer(from), r.receiver.isInstalling():
 	case kind == kindHandshake:
 		r.handleHandshake(from.GetReplica(), &reader)
 	default:
@@ -215,7 +216,9 @@ func (r *Replica) HandleSynced(now time.Duration, sequence uint64) {
 func (r *Replica) Advance(now time.Duration) (next time.Duration) {
 	r.now = now
 	r.processReady()
-	next = r.advanceSnapshotReceiver()
+	if next = r.advanceSnapshotReceiver(); r.receiver.isInstalling() {
+		return next
+	}
 	next = min(next, r.applier.applyEntries(r.state.commit, r.publishLeader), r.engine.Advance(now))
 	r.detector.updateSilences()
 	switch {
@@ -260,11 +263,13 @@ func (r *Replica) advanceLeadership() (next time.Duration) {
 }
 
 func (r *Replica) advanceSnapshotReceiver() (next time.Duration) {
-	next, staged := r.receiver.advanceSnapshot(r.state.term)
+	next, staged := r.receiver.advanceSnapshot(r.state.term, r.state.commit)
 	if staged != nil {
 		// Raft asks for installSnapshot, unless the log already covers the snapshot.
 		r.node.stepMessage(staged)
-		r.processReady()
+		if r.processReady(); r.receiver.isInstalling() {
+			panic(fmt.Sprintf("Raft ignored the installed snapshot at index %d", r.receiver.current.checkpoint.Index))
+		}
 		r.receiver.abortSnapshot()
 	}
 	return next

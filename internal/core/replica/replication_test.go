@@ -135,6 +135,27 @@ func TestCrashBetweenSnapshotInstallAndLogReset(t *testing.T) {
 	g.expectConvergence()
 }
 
+func TestSlowSnapshotInstallCausesNoElection(t *testing.T) {
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
+	leader, node := g.nodes[0], g.nodes[2]
+	node.Crash()
+	g.commitKeys(30)
+	node.Start()
+	g.waitUntil("the installation begins", time.Second, node.Store.IsInstalling)
+	node.SetDiskStalled(true)
+	// The leader's quorum now depends on the replica that waits for its disk.
+	g.nodes[1].Crash()
+	before := leader.GetStatus()
+	g.RunFor(10 * time.Second)
+	if after := leader.GetStatus(); after.Role != before.Role || after.SnapshotSendCount != before.SnapshotSendCount || !node.Store.IsInstalling() {
+		t.Fatalf("leader status %+v during the installation, expected the role and the snapshot of %+v", after, before)
+	}
+	node.SetDiskStalled(false)
+	g.commitKeys(1)
+	g.nodes[1].Start()
+	g.expectConvergence()
+}
+
 func TestSnapshotMetadataAboveTheMessageLimit(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
 	leader, node := g.nodes[0], g.nodes[2]

@@ -16,9 +16,13 @@ import (
 //
 // Staging changes nothing that the replica has acknowledged, so a crash, a new term, a timeout or a
 // corrupt chunk only discards the staged data, and the leader starts again.
+//
+// While the store installs the snapshot, the replica handles no message from a peer and no timer, as
+// if it were paused, so Raft still needs the snapshot afterwards. It only tells the leader that it is alive.
 type snapshotReceiver struct {
 	*environment
 	pacer  *catchUpPacer
+	log    *entryLog
 	store  rowstore.Store
 	sender *peerSender
 	// current is nil unless a transfer is in progress. Only a transfer with a higher ID replaces it.
@@ -38,6 +42,8 @@ type incomingSnapshot struct {
 	writtenCount uint64
 	queue        [][]byte
 	hasLastChunk bool
+	// isInstalling is true from SnapshotWriter.BeginInstall on, and isInstalled once that has completed.
+	isInstalling, isInstalled bool
 	// lastChunkTime is that of any chunk received, and lastAckTime that of any acknowledgement sent.
 	lastChunkTime, lastAckTime time.Duration
 }
@@ -84,12 +90,22 @@ func (r *snapshotReceiver) acknowledgeChunks() {
 	r.sender.sendPayload(snapshot.from, codec.AppendUint(buffer, snapshot.writtenCount))
 }
 
-// advanceSnapshot writes the queued chunks. Once all are staged it returns a MsgSnap, and the caller
-// must call installSnapshot or abortSnapshot.
-func (r *snapshotReceiver) advanceSnapshot(term uint64) (next time.Duration, staged *raftpb.Message) {
+func (r *snapshotReceiver) isInstalling() bool { return r.current != nil && r.current.isInstalling }
+
+// advanceSnapshot writes the queued chunks, and installs them unless the log already covers the snapshot.
+// It then returns a MsgSnap, and the caller must call takeInstalled or abortSnapshot.
+func (r *snapshotReceiver) advanceSnapshot(term, commitIndex uint64) (next time.Duration, staged *raftpb.Message) {
 	snapshot := r.current
-	if snapshot == nil {
+	switch {
+	case snapshot == nil:
 		return never, nil
+	case snapshot.isInstalled:
+		return never, r.newSnapshotMessage()
+	case snapshot.isInstalling:
+		if r.now-snapshot.lastAckTime >= r.options.HeartbeatInterval {
+			r.acknowledgeChunks()
+		}
+		return snapshot.lastAckTime + r.options.HeartbeatInterval, nil
 	}
 	if snapshot.id.term != term || !snapshot.hasLastChunk && r.now-snapshot.lastChunkTime >= r.getSnapshotTimeout() {
 		r.abortSnapshot()
@@ -105,10 +121,13 @@ func (r *snapshotReceiver) advanceSnapshot(term uint64) (next time.Duration, sta
 		r.acknowledgeChunks()
 	}
 	if snapshot.hasLastChunk && len(snapshot.queue) == 0 && snapshot.writer.IsStaged() {
-		return never, &raftpb.Message{
-			Type: raftpb.MsgSnap.Enum(), From: new(getRaftID(snapshot.from)), To: new(getRaftID(r.self)), Term: &snapshot.id.term,
-			Snapshot: newRaftSnapshot(position{snapshot.checkpoint.Term, snapshot.checkpoint.Index}),
+		checkpoint := &snapshot.checkpoint
+		if logTerm, err := r.log.Term(checkpoint.Index); checkpoint.Index <= commitIndex || err == nil && logTerm == checkpoint.Term {
+			return never, r.newSnapshotMessage()
 		}
+		snapshot.isInstalling = true
+		snapshot.writer.BeginInstall(func() { snapshot.isInstalled = true })
+		return r.now, nil
 	}
 	next = snapshot.lastAckTime + r.options.ElectionTimeout
 	if resumeTime := r.pacer.getResumeTime(); resumeTime > r.now {
@@ -141,19 +160,28 @@ func (s *incomingSnapshot) writeQueuedChunks(store rowstore.Store, pacer *catchU
 	return nil
 }
 
-// installSnapshot replaces the store's content with the staged snapshot, and returns its checkpoint.
-func (r *snapshotReceiver) installSnapshot() rowstore.Checkpoint {
+func (r *snapshotReceiver) newSnapshotMessage() *raftpb.Message {
 	snapshot := r.current
-	r.current = nil
-	snapshot.writer.Install()
+	return &raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(), From: new(getRaftID(snapshot.from)), To: new(getRaftID(r.self)), Term: &snapshot.id.term,
+		Snapshot: newRaftSnapshot(position{snapshot.checkpoint.Term, snapshot.checkpoint.Index}),
+	}
+}
+
+// takeInstalled ends the transfer whose snapshot Raft has accepted, and returns its checkpoint.
+func (r *snapshotReceiver) takeInstalled() rowstore.Checkpoint {
+	snapshot := r.current
+	if r.current = nil; !snapshot.isInstalled {
+		panic(fmt.Sprintf("Raft accepted the snapshot at index %d, which is not installed", snapshot.checkpoint.Index))
+	}
 	r.counters.SnapshotInstallCount++
 	r.logger.Info("installed snapshot", "index", snapshot.checkpoint.Index)
 	return snapshot.checkpoint
 }
 
 func (r *snapshotReceiver) abortSnapshot() {
-	if r.current != nil && r.current.writer != nil {
-		r.current.writer.Abort()
+	if snapshot := r.current; snapshot != nil && snapshot.writer != nil && !snapshot.isInstalling {
+		snapshot.writer.Abort()
 	}
 	r.current = nil
 }

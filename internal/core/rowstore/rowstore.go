@@ -4,7 +4,8 @@
 // checkpoint makes all of them durable at once, together with the log position that they reflect.
 // After a crash a Store holds exactly one checkpoint, and the replica applies the log from there.
 //
-// One goroutine calls all methods of a Store and of its snapshot readers and writers.
+// One goroutine calls all methods of a Store and of its snapshot readers and writers. None of them
+// waits for the disk, except as Rows.Get and SnapshotWriter.CanWrite describe.
 package rowstore
 
 import "errors"
@@ -49,10 +50,11 @@ type Store interface {
 	// later one. Later writes and checkpoints do not affect it.
 	OpenSnapshot() SnapshotReader
 	// StageSnapshot returns a writer that receives the rows of another store's checkpoint. The
-	// store is unaffected until SnapshotWriter.Install.
+	// store is unaffected until SnapshotWriter.BeginInstall.
 	StageSnapshot(checkpoint Checkpoint) SnapshotWriter
 
-	// BeginDigest starts to hash the current rows, and labels the result with appliedIndex.
+	// BeginDigest starts to hash the current rows, and labels the result with appliedIndex. During
+	// the installation of a snapshot it hashes the snapshot instead, with its index.
 	// onDone may be called on any goroutine, or before BeginDigest returns, and must not block.
 	// The digest may need further calls of Poll. onDone is not called if the store closes or fails first.
 	BeginDigest(appliedIndex uint64, onDone func(Digest))
@@ -71,8 +73,8 @@ type SnapshotReader interface {
 	Close()
 }
 
-// SnapshotWriter stages the chunks of a SnapshotReader. Exactly one of Install and Abort ends it,
-// before the store is closed. A crash before Install discards the staged rows.
+// SnapshotWriter stages the chunks of a SnapshotReader. Exactly one of BeginInstall and Abort ends
+// it, before the store is closed. A crash before BeginInstall discards the staged rows.
 type SnapshotWriter interface {
 	// CanWrite reports whether WriteChunk would return without waiting for the disk.
 	CanWrite() bool
@@ -81,9 +83,10 @@ type SnapshotWriter interface {
 	WriteChunk(chunk []byte, isLast bool) error
 	// IsStaged reports whether the last chunk has been written and synced.
 	IsStaged() bool
-	// Install atomically replaces all rows and the checkpoint, and returns once that is durable,
-	// which takes a few syncs. IsStaged must be true. A checkpoint in progress is superseded.
-	Install()
+	// BeginInstall starts to replace all rows and the checkpoint atomically, and supersedes a checkpoint
+	// in progress. IsStaged must be true. Store.Poll calls onDone once that is durable. Until then the
+	// caller must not read or write the current rows, or begin a checkpoint.
+	BeginInstall(onDone func())
 	// Abort discards the staged rows.
 	Abort()
 }

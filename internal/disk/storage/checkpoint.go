@@ -55,6 +55,7 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.adjustBufferCapacity()
 	s.active, s.immutable = s.immutable, s.active
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
+	s.previousTables = s.openRangeIterator(minKey, rowstore.KeyLimit)
 	s.checkpointDuePercent.Store(0)
 	s.tombstones.bufferedKeyCount = 0
 	records, keyCount, needsFilter := s.immutable.getSortedRecords(), s.immutable.keyCount, s.isLargerThanMemory()
@@ -113,8 +114,21 @@ func (s *DiskStore) pollCheckpoint() {
 		s.checkpointDuePercent.Store(int64(max(sizePercent*100/completionSizePercent, s.active.getFillPercent()*100/unpacedFillPercent)))
 		return
 	}
-	s.checkpoint, s.checkpointJob = s.pendingCheckpoint, nil
+	s.endCheckpoint(s.pendingCheckpoint)
+	s.counts.CheckpointCount++
+}
+
+// endCheckpoint discards the immutable buffer, because the tables are now those of durable.
+func (s *DiskStore) endCheckpoint(durable rowstore.Checkpoint) {
+	s.releasePreviousTables()
+	s.checkpoint, s.checkpointJob = durable, nil
 	s.immutable.removeAllRecords(s.bufferCapacityBytes)
 	s.generation.Add(1)
-	s.counts.CheckpointCount++
+}
+
+func (s *DiskStore) releasePreviousTables() {
+	if s.previousTables != nil {
+		s.closeIterator(s.previousTables)
+		s.previousTables = nil
+	}
 }

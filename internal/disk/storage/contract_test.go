@@ -178,8 +178,12 @@ func (r *contractRun) installSnapshot() {
 		writer.Abort()
 		return
 	}
-	writer.Install()
-	r.current, r.durable = source.cloneState(), source
+	store, isInstalled := r.subject.getStore(), false
+	writer.BeginInstall(func() { r.current, r.durable, isInstalled = source.cloneState(), source, true })
+	if actual, expected := computeDigest(r.t, store, 0), computeDigest(r.t, sourceStore, source.checkpoint.Index); actual != expected {
+		r.t.Fatalf("digest during the installation is %+v, expected %+v", actual, expected)
+	}
+	waitUntil(r.t, "the installed snapshot", func() bool { store.Poll(); return isInstalled })
 	r.observeCheckpoint()
 }
 
@@ -203,7 +207,7 @@ func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
 		putRows(source.getStore(), 4000, "second")
 		writeCheckpoint(source, 2)
 
-		stageSnapshot(t, source.getStore(), reader, target.getStore()).Install()
+		installSnapshot(t, target.getStore(), stageSnapshot(t, source.getStore(), reader, target.getStore()))
 		target.crashStore()
 		if actual := target.getStore().GetCheckpoint(); !reflect.DeepEqual(actual, expectedCheckpoint) {
 			t.Errorf("checkpoint is %+v, expected %+v", actual, expectedCheckpoint)

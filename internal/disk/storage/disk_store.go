@@ -44,6 +44,10 @@ type DiskStore struct {
 	// checkpointJob writes pendingCheckpoint. It is nil unless a checkpoint is in progress.
 	checkpointJob     *job
 	pendingCheckpoint rowstore.Checkpoint
+	// previousTables has the rows of checkpoint while checkpointJob may replace them, and is otherwise nil.
+	previousTables *pebble.Iterator
+	// install is nil unless a snapshot is being installed.
+	install *snapshotInstall
 	// checkpointPercent is the fill of the active buffer at which a checkpoint is needed.
 	checkpointPercent  int
 	lastCheckpointTime time.Time
@@ -111,11 +115,12 @@ func Open(config Config) (*DiskStore, error) {
 // completed checkpoint holds.
 func (s *DiskStore) Close() error {
 	s.cancel()
-	s.jobs.Wait()
-	s.endWarmup()
+	s.releasePreviousTables()
 	for len(s.views) > 0 {
 		s.views[0].releaseView()
 	}
+	s.jobs.Wait()
+	s.endWarmup()
 	s.active.releaseMemory()
 	s.immutable.releaseMemory()
 	s.cache.buckets.releaseMemory()
@@ -134,10 +139,12 @@ func (s *DiskStore) Poll() {
 			s.immutable.beginPopulate(0)
 		}
 	}
-	if s.checkpointJob != nil {
+	if s.install != nil {
+		s.pollInstall()
+	} else if s.checkpointJob != nil {
 		s.pollCheckpoint()
 	}
-	if s.warmup != nil {
+	if s.warmup != nil && s.install == nil {
 		s.pollWarmup()
 	}
 	s.pollViews()

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -128,6 +129,47 @@ func TestOpenDoesNotReportIntactFilesAsCorrupt(t *testing.T) {
 	})
 }
 
+func TestNoCallWaitsForAStalledDisk(t *testing.T) {
+	var stall sync.RWMutex
+	store := openStore(t, getTestConfig(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		stall.RLock()
+		defer stall.RUnlock()
+		return nil
+	}))))
+	defer func() { requireNoError(t, store.Close()) }()
+	putRows(store, 1000, "first")
+	store.BeginCheckpoint(rowstore.Checkpoint{Index: 1})
+	waitForCheckpoint(t, store)
+	source := newFilledStore(modelState{map[string]string{"only": "row"}, rowstore.Checkpoint{Index: 3}})
+	aborted, installed := stageSnapshot(t, source, source.OpenSnapshot(), store), stageSnapshot(t, source, source.OpenSnapshot(), store)
+	isInstalled := false
+	stall.Lock()
+	for _, call := range []struct {
+		name string
+		run  func()
+	}{
+		{"OpenSnapshot", func() { store.OpenSnapshot().Close() }},
+		{"BeginCheckpoint", func() { putRows(store, 1000, "second"); store.BeginCheckpoint(rowstore.Checkpoint{Index: 2}) }},
+		{"OpenSnapshot during a checkpoint", func() { store.OpenSnapshot().Close() }},
+		{"OpenView", func() { store.OpenView().Close() }},
+		{"GetStatistics", func() { store.GetStatistics() }},
+		{"Abort", aborted.Abort},
+		{"BeginInstall", func() { installed.BeginInstall(func() { isInstalled = true }) }},
+		{"Poll", store.Poll},
+	} {
+		resume := time.AfterFunc(5*time.Second, stall.Unlock)
+		if call.run(); !resume.Stop() {
+			t.Errorf("%s waited for the disk", call.name)
+			stall.Lock()
+		}
+	}
+	stall.Unlock()
+	waitUntil(t, "the installed snapshot", func() bool { store.Poll(); return isInstalled })
+	if actual, expected := computeDigest(t, store, 3), computeDigest(t, source, 3); actual != expected {
+		t.Errorf("digest is %+v, expected %+v", actual, expected)
+	}
+}
+
 // TestCrashAtEveryFileOperation cuts the power before each write of two checkpoints and a snapshot.
 func TestCrashAtEveryFileOperation(t *testing.T) {
 	fs := vfs.NewCrashableMem()
@@ -152,7 +194,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	for index := uint64(1); index <= 3; index++ {
 		if index == 2 {
 			source := newFilledStore(modelState{map[string]string{"only": "row"}, rowstore.Checkpoint{Index: index}})
-			stageSnapshot(t, source, source.OpenSnapshot(), store).Install()
+			installSnapshot(t, store, stageSnapshot(t, source, source.OpenSnapshot(), store))
 		} else {
 			putRows(store, 1000, fmt.Sprint(index))
 			store.BeginCheckpoint(rowstore.Checkpoint{Index: index})

@@ -20,7 +20,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 			}
 			return
 		}
-		writer.Install()
+		installSnapshot(t, store, writer)
 		var expected rowstore.Digest
 		requireNoError(t, visitRows(chunk, func(key string, value []byte) bool {
 			addRowToDigest(&expected, key, value)

@@ -40,6 +40,8 @@ type MemoryStore struct {
 	durable memoryState
 	// pending is the checkpoint in progress, or nil.
 	pending *memoryState
+	// installing is the snapshot that is being installed, or nil.
+	installing *memoryState
 	// writeCount is the number of writes since the last checkpoint began.
 	writeCount           int
 	checkpointWriteCount int
@@ -104,6 +106,9 @@ func (s *MemoryStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.writeCount = 0
 }
 
+// IsInstalling reports whether a snapshot is being installed.
+func (s *MemoryStore) IsInstalling() bool { return s.installing != nil }
+
 // IsCheckpointing implements Store.
 func (s *MemoryStore) IsCheckpointing() bool { return s.pending != nil }
 
@@ -117,8 +122,11 @@ func (s *MemoryStore) IsFull() bool { return s.writeCount/2 >= s.checkpointWrite
 
 // BeginDigest implements Store. It calls onDone before it returns.
 func (s *MemoryStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {
-	digest := rowstore.Digest{AppliedIndex: appliedIndex}
-	s.rows.Ascend(func(row memoryRow) bool {
+	digest, rows := rowstore.Digest{AppliedIndex: appliedIndex}, s.rows
+	if s.installing != nil {
+		digest.AppliedIndex, rows = s.installing.checkpoint.Index, s.installing.rows
+	}
+	rows.Ascend(func(row memoryRow) bool {
 		addRowToDigest(&digest, row.key, row.value)
 		return true
 	})
@@ -183,10 +191,14 @@ func (w *memorySnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
 
 func (w *memorySnapshotWriter) IsStaged() bool { return w.isStaged }
 
-func (w *memorySnapshotWriter) Install() {
+func (w *memorySnapshotWriter) BeginInstall(onDone func()) {
 	checkCanInstall(w, w.state.checkpoint)
 	s := w.store
-	s.rows, s.durable, s.pending, s.writeCount = w.state.rows.Clone(), w.state, nil, 0
+	s.pending, s.installing = nil, &w.state
+	s.beginRead(func() {
+		s.rows, s.durable, s.installing, s.writeCount = w.state.rows.Clone(), w.state, nil, 0
+		onDone()
+	})
 }
 
 func (w *memorySnapshotWriter) Abort() { w.isStaged = false }

@@ -46,6 +46,10 @@ func mergeRows(buffered *recordIterator, stored *pebble.Iterator, limit []byte, 
 
 // BeginDigest implements Store.
 func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest)) {
+	if install := s.install; install != nil {
+		install.callbacks = append(install.callbacks, func() { s.BeginDigest(install.checkpoint.Index, onDone) })
+		return
+	}
 	view := s.openView()
 	defer view.Close()
 	view.scheduleRead(func(buffers []sortedRecords) {

@@ -15,12 +15,12 @@ const stagingQueueLength = 8
 
 // OpenSnapshot implements Store. The reader keeps the tables of its checkpoint on disk.
 func (s *DiskStore) OpenSnapshot() rowstore.SnapshotReader {
-	iterator, err := s.database.NewIter(nil)
+	if s.previousTables == nil {
+		return &diskSnapshotReader{store: s, iterator: s.openRangeIterator(minKey, rowstore.KeyLimit), checkpoint: s.checkpoint}
+	}
+	iterator, err := s.previousTables.Clone(pebble.CloneOptions{})
 	s.requireSuccess("open snapshot", err)
-	checkpoint, err := readCheckpoint(iterator, s.config.Identity)
-	s.requireSuccess("read snapshot checkpoint", err)
-	iterator.SetBounds(nil, []byte(rowstore.KeyLimit))
-	return &diskSnapshotReader{store: s, iterator: iterator, checkpoint: checkpoint}
+	return &diskSnapshotReader{store: s, iterator: iterator, checkpoint: s.checkpoint}
 }
 
 type diskSnapshotReader struct {
@@ -63,7 +63,13 @@ func (r *diskSnapshotReader) appendRows(buffer []byte, targetLength int) ([]byte
 
 func (r *diskSnapshotReader) Close() {
 	r.isClosed = true
-	r.store.chunks.submitTask(func(context.Context) (func(), error) { return func() {}, r.iterator.Close() })
+	r.store.closeIterator(r.iterator)
+}
+
+// closeIterator closes iterator after the chunks that have begun. Closing the last user of some
+// tables waits for Pebble's mutex, and closes their files.
+func (s *DiskStore) closeIterator(iterator *pebble.Iterator) {
+	s.chunks.submitTask(func(context.Context) (func(), error) { return func() {}, iterator.Close() })
 }
 
 // StageSnapshot implements Store. A background job writes the chunks to tables.
@@ -132,36 +138,60 @@ func (w *diskSnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
 
 func (w *diskSnapshotWriter) IsStaged() bool { return w.job.hasSucceeded.Load() }
 
-func (w *diskSnapshotWriter) Install() {
-	checkCanInstall(w, w.checkpoint)
-	w.store.installTables(w.tables.paths, w.checkpoint)
-}
-
 func (w *diskSnapshotWriter) Abort() {
-	w.job.stopJob()
-	w.store.requireSuccess("discard snapshot", w.tables.discardTables())
+	w.job.cancel()
+	w.store.startJob("discard snapshot", func(context.Context) error {
+		<-w.job.done
+		return w.tables.discardTables()
+	})
 }
 
-// installTables replaces the database with the staged tables, and discards all state in memory.
-func (s *DiskStore) installTables(paths []string, checkpoint rowstore.Checkpoint) {
+// snapshotInstall replaces the database with staged tables in the background.
+type snapshotInstall struct {
+	job        *job
+	checkpoint rowstore.Checkpoint
+	// callbacks run once the store has the snapshot.
+	callbacks []func()
+}
+
+func (w *diskSnapshotWriter) BeginInstall(onDone func()) {
+	checkCanInstall(w, w.checkpoint)
+	s := w.store
 	// An older checkpoint that was ingested after the snapshot would overwrite its rows.
-	if s.checkpointJob != nil {
-		s.checkpointJob.stopJob()
+	supersededJobs := []*job{s.checkpointJob}
+	if s.warmup != nil {
+		supersededJobs = append(supersededJobs, s.warmup.job)
+	}
+	s.install = &snapshotInstall{checkpoint: w.checkpoint, callbacks: []func(){onDone}}
+	s.install.job = s.startJob("install snapshot", func(ctx context.Context) error {
+		for _, superseded := range supersededJobs {
+			if superseded != nil {
+				superseded.stopJob()
+			}
+		}
+		allKeys := pebble.KeyRange{Start: []byte(minKey), End: []byte(databaseKeyLimit)}
+		_, err := s.database.IngestAndExcise(ctx, w.tables.paths, nil, nil, allKeys)
+		return err
+	})
+}
+
+// pollInstall discards all state in memory once the snapshot is durable.
+func (s *DiskStore) pollInstall() {
+	install := s.install
+	if !install.job.hasSucceeded.Load() {
+		return
 	}
 	s.endWarmup()
-	allKeys := pebble.KeyRange{Start: []byte(minKey), End: []byte(databaseKeyLimit)}
-	_, err := s.database.IngestAndExcise(s.ctx, paths, nil, nil, allKeys)
-	s.requireSuccess("install snapshot", err)
-
-	s.checkpoint, s.checkpointJob = checkpoint, nil
+	s.endCheckpoint(install.checkpoint)
 	s.drainWrites()
 	s.active.removeAllRecords(s.bufferCapacityBytes)
-	s.immutable.removeAllRecords(s.bufferCapacityBytes)
-	s.generation.Add(1)
 	s.cache.buckets.releaseMemory()
 	s.filters.releaseMemory()
 	evictionCount := s.cache.evictionCount
 	s.cache, s.filters = newRowCache(s.memory.cacheBytes), newKeyFilters(s.memory)
-	s.cache.evictionCount = evictionCount
+	s.cache.evictionCount, s.install = evictionCount, nil
 	s.beginWarmup()
+	for _, callback := range install.callbacks {
+		callback()
+	}
 }

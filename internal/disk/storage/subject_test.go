@@ -142,6 +142,12 @@ func stageSnapshot(tb testing.TB, source rowstore.Store, reader rowstore.Snapsho
 	return writer
 }
 
+func installSnapshot(tb testing.TB, store rowstore.Store, writer rowstore.SnapshotWriter) {
+	isInstalled := false
+	writer.BeginInstall(func() { isInstalled = true })
+	waitUntil(tb, "the installed snapshot", func() bool { store.Poll(); return isInstalled })
+}
+
 func readPage(tb testing.TB, store rowstore.Store, scanner rowstore.Scanner, selection rowstore.Range) rowstore.Page {
 	var page *rowstore.Page
 	scanner.BeginScan(selection, func(result rowstore.Page) { page = &result })

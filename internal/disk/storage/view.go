@@ -77,7 +77,7 @@ func (v *diskView) releaseView() {
 	for _, buffer := range v.buffers {
 		buffer.detachSource()
 	}
-	v.store.requireSuccess("close view", v.stored.Close())
+	v.store.closeIterator(v.stored)
 }
 
 // bufferCopy is the content of a write buffer at one moment. It is copied in steps, so that the
