@@ -14,7 +14,8 @@ import (
 const (
 	// tickInterval is the period of probes and lease checks while any work is outstanding.
 	tickInterval = 20 * time.Millisecond
-	// sweepInterval is the period of the pass over all attempts, unless a peer or a deadline needs one.
+	// sweepInterval is the period of the pass over all attempts, unless a peer needs one. The vote
+	// delay extends it, as it does the timeouts that the pass checks.
 	sweepInterval = 100 * time.Millisecond
 	// A prepare of maxSmallPrepareBytes or more may be one shard's part of a bulk transaction.
 	maxSmallPrepareBytes = 1 << 10
@@ -203,13 +204,15 @@ func (l *leader) advanceTime() time.Duration {
 }
 
 func (l *leader) sweepAttempts() {
-	if l.now < min(l.nextSweep, l.coordinator.nextExpiry) && !l.peers.hasChanged {
-		return
+	switch {
+	case l.now >= l.nextSweep || l.peers.hasChanged:
+		l.nextSweep, l.peers.hasChanged = l.now+sweepInterval+l.peers.voteDelay, false
+		l.coordinator.sweepTransactions()
+		l.coordinator.decisions.sweepDecisions()
+		l.participant.sweepBranches()
+	case l.now >= l.coordinator.nextExpiry:
+		l.coordinator.sweepTransactions()
 	}
-	l.nextSweep, l.peers.hasChanged = l.now+sweepInterval, false
-	l.coordinator.sweepTransactions()
-	l.coordinator.decisions.sweepDecisions()
-	l.participant.sweepBranches()
 }
 
 func (l *leader) getNextDeadline() time.Duration {
