@@ -42,18 +42,18 @@ func (w *worker) scheduleRetry(number workload.RequestNumber, arrival, retryTime
 	if clients := &w.plan.Clients; !clients.RetriesRefusals || retryTime >= arrival+clients.Timeout {
 		return false
 	}
-	w.retries = append(w.retries, pendingRetry{number, arrival, retryTime})
+	w.retries.PushBack(pendingRetry{number, arrival, retryTime})
 	return true
 }
 
 // submitRetries submits the retries that are due at now, in order of refusal, and returns the time of the next.
 func (w *worker) submitRetries(now time.Duration) (next time.Duration, err error) {
-	for count := 0; len(w.retries) > 0; count++ {
-		retry := w.retries[0]
+	for count := 0; w.retries.Len() > 0; count++ {
+		retry := w.retries.Front()
 		if retry.retryTime > now || count == maxArrivalsPerTurn*len(w.arrivals) {
 			return retry.retryTime, nil
 		}
-		w.retries = w.retries[1:]
+		w.retries.PopFront()
 		if err := w.submitRequest(retry.number, retry.arrival, now, true); err != nil {
 			return 0, err
 		}

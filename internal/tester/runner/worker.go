@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gammazero/deque"
 	"github.com/google/btree"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -41,7 +42,7 @@ type worker struct {
 	statistics *statistics
 
 	// retries are in order of refusal.
-	retries  []pendingRetry
+	retries  deque.Deque[pendingRetry]
 	idBuffer []byte
 
 	freeCalls []*call
