@@ -17,6 +17,8 @@ const (
 	processMemoryBytes = 48 << 20
 	// minDefaultMemoryBytes is the least default of memory_bytes.
 	minDefaultMemoryBytes = 16 << 20
+	// The garbage collector gets 1/ballastDivisor of the default budget as extra room, up to maxBallastBytes.
+	ballastDivisor, maxBallastBytes = 10, 48 << 20
 )
 
 // applyDefaultMemoryBudget sets memory_bytes, unless the cluster file does.
@@ -34,7 +36,8 @@ func (n *node) applyDefaultMemoryBudget() error {
 		n.Logger.Warn("the host may run out of memory under load; use fewer nodes on it",
 			"host_memory_bytes", hostBytes, "host_node_count", nodeCount, "min_bytes_per_node", minDefaultMemoryBytes+processMemoryBytes)
 	}
-	n.tuning.Storage.MemoryBytes = budgetBytes
+	n.ballast = make([]byte, min(budgetBytes/ballastDivisor, budgetBytes-minDefaultMemoryBytes, maxBallastBytes))
+	n.tuning.Storage.MemoryBytes = budgetBytes - len(n.ballast)
 	return nil
 }
 

@@ -47,6 +47,10 @@ type Config struct {
 
 // node has the state that lasts as long as the process. It implements admin.Node.
 type node struct {
+	// ballast is never touched. It counts as live heap, so that collections, each of which delays
+	// the event loop, are rarer. See journal/event-loop.md.
+	ballast []byte
+
 	Config
 	tuning      Tuning
 	descriptors descriptorBudget

@@ -67,6 +67,8 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 		}})
 		if needsFilter {
 			tables.options.FilterPolicy = tableFilterPolicy
+		} else {
+			tables.options.BlockSize = seldomReadBlockBytes
 		}
 		if err := s.ingestRecords(ctx, tables, records, checkpoint); err != nil {
 			return errors.Join(err, tables.discardTables())

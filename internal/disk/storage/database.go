@@ -32,10 +32,12 @@ const (
 	// pebbleFormat is the last with row-oriented tables, which are faster to write than columnar ones.
 	pebbleFormat = pebble.FormatFlushableIngestExcises
 	// memtableBytes is small because all writes are ingested.
-	memtableBytes   = 64 << 10
-	blockBytes      = 4 << 10
-	targetFileBytes = 32 << 20
-	baseLevelBytes  = 256 << 20
+	memtableBytes = 64 << 10
+	blockBytes    = 4 << 10
+	// seldomReadBlockBytes is for the checkpoints of a store that fits in memory. Larger blocks take less CPU time to write.
+	seldomReadBlockBytes = 16 << 10
+	targetFileBytes      = 32 << 20
+	baseLevelBytes       = 256 << 20
 )
 
 // tableFilterPolicy lets a lookup skip the checkpoints that lack its key. Only stores that exceed

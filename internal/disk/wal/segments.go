@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -19,11 +20,14 @@ const (
 	// maxSpareCount bounds the disk space kept for reuse. It covers one checkpoint interval under
 	// full load, after which that many segments become free at once.
 	maxSpareCount = 16
-	// A new segment is written in chunks, in proportion to the use of the current one, and is complete
-	// when that is fillDeadlinePercent used. Nodes under equal load need their segments at the same
-	// moment, so filling at any fixed speed would saturate a shared disk.
+	// A new segment is filled with zeros, so that its syncs convert no extents. The chunks are written
+	// in proportion to the use of the current segment, and are complete when that is fillDeadlinePercent used.
 	fillChunkBytes      = 128 << 10
 	fillDeadlinePercent = 85
+	// The fill ends early if fillWindowBytes are due within minFillWindow. Nodes under equal load
+	// need their segments together, and a fill doubles their writes. See journal/log.md.
+	fillWindowBytes = 512 << 10
+	minFillWindow   = 500 * time.Millisecond
 )
 
 // segment is one file. Its name has no meaning: the numbers of its frames give its order, so that
@@ -225,15 +229,26 @@ var errClosed = errors.New("log is closed")
 
 func (s *segmentSet) fillSegment(prepared *segment, size int64) error {
 	chunk := allocateAligned(fillChunkBytes)[:fillChunkBytes]
-	for prepared.size < size {
+	// If the file system cannot reserve the space, the writes allocate it.
+	_ = prepared.file.Preallocate(0, size)
+	if _, err := prepared.file.WriteAt(chunk[:blockSize], size-blockSize); err != nil {
+		return err
+	}
+	prepared.size = size
+	var windowStart time.Time
+	for offset := int64(0); offset < size; offset += fillChunkBytes {
 		select {
 		case <-s.closed:
 			return errClosed
 		case <-s.fillPermits:
 		}
-		length, err := prepared.file.WriteAt(chunk[:min(fillChunkBytes, size-prepared.size)], prepared.size)
-		prepared.size += int64(length)
-		if err != nil {
+		if offset%fillWindowBytes == 0 {
+			if time.Since(windowStart) < minFillWindow {
+				return nil
+			}
+			windowStart = time.Now()
+		}
+		if _, err := prepared.file.WriteAt(chunk[:min(fillChunkBytes, size-offset)], offset); err != nil {
 			return err
 		}
 	}

@@ -3,8 +3,10 @@ package driver
 import "time"
 
 const (
-	// pacingInterval is the time from one flush to the next under load.
+	// pacingInterval is the time from one flush to the next under load. It doubles from heavyEventRate,
+	// where the leaders read no more often than that.
 	pacingInterval = time.Millisecond
+	heavyEventRate = 80_000
 	// rateWindow is the period over which the event rate is measured.
 	rateWindow = 8 * time.Millisecond
 	// pacingEventRate is the number of calls and responses per second from which the loop paces.
@@ -16,17 +18,25 @@ type pacer struct {
 	// eventCount is the number of calls and responses since windowStart.
 	eventCount  int
 	windowStart time.Duration
-	isPacing    bool
+	// interval is 0 while the loop does not pace.
+	interval time.Duration
 }
 
 // getPause returns how long to sleep after an iteration that began at iterationStart.
 func (p *pacer) getPause(iterationStart, now time.Duration) time.Duration {
 	if elapsed := now - p.windowStart; elapsed >= rateWindow {
-		p.isPacing = float64(p.eventCount) >= pacingEventRate*elapsed.Seconds()
+		switch rate := float64(p.eventCount) / elapsed.Seconds(); {
+		case rate >= heavyEventRate:
+			p.interval = 2 * pacingInterval
+		case rate >= pacingEventRate:
+			p.interval = pacingInterval
+		default:
+			p.interval = 0
+		}
 		p.eventCount, p.windowStart = 0, now
 	}
-	if !p.isPacing {
+	if p.interval == 0 {
 		return 0
 	}
-	return iterationStart + pacingInterval - now
+	return iterationStart + p.interval - now
 }

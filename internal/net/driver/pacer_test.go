@@ -13,8 +13,9 @@ func TestPacerPausesOnlyUnderLoad(t *testing.T) {
 		expectedPause time.Duration
 	}{
 		{1, time.Second, 0, 0},
-		{1000, rateWindow, pacingInterval / 4, 3 * pacingInterval / 4},
-		{1000, rateWindow, pacingInterval, 0},
+		{200, rateWindow, pacingInterval / 4, 3 * pacingInterval / 4},
+		{200, rateWindow, pacingInterval, 0},
+		{1000, rateWindow, pacingInterval / 4, 7 * pacingInterval / 4},
 		// A single request after an idle period.
 		{1, time.Second, 0, 0},
 	}

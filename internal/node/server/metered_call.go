@@ -72,7 +72,7 @@ func newCallMemory(reserveProcessors func(workerCount int)) *callMemory {
 	}
 	return &callMemory{
 		reserveProcessors: reserveProcessors,
-		ordinaryPool: newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
+		ordinaryPool:      newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
 		largePool: newMemoryPool(largePoolBytes), batchPool: newMemoryPool(batchPoolBytes),
 	}
 }
