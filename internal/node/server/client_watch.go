@@ -41,6 +41,8 @@ type clientWatch struct {
 	stallTime time.Time
 	// isEvicted applies to the current phase.
 	isEvicted bool
+	// isPaused is true while the client waits for the node.
+	isPaused bool
 }
 
 // beginPhase reports whether the call was evicted in the phase that it ends.
@@ -50,6 +52,19 @@ func (w *clientWatch) beginPhase(phase transferPhase, timeout time.Duration) (wa
 	wasEvicted = w.isEvicted
 	w.phase, w.timeout, w.stallTime, w.isEvicted = phase, timeout, time.Now().Add(timeout), false
 	return wasEvicted
+}
+
+// pauseWatch stops the client's timeout until resume is called, for work of the node within a phase.
+func (w *clientWatch) pauseWatch() (resume func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isPaused = true
+	startTime := time.Now()
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.isPaused, w.stallTime = false, w.stallTime.Add(time.Since(startTime))
+	}
 }
 
 func (w *clientWatch) recordProgress(byteCount int) {
@@ -89,7 +104,7 @@ func (w *clientWatch) evictIfStalled(now time.Time) (isEvicted bool) {
 	defer w.mutex.Unlock()
 	// These calls fail only for a closed connection.
 	switch expired := now.Add(-time.Second); {
-	case w.phase == phaseExecuting || now.Before(w.stallTime):
+	case w.phase == phaseExecuting || w.isPaused || now.Before(w.stallTime):
 		return false
 	case w.phase == phaseReceiving:
 		_ = w.controller.SetReadDeadline(expired)

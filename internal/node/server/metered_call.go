@@ -204,10 +204,10 @@ func (c *meteredCall) readBody() (body []byte, err error) {
 		bufferBytes = includedMessageBytes
 	}
 	for ; len(body) < maxBufferBytes; bufferBytes = min(2*bufferBytes, maxBufferBytes) {
-		if !c.reserveMessage(len(body), bufferBytes) {
-			return nil, session.ErrOverloaded
+		if body, err = c.growBody(body, bufferBytes); err != nil {
+			return nil, err
 		}
-		for body = slices.Grow(body, bufferBytes-len(body)); len(body) < bufferBytes; {
+		for len(body) < bufferBytes {
 			byteCount, err := c.Read(body[len(body):bufferBytes])
 			if body = body[:len(body)+byteCount]; errors.Is(err, io.EOF) {
 				return body, nil
@@ -217,6 +217,16 @@ func (c *meteredCall) readBody() (body []byte, err error) {
 		}
 	}
 	return nil, errRequestTooLarge
+}
+
+func (c *meteredCall) growBody(body []byte, bufferBytes int) ([]byte, error) {
+	if bufferBytes >= largeMessageBytes {
+		defer c.pauseWatch()()
+	}
+	if !c.reserveMessage(len(body), bufferBytes) {
+		return nil, session.ErrOverloaded
+	}
+	return slices.Grow(body, bufferBytes-len(body)), nil
 }
 
 // reserveMessage extends the reservation for a message from reservedBytes to byteCount.

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -144,25 +146,17 @@ func TestStalledStreamsAreEvicted(t *testing.T) {
 	c.waitForResponse("Read", `{"keys":["absent"]}`, `"rows"`)
 }
 
-// fillLargePool adds uploads until a commit of value is refused. One batch does not always stay in the pool.
-func (c *isolationCluster) fillLargePool(value string) {
-	c.tb.Helper()
-	probe := `{"transaction_id":"probe","operations":[{"put":{"key":"probe","value":"` + value + `"}}]}`
-	for range 5 {
-		c.startSlowUploads()
-		time.Sleep(time.Second)
-		if strings.Contains(c.callMethod(c.tb.Context(), "Commit", strings.NewReader(probe)), `"overloaded"`) {
-			return
-		}
-	}
-	c.tb.Fatal("a large commit was accepted after 5 batches of uploads, expected a refusal")
-}
-
-// startSlowUploads holds the memory for large messages with uploads that are slow but not stalled.
-func (c *isolationCluster) startSlowUploads() {
+// fillLargePool holds the memory for large messages with uploads that are slow but not stalled.
+func (c *isolationCluster) fillLargePool() {
+	// The node sends 100 Continue at its first read, once it has reserved or refused an upload.
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	ctx := httptrace.WithClientTrace(c.tb.Context(), &httptrace.ClientTrace{Got100Continue: uploads.Done})
 	for range 8 {
+		uploads.Add(1)
 		body, bodyWriter := io.Pipe()
-		request, _ := http.NewRequestWithContext(c.tb.Context(), http.MethodPost, c.config.GetURL(0)+servicePath+"Commit", body)
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.config.GetURL(0)+servicePath+"Commit", body)
+		request.Header.Set("Expect", "100-continue")
 		request.Header.Set("Content-Type", "application/json")
 		request.ContentLength = 8<<20 - 1
 		go func() {
@@ -181,7 +175,7 @@ func (c *isolationCluster) startSlowUploads() {
 func TestExcessIsRefusedWithRetryDelay(t *testing.T) {
 	c := startIsolationCluster(t)
 	value := strings.Repeat("x", 200<<10)
-	c.fillLargePool(value)
+	c.fillLargePool()
 	e := newEndpoint(t, c.config)
 	e.expectCommit("json", `{"put":{"key":"large","value":"`+value+`"}}`, 200, `"status":"refused"`, `"refusal":"overloaded"`, `"retry_after":"0.100s"`)
 	e.expectCommit("small", `{"put":{"key":"small","value":"x"}}`, 200, `"status":"committed"`)

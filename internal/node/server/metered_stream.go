@@ -118,16 +118,13 @@ func (s *meteredStream) readMessage() ([]byte, error) {
 	if length > maxRequestBytes {
 		return nil, errRequestTooLarge
 	}
-	pool := s.batchPool
-	if length >= slowCodecBytes {
-		pool = s.largePool
-		s.reserveProcessors(largeMessageWorkerCount)
-	}
-	if s.receiving.beginPhase(phaseReceiving, stallTimeout) || !pool.reserveBytes(s, messageCopyCount*length) {
+	if s.receiving.beginPhase(phaseReceiving, stallTimeout) {
 		return nil, session.ErrOverloaded
 	}
-	s.messagePool, s.messageBytes = pool, messageCopyCount*length
-	message := make([]byte, grpcPrefixBytes+length)
+	message, err := s.allocateMessage(length)
+	if err != nil {
+		return nil, err
+	}
 	for offset := copy(message, prefix[:]); offset < len(message); {
 		byteCount, err := s.source.Read(message[offset:])
 		if offset += byteCount; err != nil && offset < len(message) {
@@ -136,6 +133,20 @@ func (s *meteredStream) readMessage() ([]byte, error) {
 		s.receiving.recordProgress(byteCount)
 	}
 	return message, nil
+}
+
+func (s *meteredStream) allocateMessage(length int64) ([]byte, error) {
+	defer s.receiving.pauseWatch()()
+	pool := s.batchPool
+	if length >= slowCodecBytes {
+		pool = s.largePool
+		s.reserveProcessors(largeMessageWorkerCount)
+	}
+	if !pool.reserveBytes(s, messageCopyCount*length) {
+		return nil, session.ErrOverloaded
+	}
+	s.messagePool, s.messageBytes = pool, messageCopyCount*length
+	return make([]byte, grpcPrefixBytes+length), nil
 }
 
 // Write implements http.ResponseWriter.
