@@ -30,6 +30,9 @@ func newClusterCommand() *cobra.Command {
 		newClusterDownCommand(),
 		newClusterStatusCommand(),
 		newClusterRestartCommand(),
+		newClusterAddHostsCommand(),
+		newClusterRemoveHostsCommand(),
+		newClusterCancelMovesCommand(),
 		newClusterReplaceHostCommand(),
 		newClusterForceRejoinCommand(),
 	)
@@ -98,7 +101,7 @@ func newSupervisor(command *cobra.Command, config *clusterfile.Config, options c
 }
 
 // hostAction is the body of a command that works on the nodes of this machine.
-type hostAction func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error
+type hostAction func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error
 
 func newHostCommand(name, summary string, options *cluster.Options, action hostAction) *cobra.Command {
 	var host string
@@ -135,34 +138,48 @@ func newClusterUpCommand() *cobra.Command {
 	var options cluster.Options
 	var timeout time.Duration
 	command := newHostCommand("up", "Start this host's nodes in the background, and wait until they serve", &options,
-		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			absentHosts, err := supervisor.StartHostNodes(ctx, nodes)
-			if err != nil {
+			if err := supervisor.StartDestinations(ctx, supervisor.GetConfig(), nodes.Destinations); err != nil {
 				return err
 			}
-			config, output := supervisor.GetConfig(), command.OutOrStdout()
-			if len(absentHosts) > 0 {
-				fmt.Fprintf(output, "%d nodes are running, and will serve once these hosts are up: %s\n", len(nodes), strings.Join(absentHosts, ", "))
-			} else {
-				fmt.Fprintf(output, "%d nodes are serving.\n", len(nodes))
+			if len(nodes.Destinations) > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "%d nodes are running as the destinations of moves.\n", len(nodes.Destinations))
 			}
-			fmt.Fprintf(output, "API and dashboard: %s\n", config.GetURL(nodes[0]))
-			fmt.Fprintf(output, "For client commands: export %s=%s\n", clusterfile.PathVariable, config.Path)
-			return nil
+			if len(nodes.Holders) == 0 {
+				return nil
+			}
+			return startHolders(ctx, command.OutOrStdout(), supervisor, nodes.Holders)
 		})
 	addSupervisorFlags(command, &options)
 	command.Flags().DurationVar(&timeout, "timeout", 10*time.Minute, "longest wait for the nodes to serve")
 	return command
 }
 
+func startHolders(ctx context.Context, output io.Writer, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+	absentHosts, err := supervisor.StartHostNodes(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	if len(absentHosts) > 0 {
+		fmt.Fprintf(output, "%d nodes are running, and will serve once these hosts are up: %s\n", len(nodes), strings.Join(absentHosts, ", "))
+	} else {
+		fmt.Fprintf(output, "%d nodes are serving.\n", len(nodes))
+	}
+	config := supervisor.GetConfig()
+	fmt.Fprintf(output, "API and dashboard: %s\n", config.GetURL(nodes[0]))
+	fmt.Fprintf(output, "For client commands: export %s=%s\n", clusterfile.PathVariable, config.Path)
+	return nil
+}
+
 func newClusterDownCommand() *cobra.Command {
 	return newHostCommand("down", "Stop this host's nodes; their data stays", &cluster.Options{Credentials: cluster.NoCredentials},
-		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
-			stoppedCount, err := supervisor.StopHostNodes(command.Context(), nodes)
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", stoppedCount)
+		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
+			destinationCount, destinationErr := supervisor.StopDestinations(command.Context(), nodes.Destinations)
+			holderCount, err := supervisor.StopHostNodes(command.Context(), nodes.Holders)
+			if err = errors.Join(destinationErr, err); err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Stopped %d nodes.\n", destinationCount+holderCount)
 			}
 			return err
 		})
@@ -172,11 +189,11 @@ func newClusterRestartCommand() *cobra.Command {
 	var options cluster.Options
 	var restartOptions cluster.RestartOptions
 	command := newHostCommand("restart", "Restart this host's nodes in batches, while every shard keeps serving", &options,
-		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes []wire.Address) error {
+		func(command *cobra.Command, supervisor *cluster.Supervisor, nodes cluster.LocalNodes) error {
 			restartOptions.OnProgress = func(restartedCount int) {
-				fmt.Fprintf(command.OutOrStdout(), "Restarted %d of %d nodes.\n", restartedCount, len(nodes))
+				fmt.Fprintf(command.OutOrStdout(), "Restarted %d of %d nodes.\n", restartedCount, len(nodes.Holders))
 			}
-			return supervisor.RestartRolling(command.Context(), nodes, restartOptions)
+			return supervisor.RestartRolling(command.Context(), nodes.Holders, restartOptions)
 		})
 	addSupervisorFlags(command, &options)
 	command.Flags().IntVar(&restartOptions.BatchSize, "batch-size", 8, "nodes that are down at once, all of one zone")
@@ -207,7 +224,7 @@ func newClusterReplaceHostCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Replaced %s by %s in %s.\n", oldHost, newHost, config.Path)
-			fmt.Fprintln(command.OutOrStdout(), "Copy that file to all hosts and Go clients, which need no restart.")
+			fmt.Fprintln(command.OutOrStdout(), "Running nodes and clients learn of the new machine when it starts.")
 			fmt.Fprintf(command.OutOrStdout(), "Copy it and any credentials, but no data, to %s, and run there:\n  puckett cluster up %s\n", newHost, directory)
 			return nil
 		},

@@ -3,11 +3,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/node"
 )
 
 // cleanupGracePeriod is the time after the first signal during which further ones are ignored, so
@@ -24,6 +27,9 @@ func main() {
 	context.AfterFunc(ctx, func() { time.AfterFunc(cleanupGracePeriod, stopSignals) })
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "puckett:", err)
+		if errors.Is(err, node.ErrMoved) {
+			os.Exit(node.MovedExitCode)
+		}
 		os.Exit(1)
 	}
 }

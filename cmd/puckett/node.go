@@ -21,7 +21,8 @@ func newNodeCommand() *cobra.Command {
 		Long: `Run one replica in the foreground, and log to standard error.
 
 On SIGTERM the node hands over leadership, finishes its HTTP calls and exits. A node whose data
-directory is empty, outdated or corrupt copies the data from its peers by itself.`,
+directory is empty, outdated or corrupt copies the data from its peers by itself. It exits with
+status 3 once its replica has moved to another host.`,
 		Example: "  puckett node --cluster /var/lib/puckett/cluster.yaml --id 0.1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -41,6 +42,7 @@ directory is empty, outdated or corrupt copies the data from its peers by itself
 	flags := command.Flags()
 	flags.StringVar(&clusterPath, "cluster", os.Getenv(clusterfile.PathVariable), "cluster `FILE` or its directory")
 	flags.StringVar(&nodeID, "id", "", "the node, as `SHARD.REPLICA`")
+	flags.StringVar(&config.Host, "host", os.Getenv("PUCKETT_HOST"), "this machine's `HOST` in the cluster file; needed for a node that has moved, if that is not one of its addresses")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")

@@ -36,6 +36,10 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason
 	}
+	status.Generation, status.Move = n.getHolder().Generation, n.getMove()
+	if reason := n.explainMove(); reason != "" {
+		status.IsReady, status.Reason = false, reason
+	}
 	if status.Process.IsDiskFull {
 		status.IsReady, status.Reason = false, "the disk is full"
 	}

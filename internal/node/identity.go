@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -129,8 +128,7 @@ func wasUsedOnAnotherHost(cluster *clusterfile.Config, node *clusterfile.Node) b
 	if err != nil || identity != formatFormat1Identity(cluster, node.Address) || !hasEntry(node.DataDirectory, StoreDirectoryName) {
 		return false
 	}
-	listener, err := net.Listen("tcp", net.JoinHostPort(node.Host, "0"))
-	return err != nil || listener.Close() != nil
+	return !IsLocalHost(node.Host)
 }
 
 // recordHost marks the data directory as used on the node's host.

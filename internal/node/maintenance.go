@@ -14,7 +14,7 @@ const maintenanceInterval = time.Second
 func (n *node) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
-	cluster, hasReportedFailure := n.Cluster, false
+	cluster, hasReportedFailure := n.configured, false
 	for {
 		select {
 		case <-ctx.Done():
@@ -28,11 +28,9 @@ func (n *node) runMaintenance(ctx context.Context) {
 			n.locations.MergeConfigured(cluster.GetLocations())
 			n.Logger.Info("reloaded the peer addresses", "file", n.Cluster.Path)
 		}
-		if moved := cluster.FilterUnknownEntries(n.locations.GetSnapshot().GetMovedEntries(nil)); len(moved) > 0 {
-			if err := cluster.SaveMoves(moved); err != nil && !errors.Is(err, syscall.EWOULDBLOCK) && !hasReportedFailure {
-				hasReportedFailure = true
-				n.Logger.Warn("cannot save the moves of replicas; copy the current cluster file to this host", "error", err)
-			}
+		if err := n.saveMoves(cluster); err != nil && !errors.Is(err, syscall.EWOULDBLOCK) && !hasReportedFailure {
+			hasReportedFailure = true
+			n.Logger.Warn("cannot save the moves of replicas; copy the current cluster file to this host", "error", err)
 		}
 	}
 }

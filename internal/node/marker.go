@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 const (
@@ -36,8 +37,10 @@ type markerLocation struct {
 	userID                  int
 }
 
-func getMarkerLocation(clusterID string, self wire.Address) markerLocation {
-	return markerLocation{parentDirectory: sharedMemoryDirectory, prefix: fmt.Sprintf("puckett-%s-%v-", clusterID, self), userID: os.Geteuid()}
+func getMarkerLocation(cluster *clusterfile.Config, self wire.Address) markerLocation {
+	// The prefix of one holder must not start with that of another.
+	name := strings.ReplaceAll(cluster.Nodes[self].GetName(), "-", "")
+	return markerLocation{parentDirectory: sharedMemoryDirectory, prefix: fmt.Sprintf("puckett-%v-%s-", cluster.ClusterID, name), userID: os.Geteuid()}
 }
 
 // isPrivate reports whether path has fileType and belongs to the user, and no other has access to it.
@@ -76,8 +79,8 @@ func removeMarkers(paths []string) (err error) {
 }
 
 // RemoveMarker deletes the restart marker of a stopped node, as a reboot does, if there is one.
-func RemoveMarker(clusterID string, self wire.Address) error {
-	location := getMarkerLocation(clusterID, self)
+func RemoveMarker(cluster *clusterfile.Config, self wire.Address) error {
+	location := getMarkerLocation(cluster, self)
 	paths, err := location.findDirectories()
 	return errors.Join(err, removeMarkers(append(paths, location.findFormat1Marker()...)))
 }

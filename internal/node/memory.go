@@ -41,11 +41,15 @@ func (n *node) applyDefaultMemoryBudget() error {
 	return nil
 }
 
-// countHostNodes counts the nodes on the machine of self. All loopback addresses are one machine.
+// countHostNodes counts the replicas that the machine of self holds or will receive. All loopback
+// addresses are one machine.
 func countHostNodes(cluster *clusterfile.Config, self wire.Address) (nodeCount int) {
 	host := cluster.Nodes[self].Host
+	isOnMachine := func(other *clusterfile.Node) bool {
+		return other != nil && (other.Host == host || clusterfile.IsLoopback(other.Host) && clusterfile.IsLoopback(host))
+	}
 	for _, other := range cluster.Nodes {
-		if other.Host == host || clusterfile.IsLoopback(other.Host) && clusterfile.IsLoopback(host) {
+		if isOnMachine(&other) || isOnMachine(cluster.FindIncoming(other.Address)) {
 			nodeCount++
 		}
 	}

@@ -37,6 +37,8 @@ const corruptionBackoff = time.Second
 type Config struct {
 	Cluster *clusterfile.Config
 	Self    wire.Address
+	// Host selects the holder of Self, or the destination of its move. The default is the one on this machine.
+	Host string
 	// EnableFaultInjection lets an administrator inject network, disk and clock faults. It is for
 	// test clusters only, because one of those faults discards unsynced writes and stops the node.
 	EnableFaultInjection bool
@@ -56,7 +58,9 @@ type node struct {
 	descriptors descriptorBudget
 	processors  *processorScaler
 	credentials *clusterfile.Credentials
-	// locations is at least as current as Cluster.
+	// configured is the cluster file at the start. In Cluster, a destination has already replaced its source.
+	configured *clusterfile.Config
+	// locations is at least as current as configured.
 	locations *placement.Table
 	startTime time.Time
 	directory dataDirectory
@@ -65,7 +69,15 @@ type node struct {
 	// injector is nil unless EnableFaultInjection is set.
 	injector *diskfault.Injector
 
-	startedEmpty bool
+	move   atomic.Pointer[admin.Move]
+	source *moveSource
+	// destination is nil unless the process started as the destination of a move.
+	destination *moveDestination
+	// closedLogFileNames has the result of wal.Log.ListFiles if the last loop opened its log. Others
+	// may read it once moveSource.replicaStopped is closed.
+	closedLogFileNames []string
+
+	startedEmpty atomic.Bool
 	corruptions  atomic.Uint64
 	// migrationReason is nil unless the node is migrating its data directory, or waits to.
 	migrationReason atomic.Pointer[string]
@@ -86,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	listener, err := n.openListener("HTTP", config.Cluster.Nodes[config.Self].HTTPListenAddress)
+	listener, err := n.openListener("HTTP", n.getHolder().HTTPListenAddress)
 	if err != nil {
 		return errors.Join(err, n.close())
 	}
@@ -98,14 +110,17 @@ func Run(ctx context.Context, config Config) error {
 	defer stopLoop()
 	serverResult, loopResult := make(chan error, 1), make(chan error, 1)
 	go func() { serverResult <- httpServer.Serve(listener) }()
-	go func() { loopResult <- errors.Join(n.runReplica(loopContext), n.close()) }()
+	go func() { loopResult <- errors.Join(n.runHolder(loopContext), n.close()) }()
 	go n.runMaintenance(loopContext)
-	go n.preconnectToLeaders(loopContext)
 
 	select {
 	case err := <-serverResult:
 		return fmt.Errorf("serve HTTP: %w", err)
 	case err := <-loopResult:
+		if errors.Is(err, ErrMoved) {
+			runShutdownStep(n.Logger, "finish HTTP calls", drainTimeout, httpServer.Shutdown)
+			return err
+		}
 		return errors.Join(err, listener.Close())
 	case <-ctx.Done():
 		return n.shutDown(httpServer, stopLoop, loopResult)
@@ -113,13 +128,19 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func newNode(config Config) (*node, error) {
-	n := &node{Config: config, startTime: time.Now(), locations: config.Cluster.NewPlacementTable()}
+	n := &node{Config: config, startTime: time.Now(), configured: config.Cluster, locations: config.Cluster.NewPlacementTable()}
+	holder, err := selectHolder(config.Cluster, config.Self, config.Host)
+	if err != nil {
+		return nil, err
+	}
+	if n.Cluster, err = config.Cluster.MergeEntries([]placement.Entry{holder.GetEntry()}); err != nil {
+		return nil, err
+	}
 	n.fs = &retryingFS{FS: vfs.Default, logger: config.Logger}
 	if config.EnableFaultInjection {
 		n.injector = diskfault.NewInjector(vfs.Default)
 		n.fs.FS = n.injector
 	}
-	var err error
 	if n.tuning, err = ParseTuning(config.Cluster.Tuning, config.TestOptions); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Cluster.Path, err)
 	}
@@ -140,13 +161,16 @@ func newNode(config Config) (*node, error) {
 	if n.credentials, err = config.Cluster.LoadNodeCredentials(); err != nil {
 		return nil, err
 	}
-	if n.directory, err = lockDirectory(config.Cluster.Nodes[config.Self].DataDirectory); err != nil {
+	if n.directory, err = lockDirectory(holder.DataDirectory); err != nil {
 		return nil, err
 	}
-	if n.marker, err = openMarker(getMarkerLocation(config.Cluster.ClusterID.String(), config.Self), n.Logger); err != nil {
+	if n.marker, err = openMarker(getMarkerLocation(n.Cluster, n.Self), n.Logger); err != nil {
 		return nil, errors.Join(err, n.directory.close())
 	}
-	n.startedEmpty = n.directory.isEmpty()
+	if err := n.prepareMove(); err != nil {
+		return nil, errors.Join(err, n.close())
+	}
+	n.startedEmpty.Store(n.directory.isEmpty())
 	return n, nil
 }
 
@@ -179,12 +203,13 @@ func (n *node) runReplica(ctx context.Context) error {
 }
 
 func (n *node) runLoop(ctx context.Context) error {
+	n.closedLogFileNames = nil
 	if err := n.prepareDirectory(ctx); errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if n.startedEmpty {
+	if n.startedEmpty.Load() {
 		n.newRecoveryPacer().waitForStartSlot(ctx, n.Self.GetShard())
 	}
 	loop, err := retryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx) })
@@ -192,10 +217,13 @@ func (n *node) runLoop(ctx context.Context) error {
 		return err
 	}
 	if err = n.publishLoop(loop); err == nil {
-		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty, "uptime", n.getUptime())
+		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty.Load(), "uptime", n.getUptime())
 		err = loop.runIterations(ctx)
 	}
-	return errors.Join(err, n.publishLoop(nil), loop.close())
+	if err = errors.Join(err, n.publishLoop(nil), loop.close()); err == nil {
+		n.closedLogFileNames = loop.log.ListFiles()
+	}
+	return err
 }
 
 // publishLoop makes loop, which may be nil, the target of administrative calls, and gives it the

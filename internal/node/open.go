@@ -58,6 +58,8 @@ func (n *node) openTransport() (*transport.Transport, error) {
 
 func (n *node) recoverReplica(ctx context.Context, loop *eventLoop) (err error) {
 	pacer := n.newRecoveryPacer()
+	// A log that a move has just written is in the page cache, and its shard has a replica fewer until it is open.
+	pacer.isUrgent = n.destination != nil
 	identity := formatIdentity(n.Cluster, n.Self)
 	logConfig := wal.Config{
 		FS: n.fs, Directory: n.directory.getPath(LogDirectoryName), Identity: identity, Options: n.tuning.Log,

@@ -40,7 +40,7 @@ func (n *node) describeProcess() admin.Process {
 		PeakMemoryBytes: peakMemoryBytes,
 		HeapBytes:       samples[0].Value.Uint64() - uint64(len(n.ballast)),
 		GCCycles:        samples[1].Value.Uint64(),
-		StartedEmpty:    n.startedEmpty,
+		StartedEmpty:    n.startedEmpty.Load(),
 		Corruptions:     n.corruptions.Load(),
 		IsDiskFull:      n.fs.isFull(),
 		ProcessorCount:  runtime.GOMAXPROCS(0),

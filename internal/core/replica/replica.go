@@ -302,13 +302,16 @@ func (r *Replica) SetProposalInterval(interval time.Duration) { r.proposalInterv
 // It precedes HandleSynced and Advance.
 func (r *Replica) RecordSchedulingDelay(now, delay time.Duration) { r.delay.recordSample(now, delay) }
 
-// BeginHandOver makes the replica transfer leadership and stop campaigning, before a shutdown.
+// BeginHandOver makes the replica transfer leadership and stop campaigning, before a shutdown or a move.
 func (r *Replica) BeginHandOver() {
 	r.isHandingOver = true
 	if r.leadership != nil {
 		r.leadership.transfer.retryTime = 0
 	}
 }
+
+// CancelHandOver undoes BeginHandOver.
+func (r *Replica) CancelHandOver() { r.isHandingOver = false }
 
 // IsHandedOver reports whether the replica can stop without interrupting a leader or a transfer.
 // It stays false if no follower is able to lead, so the caller needs a timeout.

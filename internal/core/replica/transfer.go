@@ -143,7 +143,7 @@ func (t *leaderTransfer) beginTransfer(target *follower, reason string) bool {
 func (t *leaderTransfer) advanceTransfer(isHandingOver bool) (next time.Duration) {
 	if isHandingOver && t.target == nil {
 		if target := t.findTransferTarget(); target != nil {
-			t.beginTransfer(target, "the node is shutting down")
+			t.beginTransfer(target, "the node is shutting down or moving")
 		}
 	}
 	switch {

@@ -77,10 +77,21 @@ func newCertificateTemplate(commonName string, notBefore, notAfter time.Time) *x
 	}
 }
 
-// writeCertificate generates a key and signs template with authority, or with that key if
+// loadOrGenerateKey keeps a valid key, so that a crash between the writes of the two files, or a copy
+// of only the certificate, leaves a matching pair.
+func (c *Config) loadOrGenerateKey(certificateFile, keyFile string) (*ecdsa.PrivateKey, error) {
+	if pair, err := tls.LoadX509KeyPair(c.getCredentialPath(certificateFile), c.getCredentialPath(keyFile)); err == nil {
+		if key, isECDSA := pair.PrivateKey.(*ecdsa.PrivateKey); isECDSA {
+			return key, nil
+		}
+	}
+	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+}
+
+// writeCertificate writes a key and signs template with authority, or with that key if
 // authority is nil.
 func (c *Config) writeCertificate(template *x509.Certificate, authority *tls.Certificate, certificateFile, keyFile string) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := c.loadOrGenerateKey(certificateFile, keyFile)
 	if err != nil {
 		return fmt.Errorf("generate %s: %w", keyFile, err)
 	}

@@ -127,7 +127,7 @@ func (c *Config) ReplaceHost(oldHost, newHost string) (*Config, error) {
 		return nil, fmt.Errorf("host %q has every replica, so a replacement has no peers to copy from", oldHost)
 	}
 	if len(c.Incoming) > 0 {
-		return nil, fmt.Errorf("%d moves of '%v' are pending; run that command with --cancel first", len(c.Incoming), c.GetResize())
+		return nil, fmt.Errorf("%d moves of '%v' are pending; run 'cluster cancel-moves' first", len(c.Incoming), c.GetResize())
 	}
 	source := c.cloneDocument()
 	host := &source.Hosts[slices.Index(c.GetHosts(), oldHost)]

@@ -3,7 +3,6 @@ package clusterfile
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -117,19 +116,6 @@ func (c *Config) FindIncoming(node wire.Address) *Node {
 		return &c.Incoming[index]
 	}
 	return nil
-}
-
-// ErrNotOnHost means that a host neither holds a node nor is the destination of its move.
-var ErrNotOnHost = errors.New("the node is on another host")
-
-// FindHolder returns the entry of node on host, which is its holder or the destination of its move.
-func (c *Config) FindHolder(node wire.Address, host string) (*Node, error) {
-	for _, holder := range []*Node{&c.Nodes[node], c.FindIncoming(node)} {
-		if holder != nil && holder.Host == host {
-			return holder, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrNotOnHost, c.Path, node, c.Nodes[node].Host, host)
 }
 
 func (c *Config) cloneDocument() *document {

@@ -94,7 +94,7 @@ func (e *endpoint) finishDial(p *peer, h *handshake, err error) {
 		p.refusal = nil
 		e.disconnectPeer(p)
 		if !p.isDiscovery {
-			e.discoverPlacement()
+			e.discoverPlacement(0)
 		}
 	}
 }

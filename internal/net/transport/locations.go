@@ -13,7 +13,7 @@ import (
 // the moves that the process may lack: all of them when it connects with another digest, and
 // afterwards each new one. So a move reaches every process that has a path of connections to its holder.
 
-// discoveryDialCount is the number of other nodes that a client without any connection dials after a failed dial.
+// discoveryDialCount is the number of other nodes that discoverPlacement dials.
 const discoveryDialCount = 8
 
 // followPlacement applies each change of Config.Placement after initial, until Close.
@@ -51,12 +51,16 @@ func (h *handshake) isOutdated() bool {
 	return !h.remote.IsClient() && h.remoteLocation != h.config.Placement.GetSnapshot().Locations[getNode(h.remote)]
 }
 
-// announceEntries queues entries for p even if its queue is full, because nothing repeats them.
 func (e *endpoint) announceEntries(p *peer, entries []placement.Entry) {
 	if len(entries) > 0 && e.self < relayFlag && !isRelay(p.address) {
-		appendFrame(&p.output, &frameHeader{flags: flagPlacement}, placement.AppendEntries(nil, entries))
-		e.markUnflushed(p)
+		e.queueAnnouncement(p, entries)
 	}
+}
+
+// queueAnnouncement ignores the limit of the queue, because nothing repeats an announcement.
+func (e *endpoint) queueAnnouncement(p *peer, entries []placement.Entry) {
+	appendFrame(&p.output, &frameHeader{flags: flagPlacement}, placement.AppendEntries(nil, entries))
+	e.markUnflushed(p)
 }
 
 // mergeAnnouncement handles the body of a frame with flagPlacement.
@@ -70,17 +74,33 @@ func (c *connection) mergeAnnouncement(body []byte) error {
 		return fmt.Errorf("%w: a client announced a placement", errCorruptFrame)
 	}
 	c.endpoint.config.Placement.MergeEntries(entries)
+	if len(entries) == 0 {
+		c.endpoint.discoverPlacement(discoveryDialCount)
+	}
 	return nil
 }
 
-// discoverPlacement makes a client that reaches no node dial others. All replicas that it needs may
-// have moved, and any node tells it their locations.
-func (e *endpoint) discoverPlacement() {
-	if !e.self.IsClient() || e.counters.connectionCount.Load() > 0 {
+// AnnounceDeparture sends the clients an announcement without entries, which says that this node is
+// about to move. An idle client could otherwise lose its connections one by one, and miss the later
+// moves. Any goroutine may call it.
+func (t *Transport) AnnounceDeparture() {
+	t.endpoint.postTask(func() {
+		for address, p := range t.endpoint.peers {
+			if address.IsClient() {
+				t.endpoint.queueAnnouncement(p, nil)
+			}
+		}
+	})
+}
+
+// discoverPlacement makes a client with at most maxConnectionCount connections dial other nodes. All
+// replicas that it needs may have moved, and any node tells it their locations.
+func (e *endpoint) discoverPlacement(maxConnectionCount int) {
+	if !e.self.IsClient() || int(e.counters.connectionCount.Load()) > maxConnectionCount {
 		return
 	}
 	for range discoveryDialCount {
-		if p := e.getPeer(wire.Address(rand.IntN(e.nodeCount))); !p.isDialing {
+		if p := e.getPeer(wire.Address(rand.IntN(e.nodeCount))); !p.isDialing && p.current == nil {
 			e.startDial(p)
 			p.isDiscovery = true
 		}

@@ -43,11 +43,7 @@ func (c Client) ForceRejoin(ctx context.Context) error {
 
 // SetFaults implements Node.
 func (c Client) SetFaults(ctx context.Context, faults Faults) error {
-	body, err := json.Marshal(faults)
-	if err != nil {
-		return fmt.Errorf("encode faults: %w", err)
-	}
-	_, err = c.sendRequest(ctx, http.MethodPut, faultsPath, body)
+	_, err := sendJSON(ctx, c, http.MethodPut, faultsPath, faults)
 	return err
 }
 
@@ -71,6 +67,15 @@ func (c Client) CheckReadiness(ctx context.Context) error {
 // GetCPUProfile records the node's CPU profile for the given time, and returns it in pprof format.
 func (c Client) GetCPUProfile(ctx context.Context, seconds int) ([]byte, error) {
 	return c.sendRequest(ctx, http.MethodGet, fmt.Sprintf("%sprofile?seconds=%d", profilePath, seconds), nil)
+}
+
+// sendJSON is sendRequest with the encoding of request as the body.
+func sendJSON[T any](ctx context.Context, c Client, method, path string, request T) ([]byte, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, fmt.Errorf("%s %s%s: encode request: %w", method, c.BaseURL, path, err)
+	}
+	return c.sendRequest(ctx, method, path, body)
 }
 
 func queryJSON[T any](ctx context.Context, c Client, method, path string) (T, error) {

@@ -18,7 +18,7 @@ const (
 	HealthPath = "/healthz"
 	// ReadyPath answers 200 if Status.IsReady, and otherwise 503 with the reason.
 	ReadyPath = "/readyz"
-	// StatusPath answers a Status. It is the only path below PathPrefix that a reader may need.
+	// StatusPath answers a Status. Below PathPrefix, a reader may need only it and PlacementPath.
 	StatusPath = PathPrefix + "status"
 
 	digestPath           = PathPrefix + "digest"
@@ -33,6 +33,7 @@ const maxRequestBytes = 1 << 20
 
 // Node is the administrative interface of one node. Client implements it over HTTP.
 type Node interface {
+	Mover
 	// GetStatus returns the node's current state.
 	GetStatus(ctx context.Context) (Status, error)
 	// GetDigest reads the whole applied state of the replica.
@@ -53,10 +54,11 @@ type Node interface {
 // /admin/debug/pprof/.
 func NewHandler(node Node) http.Handler {
 	mux := newProfileMux()
+	addMoveRoutes(mux, node)
 	mux.Handle("GET "+StatusPath, serveQuery(node.GetStatus))
 	mux.Handle("GET "+digestPath, serveQuery(node.GetDigest))
 	mux.Handle("POST "+forceRejoinPath, serveCommand(node.ForceRejoin))
-	mux.Handle("PUT "+faultsPath, serveSetFaults(node))
+	mux.Handle("PUT "+faultsPath, serveCommandWithBody(node.SetFaults))
 	mux.Handle("POST "+resetConnectionsPath, serveCommand(node.ResetConnections))
 	mux.Handle("POST "+powerLossPath, serveQuery(node.CutPower))
 	mux.Handle("GET "+HealthPath, serveCommand(func(ctx context.Context) error {
@@ -111,17 +113,24 @@ func serveCommand(command func(context.Context) error) http.HandlerFunc {
 	}
 }
 
-func serveSetFaults(node Node) http.HandlerFunc {
+// serveWithBody decodes the JSON body of a request, and serves the handler that getHandler returns for it.
+func serveWithBody[T any](getHandler func(T) http.HandlerFunc) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
 		decoder.DisallowUnknownFields()
-		var faults Faults
-		if err := decoder.Decode(&faults); err != nil {
-			http.Error(writer, "decode faults: "+err.Error(), http.StatusBadRequest)
+		var body T
+		if err := decoder.Decode(&body); err != nil {
+			http.Error(writer, "decode request body: "+err.Error(), http.StatusBadRequest)
 			return
 		}
-		serveCommand(func(ctx context.Context) error { return node.SetFaults(ctx, faults) })(writer, request)
+		getHandler(body)(writer, request)
 	}
+}
+
+func serveCommandWithBody[T any](command func(context.Context, T) error) http.HandlerFunc {
+	return serveWithBody(func(body T) http.HandlerFunc {
+		return serveCommand(func(ctx context.Context) error { return command(ctx, body) })
+	})
 }
 
 func writeError(writer http.ResponseWriter, err error) {

@@ -18,7 +18,10 @@ import (
 )
 
 // fakeNode stores faults, and fails the other commands.
-type fakeNode struct{ status Status }
+type fakeNode struct {
+	Mover
+	status Status
+}
 
 func (n *fakeNode) GetStatus(context.Context) (Status, error) { return n.status, nil }
 
@@ -38,7 +41,7 @@ func (*fakeNode) CutPower(context.Context) (diskfault.PowerLoss, error) {
 }
 
 func TestClientReturnsResultsAndErrorsOfNode(t *testing.T) {
-	node := &fakeNode{Status{Address: 4, Status: replica.Status{Role: replica.RoleLeader, Term: 3}}}
+	node := &fakeNode{status: Status{Address: 4, Status: replica.Status{Role: replica.RoleLeader, Term: 3}}}
 	server := httptest.NewServer(NewHandler(node))
 	defer server.Close()
 	client, ctx := Client{BaseURL: server.URL}, t.Context()
@@ -68,7 +71,7 @@ func TestClientReturnsResultsAndErrorsOfNode(t *testing.T) {
 }
 
 func TestHandlerStatusCodes(t *testing.T) {
-	handler := NewHandler(&fakeNode{Status{Status: replica.Status{Reason: "waiting for 0.2"}}})
+	handler := NewHandler(&fakeNode{status: Status{Status: replica.Status{Reason: "waiting for 0.2"}}})
 	for _, c := range []struct {
 		method, path, body string
 		expectedCode       int

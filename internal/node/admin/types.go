@@ -24,8 +24,10 @@ var ErrFaultInjectionDisabled = errors.New("fault injection is disabled: the nod
 // Status is the state of one node. Counters start at zero with each process. Those outside Process
 // and FaultEvidence also do when a running node quarantines corrupt files.
 type Status struct {
-	ClusterID string       `json:"cluster_id"`
-	Address   wire.Address `json:"address"`
+	ClusterID  string             `json:"cluster_id"`
+	Address    wire.Address       `json:"address"`
+	Generation replica.Generation `json:"generation"`
+	Move       Move               `json:"move,omitzero"`
 	// ShardCount is that of the node's cluster file. If HasOpenedFiles is true, its data directory has the same.
 	ShardCount int `json:"shard_count"`
 	// ProtocolVersions is zero for the format 1 release.

@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
@@ -23,7 +26,9 @@ var ErrIncompatible = errors.New("incompatible node")
 
 // Monitor reaches the administrative interface of every node of a cluster, local or remote.
 type Monitor struct {
-	config     atomic.Pointer[clusterfile.Config]
+	config atomic.Pointer[clusterfile.Config]
+	// mergeMutex serializes the changes of config.
+	mergeMutex sync.Mutex
 	token      string
 	httpClient *http.Client
 }
@@ -39,23 +44,42 @@ func New(config *clusterfile.Config, credentials *clusterfile.Credentials) *Moni
 // GetConfig returns the cluster's configuration.
 func (m *Monitor) GetConfig() *clusterfile.Config { return m.config.Load() }
 
-// ReloadConfig follows replaced hosts to their new addresses.
-func (m *Monitor) ReloadConfig() { m.config.Store(m.GetConfig().Reload()) }
-
 // GetClient returns the administrative client of node.
 func (m *Monitor) GetClient(node wire.Address) admin.Client {
-	return admin.Client{BaseURL: m.GetConfig().GetURL(node), Token: m.token, HTTPClient: m.httpClient}
+	return m.newClient(m.GetConfig().Nodes[node].HTTPAddress)
 }
 
-// GetStatus returns the status of node. It fails if another cluster or node answers at its address.
-// With ErrIncompatible it returns the status too.
+// GetHolderClient is GetClient for any holder of a replica, such as either end of a move.
+func (m *Monitor) GetHolderClient(location placement.Location) admin.Client {
+	return m.newClient(location.GetHTTPAddress())
+}
+
+func (m *Monitor) newClient(httpAddress string) admin.Client {
+	return admin.Client{BaseURL: m.GetConfig().FormatURL(httpAddress), Token: m.token, HTTPClient: m.httpClient}
+}
+
+// GetStatus returns the status of node. It fails if another cluster, node or holder answers at its
+// address. With ErrIncompatible it returns the status too.
 func (m *Monitor) GetStatus(ctx context.Context, node wire.Address) (admin.Status, error) {
+	holder := &m.GetConfig().Nodes[node]
+	return m.queryStatus(ctx, m.newClient(holder.HTTPAddress), node, holder.Generation)
+}
+
+// GetHolderStatus is GetStatus for any holder of a replica.
+func (m *Monitor) GetHolderStatus(ctx context.Context, holder placement.Entry) (admin.Status, error) {
+	return m.queryStatus(ctx, m.GetHolderClient(holder.Location), holder.Node, holder.Generation)
+}
+
+func (m *Monitor) queryStatus(ctx context.Context, client admin.Client, node wire.Address, generation replica.Generation) (admin.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	status, err := m.GetClient(node).GetStatus(ctx)
+	status, err := client.GetStatus(ctx)
 	if err == nil && (status.ClusterID != m.GetConfig().ClusterID.String() || status.Address != node) {
 		return admin.Status{}, fmt.Errorf("%s is node %v of cluster %s, expected node %v of cluster %v",
-			m.GetConfig().GetURL(node), status.Address, status.ClusterID, node, m.GetConfig().ClusterID)
+			client.BaseURL, status.Address, status.ClusterID, node, m.GetConfig().ClusterID)
+	}
+	if err == nil && status.Generation != generation {
+		return admin.Status{}, fmt.Errorf("%s is generation %d of node %v, expected generation %d", client.BaseURL, status.Generation, node, generation)
 	}
 	if err != nil {
 		return status, err

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,10 +57,15 @@ func (s *Sampler) GetOverview() *Overview {
 }
 
 func (s *Sampler) takeSamples() {
+	// A node that did not answer may have moved.
+	if s.samples == nil || slices.ContainsFunc(s.samples, func(sample nodeSample) bool { return sample.err != nil }) {
+		s.monitor.RefreshPlacement(context.Background())
+	} else {
+		s.monitor.ReloadConfig()
+	}
 	// The result is shared, so one caller's cancellation must not end the requests.
 	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
 	defer cancel()
-	s.monitor.ReloadConfig()
 	s.samples, s.sampleTime = make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
 	var group sync.WaitGroup
 	for index := range s.samples {

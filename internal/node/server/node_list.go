@@ -2,15 +2,24 @@ package server
 
 import (
 	"context"
+	"time"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
-// ListNodes follows edits of the cluster file, such as a replaced host.
-func (s *storeService) ListNodes(context.Context, *puckettv1.ListNodesRequest) (*puckettv1.ListNodesResponse, error) {
-	cluster := s.cluster.Load().Reload()
-	s.cluster.Store(cluster)
+// refreshInterval is the least time between two requests of a gateway for the moves of replicas.
+const refreshInterval = time.Second
+
+// ListNodes follows edits of the cluster file, and moves. A node saves those beside that file.
+func (s *storeService) ListNodes(ctx context.Context, _ *puckettv1.ListNodesRequest) (*puckettv1.ListNodesResponse, error) {
+	now, last := time.Now().UnixMilli(), s.refreshTime.Load()
+	if s.isGateway && max(now-last, last-now) >= refreshInterval.Milliseconds() && s.refreshTime.CompareAndSwap(last, now) {
+		s.monitor.RefreshPlacement(ctx)
+	} else {
+		s.monitor.ReloadConfig()
+	}
+	cluster := s.monitor.GetConfig()
 	response := &puckettv1.ListNodesResponse{ClusterId: uint64(cluster.ClusterID), FromGateway: s.isGateway}
 	for _, node := range cluster.Nodes {
 		shard, replica := node.Address.GetShard(), node.Address.GetReplica()

@@ -14,7 +14,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
-	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 // Without gzip, the size of a request on the wire bounds its size in memory.
@@ -76,14 +75,12 @@ func addBatchMethods[Request proto.Message, Response any](r methodRouter, batchP
 func (s *Server) addNodeRoutes(node admin.Node) {
 	adminHandler := admin.NewHandler(node)
 	s.addRoute(admin.PathPrefix, wire.RoleAdmin, adminHandler)
-	for _, path := range []string{admin.StatusPath, admin.HealthPath, admin.ReadyPath} {
+	for _, path := range []string{admin.StatusPath, admin.PlacementPath, admin.HealthPath, admin.ReadyPath} {
 		s.addRoute(path, wire.RoleRead, adminHandler)
 	}
 	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(append(s.service.metrics.getCollectors(), nodeCollector{node})...))
 
-	clusterMonitor := monitor.New(s.config.Cluster, s.config.Credentials)
-	s.httpServer.RegisterOnShutdown(clusterMonitor.CloseConnections)
-	dashboard := newDashboard(clusterMonitor)
+	dashboard := newDashboard(s.service.monitor)
 	s.addRoute("GET /{$}", wire.RoleRead, dashboard)
 	s.addRoute("GET "+dashboardPrefix, wire.RoleRead, dashboard)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
 const (
@@ -55,10 +56,9 @@ func New(config Config) *Server {
 		config: config, mux: http.NewServeMux(),
 		service: &storeService{
 			token: config.Credentials.Token, loopCount: config.LoopCount, isGateway: config.Node == nil,
-			metrics: newCallMetrics(), draining: draining,
+			monitor: monitor.New(config.Cluster, config.Credentials), metrics: newCallMetrics(), draining: draining,
 		},
 	}
-	s.service.cluster.Store(config.Cluster)
 	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.
 	_, _ = s.service.getClient()
 	var protocols http.Protocols
@@ -81,6 +81,7 @@ func New(config Config) *Server {
 		ErrorLog:       slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	s.httpServer.RegisterOnShutdown(beginDraining)
+	s.httpServer.RegisterOnShutdown(s.service.monitor.CloseConnections)
 	if s.addAPIRoutes(); s.service.isGateway {
 		s.addGatewayRoutes()
 	} else {

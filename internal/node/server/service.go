@@ -16,8 +16,8 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -34,12 +34,14 @@ const (
 
 // storeService implements the public API by forwarding each call through the Go SDK.
 type storeService struct {
-	// cluster is the last valid content of the cluster file.
-	cluster   atomic.Pointer[clusterfile.Config]
-	token     string
-	loopCount int
-	isGateway bool
-	metrics   *callMetrics
+	// monitor has the last valid content of the cluster file.
+	monitor *monitor.Monitor
+	// refreshTime is when ListNodes last asked the nodes for moves, in Unix milliseconds.
+	refreshTime atomic.Int64
+	token       string
+	loopCount   int
+	isGateway   bool
+	metrics     *callMetrics
 	// draining ends when the server shuts down.
 	draining context.Context
 
@@ -67,7 +69,7 @@ func (s *storeService) getClient() (*client.Client, error) {
 	}
 	if s.client == nil {
 		var err error
-		if s.client, err = client.Open(s.cluster.Load().Path, client.Config{Token: s.token, LoopCount: s.loopCount, MaxQueuedBytes: maxForwardedBytes}); err != nil {
+		if s.client, err = client.Open(s.monitor.GetConfig().Path, client.Config{Token: s.token, LoopCount: s.loopCount, MaxQueuedBytes: maxForwardedBytes}); err != nil {
 			return nil, err
 		}
 	}

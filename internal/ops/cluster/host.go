@@ -4,33 +4,95 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 // peerStartTimeout is how long StartHostNodes waits for other hosts before it reports them as absent.
 const peerStartTimeout = 10 * time.Second
 
-// SelectLocalNodes returns the nodes of host or, if host is empty, of every host whose address
+// LocalNodes are the processes of some hosts.
+type LocalNodes struct {
+	Holders []wire.Address
+	// Destinations are those of clusterfile.Config.Incoming.
+	Destinations []clusterfile.Node
+}
+
+// SelectLocalNodes returns the processes of host or, if host is empty, of every host whose address
 // belongs to this machine.
-func SelectLocalNodes(config *clusterfile.Config, host string) ([]wire.Address, error) {
-	if host != "" {
-		return config.GetHostNodes(host)
+func SelectLocalNodes(config *clusterfile.Config, host string) (LocalNodes, error) {
+	hosts := []string{host}
+	if host == "" {
+		hosts = slices.DeleteFunc(config.GetHosts(), func(host string) bool { return !node.IsLocalHost(host) })
+	} else if _, err := config.GetHostNodes(host); err != nil {
+		return LocalNodes{}, err
 	}
-	localHosts := slices.DeleteFunc(config.GetHosts(), func(host string) bool {
-		return checkPortIsFree(net.JoinHostPort(host, "0")) != nil
+	if len(hosts) == 0 {
+		return LocalNodes{}, fmt.Errorf("none of the hosts %s is an address of this machine; select one with --host", strings.Join(config.GetHosts(), ", "))
+	}
+	isRemote := func(holder clusterfile.Node) bool { return !slices.Contains(hosts, holder.Host) }
+	return LocalNodes{
+		Holders:      getAddresses(slices.DeleteFunc(slices.Clone(config.Nodes), isRemote)),
+		Destinations: slices.DeleteFunc(slices.Clone(config.Incoming), isRemote),
+	}, nil
+}
+
+// newDestinationSupervisor returns a supervisor whose nodes are the destinations of the moves in planned.
+func (s *Supervisor) newDestinationSupervisor(planned *clusterfile.Config) (*Supervisor, error) {
+	completed, err := planned.CompleteMoves()
+	if err != nil {
+		return nil, err
+	}
+	return NewSupervisor(completed, s.options)
+}
+
+// StartDestinations starts those of destinations, which are in planned, that are not running, and waits until they answer.
+func (s *Supervisor) StartDestinations(ctx context.Context, planned *clusterfile.Config, destinations []clusterfile.Node) error {
+	if len(destinations) == 0 {
+		return nil
+	}
+	supervisor, err := s.newDestinationSupervisor(planned)
+	if err != nil {
+		return err
+	}
+	defer supervisor.CloseConnections()
+	nodes := getAddresses(destinations)
+	unlock, err := supervisor.lockHosts(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if err := supervisor.checkCanStart(supervisor.FilterRunning(nodes, false)); err != nil {
+		return err
+	}
+	if err := supervisor.Start(nodes...); err != nil {
+		return err
+	}
+	// The destination of a move that was cancelled or superseded exits.
+	return forEachNode(nodes, func(address wire.Address) error {
+		return supervisor.waitForNodes(ctx, []wire.Address{address}, func(ctx context.Context, address wire.Address) error {
+			if process := supervisor.getChild(address); process != nil && process.hasMoved() {
+				return nil
+			}
+			return supervisor.CheckListening(ctx, address)
+		})
 	})
-	if len(localHosts) == 0 {
-		return nil, fmt.Errorf("none of the hosts %s is an address of this machine; select one with --host", strings.Join(config.GetHosts(), ", "))
+}
+
+// StopDestinations stops destinations, and returns how many of them were running.
+func (s *Supervisor) StopDestinations(ctx context.Context, destinations []clusterfile.Node) (stoppedCount int, err error) {
+	supervisor, err := s.newDestinationSupervisor(s.config)
+	if err != nil {
+		return 0, err
 	}
-	return slices.DeleteFunc(config.GetAllNodes(), func(node wire.Address) bool {
-		return !slices.Contains(localHosts, config.Nodes[node].Host)
-	}), nil
+	return supervisor.StopHostNodes(ctx, getAddresses(destinations))
 }
 
 // StartHostNodes starts those of nodes that are not running, and waits until all of nodes serve. If they
@@ -84,11 +146,18 @@ func (s *Supervisor) findAbsentHosts(ctx context.Context, nodes []wire.Address) 
 	var checkedHosts, absentHosts []string
 	for _, node := range nodes {
 		dependencies := getPeers(node)
-		if status, err := s.GetStatus(ctx, node); err == nil && status.IsMigrating {
+		status, err := s.GetStatus(ctx, node)
+		if err == nil && status.IsMigrating {
 			dependencies = append(dependencies, s.config.GetLastShardNodes()...)
 		}
+		if status.Move.Phase == admin.MoveSealed {
+			destination := placement.Entry{Node: node, Location: status.Move.Destination}
+			if _, err := s.GetHolderStatus(ctx, destination); err != nil && !slices.Contains(absentHosts, destination.Host) {
+				absentHosts = append(absentHosts, destination.Host)
+			}
+		}
 		for _, peer := range dependencies {
-			if host := s.config.Nodes[peer].Host; !slices.Contains(checkedHosts, host) {
+			if host := s.GetConfig().Nodes[peer].Host; !slices.Contains(checkedHosts, host) {
 				checkedHosts = append(checkedHosts, host)
 				if s.CheckListening(ctx, peer) != nil {
 					absentHosts = append(absentHosts, host)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node"
 )
 
 // nodeEnvironment has the default runtime settings of a node. The supervisor's environment
@@ -37,23 +38,26 @@ func (c *child) hasExited() bool {
 	}
 }
 
+// hasMoved reports whether the process has exited because its replica is on another host.
+func (c *child) hasMoved() bool { return c.hasExited() && c.state.ExitCode() == node.MovedExitCode }
+
 func (s *Supervisor) getRunPath(name string) string {
 	return filepath.Join(s.config.GetDirectory(), "run", name)
 }
 
 func (s *Supervisor) getPIDPath(node wire.Address) string {
-	return s.getRunPath(node.String() + ".pid")
+	return s.getRunPath(s.config.Nodes[node].GetName() + ".pid")
 }
 
 // getListenAddressesPath returns the file with the addresses that the last process of node bound.
 // The cluster file may have changed since.
 func (s *Supervisor) getListenAddressesPath(node wire.Address) string {
-	return s.getRunPath(node.String() + ".addresses")
+	return s.getRunPath(s.config.Nodes[node].GetName() + ".addresses")
 }
 
 // GetLogPath returns the file that receives the output of node.
 func (s *Supervisor) GetLogPath(node wire.Address) string {
-	return filepath.Join(s.config.GetDirectory(), "logs", node.String()+".log")
+	return filepath.Join(s.config.GetDirectory(), "logs", s.config.Nodes[node].GetName()+".log")
 }
 
 func (s *Supervisor) openLogFile(node wire.Address) (*os.File, error) {
@@ -87,7 +91,7 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 	}
 	defer logFile.Close()
 
-	command := exec.Command(s.options.Executable, "node", "--cluster", s.config.Path, "--id", node.String())
+	command := exec.Command(s.options.Executable, "node", "--cluster", s.config.Path, "--id", node.String(), "--host", s.config.Nodes[node].Host)
 	if s.options.EnableFaultInjection {
 		command.Args = append(command.Args, "--enable-fault-injection")
 	}

@@ -148,7 +148,7 @@ func (s *Supervisor) Stop(nodes ...wire.Address) error {
 // needs both of its peers to start.
 func (s *Supervisor) RemoveMarkers(nodes ...wire.Address) error {
 	return forEachNode(nodes, func(address wire.Address) error {
-		return node.RemoveMarker(s.config.ClusterID.String(), address)
+		return node.RemoveMarker(s.config, address)
 	})
 }
 

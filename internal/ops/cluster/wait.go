@@ -14,7 +14,7 @@ import (
 const statusPollInterval = 25 * time.Millisecond
 
 // WaitUntilServing waits until all of nodes are ready and each of their shards has a serving
-// leader. It fails as soon as one of them that this supervisor started has exited.
+// leader. It fails as soon as one of them that this supervisor started has exited, unless it has moved.
 func (s *Supervisor) WaitUntilServing(ctx context.Context, nodes ...wire.Address) error {
 	return s.waitForNodes(ctx, nodes, s.CheckServing)
 }
@@ -35,8 +35,10 @@ func (s *Supervisor) waitForNodes(ctx context.Context, nodes []wire.Address, che
 			if errors.Is(err, monitor.ErrIncompatible) {
 				return retry.MarkPermanent(err)
 			}
+			// A node that has moved records its new location before it exits.
+			s.ReloadConfig()
 			for _, node := range nodes[index:] {
-				if process := s.getChild(node); process != nil && !s.IsRunning(node) {
+				if process := s.getChild(node); process != nil && !s.IsRunning(node) && !process.hasMoved() {
 					return retry.MarkPermanent(s.DescribeExit(node))
 				}
 			}

@@ -191,6 +191,7 @@ func (r *run) reportExit(err error) {
 // readStatuses returns the status of every node, indexed by address. That of a node that does not
 // answer is zero, and the error names one such node.
 func (r *run) readStatuses(ctx context.Context) ([]admin.Status, error) {
+	r.supervisor.RefreshPlacement(ctx)
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
 	return collectFromNodes(r.supervisor.GetConfig().GetAllNodes(), func(node wire.Address) (admin.Status, error) {

@@ -75,11 +75,12 @@ func (f *faultInjector) moveReplica() func() {
 	return nil
 }
 
-// startFormerHolder runs former until an undo, unless node has moved again or a peer was rolled back
-// with its marker, of which former has no evidence.
+// startFormerHolder runs former until an undo, unless node has moved again, or a peer was rolled
+// back with its marker. A running former holder of a peer is such a machine too: neither of the two
+// has evidence against the other, so they would form a quorum.
 func (f *faultInjector) startFormerHolder(node, former *Node) {
 	for _, peer := range f.getPeers(node) {
-		if peer.isRollbackUndetected {
+		if peer.isRollbackUndetected || peer.hasRunningFormer() {
 			return
 		}
 	}

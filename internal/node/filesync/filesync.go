@@ -1,0 +1,199 @@
+// Package filesync makes the files of one data directory equal to those of another, and transfers
+// only the files that differ. The source may change meanwhile; only a copy of one that does not is exact.
+package filesync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+)
+
+const (
+	// ChunkBytes is the size of one read, and of the writes between two syncs of a paced copy.
+	ChunkBytes = 1 << 20
+	// tableSuffixBytes is the part of a table that its checksum covers. Tables are most of the data,
+	// and reading them all would take too long while the replica is stopped.
+	tableSuffixBytes = 64 << 10
+)
+
+// ErrFileChanged means that a file of the source no longer matches its File.
+var ErrFileChanged = errors.New("the file has changed")
+
+// File describes the content of one file.
+type File struct {
+	// Path is relative to the data directory.
+	Path     string `json:"path"`
+	Size     int64  `json:"size"`
+	Checksum uint64 `json:"checksum"`
+}
+
+// DescribeFile returns the File of path in directory.
+func DescribeFile(directory, path string) (File, error) {
+	file, err := os.OpenInRoot(directory, path)
+	if err != nil {
+		return File{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return File{}, err
+	}
+	var offset int64
+	if storage.IsTable(path) {
+		offset = max(info.Size()-tableSuffixBytes, 0)
+	}
+	digest := xxhash.New()
+	_, err = io.Copy(digest, io.NewSectionReader(file, offset, info.Size()-offset))
+	return File{Path: path, Size: info.Size(), Checksum: digest.Sum64()}, err
+}
+
+// ReadChunk returns up to ChunkBytes of path in directory, from offset. It returns no bytes at the
+// end of the file, and for a file that has been deleted.
+func ReadChunk(directory, path string, offset int64) ([]byte, error) {
+	file, err := os.OpenInRoot(directory, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	chunk := make([]byte, ChunkBytes)
+	length, err := file.ReadAt(chunk, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return chunk[:length], err
+}
+
+// Copier writes the files of a source to Directory.
+type Copier struct {
+	Directory string
+	// Subdirectories are the parts of Directory that the copier owns.
+	Subdirectories []string
+	// ReadChunk calls the function ReadChunk at the source.
+	ReadChunk func(ctx context.Context, path string, offset int64) ([]byte, error)
+	// BytesPerSecond limits the rate, unless it is 0.
+	BytesPerSecond int64
+	// OnChunk is called with the size of each chunk that was written.
+	OnChunk func(byteCount int)
+}
+
+// CopyFiles makes Subdirectories contain exactly files, durably. If files have changed at the source,
+// it still copies the others, and then returns ErrFileChanged.
+func (c *Copier) CopyFiles(ctx context.Context, files []File) (err error) {
+	if err := c.removeOtherFiles(files); err != nil {
+		return err
+	}
+	for _, file := range files {
+		if c.hasFile(file) {
+			continue
+		}
+		switch copyErr := c.copyFile(ctx, file); {
+		case errors.Is(copyErr, ErrFileChanged), copyErr == nil && !c.hasFile(file):
+			err = fmt.Errorf("copy %s: %w", file.Path, ErrFileChanged)
+		case copyErr != nil:
+			return fmt.Errorf("copy %s: %w", file.Path, copyErr)
+		}
+	}
+	return errors.Join(err, c.walkSubdirectories(func(path string, entry fs.DirEntry) error {
+		if !entry.IsDir() {
+			return nil
+		}
+		return fileutil.SyncDirectory(path)
+	}), fileutil.SyncDirectory(c.Directory))
+}
+
+func (c *Copier) hasFile(expected File) bool {
+	actual, err := DescribeFile(c.Directory, expected.Path)
+	return err == nil && actual == expected
+}
+
+func (c *Copier) walkSubdirectories(visit func(path string, entry fs.DirEntry) error) error {
+	for _, name := range c.Subdirectories {
+		err := filepath.WalkDir(filepath.Join(c.Directory, name), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil {
+				return err
+			}
+			return visit(path, entry)
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Copier) removeOtherFiles(files []File) error {
+	expectedPaths := map[string]bool{}
+	for _, file := range files {
+		if !IsInSubdirectories(file.Path, c.Subdirectories) {
+			return fmt.Errorf("the source lists %q, expected a path in one of %v", file.Path, c.Subdirectories)
+		}
+		expectedPaths[filepath.Join(c.Directory, file.Path)] = true
+	}
+	return c.walkSubdirectories(func(path string, entry fs.DirEntry) error {
+		if entry.IsDir() || expectedPaths[path] {
+			return nil
+		}
+		return os.Remove(path)
+	})
+}
+
+// IsInSubdirectories reports whether path is a clean relative path below one of subdirectories.
+func IsInSubdirectories(path string, subdirectories []string) bool {
+	first, _, hasSeparator := strings.Cut(path, "/")
+	return fs.ValidPath(path) && hasSeparator && slices.Contains(subdirectories, first)
+}
+
+// copyFile replaces the file atomically, so that a crash leaves no table with a valid suffix and a gap.
+func (c *Copier) copyFile(ctx context.Context, file File) error {
+	path := filepath.Join(c.Directory, file.Path)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return fileutil.ReplaceFile(path, 0o600, func(output io.Writer) error {
+		for offset := int64(0); offset < file.Size; {
+			startTime := time.Now()
+			chunk, err := c.ReadChunk(ctx, file.Path, offset)
+			if err != nil {
+				return err
+			}
+			if chunk = chunk[:min(int64(len(chunk)), file.Size-offset)]; len(chunk) == 0 {
+				return ErrFileChanged
+			}
+			if _, err := output.Write(chunk); err != nil {
+				return err
+			}
+			offset += int64(len(chunk))
+			c.OnChunk(len(chunk))
+			if err := c.paceChunk(ctx, output, len(chunk), startTime); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// paceChunk syncs each chunk, because the sync of a whole table would delay the logs on the same disk.
+func (c *Copier) paceChunk(ctx context.Context, output io.Writer, byteCount int, startTime time.Time) error {
+	if c.BytesPerSecond == 0 {
+		return nil
+	}
+	if err := output.(*os.File).Sync(); err != nil {
+		return err
+	}
+	return retry.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(c.BytesPerSecond)-time.Since(startTime))
+}

@@ -1,0 +1,277 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/filesync"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+)
+
+const (
+	// The copy of a running source is repeated until one round transfers at most finalRoundBytes, or
+	// maxCopyRoundCount times. The round after the seal is then short.
+	finalRoundBytes   = 20 << 20
+	maxCopyRoundCount = 5
+	// sourceCallTimeout limits one call of the source.
+	sourceCallTimeout = 10 * time.Second
+	// idleCheckInterval is how often a destination that has not been started checks that its move is current.
+	idleCheckInterval = 3 * time.Second
+)
+
+var errMoveNotStarted = errors.New("waiting for 'cluster add-hosts' or 'cluster remove-hosts' to start the move")
+
+// moveDestination is the side of a move that receives the replica. It takes no part in the group,
+// and keeps its binary port closed, until it has the files. From admin.MoveFinishing on it needs no command.
+type moveDestination struct {
+	*node
+	// activity says what the destination does or waits for.
+	activity atomic.Pointer[string]
+	// options is nil until StartMove. wakeups has an element after that call.
+	options atomic.Pointer[admin.CopyOptions]
+	wakeups chan struct{}
+	// cancellations has the reply channel of each call of cancelMove, and stopAttempt interrupts the copy for it.
+	cancellations chan chan<- error
+	stopAttempt   atomic.Pointer[context.CancelFunc]
+
+	observer *monitor.Monitor
+}
+
+func newMoveDestination(n *node) *moveDestination {
+	d := &moveDestination{node: n, wakeups: make(chan struct{}, 1), cancellations: make(chan chan<- error, 1), observer: n.newMonitor()}
+	d.activity.Store(new(errMoveNotStarted.Error()))
+	return d
+}
+
+// StartMove implements admin.Mover.
+func (n *node) StartMove(_ context.Context, options admin.CopyOptions) error {
+	switch {
+	case n.destination == nil:
+		return fmt.Errorf("node %v is not the destination of a move", n.Self)
+	case options.BytesPerSecond < 0:
+		return fmt.Errorf("bytes_per_second is %d, expected at least 0", options.BytesPerSecond)
+	}
+	if n.destination.options.Swap(&options) == nil {
+		select {
+		case n.destination.wakeups <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// receiveReplica returns nil once the data directory is this holder's.
+func (d *moveDestination) receiveReplica(ctx context.Context) error {
+	defer d.observer.CloseConnections()
+	if err := d.recordHost(); err != nil {
+		return err
+	}
+	for {
+		attemptContext, stopAttempt := context.WithCancel(ctx)
+		d.stopAttempt.Store(&stopAttempt)
+		err := d.attemptMove(attemptContext)
+		stopAttempt()
+		if err == nil || errors.Is(err, ErrMoved) {
+			return err
+		}
+		d.activity.Store(new(err.Error()))
+		interval := movePollInterval
+		if errors.Is(err, errMoveNotStarted) {
+			interval = idleCheckInterval
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.wakeups:
+		case <-time.After(interval):
+		case reply := <-d.cancellations:
+			err := d.discardCopy(ctx)
+			if reply <- err; err == nil {
+				return fmt.Errorf("%w: the move of node %v was cancelled", ErrMoved, d.Self)
+			}
+		}
+	}
+}
+
+func (d *moveDestination) getSourceEntry() placement.Entry {
+	return placement.Entry{Node: d.Self, Location: d.getMove().Source}
+}
+
+// attemptMove continues from the phases of both ends.
+func (d *moveDestination) attemptMove(ctx context.Context) error {
+	own := d.getHolder().Location
+	source, err := d.observer.GetHolderStatus(ctx, d.getSourceEntry())
+	if err != nil || source.Move.Destination != own || source.Move.Phase == admin.MoveRetired {
+		return d.attemptWithoutSource(ctx, err)
+	}
+	if source.Move.Phase == admin.MoveReserved {
+		if err := d.copyRunningSource(ctx); err != nil {
+			return err
+		}
+	}
+	if err := d.saveMovePhase(admin.MoveFinishing); err != nil {
+		return err
+	}
+	d.activity.Store(new("copying the final files from " + d.getMove().Source.Host))
+	callContext, cancel := context.WithTimeout(ctx, sourceCallTimeout)
+	defer cancel()
+	files, err := d.observer.GetHolderClient(d.getMove().Source).SealReplica(callContext, own)
+	if err != nil {
+		return err
+	}
+	byteCount, err := d.copyFiles(ctx, files, 0)
+	if err != nil {
+		return err
+	}
+	d.Logger.Info("received the replica", "source", d.getMove().Source.Host, "final_bytes", byteCount)
+	d.startedEmpty.Store(false)
+	return d.saveMove(admin.Move{})
+}
+
+// copyRunningSource returns nil once the copy is recent and the shard can do without the source for a moment.
+func (d *moveDestination) copyRunningSource(ctx context.Context) error {
+	options := d.options.Load()
+	if options == nil && d.getMove().Phase == admin.MoveCopying {
+		return errMoveNotStarted
+	}
+	options = cmp.Or(options, &admin.CopyOptions{})
+	if err := d.checkPeers(ctx, checkPeerIsReady); err != nil {
+		return err
+	}
+	d.activity.Store(new("copying the files from " + d.getMove().Source.Host))
+	for range maxCopyRoundCount {
+		callContext, cancel := context.WithTimeout(ctx, sourceCallTimeout)
+		files, err := d.observer.GetHolderClient(d.getMove().Source).ListFiles(callContext)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if byteCount, err := d.copyFiles(ctx, files, options.BytesPerSecond); err != nil && !errors.Is(err, filesync.ErrFileChanged) {
+			return err
+		} else if byteCount <= finalRoundBytes {
+			break
+		}
+	}
+	return d.checkPeers(ctx, checkPeerIsReady)
+}
+
+func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, bytesPerSecond int64) (byteCount int, err error) {
+	source := d.observer.GetHolderClient(d.getMove().Source)
+	copier := filesync.Copier{
+		Directory: d.directory.getPath(), Subdirectories: replicaDirectoryNames, BytesPerSecond: bytesPerSecond,
+		OnChunk: func(chunkBytes int) { byteCount += chunkBytes },
+		ReadChunk: func(ctx context.Context, path string, offset int64) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)
+			defer cancel()
+			return source.ReadChunk(ctx, admin.ChunkRequest{Path: path, Offset: offset})
+		},
+	}
+	err = copier.CopyFiles(ctx, files)
+	return byteCount, err
+}
+
+// attemptWithoutSource handles a source that does not answer, with sourceErr, or that has no files
+// for this destination. If it may have been sealed, nothing else will run the replica. The destination
+// then starts empty, but only once both peers have confirmed its exclusion, and so have every commit.
+func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr error) error {
+	d.refreshLocations(ctx, d.observer)
+	if err := d.checkIsLatestHolder(); err != nil {
+		return errors.Join(err, d.removeDirectory())
+	}
+	isHolder := d.locations.GetSnapshot().Locations[d.Self] == d.getHolder().Location
+	switch source := d.getMove().Source.Host; {
+	case isHolder:
+	case sourceErr == nil:
+		return errors.Join(errMoveNotStarted, d.saveMovePhase(admin.MoveCopying))
+	case d.getMove().Phase == admin.MoveCopying:
+		return fmt.Errorf("the source on %s does not answer: %w", source, sourceErr)
+	}
+	if err := d.checkPeers(ctx, d.checkPeerHasEveryCommit); err != nil {
+		return fmt.Errorf("the source on %s has no files or does not answer, and %w", d.getMove().Source.Host, err)
+	}
+	d.Logger.Warn("the source of the move is gone; a peer will supply the data", "source", d.getMove().Source.Host)
+	if err := d.removeReplicaFiles(); err != nil {
+		return err
+	}
+	d.startedEmpty.Store(true)
+	return d.saveMove(admin.Move{})
+}
+
+// checkPeers passes the status of each peer to checkStatus. The peers may have moved since the start.
+func (d *moveDestination) checkPeers(ctx context.Context, checkStatus func(*admin.Status) error) error {
+	d.refreshLocations(ctx, d.observer)
+	for offset := 1; offset < keyspace.ReplicaCount; offset++ {
+		peer := wire.GetNodeAddress(d.Self.GetShard(), (d.Self.GetReplica()+offset)%keyspace.ReplicaCount)
+		status, err := d.observer.GetStatus(ctx, peer)
+		if err == nil {
+			err = checkStatus(&status)
+		}
+		if err != nil {
+			return fmt.Errorf("waiting for its peer %v: %w", peer, err)
+		}
+	}
+	return nil
+}
+
+func checkPeerIsReady(peer *admin.Status) error {
+	switch {
+	case !peer.IsReady:
+		return errors.New(peer.Reason)
+	case !peer.HasRejoined || peer.ExcludedPeer != "":
+		return errors.New("its shard has not recovered from a failure")
+	}
+	return nil
+}
+
+func (d *moveDestination) checkPeerHasEveryCommit(peer *admin.Status) error {
+	if !peer.HasRejoined || !peer.IsExclusionConfirmed || peer.ExcludedPeer != d.Self.String() {
+		return errors.New("it has not excluded the replica yet")
+	}
+	return nil
+}
+
+// cancelMove has receiveReplica call discardCopy.
+func (d *moveDestination) cancelMove(ctx context.Context) error {
+	reply := make(chan error, 1)
+	select {
+	case d.cancellations <- reply:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if stopAttempt := d.stopAttempt.Load(); stopAttempt != nil && d.getMove().Phase == admin.MoveCopying {
+		(*stopAttempt)()
+	}
+	select {
+	case err := <-reply:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// discardCopy deletes the data directory, unless the source may be sealed for this destination.
+func (d *moveDestination) discardCopy(ctx context.Context) error {
+	if d.getMove().Phase == admin.MoveFinishing {
+		if source, err := d.observer.GetHolderStatus(ctx, d.getSourceEntry()); err != nil || source.Move.Destination == d.getHolder().Location {
+			return fmt.Errorf("node %v may already have given its replica to %s", d.Self, d.getHolder().Host)
+		}
+	}
+	return d.removeDirectory()
+}
+
+// removeDirectory deletes the record after the files, which would otherwise look complete.
+func (d *moveDestination) removeDirectory() error {
+	if err := d.removeReplicaFiles(); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(d.directory.getPath()), RemoveMarker(d.Cluster, d.Self))
+}

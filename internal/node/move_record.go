@@ -1,0 +1,101 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+// moveFileName is the file of a data directory with an admin.Move. Unless its phase is
+// admin.MoveReserved, the replica must not run on the directory.
+const moveFileName = "move"
+
+// replicaDirectoryNames are the subdirectories of a data directory that a move copies.
+var replicaDirectoryNames = []string{LogDirectoryName, StoreDirectoryName}
+
+// prepareMove continues the move that the data directory or the cluster file describes, if any.
+func (n *node) prepareMove() error {
+	if err := n.loadMove(); err != nil {
+		return err
+	}
+	n.source = newMoveSource(n)
+	if n.getMove().Phase.IsDestination() {
+		n.destination = newMoveDestination(n)
+	}
+	return nil
+}
+
+// loadMove reads the record of this holder, and creates that of a destination that has no files yet.
+func (n *node) loadMove() error {
+	var move admin.Move
+	path, own := n.directory.getPath(moveFileName), n.getHolder().Location
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &move)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w; delete the data directory, so that the node copies the data from its peers", path, err)
+	}
+	isReceiving, source := move.Phase.IsDestination(), n.configured.Nodes[n.Self].Location
+	switch isIncoming := source != own; {
+	case isReceiving && move.Destination == own, move.Phase.IsSource() && move.Source.Generation == own.Generation:
+	case isIncoming && (move.Phase != "" || n.directory.isEmpty()):
+		return n.saveMove(admin.Move{Phase: admin.MoveCopying, Source: source, Destination: own})
+	case isReceiving:
+		// The files are an incomplete copy for another holder.
+		return errors.Join(n.removeReplicaFiles(), n.saveMove(admin.Move{}))
+	case move.Phase != "":
+		// The directory is that of an earlier holder, and so an old disk.
+		return n.saveMove(admin.Move{})
+	}
+	n.move.Store(&move)
+	return nil
+}
+
+func (n *node) getMove() admin.Move { return *n.move.Load() }
+
+// saveMove replaces the record durably. The zero value removes it.
+func (n *node) saveMove(move admin.Move) error {
+	path := n.directory.getPath(moveFileName)
+	content, err := json.Marshal(move)
+	if move.Phase == "" {
+		err = errors.Join(os.RemoveAll(path), n.directory.file.Sync())
+	} else if err == nil {
+		err = fileutil.WriteFile(path, append(content, '\n'), 0o600)
+	}
+	if err != nil {
+		return fmt.Errorf("save the phase %q of a move: %w", move.Phase, err)
+	}
+	n.move.Store(&move)
+	return nil
+}
+
+func (n *node) saveMovePhase(phase admin.MovePhase) error {
+	move := n.getMove()
+	move.Phase = phase
+	return n.saveMove(move)
+}
+
+func (n *node) removeReplicaFiles() (err error) {
+	for _, name := range replicaDirectoryNames {
+		err = errors.Join(err, os.RemoveAll(n.directory.getPath(name)))
+	}
+	return errors.Join(err, n.directory.file.Sync())
+}
+
+// explainMove returns why the phase of a move keeps the replica from running, or "".
+func (n *node) explainMove() string {
+	switch move := n.getMove(); move.Phase {
+	case admin.MoveSealed, admin.MoveRetired:
+		return "the replica is moving to " + move.Destination.Host
+	case admin.MoveCopying, admin.MoveFinishing:
+		return *n.destination.activity.Load()
+	default:
+		return ""
+	}
+}

@@ -1,0 +1,243 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/replica"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/filesync"
+)
+
+const (
+	movePollInterval = 200 * time.Millisecond
+	// retirementTimeout is how long a superseded source waits for the new holder to rejoin. It then
+	// exits and keeps its files.
+	retirementTimeout = 30 * time.Second
+)
+
+// moveSource is the side of a move that gives the replica up.
+//
+// The seal is the commit point of a move. Before it, the move can be cancelled. After it, the source
+// never runs the replica again, so its files have all that the replica has ever acknowledged, and a
+// destination that copies them loses nothing.
+type moveSource struct {
+	*node
+	// phaseMutex serializes the changes of the source's phase.
+	phaseMutex sync.Mutex
+	// sealed is closed to stop the replica, and replicaStopped once its files are closed.
+	sealed, replicaStopped chan struct{}
+}
+
+func newMoveSource(n *node) *moveSource {
+	return &moveSource{node: n, sealed: make(chan struct{}), replicaStopped: make(chan struct{})}
+}
+
+// runUntilMoved runs the replica unless it is sealed, and then serves its files. It returns ErrMoved
+// once there is a later holder.
+func (s *moveSource) runUntilMoved(ctx context.Context) error {
+	var err error
+	if s.explainMove() == "" {
+		err = s.runUntilSealed(ctx)
+	}
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	close(s.replicaStopped)
+	if s.explainMove() == "" {
+		return s.checkIsLatestHolder()
+	}
+	return s.retireAfterTakeover(ctx)
+}
+
+func (s *moveSource) runUntilSealed(ctx context.Context) error {
+	ctx, stopReplica := context.WithCancel(ctx)
+	defer stopReplica()
+	go s.preconnectToLeaders(ctx)
+	go func() {
+		_ = s.waitUntilSuperseded(ctx) // runUntilMoved repeats the check.
+		stopReplica()
+	}()
+	go func() {
+		select {
+		case <-s.sealed:
+			stopReplica()
+		case <-ctx.Done():
+		}
+	}()
+	return s.runReplica(ctx)
+}
+
+// retireAfterTakeover deletes the files once a later holder has rejoined, which means that its own
+// disk has all that the replica has acknowledged.
+func (s *moveSource) retireAfterTakeover(ctx context.Context) error {
+	observer := s.newMonitor()
+	defer observer.CloseConnections()
+	holder := placement.Entry{Node: s.Self, Location: s.getMove().Destination}
+	for lastCurrentTime := time.Now(); s.getMove().Phase != admin.MoveRetired; {
+		if status, err := observer.GetHolderStatus(ctx, holder); err != nil {
+			s.refreshLocations(ctx, observer)
+		} else if status.HasRejoined {
+			break
+		}
+		if err := s.checkIsLatestHolder(); err == nil {
+			lastCurrentTime = time.Now()
+		} else if holder = s.locations.GetSnapshot().GetEntry(s.Self); time.Since(lastCurrentTime) > retirementTimeout {
+			return fmt.Errorf("%w; it has not rejoined, so %s is kept", err, s.directory.getPath())
+		}
+		if err := retry.Sleep(ctx, movePollInterval); err != nil {
+			return err
+		}
+	}
+	s.locations.MergeEntries([]placement.Entry{holder})
+	// The record stays, so that an outdated cluster file cannot start the replica here.
+	if err := s.saveMovePhase(admin.MoveRetired); err != nil {
+		return err
+	}
+	if err := errors.Join(s.removeReplicaFiles(), RemoveMarker(s.Cluster, s.Self)); err != nil {
+		s.Logger.Warn("cannot delete the files of the moved replica", "error", err)
+	}
+	return s.checkIsLatestHolder()
+}
+
+// ReserveMove implements admin.Mover.
+func (n *node) ReserveMove(_ context.Context, destination placement.Location) error {
+	own := n.getHolder().Location
+	if err := destination.Validate(); err != nil {
+		return fmt.Errorf("destination: %w", err)
+	}
+	n.source.phaseMutex.Lock()
+	defer n.source.phaseMutex.Unlock()
+	switch {
+	case n.getMove().Phase != "":
+		return n.checkIsSourceFor(destination)
+	case destination.Generation != own.Generation+1:
+		return fmt.Errorf("the destination has generation %d, expected %d", destination.Generation, own.Generation+1)
+	}
+	return n.saveMove(admin.Move{Phase: admin.MoveReserved, Source: own, Destination: destination})
+}
+
+func (n *node) checkIsSourceFor(destination placement.Location) error {
+	switch move := n.getMove(); {
+	case move.Phase == "":
+		return fmt.Errorf("node %v is not reserved for a move", n.Self)
+	case !move.Phase.IsSource() || move.Destination != destination:
+		return fmt.Errorf("node %v is part of another move, to %s", n.Self, move.Destination.GetHTTPAddress())
+	}
+	return nil
+}
+
+func (s *moveSource) releaseReservation() error {
+	s.phaseMutex.Lock()
+	defer s.phaseMutex.Unlock()
+	if move := s.getMove(); move.Phase != "" && move.Phase != admin.MoveReserved {
+		return fmt.Errorf("node %v has already given its replica to %s", s.Self, move.Destination.Host)
+	}
+	return s.saveMove(admin.Move{})
+}
+
+// SealReplica implements admin.Mover.
+func (n *node) SealReplica(ctx context.Context, destination placement.Location) ([]filesync.File, error) {
+	if err := n.source.recordSeal(destination); err != nil {
+		return nil, err
+	}
+	select {
+	case <-n.source.replicaStopped:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	logFileNames := n.closedLogFileNames
+	if logFileNames == nil {
+		// The process has restarted since the seal, so it does not know which segments are spare.
+		entries, err := os.ReadDir(n.directory.getPath(LogDirectoryName))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			logFileNames = append(logFileNames, entry.Name())
+		}
+	}
+	files, err := n.describeFiles(logFileNames, func(error) bool { return false })
+	if n.getMove().Phase != admin.MoveSealed {
+		return nil, fmt.Errorf("node %v has deleted its files", n.Self)
+	}
+	return files, err
+}
+
+// recordSeal hands over leadership, and makes the seal durable before it stops the replica.
+func (s *moveSource) recordSeal(destination placement.Location) error {
+	s.phaseMutex.Lock()
+	defer s.phaseMutex.Unlock()
+	if err := s.checkIsSourceFor(destination); err != nil || s.getMove().Phase != admin.MoveReserved {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
+	defer cancel()
+	err := s.waitForReplica(ctx, (*replica.Replica).BeginHandOver, func(loop *eventLoop) bool { return loop.Replica.IsHandedOver() })
+	if err == nil {
+		if loop, err := s.getLoop(); err == nil {
+			loop.transport.AnnounceDeparture()
+		}
+		time.Sleep(redirectPeriod)
+		err = s.saveMovePhase(admin.MoveSealed)
+	}
+	if err != nil {
+		_ = s.waitForReplica(context.Background(), (*replica.Replica).CancelHandOver, func(*eventLoop) bool { return true }) // A new loop has no hand-over.
+		return fmt.Errorf("hand over the replica: %w", err)
+	}
+	s.Logger.Info("sealed the replica for a move", "destination", destination.Host)
+	close(s.sealed)
+	return nil
+}
+
+// ListFiles implements admin.Mover.
+func (n *node) ListFiles(ctx context.Context) ([]filesync.File, error) {
+	logFileNames, err := callOnLoop(ctx, n, func(loop *eventLoop) []string { return loop.log.ListFiles() })
+	if err != nil {
+		return nil, err
+	}
+	return n.describeFiles(logFileNames, func(err error) bool { return errors.Is(err, fs.ErrNotExist) })
+}
+
+// describeFiles describes the named files of the log and those of the store. It omits a file whose
+// error passes isIgnored.
+func (n *node) describeFiles(logFileNames []string, isIgnored func(error) bool) (files []filesync.File, err error) {
+	storePaths, err := storage.ListFiles(n.directory.getPath(StoreDirectoryName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	// The log comes last, because its files are outdated soonest.
+	for index, path := range slices.Concat(storePaths, logFileNames) {
+		subdirectory := LogDirectoryName
+		if index < len(storePaths) {
+			subdirectory = StoreDirectoryName
+		}
+		if file, err := filesync.DescribeFile(n.directory.getPath(), filepath.Join(subdirectory, path)); err == nil {
+			files = append(files, file)
+		} else if !isIgnored(err) {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// ReadChunk implements admin.Mover.
+func (n *node) ReadChunk(_ context.Context, request admin.ChunkRequest) ([]byte, error) {
+	switch {
+	case !n.getMove().Phase.IsSource():
+		return nil, fmt.Errorf("node %v is not reserved for a move", n.Self)
+	case !filesync.IsInSubdirectories(request.Path, replicaDirectoryNames):
+		return nil, fmt.Errorf("path is %q, expected one in %v", request.Path, replicaDirectoryNames)
+	}
+	return filesync.ReadChunk(n.directory.getPath(), request.Path, request.Offset)
+}

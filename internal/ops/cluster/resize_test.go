@@ -1,0 +1,432 @@
+package cluster_test
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	firstHosts = "127.0.0.1,127.0.0.2,127.0.0.3"
+	addedHosts = "127.0.0.4,127.0.0.5,127.0.0.6"
+)
+
+// copyInstallation returns a copy of the cluster file and the credentials, as on another machine.
+func (i *installation) copyInstallation() *installation {
+	directory := i.t.TempDir()
+	i.copyClusterFile(directory)
+	if i.config.IsSecure() {
+		requireNoError(i.t, os.CopyFS(filepath.Join(directory, "credentials"), os.DirFS(i.config.CredentialsDirectory)))
+	}
+	return openInstallation(i.t, directory)
+}
+
+func (i *installation) copyClusterFile(directory string) {
+	content, err := os.ReadFile(i.config.Path)
+	requireNoError(i.t, err)
+	requireNoError(i.t, os.WriteFile(filepath.Join(directory, clusterfile.FileName), content, 0o600))
+}
+
+func (i *installation) loadConfig() *clusterfile.Config {
+	config, err := clusterfile.Load(i.directory)
+	requireNoError(i.t, err)
+	return config
+}
+
+// newDestinationSupervisor returns a supervisor whose nodes are those after the planned moves.
+func (i *installation) newDestinationSupervisor() *cluster.Supervisor {
+	completed, err := i.loadConfig().CompleteMoves()
+	requireNoError(i.t, err)
+	return newSupervisor(i.t, completed)
+}
+
+func (i *installation) expectOutput(expectedText, subcommand string, arguments ...string) {
+	i.t.Helper()
+	if output, err := i.runCommand(subcommand, arguments...); err != nil || !strings.Contains(output, expectedText) {
+		i.t.Fatalf("cluster %s %q ended with %v and %q, expected %q", subcommand, arguments, err, output, expectedText)
+	}
+}
+
+// waitUntilAllReady polls, because a follower is briefly not ready when leadership returns to the preferred replica.
+func (i *installation) waitUntilAllReady() {
+	i.t.Helper()
+	waitUntil(newContext(i.t), i.t, func() bool {
+		output, err := i.runCommand("status")
+		return err == nil && strings.Contains(output, fmt.Sprintf("%d of %[1]d nodes ready", len(i.config.Nodes)))
+	})
+}
+
+// startWriter puts one key after another. The returned function stops it, and checks that a new
+// client with the cluster file of application reads every acknowledged key.
+func startWriter(t *testing.T, application *installation) (verifyKeys func()) {
+	store, keys := openClient(t, application.loadConfig()), []string{}
+	ctx, stopWriter := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	writeKey := func(index int) {
+		key := "key-" + strconv.Itoa(index)
+		if outcome, err := store.Commit(newContext(t), key, kv.Put(key, []byte(key))); err == nil && outcome.Status == kv.StatusCommitted {
+			keys = append(keys, key)
+		}
+	}
+	const initialKeyCount = 20
+	for index := range initialKeyCount {
+		writeKey(index)
+	}
+	writer.Go(func() {
+		for index := initialKeyCount; retry.Sleep(ctx, 5*time.Millisecond) == nil; index++ {
+			writeKey(index)
+		}
+	})
+	t.Cleanup(writer.Wait)
+	return func() {
+		t.Helper()
+		stopWriter()
+		writer.Wait()
+		if len(keys) <= initialKeyCount {
+			t.Fatalf("%d keys were written, expected more than %d", len(keys), initialKeyCount)
+		}
+		reader := openClient(t, application.loadConfig())
+		for batch := range slices.Chunk(keys, 100) {
+			result, err := reader.Read(newContext(t), batch...)
+			requireNoError(t, err)
+			for index, row := range result.Rows {
+				if string(row.Value) != batch[index] {
+					t.Fatalf("the acknowledged %s has the value %q", batch[index], row.Value)
+				}
+			}
+		}
+	}
+}
+
+const resizeWorkload = `
+name: resize
+dataset: {trains: 20, rows_per_train: 20, routes: 5, wallets: 2000, hot_trains: 4, hot_rows_per_train: 2}
+clients: {timeout: 20s}
+streams:
+  - {name: buyers, kind: purchase, duration: 20s, rate: 300, hot_fraction: 0.5}
+`
+
+// startLoad runs purchases in another process. The returned function checks their history and report.
+func (i *installation) startLoad() (verifyLoad func()) {
+	workloadPath, reportPath := filepath.Join(i.directory, "workload.yaml"), filepath.Join(i.directory, "report.json")
+	requireNoError(i.t, os.WriteFile(workloadPath, []byte(resizeWorkload), 0o600))
+	var output strings.Builder
+	command := exec.CommandContext(i.t.Context(), clustertest.GetExecutable(i.t), "run", workloadPath, "--cluster", i.directory, "--report", reportPath)
+	command.Stdout, command.Stderr = &output, &output
+	requireNoError(i.t, command.Start())
+	return func() {
+		if err := command.Wait(); err != nil {
+			i.t.Fatalf("puckett run: %v\n%s", err, &output)
+		}
+		var report struct {
+			Streams map[string]struct{ Offered, Refused, Unknown int }
+		}
+		content, err := os.ReadFile(reportPath)
+		requireNoError(i.t, errors.Join(err, json.Unmarshal(content, &report)))
+		if buyers := report.Streams["buyers"]; buyers.Offered == 0 || buyers.Refused+buyers.Unknown > 0 {
+			i.t.Errorf("purchases are %+v, expected none refused or unknown", buyers)
+		}
+	}
+}
+
+// Each host has its own directory. Only those that receive nodes get a new cluster file.
+func TestGrowAndShrinkUnderLoad(t *testing.T) {
+	operator := newInstallation(t, 4, 3, "--tls")
+	hosts := map[string]*installation{}
+	var starts sync.WaitGroup
+	for host := range strings.SplitSeq(firstHosts, ",") {
+		machine := operator.copyInstallation()
+		requireNoError(t, os.CopyFS(filepath.Join(machine.directory, "data"), os.DirFS(filepath.Join(operator.directory, "data"))))
+		hosts[host] = machine
+		starts.Go(func() { _, _ = machine.runCommand("up", "--host", host) }) // The status is checked below.
+	}
+	starts.Wait()
+	application := operator.copyInstallation()
+	application.waitUntilAllReady()
+	verifyLoad := application.startLoad()
+
+	operator.expectOutput("6 replicas to move", "add-hosts", "--hosts", addedHosts, "--plan-only")
+	for host := range strings.SplitSeq(addedHosts, ",") {
+		hosts[host] = operator.copyInstallation()
+		hosts[host].expectOutput("2 nodes are running as the destinations", "up", "--host", host)
+	}
+	operator.expectOutput("The cluster has 6 hosts", "add-hosts", "--hosts", addedHosts)
+	application.waitUntilAllReady()
+	expectCertificateNamesHost(t, operator.loadConfig(), "127.0.0.4")
+	// A host whose cluster file is outdated restarts only the nodes that it still has.
+	hosts["127.0.0.1"].expectOutput("Restarted 2 of 2 nodes", "restart", "--host", "127.0.0.1")
+
+	operator.requireCommand("remove-hosts", "--hosts", addedHosts, "--plan-only")
+	for host := range strings.SplitSeq(firstHosts, ",") {
+		operator.copyClusterFile(hosts[host].directory)
+		hosts[host].requireCommand("up", "--host", host)
+	}
+	operator.expectOutput("The cluster has 3 hosts", "remove-hosts", "--hosts", addedHosts)
+	verifyLoad()
+	for host := range strings.SplitSeq(addedHosts, ",") {
+		if paths, _ := filepath.Glob(filepath.Join(hosts[host].directory, "data", "*", node.LogDirectoryName)); len(paths) > 0 {
+			t.Errorf("the removed host %s still has %v", host, paths)
+		}
+	}
+}
+
+// expectCertificateNamesHost connects as a browser does.
+func expectCertificateNamesHost(t *testing.T, config *clusterfile.Config, host string) {
+	credentials, err := config.LoadClientCredentials()
+	requireNoError(t, err)
+	nodes, err := config.GetHostNodes(host)
+	requireNoError(t, err)
+	connection, err := tls.Dial("tcp", config.Nodes[nodes[0]].HTTPAddress, &tls.Config{RootCAs: credentials.DialTLS.RootCAs})
+	requireNoError(t, err)
+	requireNoError(t, connection.Close())
+}
+
+func TestResizeSurvivesRandomCrashes(t *testing.T) {
+	i := newInstallation(t, 4, 3)
+	i.requireCommand("up")
+	verifyKeys := startWriter(t, i.copyInstallation())
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, subcommand := range []string{"add-hosts", "remove-hosts"} {
+		i.requireCommand(subcommand, "--hosts", addedHosts, "--plan-only")
+		supervisors := []*cluster.Supervisor{newSupervisor(t, i.loadConfig()), i.newDestinationSupervisor()}
+		for attempt := 0; len(i.loadConfig().Incoming) > 0 && attempt < 12; attempt++ {
+			command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "cluster", subcommand, i.directory, "--hosts", addedHosts, "--moves-per-host", "1")
+			requireNoError(t, command.Start())
+			time.Sleep(time.Duration(100+random.IntN(700)) * time.Millisecond)
+			_ = command.Process.Kill() // It may have finished.
+			_ = command.Wait()
+			for range 6 {
+				supervisor, victim := supervisors[random.IntN(2)], wire.Address(random.IntN(len(i.config.Nodes)))
+				// The PID file of a node whose start the kill has interrupted has no PID.
+				if supervisor.Kill(victim) == nil && random.IntN(2) == 0 {
+					requireNoError(t, supervisor.RemoveMarkers(victim))
+				}
+			}
+			i.requireCommand("up")
+		}
+		if !i.loadConfig().GetResize().IsEqual(clusterfile.Resize{}) {
+			i.requireCommand(subcommand, "--hosts", addedHosts)
+		}
+		i.requireCommand("up")
+		i.waitUntilAllReady()
+	}
+	if hosts := strings.Join(i.loadConfig().GetHosts(), ","); hosts != firstHosts {
+		t.Errorf("hosts are %s, expected %s", hosts, firstHosts)
+	}
+	verifyKeys()
+}
+
+// No address in the cluster file of the gateway is left, and it makes no call during the moves.
+func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	// The last reserved port on a host of the cluster is unused.
+	address := "127.0.0.1:" + strconv.Itoa(i.config.Nodes[0].HTTPPort+len(i.config.Nodes)*clusterfile.PortsPerNode-1)
+	gateway := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "gateway", "--cluster", i.copyInstallation().directory, "--listen", address)
+	requireNoError(t, gateway.Start())
+	t.Cleanup(func() { _ = gateway.Wait() }) // The end of the test's context kills it.
+	callGateway := func(method, body, expectedText string) func() bool {
+		return func() bool {
+			response, err := http.Post("http://"+address+"/puckett.v1.StoreService/"+method, "application/json", strings.NewReader(body))
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			content, err := io.ReadAll(response.Body)
+			return err == nil && response.StatusCode == http.StatusOK && strings.Contains(string(content), expectedText)
+		}
+	}
+	readKeys := callGateway("Read", `{"keys": ["a", "b", "c", "d", "e"]}`, "rows")
+	waitUntil(newContext(t), t, readKeys)
+	i.requireCommand("add-hosts", "--hosts", addedHosts)
+	waitUntil(newContext(t), t, callGateway("ListNodes", "{}", "127.0.0.4"))
+	i.requireCommand("remove-hosts", "--hosts", firstHosts, "--moves-per-host", "1")
+	if !readKeys() {
+		t.Error("the gateway does not answer a read after the moves")
+	}
+}
+
+// pendingMove is a planned move of one replica, whose destination has been started.
+type pendingMove struct {
+	*installation
+	destination  clusterfile.Node
+	destinations *cluster.Supervisor
+	verifyKeys   func()
+}
+
+func startPendingMove(t *testing.T) *pendingMove {
+	i := newInstallation(t, 2, 3, "--tune", "exclusion_timeout=1s")
+	i.requireCommand("up")
+	m := &pendingMove{installation: i, verifyKeys: startWriter(t, i.copyInstallation())}
+	i.expectOutput("1 replicas to move", "add-hosts", "--hosts", "127.0.0.4", "--plan-only")
+	m.destination, m.destinations = i.loadConfig().Incoming[0], i.newDestinationSupervisor()
+	return m
+}
+
+func (m *pendingMove) getSourceDirectory() string {
+	return m.config.Nodes[m.destination.Address].DataDirectory
+}
+
+func (m *pendingMove) sealSource() {
+	requireNoError(m.t, retry.RunUntilSuccess(newContext(m.t), 100*time.Millisecond, func() error {
+		_, err := m.processes.GetHolderClient(m.config.Nodes[m.destination.Address].Location).SealReplica(m.t.Context(), m.destination.Location)
+		return err
+	}))
+}
+
+func (m *pendingMove) waitForTakeover() (status admin.Status) {
+	waitUntil(newContext(m.t), m.t, func() bool {
+		status, _ = m.destinations.GetStatus(m.t.Context(), m.destination.Address)
+		return status.IsReady && status.HasRejoined
+	})
+	return status
+}
+
+func TestSealedMoveFinishesWithoutTheCommand(t *testing.T) {
+	m := startPendingMove(t)
+	m.sealSource()
+	requireNoError(t, m.processes.Kill(m.config.GetAllNodes()...))
+	requireNoError(t, m.processes.RemoveMarkers(m.config.GetAllNodes()...))
+	m.requireCommand("up")
+	if status := m.waitForTakeover(); status.Process.StartedEmpty || status.SnapshotInstallCount > 0 {
+		t.Errorf("status is %+v, expected a start on the files of the source", status)
+	}
+	m.expectOutput("The cluster has 4 hosts", "add-hosts", "--hosts", "127.0.0.4")
+	m.verifyKeys()
+}
+
+func TestDestinationRecoversFromPeersIfSealedSourceIsLost(t *testing.T) {
+	m := startPendingMove(t)
+	// This is the record of a destination that crashed after its request for the seal.
+	m.sealSource()
+	record, err := json.Marshal(admin.Move{Phase: admin.MoveFinishing, Source: m.config.Nodes[m.destination.Address].Location, Destination: m.destination.Location})
+	requireNoError(t, errors.Join(err, os.MkdirAll(m.destination.DataDirectory, 0o700), os.WriteFile(filepath.Join(m.destination.DataDirectory, "move"), record, 0o600)))
+	requireNoError(t, errors.Join(m.processes.Kill(m.destination.Address), os.RemoveAll(m.getSourceDirectory())))
+	m.requireCommand("up", "--host", "127.0.0.4")
+	if status := m.waitForTakeover(); !status.Process.StartedEmpty {
+		t.Errorf("status is %+v, expected a start with an empty directory", status)
+	}
+	m.verifyKeys()
+}
+
+func TestFormerHolderWithOldDiskAndOldFileExits(t *testing.T) {
+	m := startPendingMove(t)
+	oldMachine := m.copyInstallation()
+	requireNoError(t, saveAt(m.config, oldMachine.directory))
+	m.expectOutput("Cancelled 1 moves", "cancel-moves")
+	requireNoError(t, m.processes.Pause(m.destination.Address))
+	oldDirectory := filepath.Join(oldMachine.directory, "data", m.destination.Address.String())
+	requireNoError(t, errors.Join(os.CopyFS(oldDirectory, os.DirFS(m.getSourceDirectory())), m.processes.Resume(m.destination.Address)))
+	m.requireCommand("add-hosts", "--hosts", "127.0.0.4")
+	incarnation := m.waitForTakeover().Incarnation
+
+	for _, cause := range []string{"has moved to 127.0.0.4", "to 127.0.0.4, not to 127.0.0.1"} {
+		command := exec.CommandContext(newContext(t), clustertest.GetExecutable(t),
+			"node", "--cluster", oldMachine.directory, "--id", m.destination.Address.String(), "--host", "127.0.0.1")
+		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != node.MovedExitCode || !strings.Contains(string(output), cause) {
+			t.Errorf("the former holder ended with %v and %q, expected status %d and %q", command.ProcessState, output, node.MovedExitCode, cause)
+		}
+	}
+	if actual := m.waitForTakeover().Incarnation; actual != incarnation {
+		t.Errorf("the new holder has incarnation %d, expected %d", actual, incarnation)
+	}
+	m.verifyKeys()
+}
+
+func TestMoveWaitsWhileAPeerIsDown(t *testing.T) {
+	m := startPendingMove(t)
+	requireNoError(t, m.processes.Kill(m.destination.Address+1))
+	m.requireCommand("up", "--host", "127.0.0.4")
+	requireNoError(t, m.destinations.GetClient(m.destination.Address).StartMove(t.Context(), admin.CopyOptions{}))
+	m.expectFailure(fmt.Sprintf("waiting for node %v", m.destination.Address+1), "add-hosts", "--hosts", "127.0.0.4", "--timeout", "3s")
+	if status, err := m.processes.GetStatus(t.Context(), m.destination.Address); err != nil || status.Move.Phase != admin.MoveReserved {
+		t.Errorf("the source has move %+v (%v), expected it to be reserved only", status.Move, err)
+	}
+	m.requireCommand("up")
+	m.requireCommand("add-hosts", "--hosts", "127.0.0.4")
+	m.verifyKeys()
+}
+
+func TestSecondMoveIsRefusedUntilTheFirstIsCancelled(t *testing.T) {
+	m := startPendingMove(t)
+	m.requireCommand("up")
+	other := m.copyInstallation()
+	requireNoError(t, saveAt(m.config, other.directory))
+	m.expectFailure("finish them with 'cluster add-hosts --hosts 127.0.0.4'", "add-hosts", "--hosts", "127.0.0.5")
+	m.expectFailure("run 'cluster cancel-moves' first", "replace-host", "127.0.0.2", "127.0.0.5")
+	other.expectFailure("reserved for 127.0.0.4 by a command with another copy", "add-hosts", "--hosts", "127.0.0.5")
+
+	other.expectOutput("Cancelled 1 moves", "cancel-moves")
+	waitUntil(newContext(t), t, func() bool { return !m.destinations.IsRunning(m.destination.Address) })
+	if _, err := os.Stat(m.destination.DataDirectory); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the destination's directory: %v, expected it to be deleted", err)
+	}
+	other.expectOutput("The cluster has 4 hosts", "add-hosts", "--hosts", "127.0.0.5")
+	m.verifyKeys()
+}
+
+// saveAt writes the cluster file of config to directory.
+func saveAt(config *clusterfile.Config, directory string) error {
+	copied := *config
+	copied.Path = filepath.Join(directory, clusterfile.FileName)
+	return copied.Save()
+}
+
+func TestCancellationKeepsASealedMove(t *testing.T) {
+	m := startPendingMove(t)
+	m.sealSource()
+	m.expectOutput("Cancelled 0 moves", "cancel-moves")
+	if host := m.loadConfig().Nodes[m.destination.Address].Host; host != "127.0.0.4" {
+		t.Fatalf("the sealed replica is on %s, expected 127.0.0.4", host)
+	}
+	// The destination's machine is gone.
+	m.requireCommand("replace-host", "127.0.0.4", "127.0.0.7")
+	m.requireCommand("up")
+	waitUntil(newContext(t), t, func() bool { return !m.processes.IsRunning(m.destination.Address) })
+	m.verifyKeys()
+}
+
+func TestResizeRefusesBadInput(t *testing.T) {
+	i := newInstallation(t, 1, 3, "--tls")
+	original, err := os.ReadFile(i.config.Path)
+	requireNoError(t, err)
+	i.expectFailure("no hosts are given", "add-hosts")
+	i.expectFailure(`host "127.0.0.9" is not in`, "remove-hosts", "--hosts", "127.0.0.9")
+	i.expectFailure("zone 1 would have 0 hosts, expected 1 to 1", "remove-hosts", "--hosts", "127.0.0.2")
+	i.expectFailure("zone 0 would have 2 hosts, expected 1 to 1", "add-hosts", "--hosts", "127.0.0.4")
+	i.expectFailure(`host "127.0.0.2" is already in`, "add-hosts", "--hosts", "127.0.0.2")
+	i.expectFailure("0 moves per host", "add-hosts", "--hosts", "127.0.0.4", "--moves-per-host", "0")
+	if actual, err := os.ReadFile(i.config.Path); err != nil || string(actual) != string(original) {
+		t.Errorf("the cluster file is %q (%v), expected it to be unchanged", actual, err)
+	}
+
+	i = newInstallation(t, 2, 3, "--tls")
+	i.expectFailure("does not answer on 127.0.0.", "add-hosts", "--hosts", "127.0.0.4")
+	i.requireCommand("up")
+	requireNoError(t, os.Remove(filepath.Join(i.config.CredentialsDirectory, "ca-key.pem")))
+	i.expectFailure("ca-key.pem", "add-hosts", "--hosts", "127.0.0.4")
+	i.expectOutput("Cancelled 0 moves", "cancel-moves")
+}
