@@ -28,8 +28,8 @@ type Window struct {
 // HasRoom reports whether another commit may be sent.
 func (w *Window) HasRoom() bool { return float64(w.count) < spareWindow+w.offset }
 
-// IsEmpty reports whether every commit has been answered.
-func (w *Window) IsEmpty() bool { return w.count == 0 }
+// IsBusy reports whether at least half of the window is in use.
+func (w *Window) IsBusy() bool { return float64(2*w.count) >= spareWindow+w.offset }
 
 // GetLatency returns the typical time from sending a commit to its outcome.
 func (w *Window) GetLatency() time.Duration { return w.latency }

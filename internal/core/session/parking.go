@@ -52,10 +52,10 @@ func (r *route) canSendNow(e *exchange) bool {
 	}
 }
 
-// getUsefulTimeout returns the least time that a commit needs under overload. It is 0 once nothing is in
-// flight, because only a response can lower the measured latency.
+// getUsefulTimeout returns the least time that a commit needs under overload. It is 0 once few are in
+// flight, because the measured latency is then out of date, and only responses can lower it.
 func (p *parking) getUsefulTimeout() time.Duration {
-	if p.window.IsEmpty() {
+	if p.commits.first == nil && !p.window.IsBusy() {
 		return 0
 	}
 	return 2 * p.window.GetLatency()
@@ -129,14 +129,22 @@ func (p *parking) unparkExchange(now time.Duration, e *exchange, isSent bool) {
 	}
 }
 
-// sendParked sends what has room. While the window is the cause of the wait, it refuses a commit
-// that would probably end as unknown.
+// isTooLate reports whether the window has delayed a parked commit for so long that it would probably expire
+// at its leader. While arrivals are being refused, a newer commit makes better use of its position.
+func (p *parking) isTooLate(now time.Duration, e *exchange) bool {
+	if p.backlog.IsRefusing(now) {
+		return e.deadline-now < max(e.timeout*2/3, p.getUsefulTimeout()) && p.window.IsBusy()
+	}
+	return e.deadline-now < max(e.timeout/3, p.getUsefulTimeout()) && !p.window.HasRoom()
+}
+
+// sendParked sends what has room, and refuses the commits that are too late.
 func (s *Session) sendParked(route *route) {
 	s.sendParkedBulk(route)
 	for route.hasParkedExchanges() && route.isServing && route.inFlight.byteCount < maxInFlightBytes {
 		now, e := s.config.Clock(), cmp.Or(route.others.first, route.commits.first)
 		switch {
-		case e.isNewCommit() && !route.window.HasRoom() && !e.isUnknown() && e.deadline-now < max(e.timeout/3, route.getUsefulTimeout()):
+		case e.isNewCommit() && !e.isUnknown() && route.isTooLate(now, e):
 			s.failExchange(e, kv.RefusalOverloaded)
 		case e.isNewCommit() && !route.window.HasRoom():
 			return

@@ -32,16 +32,41 @@ func TestOnlyCongestionExtendsTheResponseMargin(t *testing.T) {
 	}
 }
 
-func TestOverloadRefusesShortTimeoutsWhileCommitsAreInFlight(t *testing.T) {
+func TestOverloadRefusesShortTimeoutsOnlyWhileTheWindowIsBusy(t *testing.T) {
 	const latency = 400 * time.Millisecond
 	h := newHarness(t, Config{})
 	h.completeSlowCommits(latency, true)
-	h.startCommit(0, Options{})
+	for !h.routes[0].window.IsBusy() {
+		h.startCommit(0, Options{})
+	}
 	if minTimeout, _ := h.GetOverload(0, true); minTimeout < latency*3/2 {
 		t.Errorf("minTimeout is %v at a latency of %v, expected at least %v", minTimeout, latency, latency*3/2)
 	}
-	h.sendResponse(h.takeRequest(wire.MethodCommit), newOutcomeResponse(kv.StatusCommitted))
+	for _, request := range h.requests[1:] {
+		h.sendResponse(request, newOutcomeResponse(kv.StatusCommitted))
+	}
 	if minTimeout, _ := h.GetOverload(0, true); minTimeout != 0 {
-		t.Errorf("minTimeout is %v with nothing in flight, expected 0", minTimeout)
+		t.Errorf("minTimeout is %v with one commit in flight, expected 0", minTimeout)
+	}
+}
+
+func TestOldParkedCommitIsSentInABurstAndRefusedUnderOverload(t *testing.T) {
+	const timeout = 2 * time.Second
+	for _, isRefusing := range []bool{false, true} {
+		h := newHarness(t, Config{})
+		h.connectShard(0)
+		for h.routes[0].window.HasRoom() {
+			h.startCommit(0, Options{})
+		}
+		first, parked := h.requests[0], h.startCommit(0, Options{Timeout: timeout})
+		h.advanceTime(timeout / 2)
+		h.requests = nil
+		h.GetOverload(0, isRefusing)
+		h.sendResponse(first, newOutcomeResponse(kv.StatusCommitted))
+		if isRefusing {
+			parked.requireStatus(t, kv.StatusRefused, kv.RefusalOverloaded)
+		} else {
+			h.takeRequest(wire.MethodCommit)
+		}
 	}
 }
