@@ -11,6 +11,10 @@ const (
 	// A commit is late after lateCommitFactor times the usual latency, and minLateCommit at least.
 	lateCommitFactor = 3
 	minLateCommit    = 5 * time.Millisecond
+	// A leader that is short of CPU time proposes less often than Options.LazyAppendInterval. It then holds
+	// appends for proposalsPerLazyAppend proposal intervals, up to maxStretchedLazyInterval.
+	proposalsPerLazyAppend   = 4
+	maxStretchedLazyInterval = 250 * time.Millisecond
 )
 
 // appendSender sends a leader's appends, and coalesces those to one follower.
@@ -25,6 +29,8 @@ type appendSender struct {
 	// message holds the consecutive appends to lazy since heldSince, or is nil.
 	message   *raftpb.Message
 	heldSince time.Duration
+	// proposalInterval is the least time between two proposals.
+	proposalInterval time.Duration
 	// commitLatency is a moving average that starts from the duration of the election. It extends
 	// the timeouts of the group, because a slow network or disk also varies more.
 	commitLatency time.Duration
@@ -78,8 +84,9 @@ func (s *appendSender) flushLazyAppends(commitIndex uint64, pendingSyncAge time.
 	if s.message == nil {
 		return never
 	}
-	dueTime := s.heldSince + s.options.LazyAppendInterval
-	lateDelay := min(max(lateCommitFactor*s.commitLatency, minLateCommit), s.options.LazyAppendInterval)
+	interval := max(s.options.LazyAppendInterval, min(proposalsPerLazyAppend*s.proposalInterval, maxStretchedLazyInterval))
+	dueTime := s.heldSince + interval
+	lateDelay := min(max(lateCommitFactor*s.commitLatency, minLateCommit), interval)
 	next = dueTime
 	if s.uncommittedSince != never {
 		next = min(next, s.uncommittedSince+lateDelay)

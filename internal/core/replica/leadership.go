@@ -250,6 +250,7 @@ func (l *leadership) canPropose() bool {
 // proposeBatch proposes the engine's next batch, unless a limit or minInterval forbids it. After a
 // proposal the caller must drain the Raft node.
 func (l *leadership) proposeBatch(minInterval time.Duration) (isProposed bool, retryTime time.Duration) {
+	l.appends.proposalInterval = minInterval
 	if !l.canPropose() || !l.engine.HasBatch() {
 		return false, never
 	}
