@@ -7,6 +7,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
@@ -20,11 +21,9 @@ const (
 
 	// recoveryRateFactor multiplies the catch-up rate for the scan of the log, which applies nothing.
 	recoveryRateFactor = 4
-	// warmupRateFactor multiplies it for the loading of the caches.
-	warmupRateFactor = 2
-	// Nodes with empty disks join in emptyStartSlotCount slots that are emptyStartSpacing apart.
-	emptyStartSlotCount = 48
-	emptyStartSpacing   = 50 * time.Millisecond
+	// emptyStartBytes sets the period over which the nodes with empty disks join. At the rate of the scan,
+	// it takes 1 s for each node that shares a core.
+	emptyStartBytes = recoveryRateFactor * catchUpBytesPerCore
 
 	peerCheckInterval = 500 * time.Millisecond
 	// peerCheckTimeout is the delay that a silent peer adds to a start.
@@ -71,7 +70,7 @@ func (n *node) checkPeersReady(ctx context.Context) error {
 // term for it, which aborts transactions, so the shards of a zone should not do that together.
 func (p *recoveryPacer) waitForStartSlot(ctx context.Context, shard keyspace.ShardID) {
 	if p.checkPeers(ctx) == nil {
-		_ = retry.Sleep(ctx, time.Duration(shard%emptyStartSlotCount)*emptyStartSpacing) // The event loop sees the end of ctx.
+		_ = retry.Sleep(ctx, replica.GetStartOffset(shard, emptyStartBytes, p.bytesPerSecond)) // The event loop sees the end of ctx.
 	}
 }
 

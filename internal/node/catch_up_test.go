@@ -40,10 +40,10 @@ func TestRecoveryIsPacedOnlyWhilePeersAreReady(t *testing.T) {
 }
 
 func TestEmptyNodeWaitsForItsSlotOnlyWhilePeersAreReady(t *testing.T) {
-	for peerError, expected := range map[error]time.Duration{nil: 7 * emptyStartSpacing, errors.New("connection refused"): 0} {
+	for peerError, expected := range map[error]time.Duration{nil: 618 * time.Millisecond, errors.New("connection refused"): 0} {
 		synctest.Test(t, func(t *testing.T) {
-			startTime, pacer := time.Now(), recoveryPacer{checkPeers: func(context.Context) error { return peerError }}
-			pacer.waitForStartSlot(t.Context(), emptyStartSlotCount+7)
+			startTime, pacer := time.Now(), recoveryPacer{bytesPerSecond: emptyStartBytes, checkPeers: func(context.Context) error { return peerError }}
+			pacer.waitForStartSlot(t.Context(), 1)
 			if actual := time.Since(startTime); actual != expected {
 				t.Errorf("the wait took %v with the peer error %v, expected %v", actual, peerError, expected)
 			}

@@ -76,7 +76,7 @@ func (n *node) recoverReplica(ctx context.Context, loop *eventLoop) (err error) 
 	}
 	loop.store, err = storage.Open(storage.Config{
 		FS: n.fs, Directory: n.directory.getPath(StoreDirectoryName), Identity: identity, Options: n.tuning.Storage,
-		WarmupBytesPerSecond: warmupRateFactor * n.tuning.Replica.CatchUpBytesPerSecond,
+		WarmupBytesPerSecond: n.tuning.Replica.CatchUpBytesPerSecond,
 		Logger:               n.Logger, Wake: loop.transport.Wake, OnFatal: loop.requestStop, MaxOpenTableCount: n.descriptors.tableCount,
 		ReserveProcessors: n.processors.reserveProcessors,
 	})

@@ -68,7 +68,7 @@ func (a *applier) applyEntries(commitIndex uint64, afterEntry func()) (next time
 		if byteCount >= maxApplyBytes {
 			return a.now
 		}
-		if resumeTime := a.pacer.getResumeTime(); resumeTime > a.now && a.countBacklogBytes(commitIndex) > a.options.MessageBytes/4 {
+		if resumeTime := a.pacer.getApplyTime(); resumeTime > a.now && a.countBacklogBytes(commitIndex) > a.options.MessageBytes/4 {
 			a.pacer.recordPause(resumeTime)
 			return resumeTime
 		}

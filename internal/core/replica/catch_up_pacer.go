@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+)
 
 const (
 	// minPacedWriteRate is the least write rate, in bytes a second, at which a leader asks for pacing.
@@ -9,6 +14,10 @@ const (
 	writeRateTime = time.Second
 	// catchUpSlice is the time whose bytes a paced follower handles in one iteration.
 	catchUpSlice = 20 * time.Millisecond
+	// The first entries that a process applies make its buffers, filters and cache resident. That
+	// costs about as much CPU time as firstApplyBytes of entries.
+	firstApplyBytes = 8 << 20
+	maxStartOffset  = 10 * time.Second
 )
 
 // writeRateMeter measures the bytes that a leader proposes in a second.
@@ -39,6 +48,8 @@ type catchUpPacer struct {
 	updateTime  time.Duration
 	// pacingEnd is the time until which the last pause counts as a catch-up in progress.
 	pacingEnd time.Duration
+	// firstApplyTime is the earliest paced application of a backlog. It is 0 until there is one.
+	firstApplyTime time.Duration
 }
 
 // getResumeTime returns the time from which more bytes may be handled.
@@ -57,6 +68,24 @@ func (p *catchUpPacer) getResumeTime() time.Duration {
 		return p.now + pause
 	}
 	return p.now
+}
+
+// GetStartOffset returns a shard's time offset in a step that costs each node as much as byteCount bytes of
+// entries. The offsets of any range of shards are spread evenly over the time of one such step.
+func GetStartOffset(shard keyspace.ShardID, byteCount, bytesPerSecond int) time.Duration {
+	_, fraction := math.Modf(float64(shard) * math.Phi)
+	return min(time.Duration(float64(byteCount)/float64(bytesPerSecond)*float64(time.Second)), maxStartOffset) * time.Duration(1000*fraction) / 1000
+}
+
+// getApplyTime is getResumeTime for log entries. It keeps the replicas of a zone from beginning together.
+func (p *catchUpPacer) getApplyTime() time.Duration {
+	if p.firstApplyTime == 0 {
+		p.firstApplyTime = p.now + GetStartOffset(p.address.GetShard(), firstApplyBytes, p.options.CatchUpBytesPerSecond)
+	}
+	if p.writeRate == 0 {
+		return p.getResumeTime()
+	}
+	return max(p.getResumeTime(), p.firstApplyTime)
 }
 
 // recordPause records that the caller has work left until resumeTime.

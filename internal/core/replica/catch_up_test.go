@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
@@ -64,6 +65,42 @@ func TestCatchUpIsPacedOnlyWhileItDelaysClients(t *testing.T) {
 			}
 			g.expectConvergence()
 		})
+	}
+}
+
+func TestReplicasOfOneZoneBeginToApplyAtDifferentTimes(t *testing.T) {
+	const shardCount, period = 4, 8 * time.Second
+	g := newGroup(t, simcluster.Config{ShardCount: shardCount, Options: replica.Options{MessageBytes: 5000, CatchUpBytesPerSecond: 1 << 20}})
+	g.keySuffix = strings.Repeat("-", 500)
+	var proposeKeys func()
+	proposeKeys = func() {
+		for shard := range keyspace.ShardID(shardCount) {
+			if leader := g.FindLeader(shard); leader != nil {
+				g.proposeKey(leader)
+			}
+		}
+		g.ScheduleAction(catchUpLoadInterval, proposeKeys)
+	}
+	g.RunFor(time.Second)
+	returning := []*simcluster.Node{g.GetGroup(0)[2], g.GetGroup(1)[2], g.GetGroup(3)[2]}
+	for _, node := range returning {
+		node.Crash()
+	}
+	proposeKeys()
+	g.RunFor(time.Second)
+	startTime := g.GetTime()
+	for _, node := range returning {
+		node.Start()
+	}
+	for _, node := range returning {
+		g.waitUntil("the replica applies", period, func() bool { return node.Replica.GetAppliedIndex() > 100 })
+		offset := replica.GetStartOffset(node.Address.GetShard(), 8<<20, 1<<20)
+		if elapsed := g.GetTime() - startTime; elapsed < offset || elapsed > offset+time.Second {
+			t.Errorf("replica %v applied after %v, expected within 1s after %v", node.Address, elapsed, offset)
+		}
+	}
+	if elapsed := g.GetTime() - startTime; elapsed < period/2 {
+		t.Errorf("all replicas applied within %v, expected at least %v", elapsed, period/2)
 	}
 }
 
