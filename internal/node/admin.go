@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
@@ -44,7 +47,9 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 		status.IsReady, status.Reason = false, "the disk is full"
 	}
 	if n.injector != nil {
-		status.FaultEvidence = admin.FaultEvidence{Disk: n.injector.GetEvidence(), SkewedClockReads: wallclock.GetShiftedReadCount()}
+		status.FaultEvidence = admin.FaultEvidence{
+			Disk: n.injector.GetEvidence(), SkewedClockReads: wallclock.GetShiftedReadCount(), ContinueSignals: n.continueSignalCount.Load(),
+		}
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -102,6 +107,15 @@ func (n *node) SetFaults(_ context.Context, faults admin.Faults) error {
 	n.injector.SetFaults(faults.Disk)
 	wallclock.SetOffset(faults.ClockOffset)
 	return nil
+}
+
+// countContinueSignals runs for the life of the process.
+func (n *node) countContinueSignals() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGCONT)
+	for range signals {
+		n.continueSignalCount.Add(1)
+	}
 }
 
 // ResetConnections implements admin.Node.

@@ -64,6 +64,7 @@ func (s *moveSource) runUntilSealed(ctx context.Context) error {
 	ctx, stopReplica := context.WithCancel(ctx)
 	defer stopReplica()
 	go s.preconnectToLeaders(ctx)
+	go s.measureHostLoad(ctx)
 	go func() {
 		_ = s.waitUntilSuperseded(ctx) // runUntilMoved repeats the check.
 		stopReplica()

@@ -67,7 +67,8 @@ type node struct {
 	marker    *marker
 	fs        *retryingFS
 	// injector is nil unless EnableFaultInjection is set.
-	injector *diskfault.Injector
+	injector            *diskfault.Injector
+	continueSignalCount atomic.Uint64
 
 	move   atomic.Pointer[admin.Move]
 	source *moveSource
@@ -140,6 +141,7 @@ func newNode(config Config) (*node, error) {
 	if config.EnableFaultInjection {
 		n.injector = diskfault.NewInjector(vfs.Default)
 		n.fs.FS = n.injector
+		go n.countContinueSignals()
 	}
 	if n.tuning, err = ParseTuning(config.Cluster.Tuning, config.TestOptions); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.Cluster.Path, err)

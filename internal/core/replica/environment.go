@@ -25,6 +25,7 @@ type environment struct {
 	// now is the time passed to the call of Replica that is in progress.
 	now      time.Duration
 	delay    schedulingDelay
+	host     hostTracker
 	counters Counters
 }
 

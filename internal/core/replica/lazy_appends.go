@@ -26,6 +26,8 @@ type appendSender struct {
 	*environment
 	log         *entryLog
 	eager, lazy *follower
+	// isLazyAvoided is true while lazy must not become eager by being ahead.
+	isLazyAvoided bool
 	// message holds the consecutive appends to lazy since heldSince, or is nil.
 	message   *raftpb.Message
 	heldSince time.Duration
@@ -78,7 +80,7 @@ func (s *appendSender) sendLazyMessage() {
 // leader's oldest sync, which has taken pendingSyncAge, is late.
 func (s *appendSender) flushLazyAppends(commitIndex uint64, pendingSyncAge time.Duration, isUrgent bool) (next time.Duration) {
 	s.trackCommitLatency(commitIndex)
-	if s.lazy.matchIndex > s.eager.matchIndex && !s.options.ThreeEagerSyncs {
+	if s.lazy.matchIndex > s.eager.matchIndex && !s.options.ThreeEagerSyncs && !s.isLazyAvoided {
 		s.swapFollowers()
 	}
 	if s.message == nil {

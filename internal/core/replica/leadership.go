@@ -47,6 +47,7 @@ type leadership struct {
 	followers followerPair
 	appends   appendSender
 	transfer  leaderTransfer
+	relief    hostRelief
 	probe     reachabilityProbe
 	writes    writeRateMeter
 
@@ -77,6 +78,7 @@ func newLeadership(d leaderDependencies, electionDuration time.Duration) *leader
 		environment: d.environment, node: d.node, log: d.log, applier: d.applier, store: d.store,
 		followers: l.followers, commitLatency: &l.appends.commitLatency, slowSince: never, fullSince: never,
 	}
+	l.relief = newHostRelief(d.environment, &l.transfer)
 	l.writes = writeRateMeter{updateTime: d.now}
 	l.probe = reachabilityProbe{environment: d.environment, sender: d.sender, pinger: d.pinger, transfer: &l.transfer}
 	return l
@@ -218,6 +220,8 @@ func (l *leadership) runHeartbeat() {
 	l.writes.updateRate(l.now)
 	l.publishSupportedFormat()
 	l.transfer.considerTransfer(l.writer.getSyncLatency(), l.engine)
+	l.relief.considerRelief(l.writer.getSyncLatency())
+	l.appends.avoidSlowFollower()
 	l.isIdle = l.now-l.lastProposalTime >= idleAfterHeartbeats*interval && !l.applier.hasUnappliedEntries() && !l.followers.isAnyCatchingUp()
 	if l.isIdle {
 		interval *= idleHeartbeatFactor

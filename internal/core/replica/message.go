@@ -58,6 +58,7 @@ type header struct {
 	hasApplyBacklog bool
 	// isWarm is true if the sender has loaded its caches.
 	isWarm bool
+	host   hostReport
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -67,7 +68,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
-	return codec.AppendFlags(buffer, h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm)
+	return codec.AppendFlags(h.host.appendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -78,6 +79,7 @@ func readHeader(reader *codec.Reader) header {
 	h.supportedFormat, h.retainIndex = format.Version(reader.ReadUint()), reader.ReadUint()
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
+	h.host = readHostReport(reader)
 	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm)
 	return h
 }

@@ -339,6 +339,7 @@ func (r *Replica) buildHeader(to int) header {
 		syncLatency:         r.writer.getSyncLatency(),
 		schedulingDelay:     r.delay.peak,
 		isWarm:              r.isWarm,
+		host:                r.host.report,
 		canLead:             canLead,
 		prefersToLead:       canLead && r.isWarm && len(r.pinger.blockedShards) == 0,
 	}

@@ -73,7 +73,8 @@ type Status struct {
 	CachedLogBytes       int     `json:"cached_log_bytes"`
 	SyncLatencyMS        float64 `json:"sync_latency_ms"`
 	// SchedulingDelayMS is the recent peak of the time for which the event loop left work undone.
-	SchedulingDelayMS float64 `json:"scheduling_delay_ms"`
+	SchedulingDelayMS float64  `json:"scheduling_delay_ms"`
+	HostLoad          HostLoad `json:"host_load"`
 	Counters
 }
 
@@ -92,6 +93,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 		LogBytes: r.log.countBytesAfter(0), CachedLogBytes: r.log.countBytesAfter(r.log.evictedIndex),
 		SyncLatencyMS:     float64(r.writer.getSyncLatency()) / float64(time.Millisecond),
 		SchedulingDelayMS: float64(r.delay.peak) / float64(time.Millisecond),
+		HostLoad:          r.host.load,
 		Counters:          r.counters,
 	}
 }

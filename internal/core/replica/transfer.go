@@ -107,7 +107,7 @@ func (t *leaderTransfer) considerTransfer(ownLatency time.Duration, engine Engin
 		preferred := t.followers.getFollower(t.getPreferredLeader())
 		// The factor of 2 keeps a disk near the threshold from making leadership oscillate.
 		isEligible := t.isEligibleToLead(preferred) && preferred.report.prefersToLead && !isSlower(2*preferred.report.syncLatency, ownLatency) &&
-			t.hasSpareCPUTime(preferred)
+			t.hasSpareCPUTime(preferred) && t.host.allowsReturn(preferred.report.host)
 		// A new leader would take seconds to find the unreachable shards again, and refuse nothing meanwhile.
 		if t.trackCondition(&preferred.eligibleSince, isEligible, t.getReturnDelay()) && len(engine.GetUnreachableShards()) == 0 {
 			t.beginTransfer(preferred, "the preferred leader has caught up")

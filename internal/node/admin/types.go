@@ -85,11 +85,13 @@ type Faults struct {
 	ClockOffset time.Duration `json:"clock_offset,omitempty"`
 }
 
-// FaultEvidence shows that disk and clock faults took effect in this process.
+// FaultEvidence shows that disk, CPU and clock faults took effect in this process.
 type FaultEvidence struct {
 	Disk diskfault.Evidence `json:"disk"`
 	// SkewedClockReads counts the readings of the wall clock that had an offset.
 	SkewedClockReads uint64 `json:"skewed_clock_reads"`
+	// ContinueSignals counts the SIGCONT signals that the process has handled.
+	ContinueSignals uint64 `json:"continue_signals"`
 }
 
 // Digest summarizes the applied rows of a replica. The replicas of a shard have equal digests at

@@ -67,23 +67,32 @@ func readLivePID(path string) (int, error) {
 	return pid, nil
 }
 
-// signalLiveProcess sends signal to the process of a locked PID file, if there is one.
-func signalLiveProcess(path string, signal syscall.Signal) error {
+// findLiveProcess returns the process of a locked PID file, which the caller releases, or nil.
+func findLiveProcess(path string) (*os.Process, error) {
 	pid, err := readLivePID(path)
 	if pid == 0 {
-		return err
+		return nil, err
 	}
 	process, err := os.FindProcess(pid)
 	if err != nil {
-		return fmt.Errorf("find process %d: %w", pid, err)
+		return nil, fmt.Errorf("find process %d: %w", pid, err)
 	}
-	defer process.Release()
 	// On Linux, process is a pidfd. If the file is still locked now, it refers to the node.
 	if confirmedPID, err := readLivePID(path); confirmedPID != pid {
+		return nil, errors.Join(err, process.Release())
+	}
+	return process, nil
+}
+
+// signalLiveProcess sends signal to the process of a locked PID file, if there is one.
+func signalLiveProcess(path string, signal syscall.Signal) error {
+	process, err := findLiveProcess(path)
+	if process == nil {
 		return err
 	}
+	defer process.Release()
 	if err := process.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
-		return fmt.Errorf("send signal %d to process %d: %w", signal, pid, err)
+		return fmt.Errorf("send signal %d to process %d: %w", signal, process.Pid, err)
 	}
 	return nil
 }

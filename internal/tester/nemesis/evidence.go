@@ -56,13 +56,15 @@ func (i *injection) collectPauseEvidence(ctx context.Context, end time.Duration)
 	return i.nemesis.sleepUntil(ctx, end)
 }
 
-// showsEffect reports whether a node's status proves that a network, disk or clock fault acts on it.
+// showsEffect reports whether a node's status proves that a network, disk, CPU or clock fault acts on it.
 func (i *injection) showsEffect(before, after *admin.Status) bool {
 	// A counter restarts from zero with its process, so any other nonzero value is an increase.
 	hasIncreased := func(before, after uint64) bool { return after != before && after != 0 }
 	switch i.Kind {
 	case workload.FaultSlowDisk:
 		return hasIncreased(before.FaultEvidence.Disk.DelayedSyncs, after.FaultEvidence.Disk.DelayedSyncs)
+	case workload.FaultSlowCPU:
+		return hasIncreased(before.FaultEvidence.ContinueSignals, after.FaultEvidence.ContinueSignals)
 	case workload.FaultFullDisk:
 		return hasIncreased(before.FaultEvidence.Disk.FailedWrites, after.FaultEvidence.Disk.FailedWrites)
 	case workload.FaultPartition:

@@ -32,6 +32,8 @@ type nodeController struct {
 	isStopped, isPaused atomic.Bool
 	network             workload.Network
 	injections          []*injection
+	// stopThrottle is nil unless slow_cpu is acting on the process.
+	stopThrottle func()
 }
 
 func (c *nodeController) isRunning() bool { return !c.isStopped.Load() && !c.isPaused.Load() }
@@ -108,6 +110,11 @@ func (c *nodeController) hasKind(kind workload.FaultKind) bool {
 func (c *nodeController) reconcileState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
+	// Its signals would end a pause.
+	if c.stopThrottle != nil {
+		c.stopThrottle()
+		c.stopThrottle = nil
+	}
 	if err := c.checkProcess(); err != nil {
 		return err
 	}
@@ -129,7 +136,21 @@ func (c *nodeController) reconcileState(ctx context.Context) error {
 		}
 		c.isPaused.Store(false)
 	}
-	return c.sendFaults(ctx)
+	return errors.Join(c.sendFaults(ctx), c.startThrottle())
+}
+
+// startThrottle applies the lowest cpu_fraction of the injections, if they have one.
+func (c *nodeController) startThrottle() (err error) {
+	fraction := 1.0
+	for _, active := range c.injections {
+		if active.Kind == workload.FaultSlowCPU {
+			fraction = min(fraction, active.CPUFraction)
+		}
+	}
+	if fraction < 1 {
+		c.stopThrottle, err = c.supervisor.Throttle(c.address, fraction)
+	}
+	return err
 }
 
 // stopProcess kills the node. Only a running node can discard its unsynced writes, so a power loss

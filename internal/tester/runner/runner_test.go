@@ -164,6 +164,7 @@ faults:
   - {start: 0s, duration: 1s, kind: slow_disk, target: "leader:hottest", delay: 100ms}
   - {start: 1s, duration: 1s, kind: full_disk, target: "random_leaders:1"}
   - {start: 2s, duration: 1s, kind: partition, target: "random_shards:1", clients: true}
+  - {start: 3s, duration: 4s, kind: slow_cpu, target: "zone:1", cpu_fraction: 0.5}
   - {start: 4s, duration: 2s, kind: pause, target: "zone:1"}
   - {start: 5s, duration: 2s, kind: kill, target: "shard:0"}
   - {start: 8s, duration: 0s, kind: wipe_disk, target: "random_nodes:3"}
@@ -171,8 +172,8 @@ faults:
   - {start: 12s, duration: 0s, kind: restore_old_disk, target: "zone:2", age: 10s}
   - {start: 15s, duration: 500ms, kind: power_loss, target: all}
   - {start: 500ms, every: 20s, kind: reset_connections, target: "random_nodes:2"}`, newOptions(t, 3), checker.VerdictPass)
-	if result.Report.FaultsInjected != 12 {
-		t.Errorf("faults are %+v, expected 12", result.Report.Faults)
+	if result.Report.FaultsInjected != 13 {
+		t.Errorf("faults are %+v, expected 13", result.Report.Faults)
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	FaultRestoreOldDisk   FaultKind = "restore_old_disk"
 	FaultCorruptDisk      FaultKind = "corrupt_disk"
 	FaultSlowDisk         FaultKind = "slow_disk"
+	FaultSlowCPU          FaultKind = "slow_cpu"
 	FaultFullDisk         FaultKind = "full_disk"
 	FaultPartition        FaultKind = "partition"
 	FaultDelay            FaultKind = "delay"
@@ -72,6 +73,8 @@ type Fault struct {
 	// Delay is added to each sync by slow_disk, and to each message by delay.
 	Delay  time.Duration `yaml:"delay"`
 	Jitter time.Duration `yaml:"jitter"`
+	// CPUFraction is the share of each 10 ms for which slow_cpu lets the target run.
+	CPUFraction float64 `yaml:"cpu_fraction"`
 	// Offset is the shift of a clock_skew. It may be negative.
 	Offset    time.Duration `yaml:"offset"`
 	Direction Direction     `yaml:"direction"`

@@ -212,7 +212,7 @@ func (f *Fault) validateFields() error {
 	}
 	return cmp.Or(
 		checkChoice("kind", f.Kind, FaultKill, FaultPause, FaultPowerLoss, FaultWipeDisk, FaultRestoreOldDisk,
-			FaultCorruptDisk, FaultSlowDisk, FaultFullDisk, FaultPartition, FaultDelay, FaultResetConnections, FaultClockSkew),
+			FaultCorruptDisk, FaultSlowDisk, FaultSlowCPU, FaultFullDisk, FaultPartition, FaultDelay, FaultResetConnections, FaultClockSkew),
 		checkRange("start", f.Start, 0, maxDuration),
 		checkRange("duration", f.Duration, 0, maxDuration),
 		checkRange("every", cmp.Or(f.Every, time.Second), time.Millisecond, maxDuration),
@@ -234,6 +234,7 @@ func (f *Fault) validateParameters() error {
 		{"age", f.Age != 0, f.Kind == FaultRestoreOldDisk},
 		{"delay", f.Delay != 0, f.Kind == FaultSlowDisk || f.Kind == FaultDelay},
 		{"jitter", f.Jitter != 0, f.Kind == FaultDelay},
+		{"cpu_fraction", f.CPUFraction != 0, f.Kind == FaultSlowCPU},
 		{"offset", f.Offset != 0, f.Kind == FaultClockSkew},
 		{"direction", f.Direction != "", f.Kind == FaultPartition},
 		{"scope", f.Scope != "", f.Kind == FaultPartition},
@@ -254,6 +255,10 @@ func (f *Fault) validateParameters() error {
 		return errors.New("delay is required")
 	case f.Kind == FaultClockSkew && f.Offset == 0:
 		return errors.New("offset is required")
+	case f.Kind == FaultSlowCPU && f.CPUFraction == 0:
+		return errors.New("cpu_fraction is required")
+	case f.Kind == FaultSlowCPU:
+		return checkRange("cpu_fraction", f.CPUFraction, 0.01, 0.99)
 	}
 	return nil
 }

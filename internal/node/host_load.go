@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/replica"
+)
+
+const (
+	// The probe sleeps for minProbeSleep to twice as long, so that it has no fixed phase in a periodic stall.
+	minProbeSleep = 10 * time.Millisecond
+	// A sleep that ends more than lateWakeDelay late counts as a stall, for at most maxStallWeight.
+	// The limit keeps one pause from outweighing the other samples.
+	lateWakeDelay, maxStallWeight = 2 * time.Millisecond, 100 * time.Millisecond
+	// stallAverageTime and cpuAverageTime are the time constants of the moving averages.
+	stallAverageTime, cpuAverageTime = 700 * time.Millisecond, time.Second
+	hostLoadInterval                 = 200 * time.Millisecond
+)
+
+// cpuTimes are the cumulative seconds of the cores that the process may use.
+type cpuTimes struct {
+	idle, stolen, total float64
+	coreCount           int
+}
+
+// hostLoadMeter derives a replica.HostLoad from late wake-ups and CPU counters. See journal/leader-placement.md.
+type hostLoadMeter struct {
+	lateFraction, idleFraction, stolenFraction, usedCores float64
+
+	times             cpuTimes
+	lastTime, cpuTime time.Duration
+}
+
+func updateAverage(average *float64, sample float64, elapsed, averageTime time.Duration) {
+	*average += (sample - *average) * -math.Expm1(-elapsed.Seconds()/averageTime.Seconds())
+}
+
+func (m *hostLoadMeter) recordWake(sleep, delay time.Duration) {
+	sample := 0.0
+	if delay > lateWakeDelay {
+		sample = 1
+	}
+	updateAverage(&m.lateFraction, sample, min(sleep+delay, maxStallWeight), stallAverageTime)
+}
+
+// recordCounters takes the counters of the host, and the CPU time of the process, at now.
+func (m *hostLoadMeter) recordCounters(now time.Duration, times cpuTimes, cpuTime time.Duration) {
+	previous, elapsed := m.times, now-m.lastTime
+	// The counters restart when the set of cores changes, and the idle one can decrease slightly.
+	if times.coreCount == previous.coreCount && times.total > previous.total {
+		getFraction := func(current, earlier float64) float64 {
+			return min(max(current-earlier, 0)/(times.total-previous.total), 1)
+		}
+		updateAverage(&m.idleFraction, getFraction(times.idle, previous.idle), elapsed, cpuAverageTime)
+		updateAverage(&m.stolenFraction, getFraction(times.stolen, previous.stolen), elapsed, cpuAverageTime)
+		updateAverage(&m.usedCores, (cpuTime-m.cpuTime).Seconds()/elapsed.Seconds(), elapsed, cpuAverageTime)
+	}
+	m.times, m.lastTime, m.cpuTime = times, now, cpuTime
+}
+
+func (m *hostLoadMeter) getLoad() replica.HostLoad {
+	// A wake-up is also late on a host that is merely busy, which is then without idle or steal time.
+	stallFraction := min(m.lateFraction, m.idleFraction+m.stolenFraction)
+	return replica.HostLoad{
+		SparePercent: int(100 * m.idleFraction), StallPercent: int(100 * stallFraction), UsedCores: m.usedCores, CoreCount: m.times.coreCount,
+	}
+}
+
+// measureHostLoad reports the load to the replica until ctx ends. A cluster on one host needs no measurement.
+func (n *node) measureHostLoad(ctx context.Context) {
+	if len(n.Cluster.GetHosts()) == 1 {
+		return
+	}
+	var meter hostLoadMeter
+	for ctx.Err() == nil {
+		sleep, startTime := minProbeSleep+rand.N(minProbeSleep), n.getUptime()
+		time.Sleep(sleep)
+		now := n.getUptime()
+		if meter.recordWake(sleep, now-startTime-sleep); now < meter.lastTime+hostLoadInterval {
+			continue
+		}
+		times, err := readCPUTimes()
+		if err != nil {
+			n.Logger.Warn("leaders will not leave this host when it is slow or crowded", "error", err)
+			return
+		}
+		meter.recordCounters(now, times, readCPUTime())
+		if loop, err := n.getLoop(); err == nil {
+			load := meter.getLoad()
+			// The loop runs the task when a heartbeat next wakes it. If its queue is full, it has older measurements.
+			select {
+			case loop.tasks <- func() { loop.Replica.SetHostLoad(loop.getTime(), load) }:
+			default:
+			}
+		}
+	}
+}

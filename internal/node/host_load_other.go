@@ -1,0 +1,7 @@
+//go:build !linux
+
+package node
+
+import "errors"
+
+func readCPUTimes() (cpuTimes, error) { return cpuTimes{}, errors.ErrUnsupported }

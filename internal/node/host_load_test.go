@@ -1,0 +1,41 @@
+package node
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestHostLoadSeparatesAStallFromABusyHost(t *testing.T) {
+	cases := []struct {
+		name                      string
+		period, runTime           time.Duration
+		idle, stolen              float64
+		minStall, maxStall, spare int
+	}{
+		{"healthy", time.Second, time.Second, 0.5, 0, 0, 0, 50},
+		{"stopped by signals", 10 * time.Millisecond, 3 * time.Millisecond, 0.7, 0, 35, 70, 70},
+		{"stopped by a quota", 100 * time.Millisecond, 30 * time.Millisecond, 0.7, 0, 50, 70, 70},
+		{"stopped by the hypervisor", 10 * time.Millisecond, 3 * time.Millisecond, 0, 0.7, 35, 70, 0},
+		{"busy", 10 * time.Millisecond, 3 * time.Millisecond, 0.05, 0, 0, 5, 5},
+		{"paused once", time.Minute, 4 * time.Second, 0.5, 0, 1, 15, 50},
+	}
+	for _, c := range cases {
+		var meter hostLoadMeter
+		random := rand.New(rand.NewPCG(1, 0))
+		for now := time.Duration(0); now < 6*time.Second; {
+			sleep, delay := minProbeSleep+time.Duration(random.Int64N(int64(minProbeSleep))), time.Duration(0)
+			if phase := (now + sleep) % c.period; phase > c.runTime {
+				delay = c.period - phase
+			}
+			now += sleep + delay
+			meter.recordWake(sleep, delay)
+			total := 8 * now.Seconds()
+			meter.recordCounters(now, cpuTimes{idle: c.idle * total, stolen: c.stolen * total, total: total, coreCount: 8}, now/2)
+		}
+		load := meter.getLoad()
+		if load.StallPercent < c.minStall || load.StallPercent > c.maxStall || load.SparePercent < c.spare-1 || load.SparePercent > c.spare || int(10*load.UsedCores+0.5) != 5 {
+			t.Errorf("%s: load is %+v, expected a stall of %d to %d%%, %d%% spare and 0.5 cores", c.name, load, c.minStall, c.maxStall, c.spare)
+		}
+	}
+}
