@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 const (
 	// gatewayDrainTimeout lets the calls with the default timeout finish.
 	gatewayDrainTimeout = client.DefaultTimeout + time.Second
+	// A gateway's live heap is small, so collections would be frequent. An allocation of
+	// gatewayBallastBytes, whose pages are never touched, allows that much more garbage between them.
+	gatewayBallastBytes = 128 << 20
 	// By default a gateway has one SDK loop for each processorsPerLoop, up to maxDefaultLoopCount.
 	processorsPerLoop, maxDefaultLoopCount = 2, 4
 )
@@ -40,6 +44,9 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 	serverConfig, err := config.buildServerConfig()
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		defer runtime.KeepAlive(make([]byte, gatewayBallastBytes))
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {

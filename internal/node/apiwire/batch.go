@@ -64,6 +64,16 @@ func (b *Batch) Decode(data []byte) error {
 // AppendElement appends an encoded request or result to a batch.
 func AppendElement(batch, element []byte) []byte { return appendContent(batch, tagElements, element) }
 
+// AppendMessageElement is AppendElement for a generated message, whose strings must be valid UTF-8.
+func AppendMessageElement(batch []byte, element proto.Message) []byte {
+	batch, contentStart := beginMessage(batch, tagElements)
+	batch, err := proto.MarshalOptions{AllowPartial: true}.MarshalAppend(batch, element)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", element, err))
+	}
+	return endMessage(batch, contentStart)
+}
+
 // AppendTimeout appends a positive timeout to a batch of requests.
 func AppendTimeout(batch []byte, timeout time.Duration) []byte {
 	batch, contentStart := beginMessage(batch, tagTimeout)

@@ -19,15 +19,17 @@ import (
 // the batch pool. Only bounds reads of more than 100,000 keys exceed it.
 const maxBatchBytes = batchPoolBytes * 7 / 8
 
+const typicalResultBytes = 80
+
 // resultQueue passes finished items from the SDK's goroutines to the goroutine of their call.
-type resultQueue[Response any] struct {
+type resultQueue struct {
 	mutex sync.Mutex
-	items []batchItem[Response]
+	items []batchItem
 	// changed has a value if items has become non-empty since the last receive.
 	changed chan struct{}
 }
 
-func (q *resultQueue[Response]) addItem(item batchItem[Response]) {
+func (q *resultQueue) addItem(item batchItem) {
 	q.mutex.Lock()
 	q.items = append(q.items, item)
 	isFirst := len(q.items) == 1
@@ -38,7 +40,7 @@ func (q *resultQueue[Response]) addItem(item batchItem[Response]) {
 }
 
 // takeItems returns the finished items, and collects further ones in the memory of spare.
-func (q *resultQueue[Response]) takeItems(spare []batchItem[Response]) (items []batchItem[Response]) {
+func (q *resultQueue) takeItems(spare []batchItem) (items []batchItem) {
 	clear(spare)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -56,24 +58,25 @@ func sendSignal(channel chan<- struct{}) {
 
 // batchRunner starts the requests of one batch or stream, and builds responses from their results.
 // One goroutine may do each.
-type batchRunner[Response any] struct {
-	itemKind[Response]
+type batchRunner struct {
+	itemKind
 	service   *storeService
-	queue     resultQueue[Response]
+	queue     resultQueue
 	counter   resultCounter
+	scratch   commitScratch
 	nextIndex uint64
 }
 
-func newBatchRunner[Response any](service *storeService, kind itemKind[Response], procedure string) *batchRunner[Response] {
-	return &batchRunner[Response]{
-		itemKind: kind, service: service, queue: resultQueue[Response]{changed: make(chan struct{}, 1)},
+func newBatchRunner(service *storeService, kind itemKind, procedure string) *batchRunner {
+	return &batchRunner{
+		itemKind: kind, service: service, queue: resultQueue{changed: make(chan struct{}, 1)},
 		counter: resultCounter{counters: service.metrics.resultCount, method: path.Base(procedure)},
 	}
 }
 
 // startRequests starts all requests of message, or none if it fails. It first calls reserveBytes with
 // the sum of their reservedBytes. A message without a timeout has defaultTimeout.
-func (r *batchRunner[Response]) startRequests(ctx context.Context, message []byte, defaultTimeout time.Duration, reserveBytes func(int64) error) error {
+func (r *batchRunner) startRequests(ctx context.Context, message []byte, defaultTimeout time.Duration, reserveBytes func(int64) error) error {
 	arrivalTime := time.Now()
 	var batch apiwire.Batch
 	if err := batch.Decode(message); err != nil {
@@ -98,26 +101,32 @@ func (r *batchRunner[Response]) startRequests(ctx context.Context, message []byt
 	submitter := itemSubmitter{store: store, timeout: cmp.Or(min(timeout, cmp.Or(computeCallTimeout(ctx), timeout)), -1)}
 	for index, request := range batch.Elements {
 		item := r.acquireItem()
-		*item.getState() = itemState[Response]{index: r.nextIndex, reservedBytes: itemBytes[index], queue: &r.queue}
+		*item.getState() = itemState{index: r.nextIndex, reservedBytes: itemBytes[index], queue: &r.queue}
 		r.nextIndex++
 		item.startRequest(&submitter, request)
 	}
 	return nil
 }
 
-// buildResponse returns a message that is valid until the items are released.
-func (r *batchRunner[Response]) buildResponse(items []batchItem[Response]) *Response {
-	response := new(Response)
+// encodeResponse releases items, and returns a message with their results and the sum of their reservedBytes.
+func (r *batchRunner) encodeResponse(items []batchItem) (response []byte, reservedBytes int64) {
+	response = make([]byte, 0, typicalResultBytes*len(items))
 	for _, item := range items {
-		r.counter.addResult(item.appendResult(response))
+		result, label := item.buildResult(&r.scratch)
+		response = apiwire.AppendMessageElement(response, result)
+		r.counter.addResult(label)
+		reservedBytes += item.getState().reservedBytes
+		item.releaseItem()
 	}
 	r.counter.flushRun()
-	return response
+	return response, reservedBytes
 }
 
 // newBatchMethod returns a method that answers one message of requests with all their results.
-func newBatchMethod[Request proto.Message, Response any](service *storeService, kind itemKind[Response], procedure string) func(context.Context, *apiwire.Encoded[Request]) (*Response, error) {
-	return func(ctx context.Context, request *apiwire.Encoded[Request]) (*Response, error) {
+func newBatchMethod[Request, Response proto.Message](
+	service *storeService, kind itemKind, procedure string,
+) func(context.Context, *apiwire.Encoded[Request]) (*apiwire.Encoded[Response], error) {
+	return func(ctx context.Context, request *apiwire.Encoded[Request]) (*apiwire.Encoded[Response], error) {
 		runner, call := newBatchRunner(service, kind, procedure), getMeteredCall(ctx)
 		err := runner.startRequests(ctx, request.Data, cmp.Or(computeCallTimeout(ctx), session.DefaultTimeout), func(byteCount int64) error {
 			return call.batchPool.reserveOrRefuse(call, byteCount)
@@ -126,8 +135,8 @@ func newBatchMethod[Request proto.Message, Response any](service *storeService, 
 			return nil, convertError(err)
 		}
 		// A canceled call also waits, so that its reservation lasts as long as its requests.
-		items := make([]batchItem[Response], runner.nextIndex)
-		var finished []batchItem[Response]
+		items := make([]batchItem, runner.nextIndex)
+		var finished []batchItem
 		for remainingCount := len(items); remainingCount > 0; remainingCount -= len(finished) {
 			<-runner.queue.changed
 			finished = runner.queue.takeItems(finished)
@@ -135,16 +144,7 @@ func newBatchMethod[Request proto.Message, Response any](service *storeService, 
 				items[item.getState().index] = item
 			}
 		}
-		call.releaseResults = func() { releaseItems(items) }
-		return runner.buildResponse(items), nil
+		response, _ := runner.encodeResponse(items)
+		return &apiwire.Encoded[Response]{Data: response}, nil
 	}
-}
-
-// releaseItems returns the sum of their reservedBytes.
-func releaseItems[Response any](items []batchItem[Response]) (reservedBytes int64) {
-	for _, item := range items {
-		reservedBytes += item.getState().reservedBytes
-		item.releaseItem()
-	}
-	return reservedBytes
 }

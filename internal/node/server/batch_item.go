@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
@@ -13,29 +15,29 @@ import (
 // itemOverheadBytes is the memory of one request of a batch and of its result, besides the text that they repeat.
 const itemOverheadBytes = 640
 
-// batchItem executes one request of a batch or stream, and holds its result for a Response.
-type batchItem[Response any] interface {
-	getState() *itemState[Response]
+// batchItem executes one request of a batch or stream, and holds its result.
+type batchItem interface {
+	getState() *itemState
 	// startRequest adds the item to its queue exactly once, on any goroutine. It does not retain request.
 	startRequest(submitter *itemSubmitter, request []byte)
-	// appendResult returns the result's label in metrics. The result is valid until releaseItem.
-	appendResult(response *Response) (label string)
+	// buildResult returns a message that is valid until releaseItem or the next use of scratch, and its label in metrics.
+	buildResult(scratch *commitScratch) (result proto.Message, label string)
 	releaseItem()
 }
 
 // itemState is what a batchItem of every method has.
-type itemState[Response any] struct {
+type itemState struct {
 	index         uint64
 	reservedBytes int64
-	queue         *resultQueue[Response]
+	queue         *resultQueue
 	err           error
 }
 
-func (s *itemState[Response]) getState() *itemState[Response] { return s }
+func (s *itemState) getState() *itemState { return s }
 
 // itemKind creates the items of a batch method and of its stream method.
-type itemKind[Response any] struct {
-	acquireItem func() batchItem[Response]
+type itemKind struct {
+	acquireItem func() batchItem
 	// estimateBytes returns the memory of an item from its start until its result is sent.
 	estimateBytes func(request []byte) int
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
@@ -12,8 +14,8 @@ import (
 // boundsBytes is the memory of the result for one key.
 const boundsBytes = 256
 
-var boundsKind = itemKind[puckettv1.GetBoundsBatchResponse]{
-	acquireItem: func() batchItem[puckettv1.GetBoundsBatchResponse] { return new(boundsItem) },
+var boundsKind = itemKind{
+	acquireItem: func() batchItem { return new(boundsItem) },
 	estimateBytes: func(request []byte) int {
 		return itemOverheadBytes + 2*len(request) + boundsBytes*apiwire.CountKeys(request)
 	},
@@ -21,7 +23,7 @@ var boundsKind = itemKind[puckettv1.GetBoundsBatchResponse]{
 
 // boundsItem runs one GetBounds request.
 type boundsItem struct {
-	itemState[puckettv1.GetBoundsBatchResponse]
+	itemState
 	request apiwire.BoundsRequest
 	bounds  []kv.Bounds
 }
@@ -39,14 +41,14 @@ func (b *boundsItem) handleBounds(bounds []kv.Bounds, err error) {
 	b.queue.addItem(b)
 }
 
-func (b *boundsItem) appendResult(response *puckettv1.GetBoundsBatchResponse) (label string) {
+func (b *boundsItem) buildResult(*commitScratch) (_ proto.Message, label string) {
 	result := &puckettv1.GetBoundsResult{Index: b.index}
-	if response.Results = append(response.Results, result); b.err != nil {
+	if b.err != nil {
 		result.Error = encodeItemError(b.err)
-		return result.Error.Code
+		return result, result.Error.Code
 	}
 	result.Bounds = encodeAllBounds(b.request.Keys, b.bounds)
-	return resultOK
+	return result, resultOK
 }
 
 func (*boundsItem) releaseItem() {}

@@ -18,7 +18,14 @@ var jsonOutput = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues
 
 func (c strictJSONCodec) Name() string { return string(c) }
 
-func (strictJSONCodec) Marshal(value any) ([]byte, error) {
+func (c strictJSONCodec) Marshal(value any) ([]byte, error) {
+	if encoded, isEncoded := value.(apiwire.EncodedMessage); isEncoded {
+		message := encoded.NewMessage()
+		if err := proto.Unmarshal(*encoded.GetData(), message); err != nil {
+			return nil, err
+		}
+		return c.Marshal(message)
+	}
 	message, err := apiwire.ConvertToMessage(value)
 	if err != nil {
 		return nil, err

@@ -7,14 +7,16 @@ import (
 	"sync"
 	"unsafe"
 
+	"google.golang.org/protobuf/proto"
+
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-var commitKind = itemKind[puckettv1.CommitBatchResponse]{
-	acquireItem: func() batchItem[puckettv1.CommitBatchResponse] { return commitItems.Get().(*commitItem) },
+var commitKind = itemKind{
+	acquireItem: func() batchItem { return commitItems.Get().(*commitItem) },
 	estimateBytes: func(request []byte) int {
 		if apiwire.HasToken(request) {
 			return callOverheadBytes + 2*len(request)
@@ -31,12 +33,10 @@ var commitItems = sync.Pool{New: func() any {
 
 // commitItem runs a commit without a token with no allocation and no goroutine.
 type commitItem struct {
-	itemState[puckettv1.CommitBatchResponse]
-	transactionID  []byte
-	outcome        kv.Outcome
-	retryToken     []byte
-	result         puckettv1.CommitResult
-	outcomeMessage puckettv1.Outcome
+	itemState
+	transactionID []byte
+	outcome       kv.Outcome
+	retryToken    []byte
 	// onOutcome is a method value that is allocated once.
 	onOutcome func(kv.Outcome, error)
 }
@@ -72,22 +72,28 @@ func (c *commitItem) handleOutcome(outcome kv.Outcome, err error) {
 	c.queue.addItem(c)
 }
 
-func (c *commitItem) appendResult(response *puckettv1.CommitBatchResponse) (label string) {
-	result := &c.result
-	result.Index, result.TransactionId = c.index, unsafe.String(unsafe.SliceData(c.transactionID), len(c.transactionID))
-	if response.Results = append(response.Results, result); c.err == nil {
-		result.Outcome = &c.outcomeMessage
+// commitScratch is reused for the results of one call.
+type commitScratch struct {
+	result  puckettv1.CommitResult
+	outcome puckettv1.Outcome
+}
+
+func (c *commitItem) buildResult(scratch *commitScratch) (_ proto.Message, label string) {
+	result := &scratch.result
+	*result = puckettv1.CommitResult{Index: c.index, TransactionId: unsafe.String(unsafe.SliceData(c.transactionID), len(c.transactionID))}
+	if c.err == nil {
+		result.Outcome = &scratch.outcome
 		fillOutcome(result.Outcome, &c.outcome, c.retryToken)
-		return c.outcome.Status.String()
+		return result, c.outcome.Status.String()
 	}
 	if mismatch, isMismatch := errors.AsType[*client.MismatchError](c.err); isMismatch {
 		result.Outcome = encodeOutcome(&mismatch.Outcome, nil)
 	}
 	result.Error = encodeItemError(c.err)
-	return result.Error.Code
+	return result, result.Error.Code
 }
 
 func (c *commitItem) releaseItem() {
-	*c = commitItem{transactionID: c.transactionID, onOutcome: c.onOutcome}
+	c.itemState, c.outcome.Failure.Key, c.retryToken = itemState{}, "", nil
 	commitItems.Put(c)
 }

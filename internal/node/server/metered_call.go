@@ -18,6 +18,7 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -90,8 +91,6 @@ type meteredCall struct {
 	received bytes.Reader
 	// responseBytes is the size of the response that has been reserved.
 	responseBytes int
-	// releaseResults runs once the response of a batch is sent.
-	releaseResults func()
 	// isRefused is true for a Commit whose request was discarded.
 	isRefused, isSending, usesLargePool, holdsCodecMutex bool
 }
@@ -112,9 +111,7 @@ func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 			puckettv1connect.StoreServiceReleaseProcedure:
 			call.basePool = m.outcomePool
 		case puckettv1connect.StoreServiceCommitBatchProcedure, puckettv1connect.StoreServiceGetBoundsBatchProcedure:
-			call.releaseResults = func() {}
 			defer m.batchPool.releaseMember(call)
-			defer func() { call.releaseResults() }()
 		}
 		call.request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, call))
 		call.request.Body = io.NopCloser(&call.received)
@@ -288,7 +285,7 @@ func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		switch response.Any().(type) {
-		case *puckettv1.Outcome, *puckettv1.CommitBatchResponse, *puckettv1.GetBoundsBatchResponse:
+		case *puckettv1.Outcome, apiwire.EncodedMessage:
 			return response, nil
 		}
 		if err := call.reserveResponse(proto.Size(response.Any().(proto.Message))); err != nil {

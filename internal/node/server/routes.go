@@ -49,9 +49,9 @@ func (s *Server) addAPIRoutes() {
 	addMethod(r, puckettv1connect.StoreServiceFetchProcedure, wire.RoleWrite, s.service.Fetch)
 	addMethod(r, puckettv1connect.StoreServiceValidateProcedure, wire.RoleWrite, s.service.Validate)
 	addMethod(r, puckettv1connect.StoreServiceReleaseProcedure, wire.RoleWrite, s.service.Release)
-	addBatchMethods[*puckettv1.GetBoundsBatchRequest](r,
+	addBatchMethods[*puckettv1.GetBoundsBatchRequest, *puckettv1.GetBoundsBatchResponse](r,
 		puckettv1connect.StoreServiceGetBoundsBatchProcedure, puckettv1connect.StoreServiceGetBoundsStreamProcedure, wire.RoleRead, boundsKind)
-	addBatchMethods[*puckettv1.CommitBatchRequest](r,
+	addBatchMethods[*puckettv1.CommitBatchRequest, *puckettv1.CommitBatchResponse](r,
 		puckettv1connect.StoreServiceCommitBatchProcedure, puckettv1connect.StoreServiceCommitStreamProcedure, wire.RoleWrite, commitKind)
 
 	limits := connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(largeMessageBytes))
@@ -67,9 +67,9 @@ func addMethod[Request, Response any](r methodRouter, procedure string, role wir
 	r.addRoute(procedure, role, requireContentType(r.memory.meterCalls(connect.NewUnaryHandlerSimple(procedure, method, r.unaryOptions))))
 }
 
-func addBatchMethods[Request proto.Message, Response any](r methodRouter, batchProcedure, streamProcedure string, role wire.Role, kind itemKind[Response]) {
-	addMethod(r, batchProcedure, role, newBatchMethod[Request](r.service, kind, batchProcedure))
-	r.addRoute(streamProcedure, role, requireContentType(r.memory.meterStreams(newStreamHandler[Request](r.service, kind, streamProcedure, r.streamOptions))))
+func addBatchMethods[Request, Response proto.Message](r methodRouter, batchProcedure, streamProcedure string, role wire.Role, kind itemKind) {
+	addMethod(r, batchProcedure, role, newBatchMethod[Request, Response](r.service, kind, batchProcedure))
+	r.addRoute(streamProcedure, role, requireContentType(r.memory.meterStreams(newStreamHandler[Request, Response](r.service, kind, streamProcedure, r.streamOptions))))
 }
 
 func (s *Server) addNodeRoutes(node admin.Node) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"path"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -23,14 +24,17 @@ const (
 	// A stream's unanswered requests may take 1/freeShareDivisor of the batch pool's free memory. So
 	// any number of saturated streams leave room for one that is not. See journal/api-streams.md.
 	freeShareDivisor = 2
+	// With minPacedBytes of unanswered requests, about 300 purchases, a stream sends one response each sendInterval.
+	minPacedBytes = 256 << 10
+	sendInterval  = time.Millisecond
 )
 
 var errShuttingDown = errors.New("the server is shutting down; send the requests that have no result to another one")
 
 // itemStream is one call of a stream method. One goroutine receives and starts the requests, and the
 // handler's sends the results.
-type itemStream[Request proto.Message, Response any] struct {
-	*batchRunner[Response]
+type itemStream[Request, Response proto.Message] struct {
+	*batchRunner
 	meter      *meteredStream
 	connection connect.StreamingHandlerConn
 	// pendingBytes is the sum of reservedBytes of the items that have started and are not released.
@@ -40,9 +44,9 @@ type itemStream[Request proto.Message, Response any] struct {
 }
 
 // newStreamHandler serves a method that answers a stream of requests with a stream of results.
-func newStreamHandler[Request proto.Message, Response any](service *storeService, kind itemKind[Response], procedure string, options connect.HandlerOption) http.Handler {
+func newStreamHandler[Request, Response proto.Message](service *storeService, kind itemKind, procedure string, options connect.HandlerOption) http.Handler {
 	streamCount := service.metrics.streamCount.WithLabelValues(path.Base(procedure))
-	return connect.NewBidiStreamHandler(procedure, func(ctx context.Context, stream *connect.BidiStream[apiwire.Encoded[Request], Response]) error {
+	return connect.NewBidiStreamHandler(procedure, func(ctx context.Context, stream *connect.BidiStream[apiwire.Encoded[Request], apiwire.Encoded[Response]]) error {
 		streamCount.Inc()
 		defer streamCount.Dec()
 		s := &itemStream[Request, Response]{
@@ -66,7 +70,8 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 
 	sendErr := s.connection.Send(nil) // It sends the headers.
 	var receiveErr error
-	var items []batchItem[Response]
+	var nextSendTime time.Time
+	var items []batchItem
 	for receiveResult != nil || s.pendingBytes.Load() > 0 {
 		if sendErr != nil {
 			stopReceiving(sendErr)
@@ -75,7 +80,10 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 		case receiveErr = <-receiveResult:
 			receiveResult = nil
 		case <-s.queue.changed:
-			items = s.queue.takeItems(items)
+			if s.pendingBytes.Load() >= minPacedBytes {
+				time.Sleep(time.Until(nextSendTime))
+			}
+			items, nextSendTime = s.queue.takeItems(items), time.Now().Add(sendInterval)
 			sendErr = s.sendResults(items, sendErr)
 		}
 	}
@@ -132,16 +140,16 @@ func (s *itemStream[Request, Response]) reserveItems(ctx context.Context, byteCo
 }
 
 // sendResults releases items. It returns the first error of sending, after which it sends nothing.
-func (s *itemStream[Request, Response]) sendResults(items []batchItem[Response], sendErr error) error {
+func (s *itemStream[Request, Response]) sendResults(items []batchItem, sendErr error) error {
 	for len(items) > 0 {
 		itemCount := 0
 		for byteCount := int64(0); itemCount < len(items) && byteCount < maxResponseItemBytes; itemCount++ {
 			byteCount += items[itemCount].getState().reservedBytes
 		}
-		if response := s.buildResponse(items[:itemCount]); sendErr == nil {
-			sendErr = s.connection.Send(response)
+		response, releasedBytes := s.encodeResponse(items[:itemCount])
+		if sendErr == nil {
+			sendErr = s.connection.Send(&apiwire.Encoded[Response]{Data: response})
 		}
-		releasedBytes := releaseItems(items[:itemCount])
 		s.meter.batchPool.releaseBytes(s.meter, releasedBytes)
 		s.pendingBytes.Add(-releasedBytes)
 		sendSignal(s.released)
