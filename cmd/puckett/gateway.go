@@ -42,7 +42,7 @@ cluster file and a node's credentials. On SIGTERM it finishes the requests that 
 	flags.StringVar(&config.ListenAddress, "listen", defaultGatewayAddress, "`HOST:PORT` to serve on; a loopback host unless the cluster uses TLS")
 	flags.StringVar(&config.CertificatePath, "tls-certificate", "", "PEM `FILE` to present to clients instead of the node certificate")
 	flags.StringVar(&config.KeyPath, "tls-key", "", "PEM `FILE` with the key of --tls-certificate")
-	flags.IntVar(&config.LoopCount, "loops", 0, "goroutines that forward to the shards (default: half of the cores, at most 4)")
+	flags.IntVar(&config.CoreCount, "cores", node.DefaultGatewayCoreCount, "most cores to use; raise it for streams, and add gateways for unary calls")
 	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command

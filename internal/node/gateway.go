@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -22,8 +21,11 @@ const (
 	// A gateway's live heap is small, so collections would be frequent. An allocation of
 	// gatewayBallastBytes, whose pages are never touched, allows that much more garbage between them.
 	gatewayBallastBytes = 128 << 20
-	// By default a gateway has one SDK loop for each processorsPerLoop, up to maxDefaultLoopCount.
-	processorsPerLoop, maxDefaultLoopCount = 2, 4
+	// DefaultGatewayCoreCount is small because each further processor adds CPU time to every wake-up.
+	// See journal/api-streams.md.
+	DefaultGatewayCoreCount = 4
+	// coresPerLoop is the number of cores for each loop of the SDK client.
+	coresPerLoop = 2
 )
 
 // GatewayConfig describes a process that serves the API and has no replica.
@@ -33,8 +35,8 @@ type GatewayConfig struct {
 	ListenAddress string
 	// CertificatePath and KeyPath, if set, name the PEM files that replace the node certificate toward clients.
 	CertificatePath, KeyPath string
-	// LoopCount is as in client.Config. The default follows the number of processors.
-	LoopCount int
+	// CoreCount limits GOMAXPROCS.
+	CoreCount int
 	Logger    *slog.Logger
 }
 
@@ -53,7 +55,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 		return fmt.Errorf("open the port of the gateway: %w", err)
 	}
 	httpServer := server.New(serverConfig)
-	config.Logger.Info("gateway started", "address", listener.Addr().String(), "cluster_id", config.Cluster.ClusterID.String(), "loop_count", serverConfig.LoopCount)
+	config.Logger.Info("gateway started", "address", listener.Addr().String(), "cluster_id", config.Cluster.ClusterID.String(), "core_count", runtime.GOMAXPROCS(0))
 	serverResult := make(chan error, 1)
 	go func() { serverResult <- httpServer.Serve(listener) }()
 	select {
@@ -75,11 +77,11 @@ func (c GatewayConfig) buildServerConfig() (config server.Config, err error) {
 		return config, fmt.Errorf("the listen address is %q, but a cluster without TLS and tokens is served only on loopback", c.ListenAddress)
 	case !c.Cluster.IsSecure() && c.CertificatePath != "":
 		return config, fmt.Errorf("the certificate is %s, but the cluster of %s does not use TLS", c.CertificatePath, c.Cluster.Path)
-	case c.LoopCount < 0:
-		return config, fmt.Errorf("the loop count is %d, expected a positive number", c.LoopCount)
+	case c.CoreCount < 1:
+		return config, fmt.Errorf("the core count is %d, expected at least 1", c.CoreCount)
 	}
-	config = server.Config{Cluster: c.Cluster, Logger: c.Logger}
-	config.LoopCount = min(cmp.Or(c.LoopCount, min(max(runtime.GOMAXPROCS(0)/processorsPerLoop, 1), maxDefaultLoopCount)), c.Cluster.ShardCount)
+	runtime.GOMAXPROCS(min(c.CoreCount, runtime.GOMAXPROCS(0)))
+	config = server.Config{Cluster: c.Cluster, Logger: c.Logger, LoopCount: max(runtime.GOMAXPROCS(0)/coresPerLoop, 1)}
 	if config.Credentials, err = c.Cluster.LoadNodeCredentials(); err != nil {
 		return config, err
 	}

@@ -35,7 +35,7 @@ func TestGatewayRefusesInvalidFlags(t *testing.T) {
 		"expected HOST:PORT":      {"--listen", "127.0.0.1"},
 		"address already in use":  {"--listen", testCluster.GetConfig().Nodes[0].HTTPAddress},
 		"does not use TLS":        {"--tls-certificate", "a.pem", "--tls-key", "b.pem"},
-		"loop count is -1":        {"--loops", "-1"},
+		"core count is 0":         {"--cores", "0"},
 	} {
 		if _, err := testCluster.StartGateway(t.Context(), arguments...); err == nil || !strings.Contains(err.Error(), expectedMessage) {
 			t.Errorf("%v: error %v, expected %q", arguments, err, expectedMessage)

@@ -19,23 +19,12 @@ import (
 
 const callTimeout = time.Minute
 
-type committer interface {
-	CommitAsync(options client.CallOptions, transactionID string, operations []kv.Operation, done func(kv.Outcome, error))
-	Close()
-}
-
 var protocols = []apiclient.Protocol{apiclient.ProtocolHTTP, apiclient.ProtocolGRPC, apiclient.ProtocolGRPCStream}
 
 // openClient returns a client that calls two followers.
-func openClient(t *testing.T, cluster *clusterfile.Config, protocol apiclient.Protocol, network workload.Network) (apiClient committer) {
+func openClient(t *testing.T, cluster *clusterfile.Config, protocol apiclient.Protocol, network workload.Network) *apiclient.Client {
 	t.Helper()
-	config := apiclient.Config{Cluster: cluster, Addresses: apiclient.SelectNodeAddresses(cluster, 2), Network: network}
-	var err error
-	if protocol == apiclient.ProtocolGRPCStream {
-		apiClient, err = apiclient.NewStreamClient(config)
-	} else {
-		apiClient, err = apiclient.New(config, protocol)
-	}
+	apiClient, err := apiclient.New(apiclient.Config{Cluster: cluster, Protocol: protocol, Addresses: apiclient.SelectNodeAddresses(cluster, 2), Network: network})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,7 +32,7 @@ func openClient(t *testing.T, cluster *clusterfile.Config, protocol apiclient.Pr
 	return apiClient
 }
 
-func commitOperations(t *testing.T, apiClient committer, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
+func commitOperations(t *testing.T, apiClient *apiclient.Client, transactionID string, operations ...kv.Operation) (kv.Outcome, error) {
 	return driver.Await(t.Context(), func(done func(kv.Outcome, error)) {
 		apiClient.CommitAsync(client.CallOptions{Timeout: callTimeout}, transactionID, operations, done)
 	})
@@ -63,7 +52,7 @@ func TestProtocols(t *testing.T) {
 }
 
 // testMatchesSDK repeats a request through the SDK, which is a duplicate only if all operations are equal.
-func testMatchesSDK(t *testing.T, apiClient committer, config *clusterfile.Config) {
+func testMatchesSDK(t *testing.T, apiClient *apiclient.Client, config *clusterfile.Config) {
 	operations := []kv.Operation{
 		kv.CheckAbsent("a\"\n"), kv.Put("a\"\n", []byte(strings.Repeat("\xff", 40000))), kv.Put("empty", nil), kv.PutCounter("b", 2, -1, 9), kv.Add("b", -1),
 		kv.AddOrCreate("c", 1, -3, 4), kv.CheckExists("c"), kv.Delete("d"), kv.CheckVersion("e", kv.Version{Timestamp: 5, DeltaCount: 6, ClusterID: 7}),
@@ -88,7 +77,7 @@ func testMatchesSDK(t *testing.T, apiClient committer, config *clusterfile.Confi
 }
 
 // testConcurrentCalls sends more than one flow-control window, and kills a node during the calls.
-func testConcurrentCalls(t *testing.T, apiClient committer, killNode func() error) {
+func testConcurrentCalls(t *testing.T, apiClient *apiclient.Client, killNode func() error) {
 	const callCount = 400
 	statuses := make(chan kv.Status, callCount)
 	operations := []kv.Operation{kv.Put("large", make([]byte, 8000))}
@@ -120,14 +109,8 @@ func TestRoundTripCoversTheHopToTheAPI(t *testing.T) {
 	}
 }
 
-func TestStreamReportsUnknownOnlyAfterSending(t *testing.T) {
-	testCluster := clustertest.Start(t, 1)
-	config := testCluster.GetConfig()
-	apiClient, err := apiclient.NewStreamClient(apiclient.Config{Cluster: config, Addresses: apiclient.SelectNodeAddresses(config, 1)})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer apiClient.Close()
+func TestStreamReadsBounds(t *testing.T) {
+	apiClient := openClient(t, clustertest.Start(t, 1).GetConfig(), apiclient.ProtocolGRPCStream, workload.Network{})
 	if _, err := commitOperations(t, apiClient, "counter", kv.PutCounter("counter", 3, 0, 9)); err != nil {
 		t.Fatal(err)
 	}
@@ -137,6 +120,18 @@ func TestStreamReportsUnknownOnlyAfterSending(t *testing.T) {
 	if err != nil || len(bounds) != 2 || !bounds[0].MayBeCounter || bounds[0].Lowest != 3 || bounds[0].Highest != 3 || bounds[1].MayBeCounter || !bounds[1].MayBeMissing {
 		t.Errorf("bounds %+v and error %v, expected a counter of 3 and an absent row", bounds, err)
 	}
+}
+
+func TestUnknownIsReportedOnlyAfterSending(t *testing.T) {
+	testCluster := clustertest.Start(t, 1)
+	config := testCluster.GetConfig()
+	apiClients := map[apiclient.Protocol]*apiclient.Client{}
+	for _, protocol := range protocols {
+		apiClients[protocol] = openClient(t, config, protocol, workload.Network{})
+		if _, err := commitOperations(t, apiClients[protocol], string(protocol), kv.Delete("key")); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for _, step := range []struct {
 		injectFault    func(...wire.Address) error
 		expectedStatus kv.Status
@@ -144,21 +139,25 @@ func TestStreamReportsUnknownOnlyAfterSending(t *testing.T) {
 		if err := step.injectFault(config.GetAllNodes()...); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(time.Second) // The client notices a closed connection meanwhile.
-		outcome, err := driver.Await(t.Context(), func(done func(kv.Outcome, error)) {
-			apiClient.CommitAsync(client.CallOptions{Timeout: time.Second}, "fault", []kv.Operation{kv.Delete("key")}, done)
-		})
-		if err != nil || outcome.Status != step.expectedStatus {
-			t.Errorf("%v and error %v, expected %v", outcome.Status, err, step.expectedStatus)
+		time.Sleep(time.Second) // A client notices a closed connection meanwhile.
+		for protocol, apiClient := range apiClients {
+			outcome, err := driver.Await(t.Context(), func(done func(kv.Outcome, error)) {
+				apiClient.CommitAsync(client.CallOptions{Timeout: time.Second}, "fault", []kv.Operation{kv.Delete("key")}, done)
+			})
+			if err != nil || outcome.Status != step.expectedStatus {
+				t.Errorf("%s: %v and error %v, expected %v", protocol, outcome.Status, err, step.expectedStatus)
+			}
 		}
 	}
 }
 
-func TestStreamReportsInvalidToken(t *testing.T) {
+func TestInvalidTokenIsAnError(t *testing.T) {
 	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
 	t.Setenv(clusterfile.TokenVariable, "not one of the tokens")
-	apiClient := openClient(t, config, apiclient.ProtocolGRPCStream, workload.Network{})
-	if _, err := commitOperations(t, apiClient, "denied", kv.Delete("key")); err == nil || !strings.Contains(err.Error(), "unauthenticated") {
-		t.Errorf("error %v, expected unauthenticated", err)
+	for _, protocol := range protocols {
+		apiClient := openClient(t, config, protocol, workload.Network{})
+		if _, err := commitOperations(t, apiClient, "denied", kv.Delete("key")); err == nil || !strings.Contains(err.Error(), "unauthenticated") {
+			t.Errorf("%s: error %v, expected unauthenticated", protocol, err)
+		}
 	}
 }

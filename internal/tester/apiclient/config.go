@@ -30,7 +30,7 @@ type Protocol string
 const (
 	// ProtocolHTTP is JSON over HTTP/1.1, with one connection for each call in progress.
 	ProtocolHTTP Protocol = "http"
-	// ProtocolGRPC is protobuf over HTTP/2, with one connection for each node.
+	// ProtocolGRPC is protobuf over HTTP/2, with one connection for each address.
 	ProtocolGRPC Protocol = "grpc"
 	// ProtocolGRPCStream is many requests in each message of a gRPC stream.
 	ProtocolGRPCStream Protocol = "grpc-stream"
@@ -49,7 +49,8 @@ func (p *Protocol) UnmarshalText(text []byte) error {
 
 // Config describes a client.
 type Config struct {
-	Cluster *clusterfile.Config
+	Cluster  *clusterfile.Config
+	Protocol Protocol
 	// Addresses are the HOST:PORT of the nodes or gateways that receive the requests.
 	Addresses []string
 	// Network is the latency to inject between the client and Addresses.
@@ -87,22 +88,20 @@ func (t target) getScheme() string {
 	return "http"
 }
 
-// openConnection dials the node. With TLS, it negotiates applicationProtocol over the result of wrapSocket.
-func (t target) openConnection(ctx context.Context, applicationProtocol string, wrapSocket func(net.Conn) net.Conn) (net.Conn, error) {
+// openConnection dials the server, and with TLS negotiates applicationProtocol. The connection ends with ctx.
+func (t target) openConnection(ctx context.Context, applicationProtocol string) (net.Conn, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", t.address)
 	if err != nil {
 		return nil, err
 	}
-	if socket = wrapSocket(socket); t.credentials.DialTLS == nil {
+	context.AfterFunc(ctx, func() { _ = socket.Close() }) // Its calls are resent.
+	if t.credentials.DialTLS == nil {
 		return socket, nil
 	}
 	config := t.credentials.DialTLS.Clone()
 	config.NextProtos = []string{applicationProtocol}
 	tlsConnection := tls.Client(socket, config)
-	if err := tlsConnection.HandshakeContext(ctx); err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	return tlsConnection, nil
+	return tlsConnection, tlsConnection.HandshakeContext(ctx)
 }
 
 // SelectNodeAddresses returns the API addresses of nodeCount nodes, round-robin by host, with the preferred leaders last.

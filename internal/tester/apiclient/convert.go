@@ -2,26 +2,22 @@ package apiclient
 
 import (
 	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 const typicalRequestBytes = 512
-
-// encodeGRPCRequest returns a length-prefixed message.
-func encodeGRPCRequest(transactionID string, operations []kv.Operation) []byte {
-	encoded := apiwire.AppendCommitRequest(make([]byte, grpcPrefixBytes, typicalRequestBytes), transactionID, operations)
-	binary.BigEndian.PutUint32(encoded[1:], uint32(len(encoded)-grpcPrefixBytes))
-	return encoded
-}
 
 // encodeJSONRequest formats the text directly, which is several times faster than package protojson.
 func encodeJSONRequest(transactionID string, operations []kv.Operation) []byte {
@@ -85,4 +81,39 @@ func decodeOutcome(message *puckettv1.Outcome, wasUnknown bool) kv.Outcome {
 		Failure:      kv.Failure{Reason: kv.FailureReason(failure.GetReason()), OperationIndex: int(failure.GetOperationIndex()), Key: failure.GetKey()},
 		AttemptCount: int(message.AttemptCount),
 	}
+}
+
+// errPermanent is wrapped by an error that a retry cannot change.
+var errPermanent = errors.New("the server refused the call")
+
+// decodeError returns a *session.RefusedError if a retry may succeed. code is the name of a connect.Code.
+func decodeError(code, message string, retryAfter time.Duration) error {
+	switch {
+	case retryAfter > 0:
+		return &session.RefusedError{Reason: kv.RefusalOverloaded, RetryAfter: retryAfter}
+	case code == connect.CodeUnavailable.String(), code == connect.CodeCanceled.String():
+		return &session.RefusedError{Reason: kv.RefusalUnavailable}
+	case code == connect.CodeDeadlineExceeded.String():
+		return errTimeout
+	default:
+		return fmt.Errorf("%w with the code %s: %s", errPermanent, code, message)
+	}
+}
+
+// decodeResultError returns nil for nil.
+func decodeResultError(message *puckettv1.Error) error {
+	if message == nil {
+		return nil
+	}
+	return decodeError(message.Code, message.Message, message.RetryAfter.AsDuration())
+}
+
+func appendBounds(allBounds []kv.Bounds, messages []*puckettv1.Bounds) []kv.Bounds {
+	for _, bounds := range messages {
+		allBounds = append(allBounds, kv.Bounds{
+			MayBeCounter: bounds.Lowest != nil, MayBeMissing: bounds.MayBeMissing,
+			Lowest: bounds.GetLowest(), Highest: bounds.GetHighest(), Timestamp: bounds.Timestamp,
+		})
+	}
+	return allBounds
 }

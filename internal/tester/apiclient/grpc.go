@@ -1,26 +1,29 @@
 package apiclient
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
 	"math"
-	"net"
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
-	"github.com/puckett-rail/puckett/internal/net/batchconn"
 )
 
 // The initial values of HTTP/2's settings.
@@ -33,95 +36,64 @@ const (
 // grpcPrefixBytes is the size of the compression flag and the length before each message.
 const grpcPrefixBytes = 5
 
-// grpcEndpoint keeps one HTTP/2 connection, and replaces it after a failure.
-type grpcEndpoint struct {
-	target
-	mutex      sync.Mutex
-	connection *grpcConnection
+// grpcLink is an HTTP/2 connection that carries unary calls whose messages fit in a stream's initial
+// window. Request i has the stream ID 2i+1. Connect's client costs several times as much CPU time, and
+// would set the latency of a run. See journal/http-api.md.
+type grpcLink struct {
+	sender *sender[commitCall]
+	framer *http2.Framer
+	// callLimit counts the open streams, and sendWindow the bytes that flow control has not returned.
+	callLimit, sendWindow *semaphore.Weighted
+
+	// mutex guards writer, which the framer writes to.
+	mutex  sync.Mutex
+	writer *bufio.Writer
+
+	// These fields belong to the sending goroutine.
+	headerBlock bytes.Buffer
+	encoder     *hpack.Encoder
+	message     []byte
+
+	// These fields belong to the receiving goroutine.
+	decoder *hpack.Decoder
+	outcome puckettv1.Outcome
+	// unreturnedBytes have been received since the last window update.
+	unreturnedBytes uint32
 }
 
-func newGRPCEndpoint(node target) endpoint { return &grpcEndpoint{target: node} }
-
-func (e *grpcEndpoint) sendCommit(ctx context.Context, request []byte) (*puckettv1.Outcome, error) {
-	if len(request) > initialWindowBytes {
-		return nil, fmt.Errorf("%w: the request has %d bytes, but the tester's gRPC client sends at most %d", errPermanent, len(request), initialWindowBytes)
-	}
-	connection, err := e.getConnection(ctx)
+func runGRPCLink(ctx context.Context, s *sender[commitCall], group *errgroup.Group) error {
+	connection, err := s.server.openConnection(ctx, http2.NextProtoTLS)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	response, err := connection.sendRequest(ctx, request)
-	if err != nil {
-		return nil, err
+	l := &grpcLink{
+		sender: s, writer: bufio.NewWriterSize(connection, initialWindowBytes), decoder: hpack.NewDecoder(headerTableBytes, nil),
+		callLimit: semaphore.NewWeighted(maxUnaryCallCount), sendWindow: semaphore.NewWeighted(math.MaxInt32),
 	}
-	outcome := new(puckettv1.Outcome)
-	return outcome, proto.Unmarshal(response[min(grpcPrefixBytes, len(response)):], outcome)
-}
-
-func (e *grpcEndpoint) getConnection(ctx context.Context) (_ *grpcConnection, err error) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.connection == nil || e.connection.lifetime.Err() != nil {
-		e.connection, err = dialGRPC(ctx, e.target)
+	l.sendWindow.TryAcquire(math.MaxInt32 - initialWindowBytes)
+	l.encoder, l.framer = hpack.NewEncoder(&l.headerBlock), http2.NewFramer(l.writer, bufio.NewReaderSize(connection, initialWindowBytes))
+	l.framer.SetReuseFrames()
+	_, err = l.writer.WriteString(http2.ClientPreface)
+	if err = errors.Join(err, l.framer.WriteSettings(), l.framer.WriteWindowUpdate(0, math.MaxInt32-initialWindowBytes), l.writer.Flush()); err != nil {
+		return err
 	}
-	return e.connection, err
-}
-
-func (e *grpcEndpoint) closeConnections() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.connection != nil {
-		e.connection.closeWithError(net.ErrClosed)
-	}
-}
-
-// grpcConnection carries unary calls whose messages fit in a stream's initial window. At 40,000
-// calls a second the generator uses 64 us a call with it and 180 us with Connect's client, and the
-// p99 is 41 ms instead of 315 ms. See journal/http-api.md.
-type grpcConnection struct {
-	socket       *batchconn.Conn
-	framer       *http2.Framer
-	fixedHeaders []hpack.HeaderField
-	sendWindow   *semaphore.Weighted
-	// lifetime ends with the first error of the connection, which closes it.
-	lifetime       context.Context
-	closeWithError context.CancelCauseFunc
-
-	// mutex guards the fields below, and the framer's writes.
-	mutex        sync.Mutex
-	headerBlock  bytes.Buffer
-	encoder      *hpack.Encoder
-	nextStreamID uint32
-	streams      map[uint32]*grpcStream
-}
-
-type grpcStream struct {
-	response []byte
-	result   chan error
-}
-
-func dialGRPC(ctx context.Context, node target) (*grpcConnection, error) {
-	c := &grpcConnection{nextStreamID: 1, streams: map[uint32]*grpcStream{}, sendWindow: semaphore.NewWeighted(math.MaxInt32)}
-	connection, err := node.openConnection(ctx, http2.NextProtoTLS, func(socket net.Conn) net.Conn {
-		c.socket = batchconn.New(socket)
-		return c.socket
+	startSending := sync.OnceFunc(func() {
+		group.Go(func() error {
+			return s.sendBatches(ctx, func(requests iter.Seq[[]byte], firstIndex uint64, timeout time.Duration) error {
+				return l.sendCalls(ctx, requests, firstIndex, timeout)
+			})
+		})
 	})
-	if err != nil {
-		return nil, err
+	for {
+		frame, err := l.framer.ReadFrame()
+		if err == nil {
+			err = l.handleFrame(frame)
+		}
+		if err != nil {
+			return err
+		}
+		startSending()
 	}
-	c.sendWindow.TryAcquire(math.MaxInt32 - initialWindowBytes)
-	c.encoder, c.framer = hpack.NewEncoder(&c.headerBlock), http2.NewFramer(connection, connection)
-	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
-	c.fixedHeaders = buildGRPCHeaders(node)
-	c.lifetime, c.closeWithError = context.WithCancelCause(context.Background())
-	context.AfterFunc(c.lifetime, func() { _ = c.socket.Close() }) // The cause of the failure is already recorded.
-	_, err = io.WriteString(connection, http2.ClientPreface)
-	if err = errors.Join(err, c.framer.WriteSettings(), c.framer.WriteWindowUpdate(0, math.MaxInt32-initialWindowBytes)); err != nil {
-		c.closeWithError(err)
-		return nil, err
-	}
-	go c.readFrames()
-	return c, nil
 }
 
 func buildGRPCHeaders(node target) []hpack.HeaderField {
@@ -136,104 +108,114 @@ func buildGRPCHeaders(node target) []hpack.HeaderField {
 	}
 }
 
-func (c *grpcConnection) sendRequest(ctx context.Context, request []byte) ([]byte, error) {
-	if err := c.acquireWindow(ctx, int64(len(request))); err != nil {
-		return nil, err
+// writeFrames calls write, which uses the framer. It then flushes if isFlushed.
+func (l *grpcLink) writeFrames(isFlushed bool, write func() error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := write(); err != nil || !isFlushed {
+		return err
 	}
-	c.socket.BeginCall()
-	defer c.socket.EndCall()
-	stream := &grpcStream{result: make(chan error, 1)}
-	if err := c.openStream(ctx, stream, request); err != nil {
-		c.closeWithError(err)
-		return nil, err
-	}
-	select {
-	case err := <-stream.result:
-		return stream.response, err
-	case <-c.lifetime.Done():
-		return nil, context.Cause(c.lifetime)
-	case <-ctx.Done():
-		// The node ends the stream at the same deadline, and readFrames then removes it.
-		return nil, ctx.Err()
-	}
+	return l.writer.Flush()
 }
 
-// acquireWindow waits for flow control, unless the connection fails first.
-func (c *grpcConnection) acquireWindow(ctx context.Context, byteCount int64) error {
-	if c.sendWindow.TryAcquire(byteCount) {
+func (l *grpcLink) flushFrames() error { return l.writeFrames(true, func() error { return nil }) }
+
+// acquireUnits flushes before it waits, since the server returns units only for what it has received.
+func (l *grpcLink) acquireUnits(ctx context.Context, limit *semaphore.Weighted, unitCount int) error {
+	if limit.TryAcquire(int64(unitCount)) {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(c.lifetime, cancel)()
-	return c.sendWindow.Acquire(ctx, byteCount)
+	return cmp.Or(l.flushFrames(), limit.Acquire(ctx, int64(unitCount)))
 }
 
-func (c *grpcConnection) openStream(ctx context.Context, stream *grpcStream, request []byte) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	streamID := c.nextStreamID
-	c.nextStreamID += 2
-	c.streams[streamID] = stream
-	c.headerBlock.Reset()
-	// The encoder writes to memory, which cannot fail.
-	for _, field := range c.fixedHeaders {
-		_ = c.encoder.WriteField(field)
+func (l *grpcLink) sendCalls(ctx context.Context, requests iter.Seq[[]byte], firstIndex uint64, timeout time.Duration) error {
+	index := firstIndex
+	for request := range requests {
+		l.message = append(binary.BigEndian.AppendUint32(append(l.message[:0], 0), uint32(len(request))), request...)
+		if len(l.message) > initialWindowBytes {
+			return fmt.Errorf("%w: the request has %d bytes, but the tester's gRPC client sends at most %d", errPermanent, len(l.message), initialWindowBytes)
+		}
+		// After the connection's first call, the block only refers to the header table and can be repeated.
+		if index == firstIndex || index == 1 {
+			l.encodeHeaders(timeout)
+		}
+		if err := cmp.Or(l.acquireUnits(ctx, l.callLimit, 1), l.acquireUnits(ctx, l.sendWindow, len(l.message))); err != nil {
+			return err
+		}
+		if err := l.writeFrames(false, func() error { return l.writeCall(uint32(2*index + 1)) }); err != nil {
+			return err
+		}
+		index++
 	}
-	_ = c.encoder.WriteField(hpack.HeaderField{Name: "grpc-timeout", Value: strconv.FormatInt(getRemainingMillis(ctx), 10) + "m"})
-	err := c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: c.headerBlock.Bytes(), EndHeaders: true})
-	remainingBytes := len(request)
-	for chunk := range slices.Chunk(request, maxFrameBytes) {
+	return l.flushFrames()
+}
+
+func (l *grpcLink) encodeHeaders(timeout time.Duration) {
+	l.headerBlock.Reset()
+	timeoutField := hpack.HeaderField{Name: "grpc-timeout", Value: strconv.FormatInt(timeout.Milliseconds(), 10) + "m", Sensitive: true}
+	for _, field := range append(buildGRPCHeaders(l.sender.server), timeoutField) {
+		_ = l.encoder.WriteField(field) // It writes to memory, which cannot fail.
+	}
+}
+
+func (l *grpcLink) writeCall(streamID uint32) error {
+	err := l.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: l.headerBlock.Bytes(), EndHeaders: true})
+	remainingBytes := len(l.message)
+	for chunk := range slices.Chunk(l.message, maxFrameBytes) {
 		remainingBytes -= len(chunk)
-		err = errors.Join(err, c.framer.WriteData(streamID, remainingBytes == 0, chunk))
+		err = cmp.Or(err, l.framer.WriteData(streamID, remainingBytes == 0, chunk))
 	}
 	return err
 }
 
-func (c *grpcConnection) readFrames() {
-	for c.lifetime.Err() == nil {
-		frame, err := c.framer.ReadFrame()
-		if err == nil {
-			err = c.handleFrame(frame)
-		}
-		if err != nil {
-			c.closeWithError(err)
-		}
-	}
-}
-
-func (c *grpcConnection) handleFrame(frame http2.Frame) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	streamID := frame.Header().StreamID
-	stream := c.streams[streamID]
+func (l *grpcLink) handleFrame(frame http2.Frame) error {
 	switch frame := frame.(type) {
 	case *http2.SettingsFrame:
 		if !frame.IsAck() {
-			return c.framer.WriteSettingsAck()
+			return l.writeFrames(true, l.framer.WriteSettingsAck)
 		}
 	case *http2.WindowUpdateFrame:
-		if streamID == 0 {
-			c.sendWindow.Release(int64(frame.Increment))
+		if frame.StreamID == 0 {
+			l.sendWindow.Release(int64(frame.Increment))
 		}
 	case *http2.DataFrame:
-		if stream != nil && frame.Length > 0 {
-			stream.response = append(stream.response, frame.Data()...)
-			return c.framer.WriteWindowUpdate(0, frame.Length)
+		return l.handleResponse(frame)
+	case *http2.HeadersFrame:
+		fields, err := l.decoder.DecodeFull(frame.HeaderBlockFragment())
+		if err != nil || !frame.StreamEnded() {
+			return err
 		}
-	case *http2.MetaHeadersFrame:
-		if stream != nil && frame.StreamEnded() {
-			delete(c.streams, streamID)
-			stream.result <- parseGRPCStatus(frame.Fields)
+		if err := parseGRPCStatus(fields); err != nil {
+			l.finishCall(frame.StreamID, err)
 		}
+		l.callLimit.Release(1)
 	case *http2.RSTStreamFrame:
-		if stream != nil {
-			return fmt.Errorf("the node reset stream %d with %v", streamID, frame.ErrCode)
+		if frame.ErrCode != http2.ErrCodeNo {
+			return fmt.Errorf("the server reset stream %d with %v", frame.StreamID, frame.ErrCode)
 		}
 	case *http2.GoAwayFrame:
-		return fmt.Errorf("the node sent GOAWAY with %v", frame.ErrCode)
+		return fmt.Errorf("the server sent GOAWAY with %v", frame.ErrCode)
 	}
 	return nil
+}
+
+// handleResponse relies on the server to send an Outcome in one frame.
+func (l *grpcLink) handleResponse(frame *http2.DataFrame) error {
+	data := frame.Data()
+	if len(data) < grpcPrefixBytes || int(binary.BigEndian.Uint32(data[1:])) != len(data)-grpcPrefixBytes {
+		return fmt.Errorf("a frame of %d bytes on stream %d is not one message", len(data), frame.StreamID)
+	}
+	l.finishCall(frame.StreamID, proto.Unmarshal(data[grpcPrefixBytes:], &l.outcome))
+	if l.unreturnedBytes += frame.Length; l.unreturnedBytes < initialWindowBytes {
+		return nil
+	}
+	increment := l.unreturnedBytes
+	l.unreturnedBytes = 0
+	return l.writeFrames(false, func() error { return l.framer.WriteWindowUpdate(0, increment) })
+}
+
+func (l *grpcLink) finishCall(streamID uint32, err error) {
+	l.sender.finishRequest(uint64(streamID/2), func(call commitCall, wasResent bool) { call.finishCall(&l.outcome, err, wasResent) })
 }
 
 func parseGRPCStatus(trailers []hpack.HeaderField) error {
@@ -245,12 +227,8 @@ func parseGRPCStatus(trailers []hpack.HeaderField) error {
 			message = field.Value
 		}
 	}
-	switch code {
-	case 0:
+	if code == 0 {
 		return nil
-	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled:
-		return fmt.Errorf("gRPC status %v: %s", code, message)
-	default:
-		return fmt.Errorf("%w with gRPC status %v: %s", errPermanent, code, message)
 	}
+	return decodeError(code.String(), message, 0)
 }

@@ -2,110 +2,161 @@ package apiclient
 
 import (
 	"bufio"
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 )
 
-// httpEndpoint keeps a stack of idle HTTP/1.1 connections.
-type httpEndpoint struct {
-	target
+// httpLink is a pool of HTTP/1.1 connections, each with a goroutine that reads its responses.
+type httpLink struct {
+	sender *sender[commitCall]
+	group  *errgroup.Group
 	// fixedHeaders is the request line and the headers that all calls share.
 	fixedHeaders string
+	callLimit    *semaphore.Weighted
+	buffer       []byte
 
-	mutex           sync.Mutex
+	mutex sync.Mutex
+	// idleConnections is a stack, so that few connections are in use.
 	idleConnections []*httpConnection
 }
 
 type httpConnection struct {
 	socket net.Conn
-	reader *bufio.Reader
-	buffer []byte
+	// index is that of the request in progress.
+	index atomic.Uint64
 }
 
-func newHTTPEndpoint(node target) endpoint {
-	headers := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\n", puckettv1connect.StoreServiceCommitProcedure, node.address)
-	if token := node.credentials.Token; token != "" {
-		headers += "Authorization: Bearer " + token + "\r\n"
+func runHTTPLink(ctx context.Context, s *sender[commitCall], group *errgroup.Group) error {
+	l := &httpLink{sender: s, group: group, callLimit: semaphore.NewWeighted(maxUnaryCallCount)}
+	l.fixedHeaders = fmt.Sprintf("POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\n", puckettv1connect.StoreServiceCommitProcedure, s.server.address)
+	if token := s.server.credentials.Token; token != "" {
+		l.fixedHeaders += "Authorization: Bearer " + token + "\r\n"
 	}
-	return &httpEndpoint{target: node, fixedHeaders: headers}
+	connection, err := l.openConnection(ctx)
+	if err != nil {
+		return err
+	}
+	l.addIdleConnection(connection)
+	return s.sendBatches(ctx, func(requests iter.Seq[[]byte], index uint64, timeout time.Duration) error {
+		for request := range requests {
+			if err := l.sendCall(ctx, request, index, timeout); err != nil {
+				return err
+			}
+			index++
+		}
+		return nil
+	})
 }
 
-func (e *httpEndpoint) sendCommit(ctx context.Context, request []byte) (*puckettv1.Outcome, error) {
-	connection, err := e.acquireConnection(ctx)
+func (l *httpLink) openConnection(ctx context.Context) (*httpConnection, error) {
+	socket, err := l.sender.server.openConnection(ctx, "http/1.1")
 	if err != nil {
 		return nil, err
 	}
-	statusCode, body, err := connection.sendRequest(ctx, e.fixedHeaders, request)
-	if err != nil {
-		// The idle connections have probably failed too.
-		e.closeConnections()
-		return nil, errors.Join(err, connection.socket.Close())
-	}
-	e.mutex.Lock()
-	e.idleConnections = append(e.idleConnections, connection)
-	e.mutex.Unlock()
+	connection := &httpConnection{socket: socket}
+	l.group.Go(func() error { return l.readResponses(connection) })
+	return connection, nil
+}
 
-	switch statusCode {
-	case http.StatusOK:
-		outcome := new(puckettv1.Outcome)
-		return outcome, protojson.Unmarshal(body, outcome)
-	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return nil, fmt.Errorf("HTTP status %d: %s", statusCode, body)
-	default:
-		return nil, fmt.Errorf("%w with HTTP status %d: %s", errPermanent, statusCode, body)
+func (l *httpLink) sendCall(ctx context.Context, body []byte, index uint64, timeout time.Duration) error {
+	if err := l.callLimit.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	l.buffer = fmt.Appendf(l.buffer[:0], "%sConnect-Timeout-Ms: %d\r\nContent-Length: %d\r\n\r\n", l.fixedHeaders, timeout.Milliseconds(), len(body))
+	l.buffer = append(l.buffer, body...)
+	if connection := l.takeIdleConnection(); connection != nil {
+		return connection.writeRequest(l.buffer, index)
+	}
+	request := bytes.Clone(l.buffer)
+	l.group.Go(func() error {
+		connection, err := l.openConnection(ctx)
+		if err != nil {
+			return err
+		}
+		return connection.writeRequest(request, index)
+	})
+	return nil
+}
+
+func (l *httpLink) addIdleConnection(connection *httpConnection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.idleConnections = append(l.idleConnections, connection)
+}
+
+func (l *httpLink) takeIdleConnection() (connection *httpConnection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if lastIndex := len(l.idleConnections) - 1; lastIndex >= 0 {
+		connection, l.idleConnections = l.idleConnections[lastIndex], l.idleConnections[:lastIndex]
+	}
+	return connection
+}
+
+func (c *httpConnection) writeRequest(request []byte, index uint64) error {
+	c.index.Store(index)
+	_, err := c.socket.Write(request)
+	return err
+}
+
+// readResponses returns once the connection fails. If the server has closed it while it was idle, the link goes on.
+func (l *httpLink) readResponses(connection *httpConnection) error {
+	reader := bufio.NewReader(connection.socket)
+	var body bytes.Buffer
+	var outcome puckettv1.Outcome
+	for {
+		response, err := http.ReadResponse(reader, nil)
+		if err != nil {
+			return l.removeConnection(connection, err)
+		}
+		body.Reset()
+		_, err = body.ReadFrom(response.Body)
+		if err = errors.Join(err, response.Body.Close()); err != nil {
+			return err
+		}
+		err = decodeJSONResponse(response.StatusCode, body.Bytes(), &outcome)
+		l.sender.finishRequest(connection.index.Load(), func(call commitCall, wasResent bool) { call.finishCall(&outcome, err, wasResent) })
+		l.addIdleConnection(connection)
+		l.callLimit.Release(1)
 	}
 }
 
-func (e *httpEndpoint) acquireConnection(ctx context.Context) (*httpConnection, error) {
-	e.mutex.Lock()
-	if lastIndex := len(e.idleConnections) - 1; lastIndex >= 0 {
-		defer e.mutex.Unlock()
-		connection := e.idleConnections[lastIndex]
-		e.idleConnections = e.idleConnections[:lastIndex]
-		return connection, nil
+// removeConnection returns err unless the connection was one of several idle ones.
+func (l *httpLink) removeConnection(connection *httpConnection, err error) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.Index(l.idleConnections, connection)
+	if index < 0 || len(l.idleConnections) == 1 {
+		return err
 	}
-	e.mutex.Unlock()
-	socket, err := e.openConnection(ctx, "http/1.1", func(socket net.Conn) net.Conn { return socket })
-	if err != nil {
-		return nil, err
-	}
-	return &httpConnection{socket: socket, reader: bufio.NewReader(socket)}, nil
+	l.idleConnections = slices.Delete(l.idleConnections, index, index+1)
+	return connection.socket.Close()
 }
 
-func (e *httpEndpoint) closeConnections() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, connection := range e.idleConnections {
-		_ = connection.socket.Close() // An idle connection has no unsent data.
+func decodeJSONResponse(statusCode int, body []byte, outcome *puckettv1.Outcome) error {
+	if statusCode == http.StatusOK {
+		return protojson.Unmarshal(body, outcome)
 	}
-	e.idleConnections = nil
-}
-
-func (c *httpConnection) sendRequest(ctx context.Context, fixedHeaders string, requestBody []byte) (statusCode int, body []byte, err error) {
-	deadline, _ := ctx.Deadline()
-	if err := c.socket.SetDeadline(deadline); err != nil {
-		return 0, nil, err
+	var failure struct{ Code, Message string }
+	if json.Unmarshal(body, &failure) != nil {
+		return fmt.Errorf("%w with HTTP status %d: %s", errPermanent, statusCode, body)
 	}
-	c.buffer = fmt.Appendf(c.buffer[:0], "%sConnect-Timeout-Ms: %d\r\nContent-Length: %d\r\n\r\n", fixedHeaders, getRemainingMillis(ctx), len(requestBody))
-	c.buffer = append(c.buffer, requestBody...)
-	if _, err := c.socket.Write(c.buffer); err != nil {
-		return 0, nil, err
-	}
-	response, err := http.ReadResponse(c.reader, nil)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
-	return response.StatusCode, body, err
+	return decodeError(failure.Code, failure.Message, 0)
 }

@@ -3,6 +3,7 @@ package apiclient
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +17,12 @@ import (
 )
 
 const (
-	// A message collects requests for batchInterval, or until it has maxBatchBytes.
+	// A batch collects requests for batchInterval, or until it has maxBatchBytes.
 	batchInterval = 250 * time.Microsecond
 	maxBatchBytes = 128 << 10
-	// deadlineTolerance is the most by which a request's deadline differs from its message's.
+	// deadlineTolerance is the most by which a request's deadline differs from its batch's.
 	deadlineTolerance = 5 * time.Millisecond
-	// maxQueuedBytes limits the requests that wait for a stream. Further ones are refused as overloaded.
+	// maxQueuedBytes limits the requests that wait for a sender. Further ones are refused as overloaded.
 	maxQueuedBytes = 32 << 20
 	// expiryInterval is the time between two searches for requests past their deadline.
 	expiryInterval = 20 * time.Millisecond
@@ -29,34 +30,35 @@ const (
 
 var errTimeout = &session.RefusedError{Reason: kv.RefusalTimeout}
 
-// streamCall is the callback of one request.
-type streamCall interface {
+// callback receives the answer to one request.
+type callback interface {
 	// failCall ends the call without a result. If wasSent, a server may have received the request.
 	failCall(err error, wasSent bool)
 }
 
-// batch is the requests of one message.
-type batch[Call streamCall] struct {
-	message []byte
-	calls   []batchedCall[Call]
+// batch is the requests that are sent together, in one message of a stream or as one call each.
+type batch[Call callback] struct {
+	// requests is the concatenation of the encoded requests.
+	requests []byte
+	calls    []batchedCall[Call]
 	// closeTime ends the collection of requests, and sendTime adds the injected latency to it.
 	closeTime, sendTime, deadline time.Time
 	wasResent                     bool
-	// firstIndex and unansweredCount are set when a stream takes the batch.
+	// firstIndex and unansweredCount are set when a sender takes the batch.
 	firstIndex      uint64
 	unansweredCount int
 }
 
-type batchedCall[Call streamCall] struct {
+type batchedCall[Call callback] struct {
 	call Call
-	// messageEnd is the offset in the message after the request.
-	messageEnd int
+	// requestEnd is the offset in batch.requests after the request.
+	requestEnd int
 	isAnswered bool
 }
 
-// pipeline collects the requests of one method into messages. Any open stream that is not blocked by
-// flow control takes the next message.
-type pipeline[Call streamCall] struct {
+// pipeline collects the requests of one method into batches. Any connected sender that is not blocked by
+// flow control takes the next batch.
+type pipeline[Call callback] struct {
 	network workload.Network
 	calls   sync.WaitGroup
 	// batches has unused *batch[Call].
@@ -70,20 +72,20 @@ type pipeline[Call streamCall] struct {
 }
 
 // startPipeline starts goroutines in group, which end with ctx.
-func startPipeline[Call streamCall](
-	ctx context.Context, group *sync.WaitGroup, network workload.Network, targets []target, procedure string, newDecoder func() resultDecoder[Call],
+func startPipeline[Call callback](
+	ctx context.Context, group *sync.WaitGroup, network workload.Network, targets []target, runLink linkFunction[Call],
 ) *pipeline[Call] {
 	p := &pipeline[Call]{network: network, hasQueued: make(chan struct{}, 1)}
 	p.batches.New = func() any { return new(batch[Call]) }
-	streams := make([]*stream[Call], len(targets))
+	senders := make([]*sender[Call], len(targets))
 	for index, server := range targets {
-		streams[index] = &stream[Call]{pipeline: p, server: server, procedure: procedure, decoder: newDecoder()}
-		group.Go(func() { streams[index].runStreams(ctx) })
+		senders[index] = &sender[Call]{pipeline: p, server: server}
+		group.Go(func() { senders[index].runLinks(ctx, runLink) })
 	}
 	group.Go(func() {
 		for retry.Sleep(ctx, expiryInterval) == nil {
 			p.failBatches(p.takeExpired(), errTimeout, false)
-			for _, current := range streams {
+			for _, current := range senders {
 				p.failBatches(current.takeExpired(), errTimeout, true)
 			}
 		}
@@ -109,21 +111,34 @@ func (p *pipeline[Call]) addCall(timeout time.Duration, request []byte, call Cal
 		p.calls.Add(1)
 	}
 	b := p.queue[len(p.queue)-1]
-	p.queuedBytes -= len(b.message)
-	b.message = apiwire.AppendElement(b.message, request)
-	p.queuedBytes += len(b.message)
-	b.calls = append(b.calls, batchedCall[Call]{call: call, messageEnd: len(b.message)})
+	p.queuedBytes -= len(b.requests)
+	b.requests = append(b.requests, request...)
+	p.queuedBytes += len(b.requests)
+	b.calls = append(b.calls, batchedCall[Call]{call: call, requestEnd: len(b.requests)})
+}
+
+// iterateRequests does not access b after it has yielded the last request, whose answer may release b.
+func (b *batch[Call]) iterateRequests() iter.Seq[[]byte] {
+	requests, calls := b.requests, b.calls
+	return func(yield func([]byte) bool) {
+		for index, start := 0, 0; index < len(calls); index++ {
+			request := requests[start:calls[index].requestEnd]
+			if start += len(request); !yield(request) {
+				return
+			}
+		}
+	}
 }
 
 func (b *batch[Call]) acceptsCall(now, deadline time.Time) bool {
 	return !b.wasResent && now.Before(b.closeTime) && deadline.Sub(b.deadline).Abs() < deadlineTolerance &&
-		len(b.message) < maxBatchBytes && len(b.calls) < apiwire.MaxBatchLength
+		len(b.requests) < maxBatchBytes && len(b.calls) < apiwire.MaxBatchLength
 }
 
 // enqueueBatch requires p.mutex.
 func (p *pipeline[Call]) enqueueBatch(b *batch[Call]) {
 	b.sendTime = b.closeTime.Add(drawRoundTrip(p.network))
-	p.queue, p.queuedBytes = append(p.queue, b), p.queuedBytes+len(b.message)
+	p.queue, p.queuedBytes = append(p.queue, b), p.queuedBytes+len(b.requests)
 	p.signalQueued()
 }
 
@@ -134,7 +149,7 @@ func (p *pipeline[Call]) signalQueued() {
 	}
 }
 
-// takeBatch waits for the send time of the first message. It returns nil once ctx has ended.
+// takeBatch waits for the send time of the first batch. It returns nil once ctx has ended.
 func (p *pipeline[Call]) takeBatch(ctx context.Context) *batch[Call] {
 	for {
 		select {
@@ -152,7 +167,7 @@ func (p *pipeline[Call]) takeBatch(ctx context.Context) *batch[Call] {
 	}
 }
 
-// takeDueBatch returns the first message or the time until it is due, or neither if there is none.
+// takeDueBatch returns the first batch or the time until it is due, or neither if there is none.
 func (p *pipeline[Call]) takeDueBatch() (b *batch[Call], delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -163,7 +178,7 @@ func (p *pipeline[Call]) takeDueBatch() (b *batch[Call], delay time.Duration) {
 		return nil, delay
 	}
 	b, p.queue = p.queue[0], p.queue[1:]
-	if p.queuedBytes -= len(b.message); len(p.queue) > 0 {
+	if p.queuedBytes -= len(b.requests); len(p.queue) > 0 {
 		p.signalQueued()
 	}
 	return b, 0
@@ -174,12 +189,12 @@ func (p *pipeline[Call]) takeExpired() (expired []*batch[Call]) {
 	defer p.mutex.Unlock()
 	p.queue, expired = splitExpired(p.queue)
 	for _, b := range expired {
-		p.queuedBytes -= len(b.message)
+		p.queuedBytes -= len(b.requests)
 	}
 	return expired
 }
 
-func splitExpired[Call streamCall](batches []*batch[Call]) (remaining, expired []*batch[Call]) {
+func splitExpired[Call callback](batches []*batch[Call]) (remaining, expired []*batch[Call]) {
 	now := time.Now()
 	return slices.DeleteFunc(batches, func(b *batch[Call]) bool {
 		if now.After(b.deadline) {
@@ -189,15 +204,15 @@ func splitExpired[Call streamCall](batches []*batch[Call]) (remaining, expired [
 	}), expired
 }
 
-// resendBatch queues the unanswered requests of a batch whose stream has ended.
+// resendBatch queues the unanswered requests of a batch whose link has ended.
 func (p *pipeline[Call]) resendBatch(sent *batch[Call]) {
-	b, messageStart := &batch[Call]{closeTime: time.Now(), deadline: sent.deadline, wasResent: true}, 0
+	b, requestStart := &batch[Call]{closeTime: time.Now(), deadline: sent.deadline, wasResent: true}, 0
 	for _, call := range sent.calls {
 		if !call.isAnswered {
-			b.message = append(b.message, sent.message[messageStart:call.messageEnd]...)
-			b.calls = append(b.calls, batchedCall[Call]{call: call.call, messageEnd: len(b.message)})
+			b.requests = append(b.requests, sent.requests[requestStart:call.requestEnd]...)
+			b.calls = append(b.calls, batchedCall[Call]{call: call.call, requestEnd: len(b.requests)})
 		}
-		messageStart = call.messageEnd
+		requestStart = call.requestEnd
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -217,7 +232,7 @@ func (p *pipeline[Call]) failBatches(batches []*batch[Call], err error, wasSent 
 
 // releaseBatch ends a batch whose requests are all answered.
 func (p *pipeline[Call]) releaseBatch(b *batch[Call]) {
-	b.message, b.calls, b.wasResent = b.message[:0], b.calls[:0], false
+	b.requests, b.calls, b.wasResent = b.requests[:0], b.calls[:0], false
 	p.batches.Put(b)
 	p.calls.Done()
 }

@@ -4,18 +4,22 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
 
-// The request rates that one gateway and one stream are given. See journal/api-streams.md.
+// The request rates that the parts of the API's path are given. See journal/api-streams.md.
 const (
-	streamRatePerGateway = 500_000
-	callRatePerGateway   = 20_000
-	ratePerStream        = 150_000
+	streamRatePerGatewayCore = 50_000
+	ratePerStream            = 150_000
+	callRatePerGateway       = 20_000
+	// callGatewayCoreCount is the size of a gateway for unary calls.
+	callGatewayCoreCount = 3
 )
 
 // gatewayGroup is the gateways that a run has started.
@@ -26,14 +30,15 @@ func (r *run) startGateways(ctx context.Context) (gateways gatewayGroup, err err
 	if r.Protocol == "" || r.APINodeCount > 0 {
 		return nil, nil
 	}
-	gatewayRate := float64(callRatePerGateway)
+	rate := computePeakRate(r.plan, r.Generator.Count)
+	gatewayCount, coreCount := countUnits(rate, callRatePerGateway), callGatewayCoreCount
 	if r.Protocol == apiclient.ProtocolGRPCStream {
-		gatewayRate = streamRatePerGateway
+		gatewayCount, coreCount = 1, 1+countUnits(rate, streamRatePerGatewayCore)
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for range countUnits(computePeakRate(r.plan, r.Generator.Count), gatewayRate) {
-		gateway, err := r.supervisor.StartGateway(ctx)
+	for range min(gatewayCount, runtime.GOMAXPROCS(0)) {
+		gateway, err := r.supervisor.StartGateway(ctx, "--cores", strconv.Itoa(min(coreCount, runtime.GOMAXPROCS(0))))
 		if err != nil {
 			return nil, errors.Join(err, gateways.closeGateways())
 		}
@@ -60,21 +65,21 @@ func (g gatewayGroup) measureCPUTime() (total time.Duration) {
 
 // openAPIClient makes shared send the requests that r.Protocol covers through the API.
 func (r *run) openAPIClient(shared *load) (closeClient func(), err error) {
-	config := apiclient.Config{Cluster: r.supervisor.GetConfig(), Network: r.plan.Network}
+	config := apiclient.Config{Cluster: r.supervisor.GetConfig(), Protocol: r.Protocol, Network: r.plan.Network}
 	config.Addresses = apiclient.SelectNodeAddresses(config.Cluster, r.APINodeCount)
 	for _, gateway := range shared.gateways {
 		config.Addresses = append(config.Addresses, gateway.Address)
 	}
-	if r.Protocol != apiclient.ProtocolGRPCStream {
-		unaryClient, err := apiclient.New(config, r.Protocol)
-		shared.committer = unaryClient
-		return unaryClient.Close, err
+	isStream := r.Protocol == apiclient.ProtocolGRPCStream
+	if isStream {
+		addressRate := computePeakRate(r.plan, r.Generator.Count) / float64(len(config.Addresses))
+		config.Addresses = slices.Repeat(config.Addresses, countUnits(addressRate, ratePerStream))
 	}
-	addressRate := computePeakRate(r.plan, r.Generator.Count) / float64(len(config.Addresses))
-	config.Addresses = slices.Repeat(config.Addresses, countUnits(addressRate, ratePerStream))
-	streamClient, err := apiclient.NewStreamClient(config)
-	shared.committer, shared.boundsReader = streamClient, streamClient
-	return streamClient.Close, err
+	apiClient, err := apiclient.New(config)
+	if shared.committer = apiClient; isStream {
+		shared.boundsReader = apiClient
+	}
+	return apiClient.Close, err
 }
 
 // countUnits returns how many workers, gateways or streams of unitRate carry rate.

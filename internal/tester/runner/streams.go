@@ -25,8 +25,8 @@ const (
 	// ratePerWorker is the request rate that one worker and one SDK loop are given. It leaves them
 	// most of a core idle. See journal/load-generator.md.
 	ratePerWorker = 150_000
-	// ratePerAPIWorker replaces it for unary calls of the public API, which a worker also has to encode.
-	ratePerAPIWorker = 15_000
+	// ratePerJSONWorker replaces it for JSON, which a worker also has to encode.
+	ratePerJSONWorker = 30_000
 	// burstDuration is the shortest time over which selectWorkerCount spreads a stream's count.
 	burstDuration = 500 * time.Millisecond
 	// resolutionTimeout is the time after the last fault and request for which unknown outcomes are
@@ -70,8 +70,8 @@ type load struct {
 // selectWorkerCount returns enough workers for one generator's share of the workload's peak rate.
 func selectWorkerCount(plan *workload.Plan, generatorCount int, protocol apiclient.Protocol) int {
 	workerRate := float64(ratePerWorker)
-	if protocol == apiclient.ProtocolHTTP || protocol == apiclient.ProtocolGRPC {
-		workerRate = ratePerAPIWorker
+	if protocol == apiclient.ProtocolHTTP {
+		workerRate = ratePerJSONWorker
 	}
 	return max(1, min(countUnits(computePeakRate(plan, generatorCount), workerRate), runtime.GOMAXPROCS(0)/2))
 }
