@@ -18,6 +18,8 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/net/transport"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -269,17 +271,25 @@ func getShardID(testCluster *cluster.Temporary, shard keyspace.ShardID) string {
 	return (&isolationCluster{config: testCluster.GetConfig()}).getShardKey("id", shard)
 }
 
-// startStalledRequest pauses shard 1, and sends a request for it and then one for shard 0, which it awaits.
+// setClientsDropped makes shard 1 drop the messages of clients, or receive them again.
+func setClientsDropped(t *testing.T, testCluster *cluster.Temporary, isDropped bool) {
+	t.Helper()
+	for _, node := range testCluster.GetConfig().GetLastShardNodes() {
+		requireNoError(t, testCluster.GetClient(node).SetFaults(t.Context(), admin.Faults{Network: transport.Faults{DropClientInbound: isDropped}}))
+	}
+}
+
+// startStalledRequest cuts shard 1 off, and sends a request for it and then one for shard 0, which it awaits.
 func startStalledRequest(t *testing.T, testCluster *cluster.Temporary, stream *commitStream, timeout time.Duration) {
 	t.Helper()
-	requireNoError(t, testCluster.Pause(testCluster.GetConfig().GetLastShardNodes()...))
+	setClientsDropped(t, testCluster, true)
 	batch := &puckettv1.CommitBatchRequest{Timeout: durationpb.New(timeout)}
 	for _, shard := range []keyspace.ShardID{1, 0} {
 		batch.Requests = append(batch.Requests, newIncrement(getShardID(testCluster, shard), getShardID(testCluster, shard)))
 	}
 	requireNoError(t, stream.Send(batch))
 	if results, err := receiveResults(stream, 1); err != nil || len(results) != 1 || results[0].Index != 1 || results[0].Outcome.GetStatus() != puckettv1.Status_committed {
-		t.Fatalf("results %v and error %v, expected only the commit on the running shard", results, err)
+		t.Fatalf("results %v and error %v, expected only the commit on the reachable shard", results, err)
 	}
 }
 
@@ -305,7 +315,7 @@ func TestGatewayShutdownDrainsStreams(t *testing.T) {
 	if _, err := idleStream.Receive(); connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "shutting down") {
 		t.Errorf("the idle stream ended with %v, expected the notice of a shutdown", err)
 	}
-	requireNoError(t, testCluster.Resume(testCluster.GetConfig().GetLastShardNodes()...))
+	setClientsDropped(t, testCluster, false)
 	results, err := receiveResults(stream, 2)
 	if len(results) != 1 || results[0].Outcome.GetStatus() != puckettv1.Status_committed || connect.CodeOf(err) != connect.CodeUnavailable {
 		t.Errorf("results %v and error %v, expected the commit and then unavailable", results, err)
