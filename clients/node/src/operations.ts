@@ -1,9 +1,11 @@
-// The steps of a transaction. Each function validates and copies its arguments.
+// The steps of a transaction. Each function validates and copies its arguments. The messages are
+// literals, because protobuf's create() would take longer than their encoding.
 
-import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import * as api from "./generated/puckett/v1/store_pb.js";
+import type * as api from "./generated/puckett/v1/store_pb.js";
 import type { Version } from "./results.js";
 import { checkInt64, checkList, checkRequestSize, checkString, checkUint64, throwInvalid } from "./validation.js";
+
+const NO_TOKEN = new Uint8Array();
 
 /** A number must be a safe integer. Use a bigint beyond 2^53-1. */
 export type Integer = number | bigint;
@@ -24,9 +26,9 @@ export class Operation {
   readonly size: number;
 
   /** @internal */
-  constructor(kind: MessageInitShape<typeof api.OperationSchema>["kind"], key: string, valueSize = 0) {
+  constructor(kind: api.Operation["kind"], key: string, valueSize = 0) {
     this.size = checkString("key", key).length + valueSize;
-    this.message = create(api.OperationSchema, { kind });
+    this.message = { $typeName: "puckett.v1.Operation", kind };
   }
 }
 
@@ -36,7 +38,7 @@ export function put(key: string, value: string | Uint8Array): Operation {
     value instanceof Uint8Array
       ? { case: "binaryValue" as const, value: new Uint8Array(value) }
       : { case: "value" as const, value: checkString("value", value) };
-  return new Operation({ case: "put", value: { key, content } }, key, value.length);
+  return new Operation({ case: "put", value: { $typeName: "puckett.v1.Put", key, content } }, key, value.length);
 }
 
 /** Stores a counter. With `keepMin` or `keepMax`, an existing counter keeps that bound. */
@@ -45,51 +47,68 @@ export function putCounter(
   value: Integer,
   options: CounterBounds & { keepMin?: boolean; keepMax?: boolean } = {},
 ): Operation {
+  const { min = 0n, max } = checkBounds(options);
   const [keepMin, keepMax] = [Boolean(options.keepMin), Boolean(options.keepMax)];
   return new Operation(
-    { case: "putCounter", value: { key, value: checkInt64("value", value), ...checkBounds(options), keepMin, keepMax } },
+    {
+      case: "putCounter",
+      value: { $typeName: "puckett.v1.PutCounter", key, value: checkInt64("value", value), min, max, keepMin, keepMax },
+    },
     key,
   );
 }
 
 /** Changes the given bounds of a counter, and keeps its value. */
 export function setBounds(key: string, bounds: CounterBounds): Operation {
-  return new Operation({ case: "setBounds", value: { key, ...checkBounds(bounds) } }, key);
+  return new Operation({ case: "setBounds", value: { $typeName: "puckett.v1.SetBounds", key, ...checkBounds(bounds) } }, key);
 }
 
 /** Adds to a counter. With `create`, an absent row counts as a counter of 0 with the given bounds. */
 export function add(key: string, delta: Integer, options: CounterBounds & { create?: boolean } = {}): Operation {
   const { min, max } = checkBounds(options);
   return new Operation(
-    { case: "add", value: { key, delta: checkInt64("delta", delta), create: Boolean(options.create), min, max } },
+    {
+      case: "add",
+      value: { $typeName: "puckett.v1.Add", key, delta: checkInt64("delta", delta), create: Boolean(options.create), min, max },
+    },
     key,
   );
 }
 
 /** Removes a row, if it exists. */
 export function deleteRow(key: string): Operation {
-  return new Operation({ case: "delete", value: { key } }, key);
+  return new Operation({ case: "delete", value: { $typeName: "puckett.v1.Delete", key } }, key);
 }
 
 /** Rejects the transaction unless the row exists. */
 export function checkExists(key: string): Operation {
-  return new Operation({ case: "check", value: { key, condition: { case: "exists", value: true } } }, key);
+  return new Operation(
+    { case: "check", value: { $typeName: "puckett.v1.Check", key, condition: { case: "exists", value: true } } },
+    key,
+  );
 }
 
 /** Rejects the transaction if the row exists. */
 export function checkAbsent(key: string): Operation {
-  return new Operation({ case: "check", value: { key, condition: { case: "absent", value: true } } }, key);
+  return new Operation(
+    { case: "check", value: { $typeName: "puckett.v1.Check", key, condition: { case: "absent", value: true } } },
+    key,
+  );
 }
 
 /** Rejects the transaction unless the row has the `version` that a read returned. */
 export function checkVersion(key: string, version: Version): Operation {
   const fields = version as Partial<Version> | undefined;
-  const value = {
+  const value: api.Version = {
+    $typeName: "puckett.v1.Version",
     timestamp: checkUint64("version.timestamp", fields?.timestamp),
     deltaCount: checkUint64("version.deltaCount", fields?.deltaCount),
     clusterId: checkUint64("version.clusterId", fields?.clusterId),
   };
-  return new Operation({ case: "check", value: { key, condition: { case: "version", value } } }, key);
+  return new Operation(
+    { case: "check", value: { $typeName: "puckett.v1.Check", key, condition: { case: "version", value } } },
+    key,
+  );
 }
 
 function checkBounds({ min, max }: CounterBounds): { min: bigint | undefined; max: bigint | undefined } {
@@ -106,7 +125,7 @@ export interface Sized<Request> {
 export function buildCommit(
   transactionId: string,
   operations: readonly Operation[],
-  token?: Uint8Array,
+  token: Uint8Array = NO_TOKEN,
 ): Sized<api.CommitRequest> {
   let size = 0;
   const messages = [];
@@ -117,7 +136,7 @@ export function buildCommit(
     messages.push(operation.message);
   }
   return {
-    request: create(api.CommitRequestSchema, { transactionId, operations: messages, token }),
-    size: checkRequestSize(size) + (token?.length ?? 0),
+    request: { $typeName: "puckett.v1.CommitRequest", transactionId, operations: messages, token, minTimestamp: 0n },
+    size: checkRequestSize(size) + token.length,
   };
 }

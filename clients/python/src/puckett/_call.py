@@ -44,7 +44,7 @@ class Call:
         pool = self._pool
         while True:
             try:
-                while (connection := pool.acquire_connection()) is None:
+                while (connection := pool.acquire_connection(self)) is None:
                     await pool.wait_for_connection(self._get_remaining_time())
                 try:
                     return await send(connection, min(self._get_remaining_time(), self._request_timeout))
@@ -52,7 +52,7 @@ class Call:
                     pool.handle_failure(connection, error)
                     raise
                 finally:
-                    pool.release_connection(connection)
+                    pool.release_connection(connection, self)
             except AttemptError as error:
                 if is_write and error.refusal is None:
                     self.was_unknown = True

@@ -42,8 +42,8 @@ class Connection:
     def __init__(self, url: str, credentials: Credentials) -> None:
         self.url = url
         self.created_at = time.monotonic()
-        self.request_count = 0
-        """The number of requests in progress, which NodePool maintains."""
+        self.active_calls: set[object] = set()
+        """NodePool maintains it. Unlike a counter, a set needs no lock."""
         self.is_lost = False
         """A request got no response, or a stream has ended."""
         scheme, address = url.split("://")
@@ -59,9 +59,11 @@ class Connection:
         self._bounds_stream: BatchStream[api.GetBoundsResult] | None = None
 
     async def commit(self, request: bytes, timeout: float, scheduler: Scheduler) -> Outcome:
-        with self._lock:
-            if self._commit_stream is None:
-                self._commit_stream = BatchStream(api.CommitBatchRequest, self._open_commit_stream, self._mark_lost)
+        if self._commit_stream is None:
+            with self._lock:
+                self._commit_stream = self._commit_stream or BatchStream(
+                    api.CommitBatchRequest, self._open_commit_stream, self._mark_lost
+                )
         result = await self._commit_stream.send_request(request, timeout, scheduler)
         if result.HasField("error"):
             recorded = convert_final_outcome(result.outcome) if result.HasField("outcome") else None
@@ -71,9 +73,11 @@ class Connection:
         return convert_final_outcome(result.outcome)
 
     async def get_bounds(self, request: bytes, timeout: float, scheduler: Scheduler) -> Iterable[api.Bounds]:
-        with self._lock:
-            if self._bounds_stream is None:
-                self._bounds_stream = BatchStream(api.GetBoundsBatchRequest, self._open_bounds_stream, self._mark_lost)
+        if self._bounds_stream is None:
+            with self._lock:
+                self._bounds_stream = self._bounds_stream or BatchStream(
+                    api.GetBoundsBatchRequest, self._open_bounds_stream, self._mark_lost
+                )
         result = await self._bounds_stream.send_request(request, timeout, scheduler)
         if result.HasField("error"):
             raise convert_error(result.error.code, result.error.message, convert_delay(result.error.retry_after))

@@ -58,23 +58,21 @@ class NodePool:
         for connection in connections:
             connection.close()
 
-    def acquire_connection(self) -> Connection | None:
+    def acquire_connection(self, call: object) -> Connection | None:
         """Returns the current connection if it is usable. The caller must release it."""
         if os.getpid() != self._process_id:
             raise ClosedError(f"the client belongs to process {self._process_id}; connect after the fork")
-        with self._lock:
-            connection = self._current
-            if connection is None or connection.is_lost:
-                return None
-            connection.request_count += 1
-            return connection
+        connection = self._current
+        if connection is None or connection.is_lost:
+            return None
+        # If the dialer closes the connection just now, the call retries on the new one.
+        connection.active_calls.add(call)
+        return connection
 
-    def release_connection(self, connection: Connection) -> None:
-        with self._lock:
-            connection.request_count -= 1
-            if connection is self._current:
-                return
-        self._close_if_unused(connection)
+    def release_connection(self, connection: Connection, call: object) -> None:
+        connection.active_calls.remove(call)
+        if connection is not self._current and not connection.active_calls:
+            self._close_if_unused(connection)
 
     def handle_failure(self, connection: Connection, error: AttemptError) -> None:
         """Switches to another node after a failure that this one may have caused."""
@@ -108,7 +106,7 @@ class NodePool:
 
     def _close_if_unused(self, connection: Connection) -> None:
         with self._lock:
-            if connection is self._current or connection.request_count > 0 or connection not in self._connections:
+            if connection is self._current or connection.active_calls or connection not in self._connections:
                 return
             self._connections.remove(connection)
         connection.close()

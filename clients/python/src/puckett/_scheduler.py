@@ -6,6 +6,7 @@ BlockingScheduler it never suspends, so `run_blocking` completes it in the calle
 
 import asyncio
 import contextlib
+import math
 import threading
 import time
 from collections import deque
@@ -13,6 +14,8 @@ from collections.abc import Awaitable
 from typing import Generic, Protocol, TypeVar, cast
 
 T = TypeVar("T")
+
+_TIMER_RESOLUTION = 0.01
 
 
 class Waiter(Protocol[T]):
@@ -74,11 +77,12 @@ class _AsyncioWaiter(Generic[T]):
         self._scheduler.complete_threadsafe(self._future)
 
     async def wait_for_value(self, timeout: float) -> T | None:
-        timer = self._scheduler.loop.call_later(timeout, _complete_future, self._future)
+        timer_group = self._scheduler.get_timer_group(timeout)
+        timer_group.add(self._future)
         try:
             await self._future
         finally:
-            timer.cancel()
+            timer_group.remove(self._future)
         return self._value
 
 
@@ -94,6 +98,7 @@ class AsyncioScheduler:
         self.loop = asyncio.get_running_loop()
         self._completed: deque[asyncio.Future[None]] = deque()
         self._is_wakeup_pending = False
+        self._timer_groups: dict[int, set[asyncio.Future[None]]] = {}
 
     def create_waiter(self) -> Waiter[T]:
         if asyncio.get_running_loop() is not self.loop:
@@ -102,6 +107,18 @@ class AsyncioScheduler:
 
     async def sleep_for(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
+
+    def get_timer_group(self, timeout: float) -> set[asyncio.Future[None]]:
+        """Returns the futures that complete after `timeout`. They share a timer, because those of asyncio are slow."""
+        tick = math.ceil((self.loop.time() + timeout) / _TIMER_RESOLUTION)
+        if tick not in self._timer_groups:
+            self._timer_groups[tick] = set()
+            self.loop.call_at(tick * _TIMER_RESOLUTION, self._expire_timer_group, tick)
+        return self._timer_groups[tick]
+
+    def _expire_timer_group(self, tick: int) -> None:
+        for future in self._timer_groups.pop(tick):
+            _complete_future(future)
 
     def complete_threadsafe(self, future: asyncio.Future[None]) -> None:
         """Wakes the loop once for a burst of results, because each wakeup is a system call that yields the GIL."""
