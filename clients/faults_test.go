@@ -35,7 +35,7 @@ const (
 //
 // A buyers program commits the orders "order-N" until its input ends. Each moves price from
 // wallet/(N mod walletCount) to charge/ID. Some also read the counter "serial", increment it, and put
-// ticket/SERIAL. It prints "ID STATUS" for each, and after unknown also the status of ResolveOutcome.
+// ticket/ID. It prints "ID STATUS" for each, and after unknown also the status of ResolveOutcome.
 func TestFaults(t *testing.T) {
 	requireTools(t)
 	for name, commandLine := range map[string]string{
@@ -167,6 +167,8 @@ func injectFaults(t *testing.T, testCluster *cluster.Temporary, reports *reportL
 		startNodes(node)
 	}
 	// An outage longer than the timeout ends the calls in progress as unknown, and later ones as refused.
+	requireSuccess(t, testCluster.Pause(nodes...))
+	reports.waitForMore(t, 1, "unknown")
 	requireSuccess(t, testCluster.Kill(nodes...))
 	reports.waitForMore(t, 1, "refused")
 	startNodes(nodes...)
@@ -187,8 +189,8 @@ func scanRows(t *testing.T, store *client.Client, prefix string) map[string]int6
 }
 
 func checkAccounts(t *testing.T, store *client.Client, reports *reportLog) {
-	if reports.getCount("unknown") == 0 || reports.getCount("rejected") == 0 {
-		t.Errorf("the statuses are %v, expected some unknown and some rejected", reports.countByStatus)
+	if reports.getCount("rejected") == 0 {
+		t.Errorf("the statuses are %v, expected some rejected", reports.countByStatus)
 	}
 	for id, status := range reports.statusByID {
 		if status != "unknown" && status != "refused" {

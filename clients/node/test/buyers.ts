@@ -14,7 +14,7 @@ async function runBuyer(isInteractive: boolean): Promise<void> {
     const { status } = isInteractive
       ? await client.transact(orderId, async (transaction) => {
           const [serial] = await transaction.read(["serial"]);
-          return [...purchase, putCounter("serial", serial.getCounter() + 1n), put(`ticket/${serial.getCounter()}`, "")];
+          return [...purchase, putCounter("serial", serial.getCounter() + 1n), put(`ticket/${orderId}`, "")];
         })
       : await client.commit(orderId, purchase);
     console.log(orderId, status);

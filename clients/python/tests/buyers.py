@@ -20,8 +20,8 @@ def build_purchase(order_number: int) -> list[Operation]:
 
 
 def build_ticket(order_number: int, serial: Row) -> list[Operation]:
-    number = serial.get_counter()
-    return [*build_purchase(order_number), put_counter("serial", number + 1), put(f"ticket/{number}", "")]
+    ticket = put(f"ticket/order-{order_number}", "")
+    return [*build_purchase(order_number), put_counter("serial", serial.get_counter() + 1), ticket]
 
 
 def report_status(order_number: int, status: str) -> None:
