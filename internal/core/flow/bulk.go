@@ -24,6 +24,11 @@ const (
 	minBulkRate            = 1 << 20
 	// That mean grows by at most its own value in latencyGrowthTime.
 	latencyGrowthTime = 30 * time.Second
+
+	// The values of a transaction above MinChunkBytes are logged in chunks, with the same pause after each.
+	// Where small transactions are slow, a chunk has what chunkRate, in bytes per second, gives in that time.
+	MinChunkBytes, maxChunkBytes = 128 << 10, 1 << 20
+	chunkRate                    = 32 << 20
 )
 
 // BulkPacer decides when a leader starts a bulk transaction. The zero value is ready for use.
@@ -54,14 +59,31 @@ func (p *BulkPacer) BeginWork(now time.Duration, byteCount int, smallLatency tim
 	p.activeBytes += byteCount
 }
 
-// EndWork undoes one BeginWork, and starts the pause.
-func (p *BulkPacer) EndWork(now time.Duration, byteCount int, latency time.Duration) {
+// GetNextStart returns the end of the current pause.
+func (p *BulkPacer) GetNextStart() time.Duration { return p.nextStart }
+
+// GetChunkBytes returns the size of the next chunk of values.
+func (p *BulkPacer) GetChunkBytes() int {
+	return min(max(int(p.smallLatency.Seconds()*chunkRate), MinChunkBytes), maxChunkBytes)
+}
+
+// GetChunkPause returns the pause after a chunk that took latency to commit.
+func (p *BulkPacer) GetChunkPause(now, latency time.Duration) time.Duration {
+	if !p.IsPacing(now) {
+		return 0
+	}
+	return bulkPauseRatio * min(latency, smallArrivalGap)
+}
+
+// EndWork undoes one BeginWork, and starts the pause. isChunked is true if the transaction's values were
+// logged in chunks, so that its latency did not delay others.
+func (p *BulkPacer) EndWork(now time.Duration, byteCount int, latency time.Duration, isChunked bool) {
 	if p.activeBytes -= byteCount; !p.IsPacing(now) {
 		p.nextStart = now
 		return
 	}
-	pause := bulkPauseRatio * min(latency, smallArrivalGap) * time.Duration(min(byteCount, pacedBulkBytes)) / pacedBulkBytes
-	if p.smallLatency > 0 {
+	pause := p.GetChunkPause(now, latency) * time.Duration(min(byteCount, pacedBulkBytes)) / pacedBulkBytes
+	if p.smallLatency > 0 && !isChunked {
 		excessPause := excessPauseRatio * (latency - toleratedLatencyFactor*p.smallLatency)
 		pause = max(pause, min(excessPause, time.Duration(byteCount)*time.Second/minBulkRate))
 	}

@@ -33,7 +33,7 @@ func TestBulkPacerLimitsTheShareOfTimeThatDelaysSmallTransactions(t *testing.T) 
 			if now, busyTime = now+c.latency, busyTime+c.latency; c.hasSmallArrivals {
 				pacer.RecordSmallArrival(now)
 			}
-			pacer.EndWork(now, c.byteCount, c.latency)
+			pacer.EndWork(now, c.byteCount, c.latency, false)
 		}
 		if share := busyTime.Seconds() / duration.Seconds(); share < c.minShare || share > c.maxShare {
 			t.Errorf("%s: bulk transactions ran for %.3f of the time, expected %v to %v", name, share, c.minShare, c.maxShare)
@@ -48,7 +48,7 @@ func TestBulkPacerDoesNotTolerateTheDelayThatItCauses(t *testing.T) {
 	for now := time.Duration(0); now < 5*time.Second; now += latency {
 		if pacer.RecordSmallArrival(now); pacer.HasRoom(now) {
 			pacer.BeginWork(now, byteCount, smallLatency)
-			pacer.EndWork(now+latency, byteCount, latency)
+			pacer.EndWork(now+latency, byteCount, latency, false)
 			startCount, smallLatency = startCount+1, latency
 		}
 	}

@@ -75,6 +75,8 @@ type admissionTicket struct {
 	// bulkBytes is the size of a transaction of classBulk.
 	bulkBytes int32
 	class     ticketClass
+	// isStaged is true if most of its bytes are values that valueStager paces.
+	isStaged bool
 }
 
 type ticketClass uint8
@@ -98,6 +100,14 @@ func (a *admission) hasRoom(headroom int) bool {
 }
 
 func (a *admission) hasBulkRoom() bool { return a.hasRoom(1) && a.bulkPacer.HasRoom(a.now) }
+
+// getNextBulkTime returns the end of the pause that a queued bulk transaction waits for, or never.
+func (a *admission) getNextBulkTime() time.Duration {
+	if nextStart := a.bulkPacer.GetNextStart(); len(a.bulk.waiting) > 0 && nextStart > a.now {
+		return nextStart
+	}
+	return never
+}
 
 // submitTransaction starts t, queues it or refuses it.
 func (a *admission) submitTransaction(t *transaction) {
@@ -250,7 +260,7 @@ func (a *admission) returnTicket(ticket *admissionTicket, isDecided bool) {
 	}
 	switch latency := a.now - ticket.startTime; {
 	case ticket.class == classBulk:
-		a.bulkPacer.EndWork(a.now, int(ticket.bulkBytes), latency)
+		a.bulkPacer.EndWork(a.now, int(ticket.bulkBytes), latency, ticket.isStaged)
 	case ticket.class != classRunning:
 	case isDecided || latency > a.getTarget() && !a.peers.isProbing:
 		a.limit.RecordLatency(latency, a.getTarget())

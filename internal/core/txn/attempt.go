@@ -14,8 +14,9 @@ import (
 // startExecution runs an admitted transaction.
 func (t *transaction) startExecution() {
 	t.requestHash, t.coordinator.scratch = format.HashRequest(t.coordinator.scratch, t.operations, t.reads)
-	t.clearForeignVersions()
-	t.beginAttempt()
+	if t.clearForeignVersions(); !t.beginStaging() {
+		t.beginAttempt()
+	}
 }
 
 // clearForeignVersions replaces each version from another cluster with the zero version, which no
@@ -317,8 +318,12 @@ func (t *transaction) finishRequest() {
 }
 
 func (t *transaction) releaseMemory() {
-	t.coordinator.admission.activeBytes -= len(t.payload)
-	t.returnToPool()
+	if t.coordinator.admission.activeBytes -= len(t.payload); t.staged != nil {
+		// The open batch refers to the memory of the payload.
+		t.coordinator.stager.releaseRequest(t.staged)
+	} else {
+		t.returnToPool()
+	}
 }
 
 // checkVoters repeats overdue prepares, and returns a reason to give up, if any.

@@ -30,6 +30,8 @@ type batch struct {
 	// entries are the pinned lock entries that the batch writes, each once.
 	entries  []*lock.Entry
 	rowBytes int
+	// releasedValues are the value records that the batch forgets after its rows.
+	releasedValues []stagedValue
 	// clock is the leader's when the batch was sealed.
 	clock uint64
 	// messages holds the address and payload pairs that wait for the batch.
@@ -122,7 +124,7 @@ func (log *batchLog) scheduleBatch(delay time.Duration) {
 	log.open.dueTime = min(log.open.dueTime, log.now+delay)
 }
 
-// addRecord adds a prepare or decision record to the open batch.
+// addRecord adds a prepare, decision or value record to the open batch.
 func (log *batchLog) addRecord(kind recordKind, body []byte) recordIndex {
 	index := log.indexCount
 	if last := len(log.freeIndexes) - 1; last >= 0 {
@@ -220,6 +222,7 @@ func (log *batchLog) sealIfFull() {
 
 func (log *batchLog) sealBatch() {
 	b := log.open
+	stagedValues := newStagedValueIndex(b.releasedValues)
 	for index, entry := range b.entries {
 		lock.PrefetchAhead(b.entries, index)
 		row := log.locks.GetRow(entry)
@@ -227,10 +230,17 @@ func (log *batchLog) sealBatch() {
 			b.data = codec.AppendBytes(append(b.data, byte(recordDeleteRow)), entry.Key)
 			continue
 		}
+		if staged := stagedValues.findValue(entry.Key, row); staged != nil {
+			b.data = appendStagedRow(b.data, entry.Key, row.Version.Timestamp, staged.recordIndex)
+			continue
+		}
 		log.rowScratch = appendStoredValue(log.rowScratch[:0], entry.Key, row)
 		b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(recordPutRow)), entry.Key), log.rowScratch)
 	}
-	b.clock = log.clock
+	for index := range b.releasedValues {
+		log.forgetRecord(b.releasedValues[index].recordIndex)
+	}
+	b.clock, b.releasedValues = log.clock, nil
 	appendBatchHeader(b.data[:0], log.term, b.sequence, log.clock)
 	log.sealed = append(log.sealed, b)
 	log.openBatch(b.sequence + 1)

@@ -13,6 +13,9 @@ const (
 	elementStep = iota
 	elementRead
 	elementOutcomeRow
+	// elementStagedValue occurs only in a prepare record. It has the recordIndex of the value of the
+	// preceding step.
+	elementStagedValue
 )
 
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
@@ -26,7 +29,7 @@ func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID)
 		switch {
 		case keyShard != shard:
 		case index < len(t.operations):
-			buffer = format.AppendOperation(codec.AppendCount(append(buffer, elementStep), index), &t.operations[index])
+			buffer = appendStep(buffer, index, &t.operations[index])
 		default:
 			buffer = format.AppendReadStamp(append(buffer, elementRead), &t.reads[index-len(t.operations)])
 		}
@@ -34,8 +37,38 @@ func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID)
 	return buffer
 }
 
-// readBranchRequest fills a reset lock request from a branch request, whose memory it retains.
-func readBranchRequest(r *codec.Reader, locks *lock.Request) (isPinned bool) {
+func appendStep(buffer []byte, index int, operation *kv.Operation) []byte {
+	return format.AppendOperation(codec.AppendCount(append(buffer, elementStep), index), operation)
+}
+
+// appendRequest appends the branch request for a prepare record, which refers to the staged values.
+func (b *branch) appendRequest(buffer []byte) []byte {
+	if b.staged == nil {
+		return append(buffer, b.request...)
+	}
+	locks, values := &b.locks, b.staged.values
+	buffer = codec.AppendFlags(format.AppendOwner(buffer, locks.Owner), locks.HoldsOnFailure, b.isPinned)
+	if locks.OutcomeKey != "" {
+		buffer = codec.AppendBytes(append(buffer, elementOutcomeRow), locks.OutcomeKey)
+	}
+	for position, step := range locks.Steps {
+		if len(values) == 0 || values[0].position != position {
+			buffer = appendStep(buffer, step.Index, &step.Operation)
+			continue
+		}
+		step.Value = nil
+		buffer = append(appendStep(buffer, step.Index, &step.Operation), elementStagedValue)
+		buffer, values = codec.AppendUint(buffer, uint64(values[0].recordIndex)), values[1:]
+	}
+	for index := range locks.Reads {
+		buffer = format.AppendReadStamp(append(buffer, elementRead), &locks.Reads[index])
+	}
+	return buffer
+}
+
+// readBranchRequest fills a reset lock request from a branch request, whose memory it retains. staged
+// is nil for a message, and receives the references of a prepare record.
+func readBranchRequest(r *codec.Reader, locks *lock.Request, staged *stagedRequest) (isPinned bool) {
 	locks.Owner = format.ReadOwner(r)
 	r.ReadFlags(&locks.HoldsOnFailure, &isPinned)
 	for r.HasMore() {
@@ -47,6 +80,12 @@ func readBranchRequest(r *codec.Reader, locks *lock.Request) (isPinned bool) {
 			locks.Reads = append(locks.Reads, format.ReadReadStamp(r))
 		case elementOutcomeRow:
 			locks.OutcomeKey = r.ReadString()
+		case elementStagedValue:
+			if staged == nil || len(locks.Steps) == 0 {
+				r.Fail()
+				break
+			}
+			staged.values = append(staged.values, stagedValue{position: len(locks.Steps) - 1, recordIndex: recordIndex(r.ReadUint())})
 		default:
 			r.Fail()
 		}

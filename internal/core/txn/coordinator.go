@@ -25,6 +25,7 @@ type coordinator struct {
 	reader    *reader
 	loader    *rowLoader
 	admission *admission
+	stager    *valueStager
 
 	// transactions are the undecided transactions, by the ID of their current attempt. An attempt is
 	// in at most one of transactions and decisions.

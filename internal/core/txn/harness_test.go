@@ -36,6 +36,7 @@ type harness struct {
 	lastID     uint64
 	// client sends the requests. The messages for stalledClient stay in inFlight.
 	client, stalledClient wire.Address
+	largestBatchBytes     int
 	// isDropped selects the messages between shards that are lost.
 	isDropped func(envelope) bool
 }
@@ -110,7 +111,9 @@ func (h *harness) runFor(duration time.Duration) {
 		for _, engine := range h.engines {
 			h.stores[engine.shard].Poll()
 			for engine.Advance(h.now); engine.HasBatch(); {
-				engine.Apply(h.now, bytes.Clone(engine.TakeBatch()))
+				data := bytes.Clone(engine.TakeBatch())
+				h.largestBatchBytes = max(h.largestBatchBytes, len(data))
+				engine.Apply(h.now, data)
 			}
 			if err := engine.CheckInvariants(); err != nil {
 				h.t.Fatal(err)

@@ -37,6 +37,7 @@ type leader struct {
 	scanner     scanner
 	cuts        cutTable
 	snapshots   snapshotTable
+	stager      valueStager
 	hints       hintLimiter
 	inbox       inbox
 
@@ -59,12 +60,13 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
 	l.reader.largeReads = largeReadQueue{environment: env, log: log, bulkPacer: &admission.bulkPacer}
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
+	l.stager = valueStager{environment: env, log: log, pacer: &admission.bulkPacer}
 	l.coordinator = coordinator{
-		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission,
+		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission, stager: &l.stager,
 		decisions: decisionTable{environment: env, peers: peers, log: log, unacknowledged: make([][]*delivery, env.shards.ShardCount)},
 	}
 	l.participant = participant{
-		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader,
+		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, stager: &l.stager,
 	}
 	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
 	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
@@ -80,13 +82,15 @@ func (l *leader) restoreRecords(records []record) {
 	for index, content := range slices.Backward(records) {
 		switch content.kind {
 		case recordPrepare:
-			l.participant.restoreBranch(recordIndex(index), content.body)
+			l.participant.restoreBranch(recordIndex(index), records)
 		case recordDecision:
 			l.coordinator.decisions.restoreDecision(recordIndex(index), content.body)
+		case recordValue:
 		default:
 			l.log.freeIndexes = append(l.log.freeIndexes, recordIndex(index))
 		}
 	}
+	l.participant.releaseUnusedValues(records)
 }
 
 func (l *leader) handleRequest(request *clientRequest) {
@@ -200,6 +204,8 @@ func (l *leader) advanceTime() time.Duration {
 	for l.admission.queuedCount > 0 && l.admission.admitNext() {
 		l.locks.DispatchEvents()
 	}
+	l.stager.advanceStaging()
+	l.locks.DispatchEvents()
 	return l.getNextDeadline()
 }
 
@@ -229,12 +235,13 @@ func (l *leader) getNextDeadline() time.Duration {
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
 		next = min(next, dueTime)
 	}
-	return min(next, l.reader.largeReads.getNextStartTime(), l.snapshots.getNextDeadline())
+	return min(next, l.reader.largeReads.getNextStartTime(), l.stager.getNextChunkTime(), l.admission.getNextBulkTime(), l.snapshots.getNextDeadline())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.
 func (l *leader) stepDown() {
 	l.admission.stepDown()
+	l.stager.stepDown()
 	l.coordinator.stepDown()
 	l.reader.stepDown()
 	l.scanner.stepDown()

@@ -38,4 +38,7 @@ type Options struct {
 	DisableSnapshotReads bool `yaml:"disable_snapshot_reads"`
 	// DeferAllReads sends every exact read to a snapshot, whatever its keys, so that tests take many.
 	DeferAllReads bool `test:"defer_all_reads"`
+	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the
+	// size of those chunks, so that tests stage small values.
+	StagedChunkBytes int `test:"staged_chunk_bytes"`
 }

@@ -25,6 +25,7 @@ type participant struct {
 	writer *rowWriter
 	reader *reader
 	loader *rowLoader
+	stager *valueStager
 
 	// branches are waiting or prepared. One that holds its locks has a prepare record.
 	branches hashtable.Table[branch]
@@ -52,12 +53,14 @@ type branch struct {
 	recordIndex          recordIndex
 	startTime, queryTime time.Duration
 	isPinned             bool
+	// staged is nil unless the values of the branch have records of their own.
+	staged *stagedRequest
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
 	requestBuffer [40]byte
 	locks         lock.Request
 }
 
-func (p *participant) newBranch(id attemptID, request []byte) (b *branch, err error) {
+func (p *participant) newBranch(id attemptID, request []byte, staged *stagedRequest) (b *branch, err error) {
 	if b = p.pool.Get(); b.request == nil {
 		b.request = b.requestBuffer[:]
 	}
@@ -65,7 +68,7 @@ func (p *participant) newBranch(id attemptID, request []byte) (b *branch, err er
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.origin, id.sequence}
 	r := codec.NewReader(b.request)
-	b.isPinned = readBranchRequest(&r, &b.locks)
+	b.isPinned = readBranchRequest(&r, &b.locks, staged)
 	return b, r.Finish()
 }
 
@@ -79,7 +82,7 @@ func (p *participant) addBranch(b *branch) {
 // first row into the CPU cache. It returns nil for a malformed message.
 func (p *participant) readPrepare(from wire.Address, id attemptID, r *codec.Reader) *branch {
 	coordinatorClock, timeout := r.ReadUint(), time.Duration(r.ReadUint()<<timeoutShift)
-	b, err := p.newBranch(id, r.ReadRest())
+	b, err := p.newBranch(id, r.ReadRest(), nil)
 	if err != nil || r.Finish() != nil || p.validateBranchOwnership(&b.locks) != nil {
 		r.Fail()
 		return nil
@@ -105,6 +108,15 @@ func (p *participant) handlePrepare(b *branch) {
 	switch {
 	case !p.log.canLogSteps(b.locks.Steps):
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
+	case b.beginStaging():
+		b.sendVote(&vote{kind: voteLoading})
+	default:
+		b.loadRows()
+	}
+}
+
+func (b *branch) loadRows() {
+	switch p := b.participant; {
 	case p.locks.LoadCachedRows(&b.locks):
 		b.HandleLoaded()
 	case !p.loader.acceptsLoad(b.timeout):
@@ -145,7 +157,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	case lock.Granted:
 		b.voteTimestamp = p.log.takeTimestamp()
 		p.scratch = format.AppendFailure(codec.AppendUint(b.id.appendTo(p.scratch[:0]), b.voteTimestamp), &b.locks.Failure)
-		p.scratch = append(p.scratch, b.request...)
+		p.scratch = b.appendRequest(p.scratch)
 		b.recordIndex = p.log.addRecord(recordPrepare, p.scratch)
 		p.counters.Prepares++
 		b.repeatVote()
@@ -214,19 +226,27 @@ func (b *branch) abortBranch() {
 func (b *branch) removeBranch() {
 	b.participant.branches.Remove(b.id.getHash(), b)
 	b.participant.peers.getPeer(b.id.getShard()).endWork()
-	if cap(b.request) <= maxPooledBytes {
+	if b.staged != nil {
+		// The open batch refers to the memory of the request.
+		b.participant.stager.releaseRequest(b.staged)
+	} else if cap(b.request) <= maxPooledBytes {
 		b.participant.pool.Put(b)
 	}
 }
 
-func (p *participant) restoreBranch(index recordIndex, body []byte) {
-	r := codec.NewReader(body)
+func (p *participant) restoreBranch(index recordIndex, records []record) {
+	r := codec.NewReader(records[index].body)
 	id, voteTimestamp, failure := readAttemptID(&r), r.ReadUint(), format.ReadFailure(&r)
-	b, err := p.newBranch(id, r.ReadRest())
+	var staged stagedRequest
+	b, err := p.newBranch(id, r.ReadRest(), &staged)
 	if err != nil {
 		r.Fail()
 	}
 	mustFinishRecord(&r, "prepare", id)
+	if len(staged.values) > 0 {
+		b.staged = &staged
+		staged.attachValues(b.locks.Steps, records)
+	}
 	b.voteTimestamp, b.locks.Failure = voteTimestamp, failure
 	b.recordIndex, b.queryTime = index, p.now-resendInterval
 	p.addBranch(b)

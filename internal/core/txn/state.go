@@ -9,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // recordKind starts each record of a batch. A batch is its term, sequence number and clock, as
@@ -35,6 +36,10 @@ const (
 	// recordCutOpen has a cut's timestamp and the number of its rows, and recordCutClose the timestamp.
 	recordCutOpen
 	recordCutClose
+	// recordValue has a recordIndex and the value of a put that has yet to commit.
+	recordValue
+	// recordPutStagedRow has a key, the timestamp of its version, and the recordIndex of its value.
+	recordPutStagedRow
 )
 
 // recordIndex is an index into replicatedState.records, at most one above the highest used before.
@@ -51,6 +56,10 @@ func appendRecord(buffer []byte, kind recordKind, index recordIndex, body []byte
 		buffer = codec.AppendBytes(buffer, body)
 	}
 	return buffer
+}
+
+func appendStagedRow(buffer []byte, key string, timestamp uint64, index recordIndex) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(append(buffer, byte(recordPutStagedRow)), key), timestamp), uint64(index))
 }
 
 func appendFormatRecord(buffer []byte, version format.Version) []byte {
@@ -83,7 +92,8 @@ type replicatedState struct {
 	// formatVersion is 0 until the first format record.
 	formatVersion format.Version
 	// openCuts has the timestamps of the cuts that are opened and not closed.
-	openCuts []uint64
+	openCuts   []uint64
+	rowScratch []byte
 }
 
 func (s *replicatedState) getFormatVersion() format.Version {
@@ -107,13 +117,27 @@ func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, seque
 			if s.formatVersion = max(s.formatVersion, format.Version(r.ReadUint8())); s.formatVersion > format.CurrentVersion {
 				return term, sequence, fmt.Errorf("the shard has format version %d, and this build supports up to %d", s.formatVersion, format.CurrentVersion)
 			}
-		case s.formatVersion >= format.Version2:
-			s.applyCutRecord(kind, &r, views)
-		default:
+		case s.formatVersion < format.Version2:
 			r.Fail()
+		case kind == recordValue:
+			s.applyRecord(kind, &r)
+		case kind == recordPutStagedRow && views != nil:
+			s.applyStagedRow(&r, views.rows)
+		default:
+			s.applyCutRecord(kind, &r, views)
 		}
 	}
 	return term, sequence, r.Finish()
+}
+
+func (s *replicatedState) applyStagedRow(r *codec.Reader, rows rowstore.Rows) {
+	key, timestamp, index := r.ReadString(), r.ReadUint(), r.ReadUint()
+	if index >= uint64(len(s.records)) || s.records[index].kind != recordValue {
+		r.Fail()
+		return
+	}
+	s.rowScratch = format.AppendRow(s.rowScratch[:0], &kv.Row{Kind: kv.RowBytes, Version: kv.Version{Timestamp: timestamp}, Value: s.records[index].body})
+	rows.Put(key, s.rowScratch)
 }
 
 func (s *replicatedState) applyCutRecord(kind recordKind, r *codec.Reader, views *viewTable) {

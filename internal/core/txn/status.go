@@ -61,7 +61,8 @@ type Status struct {
 	FormatVersion format.Version `json:"format_version"`
 	// CommitLatency is the time from the arrival of a transaction to its durable decision.
 	CommitLatency histogram.Latency `json:"commit_latency"`
-	// PreparedCount and DecisionCount are the applied records that have not been forgotten.
+	// PreparedCount and DecisionCount are the applied records that have not been forgotten. The first
+	// includes staged values.
 	PreparedCount int `json:"prepared_count"`
 	DecisionCount int `json:"decision_count"`
 	// ActiveCount and QueuedCount are the transactions that this leader runs and has yet to admit.
@@ -80,7 +81,8 @@ type Status struct {
 // GetStatus returns a description that shares no memory with the engine.
 func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
-		Counters: e.counters, Clock: e.state.clock, FormatVersion: e.GetFormatVersion(), PreparedCount: e.state.countRecords(recordPrepare), DecisionCount: e.state.countRecords(recordDecision),
+		Counters: e.counters, Clock: e.state.clock, FormatVersion: e.GetFormatVersion(), PreparedCount: e.state.countRecords(recordPrepare) + e.state.countRecords(recordValue),
+		DecisionCount: e.state.countRecords(recordDecision),
 		CommitLatency: e.commitLatency,
 	}
 	l := e.leader

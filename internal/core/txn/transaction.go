@@ -36,6 +36,8 @@ type transaction struct {
 	requestHash  uint64
 	fingerprint  uint64
 	attemptCount int
+	// staged is nil unless the values for the coordinator's own shard have records of their own.
+	staged *stagedRequest
 
 	locks lock.Request
 }

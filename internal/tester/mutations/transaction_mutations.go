@@ -43,7 +43,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "new-leader-forgets-locks", promise: 2, path: "internal/core/txn/leader.go",
-		original:    "l.participant.restoreBranch(recordIndex(index), content.body)",
+		original:    "l.participant.restoreBranch(recordIndex(index), records)",
 		replacement: "l.log.open.data = appendRecord(l.log.open.data, recordForget, recordIndex(index), nil); l.log.scheduleBatch(0)",
 	},
 	{
@@ -85,6 +85,16 @@ var transactionMutations = []mutation{
 		name: "scan-ignores-prepared-writer", promise: 1, path: "internal/core/txn/scan.go",
 		original:    "return step.Kind.IsWrite() &&",
 		replacement: "return false &&",
+	},
+	{
+		name: "new-leader-forgets-staged-values", promise: 2, path: "internal/core/txn/staging.go",
+		original:    "isUsed[staged.recordIndex] = true",
+		replacement: "isUsed[staged.recordIndex] = false",
+	},
+	{
+		name: "staged-value-replaces-later-write", promise: 1, path: "internal/core/txn/staging.go",
+		original:    "bytes.Equal(staged.value, row.Value)",
+		replacement: "!bytes.Equal(nil, row.Value)",
 	},
 	{
 		name: "backup-misses-late-delta", promise: 1, path: "internal/core/txn/cut.go",

@@ -88,6 +88,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableReadGroups:     random.IntN(8) == 0,
 			DisableSnapshotReads:  random.IntN(8) == 0,
 			DeferAllReads:         random.IntN(3) == 0,
+			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
