@@ -22,7 +22,7 @@ const (
 // are all in memory, so to the protocol the wait is a network delay.
 //
 // A fetch keeps largeReadBytes of large values. One that has more learns their sizes, waits in the
-// largeReadQueue, and loads them again in one step, so that few such fetches hold memory at a time.
+// readPacer, and loads them again in one step, so that few such fetches hold memory at a time.
 type deferredRead struct {
 	loadHandler
 	reader      *reader

@@ -116,6 +116,27 @@ func TestLargeReadsArePacedBehindPurchases(t *testing.T) {
 	h.expectIdle()
 }
 
+func TestBurstOfMediumReadsIsSpreadOverIterations(t *testing.T) {
+	const readCount, rowCount = 50, kv.MaxReadBytes / kv.MaxValueBytes
+	h := newStockedHarness(t, 1)
+	keys := h.storeRows("row", rowCount, kv.MaxValueBytes)
+	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
+	for range 10 {
+		h.sendRead(keys...)
+	}
+	h.runFor(2 * time.Millisecond)
+	startTime, lastID := h.now, uint64(0)
+	for range readCount {
+		lastID = h.sendRead(keys[0])
+	}
+	if heldBytes := len(h.engines[1].leader.log.open.messages); heldBytes > 1<<20 {
+		t.Errorf("one iteration copied %d bytes of answers, expected at most 1 MiB", heldBytes)
+	}
+	if h.expectValues(lastID, 1, kv.MaxValueBytes); h.now-startTime > 150*time.Millisecond {
+		t.Errorf("the last read took %v, expected at most 150ms, without a wait behind the large reads", h.now-startTime)
+	}
+}
+
 func TestAnswersFollowTheRateAtWhichTheirClientReads(t *testing.T) {
 	const readCount, rowCount = 200, kv.MaxReadBytes / kv.MaxValueBytes
 	// The transport disconnects a client with this much unsent output.

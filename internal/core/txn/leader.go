@@ -58,7 +58,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	}
 	l.writer = rowWriter{locks: locks, log: log, snapshots: &l.snapshots}
 	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
-	l.reader.largeReads = largeReadQueue{environment: env, log: log, bulkPacer: &admission.bulkPacer}
+	l.reader.largeReads = newReadPacer(log, &admission.bulkPacer)
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.stager = valueStager{environment: env, log: log, pacer: &admission.bulkPacer}
 	l.coordinator = coordinator{
@@ -193,7 +193,7 @@ func (l *leader) advanceTime() time.Duration {
 		l.nextWound = l.now + lock.WoundGrace
 		l.locks.WoundHolders(l.now)
 	}
-	if request := l.reader.largeReads.takeDueRead(); request != nil {
+	for request := l.reader.largeReads.takeDueRead(); request != nil; request = l.reader.largeReads.takeDueRead() {
 		l.reader.handleRead(request)
 	}
 	l.locks.DispatchLongQueues()

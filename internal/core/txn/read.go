@@ -34,7 +34,7 @@ type reader struct {
 	fetches       []*fetch
 	ownerFetches  map[lock.Owner][]*fetch
 	deferredReads []*deferredRead
-	largeReads    largeReadQueue
+	largeReads    readPacer
 	grouper       readGrouper
 	leases        leaseTracker
 	// awaitedCount is the number of fetches with isAwaited.

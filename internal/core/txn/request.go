@@ -14,7 +14,7 @@ type clientRequest struct {
 	wire.Request
 	replyTo replyAddress
 	payload []byte
-	// isPaced is true for a fetch that the largeReadQueue has admitted.
+	// isPaced is true for a fetch that the readPacer has admitted.
 	isPaced bool
 }
 
