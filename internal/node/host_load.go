@@ -14,10 +14,11 @@ const (
 	minProbeSleep = 10 * time.Millisecond
 	// A sleep that ends more than lateWakeDelay late counts as a stall, for at most maxStallWeight.
 	// The limit keeps one pause from outweighing the other samples.
-	lateWakeDelay, maxStallWeight = 2 * time.Millisecond, 100 * time.Millisecond
+	lateWakeDelay, maxStallWeight = time.Millisecond, 100 * time.Millisecond
 	// stallAverageTime and cpuAverageTime are the time constants of the moving averages.
 	stallAverageTime, cpuAverageTime = 700 * time.Millisecond, time.Second
-	hostLoadInterval                 = 200 * time.Millisecond
+	// probeSleepCount is the number of sleeps between two reports, which take about 200 ms.
+	probeSleepCount = 13
 )
 
 // cpuTimes are the cumulative seconds of the cores that the process may use.
@@ -76,18 +77,19 @@ func (n *node) measureHostLoad(ctx context.Context) {
 	}
 	var meter hostLoadMeter
 	for ctx.Err() == nil {
-		sleep, startTime := minProbeSleep+rand.N(minProbeSleep), n.getUptime()
-		time.Sleep(sleep)
-		now := n.getUptime()
-		if meter.recordWake(sleep, now-startTime-sleep); now < meter.lastTime+hostLoadInterval {
-			continue
+		var sleeps [probeSleepCount]time.Duration
+		for index := range sleeps {
+			sleeps[index] = minProbeSleep + rand.N(minProbeSleep)
+		}
+		for index, duration := range measureSleeps(sleeps) {
+			meter.recordWake(sleeps[index], duration-sleeps[index])
 		}
 		times, err := readCPUTimes()
 		if err != nil {
 			n.Logger.Warn("leaders will not leave this host when it is slow or crowded", "error", err)
 			return
 		}
-		meter.recordCounters(now, times, readCPUTime())
+		meter.recordCounters(n.getUptime(), times, readCPUTime())
 		if loop, err := n.getLoop(); err == nil {
 			load := meter.getLoad()
 			// The loop runs the task when a heartbeat next wakes it. If its queue is full, it has older measurements.

@@ -2,6 +2,13 @@
 
 package node
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 func readCPUTimes() (cpuTimes, error) { return cpuTimes{}, errors.ErrUnsupported }
+
+func measureSleeps(sleeps [probeSleepCount]time.Duration) [probeSleepCount]time.Duration {
+	return sleeps
+}

@@ -98,7 +98,7 @@ func TestEqualHostsMoveNoLeader(t *testing.T) {
 }
 
 func TestLeaderStaysUnlessAnotherHostHasRoom(t *testing.T) {
-	busyLoad := replica.HostLoad{SparePercent: 28, CoreCount: 8}
+	busyLoad := replica.HostLoad{SparePercent: 26, CoreCount: 8}
 	for _, loads := range [][]replica.HostLoad{{slowLoad, {CoreCount: 8}, {}}, {crowdedLoad, busyLoad, slowLoad}} {
 		startGroupOnHosts(t, loads).expectTransferCount(time.Minute, 0)
 	}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The runtime keeps both functions available to other packages; see go.dev/issue/67401.
+
+//go:linkname enterBlockingSyscall runtime.entersyscallblock
+func enterBlockingSyscall()
+
+//go:linkname exitSyscall runtime.exitsyscall
+func exitSyscall()
+
+// measureSleeps performs the sleeps one after another, and returns how long each took.
+//
+// The thread gives up its P for the whole series, so only the kernel can delay it. With time.Sleep,
+// half of the wake-ups in a busy leader wait for its event loop. See journal/leader-placement.md.
+func measureSleeps(sleeps [probeSleepCount]time.Duration) (durations [probeSleepCount]time.Duration) {
+	var timeouts [probeSleepCount]unix.Timespec
+	var clockReadings [probeSleepCount + 1]unix.Timespec
+	for index, sleep := range sleeps {
+		timeouts[index] = unix.NsecToTimespec(int64(sleep))
+	}
+	sleepWithoutProcessor(&timeouts, &clockReadings)
+	for index := range durations {
+		durations[index] = time.Duration(clockReadings[index+1].Nano() - clockReadings[index].Nano())
+	}
+	return durations
+}
+
+// sleepWithoutProcessor must not grow the stack, allocate or write a pointer, as in package syscall.
+//
+//go:nosplit
+//go:norace
+func sleepWithoutProcessor(timeouts *[probeSleepCount]unix.Timespec, clockReadings *[probeSleepCount + 1]unix.Timespec) {
+	enterBlockingSyscall()
+	for index := range clockReadings {
+		// Neither call fails with these arguments. A signal shortens a sleep, which then counts as punctual.
+		_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&clockReadings[index])), 0)
+		if index < len(timeouts) {
+			_, _, _ = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeouts[index])), 0, 0)
+		}
+	}
+	exitSyscall()
+}
