@@ -21,31 +21,40 @@ const maxBatchBytes = batchPoolBytes * 7 / 8
 
 const typicalResultBytes = 80
 
-// resultQueue passes finished items from the SDK's goroutines to the goroutine of their call.
+// resultQueue passes results from the SDK's goroutines to the goroutine of their call.
 type resultQueue struct {
-	mutex sync.Mutex
-	items []batchItem
-	// changed has a value if items has become non-empty since the last receive.
+	mutex   sync.Mutex
+	results []itemResult
+	// changed has a value if results has become non-empty since the last receive.
 	changed chan struct{}
 }
 
-func (q *resultQueue) addItem(item batchItem) {
+func (q *resultQueue) addResult(result *itemResult) {
 	q.mutex.Lock()
-	q.items = append(q.items, item)
-	isFirst := len(q.items) == 1
+	q.results = append(q.results, *result)
+	isFirst := len(q.results) == 1
 	q.mutex.Unlock()
 	if isFirst {
 		sendSignal(q.changed)
 	}
 }
 
-// takeItems returns the finished items, and collects further ones in the memory of spare.
-func (q *resultQueue) takeItems(spare []batchItem) (items []batchItem) {
+// takeResults returns the queued results, and collects further ones in the memory of spare.
+func (q *resultQueue) takeResults(spare []itemResult) (results []itemResult) {
 	clear(spare)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	items, q.items = q.items, spare[:0]
-	return items
+	results, q.results = q.results, spare[:0]
+	return results
+}
+
+// releaseMemory frees the capacity of an empty queue.
+func (q *resultQueue) releaseMemory() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.results) == 0 {
+		q.results = nil
+	}
 }
 
 // sendSignal gives a value to a channel of capacity 1, unless it has one.
@@ -98,28 +107,23 @@ func (r *batchRunner) startRequests(ctx context.Context, message []byte, default
 		return err
 	}
 	timeout := min(cmp.Or(batch.Timeout, defaultTimeout), maxCallTimeout) - time.Since(arrivalTime)
-	submitter := itemSubmitter{store: store, timeout: cmp.Or(min(timeout, cmp.Or(computeCallTimeout(ctx), timeout)), -1)}
+	submitter := itemSubmitter{store: store, queue: &r.queue, timeout: cmp.Or(min(timeout, cmp.Or(computeCallTimeout(ctx), timeout)), -1)}
 	for index, request := range batch.Elements {
-		item := r.acquireItem()
-		*item.getState() = itemState{index: r.nextIndex, reservedBytes: itemBytes[index], queue: &r.queue}
+		r.startRequest(&submitter, batchItem{index: r.nextIndex, reservedBytes: itemBytes[index]}, request)
 		r.nextIndex++
-		item.startRequest(&submitter, request)
 	}
 	return nil
 }
 
-// encodeResponse releases items, and returns a message with their results and the sum of their reservedBytes.
-func (r *batchRunner) encodeResponse(items []batchItem) (response []byte, reservedBytes int64) {
-	response = make([]byte, 0, typicalResultBytes*len(items))
-	for _, item := range items {
-		result, label := item.buildResult(&r.scratch)
-		response = apiwire.AppendMessageElement(response, result)
+func (r *batchRunner) encodeResponse(results []itemResult) []byte {
+	response := make([]byte, 0, typicalResultBytes*len(results))
+	for index := range results {
+		message, label := r.buildMessage(&results[index], &r.scratch)
+		response = apiwire.AppendMessageElement(response, message)
 		r.counter.addResult(label)
-		reservedBytes += item.getState().reservedBytes
-		item.releaseItem()
 	}
 	r.counter.flushRun()
-	return response, reservedBytes
+	return response
 }
 
 // newBatchMethod returns a method that answers one message of requests with all their results.
@@ -135,16 +139,15 @@ func newBatchMethod[Request, Response proto.Message](
 			return nil, convertError(err)
 		}
 		// A canceled call also waits, so that its reservation lasts as long as its requests.
-		items := make([]batchItem, runner.nextIndex)
-		var finished []batchItem
-		for remainingCount := len(items); remainingCount > 0; remainingCount -= len(finished) {
+		results := make([]itemResult, runner.nextIndex)
+		var finished []itemResult
+		for remainingCount := len(results); remainingCount > 0; remainingCount -= len(finished) {
 			<-runner.queue.changed
-			finished = runner.queue.takeItems(finished)
-			for _, item := range finished {
-				items[item.getState().index] = item
+			finished = runner.queue.takeResults(finished)
+			for index := range finished {
+				results[finished[index].index] = finished[index]
 			}
 		}
-		response, _ := runner.encodeResponse(items)
-		return &apiwire.Encoded[Response]{Data: response}, nil
+		return &apiwire.Encoded[Response]{Data: runner.encodeResponse(results)}, nil
 	}
 }

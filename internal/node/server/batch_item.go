@@ -10,41 +10,45 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // itemOverheadBytes is the memory of one request of a batch and of its result, besides the text that they repeat.
 const itemOverheadBytes = 640
 
-// batchItem executes one request of a batch or stream, and holds its result.
-type batchItem interface {
-	getState() *itemState
-	// startRequest adds the item to its queue exactly once, on any goroutine. It does not retain request.
-	startRequest(submitter *itemSubmitter, request []byte)
-	// buildResult returns a message that is valid until releaseItem or the next use of scratch, and its label in metrics.
-	buildResult(scratch *commitScratch) (result proto.Message, label string)
-	releaseItem()
-}
-
-// itemState is what a batchItem of every method has.
-type itemState struct {
+// batchItem identifies one request of a batch or stream.
+type batchItem struct {
 	index         uint64
 	reservedBytes int64
-	queue         *resultQueue
-	err           error
 }
 
-func (s *itemState) getState() *itemState { return s }
+// itemResult is a finished request. Results are passed by value, in arrays, because each object that three
+// goroutines write in turn costs several CPU cache misses. See journal/api-streams.md.
+type itemResult struct {
+	batchItem
+	err error
+	// transactionID, outcome and retryToken are set for a commit, and keys and bounds for a bounds read.
+	transactionID string
+	outcome       kv.Outcome
+	retryToken    []byte
+	keys          []string
+	bounds        []kv.Bounds
+}
 
-// itemKind creates the items of a batch method and of its stream method.
+// itemKind executes the requests of a batch method and of its stream method.
 type itemKind struct {
-	acquireItem func() batchItem
-	// estimateBytes returns the memory of an item from its start until its result is sent.
+	// estimateBytes returns the memory of a request from its start until its result is sent.
 	estimateBytes func(request []byte) int
+	// startRequest adds one result to the submitter's queue, on any goroutine. It does not retain request.
+	startRequest func(submitter *itemSubmitter, item batchItem, request []byte)
+	// buildMessage returns a message that is valid until the next use of scratch, and its label in metrics.
+	buildMessage func(result *itemResult, scratch *commitScratch) (message proto.Message, label string)
 }
 
 // itemSubmitter is what the requests of one message share. One goroutine uses it.
 type itemSubmitter struct {
 	store   *client.Client
+	queue   *resultQueue
 	timeout time.Duration
 	// commit is reused for each request.
 	commit apiwire.CommitRequest

@@ -14,41 +14,31 @@ import (
 // boundsBytes is the memory of the result for one key.
 const boundsBytes = 256
 
-var boundsKind = itemKind{
-	acquireItem: func() batchItem { return new(boundsItem) },
-	estimateBytes: func(request []byte) int {
-		return itemOverheadBytes + 2*len(request) + boundsBytes*apiwire.CountKeys(request)
-	},
+var boundsKind = itemKind{estimateBytes: estimateBoundsBytes, startRequest: startBoundsRead, buildMessage: buildBoundsMessage}
+
+func estimateBoundsBytes(request []byte) int {
+	return itemOverheadBytes + 2*len(request) + boundsBytes*apiwire.CountKeys(request)
 }
 
-// boundsItem runs one GetBounds request.
-type boundsItem struct {
-	itemState
-	request apiwire.BoundsRequest
-	bounds  []kv.Bounds
-}
-
-func (b *boundsItem) startRequest(submitter *itemSubmitter, encoded []byte) {
-	if err := b.request.Decode(bytes.Clone(encoded)); err != nil {
-		b.handleBounds(nil, err)
+func startBoundsRead(submitter *itemSubmitter, item batchItem, encoded []byte) {
+	var request apiwire.BoundsRequest
+	err := request.Decode(bytes.Clone(encoded))
+	queue, keys := submitter.queue, request.Keys
+	if err != nil {
+		queue.addResult(&itemResult{batchItem: item, err: err})
 		return
 	}
-	submitter.store.GetBoundsAsync(submitter.getOptions(b.request.MinTimestamp), b.request.Keys, b.handleBounds)
+	submitter.store.GetBoundsAsync(submitter.getOptions(request.MinTimestamp), keys, func(bounds []kv.Bounds, err error) {
+		queue.addResult(&itemResult{batchItem: item, keys: keys, bounds: slices.Clone(bounds), err: err})
+	})
 }
 
-func (b *boundsItem) handleBounds(bounds []kv.Bounds, err error) {
-	b.bounds, b.err = slices.Clone(bounds), err
-	b.queue.addItem(b)
-}
-
-func (b *boundsItem) buildResult(*commitScratch) (_ proto.Message, label string) {
-	result := &puckettv1.GetBoundsResult{Index: b.index}
-	if b.err != nil {
-		result.Error = encodeItemError(b.err)
-		return result, result.Error.Code
+func buildBoundsMessage(result *itemResult, _ *commitScratch) (_ proto.Message, label string) {
+	message := &puckettv1.GetBoundsResult{Index: result.index}
+	if result.err != nil {
+		message.Error = encodeItemError(result.err)
+		return message, message.Error.Code
 	}
-	result.Bounds = encodeAllBounds(b.request.Keys, b.bounds)
-	return result, resultOK
+	message.Bounds = encodeAllBounds(result.keys, result.bounds)
+	return message, resultOK
 }
-
-func (*boundsItem) releaseItem() {}

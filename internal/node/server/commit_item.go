@@ -4,8 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"sync"
-	"unsafe"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,85 +14,65 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-var commitKind = itemKind{
-	acquireItem: func() batchItem { return commitItems.Get().(*commitItem) },
-	estimateBytes: func(request []byte) int {
-		if apiwire.HasToken(request) {
-			return callOverheadBytes + 2*len(request)
-		}
-		return itemOverheadBytes + len(request)
-	},
-}
+var commitKind = itemKind{estimateBytes: estimateCommitBytes, startRequest: startCommit, buildMessage: buildCommitMessage}
 
-var commitItems = sync.Pool{New: func() any {
-	item := new(commitItem)
-	item.onOutcome = item.handleOutcome
-	return item
-}}
-
-// commitItem runs a commit without a token with no allocation and no goroutine.
-type commitItem struct {
-	itemState
-	transactionID []byte
-	outcome       kv.Outcome
-	retryToken    []byte
-	// onOutcome is a method value that is allocated once.
-	onOutcome func(kv.Outcome, error)
-}
-
-func (c *commitItem) startRequest(submitter *itemSubmitter, encoded []byte) {
-	request := &submitter.commit
-	err := request.Decode(encoded)
-	if c.transactionID = c.transactionID[:0]; kv.ValidateTransactionID(request.TransactionID) == nil {
-		c.transactionID = append(c.transactionID, request.TransactionID...)
+func estimateCommitBytes(request []byte) int {
+	if apiwire.HasToken(request) {
+		return callOverheadBytes + 2*len(request)
 	}
+	return itemOverheadBytes + len(request)
+}
+
+// startCommit needs a goroutine only for a request with a token.
+func startCommit(submitter *itemSubmitter, item batchItem, encoded []byte) {
+	request, queue := &submitter.commit, submitter.queue
+	err := request.Decode(encoded)
+	transactionID := cloneValidID(request.TransactionID)
 	switch options := submitter.getOptions(request.MinTimestamp); {
 	case err != nil:
-		c.handleOutcome(kv.Outcome{}, err)
+		queue.addResult(&itemResult{batchItem: item, transactionID: transactionID, err: err})
 	case len(request.Token) == 0:
-		submitter.store.CommitAsync(options, request.TransactionID, request.Operations, c.onOutcome)
+		submitter.store.CommitAsync(options, request.TransactionID, request.Operations, func(outcome kv.Outcome, err error) {
+			queue.addResult(&itemResult{batchItem: item, transactionID: transactionID, outcome: outcome, err: err})
+		})
 	default:
-		go c.commitFetched(submitter.store.WithOptions(options), bytes.Clone(encoded))
+		go commitFetched(submitter.store.WithOptions(options), queue, itemResult{batchItem: item, transactionID: transactionID}, bytes.Clone(encoded))
 	}
 }
 
-func (c *commitItem) commitFetched(store *client.Client, encoded []byte) {
+// cloneValidID returns an empty string for an ID that a response cannot repeat.
+func cloneValidID(transactionID string) string {
+	if kv.ValidateTransactionID(transactionID) != nil {
+		return ""
+	}
+	return strings.Clone(transactionID)
+}
+
+func commitFetched(store *client.Client, queue *resultQueue, result itemResult, encoded []byte) {
 	var request apiwire.CommitRequest
-	var outcome kv.Outcome
-	err := request.Decode(encoded)
-	if err == nil {
-		outcome, c.retryToken, err = store.CommitFetched(context.Background(), request.Token, request.TransactionID, request.Operations...)
+	if result.err = request.Decode(encoded); result.err == nil {
+		result.outcome, result.retryToken, result.err = store.CommitFetched(context.Background(), request.Token, request.TransactionID, request.Operations...)
 	}
-	c.handleOutcome(outcome, err)
-}
-
-func (c *commitItem) handleOutcome(outcome kv.Outcome, err error) {
-	c.outcome, c.err = outcome, err
-	c.queue.addItem(c)
+	queue.addResult(&result)
 }
 
 // commitScratch is reused for the results of one call.
 type commitScratch struct {
-	result  puckettv1.CommitResult
+	message puckettv1.CommitResult
 	outcome puckettv1.Outcome
 }
 
-func (c *commitItem) buildResult(scratch *commitScratch) (_ proto.Message, label string) {
-	result := &scratch.result
-	*result = puckettv1.CommitResult{Index: c.index, TransactionId: unsafe.String(unsafe.SliceData(c.transactionID), len(c.transactionID))}
-	if c.err == nil {
-		result.Outcome = &scratch.outcome
-		fillOutcome(result.Outcome, &c.outcome, c.retryToken)
-		return result, c.outcome.Status.String()
+func buildCommitMessage(result *itemResult, scratch *commitScratch) (_ proto.Message, label string) {
+	message := &scratch.message
+	*message = puckettv1.CommitResult{Index: result.index, TransactionId: result.transactionID}
+	if result.err == nil {
+		message.Outcome = &scratch.outcome
+		fillOutcome(message.Outcome, &result.outcome, result.retryToken)
+		return message, result.outcome.Status.String()
 	}
-	if mismatch, isMismatch := errors.AsType[*client.MismatchError](c.err); isMismatch {
-		result.Outcome = encodeOutcome(&mismatch.Outcome, nil)
+	if mismatch, isMismatch := errors.AsType[*client.MismatchError](result.err); isMismatch {
+		message.Outcome = encodeOutcome(&mismatch.Outcome, nil)
 	}
-	result.Error = encodeItemError(c.err)
-	return result, result.Error.Code
-}
-
-func (c *commitItem) releaseItem() {
-	c.itemState, c.outcome.Failure.Key, c.retryToken = itemState{}, "", nil
-	commitItems.Put(c)
+	message.Error = encodeItemError(result.err)
+	return message, message.Error.Code
 }

@@ -37,7 +37,7 @@ type itemStream[Request, Response proto.Message] struct {
 	*batchRunner
 	meter      *meteredStream
 	connection connect.StreamingHandlerConn
-	// pendingBytes is the sum of reservedBytes of the items that have started and are not released.
+	// pendingBytes is the sum of reservedBytes of the items that have started and whose results are not sent.
 	pendingBytes atomic.Int64
 	// released has a value if pendingBytes has decreased since the last receive.
 	released chan struct{}
@@ -71,7 +71,7 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 	sendErr := s.connection.Send(nil) // It sends the headers.
 	var receiveErr error
 	var nextSendTime time.Time
-	var items []batchItem
+	var results []itemResult
 	for receiveResult != nil || s.pendingBytes.Load() > 0 {
 		if sendErr != nil {
 			stopReceiving(sendErr)
@@ -83,8 +83,11 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 			if s.pendingBytes.Load() >= minPacedBytes {
 				time.Sleep(time.Until(nextSendTime))
 			}
-			items, nextSendTime = s.queue.takeItems(items), time.Now().Add(sendInterval)
-			sendErr = s.sendResults(items, sendErr)
+			results, nextSendTime = s.queue.takeResults(results), time.Now().Add(sendInterval)
+			if sendErr = s.sendResults(results, sendErr); s.pendingBytes.Load() == 0 {
+				results = nil
+				s.queue.releaseMemory()
+			}
 		}
 	}
 	return cmp.Or(sendErr, receiveErr)
@@ -139,21 +142,20 @@ func (s *itemStream[Request, Response]) reserveItems(ctx context.Context, byteCo
 	return err
 }
 
-// sendResults releases items. It returns the first error of sending, after which it sends nothing.
-func (s *itemStream[Request, Response]) sendResults(items []batchItem, sendErr error) error {
-	for len(items) > 0 {
-		itemCount := 0
-		for byteCount := int64(0); itemCount < len(items) && byteCount < maxResponseItemBytes; itemCount++ {
-			byteCount += items[itemCount].getState().reservedBytes
+// sendResults ends the reservations of results. It returns the first error of sending, after which it sends nothing.
+func (s *itemStream[Request, Response]) sendResults(results []itemResult, sendErr error) error {
+	for len(results) > 0 {
+		resultCount, reservedBytes := 0, int64(0)
+		for ; resultCount < len(results) && reservedBytes < maxResponseItemBytes; resultCount++ {
+			reservedBytes += results[resultCount].reservedBytes
 		}
-		response, releasedBytes := s.encodeResponse(items[:itemCount])
-		if sendErr == nil {
+		if response := s.encodeResponse(results[:resultCount]); sendErr == nil {
 			sendErr = s.connection.Send(&apiwire.Encoded[Response]{Data: response})
 		}
-		s.meter.batchPool.releaseBytes(s.meter, releasedBytes)
-		s.pendingBytes.Add(-releasedBytes)
+		s.meter.batchPool.releaseBytes(s.meter, reservedBytes)
+		s.pendingBytes.Add(-reservedBytes)
 		sendSignal(s.released)
-		items = items[itemCount:]
+		results = results[resultCount:]
 	}
 	return sendErr
 }

@@ -17,7 +17,7 @@ import (
 const (
 	streamRatePerGatewayCore = 50_000
 	ratePerStream            = 150_000
-	callRatePerGateway       = 20_000
+	callRatePerGateway       = 8_000
 	// callGatewayCoreCount is the size of a gateway for unary calls.
 	callGatewayCoreCount = 3
 )
