@@ -29,9 +29,10 @@ type Report struct {
 	CheckSeconds      float64 `json:"check_seconds"`
 	CheckedOperations int64   `json:"checked_operations"`
 	CheckedRows       int64   `json:"checked_rows"`
-	// CPUSeconds and PeakMemoryBytes are sums over the nodes.
+	// CPUSeconds and PeakMemoryBytes are sums over the nodes. CPUSeconds also includes GatewayCPUSeconds.
 	CPUSeconds          float64 `json:"cpu_seconds"`
 	PeakMemoryBytes     int64   `json:"peak_memory_bytes"`
+	GatewayCPUSeconds   float64 `json:"gateway_cpu_seconds"`
 	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
 	// HotWriteFraction is the fraction of writes that hit the busiest 0.01% of the loaded keys.
 	HotWriteFraction float64 `json:"hot_write_fraction"`

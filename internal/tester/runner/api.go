@@ -64,8 +64,12 @@ func (g gatewayGroup) measureCPUTime() (total time.Duration) {
 }
 
 // openAPIClient makes shared send the requests that r.Protocol covers through the API.
-func (r *run) openAPIClient(shared *load) (closeClient func(), err error) {
-	config := apiclient.Config{Cluster: r.supervisor.GetConfig(), Protocol: r.Protocol, Network: r.plan.Network}
+func (r *run) openAPIClient(ctx context.Context, shared *load) (closeClient func(), err error) {
+	config := apiclient.Config{Cluster: r.supervisor.GetConfig(), Protocol: r.Protocol}
+	// The hop to the API has the latency that the nodes inject, if they do.
+	if status, err := r.supervisor.GetStatus(ctx, 0); r.ClusterFile == "" || err == nil && status.Faults.Network.RoundTrip+status.Faults.Network.Jitter > 0 {
+		config.Network = r.plan.Network
+	}
 	config.Addresses = apiclient.SelectNodeAddresses(config.Cluster, r.APINodeCount)
 	for _, gateway := range shared.gateways {
 		config.Addresses = append(config.Addresses, gateway.Address)
@@ -87,6 +91,7 @@ func countUnits(rate, unitRate float64) int { return max(1, int(math.Ceil(rate/u
 
 // reportGateways adds cpuTime, which the gateways used while the streams ran, to the report's totals.
 func (r *run) reportGateways(cpuTime time.Duration, workers []*worker) {
+	r.report.GatewayCPUSeconds = cpuTime.Seconds()
 	r.report.CPUSeconds += cpuTime.Seconds()
 	if costs := r.report.Costs; costs != nil {
 		var commitCount int64

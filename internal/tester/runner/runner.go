@@ -37,8 +37,9 @@ type Options struct {
 	// WorkerCount is the number of goroutines that generate requests, and of SDK loops that send
 	// them. The default follows the workload's peak rate.
 	WorkerCount int
-	// Protocol, if set, sends each one-request transaction as one call of the public API, to
-	// APINodeCount nodes in turn. All other requests use the Go SDK.
+	// Protocol, if set, sends the one-request transactions through the public API, and with streams also
+	// the availability reads. They go to APINodeCount nodes or, if that is 0, to gateways that the run
+	// starts. All other requests use the Go SDK.
 	Protocol     apiclient.Protocol
 	APINodeCount int
 	// HasExternalFaults declares that faults come from outside while the streams run. The time to

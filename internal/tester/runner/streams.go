@@ -114,7 +114,7 @@ func (r *run) runStreams(ctx context.Context) (err error) {
 	}
 	closeAPIClient := func() {}
 	if r.Protocol != "" {
-		if closeAPIClient, err = r.openAPIClient(shared); err != nil {
+		if closeAPIClient, err = r.openAPIClient(ctx, shared); err != nil {
 			return err
 		}
 		defer closeAPIClient()
