@@ -16,11 +16,10 @@ interface Batch<Request> {
 
 interface Entry<Request, Result> extends Sized<Request> {
   readonly timeoutMs: number;
+  readonly deadline: number;
   readonly resolve: (result: Result) => void;
   readonly reject: (error: Error) => void;
-  readonly timer: NodeJS.Timeout;
-  /** The request's index in the stream. Undefined until it is sent. */
-  index: number | undefined;
+  timer: NodeJS.Timeout;
 }
 
 /**
@@ -29,8 +28,11 @@ interface Entry<Request, Result> extends Sized<Request> {
  */
 export class BatchStream<Request, Result extends { index: bigint }> {
   readonly #queued = new Set<Entry<Request, Result>>();
+  /** The unanswered requests by their index in the stream, including those that have timed out. */
   readonly #sent = new Map<number, Entry<Request, Result>>();
   #nextIndex = 0;
+  /** The time of the last response, or of the first request after all were answered. */
+  #silenceStart = 0;
   #resumeSender: (() => void) | undefined;
   #endReason: string | undefined;
 
@@ -42,12 +44,16 @@ export class BatchStream<Request, Result extends { index: bigint }> {
     return this.#endReason !== undefined;
   }
 
-  send({ request, size }: Sized<Request>, timeoutMs: number): Promise<Result> {
+  /**
+   * The server gets timeoutMs for the request. A backlog can delay the result further, so the request
+   * waits until deadline unless the stream is silent for timeoutMs.
+   */
+  send({ request, size }: Sized<Request>, timeoutMs: number, deadline: number): Promise<Result> {
     return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => this.#failEntry(entry, `no response in ${timeoutMs} ms`), timeoutMs);
-      const entry: Entry<Request, Result> = { request, size, timeoutMs, resolve, reject, timer, index: undefined };
+      const timer = setTimeout(() => this.#handleTimer(entry), timeoutMs);
+      const entry: Entry<Request, Result> = { request, size, timeoutMs, deadline, resolve, reject, timer };
       this.#queued.add(entry);
-      if (this.#endReason !== undefined) this.#failEntry(entry, this.#endReason);
+      if (this.#endReason !== undefined) this.#failEntry(entry, this.#endReason, true);
       // The calls of this iteration of the event loop join the batch.
       if (this.#resumeSender) setImmediate(this.#resumeSender);
       this.#resumeSender = undefined;
@@ -57,17 +63,22 @@ export class BatchStream<Request, Result extends { index: bigint }> {
   /** Fails all unanswered requests. */
   end(reason: string): void {
     this.#endReason ??= reason;
-    for (const entry of [...this.#queued, ...this.#sent.values()]) this.#failEntry(entry, reason);
+    for (const entry of [...this.#queued, ...this.#sent.values()]) this.#failEntry(entry, reason, true);
     this.#resumeSender?.();
   }
 
-  #failEntry(entry: Entry<Request, Result>, reason: string): void {
+  #handleTimer(entry: Entry<Request, Result>): void {
+    const now = performance.now();
+    const silenceMs = this.#sent.size > 0 ? now - this.#silenceStart : 0;
+    const delayMs = Math.min(entry.deadline - now, entry.timeoutMs - silenceMs);
+    if (delayMs >= 1) entry.timer = setTimeout(() => this.#handleTimer(entry), Math.floor(delayMs));
+    else this.#failEntry(entry, "the request timed out", silenceMs > entry.timeoutMs * SERVER_TIMEOUT_SHARE);
+  }
+
+  #failEntry(entry: Entry<Request, Result>, reason: string, isConnectionLost: boolean): void {
     clearTimeout(entry.timer);
-    if (entry.index === undefined) this.#queued.delete(entry);
-    else this.#sent.delete(entry.index);
-    entry.reject(
-      new AttemptError(reason, { refusal: entry.index === undefined ? "unavailable" : undefined, isConnectionLost: true }),
-    );
+    const refusal = isConnectionLost ? "unavailable" : "timeout";
+    entry.reject(new AttemptError(reason, { refusal: this.#queued.delete(entry) ? refusal : undefined, isConnectionLost }));
   }
 
   async *#generateBatches(): AsyncGenerator<Batch<Request>> {
@@ -79,20 +90,18 @@ export class BatchStream<Request, Result extends { index: bigint }> {
 
   /** A message has one timeout, so a batch ends before a request with another. */
   #takeBatch(): Batch<Request> {
+    const now = performance.now();
+    if (this.#sent.size === 0) this.#silenceStart = now;
     const requests: Request[] = [];
     let [size, timeoutMs] = [0, 0];
     for (const entry of this.#queued) {
       size += entry.size;
-      if (requests.length === 0) timeoutMs = entry.timeoutMs;
-      else if (
-        requests.length === MAX_BATCH_COUNT ||
-        size > MAX_BATCH_SIZE ||
-        Math.abs(entry.timeoutMs - timeoutMs) > timeoutMs / 20
-      )
-        break;
+      const entryTimeoutMs = Math.max(Math.min(entry.timeoutMs, entry.deadline - now), 1);
+      const isFull = requests.length === MAX_BATCH_COUNT || size > MAX_BATCH_SIZE;
+      if (requests.length === 0) timeoutMs = entryTimeoutMs;
+      else if (isFull || Math.abs(entryTimeoutMs - timeoutMs) > timeoutMs / 20) break;
       this.#queued.delete(entry);
-      entry.index = this.#nextIndex++;
-      this.#sent.set(entry.index, entry);
+      this.#sent.set(this.#nextIndex++, entry);
       requests.push(entry.request);
     }
     return { requests, timeout: durationFromMs(Math.ceil(timeoutMs * SERVER_TIMEOUT_SHARE)) };
@@ -103,10 +112,11 @@ export class BatchStream<Request, Result extends { index: bigint }> {
     try {
       for await (const { results } of responses) {
         hasResponded = true;
+        this.#silenceStart = performance.now();
         for (const result of results) {
           const index = Number(result.index);
           const entry = this.#sent.get(index);
-          if (entry === undefined) continue; // It has timed out.
+          if (entry === undefined) throw new Error(`the result with index ${index} answers no request`);
           this.#sent.delete(index);
           clearTimeout(entry.timer);
           entry.resolve(result);

@@ -1,7 +1,9 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Connection } from "./connection.js";
 import { AttemptError, MismatchError, PuckettError, UnavailableError } from "./errors.js";
+import type { CommitRequest } from "./generated/puckett/v1/store_pb.js";
 import type { NodePool } from "./node-pool.js";
+import type { Sized } from "./operations.js";
 import { convertFinalOutcome, type FinalOutcome, type Outcome } from "./results.js";
 
 const FIRST_BACKOFF_MS = 10;
@@ -13,7 +15,8 @@ const MIN_REQUEST_TIMEOUT_MS = 1000;
 
 /** The deadline and retry state of one call of a client method. */
 export class Call {
-  readonly #deadline: number;
+  /** On the clock of performance.now(). */
+  readonly deadline: number;
   readonly #requestTimeoutMs: number;
   #backoffMs = FIRST_BACKOFF_MS;
 
@@ -23,7 +26,7 @@ export class Call {
     /** A request with the call's transaction ID may have had an effect, or may still have one. */
     public wasUnknown = false,
   ) {
-    this.#deadline = performance.now() + timeoutMs;
+    this.deadline = performance.now() + timeoutMs;
     this.#requestTimeoutMs = Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS);
   }
 
@@ -49,6 +52,10 @@ export class Call {
     }
   }
 
+  commitRequest(request: Sized<CommitRequest>): Promise<FinalOutcome> {
+    return this.retryRequest((connection, timeoutMs) => connection.commit(request, timeoutMs, this.deadline), true);
+  }
+
   resolveOutcome(transactionId: string): Promise<FinalOutcome> {
     return this.retryRequest(async (connection, timeoutMs) =>
       convertFinalOutcome(
@@ -68,7 +75,7 @@ export class Call {
   }
 
   #getRemainingMs(): number {
-    const remainingMs = this.#deadline - performance.now();
+    const remainingMs = this.deadline - performance.now();
     if (remainingMs <= 0) throw new UnavailableError("the deadline passed before the request was sent", "timeout");
     return remainingMs;
   }
@@ -76,7 +83,7 @@ export class Call {
   async #waitBeforeRetry({ message, details: { refusal, retryAfterMs = 0 } }: AttemptError): Promise<void> {
     // After a conflict the retry waits in the row's lock queue instead.
     const delayMs = refusal === "conflict" ? 0 : Math.max(retryAfterMs, this.#backoffMs) * (1 + Math.random() / 2);
-    if (performance.now() + delayMs + MIN_RETRY_TIMEOUT_MS > this.#deadline) {
+    if (performance.now() + delayMs + MIN_RETRY_TIMEOUT_MS > this.deadline) {
       throw new UnavailableError(message, refusal ?? (retryAfterMs > 0 ? "overloaded" : "unavailable"), retryAfterMs);
     }
     if (delayMs === 0) return;

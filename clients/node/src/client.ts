@@ -14,9 +14,18 @@ import {
   type Rows,
 } from "./results.js";
 import { runTransaction, type TransactionFunction } from "./transaction.js";
-import { checkKeys, checkPositive, checkString, checkTransactionId, getTotalLength, throwInvalid } from "./validation.js";
+import {
+  checkKeys,
+  checkOptions,
+  checkPositive,
+  checkString,
+  checkTransactionId,
+  getTotalLength,
+  throwInvalid,
+} from "./validation.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
+const CONNECT_HINT = "is the cluster up? With TLS it needs an https URL and its ca.pem as caFile";
 
 export interface CallOptions {
   /** Limits the call, with all its retries. The default is the client's, or else 10,000. */
@@ -46,23 +55,31 @@ export class Client {
   readonly #timeoutMs: number;
 
   private constructor(pool: NodePool, timeoutMs: number) {
+    if (!(pool instanceof NodePool)) throw new TypeError("create a client with await Client.connect(url)");
     this.#pool = pool;
     this.#timeoutMs = timeoutMs;
   }
 
   /** Connects to one of the seed URLs, which are nodes or gateways, and discovers the other nodes. */
   static async connect(seeds: string | readonly string[], options: ClientOptions = {}): Promise<Client> {
-    const { timeoutMs = DEFAULT_TIMEOUT_MS, token = process.env.PUCKETT_TOKEN, caFile } = options;
+    const {
+      timeoutMs = DEFAULT_TIMEOUT_MS,
+      token = process.env.PUCKETT_TOKEN,
+      caFile,
+    } = checkOptions(options, ["timeoutMs", "token", "caFile"]);
     const urls = [seeds].flat().map((seed) => parseSeed(seed, caFile !== undefined));
     if (urls.length === 0) throwInvalid("seeds", seeds, "at least one URL");
     if (token !== undefined && !/^[!-~]*$/.test(token.trim()))
       throw new InvalidRequestError("token has whitespace or a character that is not ASCII");
-    const pool = new NodePool(urls, { token: token?.trim(), ca: caFile === undefined ? undefined : await readFile(caFile) });
+    const pool = new NodePool(urls, {
+      token: token?.trim(),
+      ca: caFile === undefined ? undefined : await readCertificate(caFile),
+    });
     const client = new Client(pool, checkPositive("timeoutMs", timeoutMs));
     try {
       await pool.connect();
     } catch (error) {
-      throw error instanceof AttemptError ? new UnavailableError(error.message, "unreachable") : error;
+      throw error instanceof AttemptError ? new UnavailableError(`${error.message} (${CONNECT_HINT})`, "unreachable") : error;
     }
     return client;
   }
@@ -75,9 +92,9 @@ export class Client {
   /** Applies operations atomically and in order, at most once for transactionId. Always check the status. */
   async commit(transactionId: string, operations: readonly Operation[], options: WriteOptions = {}): Promise<Outcome> {
     const request = buildCommit(checkTransactionId(transactionId), operations);
-    const call = this.#startCall(options);
+    const call = this.#startCall(options, ["timeoutMs", "wasUnknown"]);
     try {
-      return await call.retryRequest((connection, timeoutMs) => connection.commit(request, timeoutMs), true);
+      return await call.commitRequest(request);
     } catch (error) {
       return call.convertToOutcome(error);
     }
@@ -95,7 +112,8 @@ export class Client {
     options: WriteOptions & { fingerprint?: string } = {},
   ): Promise<Outcome> {
     const fingerprint = checkString("fingerprint", options.fingerprint ?? "");
-    return runTransaction(this.#startCall(options), checkTransactionId(transactionId), fingerprint, transactionFunction);
+    const call = this.#startCall(options, ["timeoutMs", "wasUnknown", "fingerprint"]);
+    return runTransaction(call, checkTransactionId(transactionId), fingerprint, transactionFunction);
   }
 
   /** Reads keys, strictly serializably. */
@@ -114,10 +132,11 @@ export class Client {
     options: CallOptions = {},
   ): Promise<{ -readonly [Index in keyof Keys]: Bounds }> {
     const request = { request: { keys: checkKeys(keys) }, size: getTotalLength(keys) };
+    const call = this.#startCall(options);
     const messages =
       keys.length === 0
         ? []
-        : await this.#startCall(options).retryRequest((connection, timeoutMs) => connection.getBounds(request, timeoutMs));
+        : await call.retryRequest((connection, timeoutMs) => connection.getBounds(request, timeoutMs, call.deadline));
     return messages.map(({ key, lowest, highest, mayBeMissing }) => ({ key, lowest, highest, mayBeMissing })) as {
       [Index in keyof Keys]: Bounds;
     };
@@ -131,7 +150,7 @@ export class Client {
       pageToken: "",
     };
     do {
-      const page = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+      const page = await this.#startCall(options, ["timeoutMs", "pageSize"]).retryRequest((connection, timeoutMs) =>
         connection.callUnary(timeoutMs, (service, callOptions) => service.scan(request, callOptions)),
       );
       for (const message of page.rows) yield new Row(message);
@@ -163,9 +182,15 @@ export class Client {
     }
   }
 
-  #startCall({ timeoutMs, wasUnknown }: WriteOptions): Call {
+  #startCall(options: WriteOptions, optionNames = ["timeoutMs"]): Call {
+    const { timeoutMs, wasUnknown } = checkOptions(options, optionNames);
     return new Call(this.#pool, timeoutMs === undefined ? this.#timeoutMs : checkPositive("timeoutMs", timeoutMs), wasUnknown);
   }
+}
+
+async function readCertificate(caFile: string): Promise<Buffer> {
+  const content = await readFile(caFile);
+  return content.includes("BEGIN CERTIFICATE") ? content : throwInvalid("caFile", caFile, "the path of a PEM certificate");
 }
 
 function parseSeed(seed: string, hasCaFile: boolean): string {

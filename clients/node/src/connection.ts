@@ -46,17 +46,17 @@ export class Connection {
     return !this.isLost && !this.#commitStream?.hasEnded && !this.#boundsStream?.hasEnded;
   }
 
-  async commit(request: Sized<api.CommitRequest>, timeoutMs: number): Promise<FinalOutcome> {
+  async commit(request: Sized<api.CommitRequest>, timeoutMs: number, deadline: number): Promise<FinalOutcome> {
     this.#commitStream ??= new BatchStream((batches) => this.#service.commitStream(batches, { headers: this.#headers }));
-    const { outcome, error } = await this.#commitStream.send(request, timeoutMs);
+    const { outcome, error } = await this.#commitStream.send(request, timeoutMs, deadline);
     if (error)
       throw convertError(error.code, error.message, convertDelay(error.retryAfter), outcome && convertFinalOutcome(outcome));
     return convertFinalOutcome(outcome);
   }
 
-  async getBounds(request: Sized<{ keys: string[] }>, timeoutMs: number): Promise<api.Bounds[]> {
+  async getBounds(request: Sized<{ keys: string[] }>, timeoutMs: number, deadline: number): Promise<api.Bounds[]> {
     this.#boundsStream ??= new BatchStream((batches) => this.#service.getBoundsStream(batches, { headers: this.#headers }));
-    const { bounds, error } = await this.#boundsStream.send(request, timeoutMs);
+    const { bounds, error } = await this.#boundsStream.send(request, timeoutMs, deadline);
     if (error) throw convertError(error.code, error.message, convertDelay(error.retryAfter));
     return bounds;
   }

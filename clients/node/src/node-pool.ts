@@ -155,7 +155,7 @@ export class NodePool {
         : nodes.map((node) => ({ url: `${protocol}//${node.address}`, isLeader: node.preferredLeader }));
       return connection;
     } catch (error) {
-      if (error instanceof Error) error.message = `${connection.url}: ${error.message}`;
+      if (error instanceof Error) error.message = `${connection.url}: ${error.message.trim()}`;
       throw error;
     }
   }

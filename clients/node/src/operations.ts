@@ -3,7 +3,7 @@
 
 import type * as api from "./generated/puckett/v1/store_pb.js";
 import type { Version } from "./results.js";
-import { checkInt64, checkList, checkRequestSize, checkString, checkUint64, throwInvalid } from "./validation.js";
+import { checkInt64, checkList, checkOptions, checkRequestSize, checkString, checkUint64, throwInvalid } from "./validation.js";
 
 const NO_TOKEN = new Uint8Array();
 
@@ -47,7 +47,7 @@ export function putCounter(
   value: Integer,
   options: CounterBounds & { keepMin?: boolean; keepMax?: boolean } = {},
 ): Operation {
-  const { min = 0n, max } = checkBounds(options);
+  const { min = 0n, max } = checkBounds(checkOptions(options, ["min", "max", "keepMin", "keepMax"]));
   const [keepMin, keepMax] = [Boolean(options.keepMin), Boolean(options.keepMax)];
   return new Operation(
     {
@@ -60,12 +60,13 @@ export function putCounter(
 
 /** Changes the given bounds of a counter, and keeps its value. */
 export function setBounds(key: string, bounds: CounterBounds): Operation {
-  return new Operation({ case: "setBounds", value: { $typeName: "puckett.v1.SetBounds", key, ...checkBounds(bounds) } }, key);
+  const { min, max } = checkBounds(checkOptions(bounds, ["min", "max"]));
+  return new Operation({ case: "setBounds", value: { $typeName: "puckett.v1.SetBounds", key, min, max } }, key);
 }
 
 /** Adds to a counter. With `create`, an absent row counts as a counter of 0 with the given bounds. */
 export function add(key: string, delta: Integer, options: CounterBounds & { create?: boolean } = {}): Operation {
-  const { min, max } = checkBounds(options);
+  const { min, max } = checkBounds(checkOptions(options, ["create", "min", "max"]));
   return new Operation(
     {
       case: "add",

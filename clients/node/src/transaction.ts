@@ -48,7 +48,7 @@ class Attempt implements Transaction {
     try {
       await this.#lastFetch; // The function may have caught its error.
       const request = buildCommit(this.transactionId, operations, this.#token);
-      return await this.call.retryRequest((connection, timeoutMs) => connection.commit(request, timeoutMs), true);
+      return await this.call.commitRequest(request);
     } catch (error) {
       // Inconsistent rows can lead to invalid operations, or to none.
       if (error instanceof InvalidRequestError) return this.#confirmError(error);

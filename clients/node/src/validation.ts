@@ -25,6 +25,13 @@ export function checkTransactionId(value: unknown): string {
   return id.length > 0 && id.length <= MAX_ID_LENGTH ? id : throwInvalid("transactionId", id, `1 to ${MAX_ID_LENGTH} bytes`);
 }
 
+/** Rejects a misspelled option, which could otherwise leave a counter without its bound. */
+export function checkOptions<Options>(options: Options, names: readonly string[]): Options {
+  if (typeof options !== "object" || options === null) throwInvalid("options", options, "an object");
+  for (const name in options) if (!names.includes(name)) throwInvalid("an option", name, `one of ${names.join(", ")}`);
+  return options;
+}
+
 export function checkList(name: string, value: unknown): readonly unknown[] {
   if (!Array.isArray(value)) throwInvalid(name, value, "an array");
   return value.length <= MAX_LIST_LENGTH

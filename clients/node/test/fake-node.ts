@@ -92,7 +92,7 @@ export class FakeNode {
         if (step !== "silence") results.push({ ...step, index });
         index++;
       }
-      yield { results };
+      if (results.length > 0) yield { results };
     }
   }
 }

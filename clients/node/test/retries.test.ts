@@ -69,6 +69,15 @@ test("a silent request ends at its deadline, and delays no other", { timeout: 50
   assert.equal(await calls[0], "unknown");
 });
 
+test("a request waits beyond its timeout while the stream delivers other results", async (context) => {
+  const { node, client } = await startClient(context, "silence", COMMITTED);
+  const calls = { hasEnded: false };
+  const outcome = client.commit("slow", OPERATIONS, { timeoutMs: 2000 }).finally(() => (calls.hasEnded = true));
+  while (!calls.hasEnded) await client.commit("other", OPERATIONS);
+  assert.equal((await outcome).status, "unknown");
+  assert.equal(node.commits.filter(({ transactionId }) => transactionId === "slow").length, 1);
+});
+
 test("concurrent commits share batches", async (context) => {
   const { node, client } = await startClient(context, COMMITTED);
   await Promise.all(Array.from({ length: 2000 }, (_, index) => client.commit(`order-${index}`, OPERATIONS)));

@@ -68,7 +68,8 @@ class FakeNode:
                 elif step is not None:
                     response.results.add(index=index).MergeFrom(step)
                 index += 1
-            yield response.SerializeToString()
+            if response.results:
+                yield response.SerializeToString()
 
     def _handle_fetch(self, encoded: bytes) -> bytes:
         request = api.FetchRequest.FromString(encoded)

@@ -207,6 +207,7 @@ INVALID_CALLS: list[tuple[Callable[[Client], object], str]] = [
     (lambda client: client.transact("id", lambda _: iter([add("key", 1)])), "expected a list"),  # type: ignore[arg-type, return-value]
     (lambda client: client.resolve_outcome(""), "transaction_id is empty"),
     (lambda _: Client.connect("127.0.0.1:7400"), "http://HOST:PORT"),
+    (lambda _: Client.connect(os.environ["PUCKETT_TLS_URL"], ca_file=__file__), "PEM certificate"),
     (lambda _: Client.connect([]), "at least one URL"),
     (lambda _: Client.connect(os.environ["PUCKETT_URL"], token="a\nb"), "token has whitespace"),
     (lambda _: Client.connect(os.environ["PUCKETT_URL"], ca_file="ca.pem"), "because ca_file is set"),

@@ -78,6 +78,21 @@ def test_silent_request_ends_at_deadline_and_delays_no_other(start_node: StartNo
     asyncio.run(run_calls())
 
 
+def test_request_waits_beyond_timeout_while_stream_delivers_other_results(start_node: StartNode) -> None:
+    node = start_node()
+    node.script = [None, COMMITTED]
+
+    async def run_calls() -> None:
+        async with await AsyncClient.connect(node.url) as client:
+            slow = asyncio.create_task(client.commit("slow", OPERATIONS, timeout=2))
+            while not slow.done():
+                await asyncio.create_task(client.commit("other", OPERATIONS))
+            assert slow.result().status == "unknown"
+
+    asyncio.run(run_calls())
+    assert [request.transaction_id for request in node.commits].count("slow") == 1
+
+
 def test_concurrent_commits_share_batches(start_node: StartNode) -> None:
     node = start_node()
 

@@ -19,6 +19,7 @@ from .v1 import store_pb2 as api
 
 DEFAULT_TIMEOUT = 10.0
 DEFAULT_PAGE_SIZE = 1000
+_CONNECT_HINT = "is the cluster up? With TLS it needs an https URL and its ca.pem as ca_file"
 
 
 class AsyncClient:
@@ -27,8 +28,9 @@ class AsyncClient:
     A `timeout` is in seconds, and limits a call with all its retries. A cancelled write is unknown.
     """
 
-    def __init__(self, pool: NodePool, timeout: float) -> None:
-        """Use `connect`."""
+    def __init__(self, pool: NodePool, timeout: float = DEFAULT_TIMEOUT) -> None:
+        if not isinstance(pool, NodePool):
+            raise TypeError("create a client with await AsyncClient.connect(url)")
         self._pool = pool
         self._timeout = timeout
 
@@ -111,10 +113,7 @@ class AsyncClient:
         batch = api.GetBoundsBatchRequest()
         if not batch.requests.add(keys=check_keys(keys)).keys:
             return []
-        request = check_request_size(batch.SerializeToString())
-        messages = await self._start_call(timeout).retry_request(
-            lambda connection, request_timeout: connection.get_bounds(request, request_timeout, self._pool.scheduler)
-        )
+        messages = await self._start_call(timeout).get_bounds(check_request_size(batch.SerializeToString()))
         return [convert_bounds(message) for message in messages]
 
     async def scan(
@@ -167,7 +166,7 @@ async def connect_pool(
     except BaseException as error:
         pool.close()
         if isinstance(error, AttemptError):
-            raise UnavailableError(str(error), "unreachable") from None
+            raise UnavailableError(f"{error} ({_CONNECT_HINT})", "unreachable") from None
         raise
     return pool
 
@@ -184,4 +183,7 @@ def _load_credentials(token: str | None, ca_file: str | os.PathLike[str] | None)
     token = (os.environ.get("PUCKETT_TOKEN", "") if token is None else token).strip()
     if not re.fullmatch(r"[!-~]*", token):
         raise InvalidRequestError("token has whitespace or a character that is not ASCII")
-    return Credentials(token, None if ca_file is None else Path(ca_file).read_bytes())
+    ca = None if ca_file is None else Path(ca_file).read_bytes()
+    if ca is not None and b"BEGIN CERTIFICATE" not in ca:
+        raise_invalid("ca_file", ca_file, "the path of a PEM certificate")
+    return Credentials(token, ca)

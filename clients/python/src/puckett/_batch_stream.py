@@ -11,13 +11,14 @@ from typing import Generic, TypeVar
 import grpc
 
 from ._errors import AttemptError, DeniedError
+from ._results import Refusal
 from ._scheduler import Scheduler, Waiter
 from .v1 import store_pb2 as api
 
 _MAX_BATCH_COUNT = 1024
 _MAX_BATCH_BYTES = 64 << 10
-# A message costs gRPC as much CPU time as 15 commits, so a batch waits this long for each unanswered
-# request. A lone request leaves at once.
+# A message costs gRPC as much CPU time as 15 commits, so the sender pauses after emptying its
+# queue, for this long for each unanswered request.
 _DELAY_PER_REQUEST = 50e-6
 _MAX_BATCH_DELAY = 0.01
 # The share of a request's timeout that the server gets. The rest is for queues and the response.
@@ -27,11 +28,12 @@ Result = TypeVar("Result", api.CommitResult, api.GetBoundsResult)
 
 
 class _Entry(Generic[Result]):
-    __slots__ = ("request", "timeout", "waiter")
+    __slots__ = ("deadline", "request", "timeout", "waiter")
 
-    def __init__(self, request: bytes, timeout: float, waiter: Waiter[Result | None]) -> None:
+    def __init__(self, request: bytes, timeout: float, deadline: float, waiter: Waiter[Result | None]) -> None:
         self.request = request
         self.timeout = timeout
+        self.deadline = deadline
         self.waiter: Waiter[Result | None] = waiter
 
 
@@ -54,6 +56,8 @@ class BatchStream(Generic[Result]):
         self._unsent: dict[_Entry[Result], bool] = {}
         """The sender and a caller that gives up both pop the entry. The first decides whether it is sent."""
         self._sent: dict[int, _Entry[Result]] = {}
+        self._silence_start = 0.0
+        """The time of the last response, or of the first request after all were answered."""
         self._indexes = itertools.count()
         self._end_lock = threading.Lock()
         """Keeps the sender from moving entries while the stream ends."""
@@ -62,43 +66,57 @@ class BatchStream(Generic[Result]):
         responses = open_stream(self._generate_batches())
         threading.Thread(target=self._receive_results, args=(responses,), name="puckett-receiver", daemon=True).start()
 
-    async def send_request(self, request: bytes, timeout: float, scheduler: Scheduler) -> Result:
-        """Sends `request`, an encoded batch of one. If it fails before it is sent, the AttemptError is a refusal."""
-        entry: _Entry[Result] = _Entry(request, timeout, scheduler.create_waiter())
+    async def send_request(self, request: bytes, timeout: float, deadline: float, scheduler: Scheduler) -> Result:
+        """Sends `request`, an encoded batch of one. If it fails before it is sent, the AttemptError is a refusal.
+
+        The server gets `timeout` for it. A backlog can delay the result further, so the request waits
+        until `deadline` unless the stream is silent for `timeout`.
+        """
+        entry: _Entry[Result] = _Entry(request, timeout, deadline, scheduler.create_waiter())
         self._unsent[entry] = True
+        self._queue.put(entry)
+        delay, silence = timeout, 0.0
         try:
-            if self._end_reason is None:
-                self._queue.put(entry)
-                if (result := await entry.waiter.wait_for_value(timeout)) is not None:
+            while self._end_reason is None and delay > 0:
+                if (result := await entry.waiter.wait_for_value(delay)) is not None:
                     return result
+                now = time.monotonic()
+                silence = now - self._silence_start if self._sent else 0
+                delay = min(deadline - now, timeout - silence)
         finally:
             is_unsent = self._unsent.pop(entry, False)
         if self._is_denied:
             raise DeniedError(self._end_reason)
-        reason = self._end_reason or f"no response in {timeout:.3f} s"
-        raise AttemptError(reason, "unavailable" if is_unsent else None, is_connection_lost=True)
+        is_lost = self._end_reason is not None or silence > timeout * _SERVER_TIMEOUT_SHARE
+        refusal: Refusal = "unavailable" if is_lost else "timeout"
+        reason = self._end_reason or "the request timed out"
+        raise AttemptError(reason, refusal if is_unsent else None, is_connection_lost=is_lost)
 
     def _generate_batches(self) -> Iterator[bytes]:
         """A message has one timeout, so a batch ends before a request with another."""
         entries: list[_Entry[Result]] = []
-        byte_count = 0
+        byte_count, batch_timeout = 0, 0.0
         for entry in iter(self._queue.get, None):
+            timeout = max(min(entry.timeout, entry.deadline - time.monotonic()), 0.001)
             is_full = len(entries) == _MAX_BATCH_COUNT or byte_count + len(entry.request) > _MAX_BATCH_BYTES
-            if entries and (is_full or abs(entry.timeout - entries[0].timeout) > entry.timeout / 20):
-                yield self._encode_batch(entries)
-                entries, byte_count = [], 0
-            if not entries and self._sent:
-                time.sleep(min(len(self._sent) * _DELAY_PER_REQUEST, _MAX_BATCH_DELAY))
+            if entries and (is_full or abs(timeout - batch_timeout) > timeout / 20):
+                yield self._encode_batch(entries, batch_timeout)
+                entries = []
+            if not entries:
+                byte_count, batch_timeout = 0, timeout
             entries.append(entry)
             byte_count += len(entry.request)
             if self._queue.empty():
-                yield self._encode_batch(entries)
-                entries, byte_count = [], 0
+                yield self._encode_batch(entries, batch_timeout)
+                entries = []
+                time.sleep(min(len(self._sent) * _DELAY_PER_REQUEST, _MAX_BATCH_DELAY))
 
-    def _encode_batch(self, entries: list[_Entry[Result]]) -> bytes:
+    def _encode_batch(self, entries: list[_Entry[Result]], timeout: float) -> bytes:
         batch = self._batch_type()
-        batch.timeout.FromMilliseconds(math.ceil(1000 * entries[0].timeout * _SERVER_TIMEOUT_SHARE))
+        batch.timeout.FromMilliseconds(math.ceil(1000 * timeout * _SERVER_TIMEOUT_SHARE))
         parts = [batch.SerializeToString()]
+        if not self._sent:
+            self._silence_start = time.monotonic()
         with self._end_lock:
             for entry in entries:
                 if self._end_reason is None and self._unsent.pop(entry, False):
@@ -119,7 +137,7 @@ class BatchStream(Generic[Result]):
         reason, has_responded = "the server ended the stream", False
         try:
             for results in responses:
-                has_responded = True
+                has_responded, self._silence_start = True, time.monotonic()
                 for result in results:
                     self._sent.pop(result.index).waiter.set_value(result)
         except grpc.RpcError as error:

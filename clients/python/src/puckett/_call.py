@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from google.protobuf.message import Message
@@ -61,8 +61,16 @@ class Call:
                     raise
 
     def commit_request(self, request: bytes) -> Awaitable[Outcome]:
-        scheduler = self._pool.scheduler
-        return self.retry_request(lambda connection, timeout: connection.commit(request, timeout, scheduler), True)
+        deadline, scheduler = self._deadline, self._pool.scheduler
+        return self.retry_request(
+            lambda connection, timeout: connection.commit(request, timeout, deadline, scheduler), True
+        )
+
+    def get_bounds(self, request: bytes) -> Awaitable[Iterable[api.Bounds]]:
+        deadline, scheduler = self._deadline, self._pool.scheduler
+        return self.retry_request(
+            lambda connection, timeout: connection.get_bounds(request, timeout, deadline, scheduler)
+        )
 
     def call_unary(
         self, method: str, request: Message, response_type: type[Response], convert: Callable[[Response], T]

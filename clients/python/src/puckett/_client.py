@@ -29,7 +29,8 @@ class Client:
     """
 
     def __init__(self, client: AsyncClient) -> None:
-        """Use `connect`."""
+        if not isinstance(client, AsyncClient):
+            raise TypeError("create a client with Client.connect(url)")
         self._client = client
 
     @classmethod

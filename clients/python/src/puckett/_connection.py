@@ -58,13 +58,13 @@ class Connection:
         self._commit_stream: BatchStream[api.CommitResult] | None = None
         self._bounds_stream: BatchStream[api.GetBoundsResult] | None = None
 
-    async def commit(self, request: bytes, timeout: float, scheduler: Scheduler) -> Outcome:
+    async def commit(self, request: bytes, timeout: float, deadline: float, scheduler: Scheduler) -> Outcome:
         if self._commit_stream is None:
             with self._lock:
                 self._commit_stream = self._commit_stream or BatchStream(
                     api.CommitBatchRequest, self._open_commit_stream, self._mark_lost
                 )
-        result = await self._commit_stream.send_request(request, timeout, scheduler)
+        result = await self._commit_stream.send_request(request, timeout, deadline, scheduler)
         if result.HasField("error"):
             recorded = convert_final_outcome(result.outcome) if result.HasField("outcome") else None
             raise convert_error(
@@ -72,13 +72,15 @@ class Connection:
             )
         return convert_final_outcome(result.outcome)
 
-    async def get_bounds(self, request: bytes, timeout: float, scheduler: Scheduler) -> Iterable[api.Bounds]:
+    async def get_bounds(
+        self, request: bytes, timeout: float, deadline: float, scheduler: Scheduler
+    ) -> Iterable[api.Bounds]:
         if self._bounds_stream is None:
             with self._lock:
                 self._bounds_stream = self._bounds_stream or BatchStream(
                     api.GetBoundsBatchRequest, self._open_bounds_stream, self._mark_lost
                 )
-        result = await self._bounds_stream.send_request(request, timeout, scheduler)
+        result = await self._bounds_stream.send_request(request, timeout, deadline, scheduler)
         if result.HasField("error"):
             raise convert_error(result.error.code, result.error.message, convert_delay(result.error.retry_after))
         return result.bounds

@@ -25,7 +25,7 @@ class Waiter(Protocol[T]):
         """May be called once, from any thread."""
 
     async def wait_for_value(self, timeout: float) -> T | None:
-        """Returns None after `timeout` seconds."""
+        """Returns None after `timeout` seconds, and may then be called again."""
 
 
 class Scheduler(Protocol):
@@ -70,19 +70,25 @@ class _AsyncioWaiter(Generic[T]):
     def __init__(self, scheduler: "AsyncioScheduler") -> None:
         self._scheduler = scheduler
         self._value: T | None = None
-        self._future: asyncio.Future[None] = scheduler.loop.create_future()
+        self._is_set = False
+        self._future: asyncio.Future[None] | None = None
 
     def set_value(self, value: T) -> None:
         self._value = value
-        self._scheduler.complete_threadsafe(self._future)
+        self._is_set = True
+        if self._future is not None:
+            self._scheduler.complete_threadsafe(self._future)
 
     async def wait_for_value(self, timeout: float) -> T | None:
-        timer_group = self._scheduler.get_timer_group(timeout)
-        timer_group.add(self._future)
-        try:
-            await self._future
-        finally:
-            timer_group.remove(self._future)
+        # Each thread writes its attribute before it reads the other's, so no wakeup is lost.
+        self._future = future = self._scheduler.loop.create_future()
+        if not self._is_set:
+            timer_group = self._scheduler.get_timer_group(timeout)
+            timer_group.add(future)
+            try:
+                await future
+            finally:
+                timer_group.remove(future)
         return self._value
 
 
