@@ -20,10 +20,13 @@ func runRounds(limit *Limit, roundCount int, baseLatency, itemTime, target time.
 func TestLimitFollowsTheCapacity(t *testing.T) {
 	const target = 200 * time.Millisecond
 	var limit Limit
-	for _, itemTime := range []time.Duration{400 * time.Microsecond, 1500 * time.Microsecond, 200 * time.Microsecond} {
-		runRounds(&limit, 20, 0, itemTime, target)
-		if actual, expected := limit.GetLimit(), int(target/itemTime); actual < expected*9/10 || actual > expected*11/10 {
-			t.Errorf("limit is %d at %v an item, expected about %d", actual, itemTime, expected)
+	for _, c := range []struct {
+		itemTime time.Duration
+		expected int
+	}{{250 * time.Microsecond, 800}, {2 * time.Millisecond, maxTargetFactor * 100}, {200 * time.Microsecond, 1000}} {
+		runRounds(&limit, 20, 0, c.itemTime, target)
+		if actual := limit.GetLimit(); actual < c.expected*9/10 || actual > c.expected*11/10 {
+			t.Errorf("limit is %d at %v an item, expected about %d", actual, c.itemTime, c.expected)
 		}
 	}
 }

@@ -16,8 +16,10 @@ const (
 	// baseLatencyFactor keeps the target above what a distant or slow shard needs without any queue.
 	baseLatencyFactor = 2
 	// Batches gain little from more than efficientCount transactions, which only take more memory and
-	// cache. Above it, the target falls in proportion to the count.
-	efficientCount = 1024
+	// cache. Above it, the target falls in inverse proportion to the count. Below inefficientCount it
+	// rises in the same way, up to maxTargetFactor, because the throughput then falls with the count.
+	efficientCount, inefficientCount = 1024, 512
+	maxTargetFactor                  = 1.75
 	// smoothingWeight is the inverse weight of a sample in the moving average.
 	smoothingWeight = 16
 
@@ -28,7 +30,7 @@ const (
 	// baseCount is the highest concurrency at which latency counts as free of queueing. Below it, the
 	// fixed cost of an iteration dominates, and a lower limit would lower the throughput but not the latency.
 	baseCount = 64
-	// peerShift scales minLimit, spareLimit and baseCount to a quarter.
+	// peerShift scales minLimit, spareLimit, baseCount and inefficientCount to a quarter.
 	peerShift = 2
 	// A sample changes the limit by at most maxIncrease or maxDecrease, so one round of samples can
 	// quadruple or halve it.
@@ -81,6 +83,18 @@ func (l *Limit) BeginWork() {
 // EndWork undoes one BeginWork.
 func (l *Limit) EndWork() { l.count-- }
 
+// scaleTarget returns the target for usedCount transactions in progress.
+func (l *Limit) scaleTarget(target time.Duration, usedCount int) time.Duration {
+	switch smallCount := inefficientCount >> l.shift; {
+	case usedCount > efficientCount:
+		return max(target*efficientCount/time.Duration(usedCount), minTarget)
+	case usedCount < smallCount:
+		return time.Duration(float64(target) * min(float64(smallCount)/float64(usedCount), maxTargetFactor))
+	default:
+		return target
+	}
+}
+
 // RecordLatency adjusts the limit for work that has just been completed, and has yet to call EndWork.
 func (l *Limit) RecordLatency(latency, target time.Duration) {
 	usedCount := max(l.peakCount, l.previousPeakCount)
@@ -91,9 +105,7 @@ func (l *Limit) RecordLatency(latency, target time.Duration) {
 	if usedCount <= baseCount>>l.shift || l.latency < l.baseLatency {
 		l.baseLatency = l.latency
 	}
-	if usedCount > efficientCount {
-		target = max(target*efficientCount/time.Duration(usedCount), minTarget)
-	}
+	target = l.scaleTarget(target, usedCount)
 	// Far below the target, one round covers half of the distance to it.
 	ratio := float64(max(latency, 1)) / max(float64(target), baseLatencyFactor*float64(l.baseLatency))
 	step := 1 - ratio
