@@ -41,6 +41,7 @@ func (n *node) applyDefaultCatchUpRate() {
 // without it. The nodes of a zone would otherwise take the whole disk from the others' log syncs.
 type recoveryPacer struct {
 	bytesPerSecond int
+	shard          keyspace.ShardID
 	// checkPeers returns nil if both peers are ready.
 	checkPeers func(ctx context.Context) error
 	// isUrgent is true once a check has failed.
@@ -49,7 +50,9 @@ type recoveryPacer struct {
 }
 
 func (n *node) newRecoveryPacer() *recoveryPacer {
-	return &recoveryPacer{bytesPerSecond: recoveryRateFactor * n.tuning.Replica.CatchUpBytesPerSecond, checkPeers: n.checkPeersReady}
+	return &recoveryPacer{
+		bytesPerSecond: recoveryRateFactor * n.tuning.Replica.CatchUpBytesPerSecond, shard: n.Self.GetShard(), checkPeers: n.checkPeersReady,
+	}
 }
 
 func (n *node) checkPeersReady(ctx context.Context) error {
@@ -68,19 +71,21 @@ func (n *node) checkPeersReady(ctx context.Context) error {
 
 // waitForStartSlot delays a node with an empty disk while its shard serves. Its leader must start a new
 // term for it, which aborts transactions, so the shards of a zone should not do that together.
-func (p *recoveryPacer) waitForStartSlot(ctx context.Context, shard keyspace.ShardID) {
+func (p *recoveryPacer) waitForStartSlot(ctx context.Context) {
 	if p.checkPeers(ctx) == nil {
-		_ = retry.Sleep(ctx, replica.GetStartOffset(shard, emptyStartBytes, p.bytesPerSecond)) // The event loop sees the end of ctx.
+		_ = retry.Sleep(ctx, replica.GetStartOffset(p.shard, emptyStartBytes, p.bytesPerSecond)) // The event loop sees the end of ctx.
 	}
 }
 
-// paceRead returns when byteCount more bytes may be read.
+// paceRead returns when byteCount more bytes may be read. Each shard takes from 0.5 to 1.5 times as long
+// as bytesPerSecond specifies, because the nodes of a zone have logs of one size and should not join together.
 func (p *recoveryPacer) paceRead(ctx context.Context, byteCount int) {
 	if !p.isUrgent && time.Since(p.checkTime) >= peerCheckInterval {
 		p.isUrgent, p.checkTime = p.checkPeers(ctx) != nil, time.Now()
 	}
 	if !p.isUrgent {
 		_ = retry.Sleep(ctx, time.Until(p.nextReadTime)) // After ctx ends, the next check fails.
-		p.nextReadTime = time.Now().Add(time.Duration(byteCount) * time.Second / time.Duration(p.bytesPerSecond))
+		p.nextReadTime = time.Now().Add(time.Duration(byteCount)*time.Second/time.Duration(2*p.bytesPerSecond) +
+			replica.GetStartOffset(p.shard, byteCount, p.bytesPerSecond))
 	}
 }

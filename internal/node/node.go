@@ -212,7 +212,7 @@ func (n *node) runLoop(ctx context.Context) error {
 		return err
 	}
 	if n.startedEmpty.Load() {
-		n.newRecoveryPacer().waitForStartSlot(ctx, n.Self.GetShard())
+		n.newRecoveryPacer().waitForStartSlot(ctx)
 	}
 	loop, err := retryWithResult(n.fs, func() (*eventLoop, error) { return n.openLoop(ctx) })
 	if err != nil {
