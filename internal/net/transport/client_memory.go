@@ -12,6 +12,10 @@ type clientBuffers struct {
 	progressTime time.Duration
 }
 
+func (c *connection) hasLargeInput() bool {
+	return len(c.input.data) >= targetBodyBytes && c.peer.address.IsClient()
+}
+
 // countClientBytes must follow each change of c.input or c.unsent.
 func (c *connection) countClientBytes() {
 	byteCount := len(c.input.data) + len(c.unsent.data)

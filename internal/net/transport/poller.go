@@ -45,6 +45,8 @@ type socketHandler interface {
 	// handleData receives bytes that are valid during the call.
 	handleData(data []byte)
 	handleWritable()
+	// hasLargeInput reports whether the next bytes continue a large message that may wait for other input.
+	hasLargeInput() bool
 	// handleError receives io.EOF or a socket error, and must close the socket.
 	handleError(err error)
 }

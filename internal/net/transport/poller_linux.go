@@ -18,6 +18,8 @@ const (
 	epollReadBytes     = 256 << 10
 	// maxReadsPerEvent limits how long one busy socket can delay the others.
 	maxReadsPerEvent = 8
+	// maxLargeReadsPerWait limits how long the large messages of all clients delay small ones.
+	maxLargeReadsPerWait = 2
 )
 
 // States of epollPoller.state.
@@ -35,6 +37,9 @@ type epollPoller struct {
 	sources    map[int32]*epollSource // by descriptor
 	events     []unix.EpollEvent
 	readBuffer []byte
+	// largeReadCount counts the reads of large messages in the current wait. firstEvent advances after a
+	// wait that reached the limit, so that their sockets take turns.
+	largeReadCount, firstEvent int
 
 	// state lets wake skip its system call unless the poller is blocked.
 	state          atomic.Int32
@@ -117,7 +122,14 @@ func (p *epollPoller) waitForEvents(timeout time.Duration, waitScope scope) (isW
 	}
 	eventCount := p.waiter.waitForSet(p.sets[waitScope], p.events, timeout)
 	isWoken = p.state.Swap(stateRunning) == stateWoken
-	for _, event := range p.events[:eventCount] {
+	if p.largeReadCount >= maxLargeReadsPerWait {
+		p.firstEvent++
+	} else {
+		p.firstEvent = 0
+	}
+	p.largeReadCount = 0
+	for index := range eventCount {
+		event := p.events[(p.firstEvent+index)%eventCount]
 		source := p.sources[event.Fd]
 		switch {
 		case source == nil: // closed by the handler of an earlier event
@@ -175,6 +187,11 @@ func (s *epollSource) handleEvents(events uint32) {
 func (s *epollSource) readData() {
 	data := s.poller.readBuffer
 	for range maxReadsPerEvent {
+		if s.handler.hasLargeInput() {
+			if s.poller.largeReadCount++; s.poller.largeReadCount > maxLargeReadsPerWait {
+				return
+			}
+		}
 		size, err := readRaw(s.descriptor, data)
 		switch {
 		case errors.Is(err, unix.EAGAIN):

@@ -38,3 +38,33 @@ func TestPeerThatStopsReadingIsDisconnected(t *testing.T) {
 		t.Errorf("%d unsent bytes remain, expected 0", unsentBytes)
 	}
 }
+
+func TestOnePollReadsFewBytesOfLargeMessages(t *testing.T) {
+	const clientCount, maxExpectedBytes = 8, 1 << 20
+	c := newTestCluster(t, 3, Config{})
+	node := c.nodes[0]
+	var clients []*testMember
+	for range clientCount {
+		clients = append(clients, c.startClient())
+		c.connectMember(clients[len(clients)-1], 0)
+	}
+	node.messages = nil
+	for _, client := range clients {
+		client.Send(0, make([]byte, 4<<20))
+	}
+	for deadline := time.Now().Add(time.Minute); len(node.messages) < clientCount; {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d messages arrived, expected %d", len(node.messages), clientCount)
+		}
+		for _, client := range clients {
+			client.Flush()
+			client.Poll(0, client)
+		}
+		startBytes := node.GetStatistics().BytesReceived
+		node.Poll(0, node)
+		// The first reads of a message do not count, because it is not yet known to be large.
+		if byteCount := node.GetStatistics().BytesReceived - startBytes; byteCount > maxExpectedBytes && startBytes > clientCount*maxExpectedBytes {
+			t.Fatalf("one poll read %d bytes, expected at most %d", byteCount, maxExpectedBytes)
+		}
+	}
+}
