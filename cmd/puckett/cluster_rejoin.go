@@ -33,6 +33,7 @@ func newClusterForceRejoinCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
+			clusterMonitor.RefreshPlacement(ctx)
 			if err := clusterMonitor.CheckListening(ctx, node); err != nil {
 				return err
 			}

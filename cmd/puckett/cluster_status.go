@@ -42,6 +42,9 @@ func newClusterStatusCommand() *cobra.Command {
 				err = json.NewEncoder(command.OutOrStdout()).Encode(overview)
 			} else {
 				err = printOverview(command.OutOrStdout(), overview)
+				if config := clusterMonitor.GetConfig(); len(config.Incoming) > 0 {
+					fmt.Fprintf(command.OutOrStdout(), "\n%d moves of '%v' are pending.\n", len(config.Incoming), config.GetResize())
+				}
 			}
 			if shardCount := len(overview.Shards); err == nil && overview.ServingShardCount < shardCount {
 				return fmt.Errorf("%d of %d shards have no serving leader", shardCount-overview.ServingShardCount, shardCount)

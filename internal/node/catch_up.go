@@ -33,7 +33,7 @@ const (
 // applyDefaultCatchUpRate sets catch_up_bytes_per_second, unless the cluster file does.
 func (n *node) applyDefaultCatchUpRate() {
 	if options := &n.tuning.Replica; options.CatchUpBytesPerSecond == 0 {
-		options.CatchUpBytesPerSecond = max(catchUpBytesPerCore*runtime.NumCPU()/countHostNodes(n.Cluster, n.Self), minCatchUpBytesPerSecond)
+		options.CatchUpBytesPerSecond = max(catchUpBytesPerCore*runtime.NumCPU()/CountHostNodes(n.Cluster, n.Self), minCatchUpBytesPerSecond)
 	}
 }
 

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 
 	"github.com/puckett-rail/puckett/internal/base/hostmemory"
@@ -15,6 +17,8 @@ const (
 	nodeMemoryPercent = 65
 	// processMemoryBytes is what an average node uses under overload besides its store. See journal/memory-budget.md.
 	processMemoryBytes = 48 << 20
+	// A node keeps its budget while its host gains at most 1/toleratedGrowthDivisor of its nodes.
+	toleratedGrowthDivisor = 8
 	// minDefaultMemoryBytes is the least default of memory_bytes.
 	minDefaultMemoryBytes = 16 << 20
 	// The garbage collector gets 1/ballastDivisor of the default budget as extra room, up to maxBallastBytes.
@@ -26,11 +30,17 @@ func (n *node) applyDefaultMemoryBudget() error {
 	if n.tuning.Storage.MemoryBytes != 0 {
 		return nil
 	}
+	n.sharingNodeCount.Store(int64(CountHostNodes(n.Cluster, n.Self)))
+	return n.applyMemoryShare()
+}
+
+// applyMemoryShare sets memory_bytes from sharingNodeCount.
+func (n *node) applyMemoryShare() error {
 	hostBytes, err := hostmemory.ReadLimit()
 	if err != nil {
 		return fmt.Errorf("%w; set the tuning switch memory_bytes", err)
 	}
-	nodeCount := countHostNodes(n.Cluster, n.Self)
+	nodeCount := int(n.sharingNodeCount.Load())
 	budgetBytes, isSufficient := computeMemoryBudget(int(hostBytes), nodeCount)
 	if !isSufficient {
 		n.Logger.Warn("the host may run out of memory under load; use fewer nodes on it",
@@ -41,9 +51,40 @@ func (n *node) applyDefaultMemoryBudget() error {
 	return nil
 }
 
-// countHostNodes counts the replicas that the machine of self holds or will receive. All loopback
+// errReopen ends an event loop so that the next one has a lower memory budget.
+var errReopen = errors.New("the memory budget has changed")
+
+// HasExcessMemory reports whether a node with the given admin.Status.SharingNodeCount must lower its
+// budget for a host with nodeCount nodes.
+func HasExcessMemory(sharingNodeCount, nodeCount int) bool {
+	return sharingNodeCount > 0 && nodeCount > sharingNodeCount+sharingNodeCount/toleratedGrowthDivisor
+}
+
+// ShareMemory implements admin.Mover. A store cannot shrink, so the node reopens its files.
+func (n *node) ShareMemory(ctx context.Context, nodeCount int) error {
+	n.source.phaseMutex.Lock()
+	defer n.source.phaseMutex.Unlock()
+	if !HasExcessMemory(int(n.sharingNodeCount.Load()), nodeCount) {
+		return nil
+	}
+	loop, err := n.getLoop()
+	if err != nil {
+		return err
+	}
+	return n.handOverReplica(func() error {
+		n.sharingNodeCount.Store(int64(nodeCount))
+		loop.requestStop(errReopen)
+		select {
+		case <-loop.stopped:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	})
+}
+
+// CountHostNodes counts the replicas that the machine of self holds or will receive. All loopback
 // addresses are one machine.
-func countHostNodes(cluster *clusterfile.Config, self wire.Address) (nodeCount int) {
+func CountHostNodes(cluster *clusterfile.Config, self wire.Address) (nodeCount int) {
 	host := cluster.Nodes[self].Host
 	isOnMachine := func(other *clusterfile.Node) bool {
 		return other != nil && (other.Host == host || clusterfile.IsLoopback(other.Host) && clusterfile.IsLoopback(host))

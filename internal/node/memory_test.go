@@ -24,7 +24,7 @@ func TestNodesOfOneMachineAreCounted(t *testing.T) {
 		for _, host := range hosts {
 			cluster.Nodes = append(cluster.Nodes, clusterfile.Node{Location: placement.Location{Host: host}})
 		}
-		if count := countHostNodes(&cluster, 0); count != expectedCount {
+		if count := CountHostNodes(&cluster, 0); count != expectedCount {
 			t.Errorf("hosts %v: %d nodes on the first, expected %d", hosts, count, expectedCount)
 		}
 	}

@@ -182,22 +182,33 @@ func (s *moveSource) recordSeal(destination placement.Location) error {
 	if err := s.checkIsSourceFor(destination); err != nil || s.getMove().Phase != admin.MoveReserved {
 		return err
 	}
+	return s.handOverReplica(func() error {
+		if err := s.saveMovePhase(admin.MoveSealed); err != nil {
+			return err
+		}
+		s.Logger.Info("sealed the replica for a move", "destination", destination.Host)
+		close(s.sealed)
+		return nil
+	})
+}
+
+// handOverReplica calls stopReplica once another replica leads and the clients know. After a
+// failure of either, the replica continues as before.
+func (n *node) handOverReplica(stopReplica func() error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
-	err := s.waitForReplica(ctx, (*replica.Replica).BeginHandOver, func(loop *eventLoop) bool { return loop.Replica.IsHandedOver() })
+	err := n.waitForReplica(ctx, (*replica.Replica).BeginHandOver, func(loop *eventLoop) bool { return loop.Replica.IsHandedOver() })
 	if err == nil {
-		if loop, err := s.getLoop(); err == nil {
+		if loop, err := n.getLoop(); err == nil {
 			loop.transport.AnnounceDeparture()
 		}
 		time.Sleep(redirectPeriod)
-		err = s.saveMovePhase(admin.MoveSealed)
+		err = stopReplica()
 	}
 	if err != nil {
-		_ = s.waitForReplica(context.Background(), (*replica.Replica).CancelHandOver, func(*eventLoop) bool { return true }) // A new loop has no hand-over.
+		_ = n.waitForReplica(context.Background(), (*replica.Replica).CancelHandOver, func(*eventLoop) bool { return true }) // A new loop has no hand-over.
 		return fmt.Errorf("hand over the replica: %w", err)
 	}
-	s.Logger.Info("sealed the replica for a move", "destination", destination.Host)
-	close(s.sealed)
 	return nil
 }
 

@@ -78,6 +78,9 @@ type node struct {
 	// may read it once moveSource.replicaStopped is closed.
 	closedLogFileNames []string
 
+	// sharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
+	sharingNodeCount atomic.Int64
+
 	startedEmpty atomic.Bool
 	corruptions  atomic.Uint64
 	// migrationReason is nil unless the node is migrating its data directory, or waits to.
@@ -152,7 +155,7 @@ func newNode(config Config) (*node, error) {
 	if _, ignored := SplitTuning(config.Cluster.Tuning); len(ignored) > 0 {
 		n.Logger.Warn("ignoring test options in the cluster file; remove them", "file", config.Cluster.Path, "options", ignored)
 	}
-	n.processors = newProcessorScaler(countHostNodes(n.Cluster, n.Self))
+	n.processors = newProcessorScaler(CountHostNodes(n.Cluster, n.Self))
 	n.applyDefaultCatchUpRate()
 	if err = n.applyDefaultMemoryBudget(); err != nil {
 		return nil, err
@@ -190,6 +193,12 @@ func (n *node) openListener(portName, address string) (net.Listener, error) {
 func (n *node) runReplica(ctx context.Context) error {
 	for {
 		err := n.runLoop(ctx)
+		if errors.Is(err, errReopen) {
+			if err = n.applyMemoryShare(); err == nil {
+				n.Logger.Info("reopening the files with less memory", "memory_bytes", n.tuning.Storage.MemoryBytes)
+				continue
+			}
+		}
 		if !errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, storage.ErrCorrupt) && !errors.Is(err, replica.ErrCorrupt) {
 			return err
 		}

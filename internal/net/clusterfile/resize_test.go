@@ -46,6 +46,19 @@ func checkBalance(config *Config) error {
 	return nil
 }
 
+func drawResize(random *rand.Rand, hosts []string) (resize Resize) {
+	if random.IntN(2) == 0 {
+		random.Shuffle(len(hosts), func(a, b int) { hosts[a], hosts[b] = hosts[b], hosts[a] })
+		return Resize{RemovedHosts: hosts[:1+random.IntN(3)]}
+	}
+	for _, number := range random.Perm(24)[:1+random.IntN(9)] {
+		if host := fmt.Sprintf("127.0.0.%d", 1+number); !slices.Contains(hosts, host) {
+			resize.AddedHosts = append(resize.AddedHosts, host)
+		}
+	}
+	return resize
+}
+
 // A file from any earlier time gives the current locations once it is merged with the moves.
 func TestRandomResizesStayBalanced(t *testing.T) {
 	for seed := range uint64(40) {
@@ -53,16 +66,7 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 		config := newThreeHostConfig(t, 1+random.IntN(60))
 		history := []*Config{config}
 		for range 12 {
-			var resize Resize
-			for range 1 + random.IntN(9) {
-				if host := fmt.Sprintf("127.0.0.%d", 1+random.IntN(24)); !slices.Contains(config.GetHosts(), host) && !slices.Contains(resize.AddedHosts, host) {
-					resize.AddedHosts = append(resize.AddedHosts, host)
-				}
-			}
-			if hosts := config.GetHosts(); random.IntN(2) == 0 {
-				random.Shuffle(len(hosts), func(a, b int) { hosts[a], hosts[b] = hosts[b], hosts[a] })
-				resize = Resize{RemovedHosts: hosts[:1+random.IntN(3)]}
-			}
+			resize := drawResize(random, config.GetHosts())
 			planned, err := config.PlanResize(resize, 0)
 			if err != nil && (strings.Contains(err.Error(), "would have") || strings.Contains(err.Error(), "no hosts")) {
 				continue

@@ -79,6 +79,14 @@ func TestClientFindsMovedShardThroughOtherNodes(t *testing.T) {
 	c.sendUntilReceived(c.startClient(), 0, successors[0])
 }
 
+func TestIdleClientConnectsToOtherNodesBeforeADeparture(t *testing.T) {
+	c := newTestCluster(t, 30, Config{})
+	client := c.startClient()
+	c.connectMember(client, 0)
+	c.nodes[0].AnnounceDeparture()
+	c.waitUntil("the client has another connection", func() bool { return client.GetStatistics().ConnectionCount > 1 })
+}
+
 // A refusal would make the SDK fail its calls.
 func TestReusedPortIsNoRefusal(t *testing.T) {
 	c := newTestCluster(t, 3, Config{})

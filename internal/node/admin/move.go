@@ -14,11 +14,12 @@ const (
 	// PlacementPath answers a Placement. Like StatusPath, it is open to a reader.
 	PlacementPath = PathPrefix + "placement"
 
-	movePath      = PathPrefix + "move"
-	moveStartPath = movePath + "/start"
-	moveSealPath  = movePath + "/seal"
-	moveFilesPath = movePath + "/files"
-	moveChunkPath = movePath + "/chunk"
+	movePath       = PathPrefix + "move"
+	moveStartPath  = movePath + "/start"
+	moveSealPath   = movePath + "/seal"
+	moveFilesPath  = movePath + "/files"
+	moveChunkPath  = movePath + "/chunk"
+	moveMemoryPath = movePath + "/memory"
 )
 
 // Placement is what a node knows of the replicas that have moved.
@@ -74,6 +75,9 @@ type ChunkRequest struct {
 type Mover interface {
 	// GetPlacement returns the moves that the node knows of.
 	GetPlacement(ctx context.Context) (Placement, error)
+	// ShareMemory lowers a default memory budget to that of a host with nodeCount nodes. The replica
+	// is then absent as during a restart.
+	ShareMemory(ctx context.Context, nodeCount int) error
 	// ReserveMove makes the holder the source of a move. It fails if another move has reserved it.
 	ReserveMove(ctx context.Context, destination placement.Location) error
 	// StartMove makes a destination copy the files, seal the source and take over. A destination that
@@ -92,6 +96,7 @@ type Mover interface {
 
 func addMoveRoutes(mux *http.ServeMux, node Mover) {
 	mux.Handle("GET "+PlacementPath, serveQuery(node.GetPlacement))
+	mux.Handle("POST "+moveMemoryPath, serveCommandWithBody(node.ShareMemory))
 	mux.Handle("PUT "+movePath, serveCommandWithBody(node.ReserveMove))
 	mux.Handle("POST "+moveStartPath, serveCommandWithBody(node.StartMove))
 	mux.Handle("DELETE "+movePath, serveCommand(node.CancelMove))
@@ -115,6 +120,12 @@ func addMoveRoutes(mux *http.ServeMux, node Mover) {
 // GetPlacement implements Mover.
 func (c Client) GetPlacement(ctx context.Context) (Placement, error) {
 	return queryJSON[Placement](ctx, c, http.MethodGet, PlacementPath)
+}
+
+// ShareMemory implements Mover.
+func (c Client) ShareMemory(ctx context.Context, nodeCount int) error {
+	_, err := sendJSON(ctx, c, http.MethodPost, moveMemoryPath, nodeCount)
+	return err
 }
 
 // ReserveMove implements Mover.

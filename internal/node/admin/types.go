@@ -28,6 +28,8 @@ type Status struct {
 	Address    wire.Address       `json:"address"`
 	Generation replica.Generation `json:"generation"`
 	Move       Move               `json:"move,omitzero"`
+	// SharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
+	SharingNodeCount int `json:"sharing_node_count"`
 	// ShardCount is that of the node's cluster file. If HasOpenedFiles is true, its data directory has the same.
 	ShardCount int `json:"shard_count"`
 	// ProtocolVersions is zero for the format 1 release.

@@ -58,6 +58,8 @@ func (s metricSink) addReplicaMetrics(status *admin.Status) {
 	s.addFlag("rejoined", status.HasRejoined, "1 if the replica has all the data that it may ever have acknowledged.")
 	s.addFlag("excluded", status.IsExcluded, "1 if a peer has excluded the replica.")
 	s.addFlag("peer_excluded", status.IsExclusionConfirmed, "1 if the replica has excluded a peer, so that the other can reboot.")
+	s.addGauge("host_spare_percent", uint64(status.HostLoad.SparePercent), "Idle share of the host's CPU time. It is 0 in a cluster on one host.")
+	s.addGauge("host_stall_percent", uint64(status.HostLoad.StallPercent), "Share of the time for which a hypervisor, a quota or a signal stopped the process.")
 	s.addGauge("raft_term", status.Term, "Current Raft term.")
 	s.addGauge("raft_commit_index", status.CommitIndex, "Highest committed log index.")
 	s.addGauge("raft_applied_index", status.AppliedIndex, "Highest applied log index.")

@@ -13,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -118,23 +119,13 @@ func (s *Supervisor) runMoves(ctx context.Context, planned *clusterfile.Config, 
 func (s *Supervisor) runMove(ctx context.Context, planned *clusterfile.Config, destination *clusterfile.Node, options *ResizeOptions, sendEvent func(moveEvent)) error {
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	reportTime := time.Now().Add(waitReportInterval)
-	waitUntil := func(check func() error) error {
-		return retry.RunUntilSuccess(ctx, movePollInterval, func() error {
-			err := check()
-			if err != nil && time.Now().After(reportTime) {
-				reportTime = time.Now().Add(waitReportInterval)
-				sendEvent(moveEvent{err: err})
-			}
-			return err
-		})
-	}
-	if err := waitUntil(func() error { return s.advanceMove(ctx, planned, destination, options) }); err != nil {
+	reportWait := func(err error) { sendEvent(moveEvent{err: err}) }
+	if err := waitWithReports(ctx, reportWait, func() error { return s.advanceMove(ctx, planned, destination, options) }); err != nil {
 		return err
 	}
 	s.MergeEntries([]placement.Entry{destination.GetEntry()})
 	sendEvent(moveEvent{hasTakenOver: true})
-	if err := waitUntil(func() error { return s.checkShardServes(ctx, destination.Address) }); err != nil {
+	if err := waitWithReports(ctx, reportWait, func() error { return s.checkShardServes(ctx, destination.Address) }); err != nil {
 		return err
 	}
 	s.waitForSourceExit(ctx, &planned.Nodes[destination.Address])
@@ -185,5 +176,54 @@ func (s *Supervisor) waitForSourceExit(ctx context.Context, source *clusterfile.
 			return errors.New("the source is running")
 		}
 		return nil
+	})
+}
+
+// shareMemory has the nodes of the receiving hosts lower their memory budgets, before the others arrive.
+// A node may have to reopen its files for that, so it works as a rolling restart does.
+func (s *Supervisor) shareMemory(ctx context.Context, planned *clusterfile.Config, options *ResizeOptions) error {
+	for _, host := range planned.GetHosts() {
+		nodes, err := planned.GetHostNodes(host)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(planned.Incoming, func(destination clusterfile.Node) bool { return destination.Host == host }) {
+			continue
+		}
+		for batch := range slices.Chunk(nodes, options.MovesPerHost) {
+			if err := forEachNode(batch, func(address wire.Address) error { return s.shareNodeMemory(ctx, planned, address, options) }); err != nil {
+				return fmt.Errorf("lower the memory budgets on %s: %w", host, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Supervisor) shareNodeMemory(ctx context.Context, planned *clusterfile.Config, address wire.Address, options *ResizeOptions) error {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	nodeCount, holder := node.CountHostNodes(planned, address), &planned.Nodes[address]
+	return waitWithReports(ctx, func(err error) { options.OnProgress(fmt.Sprintf("Node %v, on %s: %v", address, holder.Host, err)) }, func() error {
+		status, err := s.GetHolderStatus(ctx, holder.GetEntry())
+		if err != nil || !node.HasExcessMemory(status.SharingNodeCount, nodeCount) {
+			return err
+		}
+		if err := s.checkShardServes(ctx, address); err != nil {
+			return err
+		}
+		return s.GetHolderClient(holder.Location).ShareMemory(ctx, nodeCount)
+	})
+}
+
+// waitWithReports repeats check until it passes or ctx ends, and reports its error at intervals.
+func waitWithReports(ctx context.Context, reportWait func(error), check func() error) error {
+	reportTime := time.Now().Add(waitReportInterval)
+	return retry.RunUntilSuccess(ctx, movePollInterval, func() error {
+		err := check()
+		if err != nil && time.Now().After(reportTime) {
+			reportTime = time.Now().Add(waitReportInterval)
+			reportWait(err)
+		}
+		return err
 	})
 }

@@ -33,7 +33,7 @@ type ResizeOptions struct {
 	Timeout time.Duration
 	// OnPlan receives the cluster file with the moves that remain, once it is saved.
 	OnPlan func(planned *clusterfile.Config)
-	// OnProgress receives a line of text for each move that ends or waits.
+	// OnProgress receives a line of text for each move that ends or waits. Calls can be concurrent.
 	OnProgress func(line string)
 }
 
@@ -61,6 +61,9 @@ func (s *Supervisor) Resize(ctx context.Context, resize clusterfile.Resize, opti
 		return err
 	}
 	if err := s.startLoopbackDestinations(ctx, planned); err != nil {
+		return err
+	}
+	if err := s.shareMemory(ctx, planned, &options); err != nil {
 		return err
 	}
 	if err := s.runMoves(ctx, planned, &options); err != nil {

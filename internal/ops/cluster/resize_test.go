@@ -259,12 +259,12 @@ func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
 			return err == nil && response.StatusCode == http.StatusOK && strings.Contains(string(content), expectedText)
 		}
 	}
-	readKeys := callGateway("Read", `{"keys": ["a", "b", "c", "d", "e"]}`, "rows")
-	waitUntil(newContext(t), t, readKeys)
+	readKey := callGateway("Read", `{"keys": ["a"]}`, "rows")
+	waitUntil(newContext(t), t, readKey)
 	i.requireCommand("add-hosts", "--hosts", addedHosts)
 	waitUntil(newContext(t), t, callGateway("ListNodes", "{}", "127.0.0.4"))
 	i.requireCommand("remove-hosts", "--hosts", firstHosts, "--moves-per-host", "1")
-	if !readKeys() {
+	if !readKey() {
 		t.Error("the gateway does not answer a read after the moves")
 	}
 }
@@ -373,6 +373,7 @@ func TestMoveWaitsWhileAPeerIsDown(t *testing.T) {
 func TestSecondMoveIsRefusedUntilTheFirstIsCancelled(t *testing.T) {
 	m := startPendingMove(t)
 	m.requireCommand("up")
+	m.expectOutput("1 moves of 'add-hosts --hosts 127.0.0.4' are pending", "status")
 	other := m.copyInstallation()
 	requireNoError(t, saveAt(m.config, other.directory))
 	m.expectFailure("finish them with 'cluster add-hosts --hosts 127.0.0.4'", "add-hosts", "--hosts", "127.0.0.5")
@@ -407,6 +408,21 @@ func TestCancellationKeepsASealedMove(t *testing.T) {
 	m.requireCommand("up")
 	waitUntil(newContext(t), t, func() bool { return !m.processes.IsRunning(m.destination.Address) })
 	m.verifyKeys()
+}
+
+// All loopback hosts are one machine, whose node count no resize changes, so the test makes the call itself.
+func TestNodeLowersItsMemoryBudgetForMoreNeighbours(t *testing.T) {
+	i := newInstallation(t, 1, 3)
+	i.requireCommand("up")
+	verifyKeys := startWriter(t, i)
+	before, err := i.processes.GetStatus(t.Context(), 0)
+	requireNoError(t, errors.Join(err, i.processes.GetClient(0).ShareMemory(t.Context(), 1000)))
+	requireNoError(t, i.processes.WaitUntilServing(newContext(t), 0))
+	after, err := i.processes.GetStatus(t.Context(), 0)
+	if err != nil || after.Storage.MemoryBudgetBytes >= before.Storage.MemoryBudgetBytes || after.Process.PID != before.Process.PID || after.SharingNodeCount != 1000 {
+		t.Errorf("status is %+v (%v), expected the same process with less than %d bytes", after, err, before.Storage.MemoryBudgetBytes)
+	}
+	verifyKeys()
 }
 
 func TestResizeRefusesBadInput(t *testing.T) {

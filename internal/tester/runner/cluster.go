@@ -77,6 +77,7 @@ func (r *run) attachToCluster(ctx context.Context, specification *workload.Workl
 	if r.supervisor, err = cluster.NewSupervisor(config, options); err != nil {
 		return err
 	}
+	r.supervisor.RefreshPlacement(ctx)
 	if len(specification.Faults) == 0 {
 		return nil
 	}

@@ -183,6 +183,9 @@ func (r *run) auditShard(ctx context.Context, statuses []admin.Status) error {
 	var digests []admin.Digest
 	err := retryFinalRead(ctx, func(ctx context.Context) (err error) {
 		digests, err = collectFromNodes(nodes, func(node wire.Address) (admin.Digest, error) { return r.supervisor.GetClient(node).GetDigest(ctx) })
+		if err != nil {
+			r.supervisor.RefreshPlacement(ctx)
+		}
 		// An entry may have changed no row, so only differing digests need equal indexes.
 		isComparable := func(digest admin.Digest) bool {
 			return digest.Hash == digests[0].Hash || digest.AppliedIndex == digests[0].AppliedIndex
