@@ -6,37 +6,67 @@ import (
 )
 
 // A delta that brings units passes the waiters for units, but a steady stream of such deltas keeps
-// every rejection uncertain. Once units have been awaited for drainDelay, a drain stops that stream.
-// The holders then finish, and all waiters are granted or rejected together. A drain ignores age, so
-// it is limited to maxDrainTime. See journal/escrow-drain.md.
+// every rejection uncertain. A drain stops that stream.
+// The holders then finish, and all waiters are granted or rejected together. See journal/escrow-drain.md.
 const (
-	drainDelay   = 120 * time.Millisecond
-	maxDrainTime = 400 * time.Millisecond
+	// A drain begins once the oldest waiter has waited for the commit time over drainDelayDivisor.
+	drainDelayDivisor = 4
+	// For its first lenientCommitCount commit times, a drain stops only deltas that can wait without locks
+	// on other shards. The others may hold a row with a drain of its own, and two drains would wait for each other.
+	lenientCommitCount = 4
+	// A drain ignores age, so it ends after maxDrainCommitCount commit times.
+	maxDrainCommitCount = 16
+	minCommitTime       = 8 * time.Millisecond
 )
+
+// SetCommitTime reports how long a transaction usually holds its locks. It scales the phases of drains.
+func (t *Table) SetCommitTime(commitTime time.Duration) { t.commitTime = commitTime }
 
 // drain is the state of that mechanism for one key.
 type drain struct {
-	isDraining bool
+	isDraining, isStrict bool
 	// drainsDecreases is the direction of the waiters for units.
 	drainsDecreases bool
 	// phaseStart is when the last drain began or ended.
 	phaseStart time.Duration
 }
 
-func (d *drain) isStoppedByDrain(c *claim) bool {
-	return d.isDraining && c.mode == ModeDelta && c.isDecrease != d.drainsDecreases
+func (c *claim) isStoppedByDrain() bool {
+	queue := c.entry.queue
+	return queue != nil && queue.isDraining && c.mode == ModeDelta && c.isDecrease != queue.drainsDecreases &&
+		(queue.isStrict || !c.request.IsPinnedElsewhere)
 }
 
 func (t *Table) advanceDrain(queue *waitQueue, now time.Duration) {
+	commitTime := max(t.commitTime, minCommitTime)
+	drainDelay := commitTime / drainDelayDivisor
 	switch {
-	case queue.isDraining && (queue.unitWaiterCount == 0 || now-queue.phaseStart >= maxDrainTime):
+	case queue.isDraining && (queue.unitWaiterCount == 0 || now-queue.phaseStart >= maxDrainCommitCount*commitTime):
 		queue.drain = drain{phaseStart: now}
 		t.markChanged(queue.entry)
-	case !queue.isDraining && queue.unitWaiterCount > 0 && now-queue.phaseStart >= drainDelay:
-		deltas := queue.waiters[ModeDelta]
-		oldest := deltas[slices.IndexFunc(deltas, func(c *claim) bool { return c.needsUnits })]
-		if now-oldest.request.waitingSince >= drainDelay {
+	case queue.isDraining:
+		queue.isStrict = now-queue.phaseStart >= lenientCommitCount*commitTime
+	case queue.unitWaiterCount > 0 && now-queue.phaseStart >= drainDelay:
+		if oldest := queue.getOldestUnitWaiter(); now-oldest.request.waitingSince >= drainDelay {
 			queue.drain = drain{isDraining: true, drainsDecreases: oldest.isDecrease, phaseStart: now}
 		}
 	}
+}
+
+// NeedsUnits reports whether a waiting request waits for the units of some key.
+func (r *Request) NeedsUnits() bool {
+	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.needsUnits })
+}
+
+// HoldsAwaitedUnits reports whether r has reserved units that another request waits for.
+func (r *Request) HoldsAwaitedUnits() bool {
+	return r.state == stateHolding && slices.ContainsFunc(r.claims, func(c claim) bool {
+		queue := c.entry.queue
+		return c.mode == ModeDelta && queue != nil && queue.unitWaiterCount > 0 && queue.getOldestUnitWaiter().isDecrease == c.isDecrease
+	})
+}
+
+func (q *waitQueue) getOldestUnitWaiter() *claim {
+	deltas := q.waiters[ModeDelta]
+	return deltas[slices.IndexFunc(deltas, func(c *claim) bool { return c.needsUnits })]
 }

@@ -43,7 +43,7 @@ func (c *claim) isBehindUnitWaiter() bool {
 	if c.mode != ModeDelta || queue == nil {
 		return false
 	}
-	if isStopped := queue.isStoppedByDrain(c); isStopped || queue.unitWaiterCount == 0 {
+	if isStopped := c.isStoppedByDrain(); isStopped || queue.unitWaiterCount == 0 {
 		return isStopped
 	}
 	for _, waiter := range queue.waiters[ModeDelta] {

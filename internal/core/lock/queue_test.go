@@ -3,6 +3,7 @@ package lock
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -39,4 +40,25 @@ func TestOlderWaiterWoundsOnlyTheHeadOfAChain(t *testing.T) {
 	if follower.woundCount != 1 {
 		t.Fatalf("the new head has %d wounds, expected 1", follower.woundCount)
 	}
+}
+
+// A refund that is pinned to another shard may hold a row there, so only a late drain stops it.
+func TestDrainStopsPinnedDeltasOnlyOnceItIsStrict(t *testing.T) {
+	const commitTime = 100 * time.Millisecond
+	f := newFixture(1, math.MaxInt64)
+	f.SetCommitTime(commitTime)
+	f.prepareRequest(1, kv.Add("a", -1))
+	f.prepareRequest(2, kv.Add("a", -1))
+	tryRefund := func(now time.Duration, isPinned bool, expected Verdict) {
+		t.Helper()
+		f.WoundHolders(now)
+		refund := newTestRequest(3, kv.Add("a", 1))
+		refund.IsPinnedElsewhere = isPinned
+		expectVerdict(t, expected, f.submitRequest(refund))
+		f.abortRequest(refund)
+	}
+	tryRefund(commitTime/drainDelayDivisor-1, false, Granted)
+	tryRefund(commitTime, false, Waiting)
+	tryRefund(lenientCommitCount*commitTime, true, Granted)
+	tryRefund((1+lenientCommitCount)*commitTime, true, Waiting)
 }

@@ -79,6 +79,8 @@ type Request struct {
 	// ValueBudget is the bytes of large values that the request may still load. With a budget it also
 	// loads the rows that it overwrites blindly.
 	ValueBudget int32
+	// IsPinnedElsewhere is true if the transaction needs a hot key of another shard, which coordinates it.
+	IsPinnedElsewhere bool
 	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.
 	IsRerun, IsMultiShard bool
 	// RevocationTime, if it is not 0, is when younger waiters too may revoke the advisory locks.
@@ -181,10 +183,10 @@ func (r *Request) HasPredecessor() bool {
 }
 
 // NeedsHotKey reports whether the request needs a shared or exclusive lock on a hot key, or waits
-// for its units.
+// for its units or its drain.
 func (r *Request) NeedsHotKey() bool {
 	for index := range r.claims {
-		if c := &r.claims[index]; c.entry.isHot && (c.mode != ModeDelta || c.needsUnits) {
+		if c := &r.claims[index]; c.entry.isHot && (c.mode != ModeDelta || c.needsUnits || c.isStoppedByDrain()) {
 			return true
 		}
 	}

@@ -49,6 +49,7 @@ type Table struct {
 	waiterCount      int
 	contendedEntries []*Entry
 	lastDecayTime    time.Duration
+	commitTime       time.Duration
 }
 
 // requestReference refers to a request that its user may release and reuse in the meantime.

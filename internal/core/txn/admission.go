@@ -17,6 +17,8 @@ const (
 	// does not count them. These limits do.
 	maxLockWaitCount = 1024
 	maxDiskWaitCount = 8192
+	// The waiters for a sold-out row are rejected together, so their number does not lengthen the wait.
+	maxUnitWaitCount = 8192
 	maxActiveBytes   = 8 << 20
 	// priorityHeadroom multiplies the limits for transactions that go first.
 	priorityHeadroom = 4
@@ -83,9 +85,10 @@ type ticketClass uint8
 
 const (
 	classRunning ticketClass = iota
-	// classLockWait and classDiskWait have waited for a lock or the disk, so their latency says
+	// These classes have waited for a lock, for units or for the disk, so their latency says
 	// nothing about the load.
 	classLockWait
+	classUnitWait
 	classDiskWait
 	classBulk
 	ticketClassCount
@@ -96,6 +99,7 @@ func (a *admission) getTarget() time.Duration { return flow.GetTarget(a.longestT
 func (a *admission) hasRoom(headroom int) bool {
 	return a.limit.GetCount() < headroom*a.limit.GetLimit() &&
 		a.classCounts[classLockWait] < headroom*maxLockWaitCount && a.classCounts[classDiskWait] < headroom*maxDiskWaitCount &&
+		a.classCounts[classUnitWait] < headroom*maxUnitWaitCount &&
 		a.activeBytes < headroom*maxActiveBytes && len(a.log.sealed) < headroom*maxSealedCount
 }
 

@@ -47,16 +47,16 @@ func (t *transaction) beginAttempt() {
 		t.refuseRequest(kv.RefusalOverloaded)
 	default:
 		if c.locks.BeginLoads(&t.locks); c.loader.isQueueLong() {
-			t.beginDiskWait()
+			t.beginLongWait(classDiskWait)
 		}
 	}
 }
 
-// beginDiskWait takes the transaction out of the leader's limit and its client's window, so that it
-// does not delay the transactions whose rows are cached.
-func (t *transaction) beginDiskWait() {
+// beginLongWait takes the transaction out of the leader's limit and its client's window, so that it
+// does not delay the transactions on other rows.
+func (t *transaction) beginLongWait(class ticketClass) {
 	if t.ticket.class == classRunning {
-		t.coordinator.admission.suspendTransaction(&t.ticket, classDiskWait)
+		t.coordinator.admission.suspendTransaction(&t.ticket, class)
 		t.coordinator.sendResponse(t.replyTo, &wire.Response{Code: wire.CodeLoading, Leader: wire.NoLeader})
 	}
 }
@@ -65,6 +65,8 @@ func (t *transaction) beginDiskWait() {
 func (t *transaction) HandleLoaded() {
 	if verdict := t.coordinator.locks.AcquireLocks(&t.locks, t.coordinator.now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
+	} else if t.locks.NeedsUnits() {
+		t.beginLongWait(classUnitWait)
 	} else {
 		t.coordinator.admission.suspendTransaction(&t.ticket, classLockWait)
 	}
@@ -161,9 +163,11 @@ func (t *transaction) sendPrepare(p *voter) {
 func (t *transaction) countVote(p *voter, v *vote) {
 	if v.kind == voteBlocked || v.kind == voteLoading {
 		if v.kind == voteLoading {
-			t.beginDiskWait()
+			t.beginLongWait(classDiskWait)
 		} else {
 			t.coordinator.admission.suspendTransaction(&t.ticket, classLockWait)
+			t.coordinator.reader.grouper.recordActivity(t.coordinator.now)
+			t.yieldUnits()
 		}
 		if t.setState(p, voterBlocked); t.isWounded {
 			t.HandleWound()

@@ -47,7 +47,7 @@ func (b *branch) appendRequest(buffer []byte) []byte {
 		return append(buffer, b.request...)
 	}
 	locks, values := &b.locks, b.staged.values
-	buffer = codec.AppendFlags(format.AppendOwner(buffer, locks.Owner), locks.HoldsOnFailure, b.isPinned)
+	buffer = codec.AppendFlags(format.AppendOwner(buffer, locks.Owner), locks.HoldsOnFailure, b.locks.IsPinnedElsewhere)
 	if locks.OutcomeKey != "" {
 		buffer = codec.AppendBytes(append(buffer, elementOutcomeRow), locks.OutcomeKey)
 	}

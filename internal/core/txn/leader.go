@@ -57,7 +57,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 		voteListIndexes: make([]int, env.shards.ShardCount),
 	}
 	l.writer = rowWriter{locks: locks, log: log, snapshots: &l.snapshots}
-	l.reader = reader{environment: env, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
+	l.reader = reader{environment: env, peers: peers, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
 	l.reader.largeReads = newReadPacer(log, &admission.bulkPacer)
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.stager = valueStager{environment: env, log: log, pacer: &admission.bulkPacer}
@@ -191,6 +191,8 @@ func (l *leader) advanceTime() time.Duration {
 	}
 	if l.locks.HasWaiters() && l.now >= l.nextWound {
 		l.nextWound = l.now + lock.WoundGrace
+		// A vote and a decision each take a sync and a round trip.
+		l.locks.SetCommitTime(2 * l.peers.voteDelay)
 		l.locks.WoundHolders(l.now)
 	}
 	for request := l.reader.largeReads.takeDueRead(); request != nil; request = l.reader.largeReads.takeDueRead() {

@@ -52,7 +52,6 @@ type branch struct {
 	voteTimestamp        uint64
 	recordIndex          recordIndex
 	startTime, queryTime time.Duration
-	isPinned             bool
 	// staged is nil unless the values of the branch have records of their own.
 	staged *stagedRequest
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
@@ -68,7 +67,7 @@ func (p *participant) newBranch(id attemptID, request []byte, staged *stagedRequ
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.origin, id.sequence}
 	r := codec.NewReader(b.request)
-	b.isPinned = readBranchRequest(&r, &b.locks, staged)
+	b.locks.IsPinnedElsewhere = readBranchRequest(&r, &b.locks, staged)
 	return b, r.Finish()
 }
 
@@ -131,7 +130,7 @@ func (b *branch) loadRows() {
 // HandleLoaded asks for the locks of a new branch.
 func (b *branch) HandleLoaded() {
 	p := b.participant
-	mayRedirect := !b.isPinned && p.options.Concurrency != ConcurrencyOptimistic
+	mayRedirect := !b.locks.IsPinnedElsewhere && p.options.Concurrency != ConcurrencyOptimistic
 	switch {
 	case p.locks.GetWaiterCount() >= maxWaiterCount:
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})

@@ -25,6 +25,7 @@ const (
 // provisional fetch is answered at once, since its caller validates it later.
 type reader struct {
 	*environment
+	peers     *peerTable
 	locks     *lock.Table
 	log       *batchLog
 	loader    *rowLoader
@@ -104,7 +105,7 @@ func (r *reader) handleFetch(request *clientRequest) {
 	}
 	r.locks.BuildFetch(&f.locks, f.keys, mode, r.getLockScope(request))
 	if (f.locks.StopsHotDeltas() || r.options.DeferAllReads && !f.isExclusive) && !r.options.DisableReadGroups {
-		interval := r.grouper.getInterval(r.now, request.Timeout)
+		interval := r.grouper.getInterval(r.now, request.Timeout, r.peers.voteDelay)
 		if !f.isExclusive && !r.options.DisableSnapshotReads {
 			// Even a lone read stops no delta if it can take a snapshot.
 			interval = max(interval, loneReadInterval)

@@ -27,6 +27,7 @@ type transaction struct {
 	reads         []lock.ReadStamp
 	isInteractive bool
 	isPinned      bool
+	hasYielded    bool
 	// isCongested is true if the transaction waited long for the leader's own limit.
 	isCongested bool
 	deadline    time.Duration
@@ -113,7 +114,7 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 	t := c.pool.Get()
 	t.coordinator, t.replyTo, t.owner = c, request.replyTo, request.Owner
 	t.isInteractive, t.fingerprint, t.isPinned = request.IsInteractive, request.Fingerprint, request.IsPinned
-	t.deadline, t.attemptCount, t.isCongested = c.now+request.Timeout, 0, false
+	t.deadline, t.attemptCount, t.isCongested, t.hasYielded = c.now+request.Timeout, 0, false, false
 	t.ticket = admissionTicket{arrivalTime: c.now}
 	if len(request.payload) >= flow.BulkBytes {
 		t.ticket.class, t.ticket.bulkBytes = classBulk, int32(len(request.payload))

@@ -36,7 +36,7 @@ const (
 	// CodeDefer asks the caller to release the locks of its fetch, and to repeat it with a new priority
 	// at the next multiple of GroupInterval on its wall clock. A read-only caller may take a snapshot instead.
 	CodeDefer
-	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk.
+	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk, or for units.
 	CodeLoading
 )
 

@@ -1,0 +1,53 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The oldest buyer gets the last seat of one row, and then waits for the last seat of another. The buyers
+// behind it on the first row must not wait for that.
+func TestBlockedBuyerYieldsItsLastSeat(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		first, second, wallet := f.createStock(0, 1), f.createStock(1, 1), f.createWallet(2)
+		buy := func(coordinator keyspace.ShardID, keys ...string) *call {
+			return newPurchase(f.NewTransactionID(coordinator), wallet, keys...).startCommit(f.client)
+		}
+		slowVote := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(1), matchToShard(2))
+		slowBuyer := buy(2, second)
+		f.waitForMessage(slowVote)
+		journeyBuyer, singleBuyer := buy(0, first, second), buy(0, first)
+		f.RunFor(30 * time.Millisecond)
+		f.requireTrue(singleBuyer.IsDone, "the buyer of the first row waits for the second row")
+		slowVote.Release()
+		f.requireStatus(singleBuyer, kv.StatusCommitted)
+		f.requireStatus(slowBuyer, kv.StatusCommitted)
+		f.requireStatus(journeyBuyer, kv.StatusRejected)
+	})
+}
+
+// More buyers wait for the last seat than a leader admits to a lock queue. Its other rows stay available.
+func TestWaitersForSoldOutRowDelayNoOtherRow(t *testing.T) {
+	const buyerCount = 1500
+	runOnce(t, newConfig(2), func(f *fixture) {
+		stock, other := f.createStock(0, 1), f.createCounter("counter/", 0, 0)
+		slowDecision := f.HoldMessages(simcluster.MatchName("decision"), matchFromShard(1))
+		f.requireStatus(newPurchase(f.NewTransactionID(1), f.createWallet(1), stock).startCommit(f.client), kv.StatusCommitted)
+		var buyers []*call
+		for range buyerCount {
+			buyers = append(buyers, f.client.Commit(f.NewTransactionID(0), kv.Add(stock, -1)))
+		}
+		bystander := f.client.Commit(f.NewTransactionID(0), kv.Add(other, 1))
+		f.RunFor(40 * time.Millisecond)
+		waiterCount := simulator.GetEngineStatus(f.FindLeader(0)).WaiterCount
+		f.requireTrue(bystander.IsDone && waiterCount == buyerCount, "with %d of %d buyers in the lock queue, the bystander has the outcome %+v", waiterCount, buyerCount, bystander.Outcome)
+		slowDecision.Release()
+		rejectedCount := f.countStatus(buyers, kv.StatusRejected)
+		f.requireTrue(rejectedCount == buyerCount, "%d of %d buyers were rejected", rejectedCount, buyerCount)
+	})
+}
