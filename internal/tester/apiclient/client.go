@@ -23,7 +23,7 @@ type Client struct {
 	senders sync.WaitGroup
 }
 
-// New returns a client that connects in the background.
+// New returns a client that has connected to the addresses which are reachable.
 func New(config Config) (*Client, error) {
 	targets, err := config.buildTargets()
 	if err != nil {

@@ -47,11 +47,15 @@ func (p *Protocol) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// maxClientCallCount and maxLinkCallCount limit the unary calls in flight to all addresses and to one, as
+// an application's connection pool does. Further ones wait.
+const maxClientCallCount, maxLinkCallCount = 7000, 1000
+
 // Config describes a client.
 type Config struct {
 	Cluster  *clusterfile.Config
 	Protocol Protocol
-	// Addresses are the HOST:PORT of the nodes or gateways that receive the requests.
+	// Addresses are the HOST:PORT of the nodes or gateways that receive the requests. Each has its own link.
 	Addresses []string
 	// Network is the latency to inject between the client and Addresses.
 	Network workload.Network
@@ -64,7 +68,7 @@ func (c Config) buildTargets() ([]target, error) {
 	credentials, err := c.Cluster.LoadClientCredentials()
 	targets := make([]target, len(c.Addresses))
 	for index, address := range c.Addresses {
-		targets[index] = target{address, credentials}
+		targets[index] = target{address, credentials, min(1+maxClientCallCount/len(targets), maxLinkCallCount)}
 	}
 	return targets, err
 }
@@ -79,6 +83,8 @@ func drawRoundTrip(network workload.Network) time.Duration {
 type target struct {
 	address     string
 	credentials *clusterfile.Credentials
+	// maxCallCount limits the unary calls in flight on one link.
+	maxCallCount int
 }
 
 func (t target) getScheme() string {

@@ -68,7 +68,7 @@ func runGRPCLink(ctx context.Context, s *sender[commitCall], group *errgroup.Gro
 	}
 	l := &grpcLink{
 		sender: s, writer: bufio.NewWriterSize(connection, initialWindowBytes), decoder: hpack.NewDecoder(headerTableBytes, nil),
-		callLimit: semaphore.NewWeighted(maxUnaryCallCount), sendWindow: semaphore.NewWeighted(math.MaxInt32),
+		callLimit: semaphore.NewWeighted(int64(s.server.maxCallCount)), sendWindow: semaphore.NewWeighted(math.MaxInt32),
 	}
 	l.sendWindow.TryAcquire(math.MaxInt32 - initialWindowBytes)
 	l.encoder, l.framer = hpack.NewEncoder(&l.headerBlock), http2.NewFramer(l.writer, bufio.NewReaderSize(connection, initialWindowBytes))

@@ -23,6 +23,9 @@ import (
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 )
 
+// initialConnectionCount connections are opened before the first call, as in the pool of a running application.
+const initialConnectionCount = 128
+
 // httpLink is a pool of HTTP/1.1 connections, each with a goroutine that reads its responses.
 type httpLink struct {
 	sender *sender[commitCall]
@@ -44,16 +47,18 @@ type httpConnection struct {
 }
 
 func runHTTPLink(ctx context.Context, s *sender[commitCall], group *errgroup.Group) error {
-	l := &httpLink{sender: s, group: group, callLimit: semaphore.NewWeighted(maxUnaryCallCount)}
+	l := &httpLink{sender: s, group: group, callLimit: semaphore.NewWeighted(int64(s.server.maxCallCount))}
 	l.fixedHeaders = fmt.Sprintf("POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: application/json\r\n", puckettv1connect.StoreServiceCommitProcedure, s.server.address)
 	if token := s.server.credentials.Token; token != "" {
 		l.fixedHeaders += "Authorization: Bearer " + token + "\r\n"
 	}
-	connection, err := l.openConnection(ctx)
-	if err != nil {
-		return err
+	for range min(initialConnectionCount, s.server.maxCallCount) {
+		connection, err := l.openConnection(ctx)
+		if err != nil {
+			return err
+		}
+		l.addIdleConnection(connection)
 	}
-	l.addIdleConnection(connection)
 	return s.sendBatches(ctx, func(requests iter.Seq[[]byte], index uint64, timeout time.Duration) error {
 		for request := range requests {
 			if err := l.sendCall(ctx, request, index, timeout); err != nil {

@@ -26,6 +26,7 @@ const (
 	maxQueuedBytes = 32 << 20
 	// expiryInterval is the time between two searches for requests past their deadline.
 	expiryInterval = 20 * time.Millisecond
+	connectTimeout = 2 * time.Second
 )
 
 var errTimeout = &session.RefusedError{Reason: kv.RefusalTimeout}
@@ -71,15 +72,20 @@ type pipeline[Call callback] struct {
 	queuedBytes int
 }
 
-// startPipeline starts goroutines in group, which end with ctx.
+// startPipeline starts goroutines in group, which end with ctx. It waits for their first
+// connections, so that the first requests do not measure those.
 func startPipeline[Call callback](
 	ctx context.Context, group *sync.WaitGroup, network workload.Network, targets []target, runLink linkFunction[Call],
 ) *pipeline[Call] {
 	p := &pipeline[Call]{network: network, hasQueued: make(chan struct{}, 1)}
 	p.batches.New = func() any { return new(batch[Call]) }
 	senders := make([]*sender[Call], len(targets))
+	var starting sync.WaitGroup
+	defer starting.Wait()
 	for index, server := range targets {
-		senders[index] = &sender[Call]{pipeline: p, server: server}
+		starting.Add(1)
+		senders[index] = &sender[Call]{pipeline: p, server: server, markStarted: sync.OnceFunc(starting.Done)}
+		time.AfterFunc(connectTimeout, senders[index].markStarted)
 		group.Go(func() { senders[index].runLinks(ctx, runLink) })
 	}
 	group.Go(func() {

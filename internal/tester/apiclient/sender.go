@@ -14,12 +14,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 )
 
-const (
-	// reconnectDelay is the time between two links to one server.
-	reconnectDelay = 100 * time.Millisecond
-	// maxUnaryCallCount limits the unary calls in flight on one link, as an application's connection pool does.
-	maxUnaryCallCount = 1000
-)
+// reconnectDelay is the time between two links to one server.
+const reconnectDelay = 100 * time.Millisecond
 
 // linkFunction connects to the server of s, and runs one protocol until it fails or ctx ends. It calls
 // s.sendBatches once the server is reachable, and s.finishRequest for each answer. It starts its
@@ -30,6 +26,8 @@ type linkFunction[Call callback] func(ctx context.Context, s *sender[Call], grou
 type sender[Call callback] struct {
 	pipeline *pipeline[Call]
 	server   target
+	// markStarted is called once the first link is open or has failed.
+	markStarted func()
 
 	mutex sync.Mutex
 	// sent has the batches with unanswered requests, in the order of their indexes.
@@ -41,6 +39,7 @@ func (s *sender[Call]) runLinks(ctx context.Context, runLink linkFunction[Call])
 		group, linkContext := errgroup.WithContext(ctx)
 		group.Go(func() error { return runLink(linkContext, s, group) })
 		err := group.Wait()
+		s.markStarted()
 		s.mutex.Lock()
 		unanswered := s.sent
 		s.sent = nil
@@ -62,6 +61,7 @@ func (s *sender[Call]) runLinks(ctx context.Context, runLink linkFunction[Call])
 // sendBatches passes each batch to send, with the index of its first request and the time to its
 // deadline. It returns the first error of send or ctx.
 func (s *sender[Call]) sendBatches(ctx context.Context, send func(requests iter.Seq[[]byte], firstIndex uint64, timeout time.Duration) error) error {
+	s.markStarted()
 	for nextIndex := uint64(0); ; {
 		b := s.pipeline.takeBatch(ctx)
 		if b == nil {

@@ -13,14 +13,19 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
 
-// The request rates that the parts of the API's path are given. See journal/api-streams.md.
-const (
-	streamRatePerGatewayCore = 50_000
-	ratePerStream            = 150_000
-	callRatePerGateway       = 8_000
-	// callGatewayCoreCount is the size of a gateway for unary calls.
-	callGatewayCoreCount = 3
-)
+// maxLinkCount limits the connections, or for HTTP/1.1 the connection pools, of one generator.
+const maxLinkCount = 64
+
+// apiRates are the request rates that a gateway, one of its cores and one link of the client are given.
+// See journal/api-streams.md.
+type apiRates struct{ perGateway, perCore, perLink float64 }
+
+func getAPIRates(protocol apiclient.Protocol) apiRates {
+	if protocol == apiclient.ProtocolGRPCStream {
+		return apiRates{perGateway: 1_000_000, perCore: 50_000, perLink: 150_000}
+	}
+	return apiRates{perGateway: 40_000, perCore: 5_000, perLink: 2_500}
+}
 
 // gatewayGroup is the gateways that a run has started.
 type gatewayGroup []*cluster.Gateway
@@ -30,15 +35,13 @@ func (r *run) startGateways(ctx context.Context) (gateways gatewayGroup, err err
 	if r.Protocol == "" || r.APINodeCount > 0 {
 		return nil, nil
 	}
-	rate := computePeakRate(r.plan, r.Generator.Count)
-	gatewayCount, coreCount := countUnits(rate, callRatePerGateway), callGatewayCoreCount
-	if r.Protocol == apiclient.ProtocolGRPCStream {
-		gatewayCount, coreCount = 1, 1+countUnits(rate, streamRatePerGatewayCore)
-	}
+	rate, rates := computePeakRate(r.plan, r.Generator.Count), getAPIRates(r.Protocol)
+	gatewayCount := min(countUnits(rate, rates.perGateway), runtime.GOMAXPROCS(0))
+	coreCount := 1 + countUnits(rate/float64(gatewayCount), rates.perCore)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	for range min(gatewayCount, runtime.GOMAXPROCS(0)) {
-		gateway, err := r.supervisor.StartGateway(ctx, "--cores", strconv.Itoa(min(coreCount, runtime.GOMAXPROCS(0))))
+	for range gatewayCount {
+		gateway, err := r.supervisor.StartGateway(ctx, "--cores", strconv.Itoa(coreCount))
 		if err != nil {
 			return nil, errors.Join(err, gateways.closeGateways())
 		}
@@ -74,13 +77,10 @@ func (r *run) openAPIClient(ctx context.Context, shared *load) (closeClient func
 	for _, gateway := range shared.gateways {
 		config.Addresses = append(config.Addresses, gateway.Address)
 	}
-	isStream := r.Protocol == apiclient.ProtocolGRPCStream
-	if isStream {
-		addressRate := computePeakRate(r.plan, r.Generator.Count) / float64(len(config.Addresses))
-		config.Addresses = slices.Repeat(config.Addresses, countUnits(addressRate, ratePerStream))
-	}
+	linkCount := min(countUnits(computePeakRate(r.plan, r.Generator.Count), getAPIRates(r.Protocol).perLink), maxLinkCount)
+	config.Addresses = slices.Repeat(config.Addresses, max(linkCount/len(config.Addresses), 1))
 	apiClient, err := apiclient.New(config)
-	if shared.committer = apiClient; isStream {
+	if shared.committer = apiClient; r.Protocol == apiclient.ProtocolGRPCStream {
 		shared.boundsReader = apiClient
 	}
 	return apiClient.Close, err
