@@ -19,8 +19,8 @@ const (
 	// gatewayDrainTimeout lets the calls with the default timeout finish.
 	gatewayDrainTimeout = client.DefaultTimeout + time.Second
 	// A gateway's live heap is small, so collections would be frequent. An allocation of
-	// gatewayBallastBytes, whose pages are never touched, allows that much more garbage between them.
-	gatewayBallastBytes = 128 << 20
+	// ballastBytesPerCore for each core, whose pages are never touched, allows that much more garbage between them.
+	ballastBytesPerCore = 64 << 20
 	// DefaultGatewayCoreCount is small because each further processor adds CPU time to every wake-up.
 	// See journal/api-streams.md.
 	DefaultGatewayCoreCount = 4
@@ -48,7 +48,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		defer runtime.KeepAlive(make([]byte, gatewayBallastBytes))
+		defer runtime.KeepAlive(make([]byte, ballastBytesPerCore*runtime.GOMAXPROCS(0)))
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {

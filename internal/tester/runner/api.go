@@ -13,8 +13,12 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
 
-// maxLinkCount limits the connections, or for HTTP/1.1 the connection pools, of one generator.
-const maxLinkCount = 64
+const (
+	// maxLinkCount limits the connections, or for HTTP/1.1 the connection pools, of one generator.
+	maxLinkCount = 64
+	// These set the generator's processors and its extra heap for HTTP/1.1.
+	httpRatePerProcessor, httpBallastBytes = 12_000, 256 << 20
+)
 
 // apiRates are the request rates that a gateway, one of its cores and one link of the client are given.
 // See journal/api-streams.md.
@@ -77,13 +81,25 @@ func (r *run) openAPIClient(ctx context.Context, shared *load) (closeClient func
 	for _, gateway := range shared.gateways {
 		config.Addresses = append(config.Addresses, gateway.Address)
 	}
-	linkCount := min(countUnits(computePeakRate(r.plan, r.Generator.Count), getAPIRates(r.Protocol).perLink), maxLinkCount)
+	rate := computePeakRate(r.plan, r.Generator.Count)
+	linkCount := min(countUnits(rate, getAPIRates(r.Protocol).perLink), maxLinkCount)
 	config.Addresses = slices.Repeat(config.Addresses, max(linkCount/len(config.Addresses), 1))
 	apiClient, err := apiclient.New(config)
 	if shared.committer = apiClient; r.Protocol == apiclient.ProtocolGRPCStream {
 		shared.boundsReader = apiClient
 	}
-	return apiClient.Close, err
+	if err != nil || r.Protocol != apiclient.ProtocolHTTP {
+		return apiClient.Close, err
+	}
+	// Each response makes a goroutine runnable, for which the runtime wakes any idle processor. And the
+	// garbage of the calls would cause a collection, which scans those goroutines, several times a second.
+	processorCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.WorkerCount+1+countUnits(rate, httpRatePerProcessor)))
+	ballast := make([]byte, httpBallastBytes)
+	return func() {
+		apiClient.Close()
+		runtime.GOMAXPROCS(processorCount)
+		runtime.KeepAlive(ballast)
+	}, nil
 }
 
 // countUnits returns how many workers, gateways or streams of unitRate carry rate.
