@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/ops/bulk"
@@ -62,6 +65,29 @@ var carelessClients = []struct {
 		writeLargeTransactions(ctx, c, nil, 2, byteCount)
 	}},
 	{"import", loadRows},
+	{"unread-streams", func(ctx context.Context, c *isolationCluster, _ *atomic.Int64) {
+		var sentCount, endedCount atomic.Int64
+		for range 20 {
+			c.startUnreadStream(ctx, newInvalidBatch(500), &sentCount, &endedCount)
+		}
+	}},
+	{"unlimited-stream", sendWithoutLimit},
+}
+
+// sendWithoutLimit streams commits as fast as flow control allows, and reads their results.
+func sendWithoutLimit(ctx context.Context, c *isolationCluster, byteCount *atomic.Int64) {
+	const batchLength = 500
+	_, store := c.newGRPCClient()
+	stream, err := store.CommitStream(ctx)
+	go func() {
+		for index := 0; stream.Send(newIncrements("flood", index, batchLength)) == nil; index += batchLength {
+		}
+	}()
+	for err == nil {
+		var response *puckettv1.CommitBatchResponse
+		response, err = stream.Receive()
+		byteCount.Add(int64(proto.Size(response)))
+	}
 }
 
 // writeLargeTransactions commits 2 MiB at a time to shardCount shards, through store or else HTTP.

@@ -17,10 +17,10 @@ import (
 )
 
 // startUnreadStream sends batch until the stream ends, and reads nothing. Its client buffers at most 64 KiB of results.
-func (c *isolationCluster) startUnreadStream(t *testing.T, batch *puckettv1.CommitBatchRequest, sentCount, endedCount *atomic.Int64) {
+func (c *isolationCluster) startUnreadStream(ctx context.Context, batch *puckettv1.CommitBatchRequest, sentCount, endedCount *atomic.Int64) {
 	httpClient, store := c.newGRPCClient()
 	httpClient.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
-	stream, err := store.CommitStream(t.Context())
+	stream, err := store.CommitStream(ctx)
 	c.requireNoError(err)
 	go func() {
 		defer endedCount.Add(1)
@@ -53,7 +53,7 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 func TestUnreadStreamIsStoppedAndThenEnded(t *testing.T) {
 	c := startIsolationCluster(t)
 	var sentCount, endedCount atomic.Int64
-	c.startUnreadStream(t, newInvalidBatch(1000), &sentCount, &endedCount)
+	c.startUnreadStream(t.Context(), newInvalidBatch(1000), &sentCount, &endedCount)
 	waitUntil(t, "the server ends the stream", func() bool { return endedCount.Load() == 1 })
 	// About 33,000 requests are in the stream's share, and 27,000 in the receive window.
 	if count := sentCount.Load(); count < 10_000 || count > 100_000 {
@@ -70,7 +70,7 @@ func TestUnreadStreamsDoNotExcludeOthers(t *testing.T) {
 	c := startIsolationCluster(t)
 	var sentCount, endedCount atomic.Int64
 	for range unreadCount {
-		c.startUnreadStream(t, newInvalidBatch(500), &sentCount, &endedCount)
+		c.startUnreadStream(t.Context(), newInvalidBatch(500), &sentCount, &endedCount)
 	}
 	e := newEndpoint(t, c.config)
 	stream := e.openStream(t.Context())
