@@ -132,14 +132,18 @@ func startBuyers(t *testing.T, config *clusterfile.Config, commandLine string) (
 	output, outputErr := command.StdoutPipe()
 	requireSuccess(t, errors.Join(inputErr, outputErr, command.Start()))
 	reports = &reportLog{statusByID: map[string]string{}, countByStatus: map[string]int{}}
-	exitErrors := make(chan error, 1)
-	go func() {
+	var exitErr error
+	var reader sync.WaitGroup
+	reader.Go(func() {
 		reports.readReports(output)
-		exitErrors <- command.Wait()
-		close(exitErrors)
-	}()
-	t.Cleanup(func() { <-exitErrors })
-	return reports, func() { requireSuccess(t, errors.Join(input.Close(), <-exitErrors)) }
+		exitErr = command.Wait()
+	})
+	t.Cleanup(reader.Wait) // After a failure, the test's context has killed the program.
+	return reports, func() {
+		requireSuccess(t, input.Close())
+		reader.Wait()
+		requireSuccess(t, exitErr)
+	}
 }
 
 // injectFaults kills every node in turn, so it includes the one that the client uses. The seed is
