@@ -25,10 +25,12 @@ const (
 	// That mean grows by at most its own value in latencyGrowthTime.
 	latencyGrowthTime = 30 * time.Second
 
-	// The values of a transaction above MinChunkBytes are logged in chunks, with the same pause after each.
+	// The values of a transaction above MinChunkBytes are logged in chunks. Each is followed by a pause
+	// of chunkPauseRatio times its latency, up to maxChunkPause.
 	// Where small transactions are slow, a chunk has what chunkRate, in bytes per second, gives in that time.
-	MinChunkBytes, maxChunkBytes = 128 << 10, 1 << 20
-	chunkRate                    = 32 << 20
+	MinChunkBytes, maxChunkBytes   = 128 << 10, 1 << 20
+	chunkRate                      = 64 << 20
+	chunkPauseRatio, maxChunkPause = 5, 50 * time.Millisecond
 )
 
 // BulkPacer decides when a leader starts a bulk transaction. The zero value is ready for use.
@@ -72,7 +74,7 @@ func (p *BulkPacer) GetChunkPause(now, latency time.Duration) time.Duration {
 	if !p.IsPacing(now) {
 		return 0
 	}
-	return bulkPauseRatio * min(latency, smallArrivalGap)
+	return min(chunkPauseRatio*latency, maxChunkPause)
 }
 
 // EndWork undoes one BeginWork, and starts the pause. isChunked is true if the transaction's values were
@@ -82,7 +84,7 @@ func (p *BulkPacer) EndWork(now time.Duration, byteCount int, latency time.Durat
 		p.nextStart = now
 		return
 	}
-	pause := p.GetChunkPause(now, latency) * time.Duration(min(byteCount, pacedBulkBytes)) / pacedBulkBytes
+	pause := bulkPauseRatio * min(latency, smallArrivalGap) * time.Duration(min(byteCount, pacedBulkBytes)) / pacedBulkBytes
 	if p.smallLatency > 0 && !isChunked {
 		excessPause := excessPauseRatio * (latency - toleratedLatencyFactor*p.smallLatency)
 		pause = max(pause, min(excessPause, time.Duration(byteCount)*time.Second/minBulkRate))
