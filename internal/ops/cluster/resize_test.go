@@ -239,7 +239,7 @@ func TestResizeSurvivesRandomCrashes(t *testing.T) {
 	verifyKeys()
 }
 
-// No address in the cluster file of the gateway is left, and it makes no call during the moves.
+// The gateway forwards no call while all hosts are replaced, twice.
 func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
 	i := newInstallation(t, 2, 3)
 	i.requireCommand("up")
@@ -263,7 +263,9 @@ func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
 	waitUntil(newContext(t), t, readKey)
 	i.requireCommand("add-hosts", "--hosts", addedHosts)
 	waitUntil(newContext(t), t, callGateway("ListNodes", "{}", "127.0.0.4"))
-	i.requireCommand("remove-hosts", "--hosts", firstHosts, "--moves-per-host", "1")
+	i.requireCommand("remove-hosts", "--hosts", firstHosts)
+	i.requireCommand("add-hosts", "--hosts", "127.0.0.7,127.0.0.8,127.0.0.9")
+	i.requireCommand("remove-hosts", "--hosts", addedHosts)
 	if !readKey() {
 		t.Error("the gateway does not answer a read after the moves")
 	}
