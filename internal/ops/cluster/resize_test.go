@@ -241,6 +241,7 @@ func TestResizeSurvivesRandomCrashes(t *testing.T) {
 
 // The gateway forwards no call while all hosts are replaced, twice.
 func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
+	t.Parallel()
 	i := newInstallation(t, 2, 3)
 	i.requireCommand("up")
 	// The last reserved port on a host of the cluster is unused.
@@ -261,6 +262,8 @@ func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
 	}
 	readKey := callGateway("Read", `{"keys": ["a"]}`, "rows")
 	waitUntil(newContext(t), t, readKey)
+	// For 5 s after its last call, the SDK looks for a new leader by itself, and so keeps a connection.
+	time.Sleep(6 * time.Second)
 	i.requireCommand("add-hosts", "--hosts", addedHosts)
 	waitUntil(newContext(t), t, callGateway("ListNodes", "{}", "127.0.0.4"))
 	i.requireCommand("remove-hosts", "--hosts", firstHosts)
@@ -413,7 +416,7 @@ func TestCancellationKeepsASealedMove(t *testing.T) {
 }
 
 // All loopback hosts are one machine, whose node count no resize changes, so the test makes the call itself.
-func TestNodeLowersItsMemoryBudgetForMoreNeighbours(t *testing.T) {
+func TestNodeLowersItsMemoryBudgetForMoreNodes(t *testing.T) {
 	i := newInstallation(t, 1, 3)
 	i.requireCommand("up")
 	verifyKeys := startWriter(t, i)
