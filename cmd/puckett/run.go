@@ -71,7 +71,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
 	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")
 	flags.StringVar(&f.outputs.historyPath, "history", "", "write the history to this file, for 'puckett check'")
-	flags.StringVar(&f.options.ProfileDirectory, "profile-directory", "", "write CPU profiles of two leaders, a follower and the generator here")
+	flags.StringVar(&f.options.ProfileDirectory, "profile-directory", "", "write CPU profiles of two leaders, a follower, a gateway and the generator here")
 	for _, name := range temporaryClusterFlags {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/server"
 )
@@ -18,11 +19,11 @@ import (
 const (
 	// gatewayDrainTimeout lets the calls with the default timeout finish.
 	gatewayDrainTimeout = client.DefaultTimeout + time.Second
-	// A gateway's live heap is small, so collections would be frequent. An allocation of
-	// ballastBytesPerCore for each core, whose pages are never touched, allows that much more garbage between them.
-	ballastBytesPerCore = 64 << 20
+	// A garbage collection stalls thousands of unary calls, so it must take well under 1% of the time. An
+	// allocation that is never touched allows ballastBytesPerCore more garbage for each core, up to
+	// 1/gatewayBallastDivisor of the host's memory. See journal/api-streams.md.
+	ballastBytesPerCore, gatewayBallastDivisor = 192 << 20, 32
 	// DefaultGatewayCoreCount is small because each further processor adds CPU time to every wake-up.
-	// See journal/api-streams.md.
 	DefaultGatewayCoreCount = 4
 	// coresPerLoop is the number of cores for each loop of the SDK client.
 	coresPerLoop = 2
@@ -48,7 +49,11 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		defer runtime.KeepAlive(make([]byte, ballastBytesPerCore*runtime.GOMAXPROCS(0)))
+		hostBytes, err := hostmemory.ReadLimit()
+		if err != nil {
+			return fmt.Errorf("%w; set GOGC", err)
+		}
+		defer runtime.KeepAlive(make([]byte, min(ballastBytesPerCore*runtime.GOMAXPROCS(0), int(hostBytes)/gatewayBallastDivisor)))
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {

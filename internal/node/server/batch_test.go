@@ -110,7 +110,7 @@ func TestBatchesAndStreams(t *testing.T) {
 	}
 }
 
-func testBadRequestFailsAlone(t *testing.T, e endpoint) {
+func testBadRequestFailsAlone(_ *testing.T, e endpoint) {
 	e.expectCommit("used", `{"delete":{"key":"a"}}`, 200, `"committed"`)
 	e.expectCall("CommitBatch", `{"timeout":"30s","requests":[
 		{"transaction_id":"first","operations":[{"put":{"key":"alone","value":"x"}}]},

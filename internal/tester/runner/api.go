@@ -17,7 +17,7 @@ const (
 	// maxLinkCount limits the connections, or for HTTP/1.1 the connection pools, of one generator.
 	maxLinkCount = 64
 	// These set the generator's processors and its extra heap for HTTP/1.1.
-	httpRatePerProcessor, httpBallastBytes = 12_000, 256 << 20
+	httpRatePerProcessor, httpBallastBytes = 12_000, 1 << 30
 )
 
 // apiRates are the request rates that a gateway, one of its cores and one link of the client are given.
