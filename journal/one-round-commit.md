@@ -38,6 +38,24 @@ Three alternating runs each, on 144 nodes. The first row compares d1a09d1 with t
 Two rounds. One round saves 4 ms at the median, but it lost at the headline rate, logs 40% more, and has a safety rule that
 the tester cannot see.
 
-Two things speak for trying again. I expected it to hurt `stranded-locks.yaml`, and it did not, because that workload has no
-failover during the partition. And the p99 at 250,000 was measured before the segment fill was fixed (`cache-misses.md`).
-That stall grew with the log's volume, so it may explain the whole difference. The comparison was not repeated.
+I expected it to hurt `stranded-locks.yaml`, and it did not, because that workload has no failover during the partition.
+
+## Repeated without the disk stall
+
+The p99 at 250,000 above was measured before the segment fill was fixed (`cache-misses.md`). These are three alternating pairs of 10 s on an
+otherwise idle machine. The binary is 8bffc0b with `internal/wal/segments.go` of 800296e, run with
+`--tune max_pace=2ms,proposal_interval=6ms,one_round_commit=true` or `false`. Every verdict was `pass`.
+
+| | two rounds | one round |
+|---|---|---|
+| 40,000/s: p50 ms | 20.3, 20.2, 20.3 | 15.4, 15.3, 15.0 |
+| p99 ms | 27.4, 27.6, 30.1 | 20.1, 19.9, 19.2 |
+| 250,000/s: p50 ms | 32.0, 28.0, 30.8 | 55.3*, 25.5, 25.2 |
+| p99 ms | 60.4, 45.8, 50.5 | 987*, 53.7, 45.9 |
+| CPU us per purchase | 90.0, 88.0, 91.2 | 98.4*, 96.1, 95.5 |
+| disk writes, MB/s | 559, 563, 569 | 843*, 909, 899 |
+
+\* The host took 4 cores from this run.
+
+The stall did explain the worse tail. One round lowers the p99 at normal load by 8 ms. At 250,000 a second it has the same p99 for 7% more CPU
+time and 60% more disk writes, and those two limit the headline.
