@@ -31,3 +31,40 @@ reads and read-then-write buyers. Each row adds to the one above, except the sec
   reserved units at nearly every instant, so no true rejection exists until the inflow stops.
 - Dispatch stopped at the first blocked waiter to save time. Waiters behind it kept a stale "needs units" flag,
   so every drain next to a reader ran to its 400 ms limit.
+
+## Long queues
+
+`sell-out` at 200,000 purchases a second collapsed: 32% were refused, and the hottest leader spent 91% of its time in `dispatchWaiters`.
+Each release evaluated every waiter. Now a release evaluates waiters until eight have stayed blocked, and the rest get one pass for each
+iteration of the event loop. That alone ended the refusals, and left a p99 of 564 ms.
+
+## Many scarce rows
+
+The rest is simulated time: that workload on 48 shards with 80,000 buyers and 10,000 refunds a second, of which 30% of the buyers are
+rejected. A commit takes 27 ms, or 140 ms at a 20 ms round trip. Cells are the buyers' p99, with that of the refunds.
+
+| Change | 1 ms | 20 ms |
+|---|---|---|
+| The start: a drain after 120 ms | 185 (48) | 3,035; 9,098 refused |
+| Drain at once | 155 (136) | |
+| Drain at once, and then open for 60 ms | 411 (311) | |
+| Waiters wound blocked holders of any age | 4,058 | |
+| Waiters stay at their own coordinators, and drain at once | 4,785 | |
+| Stopped refunds move to the row's shard, and drain at once | 555 (368) | |
+| The same after 30 ms, and refunds that are pinned elsewhere pass for 100 ms | 122 (77) | 2,929; 3,999 refused |
+| Phases in multiples of the commit time | 123 (81) | 3,734; 1,348 refused |
+| Waiters leave the client's window | | 4,471; 1,472 refused |
+| A blocked buyer yields its units, once | 107 (71) | 839; none refused |
+| Drain after a quarter of a commit time (chosen) | 94 (81) | 754; none refused |
+
+The last five rows add to each other. My first guess for the 20 ms case was the fixed phases, and my second the window. The cause was a chain:
+a buyer of two legs holds one row's last seat while it waits for the other row's drain, which waits for a third. The window and a separate
+limit of 8,192 waiters stay, because 256 waiters of one client, or 1,024 of all, stopped the leader's other transactions.
+
+The floor is far above one commit. A returned seat is uncertain for a commit time, its next buyer reserves it for another, and the
+rejection then needs a third. Two ideas remain:
+
+- Prepare the other shards first, and take the seat in the decision, so that nothing is reserved. A buyer of two scarce rows can do that for only one.
+- Prepare the outcome row during the wait, which saves about 12 ms.
+
+Ordering a rejection before later refunds is not safe: a snapshot could then have such a refund without the purchase that the rejection follows.

@@ -27,14 +27,35 @@ lock is a map entry on a request that is sent anyway. Its real cost is that a sl
 
 With hand-off, a turn is one round trip to the client plus the hot leader's pause, and the disk is out of the chain. The
 same sweep reached 692 commits a second on one row with no bystanders, so the goal of 2 s is missed because bystanders make
-the leader pace itself. Waking a paced leader for the holder of a lock is untried.
+the leader pace itself. The next section removes that.
 
 The chain lives on the deciding leader only: each holder read the result of the one before, and is decided after it. An
-abort invalidates the rest. A transaction that has aborted twice takes no hand-off, which bounds its attempts.
+abort invalidates the rest. A transaction that has aborted three times takes no hand-off, which bounds its attempts.
 
 The simulator found one bug here. A `Transact` that declined could validate a handed-off row after its writer had committed,
 and another shard before the writer's prepare arrived there, and so see half a transaction. Validation without locks now
 refuses handed-off rows.
+
+## One round trip for each turn
+
+The roofline is 1,000 dependent round trips, or 1 s. `TestStormTakesOneRoundTripPerBuyer` reproduced the gap in simulated time.
+
+| Case | Before | After | Change |
+|---|---|---|---|
+| Unpaced leader | 1.03 s | 1.03 s | |
+| A pace of 2 ms | 2.6 s | 1.05 s | The leader does not pause while a lock queue waits for its holder. |
+| The same, and the leader is killed | 3.2, 4.0 and 8.9 s | 1.2, 1.2 and 1.7 s | That, and the three below, which were not measured apart. |
+
+- A new leader has no contention scores, so the whole queue read optimistically and aborted a second time. A rerun now heats its keys.
+- After that second abort every buyer waited for a decision. The limit is now three.
+- An older arrival wounded every member of the chain, and a member with a predecessor always aborts. Only the head is wounded now.
+
+On real nodes the storm then took 2.7 s while a busy disk made commits take 50 to 90 ms, which is what a chain of 32 allows. The limit is now 128, and
+the next run, on a quieter machine, took 1.4 s.
+
+A busy SDK loop sleeps 1 or 2 ms between iterations, and now skips that for 20 ms after a hand-off. Beside 100,000 purchases a second the
+storm took 3.8 s before, and 3.1 to 3.6 s after, with turns of 1.5 ms. I blamed expiring leases for the rest, and there were none. A
+quarter of the turns ended in a conflict, probably because those purchases changed the buyers' wallets during the wait.
 
 ## Wounds
 

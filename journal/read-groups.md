@@ -40,3 +40,22 @@ and 67 ms, and that of the exact reads from 4,041, 2,929 and 3,250 ms to 180, 19
 - A read is not deferred if no other has stopped deltas on that shard for 250 ms. A lone reader pays nothing.
 - Clients with skewed wall clocks form separate groups. That costs pauses, not correctness.
 - The price is reader latency: half an interval on average, 200 ms at worst.
+
+## Rewrites in a large cluster
+
+Read-only calls now take [snapshots](snapshot-reads.md), so groups serve transactions that read a hot row and write. `mixed-modes` has 200 of
+those a second, and its purchases had a p99 of 654 ms at 200,000 a second. They were rare on each of 48 shards, so many counted as
+lone, and each of those was a serial stage for all hot rows. Simulated, at 100,000 purchases a second:
+
+| Change | p99 of purchases, ms | p99 of the readers, ms |
+|---|--:|--:|
+| The start | 281 | 473 |
+| No read is lone | 185 | 354 |
+| That, with an interval of at least 200 ms | 71 | 265 |
+| That, and reruns join groups too | 69 | 264 |
+| That, at 100 and at 400 ms | 68, 71 | 249, 658 |
+| At 200 ms, with groups older than the last 50 ms of purchases | 68 | 259 |
+| A blocked vote ends loneness, and the interval is at least six vote delays (chosen) | 81 | 198 |
+
+The chosen rule keeps a reader in a quiet cluster undelayed. Real nodes went from 654 to 98 ms. A pause is a drain, a client's turn and a
+vote, about 50 ms, so the p99 stays above 50 ms once pauses meet more than 1% of the purchases. With 20 such readers a second it was 37 ms.

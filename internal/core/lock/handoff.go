@@ -18,6 +18,9 @@ func getHandoffToken(term, requestID uint64) ReadToken {
 	return ReadToken{Term: term, Count: requestID<<1 | 1}
 }
 
+// IsHandoff reports whether the token describes the result of an undecided holder.
+func (t ReadToken) IsHandoff() bool { return t.Timestamp == 0 && t.Count&1 == 1 }
+
 // isHandoffToken reports whether token describes the result of the entry's last exclusive holder.
 func (e *Entry) isHandoffToken(token ReadToken, term uint64) bool {
 	return e.getHolderMode() == ModeExclusive && token == getHandoffToken(term, e.getLastHolder().request.id)

@@ -9,6 +9,13 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+// lockQueuePeriod is the time after a hand-off in which the session expects another. It covers several turns.
+const lockQueuePeriod = 20 * time.Millisecond
+
+// IsInLockQueue reports whether calls of this session are probably taking turns on a hot key. A delay of
+// its input or output then delays every later turn, also those of other clients.
+func (s *Session) IsInLockQueue() bool { return s.config.Clock() < s.lockQueueEnd }
+
 // RowsCallback receives one row for each requested key, in the same order.
 type RowsCallback func([]kv.Row, error)
 
@@ -69,7 +76,8 @@ func (s *Session) fetchRows(scope callScope, reads *ReadSet, keys []string, poli
 		}
 		done(rows, nil)
 	}
-	round.sendRequests(0, reads.abortCount == 0 && len(reads.stamps) == 0)
+	// A deferred round gives up its priority, which only a read that can take a snapshot may do twice.
+	round.sendRequests(0, len(reads.stamps) == 0 && (reads.abortCount == 0 || reads.abortCount == 1 && policy == wire.LockShared))
 }
 
 func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
@@ -109,7 +117,7 @@ func (f *fetchRound) joinGroup() {
 	if f.policy == wire.LockShared {
 		owner.Priority++
 	}
-	*f.reads = ReadSet{owner: owner, wasUnknown: f.reads.wasUnknown, fingerprint: f.reads.fingerprint}
+	*f.reads = ReadSet{owner: owner, abortCount: f.reads.abortCount, wasUnknown: f.reads.wasUnknown, fingerprint: f.reads.fingerprint}
 	f.sendRequests(s.config.Clock()+delay, false)
 }
 
@@ -152,6 +160,9 @@ func (f *fetchRound) handleResponse(groupIndex int, response *wire.Response, _ b
 		for position, index := range group.indexes {
 			f.fetched[index] = response.Fetched[position]
 			f.reads.addContention(group.shard, &f.fetched[index])
+			if f.fetched[index].Token.IsHandoff() {
+				f.session.lockQueueEnd = f.session.config.Clock() + lockQueuePeriod
+			}
 		}
 	default:
 		// A fetch that timed out may still be queued.

@@ -30,6 +30,7 @@ func TestReadValidatesAboveAllClocksAndRerunsConflict(t *testing.T) {
 	for abortCount, lastResponse := range []wire.Response{newRefusalResponse(kv.RefusalConflict), {}} {
 		for _, fetch := range h.takeRequests(wire.MethodFetch, 2) {
 			requireEqual(t, "abort count", fetch.AbortCount, abortCount)
+			requireEqual(t, "MayDefer", fetch.MayDefer, true)
 			shard := fetch.to.GetShard()
 			h.sendResponse(fetch, newFetchResponse(int64(shard), 10+uint64(shard), 0))
 		}

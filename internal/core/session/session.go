@@ -90,6 +90,7 @@ type Session struct {
 	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
 	queuedBytes, bulkBytes int
 	retryBudget            int
+	lockQueueEnd           time.Duration
 
 	boundsCallPool pool.Pool[boundsCall]
 	request        wire.Request

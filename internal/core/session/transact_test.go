@@ -166,3 +166,20 @@ func FuzzDecodeReadSet(f *testing.F) {
 		requireEqual(t, "callback count", result.callCount, 1)
 	})
 }
+
+func TestSessionIsInLockQueueOnlyAfterAHandoff(t *testing.T) {
+	h := newHarness(t, Config{})
+	response := newFetchResponse(5, 1, 9)
+	response.Fetched[0].Token = lock.ReadToken{Timestamp: 7, Count: 1}
+	h.startPurchase(nil)
+	h.sendResponse(h.takeRequest(wire.MethodFetch), response)
+	h.takeRequest(wire.MethodCommit)
+	requireEqual(t, "IsInLockQueue after a decided row", h.IsInLockQueue(), false)
+
+	response.Fetched[0].Token.Timestamp = 0
+	h.startPurchase(nil)
+	h.sendResponse(h.takeRequest(wire.MethodFetch), response)
+	requireEqual(t, "IsInLockQueue after a hand-off", h.IsInLockQueue(), true)
+	h.advanceTime(lockQueuePeriod)
+	requireEqual(t, "IsInLockQueue after lockQueuePeriod", h.IsInLockQueue(), false)
+}

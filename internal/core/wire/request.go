@@ -141,7 +141,7 @@ type Request struct {
 	Keys        []string
 	Lock        LockPolicy
 	IsConfirmed bool
-	// MayDefer allows CodeDefer. It is set in the first fetch of a call.
+	// MayDefer allows CodeDefer. It is set in the first fetch of a call, and of the first rerun of a read.
 	MayDefer bool
 	// IsMultiShard is set in a fetch that a transaction sends to several shards.
 	IsMultiShard bool

@@ -84,7 +84,7 @@ func (l *Loop) runIterations() {
 		l.publishOverload()
 		l.network.Flush()
 		timeout := session.Never
-		if pause := l.pacer.getPause(l.now, time.Since(l.startTime)); pause > 0 {
+		if pause := l.pacer.getPause(l.now, time.Since(l.startTime)); pause > 0 && !l.session.IsInLockQueue() {
 			time.Sleep(pause)
 		}
 		if !l.prepareToWait() {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -109,6 +111,29 @@ func TestMixedLoadOnHotRowsFormsNoConvoy(t *testing.T) {
 				slices.Sort(l.latencies)
 				t.Logf("commit latency: p10 %v, p50 %v, p99 %v", l.latencies[len(l.latencies)/10], l.latencies[len(l.latencies)/2], l.latencies[len(l.latencies)*99/100])
 				f.requireTrue(unansweredCount == 0, "%d of %d calls timed out", unansweredCount, callCount)
+			})
+		})
+	}
+}
+
+// The first rewrite of a hot row starts at once, unless its leader has seen that other shards stop transactions.
+func TestLoneRewriteJoinsAGroupAfterABlockedVote(t *testing.T) {
+	for name, hasBlockedVote := range map[string]bool{"quiet cluster": false, "blocked vote": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(2), func(f *fixture) {
+				stock, wallet, row := f.createStock(0, 1_000_000), f.createWallet(1), f.NewKey("row/", 1)
+				l := f.startClosedLoop(8, func() *call { return newPurchase(f.NewTransactionID(1), wallet, stock).startCommit(f.client) })
+				f.RunFor(time.Second)
+				if hasBlockedVote {
+					f.AwaitCalls(f.client.Commit(f.NewTransactionID(0), kv.Put(row, nil)), f.client.Commit(f.NewTransactionID(0), kv.Put(row, nil)))
+				}
+				responses := f.ObserveMessages(simcluster.MatchName("fetch-response"))
+				rewrite := newPurchase(f.NewTransactionID(0), wallet, stock).startInteractive(f.AddClient(0), 0, false)
+				var response wire.Response
+				err := response.Decode(f.waitForMessage(responses).Payload)
+				f.requireTrue(err == nil && response.Code == wire.CodeDefer == hasBlockedVote, "the first fetch has code %d and decoding error %v", response.Code, err)
+				f.requireStatus(rewrite, kv.StatusCommitted)
+				l.stopCalls()
 			})
 		})
 	}
