@@ -56,8 +56,8 @@ func TestUnreadStreamIsStoppedAndThenEnded(t *testing.T) {
 	c.startUnreadStream(t.Context(), newInvalidBatch(1000), &sentCount, &endedCount)
 	waitUntil(t, "the server ends the stream", func() bool { return endedCount.Load() == 1 })
 	// About 33,000 requests are in the stream's share, and 27,000 in the receive window.
-	if count := sentCount.Load(); count < 10_000 || count > 100_000 {
-		t.Errorf("the client sent %d requests, expected 10,000 to 100,000", count)
+	if count := sentCount.Load(); count < 10_000 || count > 80_000 {
+		t.Errorf("the client sent %d requests, expected 10,000 to 80,000", count)
 	}
 	waitUntil(t, "the stream's handler returns", func() bool {
 		_, metrics := newEndpoint(t, c.config).sendRequest(http.MethodGet, "/metrics", "")
