@@ -164,7 +164,7 @@ func (f *keyFilter) expandSegments() {
 		f.expansionKeyCount = last.keyCount + capacity
 	case f.next.mapping == nil:
 		f.next = f.allocateSegment(len(last.mapping) * segmentGrowthFactor)
-		f.next.beginPopulate(0, len(f.next.elements))
+		f.next.beginPopulate(0, len(f.next.elements), maxPopulateDelay)
 		f.expansionKeyCount = capacity
 	default:
 		f.segments = append(f.segments, filterSegment{region: f.next})

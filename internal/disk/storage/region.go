@@ -2,14 +2,21 @@ package storage
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const hugePageBytes = 2 << 20
+const (
+	hugePageBytes = 2 << 20
+	// maxPopulateDelay bounds a random pause before each huge page that is needed only later. Replicas under
+	// the same load need their pages at the same moment, and would take all CPUs of their host.
+	maxPopulateDelay = 400 * time.Millisecond
+)
 
 // region is zeroed memory outside the Go heap. It does not count toward the heap size that paces
 // the garbage collector, and its pages become resident on first use.
@@ -32,10 +39,13 @@ func allocateRegion[T byte | uint64 | cacheBucket | filterBlock](elementCount in
 
 // beginPopulate faults in the elements from start to end in the background. In a virtual machine the
 // first use of a huge page can take 10 ms, which the event loop should not wait for. The region may
-// be used or released meanwhile.
-func (r *region[T]) beginPopulate(start, end int) {
+// be used or released meanwhile. It pauses for up to maxDelay before each page.
+func (r *region[T]) beginPopulate(start, end int, maxDelay time.Duration) {
 	elementBytes := len(r.mapping) / len(r.elements)
-	go forEachHugePage(r.mapping[start*elementBytes&^(os.Getpagesize()-1):end*elementBytes], populatePages)
+	go forEachHugePage(r.mapping[start*elementBytes&^(os.Getpagesize()-1):end*elementBytes], func(page []byte) {
+		time.Sleep(rand.N(maxDelay + 1))
+		populatePages(page)
+	})
 }
 
 // forEachHugePage divides a system call on mapping, which holds the lock of the address space.

@@ -178,7 +178,7 @@ func (c *rowCache) populateAhead() {
 	bucketCount := c.getBucketCount()
 	aheadCount := min(bucketCount/2, populateAheadBuckets)
 	if end := min(bucketCount+aheadCount, len(c.buckets.elements)); c.populatedBucketCount < min(bucketCount+aheadCount/2, end) {
-		c.buckets.beginPopulate(c.populatedBucketCount, end)
+		c.buckets.beginPopulate(c.populatedBucketCount, end, 0)
 		c.populatedBucketCount = end
 	}
 }

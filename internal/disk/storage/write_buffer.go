@@ -52,11 +52,11 @@ func newWriteBuffer(capacityBytes, maxCapacityBytes int) *writeBuffer {
 // The whole capacity at once would take all CPUs of a host whose nodes start together.
 func (b *writeBuffer) beginPopulate(usedBytes int) {
 	if slotCount := b.capacityBytes / bufferBytesPerSlot; b.populatedSlotCount < slotCount {
-		b.slotRegion.beginPopulate(b.populatedSlotCount, slotCount)
+		b.slotRegion.beginPopulate(b.populatedSlotCount, slotCount, maxPopulateDelay)
 		b.populatedSlotCount = slotCount
 	}
 	if end := min((usedBytes/hugePageBytes+2)*hugePageBytes, b.capacityBytes); b.populatedBytes < end {
-		b.recordRegion.beginPopulate(b.populatedBytes, end)
+		b.recordRegion.beginPopulate(b.populatedBytes, end, maxPopulateDelay)
 		b.populatedBytes = end
 	}
 }
