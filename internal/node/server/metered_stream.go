@@ -9,6 +9,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,8 @@ const (
 	// streamReceiveBytes is HTTP/2's receive window for one call. It is half of a connection's, so
 	// that a stream which is not read leaves room for other calls, such as ResolveOutcome.
 	streamReceiveBytes = 512 << 10
+	// A stream is heavy from heavyStreamBytes of unanswered requests, about 300 purchases.
+	heavyStreamBytes = 256 << 10
 	// idleStreamTimeout is the time without a message after which a full pool may end a stream.
 	idleStreamTimeout = 5 * time.Second
 )
@@ -32,6 +35,8 @@ type meteredStream struct {
 	http.ResponseWriter
 	*callMemory
 	receiving, sending clientWatch
+	// pendingBytes is the sum of reservedBytes of the items that have started and whose results are not sent.
+	pendingBytes atomic.Int64
 	// writeTimer ends a response that its client does not read, even if no pool is full.
 	writeTimer *time.Timer
 
@@ -74,8 +79,13 @@ func (m *callMemory) meterStreams(handler http.Handler) http.Handler {
 	})
 }
 
+// evictIfStalled gives the responses of a light stream as much time as a small unary response.
 func (s *meteredStream) evictIfStalled(now time.Time) (isEvicted bool) {
-	return s.sending.evictIfStalled(now) || s.receiving.evictIfStalled(now)
+	sendingTime := now
+	if s.pendingBytes.Load() < heavyStreamBytes {
+		sendingTime = now.Add(stallTimeout - smallResponseTimeout)
+	}
+	return s.sending.evictIfStalled(sendingTime) || s.receiving.evictIfStalled(now)
 }
 
 func (s *meteredStream) reserveStream() error {
@@ -170,7 +180,7 @@ func (s *meteredStream) Flush() {
 }
 
 func (s *meteredStream) beginSending() {
-	s.sending.beginPhase(phaseSending, smallResponseTimeout)
+	s.sending.beginPhase(phaseSending, stallTimeout)
 	s.writeTimer.Reset(writeTimeout)
 }
 

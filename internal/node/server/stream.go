@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"path"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,12 +20,11 @@ const (
 	// maxResponseItemBytes limits the reservedBytes of the items in one response of a stream. The
 	// encoding is smaller, and far below the 4 MiB that gRPC clients accept by default.
 	maxResponseItemBytes = 1 << 20
-	// A stream's unanswered requests may take 1/freeShareDivisor of the batch pool's free memory. So
-	// any number of saturated streams leave room for one that is not. See journal/api-streams.md.
-	freeShareDivisor = 2
-	// With minPacedBytes of unanswered requests, about 300 purchases, a stream sends one response each sendInterval.
-	minPacedBytes = 256 << 10
-	sendInterval  = time.Millisecond
+	// A heavy stream may hold as much as the batch pool has free, less lightReserveBytes. Those are left
+	// for light streams and batches, even if the heavy ones never release theirs. See journal/api-streams.md.
+	lightReserveBytes = batchPoolBytes / 4
+	// A heavy stream sends one response each sendInterval.
+	sendInterval = time.Millisecond
 )
 
 var errShuttingDown = errors.New("the server is shutting down; send the requests that have no result to another one")
@@ -37,8 +35,6 @@ type itemStream[Request, Response proto.Message] struct {
 	*batchRunner
 	meter      *meteredStream
 	connection connect.StreamingHandlerConn
-	// pendingBytes is the sum of reservedBytes of the items that have started and whose results are not sent.
-	pendingBytes atomic.Int64
 	// released has a value if pendingBytes has decreased since the last receive.
 	released chan struct{}
 }
@@ -72,7 +68,7 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 	var receiveErr error
 	var nextSendTime time.Time
 	var results []itemResult
-	for receiveResult != nil || s.pendingBytes.Load() > 0 {
+	for receiveResult != nil || s.meter.pendingBytes.Load() > 0 {
 		if sendErr != nil {
 			stopReceiving(sendErr)
 		}
@@ -80,11 +76,11 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 		case receiveErr = <-receiveResult:
 			receiveResult = nil
 		case <-s.queue.changed:
-			if s.pendingBytes.Load() >= minPacedBytes {
+			if s.meter.pendingBytes.Load() >= heavyStreamBytes {
 				time.Sleep(time.Until(nextSendTime))
 			}
 			results, nextSendTime = s.queue.takeResults(results), time.Now().Add(sendInterval)
-			if sendErr = s.sendResults(results, sendErr); s.pendingBytes.Load() == 0 {
+			if sendErr = s.sendResults(results, sendErr); s.meter.pendingBytes.Load() == 0 {
 				results = nil
 				s.queue.releaseMemory()
 			}
@@ -118,8 +114,8 @@ func (s *itemStream[Request, Response]) receiveRequests(ctx context.Context) err
 func (s *itemStream[Request, Response]) reserveItems(ctx context.Context, byteCount int64) error {
 	pool := s.meter.batchPool
 	exceedsShare := func() bool {
-		pendingBytes := s.pendingBytes.Load()
-		return pendingBytes > 0 && pendingBytes+byteCount > pool.getFreeBytes()/freeShareDivisor
+		pendingBytes := s.meter.pendingBytes.Load()
+		return pendingBytes > 0 && pendingBytes+byteCount > max(pool.getFreeBytes()-lightReserveBytes, heavyStreamBytes)
 	}
 	if exceedsShare() {
 		// The client can now fill the receive buffer.
@@ -127,7 +123,10 @@ func (s *itemStream[Request, Response]) reserveItems(ctx context.Context, byteCo
 			return err
 		}
 		defer pool.releaseBytes(s.meter, streamReceiveBytes)
-		for ; exceedsShare(); pool.evictStalledMembers() {
+		for exceedsShare() {
+			if pool.getFreeBytes() < 2*lightReserveBytes {
+				pool.evictStalledMembers()
+			}
 			select {
 			case <-s.released:
 			case <-ctx.Done():
@@ -137,7 +136,7 @@ func (s *itemStream[Request, Response]) reserveItems(ctx context.Context, byteCo
 	}
 	err := pool.reserveOrRefuse(s.meter, byteCount)
 	if err == nil {
-		s.pendingBytes.Add(byteCount)
+		s.meter.pendingBytes.Add(byteCount)
 	}
 	return err
 }
@@ -153,7 +152,7 @@ func (s *itemStream[Request, Response]) sendResults(results []itemResult, sendEr
 			sendErr = s.connection.Send(&apiwire.Encoded[Response]{Data: response})
 		}
 		s.meter.batchPool.releaseBytes(s.meter, reservedBytes)
-		s.pendingBytes.Add(-reservedBytes)
+		s.meter.pendingBytes.Add(-reservedBytes)
 		sendSignal(s.released)
 		results = results[resultCount:]
 	}

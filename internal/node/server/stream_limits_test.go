@@ -55,7 +55,7 @@ func TestUnreadStreamIsStoppedAndThenEnded(t *testing.T) {
 	var sentCount, endedCount atomic.Int64
 	c.startUnreadStream(t.Context(), newInvalidBatch(1000), &sentCount, &endedCount)
 	waitUntil(t, "the server ends the stream", func() bool { return endedCount.Load() == 1 })
-	// About 33,000 requests are in the stream's share, and 27,000 in the receive window.
+	// About 27,000 requests fit in the receive window, and at most 38,000 in the stream's share.
 	if count := sentCount.Load(); count < 10_000 || count > 80_000 {
 		t.Errorf("the client sent %d requests, expected 10,000 to 80,000", count)
 	}
@@ -70,20 +70,20 @@ func TestUnreadStreamsDoNotExcludeOthers(t *testing.T) {
 	c := startIsolationCluster(t)
 	var sentCount, endedCount atomic.Int64
 	for range unreadCount {
-		c.startUnreadStream(t.Context(), newInvalidBatch(500), &sentCount, &endedCount)
+		c.startUnreadStream(t.Context(), newInvalidBatch(50), &sentCount, &endedCount)
 	}
 	e := newEndpoint(t, c.config)
 	stream := e.openStream(t.Context())
 	for index := range 10 {
 		c.expectBoundedMemory(200 * time.Millisecond)
-		c.requireNoError(stream.Send(newIncrements("careful", 100*index, 100)))
-		results, err := receiveResults(stream, 100)
-		if err != nil || results[99].Outcome.GetStatus() != puckettv1.Status_committed {
-			t.Fatalf("%d results and the error %v, expected 100 commits", len(results), err)
+		c.requireNoError(stream.Send(newIncrements("careful", 500*index, 500)))
+		results, err := receiveResults(stream, 500)
+		if err != nil || results[499].Outcome.GetStatus() != puckettv1.Status_committed {
+			t.Fatalf("%d results and the error %v, expected 500 commits", len(results), err)
 		}
 		e.expectCommit(fmt.Sprint("unary", index), `{"delete":{"key":"key"}}`, 200, `"committed"`)
 	}
-	e.expectCall("Read", `{"keys":["careful"]}`, 200, `"value":"1000"`)
+	e.expectCall("Read", `{"keys":["careful"]}`, 200, `"value":"5000"`)
 }
 
 func TestSenderWithoutLimitGetsEveryResult(t *testing.T) {
