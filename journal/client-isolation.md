@@ -84,15 +84,49 @@ import ran at 41 MiB/s and tripled the purchases' p50. Growing with time instead
 - With random IDs, each coordinator paced its own share of the writes to one shard. The SDK now sends a bulk commit to the shard that
   owns most of its bytes. One that is spread evenly is still paced only by its coordinator.
 
+## Chunks
+
+With that pacer, the others' p99 and the writers' rate exclude each other. A 2 MiB entry takes about 11 ms of the leader's CPU time and
+10 ms to sync, so stops that cover 1% of the time allow 1 to 2 MiB/s. The entry had to become smaller.
+
+| Option | Result |
+|---|---|
+| A larger share of time for whole entries | The others' p99 becomes the length of the stop. |
+| Fragment the entry in the replica | Batches apply in order, so no purchase could pass it. |
+| Make each part a branch of two-phase commit | It logs every value twice, and changes attempt IDs, votes and decisions. |
+| Log the values ahead as records, and refer to them (chosen) | The protocol is unchanged, and a participant logs a value once instead of twice. |
+
+A row refers to a record only if their bytes are equal, so no order of commits, aborts and overwrites can pick the wrong one. Values of up to
+256 bytes stay inline, so an import of small rows is paced as whole transactions. Without small transactions nothing is staged.
+
+| Pause after a chunk, times its latency | MiB/s | SDK p99 ms, normal and beside the writers | HTTP p50 ms |
+|---|--:|---|---|
+| 2 | 48, 39 | 3.5 and 11.7, 6.0 and 19.7 | 2.7 and 6.0, 3.2 and 6.0 |
+| 5 (chosen) | 20, 18, 25 | 3.5 and 13.1, 3.9 and 7.7, 3.2 and 6.2 | 2.5 and 4.0, 2.8 and 3.8, 2.3 and 3.0 |
+| 5, with `GOMAXPROCS=8` | 21, 18 | 3.3 and 10.7, 6.3 and 8.4 | 2.8 and 3.7, 3.8 and 3.6 |
+
+An import ran at 37 MiB/s with the old pause, and raised the purchases' p50 from 2.1 to 3.8 ms. With the chunks' pause it ran at 19 and 16 MiB/s,
+but the p50 still rose from 2.8 to 4.7 and 5.2 ms, at a load average of 66. The cause of that is not known.
+
+## Large reads behind stalled ones
+
+A node built with the race detector refused 16 MiB reads for 25 s behind 100 stalled ones. I suspected the mutex of the codec, but a
+goroutine profile had 43 calls waiting in the SDK and none at the mutex. The leader sent answers at 1 GiB/s by its own clock. A client that reads
+more slowly, as on any network, overflowed its 32 MiB, was disconnected, and resent all its reads. The queue now follows each client's unsent
+bytes, and clients take turns. In the unit test, a stalled client had 839 MB of large reads, 52 MB of single rows or 210 MB of pages before.
+
+An execution trace of the first second showed a second cause of its p99. Reads of exactly 256 KiB were not paced, and 50 of them held the
+event loop for 130 ms. Reads above 16 KiB now have a faster queue of their own, so that they do not wait behind the large ones.
+A poll also reads at most 512 KiB of all clients' large messages; it read 14 MB in the test.
+
+## A wrong eviction
+
+Eight slow uploads sometimes did not keep the large pool full. With three instrumented clusters on two cores, 5 of 15 runs failed, and a log showed
+evictions after 0 bytes, during allocations of 0.2 to 2.2 s. The client's timeout ran while the node allocated its buffer. It now stops meanwhile, and 15 of 15
+runs passed. A node that gets no CPU time for 500 ms while its pool is full can still evict an upload, which is then refused.
+
 ## What still misses
 
-The goal was a p99 within twice the normal one. On a quiet machine that is 4 to 6 ms through the SDK, and the cases with large messages
-have 7 to 14 ms. Through HTTP, whose normal p99 is 6 to 7 ms, they have 7 to 14 ms too. Only idle connections and abandoned tokens clearly
-meet the goal. The first second of a careless client is worse, up to 396 ms, while its initial requests are received all at once.
-
-Not tried: a minimum bulk rate of 0.5 MiB/s, which should move the stops below 1% of the time; splitting a transaction over several log
-entries, which changes the log format; and a limit on the bytes that the event loop reads from clients in one iteration.
-
-Under the race detector, a large read behind 100 stalled ones was refused for about 25 s. A longer timeout made the test pass, but could
-no longer tell an eviction from the stalled calls' own timeouts, so the test runs only without the detector. In 2 of about 14 such runs, eight slow
-uploads also did not keep the large pool full, although the test waited 1 s for them. The cause is unknown, and may be a wrong eviction.
+The goal is a p99 within twice the normal one, which here is 3 to 4 ms through the SDK. A 4 MiB answer is still copied five times in two
+iterations, about 8 ms in all, and several times that when the memory is new. So the first second of large reads or uploads has a p99 of 15 to 60 ms, and
+the later ones are near the limit. Sending one answer in parts would need a change of the client protocol, and was not tried.

@@ -41,8 +41,26 @@ At 25,000/s offered, the third and fourth changes together raised cold commits f
 cached purchases from 23,259 to 1. The second run also had a smaller set of cached rows.
 
 With a warm page cache at 10,000/s, the cached purchases' p99 was 15 and 32 ms in two runs, and a third had two seconds at 289 and 373 ms.
-**With a cold page cache it was 355 to 1,295 ms in six runs, at a p50 of 7 to 9 ms. The target was 50 ms.** The cause was not isolated. Candidates are
-reads that delay log syncs on the shared disk, and the two seconds that a node takes to add processors.
+With a cold page cache it was 355 to 1,295 ms in six runs, at a p50 of 7 to 9 ms, and the target was 50 ms.
+
+I suspected reads that delay log syncs, and lookups that cached purchases still need. Neither mattered: per-second figures put the whole
+tail in the first seconds of the cold stream, and it had two causes.
+
+| cause | evidence | change |
+|---|---|---|
+| 16 workers shared two processors with the event loop. The runtime polls the network only on an idle processor, or else every 10 ms, and the scaler needed two seconds. | At 10,000/s, p99 was 291 and 151 ms in the seconds with 2 and 4 processors, and 10 to 26 ms with 10. A sync took 3.8 ms instead of 0.8. | Workers reserve their processors when a read begins. |
+| Cold commits filled the client's window, which grows by a quarter for each round of answers. Cached ones waited in the client for as long as the disk's queue. | With `GOMAXPROCS=18` from the start, at 25,000/s, the first second still had 250 ms, and the others 17 to 84. | The leader sends `CodeLoading`, and the commit leaves the window. |
+
+| option | why not |
+|---|---|
+| A fixed share of the host's cores for each node | 144 nodes would still get two. The reservation is limited to four times a leader's share for the same reason. |
+| A lower priority for the workers' threads | A garbage collection must stop them, so the event loop would wait for a starved thread. Not tried. |
+| A disk queue shorter than the client's window | It refuses a burst that the disk could serve in time. |
+| Faster growth of the window after a cold answer | The cached purchases still wait while it grows. |
+
+With both changes, `BenchmarkColdGet -cpu 18` makes 29,400 lookups a second at 1.67 pages each, or 83% of the 59,300 direct reads of the same run.
+At twice the disk's rate the cached p99 is near 50 ms, because the event loop is then about 80% busy with requests, refusals and
+completions. With 5,000 cached purchases a second instead of 2,000, it was 68 ms.
 
 ## Waits of the event loop
 

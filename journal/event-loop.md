@@ -89,7 +89,8 @@ and the pace is at most 2 ms), so a lone request never waits for it. See `cache-
 
 - **GOMAXPROCS** is 2: the loop keeps one processor during short waits, and everything else shares the
   other. Once a second the node triples the processors beyond the loop's if they were 80% busy, and
-  halves them below 15%. HTTP traffic thus gets more within seconds, and an SDK-only node pays nothing.
+  halves them below 15%. HTTP traffic thus gets more within seconds, and an SDK-only node pays nothing. Disk lookups and large messages
+  get theirs at once; see `cold-reads.md`.
   The supervisor also sets the variable, so that the runtime never starts with 32.
 - **GOGC** keeps its default. With 200, a leader with a live heap of 24 MB held 166 MB of anonymous
   memory, close to its 170 MB share, while collection took only 0.3% of its CPU time.

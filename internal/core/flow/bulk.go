@@ -25,8 +25,8 @@ const (
 	// That mean grows by at most its own value in latencyGrowthTime.
 	latencyGrowthTime = 30 * time.Second
 
-	// The values of a transaction above MinChunkBytes are logged in chunks. Each is followed by a pause
-	// of chunkPauseRatio times its latency, up to maxChunkPause.
+	// MinChunkBytes is the size above which a transaction logs its values in chunks. Each is followed by a
+	// pause of chunkPauseRatio times its latency, up to maxChunkPause, and so is a transaction without chunks.
 	// Where small transactions are slow, a chunk has what chunkRate, in bytes per second, gives in that time.
 	MinChunkBytes, maxChunkBytes   = 128 << 10, 1 << 20
 	chunkRate                      = 64 << 20
@@ -84,7 +84,11 @@ func (p *BulkPacer) EndWork(now time.Duration, byteCount int, latency time.Durat
 		p.nextStart = now
 		return
 	}
-	pause := bulkPauseRatio * min(latency, smallArrivalGap) * time.Duration(min(byteCount, pacedBulkBytes)) / pacedBulkBytes
+	pause := bulkPauseRatio * min(latency, smallArrivalGap)
+	if !isChunked {
+		pause = max(pause, p.GetChunkPause(now, latency))
+	}
+	pause = pause * time.Duration(min(byteCount, pacedBulkBytes)) / pacedBulkBytes
 	if p.smallLatency > 0 && !isChunked {
 		excessPause := excessPauseRatio * (latency - toleratedLatencyFactor*p.smallLatency)
 		pause = max(pause, min(excessPause, time.Duration(byteCount)*time.Second/minBulkRate))

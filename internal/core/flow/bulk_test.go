@@ -14,10 +14,10 @@ func TestBulkPacerLimitsTheShareOfTimeThatDelaysSmallTransactions(t *testing.T) 
 		minShare, maxShare float64
 	}{
 		"idle":              {2 << 20, 25 * time.Millisecond, false, 0.99, 1.01},
-		"tolerated latency": {256 << 10, 10 * time.Millisecond, true, 0.3, 0.35},
+		"tolerated latency": {256 << 10, 10 * time.Millisecond, true, 0.15, 0.18},
 		"excess latency":    {2 << 20, 25 * time.Millisecond, true, 0.015, 0.02},
 		"minimum rate":      {2 << 20, time.Second, true, 0.3, 0.35},
-		"barely bulk":       {BulkBytes, 4 * time.Millisecond, true, 0.75, 0.85},
+		"barely bulk":       {BulkBytes, 4 * time.Millisecond, true, 0.55, 0.65},
 	} {
 		var pacer BulkPacer
 		var busyTime time.Duration

@@ -206,7 +206,8 @@ func TestCommitsThatWaitForTheDiskLeaveTheWindow(t *testing.T) {
 	if len(h.requests) >= callCount {
 		t.Fatalf("%d commits were sent at once, expected a window below %d", len(h.requests), callCount)
 	}
-	for index := 0; index < len(h.requests); index++ {
+	// Each notice makes room for another request.
+	for index := range callCount {
 		h.sendResponse(h.requests[index], wire.Response{Code: wire.CodeLoading, Leader: wire.NoLeader})
 	}
 	requests := h.takeRequests(wire.MethodCommit, callCount)
