@@ -128,12 +128,13 @@ func (r *batchRunner) encodeResponse(results []itemResult) []byte {
 
 // newBatchMethod returns a method that answers one message of requests with all their results.
 func newBatchMethod[Request, Response proto.Message](
-	service *storeService, kind itemKind, procedure string,
+	service *storeService, kind itemKind, procedure string, batchPool *memoryPool,
 ) func(context.Context, *apiwire.Encoded[Request]) (*apiwire.Encoded[Response], error) {
 	return func(ctx context.Context, request *apiwire.Encoded[Request]) (*apiwire.Encoded[Response], error) {
 		runner, call := newBatchRunner(service, kind, procedure), getMeteredCall(ctx)
 		err := runner.startRequests(ctx, request.Data, cmp.Or(computeCallTimeout(ctx), session.DefaultTimeout), func(byteCount int64) error {
-			return call.batchPool.reserveOrRefuse(call, byteCount)
+			call.batchPool = batchPool
+			return batchPool.reserveOrRefuse(call, byteCount)
 		})
 		if err != nil {
 			return nil, convertError(err)

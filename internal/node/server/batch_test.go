@@ -340,3 +340,26 @@ func TestKilledGatewayLeavesResolvableOutcomes(t *testing.T) {
 		t.Errorf("%d commits, but %d were acknowledged", commitCount, len(results))
 	}
 }
+
+// Two messages of a reader fill a batch pool for as long as their results are unread.
+func TestBoundsReadsDoNotExcludeCommits(t *testing.T) {
+	c := startIsolationCluster(t)
+	e := newEndpoint(t, c.config)
+	for _, requestCount := range []int{4000, 700} {
+		request := &puckettv1.GetBoundsRequest{Keys: slices.Repeat([]string{"k"}, 50)}
+		httpClient, store := c.newGRPCClient()
+		httpClient.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 1 << 10}
+		stream, err := store.GetBoundsStream(t.Context())
+		requireNoError(t, err)
+		requireNoError(t, stream.Send(&puckettv1.GetBoundsBatchRequest{Requests: slices.Repeat([]*puckettv1.GetBoundsRequest{request}, requestCount)}))
+	}
+	waitUntil(t, "the first results are ready", func() bool { return c.getMetric(0, "puckett_api_batched_requests_total") > 0 })
+	stream := e.openStream(t.Context())
+	_ = stream.Send(newIncrements("stream", 0, 4000)) // Receive reports a failure.
+	if results, err := receiveResults(stream, 4000); err != nil {
+		t.Errorf("the stream ended with %v after %d results, expected 4000", err, len(results))
+	}
+	if _, err := e.newStore().CommitBatch(t.Context(), newIncrements("batch", 0, 4000)); err != nil {
+		t.Errorf("the batch failed: %v", err)
+	}
+}

@@ -22,8 +22,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The memory of the API calls in progress is in four pools, so that large messages and batches cannot
-// exclude purchases, nor purchases the outcome queries. See journal/client-isolation.md.
+// The memory of the API calls in progress is in five pools, so that large messages, batches and bounds
+// reads cannot exclude purchases, nor purchases the outcome queries. See journal/client-isolation.md.
 const (
 	// Each call reserves callOverheadBytes in the ordinary or the outcome pool.
 	ordinaryPoolBytes, outcomePoolBytes = 64 << 20, 16 << 20
@@ -35,7 +35,8 @@ const (
 	messageCopyCount  = 4
 	largeMessageBytes = 16 << 10
 	largePoolBytes    = 128 << 20
-	// The batch pool has the streams, and the requests of batches and streams until their results are sent.
+	// A batch pool has the streams, and the requests of batches and streams until their results are sent.
+	// Commits and bounds reads have one each.
 	batchPoolBytes = 64 << 20
 )
 
@@ -60,7 +61,7 @@ var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d 
 
 // callMemory is what all API calls of a server share.
 type callMemory struct {
-	ordinaryPool, outcomePool, largePool, batchPool *memoryPool
+	ordinaryPool, outcomePool, largePool *memoryPool
 	// codecMutex is held while Connect decodes or encodes a large message. One at a time leaves a
 	// processor for the event loop and the small calls.
 	codecMutex        sync.Mutex
@@ -74,7 +75,7 @@ func newCallMemory(reserveProcessors func(workerCount int)) *callMemory {
 	return &callMemory{
 		reserveProcessors: reserveProcessors,
 		ordinaryPool:      newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
-		largePool: newMemoryPool(largePoolBytes), batchPool: newMemoryPool(batchPoolBytes),
+		largePool: newMemoryPool(largePoolBytes),
 	}
 }
 
@@ -85,6 +86,8 @@ type meteredCall struct {
 	*callMemory
 	request  *http.Request
 	basePool *memoryPool
+	// batchPool is nil until a batch method reserves its requests.
+	batchPool *memoryPool
 
 	// source is the body on the connection, and received is the copy that Connect reads.
 	source   io.Reader
@@ -110,8 +113,6 @@ func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 		case puckettv1connect.StoreServiceResolveOutcomeProcedure, puckettv1connect.StoreServiceGetOutcomeProcedure,
 			puckettv1connect.StoreServiceReleaseProcedure:
 			call.basePool = m.outcomePool
-		case puckettv1connect.StoreServiceCommitBatchProcedure, puckettv1connect.StoreServiceGetBoundsBatchProcedure:
-			defer m.batchPool.releaseMember(call)
 		}
 		call.request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, call))
 		call.request.Body = io.NopCloser(&call.received)
@@ -119,6 +120,7 @@ func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 		call.connection.BeginCall()
 		defer call.connection.EndCall()
 		defer call.basePool.releaseMember(call)
+		defer call.releaseBatch()
 		defer call.releaseLargeMessages()
 		defer call.unlockCodec()
 		handler.ServeHTTP(call, call.request)
@@ -236,6 +238,12 @@ func (c *meteredCall) reserveMessage(reservedBytes, byteCount int) (isReserved b
 		c.reserveProcessors(largeMessageWorkerCount)
 	}
 	return addedBytes <= 0 || pool.reserveBytes(c, messageCopyCount*int64(addedBytes))
+}
+
+func (c *meteredCall) releaseBatch() {
+	if c.batchPool != nil {
+		c.batchPool.releaseMember(c)
+	}
 }
 
 func (c *meteredCall) releaseLargeMessages() {

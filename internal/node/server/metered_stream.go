@@ -34,6 +34,7 @@ const (
 type meteredStream struct {
 	http.ResponseWriter
 	*callMemory
+	batchPool          *memoryPool
 	receiving, sending clientWatch
 	// pendingBytes is the sum of reservedBytes of the items that have started and whose results are not sent.
 	pendingBytes atomic.Int64
@@ -56,13 +57,13 @@ func getMeteredStream(ctx context.Context) *meteredStream {
 }
 
 // meterStreams wraps the Connect handler of a stream method.
-func (m *callMemory) meterStreams(handler http.Handler) http.Handler {
+func (m *callMemory) meterStreams(batchPool *memoryPool, handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.ProtoMajor < 2 {
 			writeError(writer, request, connect.CodeInvalidArgument, fmt.Errorf("%s is a stream, which requires HTTP/2; the request uses %s", request.URL.Path, request.Proto))
 			return
 		}
-		s := &meteredStream{ResponseWriter: writer, callMemory: m, source: request.Body}
+		s := &meteredStream{ResponseWriter: writer, callMemory: m, batchPool: batchPool, source: request.Body}
 		for _, watch := range []*clientWatch{&s.receiving, &s.sending} {
 			watch.controller, watch.connection = http.NewResponseController(writer), getBatchingConnection(request.Context())
 			defer watch.detachCall()
@@ -71,7 +72,7 @@ func (m *callMemory) meterStreams(handler http.Handler) http.Handler {
 		_ = s.receiving.controller.SetReadDeadline(time.Time{}) // It fails only for a closed connection.
 		s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.sending.evictIfStalled(time.Now()) })
 		defer s.writeTimer.Stop()
-		defer m.batchPool.releaseMember(s)
+		defer batchPool.releaseMember(s)
 		defer m.largePool.releaseMember(s)
 		request = request.WithContext(context.WithValue(request.Context(), meteredStreamKey{}, s))
 		request.Body = io.NopCloser(&s.received)

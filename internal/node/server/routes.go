@@ -68,8 +68,10 @@ func addMethod[Request, Response any](r methodRouter, procedure string, role wir
 }
 
 func addBatchMethods[Request, Response proto.Message](r methodRouter, batchProcedure, streamProcedure string, role wire.Role, kind itemKind) {
-	addMethod(r, batchProcedure, role, newBatchMethod[Request, Response](r.service, kind, batchProcedure))
-	r.addRoute(streamProcedure, role, requireContentType(r.memory.meterStreams(newStreamHandler[Request, Response](r.service, kind, streamProcedure, r.streamOptions))))
+	batchPool := newMemoryPool(batchPoolBytes)
+	addMethod(r, batchProcedure, role, newBatchMethod[Request, Response](r.service, kind, batchProcedure, batchPool))
+	streamHandler := newStreamHandler[Request, Response](r.service, kind, streamProcedure, r.streamOptions)
+	r.addRoute(streamProcedure, role, requireContentType(r.memory.meterStreams(batchPool, streamHandler)))
 }
 
 func (s *Server) addNodeRoutes(node admin.Node) {
