@@ -134,7 +134,7 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	}
 	d.Logger.Info("received the replica", "source", d.getMove().Source.Host, "final_bytes", byteCount)
 	d.startedEmpty.Store(false)
-	return d.saveMove(admin.Move{})
+	return d.completeMove()
 }
 
 // copyRunningSource returns nil once the copy is recent and the shard can do without the source for a moment.
@@ -203,7 +203,7 @@ func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr er
 		return err
 	}
 	d.startedEmpty.Store(true)
-	return d.saveMove(admin.Move{})
+	return d.completeMove()
 }
 
 // checkPeers passes the status of each peer to checkStatus. The peers may have moved since the start.

@@ -15,6 +15,9 @@ import (
 // admin.MoveReserved, the replica must not run on the directory.
 const moveFileName = "move"
 
+// generationFileName is the file of a data directory with the generation of the destination that completed a move there.
+const generationFileName = "generation"
+
 // replicaDirectoryNames are the subdirectories of a data directory that a move copies.
 var replicaDirectoryNames = []string{LogDirectoryName, StoreDirectoryName}
 
@@ -44,6 +47,10 @@ func (n *node) loadMove() error {
 	isReceiving, source := move.Phase.IsDestination(), n.configured.Nodes[n.Self].Location
 	switch isIncoming := source != own; {
 	case isReceiving && move.Destination == own, move.Phase.IsSource() && move.Source.Generation == own.Generation:
+	case isIncoming && !isReceiving && !n.directory.isEmpty() && !n.hasCompletedMove():
+		// On these files the destination would supersede a source that is not sealed.
+		return fmt.Errorf("data directory %s has files that generation %d of node %v has not received; delete it, or set another data_directory in %s",
+			n.directory.getPath(), own.Generation, n.Self, n.configured.Path)
 	case isIncoming && (move.Phase != "" || n.directory.isEmpty()):
 		return n.saveMove(admin.Move{Phase: admin.MoveCopying, Source: source, Destination: own})
 	case isReceiving:
@@ -73,6 +80,19 @@ func (n *node) saveMove(move admin.Move) error {
 	}
 	n.move.Store(&move)
 	return nil
+}
+
+// completeMove makes the data directory of a destination that of the holder.
+func (n *node) completeMove() error {
+	if err := fileutil.WriteFile(n.directory.getPath(generationFileName), fmt.Appendln(nil, n.getHolder().Generation), 0o600); err != nil {
+		return fmt.Errorf("save the generation after a move: %w", err)
+	}
+	return n.saveMove(admin.Move{})
+}
+
+func (n *node) hasCompletedMove() bool {
+	content, err := os.ReadFile(n.directory.getPath(generationFileName))
+	return err == nil && string(content) == fmt.Sprintln(n.getHolder().Generation)
 }
 
 func (n *node) saveMovePhase(phase admin.MovePhase) error {

@@ -158,6 +158,8 @@ func (s *Supervisor) advanceMove(ctx context.Context, planned *clusterfile.Confi
 func (s *Supervisor) checkShardServes(ctx context.Context, node wire.Address) error {
 	for _, replica := range getShardReplicas([]wire.Address{node}) {
 		if status, err := s.GetStatus(ctx, replica); err != nil {
+			// A move that an earlier command started may have ended since the plan was loaded.
+			s.RefreshPlacement(ctx)
 			return fmt.Errorf("waiting for node %v: %w", replica, err)
 		} else if !status.IsReady || !status.HasRejoined {
 			return fmt.Errorf("waiting for node %v: %s", replica, cmp.Or(status.Reason, "it has not rejoined"))

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -359,6 +360,48 @@ func TestFormerHolderWithOldDiskAndOldFileExits(t *testing.T) {
 		t.Errorf("the new holder has incarnation %d, expected %d", actual, incarnation)
 	}
 	m.verifyKeys()
+}
+
+// An installation leaves unused copies of all data directories on every host. If the three destinations of
+// a shard took such copies for received files, the shard would serve as if it had never been written.
+func TestDestinationRefusesFilesThatItHasNotReceived(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	copyDirectory := filepath.Join(i.directory, "copy")
+	requireNoError(t, os.CopyFS(copyDirectory, os.DirFS(filepath.Join(i.directory, "data"))))
+	i.requireCommand("up")
+	verifyKeys := startWriter(t, i.copyInstallation())
+	i.expectOutput("3 replicas to move", "add-hosts", "--hosts", addedHosts, "--plan-only")
+	content, err := os.ReadFile(i.config.Path)
+	requireNoError(t, err)
+	content = regexp.MustCompile(`(id: "?([0-9.]+)"?, [^}]*generation: 1)`).ReplaceAll(content, []byte("$1, data_directory: copy/$2"))
+	requireNoError(t, os.WriteFile(i.config.Path, content, 0o600))
+	if output, err := i.runCommand("add-hosts", "--hosts", addedHosts); err == nil || !strings.Contains(output, "has files that generation 1") {
+		t.Errorf("cluster add-hosts ended with %v and %q, expected a refusal of the directories", err, output)
+	} else {
+		requireNoError(t, os.RemoveAll(copyDirectory))
+		i.expectOutput("The cluster has 6 hosts", "add-hosts", "--hosts", addedHosts)
+	}
+	verifyKeys()
+}
+
+// A destination that a crashed command has started takes over while the next command moves its peer.
+func TestResizeFollowsAMoveThatItHasNotStarted(t *testing.T) {
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	verifyKeys := startWriter(t, i.copyInstallation())
+	i.expectOutput("3 replicas to move", "add-hosts", "--hosts", addedHosts, "--plan-only")
+	i.requireCommand("up")
+	// No node saves its moves in the operator's directory.
+	planned := i.copyInstallation().loadConfig()
+	last := &pendingMove{installation: i, destination: planned.Incoming[2], destinations: i.newDestinationSupervisor()}
+	requireNoError(t, newSupervisor(t, planned).Resize(t.Context(), planned.GetResize(), cluster.ResizeOptions{
+		MovesPerHost: 1, Timeout: 20 * time.Second, OnProgress: func(string) {},
+		OnPlan: func(*clusterfile.Config) {
+			requireNoError(t, last.destinations.GetClient(last.destination.Address).StartMove(t.Context(), admin.CopyOptions{}))
+			last.waitForTakeover()
+		},
+	}))
+	verifyKeys()
 }
 
 func TestMoveWaitsWhileAPeerIsDown(t *testing.T) {
