@@ -155,6 +155,31 @@ func TestReadOfARowThatAGuardHoldsReturnsItsValue(t *testing.T) {
 	h.expectIdle()
 }
 
+// The engine reuses one clientRequest, so the admission of a refused read must not pass to later ones.
+func TestReadsArePacedAfterARefusedLoadOfAValue(t *testing.T) {
+	const readCount, valueBytes = 40, kv.MaxValueBytes
+	h := newHarness(t)
+	heldKey, cachedKey := h.storeRows("held", 1, 8<<10)[0], h.storeRows("cached", 1, valueBytes)[0]
+	disk := h.evictRows()
+	h.stores[1].Disk.IsCached = func(key string) bool { return key == cachedKey || kv.ValidateKey(key) != nil }
+	h.dropDecisions()
+	h.expectStatus(h.sendCommit(getKey("guard", 0), kv.CheckExists(heldKey)), kv.StatusCommitted)
+	disk.isPaused = true
+	for _, key := range h.storeRows("queued", maxLoadCount, 1) {
+		h.sendRead(key)
+	}
+	if response := h.waitForResponse(h.sendRead(heldKey)); response.Code != wire.CodeRefused {
+		t.Fatalf("code %d while the disk is overloaded, expected a refusal", response.Code)
+	}
+	readsBefore := h.engines[1].counters.Reads
+	for range readCount {
+		h.sendRead(cachedKey)
+	}
+	if startedCount := h.engines[1].counters.Reads - readsBefore; startedCount > readCount/2 {
+		t.Errorf("%d of %d large reads started at once, expected at most half", startedCount, readCount)
+	}
+}
+
 func TestRowsOfAWaitingReadMayLeaveTheCache(t *testing.T) {
 	h := newHarness(t)
 	keys := h.storeRows("row", 2, 1)

@@ -26,7 +26,7 @@ func (q *clientRequest) decodePayload(from wire.Address, payload []byte) error {
 	}
 	q.payload = append(q.payload[:0], payload...)
 	err := q.Decode(q.payload)
-	q.replyTo = replyAddress{client: from, method: q.Method, requestID: q.ID}
+	q.replyTo, q.isPaced = replyAddress{client: from, method: q.Method, requestID: q.ID}, false
 	return err
 }
 
