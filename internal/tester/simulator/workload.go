@@ -128,11 +128,20 @@ func (w *workload) newValue() []byte {
 	return fmt.Append(nil, w.valueCount, ",")
 }
 
+// newMixedValue pads every third value to a size that the lock table omits from the rows that it loads.
+func (w *workload) newMixedValue() []byte {
+	const paddedBytes = 3 << 10
+	if w.valueCount%3 == 0 {
+		return fmt.Appendf(nil, "%*s", paddedBytes, w.newValue())
+	}
+	return w.newValue()
+}
+
 func (w *workload) drawMixedOperation() kv.Operation {
 	key := w.drawKey(mixedPrefix)
 	switch w.random.IntN(17) {
 	case 0:
-		return kv.Put(key, w.newValue())
+		return kv.Put(key, w.newMixedValue())
 	case 1, 2:
 		return kv.PutCounter(key, w.random.Int64N(6), 0, 4+w.random.Int64N(6))
 	case 3, 4:
@@ -218,7 +227,7 @@ func (w *workload) commitMixed(client *Client) *Call {
 // commitToggle creates or deletes a row, so that a reader often sees it absent before and after.
 func (w *workload) commitToggle(client *Client) *Call {
 	key := w.getKey(mixedPrefix, 0)
-	return w.startCommit(client, simcluster.DrawOne(w.random, kv.Put(key, w.newValue()), kv.Delete(key), kv.Delete(key)))
+	return w.startCommit(client, simcluster.DrawOne(w.random, kv.Put(key, w.newMixedValue()), kv.Delete(key), kv.Delete(key)))
 }
 
 // commitResize changes the maximum of a stock row, while additions to it are undecided.
