@@ -59,7 +59,7 @@ tail in the first seconds of the cold stream, and it had two causes.
 | Faster growth of the window after a cold answer | The cached purchases still wait while it grows. |
 
 With both changes, `BenchmarkColdGet -cpu 18` makes 29,400 lookups a second at 1.67 pages each, or 83% of the 59,300 direct reads of the same run.
-At twice the disk's rate the cached p99 is near 50 ms, because the event loop is then about 80% busy with requests, refusals and
+At twice the disk's rate the cached p99 was 45, 30 and 89 ms. In a profile with tracing on, the event loop was then about 80% busy with requests, refusals and
 completions. With 5,000 cached purchases a second instead of 2,000, it was 68 ms.
 
 ## Waits of the event loop
