@@ -49,6 +49,9 @@ first rerun take a snapshot lowered the purchases' p99 from 45 to 36 ms.
   because the other one's advance puts every clock just below. Writes now skip multiples of 1,024, and snapshots use only those.
 - Resent requests could arm one leader and confirm at its successor, whose clock passed the timestamp late. A snapshot sends each request once,
   and fails instead.
+- A client whose round trip exceeded the hold timeout held the answers of all shards at every attempt, and never succeeded. In the simulator, ten
+  readers at 60 ms stalled another shard 15 times in 5 s. The arm response now has the timeout, and a client whose last snapshot failed stops after
+  an arm round that took longer. A reader just below the timeout still delays every shard's answers by its round trip, for up to a third of the time.
 
 ## Not tried
 

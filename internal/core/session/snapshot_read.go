@@ -132,6 +132,8 @@ type snapshotCall struct {
 	owner     lock.Owner
 	timestamp uint64
 	shards    []snapshotShard
+	// holdTimeout is the longest that a shard has reported.
+	holdTimeout time.Duration
 	// reads are those that have not ended. The call has failed if it is nil before isConfirmed.
 	reads       []*snapshotRead
 	isConfirmed bool
@@ -182,7 +184,7 @@ func (c *snapshotCall) sendOnce(shard keyspace.ShardID, request *wire.Request, d
 func (c *snapshotCall) runRound(request wire.Request, next func(highestTimestamp uint64)) {
 	remainingCount, highestTimestamp := len(c.shards), uint64(0)
 	handleResponse := func(response *wire.Response) {
-		highestTimestamp = max(highestTimestamp, response.Timestamp)
+		highestTimestamp, c.holdTimeout = max(highestTimestamp, response.Timestamp), max(c.holdTimeout, response.HoldTimeout)
 		switch remainingCount--; {
 		case c.reads == nil:
 		case response.Code != wire.CodeOK:
@@ -205,7 +207,16 @@ func (c *snapshotCall) armShards() {
 			shard.keys, shard.positions = deduplicateKeys(shard.keys)
 		}
 	}
-	c.runRound(wire.Request{Method: wire.MethodSnapshotArm}, c.advanceShards)
+	clock := c.scheduler.session.config.Clock
+	startTime := clock()
+	c.runRound(wire.Request{Method: wire.MethodSnapshotArm}, func(highestThreshold uint64) {
+		if c.scheduler.failureCount > 0 && clock()-startTime > c.holdTimeout {
+			// The next round would be as slow. It would hold the answers of all shards until their timeout, and fail again.
+			c.failSnapshot()
+		} else {
+			c.advanceShards(highestThreshold)
+		}
+	})
 }
 
 func (c *snapshotCall) advanceShards(highestThreshold uint64) {

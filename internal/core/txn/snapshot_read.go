@@ -106,7 +106,11 @@ func (t *snapshotTable) handleArm(request *clientRequest) {
 	}
 	t.snapshots = append(t.snapshots, s)
 	t.updateHold()
-	t.sendResponse(request.replyTo, &wire.Response{Timestamp: s.timestamp})
+	t.sendResponse(request.replyTo, &wire.Response{Timestamp: s.timestamp, HoldTimeout: t.getHoldTimeout()})
+}
+
+func (t *snapshotTable) getHoldTimeout() time.Duration {
+	return min(max(2*t.peers.voteDelay, minSnapshotHoldTimeout), maxSnapshotHoldTimeout)
 }
 
 // handleAdvance fixes the timestamp. The request's MinTimestamp has already advanced the clock.
@@ -266,7 +270,7 @@ func (t *snapshotTable) advanceSnapshots() {
 		if s.isConfirmed {
 			s.holdDeadline = never
 		} else if t.log.hold.isHoldingAbove(s.timestamp) {
-			s.holdDeadline = min(s.holdDeadline, t.now+min(max(2*t.peers.voteDelay, minSnapshotHoldTimeout), maxSnapshotHoldTimeout))
+			s.holdDeadline = min(s.holdDeadline, t.now+t.getHoldTimeout())
 		}
 		if s.isConfirmed && s.entries == nil || t.now >= min(s.deadline, s.holdDeadline) {
 			t.removeSnapshot(s, kv.RefusalTimeout)

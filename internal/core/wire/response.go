@@ -50,6 +50,8 @@ type Response struct {
 	// IsCongested marks the answer to a commit that waited long in the leader's queue.
 	IsCongested bool
 	Timestamp   uint64
+	// HoldTimeout is how long the leader would hold an answer for the snapshot that MethodSnapshotArm has begun.
+	HoldTimeout time.Duration
 	Fetched     []lock.FetchedRow
 	Bounds      []kv.Bounds
 	Entries     []kv.Entry
@@ -85,6 +87,8 @@ func (p *Response) Append(buffer []byte) []byte {
 		return appendTimeout(buffer, p.GroupInterval)
 	case p.Method == MethodBounds:
 		return codec.AppendList(buffer, p.Bounds, appendBounds)
+	case p.Method == MethodSnapshotArm:
+		return appendTimeout(codec.AppendUint(buffer, p.Timestamp), p.HoldTimeout)
 	}
 	buffer = codec.AppendUint(buffer, p.Timestamp)
 	buffer = codec.AppendList(buffer, p.Fetched, appendFetchedRow)
@@ -121,6 +125,8 @@ func (p *Response) Decode(payload []byte) error {
 			r.ReadFlags(&bounds.MayBeCounter, &bounds.MayBeMissing)
 			bounds.Lowest, bounds.Highest, bounds.Timestamp = r.ReadInt(), r.ReadInt(), r.ReadUint()
 		}
+	case p.Method == MethodSnapshotArm:
+		p.Timestamp, p.HoldTimeout = r.ReadUint(), readTimeout(&r)
 	default:
 		p.decodeRows(&r)
 	}

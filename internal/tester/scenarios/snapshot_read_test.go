@@ -127,6 +127,38 @@ func TestExactReadTakesLocksWhileAnotherShardIsDown(t *testing.T) {
 	}
 }
 
+// Every snapshot of a client whose round trip exceeds the hold timeout fails, after holding the answers of
+// all shards for that long. Only its first may do so.
+func TestDistantReadersDelayNoCommit(t *testing.T) {
+	const readerCount, roundTrip, maxLatency = 10, 60 * time.Millisecond, 15 * time.Millisecond
+	runOnce(t, withSnapshotReads(newConfig(2)), func(f *fixture) {
+		readCounter, writtenCounter := f.createCounter("counter/", 0, 5), f.createCounter("counter/", 1, 0)
+		readers, reads := make([]*simulator.Client, readerCount), make([]*call, readerCount)
+		for index := range readers {
+			readers[index] = f.addSnapshotClient()
+			f.DelayMessages(roundTrip, simcluster.MatchFrom(readers[index].Address))
+			reads[index] = readers[index].Read(readCounter)
+		}
+		commitCount, slowCount := 0, 0
+		for measurementStart := f.GetTime() + time.Second; f.GetTime() < measurementStart+5*time.Second; {
+			for index, read := range reads {
+				if read.IsDone {
+					f.requireCounters(read, 5)
+					reads[index] = readers[index].Read(readCounter)
+				}
+			}
+			startTime := f.GetTime()
+			if f.commitOperations(1, kv.Add(writtenCounter, 1)); startTime < measurementStart {
+				continue
+			}
+			if commitCount++; f.GetTime()-startTime > maxLatency {
+				slowCount++
+			}
+		}
+		f.requireTrue(slowCount == 0, "%d of %d commits on another shard took more than %v, expected none", slowCount, commitCount, maxLatency)
+	})
+}
+
 // Rows above the memory limit of a snapshot are read with locks, and do not fail the other reads of that snapshot.
 func TestOversizedExactReadLeavesItsSnapshot(t *testing.T) {
 	runOnce(t, withSnapshotReads(newConfig(2)), func(f *fixture) {
