@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
@@ -52,14 +53,14 @@ func (c *Client) CommitAsync(options client.CallOptions, transactionID string, o
 	} else {
 		request = apiwire.AppendCommitRequest(buffer[:0], transactionID, operations)
 	}
-	c.commits.addCall(options.Timeout, request, commitCall{done, options.WasUnknown})
+	c.commits.addCall(time.Now(), options.Timeout, request, commitCall{done, options.WasUnknown})
 }
 
 // GetBoundsAsync requires ProtocolGRPCStream. It has the contract of client.Client.GetBoundsAsync,
 // except that only a *client.RefusedError has a type.
 func (c *Client) GetBoundsAsync(options client.CallOptions, keys []string, done func([]kv.Bounds, error)) {
 	var buffer [typicalRequestBytes]byte
-	c.bounds.addCall(options.Timeout, apiwire.AppendBoundsRequest(buffer[:0], keys), done)
+	c.bounds.addCall(time.Now(), options.Timeout, apiwire.AppendBoundsRequest(buffer[:0], keys), done)
 }
 
 // Close waits for the calls in progress, and closes the connections.

@@ -20,8 +20,8 @@ const (
 	// A batch collects requests for batchInterval, or until it has maxBatchBytes.
 	batchInterval = 250 * time.Microsecond
 	maxBatchBytes = 128 << 10
-	// deadlineTolerance is the most by which a request's deadline differs from its batch's.
-	deadlineTolerance = 5 * time.Millisecond
+	// A request joins a batch whose deadline differs by at most 1/toleranceDivisor of its timeout. The earlier one applies.
+	toleranceDivisor = 50
 	// maxQueuedBytes limits the requests that wait for a sender. Further ones are refused as overloaded.
 	maxQueuedBytes = 32 << 20
 	// expiryInterval is the time between two searches for requests past their deadline.
@@ -100,8 +100,11 @@ func startPipeline[Call callback](
 }
 
 // addCall copies request. A timeout of 0 is the default.
-func (p *pipeline[Call]) addCall(timeout time.Duration, request []byte, call Call) {
-	now := time.Now()
+func (p *pipeline[Call]) addCall(now time.Time, timeout time.Duration, request []byte, call Call) {
+	if timeout < 0 {
+		call.failCall(errTimeout, false)
+		return
+	}
 	deadline := now.Add(cmp.Or(timeout, client.DefaultTimeout))
 	p.mutex.Lock()
 	if p.queuedBytes > maxQueuedBytes {
@@ -110,16 +113,16 @@ func (p *pipeline[Call]) addCall(timeout time.Duration, request []byte, call Cal
 		return
 	}
 	defer p.mutex.Unlock()
-	if len(p.queue) == 0 || !p.queue[len(p.queue)-1].acceptsCall(now, deadline) {
-		b := p.batches.Get().(*batch[Call])
+	b := p.findOpenBatch(now, deadline)
+	if b == nil {
+		b = p.batches.Get().(*batch[Call])
 		b.closeTime, b.deadline = now.Add(batchInterval), deadline
 		p.enqueueBatch(b)
 		p.calls.Add(1)
+	} else if deadline.Before(b.deadline) {
+		b.deadline = deadline
 	}
-	b := p.queue[len(p.queue)-1]
-	p.queuedBytes -= len(b.requests)
-	b.requests = append(b.requests, request...)
-	p.queuedBytes += len(b.requests)
+	b.requests, p.queuedBytes = append(b.requests, request...), p.queuedBytes+len(request)
 	b.calls = append(b.calls, batchedCall[Call]{call: call, requestEnd: len(b.requests)})
 }
 
@@ -136,9 +139,19 @@ func (b *batch[Call]) iterateRequests() iter.Seq[[]byte] {
 	}
 }
 
-func (b *batch[Call]) acceptsCall(now, deadline time.Time) bool {
-	return !b.wasResent && now.Before(b.closeTime) && deadline.Sub(b.deadline).Abs() < deadlineTolerance &&
-		len(b.requests) < maxBatchBytes && len(b.calls) < apiwire.MaxBatchLength
+// findOpenBatch requires p.mutex. It searches all open batches, because workers that lag by different
+// times interleave their deadlines. A message for each of their requests would make them lag further.
+func (p *pipeline[Call]) findOpenBatch(now, deadline time.Time) *batch[Call] {
+	tolerance := deadline.Sub(now) / toleranceDivisor
+	for _, b := range slices.Backward(p.queue) {
+		if b.wasResent || !now.Before(b.closeTime) {
+			break
+		}
+		if deadline.Sub(b.deadline).Abs() <= tolerance && len(b.requests) < maxBatchBytes && len(b.calls) < apiwire.MaxBatchLength {
+			return b
+		}
+	}
+	return nil
 }
 
 // enqueueBatch requires p.mutex.
