@@ -55,16 +55,21 @@ rejected. A commit takes 27 ms, or 140 ms at a 20 ms round trip. Cells are the b
 | Phases in multiples of the commit time | 123 (81) | 3,734; 1,348 refused |
 | Waiters leave the client's window | | 4,471; 1,472 refused |
 | A blocked buyer yields its units, once | 107 (71) | 839; none refused |
-| Drain after a quarter of a commit time (chosen) | 94 (81) | 754; none refused |
+| Drain after a quarter of a commit time | 94 (81) | 754; none refused |
+| A waiter prepares its other shards during the wait, and stops that after a blocked vote | 61 (58) | 533 |
+| It yields after that vote instead, and prepares early once more (chosen) | 53 (54) | 484 |
+| That, and drain at once | 51 (60) | 587 |
+| That, without the last row, and stopped refunds prepare early too | 54 (45) | 619 |
 
-The last five rows add to each other. My first guess for the 20 ms case was the fixed phases, and my second the window. The cause was a chain:
+From "The same after 30 ms" on, each row adds to the one above. My first guess for the 20 ms case was the fixed phases, and my second the window. The cause was a chain:
 a buyer of two legs holds one row's last seat while it waits for the other row's drain, which waits for a third. The window and a separate
 limit of 8,192 waiters stay, because 256 waiters of one client, or 1,024 of all, stopped the leader's other transactions.
 
-The floor is far above one commit. A returned seat is uncertain for a commit time, its next buyer reserves it for another, and the
-rejection then needs a third. Two ideas remain:
+Early prepares look like "waiters stay at their own coordinators", the worst row. The difference is who decides. The row's own leader grants
+the seat and decides in one step, so it is never reserved, and a buyer whose other leg is sold out leaves the queue before it gets one. With
+500 refunds a second they lowered the p99 from 61 to 39 ms. They cost the prepare records of buyers that are then rejected.
 
-- Prepare the other shards first, and take the seat in the decision, so that nothing is reserved. A buyer of two scarce rows can do that for only one.
-- Prepare the outcome row during the wait, which saves about 12 ms.
+Wallets near zero, with amounts of all sizes flowing both ways, gained little: 20 such wallets have a p99 of 79 ms for buyers and 150 ms for
+top-ups and transfers. A transfer can need the units of one row and be stopped by the drain of another.
 
 Ordering a rejection before later refunds is not safe: a snapshot could then have such a refund without the purchase that the rejection follows.

@@ -31,7 +31,7 @@ func (t *transaction) clearForeignVersions() {
 }
 
 // beginAttempt takes the coordinator's own locks. Prepares follow only once it has them, so an
-// attempt in the queue of a hot key holds nothing elsewhere.
+// attempt in the queue of a hot key holds nothing elsewhere. waitForUnits makes an exception.
 func (t *transaction) beginAttempt() {
 	c := t.coordinator
 	c.lastSequence++
@@ -66,7 +66,7 @@ func (t *transaction) HandleLoaded() {
 	if verdict := t.coordinator.locks.AcquireLocks(&t.locks, t.coordinator.now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
 	} else if t.locks.NeedsUnits() {
-		t.beginLongWait(classUnitWait)
+		t.waitForUnits()
 	} else {
 		t.coordinator.admission.suspendTransaction(&t.ticket, classLockWait)
 	}
@@ -80,12 +80,12 @@ func (t *transaction) HandleVerdict(verdict lock.Verdict) {
 	}
 	switch verdict {
 	case lock.Granted, lock.Failed:
-		if !t.hasSentPrepares {
-			t.holdsOutcomeRow = t.locks.OutcomeKey != ""
-			if t.locks.HasFailed() {
+		if !t.hasOwnVerdict {
+			t.hasOwnVerdict, t.holdsOutcomeRow = true, t.holdsOutcomeRow || t.locks.OutcomeKey != ""
+			if t.locks.HasFailed() && t.failure.Reason == kv.FailureNone {
 				t.failure, t.failureTimestamp = t.locks.Failure, c.log.takeTimestamp()
 			}
-			if !t.sendPrepares() {
+			if !t.hasSentPrepares && !t.sendPrepares() {
 				return
 			}
 		}
@@ -119,7 +119,7 @@ func (t *transaction) isBlocked() bool {
 			return true
 		}
 	}
-	return t.locks.IsHolding() && t.locks.HasPredecessor()
+	return t.locks.IsWaiting() || t.locks.IsHolding() && t.locks.HasPredecessor()
 }
 
 // isRejectedWithoutLocks reports whether a guard failed in a transaction without reads. Such a
@@ -204,7 +204,7 @@ func (t *transaction) countVote(p *voter, v *vote) {
 }
 
 func (t *transaction) decideIfReady() {
-	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
+	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
 		if err := kv.ValidateUnusedTransactionID(t.outcomeKey[len(keyspace.OutcomePrefix):]); err != nil {
 			t.answerWithoutDecision(newInvalidResponse(err))
 		} else {

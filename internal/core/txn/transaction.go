@@ -57,7 +57,8 @@ type voteState struct {
 // attempt is the state of a transaction's current execution.
 type attempt struct {
 	id attemptID
-	// hasSentPrepares is set once the coordinator's own locks are settled.
+	// hasOwnVerdict is set once the coordinator's own locks are settled.
+	hasOwnVerdict   bool
 	hasSentPrepares bool
 	isWounded       bool
 	// holdsOutcomeRow is true once the absent outcome row is locked, here or by a participant.

@@ -72,6 +72,11 @@ var lockMutations = []mutation{
 		replacement: "return true",
 	},
 	{
+		name: "decide-before-own-units", promise: 2, path: "internal/core/txn/attempt.go",
+		original:    "t.hasOwnVerdict && t.pendingVoteCount == 0",
+		replacement: "t.pendingVoteCount == 0",
+	},
+	{
 		name: "handoff-survives-abort", promise: 1, path: "internal/core/lock/handoff.go",
 		original:    "successor.request.isInvalidated = true",
 		replacement: "",

@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/rail"
 )
 
 // The oldest buyer gets the last seat of one row, and then waits for the last seat of another. The buyers
@@ -50,4 +51,31 @@ func TestWaitersForSoldOutRowDelayNoOtherRow(t *testing.T) {
 		rejectedCount := f.countStatus(buyers, kv.StatusRejected)
 		f.requireTrue(rejectedCount == buyerCount, "%d of %d buyers were rejected", rejectedCount, buyerCount)
 	})
+}
+
+// A buyer waits for a reserved seat. Its verdict then needs no further vote, whichever it is.
+func TestWaiterForUnitsNeedsNoVoteAfterItsVerdict(t *testing.T) {
+	for name, expected := range map[string]kv.Status{"seat is sold": kv.StatusRejected, "seat is freed": kv.StatusCommitted} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(3), func(f *fixture) {
+				stock, wallet, firstWallet := f.createStock(0, 1), f.createWallet(1), f.createWallet(1)
+				if expected == kv.StatusCommitted {
+					firstWallet = f.createCounter(rail.WalletPrefix, 1, 0)
+				}
+				slowVotes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(0), matchToShard(2))
+				slowAborts := f.HoldMessages(simcluster.MatchName("abort"), matchFromShard(2))
+				newPurchase(f.NewTransactionID(2), firstWallet, stock).startCommit(f.client)
+				f.waitForMessage(slowVotes)
+				buyer := newPurchase(f.NewTransactionID(0), wallet, stock).startCommit(f.client)
+				f.RunFor(20 * time.Millisecond)
+				f.requireTrue(!buyer.IsDone, "the buyer ended with %+v while the seat was reserved", buyer.Outcome)
+
+				latePrepares := f.ObserveMessages(simcluster.MatchName("prepare"), matchFromShard(0))
+				slowVotes.Release()
+				slowAborts.Release()
+				f.requireStatus(buyer, expected)
+				f.requireTrue(len(latePrepares.Messages) == 0, "%d prepares followed the buyer's verdict, expected none", len(latePrepares.Messages))
+			})
+		})
+	}
 }
