@@ -68,3 +68,26 @@ On 20 otherwise idle cores, all nodes had started after 1.7 s and all shards had
 4.4 s of the call's timeout, and goodput was normal after 8 s. In between, 45 of 75 core-seconds went into the warm-up of all 144 caches, although only 48 are
 needed. Followers now wait for their leader's, and two runs gave 1.3 and 1.5 s, with normal goodput after 4 to 5 s.
 At a load average of 145 from work of higher priority, an earlier build took 10.6 s, and failed.
+
+## The first page faults
+
+On 8 cores with 18 shards and 40,000 purchases a second, the fourth or fifth second after the return still committed 52 to 85% in five runs. A profile gave
+13% of those 4 s to page faults in the returning nodes. The first entries make the write buffers' index, the key filters and the cache resident, however
+slowly they are applied, and all nodes applied them in the same second. With empty disks, the warm-ups after the snapshots took 3 cores for 5 s.
+
+Each shard now has an offset, the fractional part of its number times the golden ratio, which is even for any shard count.
+
+| Step | Spread |
+|---|---|
+| First application of a backlog | Over 1 s for each node that shares a core, and only under a busy leader |
+| Start with an empty disk | Over the same period, instead of 2.4 s |
+| Scan of the log | 0.5 to 1.5 times its pace. 39 of 48 nodes had finished within 0.2 s. |
+| Warm-up | Not spread, but at the catch-up rate instead of twice that |
+
+Without the spread of the scan, four of five such runs had no second below 97%, and the fifth had 90%. Delaying the start of every process would
+have been simpler, but would slow the rolling restart of an idle cluster.
+
+The second in which the zone fails committed 99 to 100% in all 13 of those runs, with a p99 of 295 to 465 ms. An earlier run's 6% did not recur.
+
+After all nodes lose power for longer than the clients' timeout, resolution waits for the slowest leader's replay. On 20 cores all nodes had started
+after 1.2 s and elected after 1.5 s. Replay and the warm-ups of the leaders that already serve then share the CPUs.

@@ -66,3 +66,55 @@ They show directions, not sizes. Goodput is the typical second of the surge.
 - **The rest of that slowdown was the tester.** With the faster ramp the burst still took 0.80 s against 0.57 s, and other purchases had a p99 of 280 ms
   against 90. No stretched pace (0.79 s), a target of 150 ms (0.74 s), a large initial window (0.88 s) and a fixed limit of 1,024 (0.93 s) changed little.
   With the nodes back at the generator's priority it took 0.45 s against the release's 0.51 s. The tester now lowers their priority only once it falls behind.
+
+## Goodput on small machines
+
+That design left 70 to 100% of the best rate, 1 to 10% of the sent commits `unknown`, and one collapse. This round traced six leaders
+once a second and profiled whole machines, on 20 virtual machines of 4 and 8 cores. One machine's speed drifts by 30% between runs, and once
+by a factor of 2.5 within a run. Steps were compared on 12 s surges with 1.5M rows, so small differences mean nothing.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| A limit of 14, with 1,000 to 4,000 commits a second, in a run on the full dataset | The fixed cost of a round exceeded the target, so the limit fell, and batches with it. The base latency should stop that, but a round still counted the samples of the old peak, so it was not measured again for hundreds of rounds. | A round ends after as many samples as the limit. A leader's limit starts at 256 and measures its base at 64. |
+| Leaders iterated 25 to 50 times a second, and the kernel took 40% | The runtime preempts a raw `nanosleep` after 10 ms, and the relays kept a cycle of 1 ms. | Long pauses park in the poller. Relays and lazy appends stretch too, and the pace goes up to 60 ms. |
+| Unknown outcomes | A mean latency of a third of the timeout puts the tail at the deadline. | A target of a sixth, and a response margin that follows the latency of marked responses. |
+| Limits of 7,000 on 32 cores, with 5 cores idle and 217,000 commits a second on a busy host | Nothing bounded a limit that no longer gained from batching. | The target falls above 1,024 transactions. |
+| The history had 1.7 records for each commit at ten times the peak | The SDK's gate opened at the threshold at which the session refuses, so much of what passed it was built and then refused. | The gate closes at a wait of 100 ms, the session at 250 ms. That left 1.2 to 1.4 records, mostly from the first second. |
+| The first 3 s of a surge committed half | The generator built 0.65 s of arrivals before any refusal, and page faults took up to 16% of the machine. | Windows start at 256 instead of 1,024. Refusals begin after a tenth of the timeout. |
+| Sweeps took up to 5% | Each expired transaction started a sweep of all branches and decisions. | It sweeps only the transactions. |
+| With a 1 s timeout, the second second committed 11,000 of 45,000 | The oldest parked commits were sent, and expired. | While arrivals are refused, a commit is dropped after a third of its timeout. The same machine then committed 35,000. |
+| On 4 cores with cold rows, 27,000 to 38,000 in the second second, then 9,000 to 18,000 | A sixth of the timeout is too little there. | The target rises by up to 75% below 512 transactions. Mean of the sweep's overloaded phases: 19,500 before (16 runs), 25,400 after (7 runs). |
+
+| Target, at ten times the peak | Unknown on 4 cores | Unknown on 8 cores | Goodput on 8 cores, mean of six machines |
+|---|--:|--:|--:|
+| A third of the timeout | 1.3 to 9.3% | 2.5 to 3.8% | 105,000 |
+| A quarter | 0.1 to 0.6% | 0.6 to 1.2% | 106,000 |
+| A sixth | 0.02 to 0.25% | 0.02 to 0.18% | 106,000 |
+
+The whole sweep on the full dataset, as means of the rate at 2 and 10 times the peak:
+
+| | 4 cores | Unknown | 8 cores | Unknown |
+|---|--:|--:|--:|--:|
+| Commit af32512 (4 and 2 runs) | 15,200 and 12,900 | 2.1% | 73,800 and 53,600 | 5.9% |
+| Before the last change (16 and 18 runs) | 18,900 and 18,300 | 0.43% | 109,200 and 100,400 | 0.06% |
+| All changes (7 and 10 runs) | 24,600 and 23,000 | 0.30% | 110,900 and 98,400 | 0.11% |
+
+### What did not work
+
+- **A pace from the wake delay alone.** At 16 times that delay it kept itself up after the surge, with a p99 of 140 to 220 ms against 60. The vote
+  delay now bounds it. A divisor of 3, 5 or 8 made no clear difference.
+- **One proposal for each stretched pace**, instead of one for two, was slower on most machines.
+- **A falling target from 512 transactions** cost up to 18% on six shards.
+- **A gate that checks the latency while anything is in flight** refused for up to 5 s after a surge: one response in each round trip moves the average too slowly.
+- **A window that doubles until its first mark** did not speed up a burst. On 12 shards, the last of 62,500 buyers waited 1.00 s with it, 0.95 s without,
+  and 1.00 s with the old window of 1,024 (means of 12 runs).
+- **I blamed the cost of refusals** for the loss at ten times the peak. The profile gives them 3% of 8 cores. The first second costs about 5% of
+  a 15 s surge, because a surge looks like a burst until a service rate is known. The rest is not explained.
+- **The best of six phases overstates the peak.** The last phase was often the best whatever its rate, with warm caches and finished compactions.
+  The later runs rotate the order, and the figures compare means.
+
+### Open
+
+One of the 34 runs before the last change had three leader changes, around a 5.3 s stall of one shard on 4 cores. Its logs were not kept. Most other
+elections came from the load of the dataset, mostly on a machine's first run, while a leader stalled and its followers measured no delay. Their transfers back
+fell into the surge, so the tester now waits for them first.
