@@ -100,3 +100,5 @@ in the generator. A node still admits 8,192 calls, so the collapse remains possi
 ## TLS
 
 One pair of runs through the SDK: 234 us per commit without TLS, and 295 us with it.
+
+`api-streams.md` continues this with streams and gateways. It also replaced the generator's goroutine for each call, and `batchconn` is now only in the server.
