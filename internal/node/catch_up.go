@@ -8,7 +8,6 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
-	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 )
 
@@ -60,8 +59,7 @@ func (n *node) checkPeersReady(ctx context.Context) error {
 	defer cancel()
 	observer := monitor.New(n.Cluster, n.credentials)
 	defer observer.CloseConnections()
-	for offset := 1; offset < keyspace.ReplicaCount; offset++ {
-		peer := wire.GetNodeAddress(n.Self.GetShard(), (n.Self.GetReplica()+offset)%keyspace.ReplicaCount)
+	for _, peer := range n.Self.ListPeers() {
 		if err := observer.CheckServing(ctx, peer); err != nil {
 			return err
 		}

@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/node/filesync"
@@ -209,8 +207,7 @@ func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr er
 // checkPeers passes the status of each peer to checkStatus. The peers may have moved since the start.
 func (d *moveDestination) checkPeers(ctx context.Context, checkStatus func(*admin.Status) error) error {
 	d.refreshLocations(ctx, d.observer)
-	for offset := 1; offset < keyspace.ReplicaCount; offset++ {
-		peer := wire.GetNodeAddress(d.Self.GetShard(), (d.Self.GetReplica()+offset)%keyspace.ReplicaCount)
+	for _, peer := range d.Self.ListPeers() {
 		status, err := d.observer.GetStatus(ctx, peer)
 		if err == nil {
 			err = checkStatus(&status)

@@ -34,6 +34,16 @@ func (a Address) GetShard() keyspace.ShardID { return keyspace.ShardID(a / keysp
 // GetReplica returns the replica number, which is also the zone, of a node address.
 func (a Address) GetReplica() int { return int(a % keyspace.ReplicaCount) }
 
+// ListPeers returns the other replicas of the shard of a node address.
+func (a Address) ListPeers() (peers []Address) {
+	for replica := range keyspace.ReplicaCount {
+		if replica != a.GetReplica() {
+			peers = append(peers, GetNodeAddress(a.GetShard(), replica))
+		}
+	}
+	return peers
+}
+
 // String returns SHARD.REPLICA for a node.
 func (a Address) String() string {
 	if a.IsClient() {

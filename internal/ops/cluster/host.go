@@ -145,7 +145,7 @@ func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address)
 func (s *Supervisor) findAbsentHosts(ctx context.Context, nodes []wire.Address) []string {
 	var checkedHosts, absentHosts []string
 	for _, node := range nodes {
-		dependencies := getPeers(node)
+		dependencies := node.ListPeers()
 		status, err := s.GetStatus(ctx, node)
 		if err == nil && status.IsMigrating {
 			dependencies = append(dependencies, s.config.GetLastShardNodes()...)

@@ -66,7 +66,7 @@ func (s *Supervisor) checkRunningNodes(ctx context.Context, nodes []wire.Address
 func getShardReplicas(nodes []wire.Address) []wire.Address {
 	replicas := slices.Clone(nodes)
 	for _, node := range nodes {
-		replicas = append(replicas, getPeers(node)...)
+		replicas = append(replicas, node.ListPeers()...)
 	}
 	slices.Sort(replicas)
 	return slices.Compact(replicas)

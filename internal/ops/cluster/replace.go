@@ -85,7 +85,7 @@ func checkNodeIsDown(ctx context.Context, node *clusterfile.Node) error {
 func (s *Supervisor) checkPeersHaveData(ctx context.Context, node wire.Address) error {
 	var statuses []admin.Status
 	isShardWritten := false
-	for _, peer := range getPeers(node) {
+	for _, peer := range node.ListPeers() {
 		status, err := s.GetStatus(ctx, peer)
 		if err != nil {
 			return fmt.Errorf("its peer %v on %s does not answer: %w", peer, s.GetConfig().Nodes[peer].Host, err)

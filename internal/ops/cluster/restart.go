@@ -70,7 +70,7 @@ func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, tim
 	}
 	var peers []wire.Address
 	for _, node := range batch {
-		peers = append(peers, getPeers(node)...)
+		peers = append(peers, node.ListPeers()...)
 	}
 	if err := waitUntilServing(peers); err != nil {
 		return fmt.Errorf("a peer of the next batch does not serve: %w", err)
@@ -86,15 +86,4 @@ func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, tim
 		return err
 	}
 	return waitUntilServing(batch)
-}
-
-// getPeers returns the other replicas of node's shard.
-func getPeers(node wire.Address) []wire.Address {
-	var peers []wire.Address
-	for replica := range keyspace.ReplicaCount {
-		if replica != node.GetReplica() {
-			peers = append(peers, wire.GetNodeAddress(node.GetShard(), replica))
-		}
-	}
-	return peers
 }
