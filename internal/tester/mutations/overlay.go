@@ -79,7 +79,7 @@ func (v *variant) writeOverlay(m *mutation) error {
 // buildBinary runs the go command with arguments on a package, and returns the path of its output.
 func (v *variant) buildBinary(ctx context.Context, packagePath string, arguments ...string) (string, error) {
 	binaryPath := v.getPath(filepath.Base(packagePath))
-	command := exec.CommandContext(ctx, "go", append(arguments, "-overlay", v.getPath("overlay.json"), "-ldflags", "-s -w", "-o", binaryPath, packagePath)...)
+	command := exec.CommandContext(ctx, "go", append(arguments, "-pgo=off", "-overlay", v.getPath("overlay.json"), "-ldflags", "-s -w", "-o", binaryPath, packagePath)...)
 	command.Dir = v.moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build %s: %w\n%s", packagePath, err, output)
