@@ -8,6 +8,9 @@ const (
 	spareWindow          = 256
 	// windowStep is the change for one response, so a round of responses changes a window by a quarter.
 	windowStep = 0.25
+	// While responses take less than fastLatency, a round without marks triples a window instead, so that
+	// a surge which the leader can carry builds no backlog in the client.
+	fastLatency, fastStep = 120 * time.Millisecond, 2
 	// fairIncrease is added in every round, which lets a small window gain on a large one.
 	fairIncrease = 2
 )
@@ -55,6 +58,8 @@ func (w *Window) RecordResponse(isCongested bool, latency time.Duration) {
 	switch {
 	case isCongested:
 		size = min(size, count) - windowStep
+	case w.offset < 2*count && w.congestedLatency < time.Microsecond && latency < fastLatency:
+		size += fastStep
 	case w.offset < 2*count:
 		size += windowStep
 	default:
