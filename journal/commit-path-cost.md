@@ -69,7 +69,7 @@ At 450,000 a second. The neighbouring default runs had 55.9 and 56.7 us, and a p
 | Without profile-guided optimization | 57.3 | 211 (one stall) | It is on. |
 | SDK flushes every 2 ms, and 32 KiB blocks | 54.9 | 55 | Yes, from 80,000 events a second on a loop |
 | `GOGC=400` | 55.5 | 47 | As a ballast of up to 48 MiB, which does not multiply a large heap |
-| `max_pace=3ms`, 2 paces an entry | 54.7 | 55 | See `event-loop.md`. |
+| `max_pace=3ms`, 2 paces an entry | 54.7 | 55 | No: it also saves 1 us at 500,000, but adds a millisecond at 40,000. |
 | `max_pace=4ms`, 2 paces | 55.3 | 53 | No |
 | 4 paces of 2 ms | 54.3 | 50 | No: 64 ms at 500,000 |
 | `relay_interval=2ms` | 55.9 | 53 | No |
@@ -103,3 +103,24 @@ every 6 ms use three quarters of that capacity, so a sync takes 2.5 ms instead o
 
 Direct links save under a millisecond for a third more CPU time, so relays stay on at this load. `disable_relays` keeps the other path.
 More frequent entries only wait longer in the disk's queue.
+
+## A host-wide schedule: not adopted
+
+I expected evenly staggered phases to empty the disk's queue and the run queues. Each leader started its iterations on a grid of the host's
+clock, offset by its shard number, and proposed in the first iteration of each period.
+
+| | Free-running | Staggered | All in one phase |
+|---|---|---|---|
+| 40,000/s, 2 ms and 6 ms: p50 and p99 | 22.3 and 36, 20.8 and 29 | 21.1 and 38, 20.2 and 33 | |
+| 40,000/s, 1 ms and 7 ms | | 21.3 and 31 | 25.9 and 35 |
+| 500,000/s, 3 ms and 6 ms: p50 | 45.7, 35.7, 35.2 | 37.9, 38.0 | |
+
+The grid gains at most a millisecond at the median. A period that does not drift also makes more entries, and the disk is the limit.
+
+## The first two seconds
+
+After the client's initial window fell from 1,024 to 256 for the sake of small machines (`overload.md`), the first two seconds at 500,000 a second had a p99 of
+150 to 250 and 65 to 110 ms, instead of about 70 and 45. A leader needs 365 commits in flight there, and a window grew by a quarter in each round. It now
+triples while responses are fast and unmarked.
+
+All stores also made their next huge page resident at the same moment. They now wait for a random time first. That was not measured by itself.

@@ -155,3 +155,7 @@ the run fails. The goroutine's sync is now too rare in a cluster to be hit, so t
 The price is that a paused node cannot
 be told to lose power, and that unsynced renames and removals always survive. The model test of the log,
 on Pebble's crashable memory file system, loses directory changes too.
+
+## A fast log does not fill its segments
+
+From 1 MB/s a new segment is only reserved with `fallocate`. At 450,000 purchases a second the zeros saturated the disk. See `commit-path-cost.md`.

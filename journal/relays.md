@@ -65,6 +65,8 @@ other work on the machine decided the outcome; no relay was suspended in any of 
 On a quiet machine at 250,000 a second (one run each), direct links cost 96 us per purchase with a p50 of 37 ms, and
 relays 83 us and 30 ms. At 40,000 a second direct links had the lower p50, 21 against 25 ms, for 8% more CPU time.
 
+The comparison at 40,000 a second was repeated in `commit-path-cost.md`.
+
 ## What failed
 
 The first timeout was a fixed 50 ms, and a source with no unsuspended relay went direct. In two runs on a
