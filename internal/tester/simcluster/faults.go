@@ -312,7 +312,10 @@ func (f *faultInjector) replaceDisk(node *Node) {
 	case mode == 2:
 		node.RestoreStore(f.drawDisk(copies))
 	default:
-		node.RestoreDisk(f.drawDisk(copies))
+		// A marker that was rolled back also matches later copies, against which a peer may have no evidence.
+		if disk := f.drawDisk(copies); !node.isRollbackUndetected || node.canRestoreMachine(MachineImage{disk: disk}) {
+			node.RestoreDisk(disk)
+		}
 	}
 }
 
