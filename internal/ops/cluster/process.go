@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -150,15 +151,22 @@ func (s *Supervisor) replaceChild(node wire.Address, process *child) {
 	s.children[node] = process
 }
 
-// LowerPriority gives the running nodes that this supervisor started the lowest CPU priority.
+// computeNiceValue returns the nice value at which nodeCount nodes leave most of a core to a thread of normal
+// priority. A higher one makes the kernel leave cores idle while nodes wait. See journal/overload.md.
+func computeNiceValue(nodeCount, coreCount int) int {
+	const minNiceValue, maxNiceValue, stepsPerDoubling = 5, 19, 4.5
+	return int(min(max(math.Ceil(stepsPerDoubling*math.Log2(float64(nodeCount)/float64(coreCount))), minNiceValue), maxNiceValue))
+}
+
+// LowerPriority lets this process run before the running nodes that this supervisor started.
 func (s *Supervisor) LowerPriority() {
-	const maxNiceValue = 19
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	niceValue := computeNiceValue(len(s.children), runtime.NumCPU())
 	for _, process := range s.children {
 		if !process.hasExited() {
 			// A node leads its process group, which covers all its threads. It may just have exited.
-			_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, maxNiceValue)
+			_ = syscall.Setpriority(syscall.PRIO_PGRP, process.pid, niceValue)
 		}
 	}
 }
