@@ -53,7 +53,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 		if err != nil {
 			return fmt.Errorf("%w; set GOGC", err)
 		}
-		defer runtime.KeepAlive(make([]byte, min(ballastBytesPerCore*runtime.GOMAXPROCS(0), int(hostBytes)/gatewayBallastDivisor)))
+		defer runtime.KeepAlive(hostmemory.AllocateBallast(min(ballastBytesPerCore*runtime.GOMAXPROCS(0), int(hostBytes)/gatewayBallastDivisor)))
 	}
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {

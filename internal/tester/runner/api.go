@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
@@ -16,8 +17,10 @@ import (
 const (
 	// maxLinkCount limits the connections, or for HTTP/1.1 the connection pools, of one generator.
 	maxLinkCount = 64
-	// These set the generator's processors and its extra heap for HTTP/1.1.
-	httpRatePerProcessor, httpBallastBytes = 12_000, 1 << 30
+	// httpRatePerProcessor sets the processors of a generator that uses HTTP/1.1.
+	httpRatePerProcessor = 12_000
+	// httpGarbageBytes is the extra heap for each call a second.
+	httpGarbageBytes, maxHTTPBallastBytes = 16 << 10, 1 << 30
 )
 
 // apiRates are the request rates that a gateway, one of its cores and one link of the client are given.
@@ -94,7 +97,7 @@ func (r *run) openAPIClient(ctx context.Context, shared *load) (closeClient func
 	// Each response makes a goroutine runnable, for which the runtime wakes any idle processor. And the
 	// garbage of the calls would cause a collection, which scans those goroutines, several times a second.
 	processorCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.WorkerCount+1+countUnits(rate, httpRatePerProcessor)))
-	ballast := make([]byte, httpBallastBytes)
+	ballast := hostmemory.AllocateBallast(min(int(rate*httpGarbageBytes), maxHTTPBallastBytes))
 	return func() {
 		apiClient.Close()
 		runtime.GOMAXPROCS(processorCount)
