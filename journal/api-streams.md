@@ -5,7 +5,7 @@
 The Go SDK carried 250,000 purchases a second, and the public API 20,000. A unary call cost about 230 us in the node that
 received it (`http-api.md`). The targets at p99 <= 50 ms were 250,000 a second through a stream, and 40,000 through unary calls.
 
-**Every figure here comes from a machine that ran other work, at a load average of 12 to 60.** The SDK itself had a p99 of 48 to 87 ms at
+**Every figure here comes from a machine that ran other work, at a load average of 12 to 87.** The SDK itself had a p99 of 48 to 87 ms at
 40,000 a second in these hours, against 32 ms on an idle host. So the runs compare CPU time and show causes; they do not show that a
 latency target is met. Unless a row says otherwise, a figure is one run of 3 to 6 s on 144 nodes with
 `dataset: {trains: 2000, wallets: 1000000}`, and the verdict `pass`.
@@ -109,6 +109,9 @@ At 80,000 a second that is 13 cores for gateways alone, so that goal needs anoth
 - HTTP/1.1's tail is the garbage collector. With 2,048 connections a cycle took 30 ms, and three quarters of its work were assists, during which the calls
   do not run. With gRPC it took 4 to 8 ms. A ballast saves little CPU time (160 against 164 to 170 us), but sets how often that happens: every 1.6 s
   with 64 MiB a core, which is 2% of the time. It is now 192 MiB a core.
+- That ballast had a cost which the small dataset hid. On 38M rows the p99 was 270 to 545 ms in most seconds before the first collection, because every
+  allocation touched new pages, and 48 to 148 ms afterwards. The gateway now faults those pages in at its start: the first four seconds then had 42 to 99 ms. Go
+  returns unused pages over time, so a surge of unary calls at a gateway that has long been idle probably still pays some of this.
 - Not built: an HTTP/2 server of our own, or grpc-go beside net/http. The connection goroutine and its hand-offs are about half of the cost. Either would
   repeat the limits on slow clients, for a path whose users can get more by putting ten requests in a message.
 
@@ -125,6 +128,8 @@ All protocols share one queue of batches, with the injected delay, the deadlines
 A message has one timeout, so the first version began a new one whenever a deadline differed from the last request's by 5 ms. Workers that lagged by
 different times then got a message for each request, and lagged further. With 600,000 a second offered to one shard, the generator fell 5 s behind and
 64,000 a second committed. Once a request could join any open batch, the lag was 0.3 s and 74,000 committed, against 73,000 through the SDK.
+
+The stream's row for 38M rows above precedes that fix. After it, the p99 was 93 instead of 144 ms, at 92.1 us a purchase; the SDK had had 72 ms.
 
 `chaos` passed through gateways with `grpc-stream` (8 shards, 30% of its rates), and for 58 s on 4 shards with `grpc`, and with `http` and
 `grpc-stream --tls` sent to nodes that the faults hit.
