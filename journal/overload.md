@@ -118,3 +118,20 @@ The whole sweep on the full dataset, as means of the rate at 2 and 10 times the 
 One of the 34 runs before the last change had three leader changes, around a 5.3 s stall of one shard on 4 cores. Its logs were not kept. Most other
 elections came from the load of the dataset, mostly on a machine's first run, while a leader stalled and its followers measured no delay. Their transfers back
 fell into the surge, so the tester now waits for them first.
+
+## The tester's priority cost a third on 32 cores
+
+At 1M offered a second, goodput was 330,000 to 390,000, although 500,000 offered all committed. Every core was 20% idle and no node used more than a third
+of one, yet leaders reported scheduling delays of 100 ms. I had suspected the hottest shard and the relays. The cause was the nice value of 19 that the tester gives its
+nodes. My explanation is that the kernel balances by weight, and so leaves a node behind a generator thread while other cores are idle.
+
+| Nice value, single runs on 1.5M rows | Committed/s | Idle cores | Generator's lag |
+|--:|--:|--:|--:|
+| 19 | 362,000 | 6 | 0.17 s |
+| 13 | 428,000 | 4 | 0.14 s |
+| 10 | 535,000 | 3 | 0.18 s |
+| 5 | 501,000 | 2 | 1.4 s |
+| 0 | 205,000 | 3 to 4 | 2.1 s |
+
+The value now follows the nodes for each core: 10 on 32 cores, and still 19 on 8 and 4. At 5M a second the generator then fell 0.75 to 1.9 s behind
+in three runs, against 0.6 s in one run at 19.
