@@ -14,11 +14,11 @@ const (
 	minProbeSleep = 10 * time.Millisecond
 	// A sleep that ends more than lateWakeDelay late counts as a stall, for at most maxStallWeight.
 	// The limit keeps one pause from outweighing the other samples.
-	lateWakeDelay, maxStallWeight = time.Millisecond, 100 * time.Millisecond
+	lateWakeDelay, maxStallWeight = 2 * time.Millisecond, 100 * time.Millisecond
 	// stallAverageTime and cpuAverageTime are the time constants of the moving averages.
-	stallAverageTime, cpuAverageTime = 700 * time.Millisecond, time.Second
-	// probeSleepCount is the number of sleeps between two reports, which take about 200 ms.
-	probeSleepCount = 13
+	stallAverageTime, cpuAverageTime = 350 * time.Millisecond, time.Second
+	// probeSleepCount is the number of sleeps between two reports, which take about 120 ms.
+	probeSleepCount = 8
 )
 
 // cpuTimes are the cumulative seconds of the cores that the process may use.
@@ -29,7 +29,9 @@ type cpuTimes struct {
 
 // hostLoadMeter derives a replica.HostLoad from late wake-ups and CPU counters. See journal/leader-placement.md.
 type hostLoadMeter struct {
-	lateFraction, idleFraction, stolenFraction, usedCores float64
+	lateFraction, idleFraction, usedCores float64
+	// unusedFraction is the idle and steal time. It follows a change as quickly as lateFraction.
+	unusedFraction float64
 
 	times             cpuTimes
 	lastTime, cpuTime time.Duration
@@ -56,7 +58,7 @@ func (m *hostLoadMeter) recordCounters(now time.Duration, times cpuTimes, cpuTim
 			return min(max(current-earlier, 0)/(times.total-previous.total), 1)
 		}
 		updateAverage(&m.idleFraction, getFraction(times.idle, previous.idle), elapsed, cpuAverageTime)
-		updateAverage(&m.stolenFraction, getFraction(times.stolen, previous.stolen), elapsed, cpuAverageTime)
+		updateAverage(&m.unusedFraction, getFraction(times.idle+times.stolen, previous.idle+previous.stolen), elapsed, stallAverageTime)
 		updateAverage(&m.usedCores, (cpuTime-m.cpuTime).Seconds()/elapsed.Seconds(), elapsed, cpuAverageTime)
 	}
 	m.times, m.lastTime, m.cpuTime = times, now, cpuTime
@@ -64,7 +66,7 @@ func (m *hostLoadMeter) recordCounters(now time.Duration, times cpuTimes, cpuTim
 
 func (m *hostLoadMeter) getLoad() replica.HostLoad {
 	// A wake-up is also late on a host that is merely busy, which is then without idle or steal time.
-	stallFraction := min(m.lateFraction, m.idleFraction+m.stolenFraction)
+	stallFraction := min(m.lateFraction, m.unusedFraction)
 	return replica.HostLoad{
 		SparePercent: int(100 * m.idleFraction), StallPercent: int(100 * stallFraction), UsedCores: m.usedCores, CoreCount: m.times.coreCount,
 	}

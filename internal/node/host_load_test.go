@@ -18,7 +18,7 @@ func TestHostLoadSeparatesAStallFromABusyHost(t *testing.T) {
 		{"stopped by a quota", 100 * time.Millisecond, 30 * time.Millisecond, 0.7, 0, 50, 70, 70},
 		{"stopped by the hypervisor", 10 * time.Millisecond, 3 * time.Millisecond, 0, 0.7, 35, 70, 0},
 		{"busy", 10 * time.Millisecond, 3 * time.Millisecond, 0.05, 0, 0, 5, 5},
-		{"paused once", time.Minute, 4 * time.Second, 0.5, 0, 1, 15, 50},
+		{"paused once", time.Minute, 4 * time.Second, 0.5, 0, 1, 25, 50},
 	}
 	for _, c := range cases {
 		var meter hostLoadMeter

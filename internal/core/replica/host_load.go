@@ -9,7 +9,7 @@ import (
 // The thresholds are in percent of a host's CPU time. See journal/leader-placement.md.
 const (
 	// A host is slow if it is stalled for slowStallPercent, and twice as long as the other.
-	slowStallPercent = 30
+	slowStallPercent = 35
 	// A host with less than healthyStallPercent has recovered. The gap prevents oscillation.
 	healthyStallPercent = 15
 	// A host with less than crowdedSparePercent is crowded, and one with recoveredSparePercent has recovered.
@@ -19,7 +19,7 @@ const (
 	minSpareGainPercent = 10
 
 	// A leader leaves a slow host after slowHostDelay, plus up to slowHostSpread.
-	slowHostDelay, slowHostSpread = 300 * time.Millisecond, 400 * time.Millisecond
+	slowHostDelay, slowHostSpread = 150 * time.Millisecond, 150 * time.Millisecond
 	// It leaves a crowded one after crowdedHostDelay, plus up to crowdedHostSpread, plus a part of
 	// coldLeaderDelay that shrinks with its own CPU use. So the hottest leaves first, and the others
 	// see the effect before they decide.
@@ -139,8 +139,10 @@ func (r *hostRelief) considerRelief(ownLatency time.Duration) {
 	if r.host.load == (HostLoad{}) {
 		return
 	}
-	target := r.findTarget(r.host.relievesSlowHost, ownLatency)
-	if r.transfer.trackCondition(&r.slowSince, target != nil, slowHostDelay+scaleDuration(slowHostSpread, r.position)) {
+	// A slow leader reads the responses of its followers late, so they are eligible only at times.
+	followers, target := r.transfer.followers, r.findTarget(r.host.relievesSlowHost, ownLatency)
+	isSlow := r.host.relievesSlowHost(followers[0].report.host) || r.host.relievesSlowHost(followers[1].report.host)
+	if r.transfer.trackCondition(&r.slowSince, isSlow, slowHostDelay+scaleDuration(slowHostSpread, r.position)) && target != nil {
 		r.leaveHost(target, "the host is slow", 0)
 	}
 	target = r.findTarget(r.host.relievesCrowdedHost, ownLatency)

@@ -158,3 +158,22 @@ func TestCommitsDoNotWaitForFollowerOnSlowHost(t *testing.T) {
 		t.Errorf("the only follower got %d appends in a second, expected it to be eager", count)
 	}
 }
+
+// The target's requests for votes arrive after the slow leader has given up the transfer and appended more.
+// The target then ends the term but cannot win the next, and the timeouts are long because CPU time is short.
+func TestFailedTransferCausesNoLongStall(t *testing.T) {
+	loads := []replica.HostLoad{slowLoad, slowLoad, healthyLoad}
+	g := startGroupOnHosts(t, loads)
+	var requests *simcluster.Rule
+	g.AddTrigger(func(*simcluster.Message) bool {
+		requests = g.HoldMessages(matchFrom(g.nodes[2]))
+		return true
+	}, simcluster.MatchName("MsgTimeoutNow"))
+	g.startStarvation(g.nodes[0], 150*time.Millisecond)
+	g.waitUntil("the target campaigns", 5*time.Second, func() bool { return g.nodes[2].GetStatus().Role == replica.RoleCandidate })
+	loads[0] = healthyLoad
+	g.waitUntil("the leader has resumed", 5*time.Second, func() bool { return g.nodes[1].GetStatus().LastIndex > g.nodes[2].GetStatus().LastIndex })
+	term := g.nodes[0].GetStatus().Term
+	requests.Release()
+	g.waitUntil("a later term has a leader", time.Second, func() bool { return g.FindLeader(0) != nil && g.FindLeader(0).GetStatus().Term > term })
+}

@@ -45,6 +45,10 @@ func (r *Replica) handleRaftMessage(from int, header *header, message *raftpb.Me
 		if !r.admitVoteRequest(from, message) {
 			return
 		}
+		if r.isFailedTransfer(message) {
+			// Raft first moves to the candidate's term, which restarts the election timeout.
+			defer r.election.campaignNow()
+		}
 	case raftpb.MsgTimeoutNow:
 		if !r.canCampaign() {
 			return
@@ -241,6 +245,14 @@ func (r *Replica) admitVoteRequest(from int, request *raftpb.Message) bool {
 		}
 	}
 	return true
+}
+
+// isFailedTransfer reports whether request is from the target of a transfer that lacks entries of this
+// follower. The leader has resumed since its signal, so the target deposes the leader and cannot win.
+func (r *Replica) isFailedTransfer(request *raftpb.Message) bool {
+	candidateLast := position{term: request.GetLogTerm(), index: request.GetIndex()}
+	return string(request.GetContext()) == transferContext && request.GetTerm() > r.state.term && r.leadership == nil &&
+		candidateLast.isBefore(r.log.getLastPosition())
 }
 
 // stepDown makes a leader a follower in the same term.
