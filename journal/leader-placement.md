@@ -14,7 +14,7 @@ Its leaders stayed. But no leader may move while [all hosts are short of CPU tim
 | Late wake-ups of a goroutine in `time.Sleep` | Built first, and wrong. Leaders measured a stall of 40 to 60% on a half-idle machine and followers 2 to 15%, so 11 of 12 leaders moved about once a second, without any fault. A timer waits until the thread of the event loop enters the Go scheduler. |
 | Late wake-ups of a thread that has given up its P | Chosen, with the idle share from `/proc/stat`. Only the four throttled leaders moved, and the others measured 0 to 2%. |
 
-The thread sleeps 13 times for 10 to 20 ms inside one `entersyscallblock`. An ordinary blocking call would hold one of a node's two Ps until
+The thread sleeps 8 times for 10 to 20 ms inside one `entersyscallblock`. An ordinary blocking call would hold one of a node's two Ps until
 the runtime's monitor took it back. A cluster on one host runs no probe.
 
 A wake-up is also late on a host that is merely busy. So the stall counts only up to the host's idle and steal time, and a busy host is judged by its idle time alone. On one
@@ -33,7 +33,7 @@ A follower on the slow host delays commits too, if it is the eager one. A commit
 
 ## Measurements
 
-One machine with 32 cores, three loopback hosts, 12 shards and 40,000 purchases a second. `slow_cpu` lets zone 0 run for 30% of the time from second 6 to 15. Single runs, p99 in ms:
+One machine with 32 cores, three loopback hosts, 12 shards and 40,000 purchases a second. `slow_cpu` lets zone 0 run for 30% of the time from second 6 to 15. Single runs with the first thresholds (see below), p99 in ms:
 
 | | Before | Second 6 | 7 | 8 to 14 | Transfers |
 |---|--:|--:|--:|--:|--:|
@@ -41,3 +41,21 @@ One machine with 32 cores, three loopback hosts, 12 shards and 40,000 purchases 
 | With it | 28 to 38 | 61 | 74 | 32 to 38 | 4 |
 
 The same cluster on 4 cores, at 8,000 and then 158,000 purchases a second, of which it committed 60%, moved no leader for either reason.
+
+### Separate machines
+
+Six servers with 8 vCPUs, 48 shards and the full dataset. One server's nodes run for 30% of the time, for 20 s. The servers were 55 to 72% busy, with steal time of 0 to 15%.
+
+| Build | Rate | p99 normal after | Refused | Notes |
+|---|--:|--:|--:|---|
+| Late above 1 ms, average over 700 ms, slow from 30% | 200,000 | 4 s | 27,593 | Busy hosts measured up to 39% without the fault, and lost 11 or more leaders. |
+| Late above 2 ms, average over 350 ms, slow from 35% | 200,000 | 8 s | 176,296 | Steal time of 15% on two hosts. One transfer timed out, and its shard had no leader for 4 s. |
+| With the two fixes below | 160,000 | 3 s, 5 s | 9,210, 31,644 | No leader left another host. |
+| No probe | 160,000 | never | 408,048 | |
+
+- The delay before a transfer restarted whenever no follower was eligible, and a starved leader reads their responses late. It now depends on the hosts alone.
+- My reading of the 4 s: the leader gave up the transfer and appended more, so the target's campaign deposed it and failed. The next election waited for the
+  allowance of a starved group. A follower with a longer log now campaigns after one plain timeout (`TestFailedTransferCausesNoLongStall`).
+
+Most leaders leave 1 to 2 s after the fault begins, and the last after up to 3.5 s. I did not find what delays that one, so the p99 is not normal after 2 s. The rate of 200,000
+was not repeated with the fixes. The crowded rule moved 5 leaders off one host within 1.1 s in the second run, which is faster than intended, and has no measurement of its own.
