@@ -44,11 +44,11 @@ The same cluster on 4 cores, at 8,000 and then 158,000 purchases a second, of wh
 
 ### Separate machines
 
-Six servers with 8 vCPUs, 48 shards and the full dataset. One server's nodes run for 30% of the time, for 20 s. The servers were 55 to 72% busy, with steal time of 0 to 15%.
+Six servers with 8 vCPUs, 48 shards and the full dataset. One server's nodes run for 30% of the time, for 20 s. Most servers were 55 to 72% busy, with steal time of 0 to 15%.
 
 | Build | Rate | p99 normal after | Refused | Notes |
 |---|--:|--:|--:|---|
-| Late above 1 ms, average over 700 ms, slow from 30% | 200,000 | 4 s | 27,593 | Busy hosts measured up to 39% without the fault, and lost 11 or more leaders. |
+| Late above 1 ms, average over 700 ms, slow from 30% | 200,000 | 4 s | 27,593 | Busy hosts measured up to 39% without the fault, and lost 11 leaders. |
 | Late above 2 ms, average over 350 ms, slow from 35% | 200,000 | 8 s | 176,296 | Steal time of 15% on two hosts. One transfer timed out, and its shard had no leader for 4 s. |
 | With the two fixes below | 160,000 | 3 s, 5 s | 9,210, 31,644 | No leader left another host. |
 | No probe | 160,000 | never | 408,048 | |
@@ -58,4 +58,4 @@ Six servers with 8 vCPUs, 48 shards and the full dataset. One server's nodes run
   allowance of a starved group. A follower with a longer log now campaigns after one plain timeout (`TestFailedTransferCausesNoLongStall`).
 
 Most leaders leave 1 to 2 s after the fault begins, and the last after up to 3.5 s. I did not find what delays that one, so the p99 is not normal after 2 s. The rate of 200,000
-was not repeated with the fixes. The crowded rule moved 5 leaders off one host within 1.1 s in the second run, which is faster than intended, and has no measurement of its own.
+was not repeated with the fixes. The crowded rule moved 5 leaders off one host within 1.1 s in the run of the second row, which is faster than intended, and has no measurement of its own.
