@@ -67,7 +67,8 @@ limit of 8,192 waiters stay, because 256 waiters of one client, or 1,024 of all,
 
 Early prepares look like "waiters stay at their own coordinators", the worst row. The difference is who decides. The row's own leader grants
 the seat and decides in one step, so it is never reserved, and a buyer whose other leg is sold out leaves the queue before it gets one. With
-500 refunds a second they lowered the p99 from 61 to 39 ms. They cost the prepare records of buyers that are then rejected.
+500 refunds a second they lowered the p99 from 61 to 39 ms. They cost the prepare records of buyers that are then rejected. One pair of real runs
+had a p99 of 183 ms without them and 107 ms with them, at the same CPU time.
 
 Wallets near zero, with amounts of all sizes flowing both ways, gained little: 20 such wallets have a p99 of 79 ms for buyers and 150 ms for
 top-ups and transfers. A transfer can need the units of one row and be stopped by the drain of another.

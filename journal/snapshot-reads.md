@@ -38,7 +38,10 @@ reads that would stop additions take one, and locks remain as the fallback. `dis
 | `distant-zones` at 200,000/s, quiet seconds | 51 to 59 | 164 |
 | The same without its exact reads | 45 to 50 | |
 
-So holds cost about 6 ms at p99 with a 3 ms round trip. In the simulator, `TestMixedLoadOnHotRowsFormsNoConvoy/exact_reads` went from 54 to 33 ms.
+Later runs of `browse`, on a slower and busier machine and with other changes, had 48 to 75 and 104 to 124 ms. Its median had also risen,
+from 22 to 34 ms or more, and the cause was not separated from the noise.
+
+So holds cost about 6 ms at p99 with a 3 ms round trip, and 2 ms in the simulator. There, `TestMixedLoadOnHotRowsFormsNoConvoy/exact_reads` went from 54 to 33 ms.
 
 With 10,000 reads a second in the simulator, 1% of the reads failed validation on a cold key, and their reruns locked the hot ones. Letting the
 first rerun take a snapshot lowered the purchases' p99 from 45 to 36 ms.
