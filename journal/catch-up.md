@@ -91,3 +91,7 @@ The second in which the zone fails committed 99 to 100% in all 13 of those runs,
 
 After all nodes lose power for longer than the clients' timeout, resolution waits for the slowest leader's replay. On 20 cores all nodes had started
 after 1.2 s and elected after 1.5 s. Replay and the warm-ups of the leaders that already serve then share the CPUs.
+
+At full size, single runs beside other jobs were worse than the scaled ones: see `docs/performance.md`. In the worst, with empty disks on 32 cores, 23 of 30 seconds missed
+95% or 250 ms, and the p99 was already 200 ms before the return. Its cause was not isolated. Before these changes, a quieter machine had given 97 to 99% and
+68 to 200 ms in six of seven runs, so the gain at full size is not shown.
