@@ -124,3 +124,9 @@ After the client's initial window fell from 1,024 to 256 for the sake of small m
 triples while responses are fast and unmarked.
 
 All stores also made their next huge page resident at the same moment. They now wait for a random time first. That was not measured by itself.
+
+## Short runs hid an overload
+
+Every run above lasted 20 s or less. In three runs of 60 s at 400,000 a second (ecf063c), the p99 of most seconds was 37 to 60 ms until second 41, 36 and 33. It then
+rose to the timeout within a few seconds, and was normal again from second 54, 48 and 47. Up to 3% of the purchases were refused. On another machine, a run of 50 s at 0fbd98a
+had constant CPU use and disk latency throughout, and no such phase. The logs begin to reuse their segments at about that time, and no compaction has started yet.

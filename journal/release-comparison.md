@@ -73,3 +73,12 @@ and prefetches took about 40% of the samples, and the compiler changes neither.
 Three alternating pairs of 60 s gave a p99 of 59.8, 39.1 and 44.6 ms, against 71.7, 35.4 and 35.0 ms for the release. The first pair ran on a
 contended host. The quiet pairs are 10% and 27% worse, which misses the 5% target, at an equal p50 and CPU time. The tail has not been profiled.
 Peak memory rose from 18 to 37 GB, so a smaller `memory_bytes` is the first thing to try.
+
+## Full-length runs at ecf063c
+
+The tail was the checkpoints, which all replicas wrote at once, and a smaller `memory_bytes` did not help. See `commit-path-cost.md`, which also reverses the
+decision against profile-guided optimization: nearer to saturation, 2 to 3% of the CPU time matter.
+
+Three alternating pairs of 60 s gave a p99 of 92.2, 42.2 and 36.8 ms, against 2,043, 71.7 and 35.7 ms for the release. The host withheld more CPU time from the
+release in the first two pairs, so only the third compares them fairly: 3% worse, with 6% less CPU time. The release's runs do not add the injected delay to a
+relay's wait, which favours them by up to a millisecond.
