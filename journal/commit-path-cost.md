@@ -130,3 +130,6 @@ All stores also made their next huge page resident at the same moment. They now 
 Every run above lasted 20 s or less. In three runs of 60 s at 400,000 a second (ecf063c), the p99 of most seconds was 37 to 60 ms until second 41, 36 and 33. It then
 rose to the timeout within a few seconds, and was normal again from second 54, 48 and 47. Up to 3% of the purchases were refused. On another machine, a run of 50 s at 0fbd98a
 had constant CPU use and disk latency throughout, and no such phase. The logs begin to reuse their segments at about that time, and no compaction has started yet.
+
+At 40,000 a second, three runs of 60 s at 0fbd98a had a p99 of 39, 36 and 34 ms. The two-round runs of `one-round-commit.md`, on older code and another host, had 27 to 30 ms,
+and no slow seconds. Block padding takes a log above 1 MB/s even at that rate, so it no longer fills its segments. Whether that is the cause has not been tested.
