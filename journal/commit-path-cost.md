@@ -132,4 +132,6 @@ rose to the timeout within a few seconds, and was normal again from second 54, 4
 had constant CPU use and disk latency throughout, and no such phase. The logs begin to reuse their segments at about that time, and no compaction has started yet.
 
 At 40,000 a second, three runs of 60 s at 0fbd98a had a p99 of 39, 36 and 34 ms. The two-round runs of `one-round-commit.md`, on older code and another host, had 27 to 30 ms,
-and no slow seconds. Block padding takes a log above 1 MB/s even at that rate, so it no longer fills its segments. Whether that is the cause has not been tested.
+and no slow seconds. Block padding takes a log above 1 MB/s even at that rate, so it no longer fills its segments. I suspected that, and it is not the cause: in three
+alternating pairs of 15 s on a slower host, the p99 was 46, 43 and 38 ms without the fill, and 46, 46 and 44 ms with it. On that host 800296e had 37 and 38 ms around
+a run of 46 ms, at the same median. So the tail at this rate has probably regressed, for a reason that is not known.
