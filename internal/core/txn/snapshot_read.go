@@ -16,11 +16,12 @@ const (
 	snapshotDistance = 1 << 13
 	// A snapshot delays an answer by at most twice the vote delay, within these limits.
 	minSnapshotHoldTimeout, maxSnapshotHoldTimeout = 20 * time.Millisecond, 100 * time.Millisecond
-	// maxSnapshotLifetime, maxSnapshotCount and maxSnapshotBytes bound the memory of snapshots. The
-	// last applies to the rows and undo records of each.
-	maxSnapshotLifetime = time.Second
-	maxSnapshotCount    = 512
-	maxSnapshotBytes    = 1 << 20
+	// These limits bound the memory of snapshots. maxSnapshotBytes applies to the rows and undo records
+	// of each, and maxTotalSnapshotBytes to those of all.
+	maxSnapshotLifetime   = time.Second
+	maxSnapshotCount      = 512
+	maxSnapshotBytes      = 1 << 20
+	maxTotalSnapshotBytes = 16 << 20
 	// undoRecordBytes approximates an undoRecord, and rowOverheadBytes a row without its value.
 	undoRecordBytes, rowOverheadBytes = 32, 64
 )
@@ -38,6 +39,8 @@ type snapshotTable struct {
 	participant *participant
 
 	snapshots []*snapshot
+	// totalBytes is the sum of their byteCount.
+	totalBytes int
 }
 
 // snapshot exists only in this leader's memory.
@@ -99,14 +102,27 @@ func (t *snapshotTable) handleArm(request *clientRequest) {
 		entry.SnapshotCount++
 		s.entries, s.undoLogs[entry] = append(s.entries, entry), new([]undoRecord)
 		isInMemory := t.locks.KeepFullRow(entry)
-		if s.byteCount += rowOverheadBytes + len(t.locks.GetRow(entry).Value); s.byteCount > maxSnapshotBytes || !isInMemory {
+		if t.addBytes(s, rowOverheadBytes+len(t.locks.GetRow(entry).Value)); s.byteCount > maxSnapshotBytes || !isInMemory {
 			t.releaseRows(s)
 			break
 		}
 	}
 	t.snapshots = append(t.snapshots, s)
+	t.enforceTotalBytes()
 	t.updateHold()
 	t.sendResponse(request.replyTo, &wire.Response{Timestamp: s.timestamp, HoldTimeout: t.getHoldTimeout()})
+}
+
+func (t *snapshotTable) addBytes(s *snapshot, byteCount int) {
+	s.byteCount += byteCount
+	t.totalBytes += byteCount
+}
+
+// enforceTotalBytes discards the rows of the largest snapshots first, so that they cannot exclude small ones.
+func (t *snapshotTable) enforceTotalBytes() {
+	for t.totalBytes > maxTotalSnapshotBytes {
+		t.refuseRows(slices.MaxFunc(t.snapshots, func(a, b *snapshot) int { return a.byteCount - b.byteCount }), kv.RefusalOverloaded)
+	}
 }
 
 func (t *snapshotTable) getHoldTimeout() time.Duration {
@@ -180,10 +196,12 @@ func (t *snapshotTable) observeWrite(entry *lock.Entry, write lock.Write, timest
 				byteCount += rowOverheadBytes + len(record.previousRow.Value)
 			}
 		}
-		if *undoLog, s.byteCount = append(*undoLog, record), s.byteCount+byteCount; s.byteCount > maxSnapshotBytes {
+		*undoLog = append(*undoLog, record)
+		if t.addBytes(s, byteCount); s.byteCount > maxSnapshotBytes {
 			t.refuseRows(s, kv.RefusalOverloaded)
 		}
 	}
+	t.enforceTotalBytes()
 }
 
 func newUndoRecord(row *kv.Row, write lock.Write, timestamp uint64) undoRecord {
@@ -217,7 +235,7 @@ func (t *snapshotTable) sendRows(s *snapshot) {
 		response.Fetched[index].Row = s.rewindRow(entry, *t.locks.GetRow(entry))
 		byteCount += len(response.Fetched[index].Row.Value)
 	}
-	if byteCount > maxSnapshotBytes {
+	if byteCount > maxSnapshotBytes || !t.log.acceptsAnswer(s.client, byteCount) {
 		t.refuseRows(s, kv.RefusalOverloaded)
 		return
 	}
@@ -239,6 +257,7 @@ func (t *snapshotTable) releaseRows(s *snapshot) {
 		entry.SnapshotCount--
 		t.locks.UnpinEntry(entry)
 	}
+	t.addBytes(s, -s.byteCount)
 	s.entries, s.undoLogs, s.writers, s.isReading = nil, nil, nil, false
 }
 

@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// putLargeRows writes three rows of kv.MaxValueBytes to shard 1, and returns their keys.
+func (h *harness) putLargeRows() (keys []string) {
+	for index := range 3 {
+		keys = append(keys, getKey(fmt.Sprint("large/", index, "/"), 1))
+		h.expectStatus(h.sendCommit(getKey(fmt.Sprint("put/", h.lastID, "/"), 1), kv.Put(keys[index], make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
+	}
+	return keys
+}
+
+// confirmSnapshot arms, advances and confirms a snapshot of keys on shard 1. It returns the request that reads them.
+func (h *harness) confirmSnapshot(keys ...string) wire.Request {
+	owner := lock.Owner{Priority: int64(h.lastID + 1)}
+	h.sendRequest(1, wire.Request{Method: wire.MethodSnapshotArm, Owner: owner, Keys: keys})
+	timestamp := (h.engines[1].GetStatus(h.now).Clock + 2*snapshotDistance) &^ (wire.SnapshotAlignment - 1)
+	h.sendRequest(1, wire.Request{Method: wire.MethodSnapshotAdvance, Owner: owner, MinTimestamp: timestamp})
+	h.sendRequest(1, wire.Request{Method: wire.MethodSnapshotConfirm, Owner: owner})
+	h.runFor(time.Millisecond)
+	return wire.Request{Method: wire.MethodSnapshotRead, Owner: owner}
+}
+
+func TestSnapshotsShareOneMemoryBudget(t *testing.T) {
+	const snapshotCount = 100
+	h := newStockedHarness(t, 5)
+	keys := h.putLargeRows()
+	for name, addLargeSnapshots := range map[string]func() []wire.Request{
+		"rows": func() (reads []wire.Request) {
+			for range snapshotCount {
+				reads = append(reads, h.confirmSnapshot(keys...))
+			}
+			return reads
+		},
+		"undo records": func() (reads []wire.Request) {
+			key := getKey(fmt.Sprint("growing/", h.lastID, "/"), 1)
+			for range snapshotCount {
+				reads = append(reads, h.confirmSnapshot(key))
+			}
+			for index := range 4 {
+				h.expectStatus(h.sendCommit(getKey(fmt.Sprint(key, index), 1), kv.Put(key, make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
+			}
+			return reads
+		},
+	} {
+		earlierRead, largeReads, laterRead := h.confirmSnapshot(stockKey), addLargeSnapshots(), h.confirmSnapshot(stockKey)
+		answeredCount := 0
+		for _, read := range largeReads {
+			if h.waitForResponse(h.sendRequest(1, read)).Code == wire.CodeOK {
+				answeredCount++
+			}
+		}
+		if expected := (16 << 20) / (3 * kv.MaxValueBytes); answeredCount != expected {
+			t.Errorf("%s: %d of %d snapshots of 768 KiB were kept, expected %d", name, answeredCount, snapshotCount, expected)
+		}
+		for _, read := range []wire.Request{earlierRead, laterRead} {
+			if response := h.waitForResponse(h.sendRequest(1, read)); len(response.Fetched) != 1 || response.Fetched[0].Row.Counter != 5 {
+				t.Errorf("%s: a snapshot of one counter returned %+v, expected the value 5", name, response)
+			}
+		}
+		h.expectIdle()
+	}
+}
+
+func TestSnapshotRowsAreNotSentToStalledClient(t *testing.T) {
+	h := newHarness(t)
+	keys := h.putLargeRows()
+	h.stalledClient = h.client
+	for range 100 {
+		h.sendRequest(1, h.confirmSnapshot(keys...))
+	}
+	if byteCount := (harnessSender{harness: h}).GetUnsentBytes(h.client); byteCount < maxBacklogBytes || byteCount > maxBacklogBytes+maxSnapshotBytes {
+		t.Errorf("the client has %d unsent bytes, expected %d and at most one more answer", byteCount, maxBacklogBytes)
+	}
+}
