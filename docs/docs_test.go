@@ -79,7 +79,7 @@ func runPage(t *testing.T, page, directory string) {
 	if _, err := exec.LookPath("curl"); err != nil || runtime.GOOS != "linux" {
 		t.Skip("the documentation's commands need Linux and curl")
 	}
-	ports, err := cluster.ReservePorts([]string{clusterfile.DefaultHost}, portCount)
+	ports, err := cluster.ReservePorts(portCount)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -26,6 +27,9 @@ status 3 once its replica has moved to another host.`,
 		Example: "  puckett node --cluster /var/lib/puckett/cluster.yaml --id 0.1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if err := cluster.RecordOwnPID(); err != nil {
+				return err
+			}
 			if clusterPath == "" || nodeID == "" {
 				return errors.New("both --cluster FILE and --id SHARD.REPLICA are required")
 			}

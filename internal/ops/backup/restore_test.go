@@ -58,7 +58,7 @@ func getFixtureRows() map[string]kv.Row {
 }
 
 func startRestored(t *testing.T, opened *backup.Backup, shardCount int) *cluster.Supervisor {
-	ports, err := cluster.ReservePorts([]string{clusterfile.DefaultHost}, shardCount*3*clusterfile.PortsPerNode)
+	ports, err := cluster.ReservePorts(shardCount * 3 * clusterfile.PortsPerNode)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
 	layout := clusterfile.Layout{ShardCount: shardCount, BasePort: ports.BasePort, ForceTLS: true}

@@ -22,7 +22,7 @@ func claimDirectory(directory string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := fmt.Fprintln(file, os.Getpid()); err != nil {
+	if err := writePID(file, os.Getpid()); err != nil {
 		return nil, errors.Join(fmt.Errorf("write %s: %w", file.Name(), err), file.Close())
 	}
 	return file, nil

@@ -189,7 +189,7 @@ func TestPortReservationsDoNotOverlap(t *testing.T) {
 	const portCount = 40
 	var basePorts []int
 	for range 30 {
-		reservation, err := cluster.ReservePorts([]string{clusterfile.DefaultHost}, portCount)
+		reservation, err := cluster.ReservePorts(portCount)
 		requireNoError(t, err)
 		t.Cleanup(reservation.Release)
 		basePorts = append(basePorts, reservation.BasePort)

@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -41,7 +42,7 @@ func newInstallation(t *testing.T, shardCount, hostCount int, flags ...string) *
 	for index := range hostCount {
 		hosts = append(hosts, "127.0.0."+strconv.Itoa(index+1))
 	}
-	ports, err := cluster.ReservePorts(hosts, shardCount*3*clusterfile.PortsPerNode)
+	ports, err := cluster.ReservePorts(shardCount * 3 * clusterfile.PortsPerNode)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
 	directory := t.TempDir()
@@ -307,4 +308,22 @@ func TestReplaceHostAcceptsPeerThatWaitsForTheDeadHost(t *testing.T) {
 	})
 	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
 	openInstallation(t, i.directory).requireCommand("up")
+}
+
+// The wrapper leaves the PID file as a command does that is killed directly after it has started the process.
+func TestDownStopsNodesWhoseStarterRecordedNoPID(t *testing.T) {
+	i := newInstallation(t, 1, 1)
+	wrapper := filepath.Join(i.directory, "wrapper")
+	script := fmt.Sprintf("#!/bin/sh\nfile=run/$5.pid\nuntil [ -s $file ]; do sleep 0.01; done\n: > $file\nexec %q \"$@\"\n", clustertest.GetExecutable(t))
+	requireNoError(t, os.WriteFile(wrapper, []byte(script), 0o700))
+	supervisor, err := cluster.NewSupervisor(i.config, cluster.Options{Executable: wrapper})
+	requireNoError(t, err)
+	requireNoError(t, supervisor.Start(i.config.GetAllNodes()...))
+	waitUntil(newContext(t), t, func() bool {
+		return !slices.ContainsFunc(i.config.GetAllNodes(), func(node wire.Address) bool { return supervisor.CheckListening(t.Context(), node) != nil })
+	})
+	i.requireCommand("down")
+	if running := supervisor.FilterRunning(i.config.GetAllNodes(), true); len(running) > 0 {
+		t.Errorf("nodes %v run after cluster down", running)
+	}
 }

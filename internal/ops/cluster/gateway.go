@@ -32,7 +32,7 @@ type Gateway struct {
 // StartGateway starts a gateway for the supervisor's cluster, and waits until it is ready.
 func (s *Supervisor) StartGateway(ctx context.Context, arguments ...string) (_ *Gateway, err error) {
 	g := &Gateway{Admin: s.GetClient(0)}
-	if g.ports, err = ReservePorts([]string{clusterfile.DefaultHost}, 1); err != nil {
+	if g.ports, err = ReservePorts(1); err != nil {
 		return nil, err
 	}
 	if g.logFile, err = os.CreateTemp("", "puckett-gateway-*.log"); err != nil {

@@ -11,6 +11,9 @@ import (
 	"syscall"
 )
 
+// pidFileVariable is set in the environment of a process whose first inherited file is its PID file.
+const pidFileVariable = "PUCKETT_INHERITED_PID_FILE"
+
 var errAlreadyRunning = errors.New("the node is already running")
 
 // lockPIDFile opens, locks and empties a PID file. The lock lasts until the returned file and all
@@ -31,6 +34,28 @@ func lockPIDFile(path string) (*os.File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+func writePID(file io.WriterAt, pid int) error {
+	if _, err := file.WriteAt(fmt.Appendln(nil, pid), 0); err != nil {
+		return fmt.Errorf("write PID file: %w", err)
+	}
+	return nil
+}
+
+// inheritedPIDFile is reachable until the process ends, so that no finalizer closes it and releases its lock.
+var inheritedPIDFile *os.File
+
+// RecordOwnPID writes the PID file of a node that a supervisor has started. The supervisor writes the
+// same content, but it can be killed first, and no command could then stop the node.
+func RecordOwnPID() error {
+	path := os.Getenv(pidFileVariable)
+	if path == "" {
+		return nil
+	}
+	const firstInheritedDescriptor = 3
+	inheritedPIDFile = os.NewFile(firstInheritedDescriptor, path)
+	return writePID(inheritedPIDFile, os.Getpid())
 }
 
 func tryLock(file *os.File, mode int) (isLocked bool, err error) {

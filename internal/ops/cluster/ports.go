@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"strconv"
 	"syscall"
 
@@ -39,8 +40,9 @@ type PortReservation struct {
 	sockets  []net.PacketConn
 }
 
-// ReservePorts finds portCount consecutive TCP ports that are free on all hosts, which must be local.
-func ReservePorts(hosts []string, portCount int) (*PortReservation, error) {
+// ReservePorts finds portCount consecutive TCP ports that are unused on every IPv4 address of this machine, since
+// a cluster can move to any loopback address.
+func ReservePorts(portCount int) (*PortReservation, error) {
 	ephemeralRange, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Other systems have no such file.
 	lastTemporaryPort := getLastTemporaryPort(string(ephemeralRange))
 	totalBlockCount := (lastTemporaryPort + 1 - firstTemporaryPort) / portsPerBlock
@@ -48,7 +50,7 @@ func ReservePorts(hosts []string, portCount int) (*PortReservation, error) {
 	err := errors.New("the range is too small")
 	for try := 0; try < maxReservationTries && startCount > 0; try++ {
 		reservation := &PortReservation{BasePort: firstTemporaryPort + portsPerBlock*rand.IntN(startCount)}
-		if err = reservation.acquirePorts(hosts, portCount); err == nil {
+		if err = reservation.acquirePorts(portCount); err == nil {
 			return reservation, nil
 		}
 		reservation.Release()
@@ -56,7 +58,7 @@ func ReservePorts(hosts []string, portCount int) (*PortReservation, error) {
 	return nil, fmt.Errorf("find %d consecutive free ports from %d to %d: %w", portCount, firstTemporaryPort, lastTemporaryPort, err)
 }
 
-func (r *PortReservation) acquirePorts(hosts []string, portCount int) error {
+func (r *PortReservation) acquirePorts(portCount int) error {
 	for offset := range portCount {
 		port := strconv.Itoa(r.BasePort + offset)
 		if offset%portsPerBlock == 0 {
@@ -66,10 +68,8 @@ func (r *PortReservation) acquirePorts(hosts []string, portCount int) error {
 			}
 			r.sockets = append(r.sockets, socket)
 		}
-		for _, host := range hosts {
-			if err := checkPortIsFree(net.JoinHostPort(host, port)); err != nil {
-				return err
-			}
+		if err := checkNoListener(r.BasePort + offset); err != nil {
+			return fmt.Errorf("port %s: %w", port, err)
 		}
 	}
 	return nil
@@ -81,6 +81,22 @@ func (r *PortReservation) Release() {
 		_ = socket.Close() // Nothing was sent, so nothing can be lost.
 	}
 	r.sockets = nil
+}
+
+// checkNoListener binds the wildcard address, which conflicts with a listener on any address. It does not
+// listen, so the port is never reachable from the network.
+func checkNoListener(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	if runtime.GOOS == "linux" {
+		// This ignores closed connections. Other systems would ignore the listeners too.
+		err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	}
+	return errors.Join(err, syscall.Bind(socket, &syscall.SockaddrInet4{Port: port}), syscall.Close(socket))
 }
 
 func checkPortIsFree(address string) error {

@@ -100,6 +100,7 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 		command.Args = append(command.Args, "--test-option", name+"="+value)
 	}
 	command.Env = append(append([]string(nil), nodeEnvironment...), os.Environ()...)
+	command.Env = append(command.Env, pidFileVariable+"="+pidPath)
 	command.Dir = s.config.GetDirectory()
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = newProcessAttributes(s.options.IsDetached)
@@ -108,8 +109,8 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 		return err
 	}
 	s.replaceChild(node, process)
-	if _, err := fmt.Fprintln(pidFile, command.Process.Pid); err != nil {
-		return errors.Join(fmt.Errorf("write PID file: %w", err), command.Process.Kill())
+	if err := writePID(pidFile, command.Process.Pid); err != nil {
+		return errors.Join(err, command.Process.Kill())
 	}
 	return nil
 }

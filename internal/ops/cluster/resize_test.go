@@ -221,7 +221,7 @@ func TestResizeSurvivesRandomCrashes(t *testing.T) {
 			_ = command.Wait()
 			for range 6 {
 				supervisor, victim := supervisors[random.IntN(2)], wire.Address(random.IntN(len(i.config.Nodes)))
-				// The PID file of a node whose start the kill has interrupted has no PID.
+				// The PID file of a node whose start the kill has interrupted has no PID until the node writes it.
 				if supervisor.Kill(victim) == nil && random.IntN(2) == 0 {
 					requireNoError(t, supervisor.RemoveMarkers(victim))
 				}

@@ -34,7 +34,7 @@ func CreateTemporary(parentDirectory string, layout clusterfile.Layout, options 
 		layout.Hosts = []string{clusterfile.DefaultHost}
 	}
 	nodesPerHost := (layout.ShardCount*keyspace.ReplicaCount + len(layout.Hosts) - 1) / len(layout.Hosts)
-	ports, err := ReservePorts(layout.Hosts, nodesPerHost*clusterfile.PortsPerNode)
+	ports, err := ReservePorts(nodesPerHost * clusterfile.PortsPerNode)
 	if err != nil {
 		return nil, err
 	}
