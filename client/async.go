@@ -35,7 +35,10 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 			done(kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay, AttemptCount: 1}, nil)
 			return
 		}
-		err = c.pool.GetLoop(shard).Commit(c.applyDefaults(options), transactionID, operations, done)
+		options = c.applyDefaults(options)
+		if err = c.pool.GetLoop(shard).Commit(options, transactionID, operations, done); errors.Is(err, session.ErrOverloaded) {
+			c.pool.GetLoop(shard).CountRefusal(shard, options.Timeout)
+		}
 	}
 	if err == nil {
 		return
@@ -48,7 +51,8 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 }
 
 // CheckOverload returns the RetryAfter with which a commit of transactionID would now be refused as
-// overloaded, or 0. It sends nothing, so a caller can shed load before it builds the transaction.
+// overloaded, or 0. It sends nothing, so a caller can shed load before it builds the transaction. The
+// cluster's metrics count a result above 0 as a refused transaction.
 func (c *Client) CheckOverload(options CallOptions, transactionID string) time.Duration {
 	return c.checkShardOverload(options, c.shardMap.GetTransactionShard(transactionID))
 }
@@ -57,7 +61,12 @@ func (c *Client) checkShardOverload(options CallOptions, shard keyspace.ShardID)
 	if options.WasUnknown {
 		return 0
 	}
-	return c.pool.GetLoop(shard).CheckOverload(shard, c.applyDefaults(options).Timeout)
+	loop, timeout := c.pool.GetLoop(shard), c.applyDefaults(options).Timeout
+	retryDelay := loop.CheckOverload(shard, timeout)
+	if retryDelay > 0 {
+		loop.CountRefusal(shard, timeout)
+	}
+	return retryDelay
 }
 
 // GetBoundsAsync is GetBounds with a callback. It copies keys and does not allocate. The bounds are

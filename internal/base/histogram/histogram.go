@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// BucketCount is the number of buckets of a Latency.
-const BucketCount = 32
+// BucketCount is the number of buckets of a Latency. It is part of the format of wire.CallReport.
+const BucketCount = 38
 
-// upperBounds are 0.25, 0.375, 0.5, 0.75, 1, 1.5 ms and so on. The last bucket has no bound.
+// upperBounds are 0.25, 0.375, 0.5, 0.75, 1, 1.5 ms and so on, up to 65 s. The last bucket has no bound.
 var upperBounds = func() (bounds [BucketCount - 1]time.Duration) {
 	for index := range bounds {
 		bounds[index] = time.Duration(2+index%2) * 125 * time.Microsecond << (index / 2)
@@ -27,10 +27,13 @@ type Latency struct {
 }
 
 // RecordDuration counts one duration.
-func (l *Latency) RecordDuration(duration time.Duration) {
+func (l *Latency) RecordDuration(duration time.Duration) { l.RecordDurations(duration, 1) }
+
+// RecordDurations counts duration count times.
+func (l *Latency) RecordDurations(duration time.Duration, count uint64) {
 	bucket, _ := slices.BinarySearch(upperBounds[:], duration)
-	l.Counts[bucket]++
-	l.Sum += duration
+	l.Counts[bucket] += count
+	l.Sum += duration * time.Duration(count)
 }
 
 // AddIncrease adds what current has recorded since its earlier copy previous.

@@ -98,6 +98,7 @@ type Loop struct {
 	store     Store
 	getTime   func() time.Duration
 	pacer     pacer
+	calls     callTotals
 
 	// inputTime is read once for all input between two calls of Advance. It is 0 before the first.
 	inputTime time.Duration
@@ -117,6 +118,7 @@ func New(config Config) (*Loop, error) {
 		Engine:    txn.NewEngine(config.Engine, config.Store, config.Transport),
 		transport: config.Transport, log: config.Log, store: config.Store, getTime: config.GetTime,
 		pacer: newPacer(config.Pacing, config.Engine.Keyspace.ShardCount), dueTime: never,
+		calls: callTotals{shardCount: config.Engine.Keyspace.ShardCount},
 	}
 	var engine replica.Engine = l.Engine
 	if config.WrapEngine != nil {
@@ -138,6 +140,9 @@ func New(config Config) (*Loop, error) {
 func (l *Loop) HandleMessage(from wire.Address, payload []byte) {
 	if !from.IsClient() {
 		l.pacer.recordMessage(from, payload)
+	} else if wire.Kind(payload[0]) == wire.KindCallReport && l.transport.GetRole(from) >= wire.RoleWrite {
+		l.calls.addReport(payload)
+		return
 	} else if !l.authorizeRequest(from, payload) {
 		return
 	}

@@ -24,8 +24,18 @@ func newFailedResult(roundErr error, reads *ReadSet) attemptResult {
 // CommitReadSet commits operations if reads is still current. Unless the outcome is final, reads
 // is then ready for another attempt with the same priority. It copies operations.
 func (s *Session) CommitReadSet(options Options, reads *ReadSet, transactionID string, operations []kv.Operation, done OutcomeCallback) {
+	scope, finish := s.beginFinalStep(options, reads, done)
+	s.commitAttempt(scope, reads, transactionID, operations, finish)
+}
+
+// beginFinalStep returns the scope of a step that can end the transaction of reads, and the receiver of its result.
+func (s *Session) beginFinalStep(options Options, reads *ReadSet, done OutcomeCallback) (callScope, func(attemptResult)) {
 	reads.wasUnknown = reads.wasUnknown || options.WasUnknown
-	s.commitAttempt(s.newScope(options), reads, transactionID, operations, func(c attemptResult) { done(c.outcome, c.err) })
+	scope := s.newScope(options)
+	return scope, func(c attemptResult) {
+		s.recordStep(scope, reads, c)
+		done(c.outcome, c.err)
+	}
 }
 
 func (s *Session) commitAttempt(scope callScope, reads *ReadSet, transactionID string, operations []kv.Operation, done func(attemptResult)) {
@@ -44,6 +54,7 @@ func (s *Session) commitAttempt(scope callScope, reads *ReadSet, transactionID s
 	if !request.IsPinned {
 		d.shard = s.selectCoordinator(&request)
 	}
+	reads.lastShard = d.shard
 	d.handler = handlerFunc(func(_ int, response *wire.Response, wasUnknown bool) {
 		outcome, err := getOutcome(response, wasUnknown)
 		isConflict := response.Code == wire.CodeRefused && response.Outcome.Refusal == kv.RefusalConflict
@@ -65,8 +76,8 @@ func (s *Session) commitAttempt(scope callScope, reads *ReadSet, transactionID s
 // has no outcome. A final status means that an earlier request with transactionID ended first, and
 // may be what the transaction read. Otherwise reads is ready for another attempt.
 func (s *Session) ValidateReadSet(options Options, reads *ReadSet, transactionID string, done OutcomeCallback) {
-	reads.wasUnknown = reads.wasUnknown || options.WasUnknown
-	s.validateAttempt(s.newScope(options), reads, transactionID, func(c attemptResult) { done(c.outcome, c.err) })
+	scope, finish := s.beginFinalStep(options, reads, done)
+	s.validateAttempt(scope, reads, transactionID, finish)
 }
 
 func (s *Session) validateAttempt(scope callScope, reads *ReadSet, transactionID string, done func(attemptResult)) {

@@ -30,6 +30,15 @@ func getOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome, e
 	return outcome, err
 }
 
+// getCommitStatus returns the status of getOutcome.
+func getCommitStatus(response *wire.Response, wasUnknown bool) kv.Status {
+	if response.Code == wire.CodeOK {
+		return response.Outcome.Status
+	}
+	outcome, _ := getOutcome(response, wasUnknown)
+	return outcome.Status
+}
+
 // getFailedOutcome returns the result of a call that ended with err before it learned an outcome.
 func getFailedOutcome(err error, wasUnknown bool) (kv.Outcome, error) {
 	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused && refused.Reason != kv.RefusalNone {
@@ -88,7 +97,7 @@ func (done lookupCallback) handleResponse(_ int, response *wire.Response, wasUnk
 
 func (s *Session) callTransactionShard(options Options, request *wire.Request, handler responseHandler) {
 	shard := s.selectCoordinator(request)
-	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: handler}, request)
+	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: handler, isTransaction: request.Method == wire.MethodCommit}, request)
 }
 
 // handlerFunc adapts a function to responseHandler.

@@ -60,6 +60,8 @@ type exchangeConfig struct {
 	awaitsDecision bool
 	// isDirect sends the request once, to the replica that groupIndex names, whether or not it leads.
 	isDirect bool
+	// isTransaction marks a whole call of Commit, which the call report includes.
+	isTransaction bool
 }
 
 // exchange is one request to a shard's leader, through all its resends, retries and redirects.
@@ -317,6 +319,9 @@ func (s *Session) finishExchange(e *exchange, response *wire.Response) {
 		response.Outcome.RestorePoint = s.config.RestorePoint
 	}
 	handler, groupIndex, wasUnknown := e.handler, int(e.groupIndex), e.isUnknown()
+	if e.isTransaction {
+		s.recordCall(e.shard, &e.callScope, getCommitStatus(response, wasUnknown))
+	}
 	s.exchanges.freeExchange(e)
 	handler.handleResponse(groupIndex, response, wasUnknown)
 }

@@ -41,7 +41,13 @@ func (s *Session) Fetch(options Options, reads *ReadSet, keys []string, done Row
 	if !reads.HasReads() {
 		reads.SetFingerprint(keys...)
 	}
-	s.fetchRows(s.newScope(options), reads, keys, wire.LockExclusive, func(rows []kv.Row, err error) { done(clearVersions(rows), err) })
+	scope := s.newScope(options)
+	s.fetchRows(scope, reads, keys, wire.LockExclusive, func(rows []kv.Row, err error) {
+		if err != nil {
+			s.recordStep(scope, reads, newFailedResult(err, reads))
+		}
+		done(clearVersions(rows), err)
+	})
 }
 
 // clearVersions hides the versions of provisional rows. A row that a lock queue hands off before its
@@ -152,6 +158,9 @@ func deduplicateKeys(keys []string) (distinctKeys []string, positions map[string
 
 func (f *fetchRound) handleResponse(groupIndex int, response *wire.Response, _ bool) {
 	group := f.groups[groupIndex]
+	if f.err == nil {
+		f.reads.lastShard = group.shard
+	}
 	switch {
 	case response.Code == wire.CodeDefer && response.GroupInterval > 0:
 		f.deferRound(response.GroupInterval)

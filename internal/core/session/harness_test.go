@@ -35,17 +35,23 @@ type harness struct {
 
 	probes, requests []sentRequest
 	probeCount       int
+	// reports has the call reports that each node has received.
+	reports map[wire.Address][]wire.CallReport
 }
 
 func newHarness(t *testing.T, config Config) *harness {
 	h := &harness{t: t, leaders: [testShardCount]int{0, 1, 2}, terms: [testShardCount]uint64{1, 1, 1}, isUnresponsive: map[wire.Address]bool{}}
 	config.Keyspace.ShardCount, config.Sender, config.Clock = testShardCount, h, func() time.Duration { return h.now }
 	config.WallClockOrigin = 1e15
-	h.Session = New(config)
+	h.Session, h.reports = New(config), map[wire.Address][]wire.CallReport{}
 	return h
 }
 
 func (h *harness) Send(to wire.Address, payload []byte) {
+	if report := (wire.CallReport{}); report.Decode(payload) == nil {
+		h.reports[to] = append(h.reports[to], report)
+		return
+	}
 	sent := sentRequest{to: to}
 	if err := sent.Decode(bytes.Clone(payload)); err != nil {
 		h.t.Fatalf("request to %v: %v", to, err)

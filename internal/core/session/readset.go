@@ -23,6 +23,8 @@ type ReadSet struct {
 	// comes from the keys of the first fetch, the only ones that cannot depend on the rows read. It is
 	// 0 until it is set, and then does not change.
 	fingerprint uint64
+	// lastShard is the one that the transaction waited for last, or that failed it.
+	lastShard keyspace.ShardID
 
 	// stamps has one element for each distinct key, from its first fetch.
 	stamps []lock.ReadStamp
@@ -39,7 +41,7 @@ type ReadSet struct {
 
 // restartAttempt discards the reads after a conflict, and keeps the priority.
 func (r *ReadSet) restartAttempt() {
-	*r = ReadSet{owner: r.owner, abortCount: min(r.abortCount+1, math.MaxInt32), wasUnknown: r.wasUnknown, fingerprint: r.fingerprint}
+	*r = ReadSet{owner: r.owner, abortCount: min(r.abortCount+1, math.MaxInt32), wasUnknown: r.wasUnknown, fingerprint: r.fingerprint, lastShard: r.lastShard}
 }
 
 // SetFingerprint derives the transaction's fingerprint from a set of texts, unless it has one.

@@ -65,10 +65,14 @@ type Options struct {
 	// WasUnknown marks the retry of a call that ended with kv.StatusUnknown. The retry then ends
 	// with a final status or kv.StatusUnknown, never with kv.StatusRefused.
 	WasUnknown bool
+
+	// queueDelay is the time that the call has waited before it reached the session.
+	queueDelay time.Duration
 }
 
 // callScope holds the settings that are common to all requests of one call.
 type callScope struct {
+	submitTime   time.Duration
 	deadline     time.Duration
 	minTimestamp uint64
 	wasUnknown   bool
@@ -87,6 +91,7 @@ type Session struct {
 	routesDueTime time.Duration
 	exchanges     exchangeTable
 	snapshots     snapshotScheduler
+	reporter      callReporter
 	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
 	queuedBytes, bulkBytes int
 	retryBudget            int
@@ -112,6 +117,7 @@ func New(config Config) *Session {
 	}
 	s.retryBudget = maxRetryBudget
 	s.snapshots = snapshotScheduler{session: s, dueTime: Never}
+	s.reporter = callReporter{shards: make([]wire.CallStatistics, len(s.routes)), responder: noResponder}
 	s.nonce = s.random.Uint64()
 	for index := range s.routes {
 		s.routes[index] = newRoute(keyspace.ShardID(index))
@@ -130,6 +136,7 @@ func (s *Session) HandleMessage(from wire.Address, payload []byte) {
 		return
 	}
 	s.tagVersions(&s.response)
+	s.reporter.responder = min(s.reporter.responder, from)
 	route := &s.routes[from.GetShard()]
 	s.recordResponse(route, from.GetReplica())
 	if s.response.Method == wire.MethodProbe {
@@ -177,8 +184,8 @@ func (s *Session) Close() {
 }
 
 func (s *Session) newScope(options Options) callScope {
-	timeout := min(cmp.Or(options.Timeout, DefaultTimeout), wire.MaxTimeout)
-	return callScope{deadline: s.config.Clock() + timeout, minTimestamp: options.MinTimestamp, wasUnknown: options.WasUnknown}
+	now, timeout := s.config.Clock(), min(cmp.Or(options.Timeout, DefaultTimeout), wire.MaxTimeout)
+	return callScope{submitTime: now - options.queueDelay, deadline: now + timeout, minTimestamp: options.MinTimestamp, wasUnknown: options.WasUnknown}
 }
 
 func (s *Session) newOwner() lock.Owner {

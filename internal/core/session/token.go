@@ -62,6 +62,7 @@ func DecodeReadSet(token []byte, clusterID uint64, shardCount int) (*ReadSet, er
 	} else if int(highestShard) >= shardCount {
 		r.Fail()
 	}
+	reads.lastShard = reads.contendedShard
 	if r.Finish() != nil {
 		return nil, fmt.Errorf("%w: transaction token of %d bytes is malformed", kv.ErrInvalid, len(token))
 	}

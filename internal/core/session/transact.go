@@ -73,6 +73,7 @@ func (t *transaction) handleAttemptResult(c attemptResult) {
 		return
 	}
 	c.outcome.AttemptCount = t.attemptCount
+	t.session.recordCall(t.reads.lastShard, &t.scope, c.outcome.Status)
 	t.Done(c.outcome, c.err)
 }
 

@@ -69,6 +69,8 @@ const (
 	KindRequest Kind = 64
 	// KindResponse is a Response to a client.
 	KindResponse Kind = 65
+	// KindCallReport is a CallReport from a client.
+	KindCallReport Kind = 66
 )
 
 // NoLeader is the replica number that stands for an unknown leader.

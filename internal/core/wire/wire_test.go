@@ -48,13 +48,20 @@ func getSampleResponses() []Response {
 	}
 }
 
-type message[T Request | Response] interface {
+func getSampleCallReports() []CallReport {
+	calls := CallStatistics{RefusedCount: 1 << 40, UnknownCount: 2}
+	calls.Latency.RecordDuration(time.Millisecond)
+	calls.Latency.RecordDurations(time.Hour, 300)
+	return []CallReport{{Shards: []ShardCalls{{Shard: 0}, {Shard: 4095, CallStatistics: calls}}}}
+}
+
+type message[T Request | Response | CallReport] interface {
 	*T
 	Append(buffer []byte) []byte
 	Decode(payload []byte) error
 }
 
-func checkRoundTrips[T Request | Response, P message[T]](t *testing.T, samples []T) {
+func checkRoundTrips[T Request | Response | CallReport, P message[T]](t *testing.T, samples []T) {
 	t.Helper()
 	for _, expected := range samples {
 		var actual T
@@ -70,11 +77,13 @@ func checkRoundTrips[T Request | Response, P message[T]](t *testing.T, samples [
 	}
 }
 
+func TestCallReportsRoundTrip(t *testing.T) { checkRoundTrips(t, getSampleCallReports()) }
+
 func TestRequestsRoundTrip(t *testing.T) { checkRoundTrips(t, getSampleRequests()) }
 
 func TestResponsesRoundTrip(t *testing.T) { checkRoundTrips(t, getSampleResponses()) }
 
-func fuzzDecode[T Request | Response, P message[T]](f *testing.F, samples []T) {
+func fuzzDecode[T Request | Response | CallReport, P message[T]](f *testing.F, samples []T) {
 	f.Helper()
 	for _, sample := range samples {
 		f.Add(P(&sample).Append(nil))
@@ -90,6 +99,8 @@ func fuzzDecode[T Request | Response, P message[T]](f *testing.F, samples []T) {
 		}
 	})
 }
+
+func FuzzDecodeCallReport(f *testing.F) { fuzzDecode(f, getSampleCallReports()) }
 
 func FuzzDecodeRequest(f *testing.F) { fuzzDecode(f, getSampleRequests()) }
 

@@ -28,8 +28,9 @@ type Loop struct {
 	maxQueuedBytes int
 	stopped        chan struct{}
 	startTime      time.Time
-	// gates has an element for each shard.
-	gates []overloadGate
+	// gates and refusals have an element for each shard.
+	gates    []overloadGate
+	refusals []refusalCounter
 
 	mutex   sync.Mutex
 	pending batch
@@ -44,7 +45,8 @@ type Loop struct {
 	pacer   pacer
 	now     time.Duration
 	// isClockStale is true from the start of Poll, which may block, until its first event.
-	isClockStale bool
+	isClockStale   bool
+	nextReportTime time.Duration
 
 	cluster        *clusterfile.Config
 	locations      *placement.Table
@@ -53,7 +55,7 @@ type Loop struct {
 
 func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int) *Loop {
 	l := &Loop{cluster: cluster, locations: locations, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
-	l.gates = make([]overloadGate, cluster.ShardCount)
+	l.gates, l.refusals = make([]overloadGate, cluster.ShardCount), make([]refusalCounter, cluster.ShardCount)
 	l.session = session.New(session.Config{
 		Keyspace:        cluster.GetKeyspace(),
 		ClusterID:       uint64(cluster.ClusterID),
@@ -80,7 +82,7 @@ func (l *Loop) updateClock() { l.now, l.isClockStale = time.Since(l.startTime), 
 func (l *Loop) runIterations() {
 	defer close(l.stopped)
 	for !l.startSubmissions() {
-		dueTime := l.session.Advance()
+		dueTime := min(l.session.Advance(), l.sendDueCallReport())
 		l.publishOverload()
 		l.network.Flush()
 		timeout := session.Never
@@ -96,6 +98,7 @@ func (l *Loop) runIterations() {
 		l.network.Poll(timeout, (*eventHandler)(l))
 	}
 	l.session.Close()
+	l.sendCallReport()
 	// The queues are now empty, so this resets every overloadGate, and later commits end with ErrClosed.
 	l.publishOverload()
 	l.network.Flush()

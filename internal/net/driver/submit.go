@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -118,7 +117,7 @@ func (l *Loop) startSubmission(call *submission, payload []byte) {
 		call.run(l.session)
 		return
 	}
-	call.options.Timeout = cmp.Or(cmp.Or(call.options.Timeout, session.DefaultTimeout)-(l.now-call.submitTime), -1)
+	call.options = session.DeductQueueDelay(call.options, l.now-call.submitTime)
 	if call.start != nil {
 		call.start(l.session, call.options)
 		return

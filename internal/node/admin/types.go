@@ -51,6 +51,9 @@ type Status struct {
 	Loop      eventloop.Statistics `json:"loop"`
 	Process   Process              `json:"process"`
 
+	// Calls sums the reports that clients have sent to this node, about transactions of any shard.
+	Calls []wire.ShardCalls `json:"calls"`
+
 	// Faults is what SetFaults last set. The evidence of network faults is in Transport.
 	Faults        Faults        `json:"faults"`
 	FaultEvidence FaultEvidence `json:"fault_evidence"`

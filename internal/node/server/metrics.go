@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/puckett-rail/puckett/internal/base/histogram"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -44,6 +45,7 @@ func (m nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	sink := metricSink{channel, prometheus.Labels{"node": status.Address.String()}}
 	sink.addReplicaMetrics(&status)
 	sink.addTransactionMetrics(&status)
+	sink.addClientMetrics(&status)
 	sink.addResourceMetrics(&status)
 }
 
@@ -73,19 +75,31 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addCounter("transactions_committed", counters.Committed, "Transactions committed with this node as coordinator.")
 	s.addCounter("transactions_rejected", counters.Rejected, "Transactions rejected by a bound or check.")
 	s.addCounter("transactions_duplicate", counters.Duplicates, "Requests answered with a recorded outcome.")
-	s.addCounter("requests_refused", counters.Refused, "Requests refused, of any method.")
+	s.addCounter("requests_refused", counters.Refused, "Requests of any method that this node refused, including those that the client then retried.")
 	s.addCounter("conflicts", counters.Conflicts, "Attempts refused because of a stale read.")
 	s.addCounter("wounds", counters.Wounds, "Attempts aborted in favor of an older request.")
 	s.addCounter("prepares", counters.Prepares, "Prepares handled as a participant.")
 	s.addCounter("reads", counters.Reads, "Read requests.")
 	s.addGauge("transactions_active", uint64(engine.ActiveCount), "Transactions in progress at this coordinator.")
 	s.addGauge("transactions_queued", uint64(engine.QueuedCount), "Transactions that wait for admission.")
-	s.addGauge("transactions_in_doubt", uint64(engine.InDoubtCount), "Prepared attempts whose coordinator does not answer.")
+	s.addGauge("transactions_in_doubt", uint64(engine.InDoubtCount), "Prepared attempts whose coordinator does not answer. Each shard that one blocks counts it.")
 	s.addGauge("locks", uint64(engine.LockCount), "Prepared and advisory locks.")
 	s.addGauge("lock_waiters", uint64(engine.WaiterCount), "Requests in lock queues.")
 	s.addGauge("hot_keys", uint64(engine.HotKeyCount), "Keys in lock-queue mode.")
 	s.addGauge("unreachable_shards", uint64(len(engine.UnreachableShards)), "Shards that do not answer this leader.")
-	s.addHistogram("commit_duration_seconds", &engine.CommitLatency, "Latency of transactions inside their coordinator.")
+	s.addHistogram("commit_duration_seconds", &engine.CommitLatency, "Time from arrival at the coordinator to the decision. Callers see puckett_client_transaction_duration_seconds.")
+}
+
+func (s metricSink) addClientMetrics(status *admin.Status) {
+	var total wire.CallStatistics
+	for index := range status.Calls {
+		total.AddIncrease(&wire.CallStatistics{}, &status.Calls[index].CallStatistics)
+	}
+	const source = " Clients report to any node, so sum over all nodes."
+	s.addCounter("client_transactions_refused", total.RefusedCount, "Transactions that ended as refused, by a node or inside the client."+source)
+	s.addCounter("client_transactions_unknown", total.UnknownCount, "Transactions whose caller did not learn the outcome."+source)
+	s.addHistogram("client_transaction_duration_seconds", &total.Latency,
+		"Latency for the caller, with all queues and retries. A refused or unknown transaction counts as its timeout."+source)
 }
 
 func (s metricSink) addResourceMetrics(status *admin.Status) {
