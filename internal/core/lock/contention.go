@@ -33,6 +33,7 @@ func (t *Table) addContention(entry *Entry, weight float32) {
 			return
 		}
 		t.PinEntry(entry)
+		entry.writeRate = 0
 		t.contendedEntries = append(t.contendedEntries, entry)
 	}
 	entry.contentionScore = min(entry.contentionScore+weight, maxContentionScore)
@@ -53,6 +54,7 @@ func (t *Table) DecayContention(now time.Duration) {
 	factor := float32(math.Exp(-min(elapsed, 2*DecayInterval).Seconds()))
 	t.contendedEntries = slices.DeleteFunc(t.contendedEntries, func(entry *Entry) bool {
 		entry.contentionScore *= factor
+		entry.writeRate *= factor
 		entry.isHot = entry.isHot && entry.contentionScore >= optimisticThreshold
 		if entry.contentionScore >= forgetThreshold {
 			return false

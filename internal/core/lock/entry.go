@@ -41,6 +41,8 @@ type Entry struct {
 	isLoaded        bool
 	isHot           bool
 	contentionScore float32
+	// writeRate counts writes and decays with a nonzero contentionScore, so it equals writes per second.
+	writeRate float32
 	// referenceCount counts claims, pins and nonzero contention score.
 	referenceCount int32
 	inDoubtCount   int32

@@ -269,6 +269,21 @@ func TestKeySwitchesToItsLockQueueAndBack(t *testing.T) {
 	}
 }
 
+func TestStatusHasTheWriteRateOfAHotKey(t *testing.T) {
+	const writesPerInterval, expectedRate = 90, 900
+	f := newFixture(math.MaxInt32, math.MaxInt64)
+	for now := time.Duration(0); now < 5*time.Second; now += DecayInterval {
+		f.ValidateReads([]ReadStamp{{Key: "a"}})
+		for range writesPerInterval {
+			f.commitRequest(f.prepareRequest(1, kv.Add("a", -1)))
+		}
+		f.DecayContention(now)
+	}
+	if rate := f.GetStatus(1).HotKeys[0].WritesPerSecond; rate < 0.9*expectedRate || rate > 1.1*expectedRate {
+		t.Errorf("write rate is %v, expected about %v", rate, expectedRate)
+	}
+}
+
 // modelTest compares the table with a brute-force model that tries every subset of the holders.
 type modelTest struct {
 	*fixture

@@ -13,6 +13,7 @@ type KeyStatus struct {
 	// Mode is "lock_queue" or "optimistic".
 	Mode            string  `json:"mode"`
 	ContentionScore float32 `json:"contention_score"`
+	WritesPerSecond float32 `json:"writes_per_second"`
 	QueueDepth      int     `json:"queue_depth"`
 	HolderCount     int     `json:"holder_count"`
 	InDoubtCount    int     `json:"in_doubt_count"`
@@ -41,11 +42,12 @@ func (t *Table) GetStatus(keyLimit int) Status {
 		}
 	}
 	hottest := slices.SortedFunc(slices.Values(t.contendedEntries), func(a, b *Entry) int {
-		return cmp.Or(cmp.Compare(b.contentionScore, a.contentionScore), cmp.Compare(len(b.holders), len(a.holders)), cmp.Compare(a.Key, b.Key))
+		return cmp.Or(cmp.Compare(b.contentionScore, a.contentionScore), cmp.Compare(b.writeRate, a.writeRate),
+			cmp.Compare(len(b.holders), len(a.holders)), cmp.Compare(a.Key, b.Key))
 	})
 	for _, entry := range hottest[:min(keyLimit, len(hottest))] {
 		key := KeyStatus{
-			Key: strings.Clone(entry.Key), Mode: "optimistic", ContentionScore: entry.contentionScore,
+			Key: strings.Clone(entry.Key), Mode: "optimistic", ContentionScore: entry.contentionScore, WritesPerSecond: entry.writeRate,
 			HolderCount: len(entry.holders) + len(entry.advisoryHolders), InDoubtCount: int(entry.inDoubtCount),
 		}
 		if entry.isHot {

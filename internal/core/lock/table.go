@@ -248,6 +248,7 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 		if !c.hasWrite {
 			continue
 		}
+		entry.writeRate++
 		beforeWrite(Write{c}, timestamp)
 		if c.isBlind() {
 			entry.isLoaded = true
