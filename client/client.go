@@ -9,6 +9,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -42,8 +43,14 @@ type (
 
 // Config configures a Client. The zero value selects the defaults.
 type Config struct {
-	// Token overrides PUCKETT_TOKEN and the token file in the cluster's credentials.
+	// Token overrides TokenFile, PUCKETT_TOKEN, PUCKETT_TOKEN_FILE and the token files in the
+	// cluster's credentials, which apply in this order.
 	Token string
+	// TokenFile is the path of a file with the token. Each new connection reads it, so a running
+	// client changes to the file's new token when its former one is revoked.
+	TokenFile string
+	// GetNodeCertificate replaces the token in a process that has the node key, such as a gateway.
+	GetNodeCertificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
 	// Timeout limits calls that have neither a context deadline nor a CallOptions.Timeout. The
 	// default is DefaultTimeout.
 	Timeout time.Duration
@@ -70,7 +77,8 @@ func Open(path string, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	pool, err := driver.Open(cluster, driver.Config{Token: config.Token, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes})
+	credentials := clusterfile.ClientOptions{GetNodeCertificate: config.GetNodeCertificate, Token: config.Token, TokenPath: config.TokenFile}
+	pool, err := driver.Open(cluster, driver.Config{Credentials: credentials, LoopCount: config.LoopCount, MaxQueuedBytes: config.MaxQueuedBytes})
 	if err != nil {
 		return nil, err
 	}

@@ -16,15 +16,20 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
-func newClusterCommand() *cobra.Command {
+func newCommandGroup(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "cluster",
-		Short: "Create, start, stop and inspect a cluster",
+		Use:   name,
+		Short: summary,
 		Args:  cobra.NoArgs,
 		// Without a function, cobra would accept a misspelled subcommand and exit with 0.
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(
+	command.AddCommand(subcommands...)
+	return command
+}
+
+func newClusterCommand() *cobra.Command {
+	return newCommandGroup("cluster", "Create, start, stop and inspect a cluster",
 		newClusterInitCommand(),
 		newClusterUpCommand(),
 		newClusterDownCommand(),
@@ -35,8 +40,9 @@ func newClusterCommand() *cobra.Command {
 		newClusterCancelMovesCommand(),
 		newClusterReplaceHostCommand(),
 		newClusterForceRejoinCommand(),
+		newClusterTokenCommand(),
+		newClusterCertificateCommand(),
 	)
-	return command
 }
 
 // requireArguments checks that there is one argument for each word of the command's usage line.

@@ -38,12 +38,19 @@ func newClusterStatusCommand() *cobra.Command {
 				return err
 			}
 			overview := monitor.NewSampler(clusterMonitor).GetOverview()
+			warnings := monitor.ListCredentialWarnings(clusterMonitor.QueryCredentials(command.Context()), time.Now())
 			if printsJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(overview)
+				err = json.NewEncoder(command.OutOrStdout()).Encode(struct {
+					*monitor.Overview
+					Warnings []string `json:"warnings,omitempty"`
+				}{overview, warnings})
 			} else {
 				err = printOverview(command.OutOrStdout(), overview)
 				if config := clusterMonitor.GetConfig(); len(config.Incoming) > 0 {
 					fmt.Fprintf(command.OutOrStdout(), "\n%d moves of '%v' are pending.\n", len(config.Incoming), config.GetResize())
+				}
+				for _, warning := range warnings {
+					fmt.Fprintf(command.OutOrStdout(), "\nWarning: %s.\n", warning)
 				}
 			}
 			if shardCount := len(overview.Shards); err == nil && overview.ServingShardCount < shardCount {

@@ -23,7 +23,9 @@ func newGatewayCommand() *cobra.Command {
 		Long: `Serve the gRPC and HTTP/JSON API in the foreground, and log to standard error.
 
 A gateway keeps no state, so any number can run, and a client can switch between them. It needs the
-cluster file and a node's credentials. On SIGTERM it finishes the requests that it has started and exits.`,
+cluster file and a node's credentials. With --tls-certificate it needs no node key, and presents a
+write token to the nodes, such as that of PUCKETT_TOKEN_FILE. On SIGTERM it finishes the requests that
+it has started and exits.`,
 		Example: "  puckett gateway --cluster /var/lib/puckett/cluster.yaml --listen :7399",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

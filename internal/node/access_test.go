@@ -96,7 +96,7 @@ func TestRoleLimitsRequestsOnBinaryPort(t *testing.T) {
 		requireSuccess(t, err)
 		connection, err := transport.New(transport.Config{
 			ClusterID: config.ClusterID.String(), Placement: config.NewPlacementTable(),
-			DialTLS: credentials.DialTLS, Token: strings.TrimSpace(string(token)),
+			DialTLS: credentials.DialTLS, GetToken: func() string { return strings.TrimSpace(string(token)) },
 		})
 		requireSuccess(t, err)
 		for _, request := range requests {

@@ -57,7 +57,7 @@ func (n *node) newRecoveryPacer() *recoveryPacer {
 func (n *node) checkPeersReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, peerCheckTimeout)
 	defer cancel()
-	observer := monitor.New(n.Cluster, n.credentials)
+	observer := monitor.New(n.Cluster, &n.credentials.Credentials)
 	defer observer.CloseConnections()
 	for _, peer := range n.Self.ListPeers() {
 		if err := observer.CheckServing(ctx, peer); err != nil {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -34,7 +33,8 @@ type GatewayConfig struct {
 	Cluster *clusterfile.Config
 	// ListenAddress is HOST:PORT. The host must be loopback unless the cluster uses TLS.
 	ListenAddress string
-	// CertificatePath and KeyPath, if set, name the PEM files that replace the node certificate toward clients.
+	// CertificatePath and KeyPath, if set, name the PEM files that replace the node certificate toward
+	// clients. The gateway then presents a client's token to the nodes, and does not read the node key.
 	CertificatePath, KeyPath string
 	// CoreCount limits GOMAXPROCS.
 	CoreCount int
@@ -60,6 +60,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 		return fmt.Errorf("open the port of the gateway: %w", err)
 	}
 	httpServer := server.New(serverConfig)
+	go serverConfig.Credentials.WatchFiles(ctx)
 	config.Logger.Info("gateway started", "address", listener.Addr().String(), "cluster_id", config.Cluster.ClusterID.String(), "core_count", runtime.GOMAXPROCS(0))
 	serverResult := make(chan error, 1)
 	go func() { serverResult <- httpServer.Serve(listener) }()
@@ -87,15 +88,13 @@ func (c GatewayConfig) buildServerConfig() (config server.Config, err error) {
 	}
 	runtime.GOMAXPROCS(min(c.CoreCount, runtime.GOMAXPROCS(0)))
 	config = server.Config{Cluster: c.Cluster, Logger: c.Logger, LoopCount: max(runtime.GOMAXPROCS(0)/coresPerLoop, 1)}
-	if config.Credentials, err = c.Cluster.LoadNodeCredentials(); err != nil {
-		return config, err
+	if c.CertificatePath == "" {
+		config.Credentials, err = c.Cluster.LoadNodeCredentials(c.Logger)
+	} else {
+		config.Credentials, err = c.Cluster.LoadGatewayCredentials(c.CertificatePath, c.KeyPath, c.Logger)
 	}
-	if c.CertificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(c.CertificatePath, c.KeyPath)
-		if err != nil {
-			return config, fmt.Errorf("load the certificate %s with the key %s: %w", c.CertificatePath, c.KeyPath, err)
-		}
-		config.Credentials.ListenTLS.Certificates = []tls.Certificate{certificate}
+	if err != nil {
+		return config, err
 	}
 	limit, err := readDescriptorLimit()
 	if err == nil {

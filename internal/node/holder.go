@@ -106,7 +106,7 @@ func (n *node) saveMoves(cluster *clusterfile.Config) error {
 
 // newMonitor returns a monitor that knows the moves in n.locations. The caller closes its connections.
 func (n *node) newMonitor() *monitor.Monitor {
-	observer := monitor.New(n.configured, n.credentials)
+	observer := monitor.New(n.configured, &n.credentials.Credentials)
 	observer.MergeEntries(n.locations.GetSnapshot().GetMovedEntries(nil))
 	return observer
 }

@@ -39,7 +39,7 @@ func CheckStart(cluster *clusterfile.Config, nodes []wire.Address) error {
 	if _, err := readDescriptorBudget(len(cluster.Nodes)); err != nil {
 		return err
 	}
-	if _, err := cluster.LoadNodeCredentials(); err != nil {
+	if _, err := cluster.LoadNodeCredentials(nil); err != nil {
 		return err
 	}
 	for _, self := range nodes {

@@ -194,7 +194,7 @@ func checkSiblingDirectories(cluster *clusterfile.Config, self wire.Address) err
 // is the best evidence: under a raised count it has no data, and under a lowered one few of its rows
 // fit. Its own replicas wait only until none of them runs the previous release.
 func (n *node) waitForLastShard(ctx context.Context) error {
-	observer := monitor.New(n.Cluster, n.credentials)
+	observer := monitor.New(n.Cluster, &n.credentials.Credentials)
 	defer observer.CloseConnections()
 	for isFirstWait := true; ; isFirstWait = false {
 		reason, err := n.pollLastShard(ctx, observer)

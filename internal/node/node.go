@@ -57,7 +57,7 @@ type node struct {
 	tuning      Tuning
 	descriptors descriptorBudget
 	processors  *processorScaler
-	credentials *clusterfile.Credentials
+	credentials *clusterfile.ServerCredentials
 	// configured is the cluster file at the start. In Cluster, a destination has already replaced its source.
 	configured *clusterfile.Config
 	// locations is at least as current as configured.
@@ -116,6 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	go func() { serverResult <- httpServer.Serve(listener) }()
 	go func() { loopResult <- errors.Join(n.runHolder(loopContext), n.close()) }()
 	go n.runMaintenance(loopContext)
+	go n.credentials.WatchFiles(loopContext)
 
 	select {
 	case err := <-serverResult:
@@ -163,7 +164,7 @@ func newNode(config Config) (*node, error) {
 	if n.descriptors, err = readDescriptorBudget(len(config.Cluster.Nodes)); err != nil {
 		return nil, err
 	}
-	if n.credentials, err = config.Cluster.LoadNodeCredentials(); err != nil {
+	if n.credentials, err = config.Cluster.LoadNodeCredentials(config.Logger); err != nil {
 		return nil, err
 	}
 	if n.directory, err = lockDirectory(holder.DataDirectory); err != nil {

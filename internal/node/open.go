@@ -45,7 +45,7 @@ func (n *node) openTransport() (*transport.Transport, error) {
 		MaxHandshakeCount:    n.descriptors.handshakeCount,
 		DialTLS:              n.credentials.DialTLS,
 		ListenTLS:            n.credentials.ListenTLS,
-		Authorize:            n.credentials.GetRole,
+		Authenticate:         n.credentials.AuthenticateToken,
 		EnableFaultInjection: n.EnableFaultInjection,
 		Logger:               n.Logger,
 		Options:              n.tuning.Transport,

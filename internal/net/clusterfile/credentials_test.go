@@ -10,13 +10,14 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-func newSecureConfig(t *testing.T) (*Config, *Credentials) {
+func newSecureConfig(t *testing.T) (*Config, *ServerCredentials) {
 	t.Setenv(TokenVariable, "")
+	t.Setenv(TokenFileVariable, "")
 	config := newSavedConfig(t, Layout{ShardCount: 1, ForceTLS: true})
 	if err := config.CreateCredentials(); err != nil {
 		t.Fatal(err)
 	}
-	credentials, err := config.LoadNodeCredentials()
+	credentials, err := config.LoadNodeCredentials(nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +45,7 @@ func TestOnlyNodesOfTheClusterAuthenticateAsNodes(t *testing.T) {
 	}
 	_, foreignNode := newSecureConfig(t)
 	foreignTLS := client.DialTLS.Clone()
-	foreignTLS.Certificates = foreignNode.DialTLS.Certificates
+	foreignTLS.GetClientCertificate = foreignNode.DialTLS.GetClientCertificate
 	if isNode, err := runHandshake(node.DialTLS, node.ListenTLS); !isNode || err != nil {
 		t.Errorf("handshake of a node: isNode %v, error %v", isNode, err)
 	}
@@ -58,15 +59,15 @@ func TestOnlyNodesOfTheClusterAuthenticateAsNodes(t *testing.T) {
 
 func TestClientUsesHighestAvailableToken(t *testing.T) {
 	config, node := newSecureConfig(t)
-	for _, file := range tokenFiles {
+	for role := wire.RoleAdmin; role >= wire.RoleRead; role-- {
 		client, err := config.LoadClientCredentials()
 		if err != nil {
 			t.Fatal(err)
 		}
-		if role := node.GetRole(client.Token); role != file.role {
-			t.Errorf("role of %s is %d, expected %d", file.name, role, file.role)
+		if caller := node.AuthenticateToken(client.Token); caller == nil || caller.Role != role {
+			t.Errorf("the caller with %s is %+v, expected role %d", client.TokenPath, caller, role)
 		}
-		if err := os.Remove(config.getCredentialPath(file.name)); err != nil {
+		if err := os.Remove(client.TokenPath); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -76,7 +77,7 @@ func TestClientUsesHighestAvailableToken(t *testing.T) {
 	if client, err := config.LoadClientCredentials(); err != nil || client.Token != "from-environment" {
 		t.Errorf("credentials are %+v with error %v, expected the token of the environment", client, err)
 	}
-	if node.GetRole("") != wire.RoleNone || node.GetRole("from-environment") != wire.RoleNone {
+	if node.AuthenticateToken("") != nil || node.AuthenticateToken("from-environment") != nil {
 		t.Error("an invalid token has a role")
 	}
 }
@@ -94,6 +95,6 @@ func TestNodeRefusesCredentialsOfAnotherCluster(t *testing.T) {
 	config, _ := newSecureConfig(t)
 	other, _ := newSecureConfig(t)
 	config.CredentialsDirectory = other.CredentialsDirectory
-	_, err := config.LoadNodeCredentials()
+	_, err := config.LoadNodeCredentials(nil)
 	expectError(t, err, "is not valid for cluster "+config.ClusterID.String())
 }

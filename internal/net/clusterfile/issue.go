@@ -1,6 +1,7 @@
 package clusterfile
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -11,19 +12,27 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 const (
-	certificateLifetime = 10 * 365 * 24 * time.Hour
+	// DefaultCertificateLifetime is that of the certificates of a new cluster.
+	DefaultCertificateLifetime = 10 * 365 * 24 * time.Hour
 	// clockSkewAllowance backdates certificates, so that an HTTPS client with a slow clock accepts them.
 	clockSkewAllowance = 24 * time.Hour
 )
+
+// loopbackNames are in every certificate, for local clients and forwarded ports.
+var loopbackNames = []string{"localhost", "127.0.0.1", "::1"}
 
 // CreateCredentials writes a new CA, node certificate and tokens to c.CredentialsDirectory, which
 // must not exist. Only the owner can read the keys and tokens.
@@ -31,83 +40,138 @@ func (c *Config) CreateCredentials() error {
 	if err := os.Mkdir(c.CredentialsDirectory, 0o700); err != nil {
 		return fmt.Errorf("create credentials directory: %w", err)
 	}
-	for _, file := range tokenFiles {
-		if err := fileutil.WriteFile(c.getCredentialPath(file.name), []byte(rand.Text()+"\n"), privateFileMode); err != nil {
-			return err
-		}
+	if err := c.GetTokenDirectory().CreateRoleFiles(); err != nil {
+		return err
 	}
 	now := wallclock.Now()
-	template := newCertificateTemplate("Puckett CA "+c.ClusterID.String(), now.Add(-clockSkewAllowance), now.Add(certificateLifetime))
-	template.IsCA, template.MaxPathLenZero = true, true
-	template.KeyUsage = x509.KeyUsageCertSign
-	if err := c.writeCertificate(template, nil, caCertificateFile, caKeyFile); err != nil {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Puckett CA " + c.ClusterID.String()}, NotBefore: now.Add(-clockSkewAllowance), NotAfter: now.Add(DefaultCertificateLifetime),
+		BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	if err := writeCertificate(template, nil, c.getCredentialPath(caCertificateFile), c.getCredentialPath(caKeyFile)); err != nil {
 		return err
 	}
 	return c.IssueNodeCertificate()
 }
 
+func (c *Config) loadAuthority() (*tls.Certificate, error) {
+	authority, err := loadKeyPair(c.getCredentialPath(caCertificateFile), c.getCredentialPath(caKeyFile))
+	return &authority, err
+}
+
 // IssueNodeCertificate replaces the node certificate with one that names the current hosts. It
-// needs the CA key. Nodes that still use an earlier certificate remain valid peers. The
-// certificate has the validity period of the CA, so the clock of this machine does not matter.
+// needs the CA key. Nodes that still use an earlier certificate remain valid peers. The certificate
+// expires with the one that it replaces, or else with the CA, so the clock of this machine does not matter.
 func (c *Config) IssueNodeCertificate() error {
-	authority, err := tls.LoadX509KeyPair(c.getCredentialPath(caCertificateFile), c.getCredentialPath(caKeyFile))
+	authority, err := c.loadAuthority()
 	if err != nil {
-		return fmt.Errorf("load CA from %s: %w", c.CredentialsDirectory, err)
+		return err
 	}
-	template := newCertificateTemplate(c.getServerName(), authority.Leaf.NotBefore, authority.Leaf.NotAfter)
-	template.KeyUsage = x509.KeyUsageDigitalSignature
-	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	template.DNSNames = []string{c.getServerName()}
-	for _, host := range c.GetHosts() {
-		if address := net.ParseIP(host); address != nil {
+	expiry := authority.Leaf.NotAfter
+	if current, err := loadKeyPair(c.getCredentialPath(nodeCertificateFile), c.getCredentialPath(nodeKeyFile)); err == nil {
+		expiry = current.Leaf.NotAfter
+	}
+	return c.writeNodeCertificate(authority, authority.Leaf.NotBefore, expiry)
+}
+
+// RenewNodeCertificate is IssueNodeCertificate for a certificate that expires at expiry.
+func (c *Config) RenewNodeCertificate(expiry time.Time) (isCAExtended bool, _ error) {
+	authority, isCAExtended, err := c.extendAuthority(expiry)
+	if err != nil {
+		return false, err
+	}
+	return isCAExtended, c.writeNodeCertificate(authority, wallclock.Now().Add(-clockSkewAllowance), expiry)
+}
+
+func (c *Config) writeNodeCertificate(authority *tls.Certificate, notBefore, notAfter time.Time) error {
+	template := newServerTemplate(append([]string{c.getServerName()}, c.GetHosts()...), notBefore, notAfter)
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageClientAuth)
+	return writeCertificate(template, authority, c.getCredentialPath(nodeCertificateFile), c.getCredentialPath(nodeKeyFile))
+}
+
+// IssueGatewayCertificate writes a certificate for names, and its key unless keyPath has one. Neither
+// nodes nor the SDK accept it as the certificate of a node.
+func (c *Config) IssueGatewayCertificate(names []string, expiry time.Time, certificatePath, keyPath string) (isCAExtended bool, _ error) {
+	if len(names) == 0 {
+		return false, errors.New("a gateway certificate needs at least one name")
+	}
+	for _, name := range names {
+		if err := placement.ValidateHost(name); err != nil {
+			return false, fmt.Errorf("name %q: %w", name, err)
+		}
+		if strings.EqualFold(name, c.getServerName()) {
+			return false, fmt.Errorf("name %q is reserved for the nodes", name)
+		}
+	}
+	authority, isCAExtended, err := c.extendAuthority(expiry)
+	if err != nil {
+		return false, err
+	}
+	return isCAExtended, writeCertificate(newServerTemplate(names, wallclock.Now().Add(-clockSkewAllowance), expiry), authority, certificatePath, keyPath)
+}
+
+// extendAuthority returns the CA, which it first signs again if it expires before expiry. The key
+// and the subject stay, so every copy of the earlier CA certificate verifies the new certificates.
+func (c *Config) extendAuthority(expiry time.Time) (authority *tls.Certificate, isExtended bool, err error) {
+	if authority, err = c.loadAuthority(); err != nil || !authority.Leaf.NotAfter.Before(expiry.Truncate(time.Second)) {
+		return authority, false, err
+	}
+	path := c.getCredentialPath(caCertificateFile)
+	if len(authority.Certificate) > 1 || !bytes.Equal(authority.Leaf.RawIssuer, authority.Leaf.RawSubject) {
+		return nil, false, fmt.Errorf("%s expires on %s, and cannot be extended because it is not one self-signed certificate", path, authority.Leaf.NotAfter.Format(time.DateOnly))
+	}
+	template := *authority.Leaf
+	template.SerialNumber, template.NotAfter = nil, expiry
+	return authority, true, writeCertificate(&template, nil, path, c.getCredentialPath(caKeyFile))
+}
+
+func newServerTemplate(names []string, notBefore, notAfter time.Time) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: names[0]}, NotBefore: notBefore, NotAfter: notAfter, BasicConstraintsValid: true,
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, loopbackNames)))) {
+		if address := net.ParseIP(name); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
 		} else {
-			template.DNSNames = append(template.DNSNames, host)
+			template.DNSNames = append(template.DNSNames, name)
 		}
 	}
-	return c.writeCertificate(template, &authority, nodeCertificateFile, nodeKeyFile)
+	return template
 }
 
-func newCertificateTemplate(commonName string, notBefore, notAfter time.Time) *x509.Certificate {
-	return &x509.Certificate{
-		Subject:               pkix.Name{CommonName: commonName},
-		NotBefore:             notBefore,
-		NotAfter:              notAfter,
-		BasicConstraintsValid: true,
+// loadOrCreateKey keeps the key of a valid pair, so that a server which reads the two files at any
+// time, or receives only the certificate, has a matching pair.
+func loadOrCreateKey(certificatePath, keyPath string) (crypto.Signer, error) {
+	if pair, err := tls.LoadX509KeyPair(certificatePath, keyPath); err == nil {
+		return pair.PrivateKey.(crypto.Signer), nil
+	} else if errors.Is(err, fs.ErrPermission) {
+		return nil, err
 	}
-}
-
-// loadOrGenerateKey keeps a valid key, so that a crash between the writes of the two files, or a copy
-// of only the certificate, leaves a matching pair.
-func (c *Config) loadOrGenerateKey(certificateFile, keyFile string) (*ecdsa.PrivateKey, error) {
-	if pair, err := tls.LoadX509KeyPair(c.getCredentialPath(certificateFile), c.getCredentialPath(keyFile)); err == nil {
-		if key, isECDSA := pair.PrivateKey.(*ecdsa.PrivateKey); isECDSA {
-			return key, nil
-		}
-	}
-	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-}
-
-// writeCertificate writes a key and signs template with authority, or with that key if
-// authority is nil.
-func (c *Config) writeCertificate(template *x509.Certificate, authority *tls.Certificate, certificateFile, keyFile string) error {
-	key, err := c.loadOrGenerateKey(certificateFile, keyFile)
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return fmt.Errorf("generate %s: %w", keyFile, err)
+		return nil, fmt.Errorf("generate %s: %w", keyPath, err)
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s: %w", keyPath, err)
+	}
+	return key, fileutil.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), privateFileMode)
+}
+
+// writeCertificate signs template with authority, or with the certificate's own key if authority is nil.
+func writeCertificate(template *x509.Certificate, authority *tls.Certificate, certificatePath, keyPath string) error {
+	key, err := loadOrCreateKey(certificatePath, keyPath)
+	if err != nil {
+		return err
 	}
 	parent, signer := template, crypto.PrivateKey(key)
 	if authority != nil {
 		parent, signer = authority.Leaf, authority.PrivateKey
 	}
-	certificateDER, certificateErr := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
-	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	if err := errors.Join(certificateErr, keyErr); err != nil {
-		return fmt.Errorf("create %s: %w", certificateFile, err)
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", certificatePath, err)
 	}
-	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER})
-	if err := fileutil.WriteFile(c.getCredentialPath(keyFile), keyPEM, privateFileMode); err != nil {
-		return err
-	}
-	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER})
-	return fileutil.WriteFile(c.getCredentialPath(certificateFile), certificatePEM, publicFileMode)
+	return fileutil.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}), publicFileMode)
 }

@@ -26,21 +26,34 @@ type verifier struct {
 	authorities, undatedAuthorities *x509.CertPool
 }
 
-func (c *Config) loadVerifier() (*verifier, error) {
+// readAuthorities returns the certificates of the CA file, at least one.
+func (c *Config) readAuthorities() (authorities []*x509.Certificate, _ error) {
 	path := c.getCredentialPath(caCertificateFile)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read CA certificate: %w", err)
 	}
-	v := &verifier{serverName: c.getServerName(), authorities: x509.NewCertPool(), undatedAuthorities: x509.NewCertPool()}
-	if !v.authorities.AppendCertsFromPEM(content) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		// Like x509.CertPool.AppendCertsFromPEM, this skips other blocks.
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, authority)
+		}
+	}
+	if len(authorities) == 0 {
 		return nil, fmt.Errorf("%s contains no PEM certificate", path)
 	}
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		// AppendCertsFromPEM skips other blocks too.
-		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
-			v.undatedAuthorities.AddCert(removeValidityPeriod(authority))
-		}
+	return authorities, nil
+}
+
+func (c *Config) loadVerifier() (*verifier, error) {
+	authorities, err := c.readAuthorities()
+	if err != nil {
+		return nil, err
+	}
+	v := &verifier{serverName: c.getServerName(), authorities: x509.NewCertPool(), undatedAuthorities: x509.NewCertPool()}
+	for _, authority := range authorities {
+		v.authorities.AddCert(authority)
+		v.undatedAuthorities.AddCert(removeValidityPeriod(authority))
 	}
 	return v, nil
 }
@@ -80,10 +93,10 @@ func (v *verifier) verifyOwnCertificate(certificate *tls.Certificate) error {
 	return cmp.Or(v.verifyChain(chain, x509.ExtKeyUsageServerAuth), v.verifyChain(chain, x509.ExtKeyUsageClientAuth))
 }
 
-func (v *verifier) newDialTLS(certificates []tls.Certificate) *tls.Config {
+func (v *verifier) newDialTLS(getCertificate func(*tls.CertificateRequestInfo) (*tls.Certificate, error)) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Time: wallclock.Now,
-		Certificates: certificates, RootCAs: v.authorities, ServerName: v.serverName,
+		GetClientCertificate: getCertificate, RootCAs: v.authorities, ServerName: v.serverName,
 		// This is how crypto/tls lets VerifyConnection replace its own verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -92,10 +105,10 @@ func (v *verifier) newDialTLS(certificates []tls.Certificate) *tls.Config {
 	}
 }
 
-func (v *verifier) newListenTLS(certificates []tls.Certificate) *tls.Config {
+func (v *verifier) newListenTLS(getCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error)) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Time: wallclock.Now, SessionTicketsDisabled: true,
-		Certificates: certificates, ClientCAs: v.authorities,
+		GetCertificate: getCertificate, ClientCAs: v.authorities,
 		// crypto/tls still checks that the client has the key of a certificate that it presents.
 		ClientAuth: tls.RequestClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {

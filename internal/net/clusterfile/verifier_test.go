@@ -24,18 +24,18 @@ func TestTrustDoesNotDependOnTheClock(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		template := *original.DialTLS.Certificates[0].Leaf
+		template := *original.certificate.Load().Leaf
 		template.NotBefore, template.NotAfter, template.PublicKey = wallclock.Now(), wallclock.Now().Add(time.Hour), nil
-		if err := config.writeCertificate(&template, &authority, nodeCertificateFile, nodeKeyFile); err != nil {
+		if err := writeCertificate(&template, &authority, config.getCredentialPath(nodeCertificateFile), config.getCredentialPath(nodeKeyFile)); err != nil {
 			t.Fatal(err)
 		}
-		node, nodeErr := config.LoadNodeCredentials()
+		node, nodeErr := config.LoadNodeCredentials(nil)
 		client, clientErr := config.LoadClientCredentials()
 		if nodeErr != nil || clientErr != nil {
 			t.Fatalf("offset %v: loading the credentials failed with %v and %v", offset, nodeErr, clientErr)
 		}
-		for _, pair := range [][2]*Credentials{{node, original}, {original, node}, {client, original}} {
-			if isNode, err := runHandshake(pair[0].DialTLS, pair[1].ListenTLS); err != nil || isNode != (pair[0] != client) {
+		for _, pair := range [][2]*tls.Config{{node.DialTLS, original.ListenTLS}, {original.DialTLS, node.ListenTLS}, {client.DialTLS, original.ListenTLS}} {
+			if isNode, err := runHandshake(pair[0], pair[1]); err != nil || isNode != (pair[0] != client.DialTLS) {
 				t.Errorf("offset %v: handshake has isNode %t and error %v", offset, isNode, err)
 			}
 		}
@@ -58,14 +58,14 @@ func TestStandardVerificationSeesTheShiftedClock(t *testing.T) {
 func TestVerificationStillChecksAuthorityNameAndKey(t *testing.T) {
 	config, node := newSecureConfig(t)
 	_, foreignNode := newSecureConfig(t)
-	if _, err := runHandshake(node.DialTLS, &tls.Config{Certificates: foreignNode.ListenTLS.Certificates}); err == nil {
+	if _, err := runHandshake(node.DialTLS, &tls.Config{GetCertificate: foreignNode.ListenTLS.GetCertificate}); err == nil {
 		t.Error("a server of another cluster was accepted")
 	}
 
 	forgedTLS := node.DialTLS.Clone()
 	for name, certificate := range map[string]tls.Certificate{
-		"of another cluster": foreignNode.DialTLS.Certificates[0],
-		"without its key":    {Certificate: node.DialTLS.Certificates[0].Certificate, PrivateKey: foreignNode.DialTLS.Certificates[0].PrivateKey},
+		"of another cluster": *foreignNode.certificate.Load(),
+		"without its key":    {Certificate: node.certificate.Load().Certificate, PrivateKey: foreignNode.certificate.Load().PrivateKey},
 	} {
 		forgedTLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
 		if _, err := runHandshake(forgedTLS, node.ListenTLS); err == nil {
@@ -75,6 +75,6 @@ func TestVerificationStillChecksAuthorityNameAndKey(t *testing.T) {
 
 	renamed := *config
 	renamed.ClusterID++
-	_, err := renamed.LoadNodeCredentials()
+	_, err := renamed.LoadNodeCredentials(nil)
 	expectError(t, err, "not "+renamed.getServerName())
 }

@@ -18,9 +18,8 @@ var ErrClosed = errors.New("client is closed")
 
 // Config configures a Pool. The zero value selects the defaults.
 type Config struct {
-	// Token overrides the token of the cluster's client credentials.
-	Token     string
-	LoopCount int
+	Credentials clusterfile.ClientOptions
+	LoopCount   int
 	// MaxQueuedBytes is divided among the loops.
 	MaxQueuedBytes int
 }
@@ -33,7 +32,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	if config.LoopCount < 0 || config.MaxQueuedBytes < 0 {
 		return nil, fmt.Errorf("LoopCount %d and MaxQueuedBytes %d must not be negative", config.LoopCount, config.MaxQueuedBytes)
 	}
-	credentials, err := cluster.LoadClientCredentialsWithToken(config.Token)
+	credentials, err := cluster.LoadClientCredentialsWithOptions(config.Credentials)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +43,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 			ClusterID: cluster.ClusterID.String(),
 			Placement: locations,
 			DialTLS:   credentials.DialTLS,
-			Token:     credentials.Token,
+			GetToken:  credentials.ReadToken,
 		})
 		if err != nil {
 			pool.Close()

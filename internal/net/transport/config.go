@@ -11,6 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 )
 
 // Errors that a node reports when it refuses a connection. GetRefusal wraps them.
@@ -55,11 +56,12 @@ type Config struct {
 	// ListenTLS, if set, secures incoming connections. A peer that claims to be a node must then
 	// present a certificate. VerifyConnection verifies it if that is set, and otherwise ClientCAs.
 	ListenTLS *tls.Config
-	// Token is the credential that a client presents.
-	Token string
-	// Authorize returns the role of a client's token. wire.RoleNone refuses the connection. If it
-	// is nil, every client has wire.RoleAdmin. It is called from any goroutine.
-	Authorize func(token string) wire.Role
+	// GetToken, if set, returns the token that a client presents. Each dial calls it, on any goroutine.
+	GetToken func() string
+	// Authenticate returns the client that has token, or nil, which refuses the connection. It is
+	// called from any goroutine. If it is nil, every client has wire.RoleAdmin, as has one that presents
+	// a node's certificate. A connection ends when its client's token is revoked.
+	Authenticate func(token string) *tokens.Identity
 	// EnableFaultInjection permits SetFaults and ResetConnections on a node.
 	EnableFaultInjection bool
 	// Logger receives refused connections and corrupt frames. Nil discards them.

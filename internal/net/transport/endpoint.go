@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 )
 
 const (
@@ -52,8 +54,12 @@ type endpoint struct {
 // peer is a node, a relay or a client.
 type peer struct {
 	address wire.Address
-	role    wire.Role
-	output  buffer // frames that wait for a flush or a connection
+	// role, clientName and stopRevocationWatch are set for a connected client.
+	role                wire.Role
+	clientName          string
+	stopRevocationWatch func() bool
+
+	output buffer // frames that wait for a flush or a connection
 	// current carries the output. retired is the redundant one of two simultaneous dials.
 	current, retired *connection
 	isUnflushed      bool
@@ -210,7 +216,9 @@ func (e *endpoint) adoptConnection(h *handshake) {
 		return
 	}
 	e.counters.connectionCount.Add(1)
-	p.role = h.role
+	if h.client != nil {
+		e.adoptClient(p, h.client)
+	}
 	p.recordConnection()
 	e.installConnection(p, c)
 	e.markUnflushed(p)
@@ -220,6 +228,18 @@ func (e *endpoint) adoptConnection(h *handshake) {
 	if c.tls != nil {
 		c.handleData(nil) // the TLS session may have read frames along with the handshake
 	}
+}
+
+// adoptClient gives p the role of client until its token is revoked.
+func (e *endpoint) adoptClient(p *peer, client *tokens.Identity) {
+	p.role, p.clientName = client.Role, client.Name
+	p.stopRevocationWatch = context.AfterFunc(client.Validity, func() {
+		e.postTask(func() {
+			if p.current != nil {
+				e.disconnectPeer(p)
+			}
+		})
+	})
 }
 
 func (e *endpoint) allocateClientAddress() wire.Address {
@@ -264,6 +284,9 @@ func (e *endpoint) disconnectPeer(p *peer) {
 	p.current, p.retired = nil, nil
 	p.isConnected.Store(false)
 	p.output.releaseStorage()
+	if p.stopRevocationWatch != nil {
+		p.stopRevocationWatch()
+	}
 	if p.address.IsClient() {
 		delete(e.peers, p.address)
 		e.counters.clientCount.Add(-1)

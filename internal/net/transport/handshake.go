@@ -12,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 )
 
 // A handshake has three steps, and the dialer speaks first in each:
@@ -74,9 +75,10 @@ type handshake struct {
 	// remoteLocation is zero for a client. remoteDigest is that of the other end's placement.
 	remoteLocation placement.Location
 	remoteDigest   uint64
-	role           wire.Role
-	isOutgoing     bool
-	sharesClock    bool
+	// client is nil unless the other end is a client.
+	client      *tokens.Identity
+	isOutgoing  bool
+	sharesClock bool
 }
 
 // runHandshake runs exchange, which is handshake.runDialerSide or runListenerSide, and closes h.conn
@@ -123,7 +125,10 @@ func (h *handshake) runDialerSide() error {
 		return err
 	}
 	known := h.config.Placement.GetSnapshot()
-	request := hello{from: h.local, to: h.remote, token: h.config.Token, clockID: hostClockID, digest: known.Digest}
+	request := hello{from: h.local, to: h.remote, clockID: hostClockID, digest: known.Digest}
+	if h.config.GetToken != nil {
+		request.token = h.config.GetToken()
+	}
 	if !h.local.IsClient() {
 		if known.Locations[h.config.Self].Generation != h.config.Generation {
 			return fmt.Errorf("%w: node %v", errMoved, h.config.Self)
@@ -194,18 +199,19 @@ func (h *handshake) runListenerSide() error {
 	return err
 }
 
-// authorizePeer checks the dialer's credentials, and sets the role of a client.
+// authorizePeer checks the dialer's credentials, and sets h.client.
 func (h *handshake) authorizePeer(request *hello) (code uint8, reason string) {
+	hasCertificate := h.tls != nil && len(h.tls.session.ConnectionState().PeerCertificates) > 0
 	switch {
+	case h.remote.IsClient() && h.config.Authenticate == nil:
+		h.client = tokens.OpenIdentity
+	case h.remote.IsClient() && hasCertificate:
+		h.client = tokens.NodeIdentity
 	case h.remote.IsClient():
-		h.role = wire.RoleAdmin
-		if h.config.Authorize != nil {
-			h.role = h.config.Authorize(request.token)
+		if h.client = h.config.Authenticate(request.token); h.client == nil {
+			return codeUnauthenticated, "the token is missing, revoked or not valid for this cluster"
 		}
-		if h.role == wire.RoleNone {
-			return codeUnauthenticated, "the token is missing or not valid for this cluster"
-		}
-	case h.tls != nil && len(h.tls.session.ConnectionState().PeerCertificates) == 0:
+	case h.tls != nil && !hasCertificate:
 		return codeUnauthenticated, fmt.Sprintf("node %v presented no certificate", getNode(h.remote))
 	case int(getNode(h.remote)) >= h.config.countNodes():
 		return codeWrongCluster, fmt.Sprintf("node %v is outside a cluster of %d nodes", getNode(h.remote), h.config.countNodes())

@@ -12,14 +12,17 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
 )
 
 func newSecureCluster(t *testing.T) *testCluster {
 	tlsConfig := makeTLSConfig(t)
-	roles := map[string]wire.Role{"read-token": wire.RoleRead, "write-token": wire.RoleWrite}
+	clients := map[string]*tokens.Identity{
+		"read-token": {Role: wire.RoleRead, Validity: t.Context()}, "write-token": {Role: wire.RoleWrite, Validity: t.Context()},
+	}
 	return newTestCluster(t, 3, Config{
-		DialTLS: tlsConfig, ListenTLS: tlsConfig, Token: "read-token",
-		Authorize: func(token string) wire.Role { return roles[token] },
+		DialTLS: tlsConfig, ListenTLS: tlsConfig, GetToken: func() string { return "read-token" },
+		Authenticate: func(token string) *tokens.Identity { return clients[token] },
 	})
 }
 
@@ -27,7 +30,7 @@ func TestTokenDeterminesRole(t *testing.T) {
 	c := newSecureCluster(t)
 	for token, expected := range map[string]wire.Role{"read-token": wire.RoleRead, "write-token": wire.RoleWrite} {
 		client := c.startMember(func(config *Config) {
-			config.Token, config.DialTLS = token, &tls.Config{RootCAs: config.DialTLS.RootCAs}
+			config.GetToken, config.DialTLS = func() string { return token }, &tls.Config{RootCAs: config.DialTLS.RootCAs}
 		})
 		if role := c.nodes[0].GetRole(c.connectMember(client, 0)); role != expected {
 			t.Errorf("token %q has role %d, expected %d", token, role, expected)
@@ -67,7 +70,9 @@ func TestRefusalNamesItsCause(t *testing.T) {
 		{"node on a replaced host", true, func(c *Config) {
 			editAddresses(c, func(a []string) []string { return []string{a[0], a[1], "127.0.0.9:7401"} })
 		}, ErrWrongCluster, `node 0.2 is on host "127.0.0.9" in its own cluster file, and on host "127.0.0.1" in that of node 0.0`},
-		{"wrong token", false, func(c *Config) { c.Token = "wrong" }, ErrUnauthenticated, "token"},
+		{"wrong token", false, func(c *Config) {
+			c.GetToken, c.DialTLS = func() string { return "wrong" }, &tls.Config{RootCAs: c.DialTLS.RootCAs}
+		}, ErrUnauthenticated, "token"},
 		{"client without TLS", false, func(c *Config) { c.DialTLS = nil }, ErrUnauthenticated, "TLS"},
 		{"untrusted server", false, func(c *Config) { c.DialTLS = otherTLS }, ErrUnauthenticated, "certificate"},
 		{"node without certificate", true, func(c *Config) {

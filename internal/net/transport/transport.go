@@ -194,6 +194,14 @@ func (t *Transport) GetRole(client wire.Address) wire.Role {
 	return wire.RoleNone
 }
 
+// GetClientName returns the name of a connected client's token.
+func (t *Transport) GetClientName(client wire.Address) string {
+	if l := t.getLink(client); l != nil {
+		return l.peer.clientName
+	}
+	return ""
+}
+
 // GetUnsentBytes returns the output for a client that its socket has not accepted.
 func (t *Transport) GetUnsentBytes(client wire.Address) int {
 	if l := t.getLink(client); l != nil {

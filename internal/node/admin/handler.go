@@ -11,14 +11,14 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 )
 
-// The paths of the handler. All but HealthPath and ReadyPath start with PathPrefix.
+// The administrative paths. All start with PathPrefix but HealthPath and ReadyPath, which package server serves.
 const (
 	PathPrefix = "/admin/"
 	// HealthPath answers 200 while the process runs, even if its disk is stalled: a restart would not help.
 	HealthPath = "/healthz"
-	// ReadyPath answers 200 if Status.IsReady, and otherwise 503 with the reason.
+	// ReadyPath answers 200 if Status.IsReady, and otherwise 503.
 	ReadyPath = "/readyz"
-	// StatusPath answers a Status. Below PathPrefix, a reader may need only it and PlacementPath.
+	// StatusPath answers a Status. Below PathPrefix, a reader may need only it, PlacementPath and CredentialsPath.
 	StatusPath = PathPrefix + "status"
 
 	digestPath           = PathPrefix + "digest"
@@ -50,10 +50,9 @@ type Node interface {
 	CutPower(ctx context.Context) (diskfault.PowerLoss, error)
 }
 
-// NewHandler returns the handler for PathPrefix, HealthPath and ReadyPath. Profiles are below
-// /admin/debug/pprof/.
+// NewHandler returns the handler for PathPrefix. Profiles are below /admin/debug/pprof/.
 func NewHandler(node Node) http.Handler {
-	mux := newProfileMux()
+	mux := NewProfileHandler()
 	addMoveRoutes(mux, node)
 	mux.Handle("GET "+StatusPath, serveQuery(node.GetStatus))
 	mux.Handle("GET "+digestPath, serveQuery(node.GetDigest))
@@ -61,29 +60,11 @@ func NewHandler(node Node) http.Handler {
 	mux.Handle("PUT "+faultsPath, serveCommandWithBody(node.SetFaults))
 	mux.Handle("POST "+resetConnectionsPath, serveCommand(node.ResetConnections))
 	mux.Handle("POST "+powerLossPath, serveQuery(node.CutPower))
-	mux.Handle("GET "+HealthPath, serveCommand(func(ctx context.Context) error {
-		_, err := node.GetStatus(ctx)
-		return err
-	}))
-	mux.Handle("GET "+ReadyPath, serveCommand(func(ctx context.Context) error {
-		status, err := node.GetStatus(ctx)
-		if err == nil && !status.IsReady {
-			return fmt.Errorf("node %s is not ready: %s", status.Address, status.Reason)
-		}
-		return err
-	}))
 	return mux
 }
 
-// NewGatewayHandler returns a handler for the profiles, HealthPath and ReadyPath.
-func NewGatewayHandler(checkReadiness func(context.Context) error) http.Handler {
-	mux := newProfileMux()
-	mux.Handle("GET "+HealthPath, serveCommand(func(context.Context) error { return nil }))
-	mux.Handle("GET "+ReadyPath, serveCommand(checkReadiness))
-	return mux
-}
-
-func newProfileMux() *http.ServeMux {
+// NewProfileHandler returns the part of NewHandler that serves the profiles.
+func NewProfileHandler() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+profilePath, http.StripPrefix("/admin", http.HandlerFunc(pprof.Index)))
 	mux.HandleFunc("GET "+profilePath+"profile", pprof.Profile)

@@ -71,14 +71,12 @@ func TestClientReturnsResultsAndErrorsOfNode(t *testing.T) {
 }
 
 func TestHandlerStatusCodes(t *testing.T) {
-	handler := NewHandler(&fakeNode{status: Status{Status: replica.Status{Reason: "waiting for 0.2"}}})
+	handler := NewHandler(&fakeNode{})
 	for _, c := range []struct {
 		method, path, body string
 		expectedCode       int
 		expectedText       string
 	}{
-		{http.MethodGet, HealthPath, "", http.StatusOK, "ok"},
-		{http.MethodGet, ReadyPath, "", http.StatusServiceUnavailable, "waiting for 0.2"},
 		{http.MethodGet, powerLossPath, "", http.StatusMethodNotAllowed, ""},
 		{http.MethodPut, faultsPath, `{"disk": {"is_ful": true}}`, http.StatusBadRequest, "is_ful"},
 		{http.MethodGet, profilePath + "goroutine?debug=1", "", http.StatusOK, "goroutine profile"},

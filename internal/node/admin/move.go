@@ -94,6 +94,9 @@ type Mover interface {
 	ReadChunk(ctx context.Context, request ChunkRequest) ([]byte, error)
 }
 
+// IsReplicaCopyPath reports whether path is one from which a destination reads the files of its source.
+func IsReplicaCopyPath(path string) bool { return path == moveFilesPath || path == moveChunkPath }
+
 func addMoveRoutes(mux *http.ServeMux, node Mover) {
 	mux.Handle("GET "+PlacementPath, serveQuery(node.GetPlacement))
 	mux.Handle("POST "+moveMemoryPath, serveCommandWithBody(node.ShareMemory))

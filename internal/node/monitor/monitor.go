@@ -28,15 +28,15 @@ var ErrIncompatible = errors.New("incompatible node")
 type Monitor struct {
 	config atomic.Pointer[clusterfile.Config]
 	// mergeMutex serializes the changes of config.
-	mergeMutex sync.Mutex
-	token      string
-	httpClient *http.Client
+	mergeMutex  sync.Mutex
+	credentials *clusterfile.Credentials
+	httpClient  *http.Client
 }
 
 // New returns a monitor that authenticates with credentials. It connects on demand.
 func New(config *clusterfile.Config, credentials *clusterfile.Credentials) *Monitor {
 	httpTransport := &http.Transport{TLSClientConfig: credentials.DialTLS, IdleConnTimeout: time.Minute}
-	monitor := &Monitor{token: credentials.Token, httpClient: &http.Client{Transport: httpTransport}}
+	monitor := &Monitor{credentials: credentials, httpClient: &http.Client{Transport: httpTransport}}
 	monitor.config.Store(config)
 	return monitor
 }
@@ -55,7 +55,7 @@ func (m *Monitor) GetHolderClient(location placement.Location) admin.Client {
 }
 
 func (m *Monitor) newClient(httpAddress string) admin.Client {
-	return admin.Client{BaseURL: m.GetConfig().FormatURL(httpAddress), Token: m.token, HTTPClient: m.httpClient}
+	return admin.Client{BaseURL: m.GetConfig().FormatURL(httpAddress), Token: m.credentials.ReadToken(), HTTPClient: m.httpClient}
 }
 
 // GetStatus returns the status of node. It fails if another cluster, node or holder answers at its

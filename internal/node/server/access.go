@@ -1,8 +1,10 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -11,9 +13,9 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
-
-var roleNames = [...]string{wire.RoleRead: "read", wire.RoleWrite: "write", wire.RoleAdmin: "admin"}
 
 // errorWriter answers in the protocol of the request: gRPC, or else JSON.
 var errorWriter = connect.NewErrorWriter()
@@ -21,6 +23,8 @@ var errorWriter = connect.NewErrorWriter()
 func writeError(writer http.ResponseWriter, request *http.Request, code connect.Code, err error) {
 	_ = errorWriter.Write(writer, request, connect.NewError(code, err)) // It fails only if the client has disconnected.
 }
+
+var errTokenRevoked = errors.New("the token has been revoked; send the requests that have no result with another one")
 
 // requireRole passes to handler only the requests that have at least the role required, and that
 // no cross-origin page sent.
@@ -30,26 +34,65 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 			writeError(writer, request, connect.CodePermissionDenied, err)
 			return
 		}
-		switch role := s.getRole(request); {
-		case role == wire.RoleNone:
+		caller := s.authenticateRequest(request)
+		if caller != nil && required == wire.RoleAdmin {
+			s.logAdministrativeRequest(caller, request)
+		}
+		switch {
+		case required == wire.RoleNone:
+			handler.ServeHTTP(writer, request)
+		case caller == nil:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="Puckett: enter a token as the password"`)
-			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing or invalid token: send the header 'Authorization: Bearer TOKEN'"))
-		case role < required:
-			err := fmt.Errorf("%s requires the %s role, but the token has the %s role", request.URL.Path, roleNames[required], roleNames[role])
+			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing, invalid or revoked token: send the header 'Authorization: Bearer TOKEN'"))
+		case caller.Role < required:
+			err := fmt.Errorf("%s requires the %s role, but the token has the %s role", request.URL.Path, tokens.RoleNames[required], tokens.RoleNames[caller.Role])
 			writeError(writer, request, connect.CodePermissionDenied, err)
 		default:
+			if caller.Validity.Done() != nil {
+				request.Body = &revocableBody{ReadCloser: request.Body, validity: caller.Validity}
+			}
 			handler.ServeHTTP(writer, request)
 		}
 	})
 }
 
-// getRole gives the holder of the node key every role without a token, so that a rolling restart
-// can observe the nodes that still have the previous tokens.
-func (s *Server) getRole(request *http.Request) wire.Role {
+// authenticateRequest returns nil for a caller that has neither the node key nor a valid token.
+func (s *Server) authenticateRequest(request *http.Request) *tokens.Identity {
 	if request.TLS != nil && len(request.TLS.PeerCertificates) > 0 {
-		return wire.RoleAdmin
+		return tokens.NodeIdentity
 	}
-	return s.config.Credentials.GetRole(getToken(request))
+	return s.config.Credentials.AuthenticateToken(getToken(request))
+}
+
+// logAdministrativeRequest precedes the action, which may end the process. It omits the thousands of
+// requests with which a node copies a replica.
+func (s *Server) logAdministrativeRequest(caller *tokens.Identity, request *http.Request) {
+	if isToken := caller.Validity.Done() != nil; isToken || !admin.IsReplicaCopyPath(request.URL.Path) {
+		s.config.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", request.Method+" "+request.URL.Path,
+			"allowed", caller.Role == wire.RoleAdmin, "remote", request.RemoteAddr)
+	}
+}
+
+// revocableBody is the body of a request whose token can be revoked. It yields nothing that arrives later.
+type revocableBody struct {
+	io.ReadCloser
+	validity context.Context
+}
+
+func (b *revocableBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	if byteCount > 0 && b.validity.Err() != nil {
+		return 0, errTokenRevoked
+	}
+	return byteCount, err
+}
+
+// getValidity returns a context that ends when the token of the request with body is revoked.
+func getValidity(body io.Reader) context.Context {
+	if revocable, isRevocable := body.(*revocableBody); isRevocable {
+		return revocable.validity
+	}
+	return context.Background()
 }
 
 // getToken returns the bearer token or, for a browser, the password of basic authentication.

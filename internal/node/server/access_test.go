@@ -25,8 +25,9 @@ func listRoutes() []route {
 		{"GET", "/dashboard/main.js", wire.RoleRead},
 		{"GET", "/dashboard/overview", wire.RoleRead},
 		{"GET", "/metrics", wire.RoleRead},
-		{"GET", "/healthz", wire.RoleRead},
-		{"GET", "/readyz", wire.RoleRead},
+		{"GET", "/healthz", wire.RoleNone},
+		{"GET", "/readyz", wire.RoleNone},
+		{"GET", "/admin/credentials", wire.RoleRead},
 		{"GET", "/admin/status", wire.RoleRead},
 		{"POST", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", wire.RoleRead},
 		{"GET", "/admin/digest", wire.RoleAdmin},
@@ -51,7 +52,7 @@ func TestEveryRouteRequiresItsRole(t *testing.T) {
 	expectRoles(t, config, newEndpoint(t, config), listRoutes())
 	_, gateway := startGateway(t, testCluster)
 	expectRoles(t, config, gateway, slices.DeleteFunc(listRoutes(), func(r route) bool {
-		isAdministrative := strings.HasPrefix(r.path, "/admin/") && !strings.Contains(r.path, "pprof")
+		isAdministrative := strings.HasPrefix(r.path, "/admin/") && !strings.Contains(r.path, "pprof") && r.path != "/admin/credentials"
 		return isAdministrative || r.path == "/" || strings.HasPrefix(r.path, "/dashboard/")
 	}))
 }
@@ -69,7 +70,7 @@ func expectRoles(t *testing.T, config *clusterfile.Config, e endpoint, routes []
 	for authorization, role := range roles {
 		for _, route := range routes {
 			code, body := e.sendRequest(route.method, route.path, "{}", "Authorization: "+authorization)
-			if (code == 401) != (role == wire.RoleNone) || (code == 403) != (role != wire.RoleNone && role < route.role) || code == 404 {
+			if (code == 401) != (role == wire.RoleNone && role < route.role) || (code == 403) != (role != wire.RoleNone && role < route.role) || code == 404 {
 				t.Errorf("%+v with role %d: %d %.200s", route, role, code, body)
 			}
 		}
@@ -77,6 +78,29 @@ func expectRoles(t *testing.T, config *clusterfile.Config, e endpoint, routes []
 	e.baseURL = strings.Replace(e.baseURL, "https", "http", 1)
 	if code, body := e.sendRequest("GET", "/metrics", ""); code != 400 {
 		t.Errorf("request without TLS: %d %.200s, expected 400", code, body)
+	}
+}
+
+func TestProbesWithoutTokenRevealOnlyTheirStatus(t *testing.T) {
+	testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true})
+	config := testCluster.GetConfig()
+	credentials, err := config.LoadClientCredentials()
+	requireNoError(t, err)
+	_, gateway := startGateway(t, testCluster)
+	requireNoError(t, testCluster.Kill(1, 2))
+	for _, e := range []endpoint{newEndpoint(t, config), gateway} {
+		waitUntil(t, "the server is not ready", func() bool {
+			code, _ := e.sendRequest("GET", "/readyz", "")
+			return code == 503
+		})
+		for path, expected := range map[string]string{"/healthz": "ok\n", "/readyz": "not ready\n"} {
+			if _, body := e.sendRequest("GET", path, "", "Authorization: Bearer wrong"); body != expected {
+				t.Errorf("%s%s answers %q, expected %q", e.baseURL, path, body, expected)
+			}
+		}
+		if code, body := e.sendRequest("GET", "/readyz", "", "Authorization: Bearer "+credentials.Token); code != 503 || !strings.Contains(body, "is not ready: ") {
+			t.Errorf("%s/readyz with a token answers %d %q, expected 503 with the reason", e.baseURL, code, body)
+		}
 	}
 }
 

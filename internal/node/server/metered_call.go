@@ -147,6 +147,8 @@ func admitCall(ctx context.Context, spec connect.Spec, _ connect.Peer, header ht
 
 func convertReceiveError(err error) error {
 	switch {
+	case errors.Is(err, errTokenRevoked):
+		return connect.NewError(connect.CodeUnauthenticated, err)
 	case errors.Is(err, errRequestTooLarge):
 		return connect.NewError(connect.CodeResourceExhausted, err)
 	case errors.Is(err, session.ErrOverloaded):

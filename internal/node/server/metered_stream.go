@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -138,6 +139,9 @@ func (s *meteredStream) readMessage() ([]byte, error) {
 	}
 	for offset := copy(message, prefix[:]); offset < len(message); {
 		byteCount, err := s.source.Read(message[offset:])
+		if errors.Is(err, errTokenRevoked) {
+			return nil, err
+		}
 		if offset += byteCount; err != nil && offset < len(message) {
 			return nil, fmt.Errorf("the message ends after %d of %d bytes: %v", offset-grpcPrefixBytes, length, err) //nolint:errorlint // It must not be io.EOF.
 		}

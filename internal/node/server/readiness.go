@@ -3,16 +3,54 @@ package server
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 const (
 	readinessTimeout = 2 * time.Second
+	// minReadinessInterval limits the work that callers without a token can cause.
+	minReadinessInterval = 50 * time.Millisecond
 	// readinessPrefix selects the rows that a readiness check reads. Usually there are none.
 	readinessPrefix = "puckett/readiness"
 )
+
+func serveHealth(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }
+
+// newReadinessHandler gives the error of checkReadiness only to a caller that has a token. Concurrent
+// requests share one check.
+func (s *Server) newReadinessHandler(checkReadiness func(context.Context) error) http.HandlerFunc {
+	var group singleflight.Group
+	var nextCheckTime time.Time
+	return func(writer http.ResponseWriter, request *http.Request) {
+		_, err, _ := group.Do("", func() (any, error) {
+			time.Sleep(time.Until(nextCheckTime))
+			nextCheckTime = time.Now().Add(minReadinessInterval)
+			return nil, checkReadiness(context.Background())
+		})
+		switch {
+		case err == nil:
+			serveHealth(writer, request)
+		case s.authenticateRequest(request) == nil:
+			http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		default:
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		}
+	}
+}
+
+func checkNodeReadiness(ctx context.Context, node admin.Node) error {
+	status, err := node.GetStatus(ctx)
+	if err == nil && !status.IsReady {
+		return fmt.Errorf("node %s is not ready: %s", status.Address, status.Reason)
+	}
+	return err
+}
 
 // checkClusterAnswers succeeds once the leader of any shard has answered. A failed shard thus takes
 // no gateway out of service, but a gateway that is cut off or has wrong credentials is not ready.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
@@ -77,10 +79,10 @@ func addBatchMethods[Request, Response proto.Message](r methodRouter, batchProce
 func (s *Server) addNodeRoutes(node admin.Node) {
 	adminHandler := admin.NewHandler(node)
 	s.addRoute(admin.PathPrefix, wire.RoleAdmin, adminHandler)
-	for _, path := range []string{admin.StatusPath, admin.PlacementPath, admin.HealthPath, admin.ReadyPath} {
+	for _, path := range []string{admin.StatusPath, admin.PlacementPath} {
 		s.addRoute(path, wire.RoleRead, adminHandler)
 	}
-	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(append(s.service.metrics.getCollectors(), nodeCollector{node})...))
+	s.addMonitoringRoutes(func(ctx context.Context) error { return checkNodeReadiness(ctx, node) }, nodeCollector{node})
 
 	dashboard := newDashboard(s.service.monitor)
 	s.addRoute("GET /{$}", wire.RoleRead, dashboard)
@@ -88,11 +90,17 @@ func (s *Server) addNodeRoutes(node admin.Node) {
 }
 
 func (s *Server) addGatewayRoutes() {
-	adminHandler := admin.NewGatewayHandler(s.service.checkClusterAnswers)
-	s.addRoute(admin.PathPrefix, wire.RoleAdmin, adminHandler)
-	s.addRoute(admin.HealthPath, wire.RoleRead, adminHandler)
-	s.addRoute(admin.ReadyPath, wire.RoleRead, adminHandler)
-	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(s.service.metrics.getCollectors()...))
+	s.addRoute(admin.PathPrefix, wire.RoleAdmin, admin.NewProfileHandler())
+	s.addMonitoringRoutes(s.service.checkClusterAnswers)
+}
+
+// addMonitoringRoutes adds the probes, the status of the credentials, and the metrics of all servers and of collectors.
+func (s *Server) addMonitoringRoutes(checkReadiness func(context.Context) error, collectors ...prometheus.Collector) {
+	s.addRoute("GET "+admin.HealthPath, wire.RoleNone, http.HandlerFunc(serveHealth))
+	s.addRoute("GET "+admin.ReadyPath, wire.RoleNone, s.newReadinessHandler(checkReadiness))
+	s.addRoute("GET "+admin.CredentialsPath, wire.RoleRead, admin.NewCredentialsHandler(s.config.Credentials))
+	collectors = slices.Concat(collectors, s.service.metrics.getCollectors(), newCredentialCollectors(s.config))
+	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(collectors...))
 }
 
 func serveUnknownPath(writer http.ResponseWriter, request *http.Request) {

@@ -26,9 +26,8 @@ const (
 
 // Config describes a server.
 type Config struct {
-	Cluster *clusterfile.Config
-	// Credentials are a node's.
-	Credentials *clusterfile.Credentials
+	Cluster     *clusterfile.Config
+	Credentials *clusterfile.ServerCredentials
 	Self        wire.Address
 	// Node is nil for a gateway.
 	Node   admin.Node
@@ -55,8 +54,8 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, mux: http.NewServeMux(),
 		service: &storeService{
-			token: config.Credentials.Token, loopCount: config.LoopCount, isGateway: config.Node == nil,
-			monitor: monitor.New(config.Cluster, config.Credentials), metrics: newCallMetrics(), draining: draining,
+			credentials: &config.Credentials.Credentials, loopCount: config.LoopCount, isGateway: config.Node == nil,
+			monitor: monitor.New(config.Cluster, &config.Credentials.Credentials), metrics: newCallMetrics(), draining: draining,
 		},
 	}
 	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.

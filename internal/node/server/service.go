@@ -16,6 +16,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/internal/node/monitor"
 	"github.com/puckett-rail/puckett/kv"
@@ -38,7 +39,7 @@ type storeService struct {
 	monitor *monitor.Monitor
 	// refreshTime is when ListNodes last asked the nodes for moves, in Unix milliseconds.
 	refreshTime atomic.Int64
-	token       string
+	credentials *clusterfile.Credentials
 	loopCount   int
 	isGateway   bool
 	metrics     *callMetrics
@@ -68,8 +69,12 @@ func (s *storeService) getClient() (*client.Client, error) {
 		return nil, client.ErrClosed
 	}
 	if s.client == nil {
+		config := client.Config{TokenFile: s.credentials.TokenPath, LoopCount: s.loopCount, MaxQueuedBytes: maxForwardedBytes}
+		if s.credentials.DialTLS != nil {
+			config.GetNodeCertificate = s.credentials.DialTLS.GetClientCertificate
+		}
 		var err error
-		if s.client, err = client.Open(s.monitor.GetConfig().Path, client.Config{Token: s.token, LoopCount: s.loopCount, MaxQueuedBytes: maxForwardedBytes}); err != nil {
+		if s.client, err = client.Open(s.monitor.GetConfig().Path, config); err != nil {
 			return nil, err
 		}
 	}
@@ -112,6 +117,8 @@ func convertError(err error) *connect.Error {
 		return converted
 	case isRefused, errors.Is(err, client.ErrClosed):
 		return connect.NewError(connect.CodeUnavailable, err)
+	case errors.Is(err, client.ErrDenied):
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the nodes refuse this server's own credentials: %w", err))
 	case errors.Is(err, context.Canceled):
 		return connect.NewError(connect.CodeCanceled, err)
 	default:

@@ -60,6 +60,7 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 	receiving, stopReceiving := context.WithCancelCause(ctx)
 	defer stopReceiving(nil)
 	defer context.AfterFunc(s.service.draining, func() { stopReceiving(connect.NewError(connect.CodeUnavailable, errShuttingDown)) })()
+	defer context.AfterFunc(getValidity(s.meter.source), func() { stopReceiving(convertReceiveError(errTokenRevoked)) })()
 	context.AfterFunc(receiving, s.meter.interruptReceive)
 	receiveResult := make(chan error, 1)
 	go func() { receiveResult <- s.receiveRequests(receiving) }()

@@ -78,16 +78,18 @@ func (i *installation) killLaterHolders() {
 }
 
 func (i *installation) runCommand(subcommand string, arguments ...string) (output string, err error) {
-	arguments = append([]string{"cluster", subcommand, i.directory}, arguments...)
+	arguments = slices.Concat([]string{"cluster"}, strings.Fields(subcommand), []string{i.directory}, arguments)
 	content, err := exec.CommandContext(newContext(i.t), clustertest.GetExecutable(i.t), arguments...).CombinedOutput()
 	return string(content), err
 }
 
-func (i *installation) requireCommand(subcommand string, arguments ...string) {
+func (i *installation) requireCommand(subcommand string, arguments ...string) (output string) {
 	i.t.Helper()
-	if output, err := i.runCommand(subcommand, arguments...); err != nil {
+	output, err := i.runCommand(subcommand, arguments...)
+	if err != nil {
 		i.t.Fatalf("cluster %s %q: %v\n%s", subcommand, arguments, err, output)
 	}
+	return output
 }
 
 func (i *installation) expectFailure(expectedText, subcommand string, arguments ...string) {

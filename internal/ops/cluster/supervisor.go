@@ -29,7 +29,7 @@ type CredentialsKind int
 const (
 	// ClientCredentials is a token.
 	ClientCredentials CredentialsKind = iota
-	// NodeCredentials is the node certificate, which also reaches nodes that have earlier tokens.
+	// NodeCredentials is the node certificate, which does not depend on the tokens that a node accepts.
 	NodeCredentials
 	// NoCredentials is for signalling processes, which must be possible while the credentials are invalid.
 	NoCredentials
@@ -38,7 +38,11 @@ const (
 func (k CredentialsKind) loadCredentials(config *clusterfile.Config) (*clusterfile.Credentials, error) {
 	switch k {
 	case NodeCredentials:
-		return config.LoadNodeCredentials()
+		credentials, err := config.LoadNodeCredentials(nil)
+		if err != nil {
+			return nil, err
+		}
+		return &credentials.Credentials, nil
 	case NoCredentials:
 		return &clusterfile.Credentials{}, nil
 	default:

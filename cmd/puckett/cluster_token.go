@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/monitor"
+)
+
+// credentialsAction is the body of a command that works on the credentials of a cluster. arguments follow DIR.
+type credentialsAction func(command *cobra.Command, config *clusterfile.Config, arguments []string) error
+
+func newCredentialsCommand(use, summary string, action credentialsAction) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: summary, Args: requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := clusterfile.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			if !config.IsSecure() {
+				return fmt.Errorf("%s has no credentials_directory, so the cluster uses neither tokens nor certificates", config.Path)
+			}
+			return action(command, config, arguments[1:])
+		},
+	}
+}
+
+func newClusterTokenCommand() *cobra.Command {
+	return newCommandGroup("token", "Add, list and revoke tokens while the cluster serves", newTokenAddCommand(), newTokenListCommand(), newTokenRevokeCommand())
+}
+
+// openNodeMonitor authenticates with the node key, so that it does not depend on the tokens.
+func openNodeMonitor(ctx context.Context, config *clusterfile.Config) (*monitor.Monitor, error) {
+	credentials, err := config.LoadNodeCredentials(nil)
+	if err != nil {
+		return nil, err
+	}
+	clusterMonitor := monitor.New(config, &credentials.Credentials)
+	clusterMonitor.RefreshPlacement(ctx)
+	return clusterMonitor, nil
+}
+
+func newTokenAddCommand() *cobra.Command {
+	var roleName string
+	command := newCredentialsCommand("add DIR NAME", "Create a token, and print its secret once",
+		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
+			secret, err := config.GetTokenDirectory().AddToken(arguments[0], roleName)
+			if err != nil {
+				return err
+			}
+			if len(config.GetHosts()) > 1 {
+				fmt.Fprintf(command.ErrOrStderr(), "Copy %s to every host and gateway before a client uses the token.\n", config.GetTokenDirectory().GetListPath())
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), secret)
+			return err
+		})
+	command.Flags().StringVar(&roleName, "role", "", "read, write or admin")
+	return command
+}
+
+func newTokenListCommand() *cobra.Command {
+	return newCredentialsCommand("list DIR", "List the tokens, and the hosts whose running nodes accept each",
+		func(command *cobra.Command, config *clusterfile.Config, _ []string) error {
+			clusterMonitor, err := openNodeMonitor(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			entries, err := config.GetTokenDirectory().ListEntries()
+			if err != nil {
+				return err
+			}
+			nodes := clusterMonitor.QueryCredentials(command.Context())
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NAME\tROLE\tSTATE\tACCEPTED ON")
+			for _, entry := range entries {
+				state := "active"
+				if entry.IsRevoked {
+					state = "revoked"
+				}
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", entry.Name, entry.Role, state, formatAcceptingHosts(nodes, entry.Name))
+			}
+			return table.Flush()
+		})
+}
+
+func formatAcceptingHosts(nodes []monitor.NodeCredentials, name string) string {
+	return monitor.FormatHosts(nodes, func(node monitor.NodeCredentials) bool { return node.AcceptsToken(name) })
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	var timeout time.Duration
+	command := newCredentialsCommand("revoke DIR NAME", "Revoke a token; exit with 1 while a node still accepts it",
+		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
+			clusterMonitor, err := openNodeMonitor(command.Context(), config)
+			if err != nil {
+				return err
+			}
+			name, directory := arguments[0], config.GetTokenDirectory()
+			if err := directory.RevokeToken(name); err != nil {
+				return err
+			}
+			answerCount, acceptingHosts := waitUntilTokenRefused(command.Context(), clusterMonitor, name, timeout)
+			if acceptingHosts != "" {
+				err = fmt.Errorf("nodes on %s still accept token %q: copy %s to them and to every gateway, and run this command again", acceptingHosts, name, directory.GetListPath())
+			}
+			if err = errors.Join(err, command.Context().Err()); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Revoked token %q. %d nodes refuse it.\n", name, answerCount)
+			if silentCount := len(config.Nodes) - answerCount; silentCount > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "%d nodes did not answer. They refuse it once their host has %s.\n", silentCount, directory.GetListPath())
+			}
+			return nil
+		})
+	command.Flags().DurationVar(&timeout, "timeout", 5*time.Second, "longest wait for the nodes to refuse the token")
+	return command
+}
+
+// waitUntilTokenRefused returns the hosts whose nodes accept the token called name after timeout.
+func waitUntilTokenRefused(ctx context.Context, clusterMonitor *monitor.Monitor, name string, timeout time.Duration) (answerCount int, acceptingHosts string) {
+	const pollInterval = 100 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; {
+		nodes := clusterMonitor.QueryCredentials(ctx)
+		acceptingHosts = formatAcceptingHosts(nodes, name)
+		if acceptingHosts == "" || time.Now().After(deadline) || retry.Sleep(ctx, pollInterval) != nil {
+			return len(nodes), acceptingHosts
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package clusterfile
+
+import (
+	"crypto/tls"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// newStandardTLS returns the settings of an HTTPS client that has the current CA file, and whose clock is ahead by offset.
+func newStandardTLS(t *testing.T, config *Config, serverName string, offset time.Duration) *tls.Config {
+	verifier, err := config.loadVerifier()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &tls.Config{RootCAs: verifier.authorities, ServerName: serverName, Time: func() time.Time { return time.Now().Add(offset) }}
+}
+
+func TestRenewalOutlastsTheCAAndKeepsEarlierCopiesValid(t *testing.T) {
+	config, node := newSecureConfig(t)
+	earlierTLS := newStandardTLS(t, config, "localhost", 0)
+	peer, err := config.LoadNodeCredentials(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expiry := time.Now().Add(20 * year).Truncate(time.Second)
+	if isCAExtended, err := config.RenewNodeCertificate(expiry); !isCAExtended || err != nil {
+		t.Fatalf("isCAExtended is %t with the error %v", isCAExtended, err)
+	}
+	// Adding a host keeps the expiry.
+	if err := config.IssueNodeCertificate(); err != nil {
+		t.Fatal(err)
+	}
+	node.reloadFiles()
+	if status := node.GetStatus(); !status.CertificateExpiry.Equal(expiry) || !status.CAExpiry.Equal(expiry) {
+		t.Errorf("the status is %+v, expected the expiry %v", status, expiry)
+	}
+	for name, pair := range map[string][2]*tls.Config{
+		"a client with the earlier CA file": {earlierTLS, node.ListenTLS},
+		"a client in 15 years":              {newStandardTLS(t, config, "127.0.0.1", 15*year), node.ListenTLS},
+		"a peer with the earlier files":     {peer.DialTLS, node.ListenTLS},
+		"the node, with such a peer":        {node.DialTLS, peer.ListenTLS},
+	} {
+		if _, err := runHandshake(pair[0], pair[1]); err != nil {
+			t.Errorf("handshake of %s: %v", name, err)
+		}
+	}
+}
+
+func TestInvalidCertificateBlocksNeitherHandshakesNorRevocations(t *testing.T) {
+	config, node := newSecureConfig(t)
+	other, _ := newSecureConfig(t)
+	for _, name := range []string{nodeCertificateFile, nodeKeyFile} {
+		if err := os.Rename(other.getCredentialPath(name), config.getCredentialPath(name)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := config.GetTokenDirectory().RevokeToken("write"); err != nil {
+		t.Fatal(err)
+	}
+	node.reloadFiles()
+	if status := node.GetStatus(); !strings.Contains(status.ReloadError, "is not valid for cluster") || len(status.TokenNames) != 2 || status.CertificateExpiry.IsZero() {
+		t.Errorf("the status is %+v, expected an error, two tokens and the earlier expiry", status)
+	}
+	if isNode, err := runHandshake(node.DialTLS, node.ListenTLS); !isNode || err != nil {
+		t.Errorf("the handshake has isNode %t and the error %v", isNode, err)
+	}
+}
+
+func TestGatewayCertificateIsNotThatOfANode(t *testing.T) {
+	config, node := newSecureConfig(t)
+	certificatePath, keyPath := filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
+	expiry := time.Now().Add(time.Hour)
+	_, err := config.IssueGatewayCertificate([]string{strings.ToUpper(config.getServerName())}, expiry, certificatePath, keyPath)
+	expectError(t, err, "reserved")
+	if _, err := config.IssueGatewayCertificate([]string{"api.example"}, expiry, certificatePath, keyPath); err != nil {
+		t.Fatal(err)
+	}
+	gateway, err := config.LoadGatewayCredentials(certificatePath, keyPath, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := runHandshake(newStandardTLS(t, config, "api.example", 0), gateway.ListenTLS); err != nil {
+		t.Errorf("handshake of an HTTPS client: %v", err)
+	}
+	if _, err := runHandshake(node.DialTLS, gateway.ListenTLS); err == nil {
+		t.Error("a node accepted the gateway's certificate from a server")
+	}
+	gateway.DialTLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return gateway.certificate.Load(), nil }
+	if isNode, _ := runHandshake(gateway.DialTLS, node.ListenTLS); isNode {
+		t.Error("a node accepted the gateway's certificate from a client")
+	}
+}
