@@ -26,8 +26,10 @@ type searchOperation struct {
 	items []searchItem
 	// finalRow is set instead of step.
 	finalRow *history.Row
-	// hasSucceeded is true once the search has found a state that allows the operation.
-	hasSucceeded bool
+	// isReached is true once the search has tried the operation, and hasSucceeded once a state has allowed it.
+	isReached, hasSucceeded bool
+	// index identifies the operation in the searches of a shrinker.
+	index int
 }
 
 type searchItem struct {
@@ -169,6 +171,7 @@ func (s *search) applyTransition(state []history.Row, operation *searchOperation
 	if s.transitionCount++; s.exceedsLimits() {
 		return false, nil
 	}
+	operation.isReached = true
 	next, isCopied := state, false
 	for _, item := range operation.items {
 		index := s.keyIndexes[item.key]
@@ -198,8 +201,8 @@ func (o *searchOperation) applyItem(item searchItem, row *history.Row) bool {
 	return o.step.applyToKey(item.key, item.item, row) == nil
 }
 
-// reportSearch names the operation at which the search stopped: the first to complete among those
-// that no state allowed, unless the search did not reach one.
+// reportSearch dates the violation by the operation at which the search stopped: the first to complete
+// among those that no state allowed, unless the search did not reach one.
 func (w *worker) reportSearch(s *search) {
 	blockedOperation := s.latestFailure
 	for _, operation := range s.operations {
@@ -208,10 +211,5 @@ func (w *worker) reportSearch(s *search) {
 		}
 	}
 	summary := fmt.Sprintf("no strictly serializable order exists for the %d operations connected to key %q", len(s.operations), blockedOperation.items[0].key)
-	w.reportViolation(PropertyCrossCheck, blockedOperation.getInterval(), summary, func() []string {
-		if blockedOperation.finalRow != nil {
-			return []string{"the search stops at the final row: " + describeRow(*blockedOperation.finalRow)}
-		}
-		return []string{"the search stops at: " + describeCall(blockedOperation.step.Record)}
-	})
+	w.reportViolation(PropertyCrossCheck, blockedOperation.getInterval(), summary, func() []string { return describeCounterexample(s) })
 }
