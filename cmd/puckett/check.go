@@ -9,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/report"
+	"github.com/puckett-rail/puckett/internal/tester/runner"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -47,7 +48,8 @@ func checkHistoryFiles(paths []string) (*report.Report, error) {
 	}
 	merged, start := history.Merge(parts...), time.Now()
 	checked := checker.Check(merged, checker.Options{CrossCheck: true})
-	result := &report.Report{Workload: merged.Metadata.Name}
-	result.SetCheckResult(merged, checked, time.Since(start))
+	checkDuration := time.Since(start)
+	result := &report.Report{Workload: merged.Metadata.Name, Streams: runner.MeasureHistory(merged)}
+	result.SetCheckResult(merged, checked, checkDuration)
 	return result, nil
 }

@@ -31,6 +31,8 @@ func (a *Assets) Add(other Assets, multiplier int64) {
 type Config struct {
 	// Name identifies the run in reports.
 	Name string
+	// Timeout is that of the clients. Reports count it as the latency of a call without an answer.
+	Timeout time.Duration
 	// ListPrefix, if not empty, starts the keys of append-only lists: each write to one follows a
 	// read of it in the same Transact, and stores a value that the key never had before.
 	ListPrefix string
@@ -79,10 +81,11 @@ type Backup struct {
 
 // Metadata is the part of a history that is not in chunks.
 type Metadata struct {
-	Name          string `json:"name"`
-	ListPrefix    string `json:"list_prefix"`
-	HasAssets     bool   `json:"has_assets"`
-	HasFinalState bool   `json:"has_final_state"`
+	Name          string        `json:"name"`
+	Timeout       time.Duration `json:"timeout_ns"`
+	ListPrefix    string        `json:"list_prefix"`
+	HasAssets     bool          `json:"has_assets"`
+	HasFinalState bool          `json:"has_final_state"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`
 	InitialRanges  []InitialRange `json:"initial_ranges"`
@@ -106,6 +109,7 @@ func New(config Config) *History {
 	return &History{
 		Metadata: Metadata{
 			Name:           config.Name,
+			Timeout:        config.Timeout,
 			ListPrefix:     config.ListPrefix,
 			HasAssets:      config.GetAssets != nil,
 			GeneratorCount: 1,
@@ -161,7 +165,7 @@ func Merge(histories ...*History) *History {
 
 func (m *Metadata) mergePart(part *Metadata) {
 	if m.GeneratorCount == 0 {
-		m.Name, m.ListPrefix, m.HasAssets = part.Name, part.ListPrefix, part.HasAssets
+		m.Name, m.Timeout, m.ListPrefix, m.HasAssets = part.Name, part.Timeout, part.ListPrefix, part.HasAssets
 	}
 	m.HasFinalState = m.HasFinalState || part.HasFinalState
 	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)

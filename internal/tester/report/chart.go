@@ -4,19 +4,19 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/history"
 )
 
-// The geometry of the charts, in SVG user units. page.html has the same numbers.
+// The geometry of the charts. page.html has the same numbers. X is in percent and Y in pixels, so that
+// the labels keep their size at any width.
 const (
-	plotLeft       = 130
-	plotWidth      = 850
+	plotWidth      = 100
 	plotTop        = 10
 	plotHeight     = 200
-	faultRowHeight = 18
+	faultRowHeight = 32
 	// colorCount is the number of series colors in page.css.
 	colorCount = 10
 )
@@ -89,10 +89,10 @@ func getTickStep(extent, tickCount float64) float64 {
 	}
 }
 
-func roundCoordinate(coordinate float64) float64 { return math.Round(coordinate*10) / 10 }
+func roundCoordinate(coordinate float64) float64 { return math.Round(coordinate*100) / 100 }
 
 func (t *timeline) getX(seconds float64) float64 {
-	return roundCoordinate(plotLeft + plotWidth*min(max(seconds/t.durationSeconds, 0), 1))
+	return roundCoordinate(plotWidth * min(max(seconds/t.durationSeconds, 0), 1))
 }
 
 // getY converts a fraction of the value axis to a coordinate.
@@ -150,7 +150,7 @@ func (t *timeline) formatPath(seconds []Second, getFraction func(Second) float64
 
 // addFaults gives each kind of fault one row.
 func (t *timeline) addFaults(r *Report) {
-	const minWidth = 2
+	const minWidth = 0.5
 	for _, fault := range r.Faults {
 		if fault.Error != "" {
 			continue
@@ -163,8 +163,15 @@ func (t *timeline) addFaults(r *Report) {
 		start, end := t.getX(fault.Start.Seconds()), t.getX(fault.End.Seconds())
 		t.Faults = append(t.Faults, faultMark{
 			X: start, Y: t.FaultRows[row].Position, Width: roundCoordinate(max(end-start, minWidth)), IsShaded: fault.Kind != checker.ClockSkewKind,
-			Title: fault.Kind + " " + fault.Target + ", " + strconv.Itoa(len(fault.Nodes)) + " nodes",
+			Title: describeFault(fault),
 		})
 	}
 	t.FaultsHeight = len(t.FaultRows) * faultRowHeight
+}
+
+func describeFault(fault history.Fault) string {
+	if fault.Kind == history.ExternalFaultKind {
+		return "faults from outside, at unknown times in this period"
+	}
+	return fmt.Sprintf("%s %s, %d nodes", fault.Kind, fault.Target, len(fault.Nodes))
 }

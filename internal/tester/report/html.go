@@ -7,8 +7,10 @@ import (
 	"html/template"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/history"
 )
 
 var (
@@ -95,13 +97,35 @@ func (r *Report) describeAvailability(p *promise) {
 	for _, stream := range r.Streams {
 		offered, committed, rejected = offered+stream.ReachableOffered, committed+stream.ReachableCommitted, rejected+stream.Rejected
 	}
-	if r.FaultsInjected == 0 || offered == 0 {
+	switch underFaults := r.sumSecondsUnderFaults(); {
+	case underFaults.Offered+underFaults.Committed == 0:
 		p.Note = "No requests ran under faults."
-		return
+	case offered == 0 || r.hasExternalFaults():
+		p.Verdict = verdictMeasured
+		p.Note = fmt.Sprintf("In the seconds with faults, %s requests arrived and %s committed. The record does not show which of them were reachable.",
+			formatCount(underFaults.Offered), formatCount(underFaults.Committed))
+	default:
+		p.Verdict = verdictMeasured
+		p.Note = fmt.Sprintf("%s of %s reachable requests committed (%.2f%%), and the run had %s rejections. The longest shard stall was %.0f ms.",
+			formatCount(committed), formatCount(offered), 100*float64(committed)/float64(offered), formatCount(rejected), r.MaxShardStallMS)
 	}
-	p.Verdict = verdictMeasured
-	p.Note = fmt.Sprintf("%s of %s reachable requests committed (%.2f%%), and the run had %s rejections. The longest shard stall was %.0f ms.",
-		formatCount(committed), formatCount(offered), 100*float64(committed)/float64(offered), formatCount(rejected), r.MaxShardStallMS)
+}
+
+// sumSecondsUnderFaults adds the counts of all seconds that overlap a fault that took effect.
+func (r *Report) sumSecondsUnderFaults() (sum Second) {
+	for _, stream := range r.Streams {
+		for _, second := range stream.Timeline {
+			start := time.Duration(second.Second) * time.Second
+			if slices.ContainsFunc(r.Faults, func(f history.Fault) bool { return f.Error == "" && f.Start < start+time.Second && start <= f.End }) {
+				sum.Offered, sum.Committed = sum.Offered+second.Offered, sum.Committed+second.Committed
+			}
+		}
+	}
+	return sum
+}
+
+func (r *Report) hasExternalFaults() bool {
+	return slices.ContainsFunc(r.Faults, func(fault history.Fault) bool { return fault.Kind == history.ExternalFaultKind })
 }
 
 func (r *Report) describeClockSkew(p *promise) {
@@ -112,6 +136,8 @@ func (r *Report) describeClockSkew(p *promise) {
 		}
 	}
 	switch {
+	case skewCount == 0 && r.hasExternalFaults():
+		p.Note = "The run skewed no clock, and its external faults are unknown."
 	case skewCount == 0:
 		p.Note = "No clock was skewed."
 	case r.Verdict == checker.VerdictPass:

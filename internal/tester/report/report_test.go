@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/tester/browsertest"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
@@ -30,7 +31,7 @@ func buildReport(key string, isDurable bool) *Report {
 	recorded.AddFault(history.Fault{Kind: checker.ClockSkewKind, Start: 5 * time.Second, End: 6 * time.Second})
 	r := &Report{Workload: "sample", Streams: map[string]*Stream{"buyers": {
 		Offered: 1234567, ReachableOffered: 4, ReachableCommitted: 3,
-		Timeline: []Second{{Second: 0, Offered: 10, Committed: 10, P99MS: 10}, {Second: 1}, {Second: 9, Offered: 10, Committed: 5, P99MS: 100}},
+		Timeline: []Second{{Second: 0, Offered: 10, Committed: 10, P99MS: 10}, {Second: 1}, {Second: 2, Offered: 4}, {Second: 9, Offered: 10, Committed: 5, P99MS: 100}},
 	}}}
 	r.SetCheckResult(recorded, checker.Check(recorded, checker.Options{}), time.Second)
 	return r
@@ -111,10 +112,29 @@ func TestPromiseHasItsWorstVerdict(t *testing.T) {
 
 func TestTimelinePositionsValuesAndFaults(t *testing.T) {
 	actual := buildReport("k", true).buildTimeline()
-	if path, expected := actual.Charts[1].Series[0].Path, "M172.5 110h0M937.5 10h0"; path != expected {
+	if path, expected := actual.Charts[1].Series[0].Path, "M5 110h0M95 10h0"; path != expected {
 		t.Errorf("latency path is %q, expected %q", path, expected)
 	}
-	if mark := actual.Faults[0]; mark.X != 300 || mark.Width != 170 || !mark.IsShaded || actual.Faults[1].IsShaded {
-		t.Errorf("fault marks are %+v, expected only the first shaded, at 300 with width 170", actual.Faults)
+	if mark := actual.Faults[0]; mark.X != 20 || mark.Width != 20 || !mark.IsShaded || actual.Faults[1].IsShaded {
+		t.Errorf("fault marks are %+v, expected only the first shaded, at 20 with width 20", actual.Faults)
 	}
+}
+
+func TestExternalFaultsCountAsFaults(t *testing.T) {
+	r := buildReport("k", true)
+	r.Faults, r.FaultsInjected = []history.Fault{{Kind: history.ExternalFaultKind, Target: "unknown", End: 10 * time.Second}}, 0
+	requireSubstrings(t, saveAndRead(t, r.SaveHTML), "24 requests arrived and 15 committed", "its external faults are unknown", "Longest resolution after healing")
+	r.Faults = nil
+	requireSubstrings(t, saveAndRead(t, r.SaveHTML), "No requests ran under faults.", "No clock was skewed.")
+}
+
+func TestHTMLIsLegibleOnAPhone(t *testing.T) {
+	page := browsertest.NewPage(t, browsertest.PhoneWidth)
+	r, path := buildReport("k", false), filepath.Join(t.TempDir(), "report.html")
+	r.Streams["buyers"].Timeline = append(r.Streams["buyers"].Timeline, Second{Second: 119, Offered: 1_000_000, P99MS: 30_000})
+	if err := r.SaveHTML(path); err != nil {
+		t.Fatal(err)
+	}
+	page.OpenURL("file://" + path)
+	page.RequireLegibleCharts()
 }

@@ -49,12 +49,15 @@ func (r *Report) getStreamNames() []string { return slices.Sorted(maps.Keys(r.St
 func (r *Report) getStreamTable() [][]string {
 	rows := [][]string{{"stream", "offered", "committed", "rejected", "refused", "unknown", "committed/s", "p50 ms", "p99 ms", "max ms", "attempts"}}
 	for _, name := range r.getStreamNames() {
-		stream := r.Streams[name]
+		stream, attempts := r.Streams[name], "-"
+		if stream.MeanAttempts > 0 {
+			attempts = fmt.Sprintf("%.2f", stream.MeanAttempts)
+		}
 		rows = append(rows, []string{
 			name, formatCount(stream.Offered), formatCount(stream.Committed), formatCount(stream.Rejected),
 			formatCount(stream.Refused), formatCount(stream.Unknown), formatCount(int64(stream.CommittedPerSecond + 0.5)),
 			fmt.Sprintf("%.1f", stream.P50MS), fmt.Sprintf("%.1f", stream.P99MS), fmt.Sprintf("%.1f", stream.MaxMS),
-			fmt.Sprintf("%.2f", stream.MeanAttempts),
+			attempts,
 		})
 	}
 	return rows
@@ -94,7 +97,7 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.PeakMemoryBytes > 0, "Peak node memory", fmt.Sprintf("%.2f GiB", float64(r.PeakMemoryBytes)/(1<<30)))
 	addFigure(r.HotWriteFraction > 0, "Writes to the hottest 0.01% of keys", fmt.Sprintf("%.1f%%", 100*r.HotWriteFraction))
 	addFigure(r.FaultsInjected > 0, "Faults injected", strconv.Itoa(r.FaultsInjected))
-	addFigure(r.FaultsInjected > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", r.MaxResolveAfterHealMS))
+	addFigure(r.FaultsInjected > 0 || r.hasExternalFaults(), "Longest resolution after healing", fmt.Sprintf("%.0f ms", r.MaxResolveAfterHealMS))
 	addFigure(r.LeaderChanges > 0, "Leader changes", strconv.Itoa(r.LeaderChanges))
 	addFigure(r.MaxShardStallMS > 0, "Longest shard stall", fmt.Sprintf("%.0f ms (shard %d, from %.1f s)", r.MaxShardStallMS, r.StalledShard, r.StallStartSeconds))
 	addFigure(r.MaxGeneratorLagMS > 0, "Longest generator lag", fmt.Sprintf("%.1f ms", r.MaxGeneratorLagMS))

@@ -53,23 +53,9 @@ func newStatistics(plan *workload.Plan) *statistics {
 func (s *statistics) addAnswer(c *call, shards []keyspace.ShardID, isReachable bool) {
 	stream, status := &s.streams[c.request.Number.GetStreamIndex()], c.outcome.Status
 	// Latency counts from the scheduled arrival, so a generator that falls behind hides no delay.
-	latency := c.interval.Completed - c.dueTime
-	isAnswered := status == kv.StatusCommitted || status == kv.StatusRejected
-	if !isAnswered {
-		latency = max(latency, s.timeout)
-	}
+	latency := stream.addOutcome(c.dueTime, c.interval.Completed, &c.outcome, s.timeout, isReachable)
 	s.lastAnswerTime = max(s.lastAnswerTime, c.interval.Completed)
-	stream.statusCounts[status]++
-	stream.attemptSum += int64(max(c.outcome.AttemptCount, 1))
-	stream.maxAttempts = max(stream.maxAttempts, c.outcome.AttemptCount, 1)
 	stream.shardSum += int64(len(shards))
-	stream.addLatencies(c.dueTime, latency, 1, isReachable)
-	switch status {
-	case kv.StatusCommitted:
-		stream.addCommit(c.interval.Completed, isReachable)
-	case kv.StatusRefused:
-		stream.refusalCounts[c.outcome.Refusal]++
-	}
 	if c.request.Stream.Kind.IsRead() {
 		return
 	}
@@ -80,10 +66,33 @@ func (s *statistics) addAnswer(c *call, shards []keyspace.ShardID, isReachable b
 		if isReachable {
 			s.shards[shard].waiting.addRange(c.dueTime, c.dueTime+latency)
 		}
-		if isAnswered {
+		if isAnswered(status) {
 			s.shards[shard].progress.addRange(c.interval.Completed, c.interval.Completed)
 		}
 	}
+}
+
+func isAnswered(status kv.Status) bool {
+	return status == kv.StatusCommitted || status == kv.StatusRejected
+}
+
+// addOutcome returns the latency that it counts, which is at least timeout for a request without an answer.
+func (s *streamStatistics) addOutcome(arrival, completed time.Duration, outcome *kv.Outcome, timeout time.Duration, isReachable bool) time.Duration {
+	latency := completed - arrival
+	if !isAnswered(outcome.Status) {
+		latency = max(latency, timeout)
+	}
+	s.statusCounts[outcome.Status]++
+	s.attemptSum += int64(max(outcome.AttemptCount, 1))
+	s.maxAttempts = max(s.maxAttempts, outcome.AttemptCount, 1)
+	s.addLatencies(arrival, latency, 1, isReachable)
+	switch outcome.Status {
+	case kv.StatusCommitted:
+		s.addCommit(completed, isReachable)
+	case kv.StatusRefused:
+		s.refusalCounts[outcome.Refusal]++
+	}
+	return latency
 }
 
 // addUnbuiltRefusal counts a request that the SDK refused by its ID alone.
