@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -20,8 +19,17 @@ const exportFileMode = 0o600
 type exportFlags struct {
 	clientFlags
 	formatName string
+	delimiter  string
 	prefix     string
 	overwrites bool
+}
+
+func (f *exportFlags) newWriter(path string) (rowfile.Writer, error) {
+	format, err := rowfile.SelectFormat(f.formatName, path)
+	if err != nil {
+		return rowfile.Writer{}, err
+	}
+	return rowfile.NewWriter(format, f.delimiter)
 }
 
 func newExportCommand() *cobra.Command {
@@ -31,21 +39,22 @@ func newExportCommand() *cobra.Command {
 			if len(arguments) > 0 && arguments[0] != "-" {
 				return exportToFile(command, c, arguments[0], &flags)
 			}
-			format, err := rowfile.SelectFormat(cmp.Or(flags.formatName, string(rowfile.FormatJSONLines)), "")
+			writer, err := flags.newWriter("." + string(rowfile.FormatJSONLines))
 			if err == nil {
-				_, err = bulk.Export(command.Context(), c, command.OutOrStdout(), bulk.ExportOptions{Format: format, Prefix: flags.prefix})
+				_, err = bulk.Export(command.Context(), c, command.OutOrStdout(), bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
 			}
 			return err
 		})
 	command.Long = command.Short + ".\n\nAn export is not a snapshot: use 'puckett backup' for a consistent copy of a cluster under load."
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension, and jsonl for standard output)")
+	command.Flags().StringVar(&flags.delimiter, "delimiter", "", "',' (default) or ';', which a spreadsheet expects where the decimal separator is a comma")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the keys with this prefix")
 	command.Flags().BoolVar(&flags.overwrites, "overwrite", false, "replace FILE if it exists")
 	return command
 }
 
 func exportToFile(command *cobra.Command, c *client.Client, path string, flags *exportFlags) error {
-	format, err := rowfile.SelectFormat(flags.formatName, path)
+	writer, err := flags.newWriter(path)
 	if err != nil {
 		return err
 	}
@@ -57,7 +66,7 @@ func exportToFile(command *cobra.Command, c *client.Client, path string, flags *
 	reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Exporting", -1)
 	var rowCount int
 	err = fileutil.ReplaceFile(path, exportFileMode, func(output io.Writer) (err error) {
-		rowCount, err = bulk.Export(command.Context(), c, output, bulk.ExportOptions{Format: format, Prefix: flags.prefix, OnProgress: reportProgress})
+		rowCount, err = bulk.Export(command.Context(), c, output, bulk.ExportOptions{Writer: writer, Prefix: flags.prefix, OnProgress: reportProgress})
 		return err
 	})
 	stopProgress()

@@ -19,7 +19,7 @@ const bulkLoopCount = 4
 type importFlags struct {
 	clientFlags
 	formatName   string
-	columns      map[string]string
+	fileOptions  rowfile.Options
 	options      bulk.ImportOptions
 	allowsTotals bool
 }
@@ -28,8 +28,8 @@ func newImportCommand() *cobra.Command {
 	flags := importFlags{clientFlags: clientFlags{loopCount: bulkLoopCount}}
 	command := newClientCommand("import FILE", "Load rows from CSV or JSON Lines; FILE - reads standard input", cobra.ExactArgs(1), &flags.clientFlags,
 		func(command *cobra.Command, c *client.Client, arguments []string) error {
-			format, err := rowfile.SelectFormat(flags.formatName, arguments[0])
-			if err != nil {
+			var err error
+			if flags.fileOptions.Format, err = rowfile.SelectFormat(flags.formatName, arguments[0]); err != nil {
 				return err
 			}
 			file, err := openSeekable(arguments[0], command.InOrStdin())
@@ -37,7 +37,7 @@ func newImportCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
-			source, err := bulk.Inspect(command.Context(), file, rowfile.Options{Format: format, Columns: flags.columns})
+			source, err := bulk.Inspect(command.Context(), file, flags.fileOptions)
 			if err == nil && !flags.allowsTotals {
 				err = source.CheckTotals(command.Context())
 			}
@@ -57,7 +57,13 @@ a header. The whole file is checked before anything is written.
 The same rows are imported at most once: the same command resumes an interrupted import, and writes
 nothing after a completed one. To import them again, pass an --id that is new.`
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension)")
-	command.Flags().StringToStringVar(&flags.columns, "column", nil, "NAME=FIELD reads a CSV column as a field, and NAME=ignore skips it")
+	command.Flags().StringToStringVar(&flags.fileOptions.Columns, "column", nil, "NAME=FIELD reads a CSV column as a field, and NAME=ignore skips it")
+	command.Flags().StringVar(&flags.fileOptions.KeyTemplate, "key", "", "build the key from CSV columns, as in 's/${Train}/${Date}'")
+	command.Flags().StringVar(&flags.fileOptions.Encoding, "encoding", "", "such as windows-1252 (default: UTF-8, or UTF-16 with a byte order mark)")
+	numbers := &flags.fileOptions.Numbers
+	command.Flags().StringVar(&numbers.DecimalSeparator, "decimal-separator", "", "character before the fraction of a CSV number (default: none)")
+	command.Flags().StringVar(&numbers.ThousandsSeparator, "thousands-separator", "", "character between the digit groups of a CSV number (default: none)")
+	command.Flags().IntVar(&numbers.Decimals, "decimals", 0, "store CSV numbers in units of this many decimals: with 2, 12.50 becomes 1250")
 	command.Flags().StringVar(&flags.options.ID, "id", "", "name of this import; the same rows are imported once for each name")
 	command.Flags().BoolVar(&flags.options.Overwrite, "overwrite", false, "replace existing rows, live balances included (default: keep them)")
 	command.Flags().BoolVar(&flags.options.Redefine, "redefine", false, "with --overwrite: also replace the kind of a row, and reset the bounds that the file omits")

@@ -18,12 +18,14 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+var csvWriter = rowfile.Writer{Format: rowfile.FormatCSV}
+
 const rowCount = 5000
 
 // formatFile returns what Export writes for rowCount counters of value.
 func formatFile(prefix string, value int) string {
 	var text strings.Builder
-	text.WriteString(rowfile.FormatCSV.GetHeader())
+	text.WriteString(csvWriter.GetHeader())
 	for index := range rowCount {
 		fmt.Fprintf(&text, "%s%04d,%d,0,,,,\n", prefix, index, value)
 	}
@@ -37,7 +39,7 @@ func inspectText(text string) (*bulk.Source, error) {
 func requireExport(t *testing.T, c *client.Client, prefix, expected string) {
 	t.Helper()
 	var output strings.Builder
-	if _, err := bulk.Export(t.Context(), c, &output, bulk.ExportOptions{Format: rowfile.FormatCSV, Prefix: prefix}); err != nil || output.String() != expected {
+	if _, err := bulk.Export(t.Context(), c, &output, bulk.ExportOptions{Writer: csvWriter, Prefix: prefix}); err != nil || output.String() != expected {
 		t.Fatalf("export has %d bytes with error %v, and differs from the expected %d bytes", output.Len(), err, len(expected))
 	}
 }
@@ -140,7 +142,7 @@ func testBoundChange(t *testing.T, c *client.Client) {
 	if result, err := bulk.Import(t.Context(), c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.WrittenCount != 1 {
 		t.Fatalf("result %+v, error %v; expected one written row", result, err)
 	}
-	requireExport(t, c, "bound/", rowfile.FormatCSV.GetHeader()+"bound/1,100,0,200,,,\n")
+	requireExport(t, c, "bound/", csvWriter.GetHeader()+"bound/1,100,0,200,,,\n")
 }
 
 // testCorrectedHeader imports two files that differ only in their headers.
@@ -224,6 +226,20 @@ func TestInspectReportsFirstBadLine(t *testing.T) {
 		strings.ReplaceAll(text, "99,1,", "99,x,"): `line 101: counter "x"`,
 	} {
 		if _, err := inspectText(changed); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error %v, expected %q", err, expected)
+		}
+	}
+}
+
+func TestInspectReportsErrorsOfAllKindsAndChunks(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("key,counter\nw/a,1\nw/b,x\nw/a,2\nw/\"c,3\"\n")
+	for index := range 500 {
+		fmt.Fprintf(&text, "w/%d,-1\n", index)
+	}
+	_, err := bulk.Inspect(t.Context(), strings.NewReader(text.String()), rowfile.Options{Format: rowfile.FormatCSV, ChunkBytes: 100})
+	for _, expected := range []string{`line 3: counter "x"`, `line 4: key "w/a" repeats line 2`, `line 5: bare "`, "line 22: counter -1", "\n503 errors, of which these are the first 20"} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v, expected %q", err, expected)
 		}
 	}

@@ -20,7 +20,7 @@ const (
 
 // ExportOptions configures Export.
 type ExportOptions struct {
-	Format rowfile.Format
+	Writer rowfile.Writer
 	// Prefix selects the rows. It may be empty.
 	Prefix string
 	// OnProgress receives the row count of each page, from any goroutine.
@@ -52,7 +52,7 @@ func Export(ctx context.Context, c *client.Client, output io.Writer, options Exp
 	}
 	group.Go(func() error {
 		writer := bufio.NewWriterSize(output, exportBufferBytes)
-		if _, err := writer.WriteString(options.Format.GetHeader()); err != nil {
+		if _, err := writer.WriteString(options.Writer.GetHeader()); err != nil {
 			return err
 		}
 		err := merge.VisitSorted(sources, func(line *exportLine) string { return line.key }, func(line *exportLine) error {
@@ -82,7 +82,7 @@ func formatShard(ctx context.Context, c *client.Client, shard int, options Expor
 		lines, buffer := make([]exportLine, len(page.Entries)), make([]byte, 0, bufferBytes+bufferBytes/8)
 		for index := range page.Entries {
 			start := len(buffer)
-			buffer = options.Format.AppendLine(buffer, &page.Entries[index])
+			buffer = options.Writer.AppendLine(buffer, &page.Entries[index])
 			lines[index] = exportLine{key: page.Entries[index].Key, text: buffer[start:]}
 		}
 		select {

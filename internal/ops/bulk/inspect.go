@@ -39,8 +39,8 @@ type Source struct {
 	RowCount, CounterCount int
 }
 
-// visitChunks reads the file from its start, and calls visit concurrently. Of several errors in the
-// input, it returns the one with the lowest line.
+// visitChunks reads the file from its start, and calls visit concurrently. It continues after an error in
+// a record, and returns all such errors in a *rowfile.ErrorList.
 func (s *Source) visitChunks(ctx context.Context, workerCount int, visit func(context.Context, *rowfile.Reader, rowfile.Chunk) error) error {
 	if _, err := s.input.Seek(0, io.SeekStart); err != nil {
 		return err
@@ -51,7 +51,7 @@ func (s *Source) visitChunks(ctx context.Context, workerCount int, visit func(co
 	}
 	workers, workerContext := errgroup.WithContext(ctx)
 	workers.SetLimit(workerCount)
-	var lineErrors lineErrorSet
+	var lineErrors sharedErrorList
 	for workerContext.Err() == nil && err == nil {
 		var chunk rowfile.Chunk
 		if chunk, err = reader.ReadChunk(); err == nil {
@@ -62,25 +62,20 @@ func (s *Source) visitChunks(ctx context.Context, workerCount int, visit func(co
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	if lineErrors.first != nil {
-		return lineErrors.first
-	}
-	return cmp.Or(workerErr, err, ctx.Err())
+	return cmp.Or(workerErr, lineErrors.addError(err), ctx.Err(), lineErrors.list.GetError())
 }
 
-type lineErrorSet struct {
+// sharedErrorList is a rowfile.ErrorList for concurrent use.
+type sharedErrorList struct {
 	mutex sync.Mutex
-	first *rowfile.LineError
+	list  rowfile.ErrorList
 }
 
-// addError records err if it is a *rowfile.LineError, and returns it.
-func (l *lineErrorSet) addError(err error) error {
+// addError is rowfile.ErrorList.AddError.
+func (l *sharedErrorList) addError(err error) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if lineErr, isLineErr := errors.AsType[*rowfile.LineError](err); isLineErr && (l.first == nil || lineErr.Line < l.first.Line) {
-		l.first = lineErr
-	}
-	return err
+	return l.list.AddError(err)
 }
 
 // Inspect checks a whole file, so that an import with a bad record changes nothing. It needs 8 bytes
@@ -114,15 +109,21 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 		s.rowDigest, s.mayHaveTotal = s.rowDigest+rowDigest, s.mayHaveTotal || hasLabel
 		return err
 	})
-	if err != nil {
+	// The second pass finds the errors of the first again.
+	if err = cmp.Or(s.checkDistinctKeys(ctx, findRepeatedHashes(partitions[:])), err); err != nil {
 		return nil, err
 	}
-	if err := s.checkDistinctKeys(ctx, findRepeatedHashes(partitions[:])); err != nil {
-		return nil, err
-	}
-	digest := sha256.Sum256(fmt.Append(nil, options, s.chunkHashes))
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v", formatOptions(options), s.chunkHashes))
 	s.fileDigest = hex.EncodeToString(digest[:12])
 	return s, nil
+}
+
+// formatOptions returns the text of format 1 unless options has a field that it lacked.
+func formatOptions(options rowfile.Options) string {
+	if options.Encoding == "" && options.KeyTemplate == "" && options.Numbers == (rowfile.NumberFormat{}) {
+		return fmt.Sprintf("{%v %v %v}", options.Format, options.Columns, options.ChunkBytes)
+	}
+	return fmt.Sprintf("{%v %v %v %q %q %v}", options.Format, options.Columns, options.ChunkBytes, options.Encoding, options.KeyTemplate, options.Numbers)
 }
 
 func findRepeatedHashes(partitions [][]uint64) map[uint64]bool {

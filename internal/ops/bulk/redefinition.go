@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,8 @@ func CheckRedefinition(existing *kv.Row, put *kv.Operation) error {
 
 // checkRedefinitions applies CheckRedefinition to every record of source.
 func (i *importer) checkRedefinitions(ctx context.Context, source *Source) error {
-	return i.visitBatches(ctx, source, func(ctx context.Context, b *importBatch) error {
+	var lineErrors sharedErrorList
+	err := i.visitBatches(ctx, source, func(ctx context.Context, b *importBatch) error {
 		rows, err := i.readRows(ctx, b.records)
 		if err != nil {
 			return err
@@ -41,9 +43,10 @@ func (i *importer) checkRedefinitions(ctx context.Context, source *Source) error
 		for index := range rows {
 			put := i.buildPut(&b.records[index])
 			if err := CheckRedefinition(&rows[index], &put); err != nil {
-				return &rowfile.LineError{Line: b.records[index].Line, Err: err}
+				_ = lineErrors.addError(&rowfile.LineError{Line: b.records[index].Line, Err: err})
 			}
 		}
 		return nil
 	})
+	return cmp.Or(err, lineErrors.list.GetError())
 }

@@ -1,19 +1,13 @@
 package rowfile
 
 import (
-	"encoding/base64"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode/utf8"
-
-	"github.com/puckett-rail/puckett/kv"
 )
 
 // IgnoredColumn is the target in Options.Columns of a column that is not imported.
@@ -35,12 +29,16 @@ type csvHeader struct {
 	isQuoted bool
 	names    []string
 	columns  []field
+	line     int
+	// keyIndexes has the key column, or the column of each placeholder of template.
+	keyIndexes []int
+	template   *keyTemplate
 }
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
-// parseCSVHeader returns nil if no cell of line names the key column, as in a title above the header.
-func parseCSVHeader(line []byte, renames map[string]string) (*csvHeader, error) {
+// parseCSVHeader returns nil if line lacks the key column or a column of template, as does a title above the header.
+func parseCSVHeader(line []byte, lineNumber int, renames map[string]string, template *keyTemplate) (*csvHeader, error) {
 	for _, delimiter := range delimiters {
 		reader := newCellReader(line, delimiter)
 		names, err := reader.readCells()
@@ -54,35 +52,48 @@ func parseCSVHeader(line []byte, renames map[string]string) (*csvHeader, error) 
 				targets[index] = target
 			}
 		}
-		if keyIndex := slices.Index(targets, fieldNames[fieldKey]); keyIndex >= 0 {
-			isPadded := delimiter != '\t' && len(names) > 1 && strings.HasPrefix(names[1], " ")
-			header := &csvHeader{delimiter: delimiter, isPadded: isPadded, isQuoted: reader.isQuoted(keyIndex), names: names}
+		header := &csvHeader{delimiter: delimiter, names: names, line: lineNumber, template: template}
+		if template != nil {
+			header.keyIndexes = template.findColumns(names)
+		} else if keyIndex := slices.Index(targets, fieldNames[fieldKey]); keyIndex >= 0 {
+			header.keyIndexes = []int{keyIndex}
+		}
+		if header.keyIndexes != nil {
+			header.isPadded = delimiter != '\t' && len(names) > 1 && strings.HasPrefix(names[1], " ")
+			header.isQuoted = reader.isQuoted(header.keyIndexes[0])
 			return header, header.assignColumns(targets)
 		}
 	}
 	return nil, nil
 }
 
+// assignColumns reports every column that it cannot assign.
 func (h *csvHeader) assignColumns(targets []string) error {
+	var lineErrors ErrorList
 	for index, target := range targets {
 		column := field(slices.Index(fieldNames[:], target))
+		isKeyPart := h.template != nil && slices.Contains(h.keyIndexes, index)
+		var err error
 		switch {
 		case target == "":
 			column = columnUnnamed
-		case target == IgnoredColumn:
+		case target == IgnoredColumn, isKeyPart && (column < 0 || column == fieldKey):
 			column = columnIgnored
 		case column < 0:
-			return fmt.Errorf("column %q is not one of %s: rename it with --column NAME=FIELD, or skip it with --column NAME=%s",
+			err = fmt.Errorf("column %q is not one of %s: rename it with --column NAME=FIELD, or skip it with --column NAME=%s",
 				h.names[index], strings.Join(fieldNames[:], ", "), IgnoredColumn)
 		case slices.Contains(h.columns, column):
-			return fmt.Errorf("column %q appears twice", target)
+			err = fmt.Errorf("column %q appears twice", target)
+		case h.template != nil && (column == fieldKey || column == fieldKeyBase64):
+			err = fmt.Errorf("column %q and the key template both give the key: use the column in the template, or skip it with --column NAME=%s", h.names[index], IgnoredColumn)
 		}
+		lineErrors.AddLineError(h.line, err)
 		h.columns = append(h.columns, column)
 	}
-	if !slices.Contains(h.columns, fieldCounter) && !h.hasValueColumn() {
-		return errors.New("the header has neither a counter nor a value column")
+	if lineErrors.GetError() == nil && !slices.Contains(h.columns, fieldCounter) && !h.hasValueColumn() {
+		lineErrors.AddLineError(h.line, errors.New("the header has neither a counter nor a value column"))
 	}
-	return nil
+	return lineErrors.GetError()
 }
 
 func (h *csvHeader) hasValueColumn() bool {
@@ -93,13 +104,15 @@ func (h *csvHeader) parseChunk(chunk Chunk, visit recordVisitor) error {
 	reader := newCellReader(chunk.data, h.delimiter)
 	reader.TrimLeadingSpace = h.isPadded
 	r := recordText{allowsEmptyValue: h.hasValueColumn()}
+	var lineErrors ErrorList
 	for {
 		cells, err := reader.readCells()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return lineErrors.GetError()
 		}
 		if parseErr, isParseErr := errors.AsType[*csv.ParseError](err); isParseErr {
-			return &LineError{Line: chunk.firstLine + parseErr.StartLine - 1, Err: parseErr.Err}
+			lineErrors.AddLineError(chunk.firstLine+parseErr.StartLine-1, parseErr.Err)
+			continue
 		}
 		if !slices.ContainsFunc(cells, hasText) || slices.EqualFunc(cells, h.names, isSameName) {
 			continue
@@ -109,9 +122,7 @@ func (h *csvHeader) parseChunk(chunk Chunk, visit recordVisitor) error {
 		if err = h.fillRecord(&r, cells, reader); err == nil {
 			err = visit(line, &r)
 		}
-		if err != nil {
-			return wrapLineError(line, err)
-		}
+		lineErrors.AddLineError(line, err)
 	}
 }
 
@@ -127,14 +138,10 @@ func (h *csvHeader) fillRecord(r *recordText, cells []string, reader *cellReader
 	clear(r.fields[:])
 	r.mayBeLabel = false
 	for index, cell := range cells {
-		switch {
+		switch cell, _ = parseTextFormula(cell); {
 		case index >= len(h.columns) || h.columns[index] == columnUnnamed:
 			if hasText(cell) {
 				return fmt.Errorf("cell %d (%.40q) has no column name; quote a cell that contains %q", index+1, cell, h.delimiter)
-			}
-		case h.columns[index] == fieldKey:
-			if err := h.fillKey(r, cell, reader.isQuoted(index)); err != nil {
-				return err
 			}
 		case h.columns[index] == fieldValue:
 			r.fields[fieldValue] = cell
@@ -145,20 +152,47 @@ func (h *csvHeader) fillRecord(r *recordText, cells []string, reader *cellReader
 	if r.fields[fieldCounter] != "" && !hasText(r.fields[fieldValue]) {
 		r.fields[fieldValue] = ""
 	}
-	return nil
+	return h.fillKey(r, cells, reader)
 }
 
-// fillKey trims a key unless it is in quotes. Quotes that neither the syntax nor the writing
+// readKeyCell trims a cell unless it is in quotes. Quotes that neither the syntax nor the writing
 // program required mark it as data, which is how an export keeps a key from being taken for a label.
-func (h *csvHeader) fillKey(r *recordText, key string, isQuoted bool) error {
+func (h *csvHeader) readKeyCell(cells []string, index int, reader *cellReader) (text string, mayBeLabel bool, _ error) {
+	if index >= len(cells) {
+		return "", false, nil
+	}
+	text, isFormula := parseTextFormula(cells[index])
+	if isFormula {
+		return text, false, nil
+	}
+	isQuoted := reader.isQuoted(index)
 	if !isQuoted {
-		key = strings.TrimSpace(key)
+		text = strings.TrimSpace(text)
 	}
-	if isExponentNotation(key) {
-		return fmt.Errorf("key %q is a number that a spreadsheet has rounded: format the column as text and enter the keys again, or use key_base64 if the key is right", key)
+	if isExponentNotation(text) {
+		return "", false, fmt.Errorf("key %q is a number that a spreadsheet has rounded: format the column as text and enter the keys again, or use key_base64 if the key is right", text)
 	}
-	isMarked := isQuoted && !h.isQuoted && !needsQuotes(key, h.delimiter)
-	r.fields[fieldKey], r.mayBeLabel = key, key != "" && !isMarked && !isPathKey(key)
+	isMarked := isQuoted && !h.isQuoted && !needsQuotes(text, h.delimiter)
+	return text, text != "" && !isMarked && !isPathKey(text), nil
+}
+
+func (h *csvHeader) fillKey(r *recordText, cells []string, reader *cellReader) (err error) {
+	if h.template == nil {
+		r.fields[fieldKey], r.mayBeLabel, err = h.readKeyCell(cells, h.keyIndexes[0], reader)
+		return err
+	}
+	parts := make([]string, len(h.keyIndexes))
+	for partIndex, index := range h.keyIndexes {
+		part, mayBeLabel, err := h.readKeyCell(cells, index, reader)
+		if err != nil {
+			return err
+		}
+		if !hasText(part) {
+			return fmt.Errorf("column %q is empty, and the key template needs it", h.names[index])
+		}
+		parts[partIndex], r.mayBeLabel = part, r.mayBeLabel || mayBeLabel
+	}
+	r.fields[fieldKey], r.keyCells = h.template.buildKey(parts), strings.Join(parts, " ")
 	return nil
 }
 
@@ -171,48 +205,4 @@ func isExponentNotation(text string) bool {
 
 func needsQuotes(text string, delimiter rune) bool {
 	return strings.ContainsRune(text, delimiter) || strings.ContainsAny(text, "\"\r\n")
-}
-
-// isPlainCell reports whether text reads back unchanged, and is not a formula to a spreadsheet.
-func isPlainCell(text string) bool {
-	return utf8.ValidString(text) && strings.IndexAny(text, "=+-@") != 0 && !strings.ContainsFunc(text, isControlCharacter)
-}
-
-func appendCell(buffer []byte, text string, forcesQuotes bool) []byte {
-	if text == "" || !forcesQuotes && !needsQuotes(text, ',') {
-		return append(buffer, text...)
-	}
-	return append(append(append(buffer, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
-}
-
-// splitText returns text as its plain cell or as its base64 cell.
-func splitText(text string, isPlain bool) (plain, encoded string) {
-	if isPlain && isPlainCell(text) {
-		return text, ""
-	}
-	return "", base64.StdEncoding.EncodeToString([]byte(text))
-}
-
-// appendCSVCells appends the cells in the order of fieldNames.
-func appendCSVCells(buffer []byte, entry *kv.Entry) []byte {
-	// A key that could be taken for a label is marked as fillKey expects, or else encoded.
-	mayBeLabel := !isPathKey(entry.Key)
-	isPlainKey := !mayBeLabel || strings.TrimSpace(entry.Key) == entry.Key && !isExponentNotation(entry.Key) && !needsQuotes(entry.Key, ',')
-	key, keyBase64 := splitText(entry.Key, isPlainKey)
-	value, valueBase64 := splitText(string(entry.Row.Value), true)
-	buffer = append(appendCell(buffer, key, mayBeLabel), ',')
-	if row := &entry.Row; row.Kind == kv.RowCounter {
-		buffer = append(strconv.AppendInt(buffer, row.Counter, 10), ',')
-		buffer = append(strconv.AppendInt(buffer, row.Min, 10), ',')
-		// A spreadsheet would round the default.
-		if row.Max != math.MaxInt64 {
-			buffer = strconv.AppendInt(buffer, row.Max, 10)
-		}
-	} else {
-		buffer = append(buffer, ",,"...)
-	}
-	for _, cell := range []string{value, keyBase64, valueBase64} {
-		buffer = appendCell(append(buffer, ','), cell, false)
-	}
-	return buffer
 }

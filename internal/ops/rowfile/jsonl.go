@@ -28,6 +28,7 @@ type jsonRecord struct {
 }
 
 func parseJSONLines(chunk Chunk, visit recordVisitor) error {
+	var lineErrors ErrorList
 	line := chunk.firstLine - 1
 	for text := range bytes.Lines(chunk.data) {
 		line++
@@ -38,11 +39,9 @@ func parseJSONLines(chunk Chunk, visit recordVisitor) error {
 		if err == nil {
 			err = visit(line, &r)
 		}
-		if err != nil {
-			return wrapLineError(line, err)
-		}
+		lineErrors.AddLineError(line, err)
 	}
-	return nil
+	return lineErrors.GetError()
 }
 
 func parseJSONRecord(text []byte) (recordText, error) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -30,6 +31,11 @@ type Options struct {
 	Columns map[string]string
 	// ChunkBytes is the minimum size of every chunk but the last. The default is 2 MiB.
 	ChunkBytes int
+	// Encoding is a name of the WHATWG Encoding Standard. The default is UTF-8, or UTF-16 with a byte order mark.
+	Encoding string
+	// KeyTemplate replaces the key column of CSV. Each ${NAME} in it stands for the cell of that column.
+	KeyTemplate string
+	Numbers     NumberFormat
 }
 
 // Chunk is a sequence of whole records. The chunks of a file depend only on its content and the options.
@@ -46,6 +52,8 @@ func (c Chunk) GetText() []byte { return c.data }
 // Reader splits a file into chunks, which can be parsed in parallel.
 type Reader struct {
 	input      *bufio.Reader
+	encoding   string
+	numbers    numberParser
 	chunkBytes int
 	// header is nil for JSON Lines.
 	header     *csvHeader
@@ -55,42 +63,75 @@ type Reader struct {
 
 type recordVisitor func(line int, text *recordText) error
 
-// NewReader reads UTF-8, or UTF-16 with a byte order mark. For CSV it finds the header and the delimiter.
+// NewReader checks the options. For CSV it finds the header and the delimiter.
 func NewReader(input io.Reader, options Options) (*Reader, error) {
-	decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-	r := &Reader{input: bufio.NewReaderSize(decoded, maxRecordBytes), chunkBytes: cmp.Or(options.ChunkBytes, defaultChunkBytes)}
-	if options.Format != FormatCSV {
-		return r, nil
+	decoder, decoderErr := newDecoder(options.Encoding)
+	numbers, numberErr := newNumberParser(options.Numbers)
+	template, templateErr := parseKeyTemplate(options.KeyTemplate)
+	if err := errors.Join(decoderErr, numberErr, templateErr); err != nil {
+		return nil, err
 	}
+	r := &Reader{
+		input: bufio.NewReaderSize(transform.NewReader(input, decoder), maxRecordBytes), encoding: options.Encoding,
+		numbers: numbers, chunkBytes: cmp.Or(options.ChunkBytes, defaultChunkBytes),
+	}
+	switch {
+	case options.Format == FormatCSV:
+		return r, r.readHeader(options.Columns, template)
+	case template != nil || options.Numbers != NumberFormat{}:
+		return nil, fmt.Errorf("a key template and a number format apply only to CSV, and the format is %s", options.Format)
+	}
+	return r, nil
+}
+
+func newDecoder(name string) (transform.Transformer, error) {
+	if name == "" {
+		return unicode.BOMOverride(transform.Nop), nil
+	}
+	encoding, err := htmlindex.Get(name)
+	if err != nil {
+		return nil, fmt.Errorf("the encoding is %q, expected a name such as windows-1252, iso-8859-2, shift_jis or utf-16le", name)
+	}
+	return encoding.NewDecoder(), nil
+}
+
+func (r *Reader) readHeader(columns map[string]string, template *keyTemplate) error {
 	renames := map[string]string{}
-	for name, target := range options.Columns {
+	for name, target := range columns {
 		renames[normalizeName(name)] = normalizeName(target)
 	}
 	for r.header == nil {
 		line, err := r.readLine()
-		if err != nil {
-			return nil, err
+		switch isLast := len(line) == 0 || r.lineCount > maxTitleLineCount; {
+		case err != nil:
+			return err
+		case isLast && template != nil:
+			return fmt.Errorf("no header with the key template's columns %q in the first %d lines", template.columnNames, maxTitleLineCount)
+		case isLast:
+			return fmt.Errorf("no header with a column named key in the first %d lines: start the file with a line such as key,counter or key,value, or pass --column NAME=key or --key TEMPLATE", maxTitleLineCount)
 		}
-		if len(line) == 0 || r.lineCount > maxTitleLineCount {
-			return nil, fmt.Errorf("no header with a column named key in the first %d lines: start the file with a line such as key,counter or key,value, or pass --column NAME=key", maxTitleLineCount)
-		}
-		if r.header, err = parseCSVHeader(line, renames); err != nil {
-			return nil, &LineError{Line: r.lineCount, Err: err}
+		if r.header, err = parseCSVHeader(line, r.lineCount, renames, template); err != nil {
+			return err
 		}
 	}
-	return r, nil
+	return nil
 }
 
 // readLine returns the next line with its terminator, or nothing at the end of the input.
 func (r *Reader) readLine() ([]byte, error) {
 	line, err := r.input.ReadSlice('\n')
-	r.lineCount++
+	if r.lineCount++; r.lineCount == 1 && r.encoding != "" {
+		line = bytes.TrimPrefix(line, []byte(byteOrderMark))
+	}
 	switch {
 	case errors.Is(err, bufio.ErrBufferFull):
 		err = fmt.Errorf("more than %d bytes without a line feed", maxRecordBytes)
 	case err != nil && !errors.Is(err, io.EOF):
+	case r.encoding != "" && bytes.ContainsAny(line, "\x00\ufffd"):
+		// A decoder replaces invalid input by U+FFFD.
+		err = fmt.Errorf("the text is not %s, or has a NUL byte or a replacement character", r.encoding)
 	case !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0:
-		err = errors.New("the text is not UTF-8, or has a NUL byte: save the file as UTF-8 (in a spreadsheet, as CSV UTF-8)")
+		err = errors.New("the text is not UTF-8, or has a NUL byte: pass its encoding, as in --encoding windows-1252, or save it as UTF-8")
 	case r.lineCount == 1 && bytes.IndexByte(bytes.TrimRight(line, "\r\n"), '\r') >= 0:
 		err = errors.New("lines end with a carriage return only: save the file with LF or CRLF line endings")
 	default:
@@ -124,13 +165,13 @@ func (r *Reader) ReadChunk() (Chunk, error) {
 	return chunk, nil
 }
 
-// ParseChunk calls visit with each record, which is valid only during the call. An error, from visit
-// too, is a *LineError. It is safe for concurrent use, also with ReadChunk.
+// ParseChunk calls visit with each record, which is valid only during the call. It continues after an
+// error, from visit too, and returns all in an *ErrorList. It is safe for concurrent use, also with ReadChunk.
 func (r *Reader) ParseChunk(chunk Chunk, visit func(*Record) error) error {
 	var record Record
 	visitOperation := func(line int, text *recordText) (err error) {
-		record = Record{Line: line, HasMin: text.fields[fieldMin] != "", HasMax: text.fields[fieldMax] != "", MayBeLabel: text.mayBeLabel}
-		if record.Operation, err = text.getOperation(); err != nil {
+		record = Record{Line: line, HasMin: text.fields[fieldMin] != "", HasMax: text.fields[fieldMax] != "", MayBeLabel: text.mayBeLabel, keyCells: text.keyCells}
+		if record.Operation, err = text.getOperation(&r.numbers); err != nil {
 			return err
 		}
 		return visit(&record)

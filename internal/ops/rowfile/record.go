@@ -6,11 +6,9 @@ package rowfile
 import (
 	"cmp"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"math"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -65,38 +63,21 @@ type Record struct {
 	HasMin, HasMax bool
 	// MayBeLabel is true if the key could be text that a spreadsheet user put beside a total.
 	MayBeLabel bool
+	// keyCells has the cells from which a template built the key.
+	keyCells string
 }
 
 // recordText is the text of one row. A missing field is empty.
 type recordText struct {
 	fields     [fieldCount]string
 	mayBeLabel bool
+	keyCells   string
 	// allowsEmptyValue is true if a record without a counter or a value is an empty bytes row.
 	allowsEmptyValue bool
 }
 
-// LineError is an error in the input.
-type LineError struct {
-	Line int
-	Err  error
-}
-
-// wrapLineError gives err the number of line, unless it has one.
-func wrapLineError(line int, err error) error {
-	if _, hasLine := errors.AsType[*LineError](err); hasLine {
-		return err
-	}
-	return &LineError{Line: line, Err: err}
-}
-
-// Error names the line and the cause.
-func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
-
-// Unwrap returns the cause.
-func (e *LineError) Unwrap() error { return e.Err }
-
 // getOperation returns the put or put_counter that stores the record.
-func (r *recordText) getOperation() (kv.Operation, error) {
+func (r *recordText) getOperation(numbers *numberParser) (kv.Operation, error) {
 	key, err := r.getText(fieldKey, fieldKeyBase64)
 	if err != nil {
 		return kv.Operation{}, err
@@ -111,7 +92,7 @@ func (r *recordText) getOperation() (kv.Operation, error) {
 	case r.fields[fieldCounter] != "" && value != "":
 		return kv.Operation{}, fmt.Errorf("key %q has both a counter and a value", key)
 	case r.fields[fieldCounter] != "":
-		return r.getCounterOperation(key)
+		return r.getCounterOperation(key, numbers)
 	case r.fields[fieldMin] != "" || r.fields[fieldMax] != "":
 		return kv.Operation{}, fmt.Errorf("key %q has min or max but no counter", key)
 	case value == "" && !r.allowsEmptyValue:
@@ -129,17 +110,17 @@ func (r *recordText) getText(plain, encoded field) (string, error) {
 	if r.fields[plain] != "" {
 		return "", fmt.Errorf("both %s and %s are set", fieldNames[plain], fieldNames[encoded])
 	}
-	data, err := base64.StdEncoding.DecodeString(r.fields[encoded])
+	data, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(r.fields[encoded], base64Prefix))
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", fieldNames[encoded], err)
 	}
 	return string(data), nil
 }
 
-func (r *recordText) getCounterOperation(key string) (kv.Operation, error) {
-	counter, counterErr := r.getInteger(fieldCounter, 0)
-	minimum, minimumErr := r.getInteger(fieldMin, 0)
-	maximum, maximumErr := r.getInteger(fieldMax, math.MaxInt64)
+func (r *recordText) getCounterOperation(key string, numbers *numberParser) (kv.Operation, error) {
+	counter, counterErr := r.getInteger(fieldCounter, 0, numbers)
+	minimum, minimumErr := r.getInteger(fieldMin, 0, numbers)
+	maximum, maximumErr := r.getInteger(fieldMax, math.MaxInt64, numbers)
 	if err := cmp.Or(counterErr, minimumErr, maximumErr); err != nil {
 		return kv.Operation{}, err
 	}
@@ -149,19 +130,13 @@ func (r *recordText) getCounterOperation(key string) (kv.Operation, error) {
 	return kv.PutCounter(key, counter, minimum, maximum), nil
 }
 
-// getInteger accepts only digits and a sign: 1.000 and 12.50 mean different amounts in different
-// locales and units, and 1.2E+15 has lost digits.
-func (r *recordText) getInteger(index field, defaultValue int64) (int64, error) {
-	text := r.fields[index]
-	if text == "" {
+func (r *recordText) getInteger(index field, defaultValue int64, numbers *numberParser) (int64, error) {
+	if r.fields[index] == "" {
 		return defaultValue, nil
 	}
-	number, err := strconv.ParseInt(text, 10, 64)
-	switch {
-	case errors.Is(err, strconv.ErrRange):
-		return 0, fmt.Errorf("%s %.40q does not fit in 64 bits", fieldNames[index], text)
-	case err != nil:
-		return 0, fmt.Errorf("%s %.40q is not a plain integer: write digits only, without separators, decimals, exponent or unit", fieldNames[index], text)
+	number, err := numbers.parseNumber(r.fields[index])
+	if err != nil {
+		return 0, fmt.Errorf("%s %.40q %w", fieldNames[index], r.fields[index], err)
 	}
 	return number, nil
 }

@@ -145,7 +145,7 @@ func TestQuotedFieldsAreReadByteForByte(t *testing.T) {
 func TestJSONIntegersSurviveFloatingPoint(t *testing.T) {
 	entry := kv.Entry{Key: "k", Row: kv.Row{Kind: kv.RowCounter, Counter: 1<<53 - 1, Min: -1 << 53, Max: 1<<53 + 1}}
 	const expected = `{"key":"k","counter":9007199254740991,"min":"-9007199254740992","max":"9007199254740993"}` + "\n"
-	if actual := string(FormatJSONLines.AppendLine(nil, &entry)); actual != expected {
+	if actual := string(Writer{Format: FormatJSONLines}.AppendLine(nil, &entry)); actual != expected {
 		t.Errorf("line is %s, expected %s", actual, expected)
 	}
 }
@@ -154,6 +154,7 @@ func TestJSONIntegersSurviveFloatingPoint(t *testing.T) {
 func drawOperation(r *rapid.T) kv.Operation {
 	text := rapid.OneOf(rapid.String(), rapid.SampledFrom([]string{
 		"key", "Total", " a", "=1+1", "a\r\nb", "\x1b[2J", "\u009b", `"`, "a;b", "a,b", "w/a", "w/a,b", "1.23457E+15", "1", "2", `\ud800`,
+		`="a"`, "007", " 7 ", "12/3", "TRUE", "base64:AA==", "\ufeffa", "w/a;b", strings.Repeat("1", 256),
 	}))
 	key := text.Filter(func(key string) bool { return kv.ValidateKey(key) == nil }).Draw(r, "key")
 	if rapid.Bool().Draw(r, "is counter") {
@@ -166,12 +167,12 @@ func drawOperation(r *rapid.T) kv.Operation {
 func TestWrittenRowsArePrintableAndReadBack(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		operations := rapid.SliceOfN(rapid.Custom(drawOperation), 1, 6).Draw(r, "operations")
-		for _, format := range []Format{FormatCSV, FormatJSONLines} {
-			file := format.GetHeader()
+		for _, writer := range []Writer{{FormatCSV, ','}, {FormatCSV, ';'}, {Format: FormatJSONLines}} {
+			format, file := writer.Format, writer.GetHeader()
 			for _, operation := range operations {
 				entry := kv.Entry{Key: operation.Key}
 				entry.Row.Apply(&operation, 1)
-				line := string(format.AppendLine(nil, &entry))
+				line := string(writer.AppendLine(nil, &entry))
 				if !utf8.ValidString(line) || strings.IndexFunc(line, isControlCharacter) != len(line)-1 {
 					r.Fatalf("%s line %q is not printable", format, line)
 				}

@@ -134,7 +134,9 @@ func (d *TotalDetector) checkRowAboveGroup() error {
 
 func getAmountRow(record *Record) (row amountRow, hasAmount bool) {
 	operation := &record.Operation
-	row = amountRow{line: record.Line, key: operation.Key, prefix: getKeyPrefix(operation.Key), amount: operation.Number, mayBeLabel: record.MayBeLabel}
+	// A template gives a label the form of the other keys.
+	key := cmp.Or(record.keyCells, operation.Key)
+	row = amountRow{line: record.Line, key: key, prefix: getKeyPrefix(key), amount: operation.Number, mayBeLabel: record.MayBeLabel}
 	if operation.Kind == kv.OperationPutCounter {
 		return row, true
 	}
