@@ -82,23 +82,45 @@ func (l *Layout) validateCounts() error {
 	return nil
 }
 
-// assignNodes distributes the replicas of each zone round-robin over the zone's hosts, preferred
-// leaders first, so that both the node counts and the leader counts differ by at most one.
-func (l *Layout) assignNodes() []hostEntry {
-	hosts := make([]hostEntry, len(l.Hosts))
-	hostsPerZone := max(1, len(hosts)/keyspace.ReplicaCount)
-	hostIndexes := make([]int, l.ShardCount*keyspace.ReplicaCount)
-	var assignedCounts [keyspace.ReplicaCount]int
-	for _, assignsLeaders := range []bool{true, false} {
-		for node := range wire.Address(len(hostIndexes)) {
-			zone := node.GetReplica()
-			if isLeader := keyspace.GetPreferredLeader(node.GetShard()) == zone; isLeader == assignsLeaders {
-				hostIndexes[node] = (assignedCounts[zone]%hostsPerZone*keyspace.ReplicaCount + zone) % len(hosts)
-				assignedCounts[zone]++
-			}
+// chooseHosts returns the index of each node's host. Within a zone, both the node counts and the
+// leader counts of the hosts differ by at most one.
+//
+// The followers of one host's leaders are on as many hosts as possible. That spreads the replication
+// traffic over all pairs of hosts, and the leaders of a failed host over all others. See journal/scale-out.md.
+func chooseHosts(shardCount, hostCount int) []int {
+	hostIndexes := make([]int, shardCount*keyspace.ReplicaCount)
+	if hostCount == 1 {
+		return hostIndexes
+	}
+	// vacancies has, for each zone, the host of every node that has yet to be assigned, in round-robin order.
+	var vacancies [keyspace.ReplicaCount][]int
+	for zone := range vacancies {
+		for index := range shardCount {
+			vacancies[zone] = append(vacancies[zone], (index*keyspace.ReplicaCount+zone)%hostCount)
 		}
 	}
-	for node, hostIndex := range hostIndexes {
+	for shard := range keyspace.ShardID(shardCount) {
+		zone := keyspace.GetPreferredLeader(shard)
+		hostIndexes[wire.GetNodeAddress(shard, zone)], vacancies[zone] = vacancies[zone][0], vacancies[zone][1:]
+	}
+	followerCounts := map[[2]int]int{} // by the leader's host and the follower's
+	for shard := range keyspace.ShardID(shardCount) {
+		leader := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
+		countFollowers := func(host int) int { return followerCounts[[2]int{hostIndexes[leader], host}] }
+		for _, follower := range leader.ListPeers() {
+			vacant := &vacancies[follower.GetReplica()]
+			host := slices.MinFunc(*vacant, func(a, b int) int { return cmp.Compare(countFollowers(a), countFollowers(b)) })
+			index := slices.Index(*vacant, host)
+			hostIndexes[follower], *vacant = host, slices.Delete(*vacant, index, index+1)
+			followerCounts[[2]int{hostIndexes[leader], host}]++
+		}
+	}
+	return hostIndexes
+}
+
+func (l *Layout) assignNodes() []hostEntry {
+	hosts := make([]hostEntry, len(l.Hosts))
+	for node, hostIndex := range chooseHosts(l.ShardCount, len(hosts)) {
 		host := &hosts[hostIndex]
 		port := cmp.Or(l.BasePort, DefaultBasePort) + PortsPerNode*len(host.Nodes)
 		host.Nodes = append(host.Nodes, nodeEntry{ID: wire.Address(node).String(), HTTPPort: port, BinaryPort: port + 1})
