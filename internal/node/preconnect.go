@@ -7,15 +7,11 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
-const (
-	// preconnectInterval spaces the dials, so that their TLS handshakes do not delay the event loop.
-	preconnectInterval = 20 * time.Millisecond
-	// maxLocalMeshShardCount is the largest cluster whose leaders also dial those of their own host.
-	// The connections of a host grow with the square of its leaders.
-	maxLocalMeshShardCount = 128
-)
+// preconnectInterval spaces the dials, so that their TLS handshakes do not delay the event loop.
+const preconnectInterval = 20 * time.Millisecond
 
 // preconnectToLeaders dials each address of getMeshLeaders once. Otherwise the first requests start
 // all handshakes of the leader mesh together, which delays answers enough to trigger probes of the
@@ -38,18 +34,15 @@ func (n *node) preconnectToLeaders(ctx context.Context) {
 	}
 }
 
-// getMeshLeaders returns the preferred leaders to dial, if self is one. They
+// getMeshLeaders returns the preferred leaders to dial, if self is one and the cluster has a mesh. They
 // start after the shard of self, so that concurrent dials have different destinations.
 func getMeshLeaders(cluster *clusterfile.Config, self wire.Address) (leaders []wire.Address) {
-	if self.GetReplica() != keyspace.GetPreferredLeader(self.GetShard()) {
+	if self.GetReplica() != keyspace.GetPreferredLeader(self.GetShard()) || cluster.ShardCount > transport.MaxMeshShardCount {
 		return nil
 	}
 	for offset := 1; offset < cluster.ShardCount; offset++ {
 		shard := keyspace.ShardID((int(self.GetShard()) + offset) % cluster.ShardCount)
-		leader := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
-		if cluster.ShardCount <= maxLocalMeshShardCount || cluster.Nodes[leader].Host != cluster.Nodes[self].Host {
-			leaders = append(leaders, leader)
-		}
+		leaders = append(leaders, wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard)))
 	}
 	return leaders
 }

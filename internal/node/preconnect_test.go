@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
 func TestGetMeshLeaders(t *testing.T) {
@@ -19,7 +20,7 @@ func TestGetMeshLeaders(t *testing.T) {
 	}{
 		{"preferred leader", threeHosts, 6, wire.GetNodeAddress(4, 1), "[5.2 0.0 1.1 2.2 3.0]"},
 		{"follower", threeHosts, 6, wire.GetNodeAddress(4, 0), "[]"},
-		{"large cluster on one host", threeHosts[:1], maxLocalMeshShardCount + 1, wire.GetNodeAddress(4, 1), "[]"},
+		{"cluster without a mesh", threeHosts, transport.MaxMeshShardCount + 1, wire.GetNodeAddress(4, 1), "[]"},
 	} {
 		cluster, err := clusterfile.New(t.TempDir(), clusterfile.Layout{ShardCount: test.shardCount, Hosts: test.hosts})
 		if err != nil {

@@ -82,7 +82,8 @@ type Options struct {
 	DisableRelays bool `yaml:"disable_relays"`
 	// RelayCount is the number of relays on each host. Zero derives it from the cluster's layout.
 	RelayCount int `yaml:"relay_count"`
-	// RelayInterval is the least time between two writes of a relay to one peer. Zero means 1 ms.
+	// RelayInterval is the least time between two writes of a relay to one peer. Zero means 1 ms,
+	// but a node derives it from its host. The delays of acknowledgements and retransmissions are multiples of it.
 	RelayInterval time.Duration `yaml:"relay_interval"`
 }
 
@@ -98,9 +99,9 @@ func (c *Config) validateFields() error {
 	if !c.isClient() && uint64(c.Self) >= uint64(nodeCount) {
 		return fmt.Errorf("node %v is outside a cluster of %d nodes", c.Self, nodeCount)
 	}
-	if c.Options.RelayCount < 0 || c.Options.RelayInterval < 0 || c.Options.RelayInterval > acknowledgementDelay {
+	if c.Options.RelayCount < 0 || c.Options.RelayInterval < 0 || c.Options.RelayInterval > MaxRelayInterval {
 		return fmt.Errorf("relay count %d and relay interval %v: expected at least 0, and 0s to %v",
-			c.Options.RelayCount, c.Options.RelayInterval, acknowledgementDelay)
+			c.Options.RelayCount, c.Options.RelayInterval, MaxRelayInterval)
 	}
 	return nil
 }

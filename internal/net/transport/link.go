@@ -28,8 +28,8 @@ type link struct {
 // sendWindow has the segments that the destination has not acknowledged.
 type sendWindow struct {
 	route route
-	// isVerified means that the destination has acknowledged a segment over route.
-	isVerified    bool
+	// isUsable means that route may carry messages. An acknowledgement sets it.
+	isUsable      bool
 	nextProbeTime time.Duration
 	// firstSequence is the sequence number of segments[0], or else of the next segment.
 	firstSequence uint32
@@ -63,7 +63,7 @@ func (w *sendWindow) acknowledgeSegments(sequence uint32) (sendTime time.Duratio
 		w.bodies.discardPrefix(segment.bodyLength)
 	}
 	w.segments = slices.Delete(w.segments, 0, int(lastIndex+1))
-	w.firstSequence, w.isVerified = sequence+1, true
+	w.firstSequence, w.isUsable = sequence+1, true
 	return sendTime, true
 }
 

@@ -52,7 +52,7 @@ func (h *handshake) isOutdated() bool {
 }
 
 func (e *endpoint) announceEntries(p *peer, entries []placement.Entry) {
-	if len(entries) > 0 && e.self < relayFlag && !isRelay(p.address) {
+	if len(entries) > 0 && !e.self.IsClient() {
 		e.queueAnnouncement(p, entries)
 	}
 }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -11,8 +10,8 @@ import (
 )
 
 const (
-	// defaultRelayInterval is the default of Options.RelayInterval.
-	defaultRelayInterval = time.Millisecond
+	// DefaultRelayInterval is the default of Options.RelayInterval, and MaxRelayInterval its limit.
+	DefaultRelayInterval, MaxRelayInterval = time.Millisecond, 10 * time.Millisecond
 	// Each cycle writes to every destination. While the host is short of CPU time, the interval grows to
 	// relayWakeDelayFactor times the excess of the wake delay, up to maxStretchedRelayInterval.
 	relayWakeDelayFactor      = 8
@@ -59,7 +58,7 @@ func (t *Transport) getRelay() *relay {
 func (r *relay) runLoop() {
 	defer close(r.stopped)
 	e := r.endpoint
-	interval := cmp.Or(e.config.Options.RelayInterval, defaultRelayInterval)
+	interval := e.config.Options.RelayInterval
 	var wakeDelay flow.WakeDelay
 	for !r.isStopping.Load() {
 		e.waitForEvents(interval, scopeAll)

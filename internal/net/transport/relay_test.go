@@ -10,6 +10,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
+const minSegmentTimeout = segmentTimeoutIntervals * DefaultRelayInterval
+
 // relayTest sends numbered messages from node 0.0 to the preferred leaders of all other shards.
 type relayTest struct {
 	*testCluster
@@ -19,16 +21,26 @@ type relayTest struct {
 }
 
 func newRelayTest(t *testing.T, config Config, hosts ...string) *relayTest {
+	return newRelayTestWithMesh(t, true, config, hosts...)
+}
+
+func newRelayTestWithMesh(t *testing.T, hasMesh bool, config Config, hosts ...string) *relayTest {
 	config.EnableFaultInjection, config.Options.RelayCount = true, 1
 	r := &relayTest{testCluster: newTestCluster(t, 5*keyspace.ReplicaCount, config, hosts...)}
 	r.source = r.nodes[0]
-	r.source.router.startRate = 0
+	if hasMesh {
+		r.source.router.startRate = 0
+	}
+	for _, node := range r.nodes {
+		node.router.hasMesh = hasMesh
+	}
 	for node := range wire.Address(len(r.nodes)) {
 		if node > 0 && isPreferredLeader(node) {
 			r.destinations = append(r.destinations, node)
 		}
 	}
 	r.sendUntil("all links are relayed", r.isRelayed)
+	r.waitForAllMessages()
 	return r
 }
 
@@ -52,7 +64,7 @@ func (r *relayTest) getWindow(destination wire.Address) *sendWindow {
 }
 
 func (r *relayTest) isRelayed() bool {
-	return !slices.ContainsFunc(r.destinations, func(destination wire.Address) bool { return !r.getWindow(destination).isVerified })
+	return !slices.ContainsFunc(r.destinations, func(destination wire.Address) bool { return !r.getWindow(destination).isUsable })
 }
 
 // waitForAllMessages ignores order and duplicates.
@@ -87,6 +99,12 @@ func TestRelayMergesFramesIntoOneWrite(t *testing.T) {
 }
 
 func TestRelayFailureLosesNoMessage(t *testing.T) {
+	for _, hasMesh := range []bool{true, false} {
+		t.Run(fmt.Sprintf("mesh %t", hasMesh), func(t *testing.T) { checkRelayFailures(t, hasMesh) })
+	}
+}
+
+func checkRelayFailures(t *testing.T, hasMesh bool) {
 	allNodes := make([]wire.Address, 5*keyspace.ReplicaCount)
 	for node := range allNodes {
 		allNodes[node] = wire.Address(node)
@@ -110,7 +128,7 @@ func TestRelayFailureLosesNoMessage(t *testing.T) {
 				if position == "only" {
 					hosts = hosts[:1]
 				}
-				r := newRelayTest(t, Config{}, hosts...)
+				r := newRelayTestWithMesh(t, hasMesh, Config{}, hosts...)
 				window := r.getWindow(r.destinations[0])
 				failed := window.route.entry
 				if position == "exit" {
@@ -129,12 +147,43 @@ func TestRelayFailureLosesNoMessage(t *testing.T) {
 	}
 }
 
+// The relay interval sets a timeout of 500 ms, so only three such stalls of the test would suspend all relays.
+func TestLeadersWithoutMeshDialOnlyRelays(t *testing.T) {
+	r := newRelayTestWithMesh(t, false, Config{Options: Options{RelayInterval: MaxRelayInterval}}, "127.0.0.1", "localhost", "localhost")
+	waitForAcknowledgements := func() {
+		r.waitForAllMessages()
+		r.waitUntil("all segments are acknowledged", func() bool { return r.source.router.nextScanTime == never })
+	}
+	waitForAcknowledgements()
+	r.stopMember(r.nodes[getNode(r.getWindow(r.destinations[0]).route.exit.address)])
+	r.sendRound()
+	waitForAcknowledgements()
+	for _, destination := range r.destinations {
+		if r.source.endpoint.getPeer(destination).current != nil {
+			t.Errorf("node 0.0 is connected to %v, expected only connections to relays", destination)
+		}
+	}
+}
+
+func TestLeaderWithoutMeshDialsDestinationThatRelaysCannotReach(t *testing.T) {
+	r := newRelayTestWithMesh(t, false, Config{})
+	var relayNodes []wire.Address
+	for _, relay := range r.source.router.routes.hosts[0].candidates {
+		relayNodes = append(relayNodes, getNode(relay.address))
+	}
+	blocked := r.nodes[r.destinations[0]]
+	requireNoError(t, blocked.SetFaults(Faults{DropInbound: relayNodes}))
+	firstBlocked := len(r.sendTimes)
+	r.sendUntil("the first blocked message arrives", func() bool { return slices.Contains(blocked.getNumbers(), firstBlocked) })
+	r.waitForAllMessages()
+}
+
 func TestPausedDestinationDoesNotSuspendRelay(t *testing.T) {
 	r := newRelayTest(t, Config{})
 	paused, healthy := r.destinations[0], r.destinations[1]
 	r.nodes[paused].isPaused = true
 	r.sendUntil("only the paused destination is direct", func() bool {
-		return !r.getWindow(paused).isVerified && r.getWindow(healthy).isVerified
+		return !r.getWindow(paused).isUsable && r.getWindow(healthy).isUsable
 	})
 	r.nodes[paused].isPaused = false
 	r.sendUntil("all links are relayed again", r.isRelayed)
@@ -153,7 +202,7 @@ func TestRelayDoesNotCrossPartition(t *testing.T) {
 			requireNoError(t, target.SetFaults(faults))
 			firstBlocked := len(r.sendTimes)
 			r.sendUntil("the link falls back", func() bool {
-				return !r.getWindow(address).isVerified && target.GetStatistics().FaultDrops > 100
+				return !r.getWindow(address).isUsable && target.GetStatistics().FaultDrops > 100
 			})
 			if last := slices.Max(r.nodes[address].getNumbers()); last >= firstBlocked {
 				t.Errorf("message %d arrived, expected none from %d on", last, firstBlocked)
@@ -164,7 +213,6 @@ func TestRelayDoesNotCrossPartition(t *testing.T) {
 
 func TestRelayedFramesHaveInjectedLatencyOnce(t *testing.T) {
 	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
-	r.waitForAllMessages()
 	const roundTrip = 4 * minSegmentTimeout
 	for _, node := range r.nodes {
 		requireNoError(t, node.SetFaults(Faults{RoundTrip: roundTrip}))
@@ -241,7 +289,7 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 
 func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
-	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0)
+	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval)
 	host := table.getHost(4)
 	for _, step := range []struct{ delay, expected time.Duration }{
 		{time.Millisecond, minSegmentTimeout}, {minSegmentTimeout, 2 * minSegmentTimeout}, {time.Hour, maxSegmentTimeout},
@@ -261,7 +309,6 @@ func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 func TestInjectedLatencyIsAddedToWaitInRelay(t *testing.T) {
 	const relayInterval, oneWayLatency = 10 * time.Millisecond, 30 * time.Millisecond
 	r := newRelayTest(t, Config{Options: Options{RelayInterval: relayInterval}})
-	r.waitForAllMessages()
 	for _, node := range r.nodes {
 		requireNoError(t, node.SetFaults(Faults{RoundTrip: 2 * oneWayLatency}))
 	}

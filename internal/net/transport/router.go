@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -18,10 +19,9 @@ const (
 	maxSegmentBytes = 16 << 10
 	// maxWindowBytes limits a sendWindow. Further frames go directly.
 	maxWindowBytes = targetBodyBytes
-	// acknowledgementDelay is how long an acknowledgement waits for a frame to carry it.
-	acknowledgementDelay = 10 * time.Millisecond
-	// scanInterval is the resolution of acknowledgementDelay and of segment timeouts.
-	scanInterval = 5 * time.Millisecond
+	// An acknowledgement waits for acknowledgementIntervals relay intervals for a frame to carry it. The
+	// resolution of that delay and of segment timeouts is scanIntervals.
+	acknowledgementIntervals, scanIntervals = 10, 5
 	// probeInterval is how long a link stays direct after a timeout.
 	probeInterval = 100 * time.Millisecond
 )
@@ -31,11 +31,16 @@ const (
 // A link uses a route only after an empty segment, a probe, has been acknowledged over it, so a
 // route that is already broken delays no message. If a route breaks later, its unacknowledged
 // segments are sent again directly, which can duplicate and reorder messages.
+//
+// A cluster above MaxMeshShardCount has no mesh of direct connections. Its links use a route without a
+// probe, and send again over the substitutes of a failed relay. They go directly only as a last resort.
 type router struct {
 	endpoint *endpoint
 	links    []*link // by node address; nil until used
 	routes   routeTable
 
+	relayInterval time.Duration
+	hasMesh       bool
 	isRelaying    bool
 	startRate     float64
 	rateStartTime time.Duration
@@ -46,7 +51,10 @@ type router struct {
 }
 
 func newRouter(e *endpoint) *router {
-	r := &router{endpoint: e, links: make([]*link, e.nodeCount), startRate: startRelayRate, nextScanTime: never}
+	r := &router{
+		endpoint: e, links: make([]*link, e.nodeCount), relayInterval: e.config.Options.RelayInterval,
+		hasMesh: e.nodeCount <= MaxMeshShardCount*keyspace.ReplicaCount, startRate: startRelayRate, nextScanTime: never,
+	}
 	r.updateTopology()
 	return r
 }
@@ -54,8 +62,8 @@ func newRouter(e *endpoint) *router {
 func (r *router) updateTopology() {
 	e := r.endpoint
 	if !e.self.IsClient() && !e.config.Options.DisableRelays {
-		r.fallBackIf(readClock(), func(route) bool { return true })
-		r.routes = newRouteTable(newTopology(e.config.Placement.GetSnapshot().Locations, e.self, e.config.Options.RelayCount), e.self)
+		r.routes = newRouteTable(newTopology(e.config.Placement.GetSnapshot().Locations, e.self, e.config.Options.RelayCount), e.self, r.relayInterval)
+		r.fallBackIf(readClock(), func(linkRoute route) bool { return linkRoute != route{} })
 	}
 }
 
@@ -83,20 +91,31 @@ func (r *router) prepareRoute(now time.Duration, l *link) bool {
 		return false
 	}
 	r.measureRate(now)
-	if !r.isRelaying {
+	if r.hasMesh && !r.isRelaying || !r.updateRoute(now, l) {
+		return false
+	}
+	window := &l.outbound
+	if !window.isUsable && len(window.segments) == 0 && now >= window.nextProbeTime {
+		r.sendSegment(now, l, nil)
+	}
+	return window.isUsable && len(window.bodies.data)+maxSegmentBytes <= maxWindowBytes
+}
+
+// updateRoute gives l the current route to its host. It returns false while l has segments on another
+// route, where they are acknowledged or time out first, and if there are no relays.
+func (r *router) updateRoute(now time.Duration, l *link) bool {
+	if len(r.routes.hosts) == 0 {
 		return false
 	}
 	window := &l.outbound
 	if currentRoute := r.routes.getHost(l.address).route; window.route != currentRoute {
 		if len(window.segments) > 0 {
-			return false // they are acknowledged or time out on the old route first
+			return false
 		}
 		window.resetRoute(currentRoute)
+		window.isUsable = !r.hasMesh && !currentRoute.isSuspended(now)
 	}
-	if !window.isVerified && len(window.segments) == 0 && now >= window.nextProbeTime {
-		r.sendSegment(now, l, nil)
-	}
-	return window.isVerified && len(window.bodies.data)+maxSegmentBytes <= maxWindowBytes
+	return true
 }
 
 // measureRate counts a relayable frame. Once per rateInterval it decides whether to use relays.
@@ -161,7 +180,7 @@ func (r *router) handleHeader(now time.Duration, l *link, header *frameHeader) {
 }
 
 func (r *router) scheduleScan(now time.Duration) {
-	r.nextScanTime = min(r.nextScanTime, now+scanInterval)
+	r.nextScanTime = min(r.nextScanTime, now+scanIntervals*r.relayInterval)
 }
 
 // scanLinks sends overdue acknowledgements and segments. All sockets must have been read since
@@ -178,7 +197,7 @@ func (r *router) scanLinks(readTime, now time.Duration) {
 		if segments := l.outbound.segments; len(segments) > 0 && readTime-segments[0].sendTime >= r.routes.getHost(l.address).getTimeout() {
 			r.handleTimeout(now, l)
 		}
-		if l.inbound.firstArrivalTime != 0 && now-l.inbound.firstArrivalTime >= acknowledgementDelay {
+		if l.inbound.firstArrivalTime != 0 && now-l.inbound.firstArrivalTime >= acknowledgementIntervals*r.relayInterval {
 			r.sendAcknowledgement(now, l)
 		}
 		if len(l.outbound.segments) > 0 || l.inbound.firstArrivalTime != 0 {
@@ -187,11 +206,12 @@ func (r *router) scanLinks(readTime, now time.Duration) {
 	}
 }
 
-// sendAcknowledgement uses the relay only while it is known to work, since nothing repeats a lost
-// acknowledgement.
+// sendAcknowledgement prefers a connection of the mesh unless the relay is known to work, since nothing
+// repeats a lost acknowledgement.
 func (r *router) sendAcknowledgement(now time.Duration, l *link) {
 	window := &l.outbound
-	if !window.isVerified || now-window.route.entry.confirmedTime > minSegmentTimeout {
+	r.updateRoute(now, l)
+	if !window.isUsable || r.hasMesh && now-window.route.entry.confirmedTime > segmentTimeoutIntervals*r.relayInterval {
 		r.sendDirectly(now, l, nil)
 		return
 	}
@@ -211,7 +231,9 @@ func (r *router) handleTimeout(now time.Duration, l *link) {
 			return
 		}
 	}
-	r.fallBack(now, l)
+	if r.hasMesh || now-window.segments[0].sendTime >= meshlessDialDelay {
+		r.fallBack(now, l)
+	}
 }
 
 // handleDisconnect reacts to a broken connection to a node or a relay.
@@ -227,7 +249,9 @@ func (r *router) suspendRelay(now time.Duration, relay *relayState) {
 	if relay.confirmedTime > relay.resumeTime { // otherwise it has not worked since its last suspension
 		r.endpoint.config.Logger.Info("suspending relay", "relay", getNode(relay.address).String())
 	}
-	relay.resumeTime = now + suspensionInterval
+	if relay.resumeTime = now + suspensionInterval; !r.hasMesh {
+		relay.resumeTime = now + meshlessSuspensionInterval
+	}
 	r.routes.chooseRoutes(now)
 	r.fallBackIf(now, func(linkRoute route) bool { return linkRoute.entry == relay || linkRoute.exit == relay })
 }
@@ -240,14 +264,22 @@ func (r *router) fallBackIf(now time.Duration, matches func(route) bool) {
 	}
 }
 
-// fallBack sends the unacknowledged messages of l directly. The link then stays direct until a
-// probe succeeds: at once over another route, or after probeInterval over the same.
+// fallBack sends the unacknowledged messages of l again, over a route that needs no probe or else directly.
+// The link then stays direct until a probe succeeds: at once over another route, or after probeInterval over the same.
 func (r *router) fallBack(now time.Duration, l *link) {
 	window := &l.outbound
-	if len(window.bodies.data) > 0 {
-		r.endpoint.counters.relayFallbacks.Add(uint64(len(window.segments)))
-		r.sendDirectly(now, l, window.bodies.data)
-	}
+	bodies, segmentCount := window.bodies, len(window.segments)
+	defer bodies.releaseStorage()
+	window.bodies = buffer{}
 	window.resetRoute(window.route)
 	window.nextProbeTime = now + probeInterval
+	r.updateRoute(now, l)
+	if len(bodies.data) == 0 {
+		return
+	}
+	if r.endpoint.counters.relayFallbacks.Add(uint64(segmentCount)); window.isUsable {
+		r.sendSegment(now, l, bodies.data)
+	} else {
+		r.sendDirectly(now, l, bodies.data)
+	}
 }

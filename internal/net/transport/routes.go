@@ -9,12 +9,17 @@ import (
 )
 
 const (
-	// A segment that is unacknowledged for twice the recent peak delay, within these limits, is
-	// sent again directly. A fixed timeout would make an overloaded host abandon its relays.
-	minSegmentTimeout = 50 * time.Millisecond
-	maxSegmentTimeout = 800 * time.Millisecond
-	// suspensionInterval is how long the substitutes of a failed relay are preferred to it.
-	suspensionInterval = 2 * time.Second
+	// A segment that is unacknowledged for twice the recent peak delay is sent again directly. That is
+	// at least segmentTimeoutIntervals relay intervals, and at most maxSegmentTimeout. A fixed timeout
+	// would make an overloaded host abandon its relays.
+	segmentTimeoutIntervals = 50
+	maxSegmentTimeout       = 800 * time.Millisecond
+	// suspensionInterval is how long the substitutes of a failed relay are preferred to it. Without a mesh
+	// it is longer, because the relay is then tried with messages.
+	suspensionInterval, meshlessSuspensionInterval = 2 * time.Second, 10 * time.Second
+	// meshlessDialDelay is how long a destination may be silent, behind relays that work, before a
+	// leader without a mesh dials it. A slow destination would otherwise get a handshake from every shard.
+	meshlessDialDelay = 2 * time.Second
 )
 
 // relayState is what one source knows about a relay.
@@ -34,15 +39,20 @@ func (r route) confirmDelivery(sendTime time.Duration) {
 	r.entry.confirmedTime, r.exit.confirmedTime = max(r.entry.confirmedTime, sendTime), max(r.exit.confirmedTime, sendTime)
 }
 
+func (r route) isSuspended(now time.Duration) bool {
+	return now < max(r.entry.resumeTime, r.exit.resumeTime)
+}
+
 // hostState is the path from one source to the nodes of one host.
 type hostState struct {
 	candidates []*relayState // in order of preference
 	route      route
 	// peakDelay is the decaying maximum of the time from a segment to its acknowledgement.
-	peakDelay time.Duration
+	peakDelay  time.Duration
+	minTimeout time.Duration
 }
 
-func (h *hostState) getTimeout() time.Duration { return max(2*h.peakDelay, minSegmentTimeout) }
+func (h *hostState) getTimeout() time.Duration { return max(2*h.peakDelay, h.minTimeout) }
 
 func (h *hostState) recordDelay(delay time.Duration) {
 	h.peakDelay = min(max(h.peakDelay, delay), maxSegmentTimeout/2)
@@ -63,10 +73,10 @@ type routeTable struct {
 	relays     map[wire.Address]*relayState
 }
 
-func newRouteTable(layout topology, self wire.Address) routeTable {
+func newRouteTable(layout topology, self wire.Address, relayInterval time.Duration) routeTable {
 	table := routeTable{hostByNode: layout.hostByNode, localHost: layout.hostByNode[self], relays: map[wire.Address]*relayState{}}
 	for _, addresses := range layout.relaysByHost {
-		var host hostState
+		host := hostState{minTimeout: segmentTimeoutIntervals * relayInterval}
 		for _, address := range addresses {
 			table.relays[address] = &relayState{address: address}
 			host.candidates = append(host.candidates, table.relays[address])

@@ -13,6 +13,9 @@ const (
 	relayFlag wire.Address = 1 << 15
 	// minRelayShardCount is the smallest cluster in which relays save packets.
 	minRelayShardCount = 12
+	// MaxMeshShardCount is the largest cluster whose leaders connect to each other. In a larger one they
+	// use relays at any rate, and dial another shard only after a route has failed.
+	MaxMeshShardCount = 128
 	// A host gets a relay for every leadersPerRelay preferred leaders, up to maxRelaysPerHost.
 	leadersPerRelay  = 24
 	maxRelaysPerHost = 4

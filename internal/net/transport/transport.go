@@ -78,6 +78,7 @@ func New(config Config) (*Transport, error) {
 	config.DialTLS, config.ListenTLS = cloneTLSConfig(config.DialTLS), cloneTLSConfig(config.ListenTLS)
 	config.MaxClientCount = cmp.Or(config.MaxClientCount, defaultConnectionLimit)
 	config.MaxHandshakeCount = cmp.Or(config.MaxHandshakeCount, defaultConnectionLimit)
+	config.Options.RelayInterval = cmp.Or(config.Options.RelayInterval, DefaultRelayInterval)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 
 	t := &Transport{shared: &shared{config: config, nodeCount: config.countNodes()}, clientLinks: map[wire.Address]*link{}}
