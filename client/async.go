@@ -36,8 +36,10 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 			return
 		}
 		options = c.applyDefaults(options)
-		if err = c.pool.GetLoop(shard).Commit(options, transactionID, operations, done); errors.Is(err, session.ErrOverloaded) {
-			c.pool.GetLoop(shard).CountRefusal(shard, options.Timeout)
+		loop := c.pool.GetLoop(shard)
+		loop.CountCommit(shard)
+		if err = loop.Commit(options, transactionID, operations, done); errors.Is(err, session.ErrOverloaded) {
+			loop.CountRefusal(shard, options.Timeout)
 		}
 	}
 	if err == nil {

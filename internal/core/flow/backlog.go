@@ -21,9 +21,11 @@ const (
 	// sustainedWait is the longest predicted wait under sustained overload. It keeps the queue from
 	// running empty, and lets it drain at once when the overload ends.
 	sustainedWait = 250 * time.Millisecond
-	// advisedWait replaces it in GetAdvisedTimeout. The difference leaves room for the arrivals that follow
-	// the same advice.
+	// advisedWait replaces it in GetAdvice. Half of the difference is for the arrivals that follow one advice,
+	// and the rest for those that are on their way when it is given.
 	advisedWait = 100 * time.Millisecond
+	// While arrivals are refused, an item is useful only if it waits for at most 1/WaitsPerTimeout of its timeout.
+	WaitsPerTimeout = 3
 )
 
 // MinRetryDelay and MaxRetryDelay bound the delay that a refused client is asked to wait.
@@ -92,25 +94,57 @@ func (b *Backlog) updateRate(now time.Duration) {
 // CheckArrival returns 0 if the queue should accept an item that has this timeout left. Otherwise it
 // records a refusal, and returns the delay after which the client may try again.
 func (b *Backlog) CheckArrival(now, timeout time.Duration) (retryDelay time.Duration) {
-	if b.count < minRefusalCount || timeout >= b.getMinTimeout(now, sustainedWait) {
+	if b.count < minRefusalCount || timeout >= b.getMinTimeout(now) {
 		return 0
 	}
 	b.RecordRefusal(now)
 	return b.GetRetryDelay(now)
 }
 
-// GetAdvisedTimeout returns the shortest timeout with which a caller should submit an item. It is at
-// least what CheckArrival requires, so few items are refused after the cost of building them.
-func (b *Backlog) GetAdvisedTimeout(now time.Duration) time.Duration {
-	return b.getMinTimeout(now, advisedWait)
+// Advice lets callers refuse an arrival before they build it. It is stricter than CheckArrival, and
+// stays valid however many arrivals follow it.
+type Advice struct {
+	// The first arrival needs MinTimeout, and each further one TimeoutPerItem more.
+	MinTimeout, TimeoutPerItem time.Duration
+	// MaxCount is the number of arrivals after which all are refused.
+	MaxCount int
 }
 
-func (b *Backlog) getMinTimeout(now, maxSustainedWait time.Duration) time.Duration {
+// AcceptsArrival reports whether an arrival with this timeout may follow earlierCount others.
+func (a Advice) AcceptsArrival(earlierCount int, timeout time.Duration) bool {
+	return earlierCount < a.MaxCount && timeout >= a.MinTimeout+time.Duration(max(earlierCount, 0))*a.TimeoutPerItem
+}
+
+// GetAdvice applies while IsRefusing. An item needs serviceTime after it has left the queue.
+func (b *Backlog) GetAdvice(now, serviceTime time.Duration) Advice {
+	wait := b.predictWait(now)
+	rate := max(b.rate, minRefusalCount/advisedWait.Seconds())
+	advice := Advice{
+		MinTimeout:     max(WaitsPerTimeout*wait, wait+serviceTime),
+		TimeoutPerItem: time.Duration(WaitsPerTimeout*float64(time.Second)/rate) + 1,
+		MaxCount:       math.MaxInt32,
+	}
+	if b.isSustained(now) {
+		if advice.MaxCount = int(rate * (sustainedWait - advisedWait).Seconds() / 2); wait > advisedWait {
+			advice.MaxCount = 0
+		}
+	}
+	return advice
+}
+
+func (b *Backlog) isSustained(now time.Duration) bool { return now-b.refusalStart >= sustainedTime }
+
+// predictWait returns 0 for a queue that is too short to have a rate.
+func (b *Backlog) predictWait(now time.Duration) time.Duration {
 	if b.count < minRefusalCount {
 		return 0
 	}
 	b.updateRate(now)
-	wait := time.Duration(min(float64(b.count)/b.rate, maxWaitSeconds) * float64(time.Second))
+	return time.Duration(min(float64(b.count)/b.rate, maxWaitSeconds) * float64(time.Second))
+}
+
+func (b *Backlog) getMinTimeout(now time.Duration) time.Duration {
+	wait := b.predictWait(now)
 	switch {
 	case !b.IsRefusing(now) && now-b.busyStart < rateInterval:
 		return min(2*wait, 3*(now-b.busyStart))
@@ -119,7 +153,7 @@ func (b *Backlog) getMinTimeout(now, maxSustainedWait time.Duration) time.Durati
 		return min(2*wait, max(3*(now-b.busyStart), min(earlyRefusalFactor*(now-b.busyStart), wait/maxRateGrowth)))
 	case !b.IsRefusing(now):
 		return 3 * (now - b.busyStart)
-	case now-b.refusalStart >= sustainedTime && wait > maxSustainedWait:
+	case b.isSustained(now) && wait > sustainedWait:
 		return math.MaxInt64
 	default:
 		return 2 * wait

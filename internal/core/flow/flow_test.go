@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -126,29 +127,35 @@ func TestBacklogRefusesAnUnservableSurgeAfterATenthOfTheTimeout(t *testing.T) {
 	}
 }
 
-// Callers read the advice every 10 ms, and all that arrive until the next reading follow it.
+// The callers that arrive until the next advice all follow the last one.
 func TestBacklogAcceptsTheArrivalsThatFollowItsAdvice(t *testing.T) {
 	const timeout, arrivalsPerItem = 2 * time.Second, 10
-	var backlog Backlog
-	var advisedTimeout time.Duration
-	for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
-		if now%(10*time.Millisecond) == 0 && backlog.IsRefusing(now) {
-			advisedTimeout = backlog.GetAdvisedTimeout(now)
-		}
-		for range arrivalsPerItem {
-			switch {
-			case timeout < advisedTimeout:
-				backlog.RecordRefusal(now)
-			case backlog.CheckArrival(now, timeout) == 0:
-				backlog.AddItem(now)
-			case now > 3*time.Second:
-				t.Fatalf("at %v: an advised arrival was refused at length %d", now, backlog.GetCount())
+	for _, adviceInterval := range []time.Duration{10 * time.Millisecond, 70 * time.Millisecond} {
+		var backlog Backlog
+		advice, advisedCount := Advice{MaxCount: math.MaxInt}, 0
+		for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
+			if now%adviceInterval == 0 && backlog.IsRefusing(now) {
+				advice, advisedCount = backlog.GetAdvice(now, 0), 0
 			}
+			for range arrivalsPerItem {
+				switch {
+				case !advice.AcceptsArrival(advisedCount, timeout):
+					backlog.RecordRefusal(now)
+				case backlog.CheckArrival(now, timeout) == 0:
+					backlog.AddItem(now)
+					advisedCount++
+					if advice.TimeoutPerItem > 0 && backlog.GetCount() > int(timeout/WaitsPerTimeout/time.Millisecond)+minRefusalCount {
+						t.Fatalf("at %v: an advised arrival has position %d, expected a wait of at most a third of %v", now, backlog.GetCount(), timeout)
+					}
+				case advice.TimeoutPerItem > 0:
+					t.Fatalf("at %v: an advised arrival was refused at length %d", now, backlog.GetCount())
+				}
+			}
+			if backlog.GetCount() == 0 {
+				t.Fatalf("at %v: the queue is empty, expected work for the server", now)
+			}
+			backlog.RemoveItem(now, true)
 		}
-		if backlog.GetCount() == 0 {
-			t.Fatalf("at %v: the queue is empty, expected work for the server", now)
-		}
-		backlog.RemoveItem(now, true)
 	}
 }
 

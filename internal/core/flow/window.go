@@ -31,6 +31,9 @@ type Window struct {
 // HasRoom reports whether another commit may be sent.
 func (w *Window) HasRoom() bool { return float64(w.count) < spareWindow+w.offset }
 
+// GetFreeCount returns the number of commits that may be sent.
+func (w *Window) GetFreeCount() int { return max(int(spareWindow+w.offset)-w.count, 0) }
+
 // IsBusy reports whether at least half of the window is in use.
 func (w *Window) IsBusy() bool { return float64(2*w.count) >= spareWindow+w.offset }
 

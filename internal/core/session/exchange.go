@@ -245,7 +245,7 @@ func (s *Session) handleResponse(route *route, replica int, response *wire.Respo
 	isPending := e.awaitsDecision && response.Outcome.Status == kv.StatusPending
 	// A quick refusal is no sign of spare capacity.
 	if isLatestCopy && e.holdsWindow && (response.Code == wire.CodeOK || response.IsCongested) {
-		route.window.RecordResponse(response.IsCongested, s.config.Clock()-e.sendTime)
+		route.recordResponse(s.config.Clock(), e.sendTime, response.IsCongested)
 	}
 	switch {
 	case e.isDirect, response.Code == wire.CodeMismatch, response.Code == wire.CodeOK && !isPending:

@@ -14,6 +14,9 @@ import (
 // of its connection.
 const maxInFlightBytes = 8 << 20
 
+// Under overload, a commit whose timeout is below usefulLatencyFactor times the latency would often end as unknown.
+const usefulLatencyFactor = 2
+
 // parking holds the exchanges of one shard that wait for a leader or for room in flight. They have
 // had no effect there, so under overload they are refused without any cost to the cluster.
 type parking struct {
@@ -23,6 +26,8 @@ type parking struct {
 	bulk    exchangeList
 	window  flow.Window
 	backlog flow.Backlog
+	// usefulDeadline is the least deadline of a commit that was sent when the last response arrived.
+	usefulDeadline time.Duration
 }
 
 // isNewCommit reports whether e starts a small transaction. Other exchanges continue one, or are
@@ -52,13 +57,19 @@ func (r *route) canSendNow(e *exchange) bool {
 	}
 }
 
-// getUsefulTimeout returns the least time that a commit needs under overload. It is 0 once few are in
-// flight, because the measured latency is then out of date, and only responses can lower it.
-func (p *parking) getUsefulTimeout() time.Duration {
+func (p *parking) recordResponse(now, sendTime time.Duration, isCongested bool) {
+	p.window.RecordResponse(isCongested, now-sendTime)
+	p.usefulDeadline = now + usefulLatencyFactor*(now-sendTime)
+}
+
+// getUsefulTimeout returns the least time that a commit needs under overload. Once few are in flight, the mean
+// latency is out of date. The last response then decides, and less as it ages, because refusals give no responses.
+func (p *parking) getUsefulTimeout(now time.Duration) time.Duration {
+	usefulTimeout := usefulLatencyFactor * p.window.GetLatency()
 	if p.commits.first == nil && !p.window.IsBusy() {
-		return 0
+		return min(usefulTimeout, max(p.usefulDeadline-now, 0))
 	}
-	return 2 * p.window.GetLatency()
+	return usefulTimeout
 }
 
 // isFull reports whether new calls exceed the memory limit. A shard without a leader gets half of
@@ -81,19 +92,29 @@ func (s *Session) parkNewExchange(route *route, e *exchange) {
 	s.parkExchange(route, e)
 }
 
-// GetOverload returns the timeout below which a commit at shard is now refused, if such refusals have
-// begun, and their retry delay. hasRefused reports that the caller has itself refused one since its last call.
-func (s *Session) GetOverload(shard keyspace.ShardID, hasRefused bool) (minTimeout, retryDelay time.Duration) {
+// Overload describes the commits that a caller should refuse at one shard. The zero value refuses none.
+type Overload struct {
+	flow.Advice
+	// FreeCount commits would be sent at once. They do not count toward Advice.
+	FreeCount  int
+	RetryDelay time.Duration
+}
+
+// GetOverload returns the zero value unless refusals have begun at shard. hasRefused reports that the
+// caller has itself refused a commit since its last call.
+func (s *Session) GetOverload(shard keyspace.ShardID, hasRefused bool) Overload {
 	now, route := s.config.Clock(), &s.routes[shard]
 	if hasRefused {
 		route.backlog.RecordRefusal(now)
 	}
-	if !route.backlog.IsRefusing(now) {
-		return 0, 0
+	if !route.backlog.IsRefusing(now) || s.isClosed {
+		return Overload{}
 	}
-	// Half of the backlog's minimum is its predicted wait.
-	minTimeout = route.backlog.GetAdvisedTimeout(now)
-	return max(minTimeout, minTimeout/2+route.getUsefulTimeout()), route.backlog.GetRetryDelay(now)
+	overload := Overload{Advice: route.backlog.GetAdvice(now, route.getUsefulTimeout(now)), RetryDelay: route.backlog.GetRetryDelay(now)}
+	if route.commits.first == nil {
+		overload.FreeCount = route.window.GetFreeCount()
+	}
+	return overload
 }
 
 func (s *Session) parkExchange(route *route, e *exchange) {
@@ -133,9 +154,9 @@ func (p *parking) unparkExchange(now time.Duration, e *exchange, isSent bool) {
 // at its leader. While arrivals are being refused, a newer commit makes better use of its position.
 func (p *parking) isTooLate(now time.Duration, e *exchange) bool {
 	if p.backlog.IsRefusing(now) {
-		return e.deadline-now < max(e.timeout*2/3, p.getUsefulTimeout()) && p.window.IsBusy()
+		return e.deadline-now < max(e.timeout-e.timeout/flow.WaitsPerTimeout, p.getUsefulTimeout(now)) && p.window.IsBusy()
 	}
-	return e.deadline-now < max(e.timeout/3, p.getUsefulTimeout()) && !p.window.HasRoom()
+	return e.deadline-now < max(e.timeout/3, p.getUsefulTimeout(now)) && !p.window.HasRoom()
 }
 
 // sendParked sends what has room, and refuses the commits that are too late.

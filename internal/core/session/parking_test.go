@@ -39,14 +39,28 @@ func TestOverloadRefusesShortTimeoutsOnlyWhileTheWindowIsBusy(t *testing.T) {
 	for !h.routes[0].window.IsBusy() {
 		h.startCommit(0, Options{})
 	}
-	if minTimeout, _ := h.GetOverload(0, true); minTimeout < latency*3/2 {
+	if minTimeout := h.GetOverload(0, true).MinTimeout; minTimeout < latency*3/2 {
 		t.Errorf("minTimeout is %v at a latency of %v, expected at least %v", minTimeout, latency, latency*3/2)
 	}
 	for _, request := range h.requests[1:] {
 		h.sendResponse(request, newOutcomeResponse(kv.StatusCommitted))
 	}
-	if minTimeout, _ := h.GetOverload(0, true); minTimeout != 0 {
+	if minTimeout := h.GetOverload(0, true).MinTimeout; minTimeout != 0 {
 		t.Errorf("minTimeout is %v with one commit in flight, expected 0", minTimeout)
+	}
+}
+
+// A commit that expires frees its position at once, so those with very short timeouts never make the window busy.
+func TestOverloadRefusesTimeoutsBelowTheLastLatency(t *testing.T) {
+	const latency = 40 * time.Millisecond
+	h := newHarness(t, Config{})
+	h.completeSlowCommits(latency, false)
+	if minTimeout := h.GetOverload(0, true).MinTimeout; minTimeout < latency*3/2 {
+		t.Errorf("minTimeout is %v after a response that took %v, expected at least %v", minTimeout, latency, latency*3/2)
+	}
+	h.advanceTime(2 * latency)
+	if minTimeout := h.GetOverload(0, true).MinTimeout; minTimeout != 0 {
+		t.Errorf("minTimeout is %v after %v without a response, expected 0", minTimeout, 2*latency)
 	}
 }
 

@@ -82,8 +82,7 @@ func (l *Loop) updateClock() { l.now, l.isClockStale = time.Since(l.startTime), 
 func (l *Loop) runIterations() {
 	defer close(l.stopped)
 	for !l.startSubmissions() {
-		dueTime := min(l.session.Advance(), l.sendDueCallReport())
-		l.publishOverload()
+		dueTime := min(l.session.Advance(), l.sendDueCallReport(), l.publishOverload())
 		l.network.Flush()
 		timeout := session.Never
 		if pause := l.pacer.getPause(l.now, time.Since(l.startTime)); pause > 0 && !l.session.IsInLockQueue() {
@@ -99,7 +98,7 @@ func (l *Loop) runIterations() {
 	}
 	l.session.Close()
 	l.sendCallReport()
-	// The queues are now empty, so this resets every overloadGate, and later commits end with ErrClosed.
+	// This resets every overloadGate, and later commits end with ErrClosed.
 	l.publishOverload()
 	l.network.Flush()
 	l.network.Close()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
@@ -26,8 +27,7 @@ func openOverloadedPool(t *testing.T, minTimeout time.Duration) *Pool {
 		isWaiting = loop.isWaiting
 		loop.mutex.Unlock()
 	}
-	loop.gates[0].retryDelay.Store(int64(time.Second))
-	loop.gates[0].minTimeout.Store(int64(minTimeout))
+	loop.gates[0].storeOverload(session.Overload{Advice: flow.Advice{MinTimeout: minTimeout, MaxCount: 3}, FreeCount: 2, RetryDelay: time.Second})
 	return pool
 }
 
@@ -40,6 +40,18 @@ func TestClosedLoopReportsNoOverload(t *testing.T) {
 	pool.Close()
 	if retryDelay := pool.GetLoop(0).CheckOverload(0, time.Minute); retryDelay != 0 {
 		t.Errorf("retry delay is %v after Close, expected 0", retryDelay)
+	}
+}
+
+func TestGateClosesWhileItsLoopDoesNotRun(t *testing.T) {
+	pool := openOverloadedPool(t, 0)
+	defer pool.Close()
+	acceptedCount := 0
+	for loop := pool.GetLoop(0); acceptedCount < 100 && loop.CheckOverload(0, 0) == 0; acceptedCount++ {
+		loop.CountCommit(0)
+	}
+	if acceptedCount != 5 {
+		t.Errorf("%d commits were accepted, expected FreeCount + MaxCount = 5", acceptedCount)
 	}
 }
 
