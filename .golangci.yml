@@ -66,6 +66,7 @@ linters:
             - unicode
             - unsafe$
             - github.com/cespare/xxhash/v2$
+            - github.com/klauspost/compress/s2$
             - go.etcd.io/raft/v3
             - github.com/puckett-rail/puckett/internal/base/codec$
             - github.com/puckett-rail/puckett/internal/base/hashtable$

@@ -261,7 +261,7 @@ func (l *leadership) proposeBatch(minInterval time.Duration) (isProposed bool, r
 	if allowedTime := l.lastProposalTime + minInterval; l.now < allowedTime && !l.isLastBatchLarge {
 		return false, allowedTime
 	}
-	// The engine reuses batch once it is applied, so the log relies on Propose to copy it.
+	// The engine reuses batch, so the log relies on Propose to copy it.
 	batch := l.engine.TakeBatch()
 	if err := l.node.Propose(batch); err != nil {
 		panic(fmt.Sprintf("propose a batch of %d bytes in term %d: %v", len(batch), l.state.term, err))

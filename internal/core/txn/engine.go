@@ -56,7 +56,8 @@ type Engine struct {
 	// nextLeader replaces leader once it has loaded the rows of the prepared locks.
 	nextLeader *leader
 
-	request clientRequest
+	request    clientRequest
+	compressor batchCompressor
 	// redirectedPeer has already been told the leader since the last Advance.
 	redirectedPeer wire.Address
 }
@@ -89,6 +90,10 @@ func (e *Engine) EncodeMetadata() []byte { return e.state.encodeMetadata() }
 // Apply applies a committed batch, and retains data. On the leader it sends the batch's answers.
 func (e *Engine) Apply(now time.Duration, data []byte) {
 	e.now = now
+	data, err := decompressBatch(data)
+	if err != nil {
+		panic(fmt.Sprintf("decompress a batch: %v", err))
+	}
 	term, sequence, err := e.state.applyBatch(data, &e.views)
 	if err != nil {
 		panic(fmt.Sprintf("apply batch %d of term %d: %v", sequence, term, err))
@@ -220,8 +225,14 @@ func (e *Engine) IsAwaitingLockHolder() bool {
 func (e *Engine) HasBatch() bool { return e.leader != nil && e.leader.log.isDue() }
 
 // TakeBatch returns the next log entry. The caller appends every batch, in order, in the serving term.
-// The result is valid until the batch is applied.
-func (e *Engine) TakeBatch() []byte { return e.leader.log.takeBatch() }
+// The result is valid until the next call, or until the batch is applied.
+func (e *Engine) TakeBatch() []byte {
+	batch := e.leader.log.takeBatch()
+	if e.leader.log.formatVersion < format.Version2 {
+		return batch
+	}
+	return e.compressor.compressBatch(batch)
+}
 
 // CheckInvariants verifies the leader's lock table.
 func (e *Engine) CheckInvariants() error {
