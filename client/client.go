@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -109,6 +110,14 @@ func (c *Client) WithOptions(options CallOptions) *Client {
 	view := *c
 	view.options = options
 	return &view
+}
+
+// ReportRefusals adds count transactions that the caller has refused by its own limits to the cluster's
+// dashboard and metrics, at a random shard. Each counts as taking options.Timeout.
+func (c *Client) ReportRefusals(options CallOptions, count int) {
+	shard, timeout := keyspace.ShardID(rand.IntN(c.shardMap.ShardCount)), c.applyDefaults(options).Timeout
+	// A closed client reports nothing.
+	_ = c.pool.GetLoop(shard).PostTask(func(s *session.Session) { s.RecordRefusals(shard, uint64(max(count, 0)), timeout) })
 }
 
 // getOptions returns the options of a blocking call, which end no later than ctx.

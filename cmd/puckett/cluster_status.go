@@ -68,11 +68,14 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	traffic := &overview.Traffic
 	fmt.Fprintf(table, "Cluster %s: %d of %d shards serving, %d of %d nodes ready, %d in doubt\n", overview.ClusterID,
 		overview.ServingShardCount, len(overview.Shards), overview.ReadyNodeCount, overview.NodeCount, overview.InDoubtCount)
-	fmt.Fprintf(table, "Per second: %.0f committed, %.0f rejected, %.0f refused; p50 %.1f ms, p99 %.1f ms\n",
-		traffic.CommittedPerSecond, traffic.RejectedPerSecond, traffic.RefusedPerSecond, traffic.P50Millis, traffic.P99Millis)
+	fmt.Fprintf(table, "Per second: %.0f committed, %.0f rejected, %.0f refused, %.0f unknown; p50 %.1f ms, p99 %.1f ms\n",
+		traffic.CommittedPerSecond, traffic.RejectedPerSecond, traffic.RefusedPerSecond, traffic.UnknownPerSecond, traffic.P50Millis, traffic.P99Millis)
 
 	var shardRows, problemRows, keyRows, attemptRows []string
 	for _, shard := range overview.Shards {
+		if shard.Reason != "" {
+			problemRows = append(problemRows, fmt.Sprintf("shard %d\t%s\t%s", shard.ID, shard.State, shard.Reason))
+		}
 		var states []string
 		for _, replica := range shard.Replicas {
 			states = append(states, string(replica.State))
@@ -84,16 +87,16 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 			shard.Traffic.CommittedPerSecond, shard.Traffic.P99Millis, shard.QueuedCount, len(shard.UnreachableShards)))
 	}
 	for _, key := range overview.HotKeys {
-		keyRows = append(keyRows, fmt.Sprintf("%q\t%d\t%s\t%d\t%d", key.Key, key.Shard, key.Mode, key.QueueDepth, key.HolderCount))
+		keyRows = append(keyRows, fmt.Sprintf("%q\t%d\t%s\t%.0f\t%d\t%d", key.Key, key.Shard, key.Mode, key.WritesPerSecond, key.QueueDepth, key.HolderCount))
 	}
 	for _, attempt := range overview.InDoubt {
 		age := time.Duration(attempt.AgeMillis) * time.Millisecond
-		attemptRows = append(attemptRows, fmt.Sprintf("%s\t%d\t%d\t%v\t%q", attempt.Attempt, attempt.Shard, attempt.Coordinator, age, attempt.Keys))
+		attemptRows = append(attemptRows, fmt.Sprintf("%s\t%d\t%d\t%v\t%q", attempt.Attempt, attempt.Shards, attempt.Coordinator, age, attempt.Keys))
 	}
 	printSection(table, "SHARD\tSTATE\tZONE 0\tZONE 1\tZONE 2\tCOMMITS/S\tP99 MS\tQUEUED\tUNREACHABLE SHARDS", shardRows)
-	printSection(table, "NODE\tSTATE\tREASON", problemRows)
-	printSection(table, "HOT KEY\tSHARD\tMODE\tQUEUE DEPTH\tHOLDERS", keyRows)
-	printSection(table, "IN-DOUBT ATTEMPT\tSHARD\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
+	printSection(table, "NODE OR SHARD\tSTATE\tREASON", problemRows)
+	printSection(table, "HOT KEY\tSHARD\tMODE\tWRITES/S\tQUEUE DEPTH\tHOLDERS", keyRows)
+	printSection(table, "IN-DOUBT ATTEMPT\tSHARDS\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
 	return table.Flush()
 }
 

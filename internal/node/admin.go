@@ -69,6 +69,7 @@ func (l *eventLoop) getStatus() admin.Status {
 		Log:            l.log.GetStatistics(),
 		Transport:      l.transport.GetStatistics(),
 		Loop:           l.GetStatistics(),
+		InDoubtIDs:     l.Engine.ListInDoubtIDs(),
 		Calls:          l.GetReportedCalls(),
 	}
 }

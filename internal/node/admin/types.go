@@ -51,6 +51,8 @@ type Status struct {
 	Loop      eventloop.Statistics `json:"loop"`
 	Process   Process              `json:"process"`
 
+	// InDoubtIDs identifies all the attempts that Txn.InDoubtCount counts.
+	InDoubtIDs []string `json:"in_doubt_ids"`
 	// Calls sums the reports that clients have sent to this node, about transactions of any shard.
 	Calls []wire.ShardCalls `json:"calls"`
 

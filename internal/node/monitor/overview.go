@@ -2,12 +2,13 @@ package monitor
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"net/url"
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/histogram"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -32,20 +33,6 @@ const (
 	ReplicaDown ReplicaState = "down"
 )
 
-// ShardState classifies a shard.
-type ShardState string
-
-// The shard states, from the best to the worst.
-const (
-	ShardHealthy ShardState = "healthy"
-	// ShardDegraded serves, but one of its replicas is down or not ready.
-	ShardDegraded ShardState = "degraded"
-	// ShardPartitioned has a leader that most other shards cannot reach.
-	ShardPartitioned ShardState = "partitioned"
-	// ShardUnavailable has no serving leader.
-	ShardUnavailable ShardState = "unavailable"
-)
-
 // Overview is the state of a cluster. Its rates cover about the last second.
 type Overview struct {
 	ClusterID         string    `json:"cluster_id"`
@@ -57,27 +44,19 @@ type Overview struct {
 	Shards            []Shard   `json:"shards"`
 	// HotKeys has the most contended keys, hottest first.
 	HotKeys []HotKey `json:"hot_keys"`
-	// InDoubtCount counts an attempt once for each shard that it blocks. InDoubt has the oldest.
+	// InDoubtCount counts an attempt once, however many shards it blocks. InDoubt has the oldest.
 	InDoubtCount int              `json:"in_doubt_count"`
 	InDoubt      []InDoubtAttempt `json:"in_doubt"`
-}
 
-// Traffic describes the requests that coordinators answered.
-type Traffic struct {
-	CommittedPerSecond float64 `json:"committed_per_second"`
-	RejectedPerSecond  float64 `json:"rejected_per_second"`
-	RefusedPerSecond   float64 `json:"refused_per_second"`
-	// P50Millis and P99Millis are the latency of transactions inside their coordinator.
-	P50Millis float64 `json:"p50_ms"`
-	P99Millis float64 `json:"p99_ms"`
-
-	latency histogram.Latency
+	inDoubtIDs map[string]bool
 }
 
 // Shard is the state of one Raft group.
 type Shard struct {
-	ID       keyspace.ShardID               `json:"id"`
-	State    ShardState                     `json:"state"`
+	ID    keyspace.ShardID `json:"id"`
+	State ShardState       `json:"state"`
+	// Reason explains State, unless the replicas' reasons do.
+	Reason   string                         `json:"reason,omitempty"`
 	Replicas [keyspace.ReplicaCount]Replica `json:"replicas"`
 	Traffic  Traffic                        `json:"traffic"`
 	// QueuedCount counts the requests that wait for admission or for a lock.
@@ -103,30 +82,39 @@ type HotKey struct {
 	lock.KeyStatus
 }
 
-// InDoubtAttempt is a prepared attempt on Shard whose coordinator does not answer.
+// InDoubtAttempt is a prepared attempt on Shards whose coordinator does not answer.
 type InDoubtAttempt struct {
-	Shard keyspace.ShardID `json:"shard"`
+	Shards []keyspace.ShardID `json:"shards"`
 	txn.InDoubtAttempt
 }
 
 func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *Overview {
 	overview := &Overview{
 		ClusterID: config.ClusterID.String(), Time: time.Now(), NodeCount: len(current),
-		Shards: make([]Shard, config.ShardCount), HotKeys: []HotKey{}, InDoubt: []InDoubtAttempt{},
+		Shards: make([]Shard, config.ShardCount), HotKeys: []HotKey{}, InDoubt: []InDoubtAttempt{}, inDoubtIDs: map[string]bool{},
 	}
 	for index := range overview.Shards {
-		overview.addShard(config, keyspace.ShardID(index), previous, current)
+		overview.addShard(config, keyspace.ShardID(index), current)
 	}
-	overview.markPartitionedShards()
+	for node := range current {
+		overview.addTraffic(wire.Address(node), &previous[node].status, &current[node].status)
+	}
 	overview.Traffic.computeQuantiles()
-	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int { return cmp.Compare(b.ContentionScore, a.ContentionScore) })
+	for index := range overview.Shards {
+		overview.Shards[index].Traffic.computeQuantiles()
+	}
+	overview.classifyShards()
+	overview.InDoubtCount = len(overview.inDoubtIDs)
+	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int {
+		return cmp.Or(cmp.Compare(b.ContentionScore, a.ContentionScore), cmp.Compare(b.WritesPerSecond, a.WritesPerSecond))
+	})
 	slices.SortStableFunc(overview.InDoubt, func(a, b InDoubtAttempt) int { return cmp.Compare(b.AgeMillis, a.AgeMillis) })
 	overview.HotKeys = overview.HotKeys[:min(listLimit, len(overview.HotKeys))]
 	overview.InDoubt = overview.InDoubt[:min(listLimit, len(overview.InDoubt))]
 	return overview
 }
 
-func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, previous, current []nodeSample) {
+func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, current []nodeSample) {
 	shard := &o.Shards[id]
 	shard.ID, shard.State = id, ShardHealthy
 	var leader *admin.Status
@@ -143,14 +131,14 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, pre
 		if status.IsServing && (leader == nil || status.Term > leader.Term) {
 			leader = status
 		}
-		shard.Traffic.addNode(&previous[node].status, status)
-		o.Traffic.addNode(&previous[node].status, status)
 	}
-	shard.Traffic.computeQuantiles()
 	if leader == nil {
-		shard.State = ShardUnavailable
-	} else {
-		o.addLeader(shard, &leader.Txn)
+		shard.State, shard.Reason = ShardUnavailable, "it has no serving leader"
+		return
+	}
+	o.addLeader(shard, &leader.Txn)
+	for _, attemptID := range leader.InDoubtIDs {
+		o.inDoubtIDs[attemptID] = true
 	}
 }
 
@@ -160,7 +148,9 @@ func describeReplica(config *clusterfile.Config, node wire.Address, sample *node
 	switch {
 	case sample.err != nil:
 		replica.State, replica.Reason = ReplicaDown, sample.err.Error()
-		if urlError, isURLError := errors.AsType[*url.Error](sample.err); isURLError {
+		if errors.Is(sample.err, context.DeadlineExceeded) {
+			replica.Reason = fmt.Sprintf("no response within %v", sampleTimeout)
+		} else if urlError, isURLError := errors.AsType[*url.Error](sample.err); isURLError {
 			replica.Reason = urlError.Err.Error()
 		}
 	case !status.IsReady:
@@ -173,47 +163,23 @@ func describeReplica(config *clusterfile.Config, node wire.Address, sample *node
 
 func (o *Overview) addLeader(shard *Shard, status *txn.Status) {
 	o.ServingShardCount++
-	o.InDoubtCount += status.InDoubtCount
 	shard.QueuedCount, shard.UnreachableShards = status.QueuedCount+status.WaiterCount, status.UnreachableShards
 	for _, key := range status.HotKeys {
 		o.HotKeys = append(o.HotKeys, HotKey{shard.ID, key})
 	}
 	for _, attempt := range status.InDoubt {
-		o.InDoubt = append(o.InDoubt, InDoubtAttempt{shard.ID, attempt})
+		o.addInDoubtAttempt(shard.ID, attempt)
 	}
 }
 
-func (o *Overview) markPartitionedShards() {
-	reportCounts := map[keyspace.ShardID]int{}
-	for index := range o.Shards {
-		for _, unreachable := range o.Shards[index].UnreachableShards {
-			reportCounts[unreachable]++
-		}
-	}
-	for index := range o.Shards {
-		if shard := &o.Shards[index]; shard.State != ShardUnavailable && 2*reportCounts[shard.ID] >= o.ServingShardCount {
-			shard.State = ShardPartitioned
-		}
-	}
-}
-
-// addNode adds the rates of one node, unless a sample is missing or its counters were reset.
-func (t *Traffic) addNode(previous, current *admin.Status) {
-	seconds := (current.Process.Uptime - previous.Process.Uptime).Seconds()
-	isSameProcess := current.Process.PID == previous.Process.PID && seconds > 0
-	hasReopenedFiles := current.Process.Corruptions != previous.Process.Corruptions
-	// A node whose event loop is blocked reports no term and no counters.
-	if !isSameProcess || hasReopenedFiles || previous.Term == 0 || current.Term == 0 {
+// addInDoubtAttempt merges the reports of one attempt by several shards.
+func (o *Overview) addInDoubtAttempt(shard keyspace.ShardID, attempt txn.InDoubtAttempt) {
+	index := slices.IndexFunc(o.InDoubt, func(known InDoubtAttempt) bool { return known.Attempt == attempt.Attempt })
+	if index < 0 {
+		o.InDoubt = append(o.InDoubt, InDoubtAttempt{[]keyspace.ShardID{shard}, attempt})
 		return
 	}
-	before, after := &previous.Txn.Counters, &current.Txn.Counters
-	t.CommittedPerSecond += float64(after.Committed-before.Committed) / seconds
-	t.RejectedPerSecond += float64(after.Rejected-before.Rejected) / seconds
-	t.RefusedPerSecond += float64(after.Refused-before.Refused) / seconds
-	t.latency.AddIncrease(&previous.Txn.CommitLatency, &current.Txn.CommitLatency)
-}
-
-func (t *Traffic) computeQuantiles() {
-	t.P50Millis = float64(t.latency.GetQuantile(0.5)) / float64(time.Millisecond)
-	t.P99Millis = float64(t.latency.GetQuantile(0.99)) / float64(time.Millisecond)
+	known := &o.InDoubt[index]
+	known.Shards, known.Keys = append(known.Shards, shard), slices.Concat(known.Keys, attempt.Keys)
+	known.AgeMillis = max(known.AgeMillis, attempt.AgeMillis)
 }

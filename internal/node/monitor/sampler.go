@@ -41,10 +41,12 @@ func NewSampler(monitor *Monitor) *Sampler { return &Sampler{monitor: monitor} }
 // GetOverview returns a recent overview, which the caller must not modify. Rates need two samples,
 // so a call after a long pause takes about a second.
 func (s *Sampler) GetOverview() *Overview {
+	callTime := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch age := time.Since(s.sampleTime); {
-	case age < minSampleInterval:
+	// Concurrent calls share one sample, so that an unresponsive node delays each only once.
+	case age < minSampleInterval, s.overview != nil && s.overview.Time.After(callTime):
 		return s.overview
 	case age > maxSampleInterval:
 		s.takeSamples()
@@ -57,17 +59,20 @@ func (s *Sampler) GetOverview() *Overview {
 }
 
 func (s *Sampler) takeSamples() {
-	// A node that did not answer may have moved.
-	if s.samples == nil || slices.ContainsFunc(s.samples, func(sample nodeSample) bool { return sample.err != nil }) {
+	var group sync.WaitGroup
+	switch {
+	case s.samples == nil:
 		s.monitor.RefreshPlacement(context.Background())
-	} else {
+	case slices.ContainsFunc(s.samples, func(sample nodeSample) bool { return sample.err != nil }):
+		// A node that did not answer may have moved. The next sample uses the result.
+		group.Go(func() { s.monitor.RefreshPlacement(context.Background()) })
+	default:
 		s.monitor.ReloadConfig()
 	}
 	// The result is shared, so one caller's cancellation must not end the requests.
 	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
 	defer cancel()
 	s.samples, s.sampleTime = make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
-	var group sync.WaitGroup
 	for index := range s.samples {
 		group.Go(func() { s.samples[index] = s.sampleNode(ctx, wire.Address(index)) })
 	}

@@ -20,7 +20,23 @@ import (
 // errorWriter answers in the protocol of the request: gRPC, or else JSON.
 var errorWriter = connect.NewErrorWriter()
 
+// pageStatuses has the errors that a browser's user can reach by opening a URL. They are plain text there.
+var pageStatuses = map[connect.Code]int{
+	connect.CodeUnauthenticated: http.StatusUnauthorized, connect.CodePermissionDenied: http.StatusForbidden, connect.CodeNotFound: http.StatusNotFound,
+}
+
+// signInText is what a browser shows once its user has dismissed the password prompt.
+const signInText = "Sign in to Puckett: reload this page, and enter a valid token as the password, with any user name."
+
 func writeError(writer http.ResponseWriter, request *http.Request, code connect.Code, err error) {
+	if status, found := pageStatuses[code]; found && request.Method == http.MethodGet && strings.Contains(request.Header.Get("Accept"), "text/html") {
+		text := fmt.Sprintf("%s: %v.", http.StatusText(status), err)
+		if code == connect.CodeUnauthenticated {
+			text = signInText
+		}
+		http.Error(writer, text, status)
+		return
+	}
 	_ = errorWriter.Write(writer, request, connect.NewError(code, err)) // It fails only if the client has disconnected.
 }
 
@@ -42,7 +58,10 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 		case required == wire.RoleNone:
 			handler.ServeHTTP(writer, request)
 		case caller == nil:
-			writer.Header().Set("WWW-Authenticate", `Basic realm="Puckett: enter a token as the password"`)
+			// A challenge would suspend the dashboard's poll at a password prompt, so the page could not say why it has no data.
+			if request.Header.Get("Sec-Fetch-Dest") != "empty" || getToken(request) == "" {
+				writer.Header().Set("WWW-Authenticate", `Basic realm="Puckett: enter a token as the password"`)
+			}
 			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing, invalid or revoked token: send the header 'Authorization: Bearer TOKEN'"))
 		case caller.Role < required:
 			err := fmt.Errorf("%s requires the %s role, but the token has the %s role", request.URL.Path, tokens.RoleNames[required], tokens.RoleNames[caller.Role])

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
@@ -103,10 +104,14 @@ func (r *batchRunner) startRequests(ctx context.Context, message []byte, default
 	if totalBytes > maxBatchBytes {
 		return fmt.Errorf("%w: the results of %d requests need %d bytes, the limit for one message is %d", kv.ErrInvalid, len(batch.Elements), totalBytes, maxBatchBytes)
 	}
+	timeout := min(cmp.Or(batch.Timeout, defaultTimeout), maxCallTimeout)
 	if err := reserveBytes(totalBytes); err != nil {
+		if r.isTransaction {
+			store.ReportRefusals(client.CallOptions{Timeout: timeout}, len(batch.Elements))
+		}
 		return err
 	}
-	timeout := min(cmp.Or(batch.Timeout, defaultTimeout), maxCallTimeout) - time.Since(arrivalTime)
+	timeout -= time.Since(arrivalTime)
 	submitter := itemSubmitter{store: store, queue: &r.queue, timeout: cmp.Or(min(timeout, cmp.Or(computeCallTimeout(ctx), timeout)), -1)}
 	for index, request := range batch.Elements {
 		r.startRequest(&submitter, batchItem{index: r.nextIndex, reservedBytes: itemBytes[index]}, request)

@@ -37,6 +37,7 @@ type itemResult struct {
 
 // itemKind executes the requests of a batch method and of its stream method.
 type itemKind struct {
+	isTransaction bool
 	// estimateBytes returns the memory of a request from its start until its result is sent.
 	estimateBytes func(request []byte) int
 	// startRequest adds one result to the submitter's queue, on any goroutine. It does not retain request.

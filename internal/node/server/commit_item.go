@@ -14,7 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-var commitKind = itemKind{estimateBytes: estimateCommitBytes, startRequest: startCommit, buildMessage: buildCommitMessage}
+var commitKind = itemKind{isTransaction: true, estimateBytes: estimateCommitBytes, startRequest: startCommit, buildMessage: buildCommitMessage}
 
 func estimateCommitBytes(request []byte) int {
 	if apiwire.HasToken(request) {

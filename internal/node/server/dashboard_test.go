@@ -2,115 +2,195 @@ package server_test
 
 import (
 	"bytes"
-	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os"
-	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/server"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/browsertest"
+	"github.com/puckett-rail/puckett/kv"
 )
 
-// renderPage returns the document after Chromium has run the page's scripts.
-func renderPage(t *testing.T, url string) string {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	command := exec.CommandContext(ctx, "chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run",
-		"--disable-background-networking", "--disable-component-update", "--disable-sync", "--user-data-dir="+t.TempDir(),
-		"--virtual-time-budget=500", "--dump-dom", url)
-	if os.Geteuid() == 0 {
-		command.Args = append(command.Args, "--no-sandbox") // Chromium does not start as root with its sandbox.
-	}
-	document, err := command.Output()
+func openSDKClient(t *testing.T, config *clusterfile.Config, timeout time.Duration) *client.Client {
+	store, err := client.Open(config.Path, client.Config{Timeout: timeout})
 	requireNoError(t, err)
-	return string(document)
+	t.Cleanup(store.Close)
+	return store
 }
 
-func requireChromium(t *testing.T) {
-	if os.Getenv("PUCKETT_TEST_CHROMIUM") == "" {
-		t.Skip("set PUCKETT_TEST_CHROMIUM=1 to run the dashboard in the chromium on PATH")
-	}
-}
-
-func TestDashboardInBrowser(t *testing.T) {
-	requireChromium(t)
-	testCluster := clustertest.Start(t, 2)
-	e := newEndpoint(t, testCluster.GetConfig())
-	e.expectCommit("order", `{"add":{"key":"<b>seats</b>","delta":-1}}`, 200, `"rejected"`)
-	requireNoError(t, testCluster.Kill(5))
-	document := renderPage(t, e.baseURL+"/?transaction_id=order")
-	for _, expected := range []string{
-		"1 shard degraded",
-		`<dd id="ready-nodes">5 / 6</dd>`,
-		"Node 1.2 is down",
-		`class="replica leader"`,
-		"nothing was charged: &lt;b&gt;seats&lt;/b&gt; failed with row_absent",
-	} {
-		if !strings.Contains(document, expected) {
-			t.Errorf("the page lacks %q:\n%s", expected, document)
+// startBuyers commits additions to the row "seats" in an open loop, until the test ends.
+func startBuyers(t *testing.T, store *client.Client) {
+	var group sync.WaitGroup
+	group.Go(func() {
+		for number := 0; retry.Sleep(t.Context(), 10*time.Millisecond) == nil; number++ {
+			store.CommitAsync(client.CallOptions{}, strconv.Itoa(number), []kv.Operation{kv.AddOrCreate("seats", 1, 0, 1<<40)}, func(kv.Outcome, error) {})
 		}
+	})
+	t.Cleanup(group.Wait)
+}
+
+func TestDashboardFollowsAClusterInBrowser(t *testing.T) {
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Hosts: []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}})
+	config := testCluster.GetConfig()
+	startBuyers(t, openSDKClient(t, config, 3*time.Second))
+	page.OpenURL(config.GetURL(0))
+	page.WaitForText("#ready-nodes", "^3 / 3$")
+
+	for _, node := range config.GetAllNodes() {
+		requireNoError(t, testCluster.GetClient(node).SetFaults(t.Context(), admin.Faults{Disk: diskfault.Faults{SyncDelay: 300 * time.Millisecond}}))
+	}
+	// On a busy machine some transactions time out too.
+	for _, selector := range []string{"#health", "#shard-grid", "#problems"} {
+		page.WaitForText(selector, "slow|failing")
+	}
+	page.WaitForText("#latency", `^([3-9]\d\d ms|[\d.]+ s) /`)
+
+	requireNoError(t, testCluster.Kill(2))
+	page.WaitForText("#problems", "Node 0.2 on 127.0.0.3 is down")
+	page.WaitForText("#ready-nodes", "^2 / 3$")
+	requireNoError(t, testCluster.Pause(0))
+	page.WaitForText("#health", `^No data for \d+ s$`)
+	page.WaitForText("#notice", "This node does not respond|This node has not responded")
+
+	page.OpenURL(config.GetURL(1))
+	page.WaitForText("#health", "^1 shard unavailable$")
+	page.WaitForText("#problems", "Node 0.0 on 127.0.0.1 is down: no response within")
+	page.WaitForText("#refused", "^[1-9]")
+	requireNoError(t, testCluster.Resume(0))
+}
+
+func TestMetricsCountEachTransactionOnceDuringAnOutage(t *testing.T) {
+	const commitCount, timeout = 20, 600 * time.Millisecond
+	testCluster := clustertest.Start(t, 1)
+	requireNoError(t, testCluster.Kill(1, 2))
+	store, e := openSDKClient(t, testCluster.GetConfig(), timeout), newEndpoint(t, testCluster.GetConfig())
+	for number := range commitCount {
+		store.CommitAsync(client.CallOptions{}, strconv.Itoa(number), []kv.Operation{kv.Delete("k")}, func(kv.Outcome, error) {})
+	}
+	var metrics string
+	getValue := func(series string) int {
+		match := regexp.MustCompile(`(?m)^puckett_client_` + series + `.* (\d+)$`).FindStringSubmatch(metrics)
+		if match == nil {
+			t.Fatalf("the metrics lack %s:\n%s", series, metrics)
+		}
+		value, _ := strconv.Atoi(match[1])
+		return value
+	}
+	waitUntil(t, "the client has reported all transactions", func() bool {
+		_, metrics = e.sendRequest(http.MethodGet, "/metrics", "")
+		return getValue("transaction_duration_seconds_count") >= commitCount
+	})
+	failedCount := getValue("transactions_refused_total") + getValue("transactions_unknown_total")
+	if quickCount := getValue(`transaction_duration_seconds_bucket.*le="0.512"`); failedCount != commitCount || quickCount != 0 {
+		t.Errorf("%d transactions failed and %d took less than their timeout, expected %d and 0", failedCount, quickCount, commitCount)
 	}
 }
 
-// startScriptedPage serves the dashboard of e with testdata/lookup_driver.js added. It delays each
-// lookup of the ID "slow" until the driver requests /release.
-func startScriptedPage(t *testing.T, e endpoint) (pageURL string) {
+func TestCommitsThatTheAPIRefusesAreReported(t *testing.T) {
+	testCluster := clustertest.Start(t, 1)
+	batch, err := proto.Marshal(newInvalidBatch(2))
+	requireNoError(t, err)
+	closeService, err := server.RefuseCommits(t.Context(), testCluster.Monitor, batch)
+	defer closeService()
+	if !errors.Is(err, session.ErrOverloaded) {
+		t.Fatalf("error of the batch is %v, expected %v", err, session.ErrOverloaded)
+	}
+	waitUntil(t, "the nodes have counted 3 refusals", func() bool {
+		var refusedCount uint64
+		for _, node := range testCluster.GetConfig().GetAllNodes() {
+			status, _ := testCluster.GetStatus(t.Context(), node) // A failure leaves the count too low.
+			for _, calls := range status.Calls {
+				refusedCount += calls.RefusedCount
+			}
+		}
+		return refusedCount == 3
+	})
+}
+
+func TestSignInErrorsAreSentencesInBrowser(t *testing.T) {
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
+	e := newEndpoint(t, config)
+	if code, body := e.sendRequest(http.MethodGet, "/", "", "Accept: text/html"); code != http.StatusUnauthorized || !strings.HasPrefix(body, "Sign in") {
+		t.Errorf("the page without a token is %d %q, expected 401 and instructions", code, body)
+	}
+	token, err := tokens.ReadSecret(filepath.Join(config.CredentialsDirectory, "read.token"))
+	requireNoError(t, err)
+	baseURL := strings.Replace(e.baseURL, "://", "://user:"+url.QueryEscape(token)+"@", 1)
+	page.OpenURL(baseURL + "/admin/digest")
+	page.WaitForText("body", "^Forbidden: /admin/digest requires the admin role")
+	page.OpenURL(baseURL + "/dashbord")
+	page.WaitForText("body", "^Not Found: ")
+	page.OpenURL(baseURL)
+	page.WaitForText("#ready-nodes", "^3 / 3$")
+	requireNoError(t, config.GetTokenDirectory().RevokeToken("read"))
+	page.WaitForText("#notice", "^This node does not accept your token. Reload the page")
+}
+
+// startDelayingProxy serves the dashboard of e. It delays each lookup of the ID "slow" until the page cancels it.
+func startDelayingProxy(t *testing.T, e endpoint) (pageURL string) {
 	target, err := url.Parse(e.baseURL)
 	requireNoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorLog = log.New(io.Discard, "", 0) // The page cancels requests.
-	_, page := e.sendRequest(http.MethodGet, "/", "")
-	released := make(chan struct{})
-	mux := http.NewServeMux()
-	mux.Handle("/", proxy)
-	mux.Handle("/lookup_driver.js", http.FileServer(http.Dir("testdata")))
-	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(writer, strings.Replace(page, "</head>", `<script type="module" src="/lookup_driver.js"></script></head>`, 1))
-	})
-	mux.HandleFunc("/release", func(http.ResponseWriter, *http.Request) { close(released) })
-	mux.HandleFunc(servicePath+"GetOutcome", func(writer http.ResponseWriter, request *http.Request) {
+	pageServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte(`"slow"`)) {
 			select {
-			case <-released:
+			case <-t.Context().Done():
 			case <-request.Context().Done():
 			}
 		}
 		proxy.ServeHTTP(writer, request)
-	})
-	pageServer := httptest.NewServer(mux)
+	}))
 	t.Cleanup(pageServer.Close)
 	return pageServer.URL
 }
 
 func TestLookupInBrowser(t *testing.T) {
-	requireChromium(t)
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
 	layout := clusterfile.Layout{ShardCount: 1, RestorePoint: time.Date(2020, 1, 2, 3, 4, 5, 0, time.UTC)}
 	e := newEndpoint(t, clustertest.StartLayout(t, layout).GetConfig())
 	e.expectCommit("paid", `{"add":{"key":"wallet","delta":1,"create":true}}`, 200, `"committed"`)
-	e.expectCommit("slow", `{"add":{"key":"seats","delta":-1}}`, 200, `"rejected"`)
+	e.expectCommit("order", `{"add":{"key":"<b>seats</b>","delta":-1}}`, 200, `"rejected"`)
 	e.expectCall("ResolveOutcome", `{"transaction_id":"resolved"}`, 200, `"aborted"`)
-	document := renderPage(t, startScriptedPage(t, e))
-	for _, expected := range []string{
-		`<li>paid: "paid": Committed`,
-		`<li>edited: </li>`,
-		`<li>padded: "paid": Committed`,
-		`<li>absent: "&lt;b&gt;": Not found in this cluster, which was restored from a backup. The original cluster may have committed it after 2020-01-02T03:04:05Z`,
-		`<li>resolved: "resolved": Aborted in this cluster, which was restored`,
-		// The response for "slow" is released last.
-		`<li>superseding: "paid": Committed`,
-		`class="committed">"paid": Committed: the transaction took effect, exactly once.</output>`,
+	page.OpenURL(startDelayingProxy(t, e) + "/?transaction_id=order")
+	page.WaitForText("output", `^"order": Rejected, so nothing was charged: row "<b>seats</b>" did not exist.$`)
+	page.RunActions(chromedp.SendKeys(chromedp.CSS("input"), "x"))
+	page.WaitForText("output", "^$")
+	for _, c := range [][2]string{
+		{"\u200bpaid ", `^"paid": Committed`},
+		{"<b>", `^"<b>": Not found in this cluster, which was restored from a backup. The original cluster may have committed it after 2020-01-02T03:04:05Z`},
+		{"resolved", `^"resolved": Aborted in this cluster, which was restored`},
+		{"slow", `^"slow": (Looking up|The lookup failed)`},
+		// The failure of the superseded lookup must not replace this result.
+		{"paid", `^"paid": Committed: the transaction took effect, exactly once.$`},
 	} {
-		if !strings.Contains(document, expected) {
-			t.Errorf("the page lacks %q:\n%s", expected, document[strings.LastIndex(document, "<form")+1:])
-		}
+		page.EvaluateScript(fmt.Sprintf(`(document.querySelector("input").value = %q, document.querySelector("form").requestSubmit())`, c[0]))
+		page.WaitForText("output", c[1])
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/node/apiwire"
 	"github.com/puckett-rail/puckett/kv"
@@ -280,15 +281,15 @@ func (c *meteredCall) unlockCodec() {
 
 // limitResponse reserves the memory of a response before Connect encodes it. It never refuses an
 // Outcome, which may report a commit, nor the results of a batch, which are reserved already.
-func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
+func (s *storeService) limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		call := getMeteredCall(ctx)
 		call.unlockCodec()
 		switch call.received.Reset(nil); {
 		case call.isRefused:
-			return newRefusalResponse(session.ErrOverloaded), nil
+			return s.refuseCommit(ctx, session.ErrOverloaded), nil
 		case ctx.Err() != nil && request.Spec().Procedure == puckettv1connect.StoreServiceCommitProcedure:
-			return newRefusalResponse(&session.RefusedError{Reason: kv.RefusalTimeout}), nil
+			return s.refuseCommit(ctx, &session.RefusedError{Reason: kv.RefusalTimeout}), nil
 		}
 		response, err := next(ctx, request)
 		if err != nil {
@@ -305,7 +306,12 @@ func limitResponse(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func newRefusalResponse(refusal *session.RefusedError) connect.AnyResponse {
+// refuseCommit answers a commit that does not reach the SDK. If its deadline has passed, its timeout is
+// unknown, and the metrics use the default.
+func (s *storeService) refuseCommit(ctx context.Context, refusal *session.RefusedError) connect.AnyResponse {
+	if store, err := s.getClient(); err == nil {
+		store.ReportRefusals(client.CallOptions{Timeout: max(computeCallTimeout(ctx), 0)}, 1)
+	}
 	return connect.NewResponse(encodeOutcome(new(session.NewRefusedOutcome(*refusal, false)), nil))
 }
 

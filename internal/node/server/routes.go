@@ -39,7 +39,7 @@ func (s *Server) addAPIRoutes() {
 	r.streamOptions = connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCodec(apiwire.Codec{}), connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")))
 	r.unaryOptions = connect.WithHandlerOptions(r.streamOptions, connect.WithRequestGate(admitCall),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.service.metrics.observeCalls), connect.UnaryInterceptorFunc(limitResponse)))
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.service.metrics.observeCalls), connect.UnaryInterceptorFunc(s.service.limitResponse)))
 
 	addMethod(r, puckettv1connect.StoreServiceReadProcedure, wire.RoleRead, s.service.Read)
 	addMethod(r, puckettv1connect.StoreServiceGetBoundsProcedure, wire.RoleRead, s.service.GetBounds)

@@ -1,11 +1,13 @@
 package scenarios
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
@@ -128,7 +130,9 @@ func TestRuleInDoubtHolderBlocksOnlyItsOwnUnits(t *testing.T) {
 		votes.Remove()
 		f.IsolateNodes(getAddresses(f.GetGroup(0)...)...)
 		f.RunFor(3 * time.Second)
-		f.requireTrue(simulator.GetEngineStatus(f.FindLeader(1)).InDoubtCount == 1, "the reservation is not in doubt")
+		status, inDoubtIDs := simulator.GetEngineStatus(f.FindLeader(1)), f.FindLeader(1).Engine.(*txn.Engine).ListInDoubtIDs()
+		f.requireTrue(status.InDoubtCount == 1, "the reservation is not in doubt")
+		f.requireTrue(slices.Equal(inDoubtIDs, []string{status.InDoubt[0].Attempt}), "in-doubt IDs are %q, expected that of %+v", inDoubtIDs, status.InDoubt)
 
 		startTime, reader := f.GetTime(), f.client.Read(seats)
 		for _, expected := range []kv.Status{kv.StatusCommitted, kv.StatusCommitted, kv.StatusRefused} {

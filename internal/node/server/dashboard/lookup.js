@@ -4,9 +4,17 @@ import { fetchJSON } from "./request.js";
 
 // The whitespace with which a new transaction ID cannot begin or end.
 const PADDING = /^[\s\u0085\u200b]+|[\s\u0085\u200b]+$/g;
+const FAILURE_DESCRIPTIONS = {
+  below_minimum: "would have fallen below its minimum, as when seats are sold out or funds are short",
+  above_maximum: "would have risen above its maximum",
+  row_absent: "did not exist",
+  row_exists: "already existed",
+  version_mismatch: "had changed since it was read",
+  not_counter: "was not a counter",
+};
 const OUTCOME_DESCRIPTIONS = {
   committed: () => "Committed: the transaction took effect, exactly once.",
-  rejected: ({ failure }) => `Rejected, so nothing was charged: ${failure.key} failed with ${failure.reason}.`,
+  rejected: ({ failure }) => `Rejected, so nothing was charged: row ${JSON.stringify(failure.key)} ${FAILURE_DESCRIPTIONS[failure.reason]}.`,
   aborted: () => "Aborted: nothing was charged, and this ID can never commit.",
   pending: () => "Pending: an attempt is undecided. Look it up again shortly.",
   not_found: () => "Not found: nothing was charged so far, but a delayed request can still commit. 'puckett outcome --resolve' makes it final.",
@@ -66,7 +74,7 @@ export function initializeLookup(form) {
       const { transactionID, outcome } = await findOutcome(text, signal);
       showResult(outcome.restore_point ? "restored" : outcome.status, transactionID, describeOutcome(outcome));
     } catch (error) {
-      showResult("unavailable", text, `The lookup failed, so the outcome is unknown: ${error.message}`);
+      showResult("unavailable", text, `The lookup failed, so the outcome is unknown. ${error.message}`);
     }
   }
 
