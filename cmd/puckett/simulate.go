@@ -84,6 +84,7 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 	fmt.Fprintf(&summary, "%d runs from seed %d in %v: %d calls, %d faults, %d events, %v of simulated time\n",
 		totals.RunCount, batch.FirstSeed, time.Since(startTime).Round(100*time.Millisecond),
 		totals.CallCount, totals.FaultCount, totals.EventCount, totals.SimulatedTime.Round(time.Second))
+	fmt.Fprintf(&summary, "%d commits, %d of them in one round, and %d recoveries\n", totals.CommitCount, totals.OneRoundCount, totals.RecoveryCount)
 	verdict, err := "pass", error(nil)
 	if len(failures) > 0 {
 		verdict, err = "fail", fmt.Errorf("%d of %d simulation runs failed", len(failures), totals.RunCount)

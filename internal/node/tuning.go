@@ -137,6 +137,9 @@ func (t *Tuning) validateValues() error {
 	if mode := t.Txn.Concurrency; mode != "" && !slices.Contains(modes, mode) {
 		return fmt.Errorf("concurrency is %q, expected one of %v", mode, modes)
 	}
+	if roundCount := t.Txn.CommitRounds; roundCount > 2 {
+		return fmt.Errorf("commit_rounds is %d, expected 1, 2, or 0 for the adaptive choice", roundCount)
+	}
 	if size := t.Storage.MemoryBytes; size != 0 && (size < storage.MinMemoryBytes || size > storage.MaxMemoryBytes) {
 		return fmt.Errorf("memory_bytes is %d, expected %d to %d", size, storage.MinMemoryBytes, storage.MaxMemoryBytes)
 	}

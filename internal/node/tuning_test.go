@@ -27,7 +27,7 @@ func TestParseTuningSetsEachKindOfSwitch(t *testing.T) {
 func TestParseTuningNamesBadSwitch(t *testing.T) {
 	for name, value := range map[string]string{
 		"max_paces": "1ms", "max_pace": "3", "election_timeout": "-1s", "disable_aio": "maybe",
-		"segment_bytes": "-1", "memory_bytes": "1", "concurrency": "pessimistic",
+		"segment_bytes": "-1", "memory_bytes": "1", "concurrency": "pessimistic", "commit_rounds": "3",
 	} {
 		if _, err := ParseTuning(SplitTuning(map[string]string{name: value})); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("%s=%s: error %v, expected one that names the switch", name, value, err)

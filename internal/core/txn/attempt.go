@@ -5,7 +5,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -106,6 +105,10 @@ func (t *transaction) HandleWound() {
 	if !t.isBlocked() {
 		return
 	}
+	if t.intent != nil {
+		t.withdrawIntent((*transaction).HandleWound)
+		return
+	}
 	t.coordinator.counters.Wounds++
 	t.abortAttempt(false)
 	// The waiters get their verdicts first, or the next attempt could take the same lock again.
@@ -144,6 +147,9 @@ func (t *transaction) sendPrepares() bool {
 	}
 	t.hasSentPrepares = true
 	t.isPinned = t.isPinned || t.locks.NeedsHotKey()
+	if t.prefersOneRound() && t.canLogIntent() {
+		t.logIntent()
+	}
 	for index := range t.voters {
 		if p := &t.voters[index]; t.needsVote(p) {
 			t.setState(p, voterAsked)
@@ -161,7 +167,10 @@ func (t *transaction) sendPrepare(p *voter) {
 }
 
 func (t *transaction) countVote(p *voter, v *vote) {
-	if v.kind == voteBlocked || v.kind == voteLoading {
+	if t.intent != nil && !t.acceptIntentVote(p, v) {
+		return
+	}
+	if !v.kind.isFinal() {
 		if v.kind == voteLoading {
 			t.beginLongWait(classDiskWait)
 		} else {
@@ -205,7 +214,9 @@ func (t *transaction) countVote(p *voter, v *vote) {
 
 func (t *transaction) decideIfReady() {
 	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
-		if err := kv.ValidateUnusedTransactionID(t.outcomeKey[len(keyspace.OutcomePrefix):]); err != nil {
+		if t.intent != nil {
+			t.commitIntent()
+		} else if err := kv.ValidateUnusedTransactionID(t.getTransactionID()); err != nil {
 			t.answerWithoutDecision(newInvalidResponse(err))
 		} else {
 			t.decideOutcome()
@@ -213,7 +224,7 @@ func (t *transaction) decideIfReady() {
 	}
 }
 
-// decideOutcome logs the outcome together with the coordinator's own writes, and releases its locks.
+// decideOutcome logs the outcome, and answers once that is durable.
 func (t *transaction) decideOutcome() {
 	c := t.coordinator
 	timestamp := c.log.takeTimestamp()
@@ -230,10 +241,7 @@ func (t *transaction) decideOutcome() {
 		c.counters.Rejected++
 	}
 	if t.replyTo.method == wire.MethodCommit {
-		outcome.RequestHash, outcome.IsInteractive = t.requestHash, t.isInteractive
-		if c.log.formatVersion >= format.Version2 {
-			outcome.Fingerprint = t.fingerprint
-		}
+		t.describeRequest(outcome)
 	}
 	if t.isRejectedWithoutLocks() {
 		outcome.Timestamp = t.failureTimestamp
@@ -243,11 +251,25 @@ func (t *transaction) decideOutcome() {
 			}
 		}
 	}
-	c.outcomeScratch = format.AppendOutcome(c.outcomeScratch[:0], outcome)
-	result := decisionResult{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: c.outcomeScratch}
 	c.log.respondAfterBatch(t.replyTo, &response)
 	c.log.open.tickets = append(c.log.open.tickets, t.ticket)
-	c.decisions.addDecision(t, &result)
+	t.logDecision(outcome, timestamp)
+}
+
+// describeRequest sets the fields of outcome that tell a retry from another request with the same ID.
+func (t *transaction) describeRequest(outcome *kv.Outcome) {
+	outcome.RequestHash, outcome.IsInteractive = t.requestHash, t.isInteractive
+	if t.coordinator.log.formatVersion >= format.Version2 {
+		outcome.Fingerprint = t.fingerprint
+	}
+}
+
+// logDecision logs outcome together with the coordinator's own writes, and ends the transaction.
+func (t *transaction) logDecision(outcome *kv.Outcome, timestamp uint64) {
+	c := t.coordinator
+	c.outcomeScratch = format.AppendOutcome(c.outcomeScratch[:0], outcome)
+	result := decisionResult{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: c.outcomeScratch}
+	c.decisions.addDecision(t.id, t.voters, t.outcomeShard, &result)
 	c.writer.applyDecision(&t.locks, &result, true)
 	c.transactions.Remove(t.id.getHash(), t)
 	t.releaseMemory()
@@ -277,6 +299,10 @@ func (t *transaction) answerWithoutDecision(response *wire.Response) {
 }
 
 func (t *transaction) refuseRequest(reason kv.RefusalReason) {
+	if t.intent != nil {
+		t.withdrawIntent(func(t *transaction) { t.refuseRequest(reason) })
+		return
+	}
 	if reason == kv.RefusalConflict {
 		t.coordinator.counters.Conflicts++
 	}
@@ -285,7 +311,7 @@ func (t *transaction) refuseRequest(reason kv.RefusalReason) {
 	t.finishRequest()
 }
 
-// abortAttempt ends an undecided attempt. Nothing is logged: an attempt without a decision record
+// abortAttempt ends an undecided attempt without an intent. Nothing is logged: an attempt without a decision record
 // is presumed aborted.
 func (t *transaction) abortAttempt(isLastAttempt bool) {
 	c := t.coordinator

@@ -95,10 +95,16 @@ type batchLog struct {
 func (log *batchLog) advanceClock(timestamp uint64) { log.clock = max(log.clock, timestamp) }
 
 func (log *batchLog) takeTimestamp() uint64 {
-	if log.clock++; log.clock%wire.SnapshotAlignment == 0 {
-		log.clock++
-	}
+	log.clock = getNextTimestamp(log.clock)
 	return log.clock
+}
+
+// getNextTimestamp skips the timestamps of snapshots.
+func getNextTimestamp(timestamp uint64) uint64 {
+	if timestamp++; timestamp%wire.SnapshotAlignment == 0 {
+		timestamp++
+	}
+	return timestamp
 }
 
 func (log *batchLog) openBatch(sequence uint64) {
@@ -124,7 +130,7 @@ func (log *batchLog) scheduleBatch(delay time.Duration) {
 	log.open.dueTime = min(log.open.dueTime, log.now+delay)
 }
 
-// addRecord adds a prepare, decision or value record to the open batch.
+// addRecord adds a prepare, intent, decision or value record to the open batch.
 func (log *batchLog) addRecord(kind recordKind, body []byte) recordIndex {
 	index := log.indexCount
 	if last := len(log.freeIndexes) - 1; last >= 0 {
@@ -309,7 +315,7 @@ func (log *batchLog) retractAnswer(client wire.Address, payload []byte, wasPropo
 	}
 	to := replyAddress{client: client, requestID: response.ID, method: response.Method}
 	if wasProposed && (to.method == wire.MethodCommit || to.method == wire.MethodResolve) {
-		log.sendResponse(to, &wire.Response{Code: wire.CodeUnknown, Leader: log.leaderReplica, Term: log.term})
+		log.sendUnknown(to)
 	} else {
 		log.sendNotLeader(to)
 	}

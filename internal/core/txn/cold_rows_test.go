@@ -211,7 +211,8 @@ func TestCutPreservesUncachedRowsWithoutBlocking(t *testing.T) {
 	h := newHarness(t)
 	keys := h.storeRows("row", 4, valueBytes)
 	disk := h.evictRows()
-	// These writes hold their locks before the cut is armed, and commit after it.
+	// These writes hold their locks before the cut is armed, and the second round commits them after it.
+	h.engines[0].options.CommitRounds = 2
 	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindVote }
 	earlyID := h.sendCommit(getKey("early", 0), kv.Delete(keys[0]), kv.CheckExists(keys[1]), kv.Delete(keys[1]))
 	h.runFor(5 * time.Millisecond)

@@ -13,9 +13,10 @@ import (
 
 // coordinator runs the commit and resolve requests that this leader receives.
 //
-// It logs nothing before a decision, so a crash or a step-down aborts every undecided attempt: no
+// With two rounds it logs nothing before a decision, so a crash or a step-down aborts the attempt: no
 // later leader finds a record of it, and a participant that asks is told so. The decision is in the
 // same batch as the coordinator's own writes, and is revealed only once that batch is applied.
+// intent.go describes one round.
 type coordinator struct {
 	*environment
 	peers     *peerTable
@@ -31,6 +32,8 @@ type coordinator struct {
 	// in at most one of transactions and decisions.
 	transactions hashtable.Table[transaction]
 	decisions    decisionTable
+	intents      intentTable
+	recoveries   recoveryTable
 	// lastSequence is that of the last attempt ID of this term.
 	lastSequence uint64
 	// nextExpiry is no later than the expiry of any active transaction.
@@ -56,10 +59,15 @@ func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reade
 	c.peers.recordReply(from)
 	t := c.findTransaction(id)
 	if t == nil {
-		if v.kind == votePrepared {
+		if attempt := c.recoveries.findRecovery(id); attempt != nil {
+			c.recoveries.countVote(attempt, from.GetShard(), &v)
+		} else if v.kind == votePrepared {
 			c.handleQuery(from, id, false)
 		}
 		return
+	}
+	if v.kind != votePrepared && v.kind.isFinal() {
+		c.intents.backoffEnd = c.now + withdrawalBackoff
 	}
 	if p := t.getVoter(from.GetShard()); p != nil && p.isPending() {
 		t.countVote(p, &v)
@@ -68,18 +76,21 @@ func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reade
 
 // handleQuery tells a participant the result of an attempt, if it is decided or aborted.
 //
-// An attempt of this or an earlier term that is neither running nor recorded can never commit.
+// An attempt of this or an earlier term that is not running, in recovery or recorded can never commit.
 // This leader has applied an entry of its own term, so no other record of an earlier term can
 // commit, and a delivery ends only after its participant has durably applied it. That
 // holds even if this leader has been deposed. An attempt of a later term is not known here.
 func (c *coordinator) handleQuery(from wire.Address, id attemptID, isWound bool) {
-	t, d := c.findTransaction(id), c.decisions.findDelivery(from.GetShard(), id)
+	t, attempt, d := c.findTransaction(id), c.recoveries.findRecovery(id), c.decisions.findDelivery(from.GetShard(), id)
 	switch {
 	case id.getTerm() > c.term:
 	case t != nil:
 		if isWound {
 			t.HandleWound()
 		}
+	case attempt != nil:
+		// A new leader of the participant has yet to hear of any doubt.
+		c.recoveries.sendInquiry(from, attempt)
 	case d == nil:
 		c.sendMessage(from, c.beginMessage(kindAbort, id))
 	case c.log.isApplied(d.group.batch):
@@ -105,10 +116,14 @@ func (c *coordinator) sweepTransactions() {
 	}
 }
 
-// stepDown aborts every undecided transaction, and sends its client to the next leader.
+// stepDown sends the client of every undecided transaction to the next leader, and aborts those without an intent.
 func (c *coordinator) stepDown() {
 	for _, t := range c.transactions.Select(nil) {
-		t.abortVoters(true)
-		c.sendNotLeader(t.replyTo)
+		if t.intent != nil {
+			c.sendUnknown(t.replyTo)
+		} else {
+			t.abortVoters(true)
+			c.sendNotLeader(t.replyTo)
+		}
 	}
 }

@@ -127,6 +127,9 @@ func (t *cutTable) handleArm(request *clientRequest) {
 	case t.log.formatVersion < format.Version2:
 		t.sendInvalid(request.replyTo, t.log.newFormatError("a backup", format.Version2))
 		return
+	case t.participant.coordinator.recoveries.isRecovering():
+		t.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
+		return
 	case timestamp <= t.log.clock:
 		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 		return
@@ -172,13 +175,14 @@ func (t *cutTable) handleAdvance(request *clientRequest) {
 }
 
 // handleCapture releases the held answers. Every later vote of this shard is above the cut, so only
-// the branches that have already voted can still commit at or below it.
+// the branches and intents that have already voted can still commit at or below it.
 func (t *cutTable) handleCapture(request *clientRequest) {
 	switch cut := t.findArmedCut(request.CutTimestamp); {
 	case cut != nil && t.log.clock >= cut.timestamp:
 		t.endLoad(cut)
 		cut.isReleased, cut.replyTo = true, request.replyTo
 		cut.writers = t.participant.listWriters(func(b *branch) bool { return b.voteTimestamp <= cut.timestamp })
+		cut.writers = append(cut.writers, t.participant.coordinator.listIntentWriters(cut.timestamp)...)
 		t.updateHooks()
 	case t.findOpenCut(request.CutTimestamp) >= 0:
 		t.confirmRequest(request.replyTo)

@@ -123,22 +123,22 @@ func (table *decisionTable) addDelivery(group *decisionGroup, shard keyspace.Sha
 	return d
 }
 
-// addDecision logs the result for the prepared participants of t. sendGroup sends it once it is durable.
-func (table *decisionTable) addDecision(t *transaction, result *decisionResult) {
-	if !slices.ContainsFunc(t.voters, func(p voter) bool { return p.state == voterPrepared }) {
+// addDecision logs the result for the prepared voters. sendGroup sends it once it is durable.
+func (table *decisionTable) addDecision(id attemptID, voters []voter, outcomeShard keyspace.ShardID, result *decisionResult) {
+	if !slices.ContainsFunc(voters, func(p voter) bool { return p.state == voterPrepared }) {
 		return
 	}
 	logged := *result
-	if t.outcomeShard == table.shard {
+	if outcomeShard == table.shard {
 		logged.outcome = nil
 	}
-	record := t.id.appendTo(table.scratch[:0])
+	record := id.appendTo(table.scratch[:0])
 	idLength := len(record)
 	record = logged.appendTo(record)
 	group, encodedResult := table.getOpenGroup(), record[idLength:]
-	for _, p := range t.voters {
+	for _, p := range voters {
 		if p.state == voterPrepared {
-			table.queueResult(group, p.shard, t.id, encodedResult)
+			table.queueResult(group, p.shard, id, encodedResult)
 			record = codec.AppendUint(record, uint64(p.shard))
 		}
 	}

@@ -65,6 +65,11 @@ func (e *environment) sendNotLeader(to replyAddress) {
 	e.sendResponse(to, &wire.Response{Code: wire.CodeNotLeader, Leader: e.leaderReplica, Term: e.term})
 }
 
+// sendUnknown is sendNotLeader for a request that the next leader may still commit.
+func (e *environment) sendUnknown(to replyAddress) {
+	e.sendResponse(to, &wire.Response{Code: wire.CodeUnknown, Leader: e.leaderReplica, Term: e.term})
+}
+
 func (e *environment) sendRefusal(to replyAddress, reason kv.RefusalReason, attemptCount int) {
 	e.counters.Refused++
 	outcome := kv.Outcome{Status: kv.StatusRefused, Refusal: reason, AttemptCount: attemptCount}

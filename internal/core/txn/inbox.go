@@ -57,7 +57,7 @@ func (l *leader) splitShardMessage(from wire.Address, r *codec.Reader) {
 	switch kind {
 	case kindPing, kindPong:
 		addMessage(kind, attemptID{}, r.ReadRest())
-	case kindAbort:
+	case kindAbort, kindInquiry:
 		id := readShardAttemptID(r, from.GetShard())
 		addMessage(kind, id, r.ReadRest())
 	case kindPrepare:

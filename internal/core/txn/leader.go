@@ -63,10 +63,11 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.stager = valueStager{environment: env, log: log, pacer: &admission.bulkPacer}
 	l.coordinator = coordinator{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission, stager: &l.stager,
-		decisions: decisionTable{environment: env, peers: peers, log: log, unacknowledged: make([][]*delivery, env.shards.ShardCount)},
+		decisions:  decisionTable{environment: env, peers: peers, log: log, unacknowledged: make([][]*delivery, env.shards.ShardCount)},
+		recoveries: recoveryTable{environment: env, peers: peers, log: log, participant: &l.participant, decisions: &l.coordinator.decisions},
 	}
 	l.participant = participant{
-		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, stager: &l.stager,
+		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, stager: &l.stager, coordinator: &l.coordinator,
 	}
 	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
 	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
@@ -77,7 +78,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	return l
 }
 
-// restoreRecords restores the prepared locks and the unacknowledged decisions of earlier terms.
+// restoreRecords restores the prepared locks, the intents and the unacknowledged decisions of earlier terms.
 func (l *leader) restoreRecords(records []record) {
 	for index, content := range slices.Backward(records) {
 		switch content.kind {
@@ -85,6 +86,8 @@ func (l *leader) restoreRecords(records []record) {
 			l.participant.restoreBranch(recordIndex(index), records)
 		case recordDecision:
 			l.coordinator.decisions.restoreDecision(recordIndex(index), content.body)
+		case recordIntent:
+			l.coordinator.recoveries.restoreIntent(recordIndex(index), content.body)
 		case recordValue:
 		default:
 			l.log.freeIndexes = append(l.log.freeIndexes, recordIndex(index))
@@ -161,6 +164,8 @@ func (l *leader) handleShardMessage(m *inboxMessage, r *codec.Reader) {
 		l.participant.acknowledgeDelivery(from, id)
 	case kindAbort:
 		l.participant.handleAbort(id, r)
+	case kindInquiry:
+		l.participant.handleInquiry(from, id, r)
 	case kindAcknowledge:
 		l.coordinator.decisions.handleAcknowledge(from, id)
 	case kindQuery, kindWound:
@@ -177,12 +182,14 @@ func (l *leader) finishBatch(term, sequence uint64) {
 		l.admission.returnTicket(&b.tickets[index], true)
 	}
 	l.coordinator.decisions.sendGroup(sequence)
+	l.coordinator.recoveries.removeAborted(sequence)
 	l.log.releaseBatch(b)
 }
 
 // advanceTime runs the due timers, and returns the time of the next one.
 func (l *leader) advanceTime() time.Duration {
 	l.handleInbox()
+	l.coordinator.resumeAttempts()
 	if l.now >= l.nextTick {
 		l.nextTick = l.now + tickInterval
 		l.peers.watchPeers()
@@ -217,6 +224,7 @@ func (l *leader) sweepAttempts() {
 		l.nextSweep, l.peers.hasChanged = l.now+sweepInterval+l.peers.voteDelay, false
 		l.coordinator.sweepTransactions()
 		l.coordinator.decisions.sweepDecisions()
+		l.coordinator.recoveries.sweepRecoveries()
 		l.participant.sweepBranches()
 	case l.now >= l.coordinator.nextExpiry:
 		l.coordinator.sweepTransactions()

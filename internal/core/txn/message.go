@@ -28,6 +28,9 @@ const (
 	// kindQuery asks for the result of an attempt, and kindWound also says that an older request waits for it.
 	kindQuery
 	kindWound
+	// kindInquiry asks for the vote on an attempt in recovery. It has the timestamp that every later vote
+	// must exceed, and the refusal that the attempt's locks cause meanwhile.
+	kindInquiry
 	// kindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	kindDeliveryEnd
 )
@@ -47,10 +50,14 @@ const (
 	voteRefused
 	// voteRedirect asks to coordinate, because the attempt needs a hot key.
 	voteRedirect
+	// voteAbsent answers an inquiry about an attempt that is not prepared.
+	voteAbsent
 	// voteBlocked and voteLoading are not final: the prepare waits for a lock, or long for the disk.
 	voteBlocked
 	voteLoading
 )
+
+func (k voteKind) isFinal() bool { return k < voteBlocked }
 
 // canDecideOutcome reports whether a final outcome can follow from a vote of this kind.
 func (k voteKind) canDecideOutcome() bool {

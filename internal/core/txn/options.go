@@ -36,6 +36,11 @@ type Options struct {
 	// to every shard for each snapshot, but each group stops the deltas for a whole commit. Turn it on
 	// only if clients cannot reach all shards quickly (journal/snapshot-reads.md).
 	DisableSnapshotReads bool `yaml:"disable_snapshot_reads"`
+	// CommitRounds is 0 if a coordinator chooses the number of durable rounds for each attempt. 1 selects
+	// one round wherever it is possible, whatever the load. 2 never does, which adds a sync and a round
+	// trip to a commit, but lets a new leader abort it while a participant is unreachable
+	// (journal/one-round-commit.md).
+	CommitRounds int `yaml:"commit_rounds"`
 	// DeferAllReads sends every exact read to a snapshot, whatever its keys, so that tests take many.
 	DeferAllReads bool `test:"defer_all_reads"`
 	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the

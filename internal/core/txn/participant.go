@@ -7,6 +7,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -26,6 +27,8 @@ type participant struct {
 	reader *reader
 	loader *rowLoader
 	stager *valueStager
+	// coordinator is that of this shard.
+	coordinator *coordinator
 
 	// branches are waiting or prepared. One that holds its locks has a prepare record.
 	branches hashtable.Table[branch]
@@ -38,7 +41,7 @@ func (p *participant) findBranch(id attemptID) *branch {
 	return p.branches.Find(id.getHash(), func(b *branch) bool { return b.id == id })
 }
 
-// branch is what one attempt of another coordinator does on this shard.
+// branch is what one attempt of another coordinator, or one in recovery, does on this shard.
 type branch struct {
 	participant *participant
 	id          attemptID
@@ -47,10 +50,12 @@ type branch struct {
 	// coordinator sent the prepare, and is the only node that can count the vote.
 	coordinator wire.Address
 	// coordinatorClock and timeout are those of the first prepare.
-	coordinatorClock     uint64
-	timeout              time.Duration
-	voteTimestamp        uint64
-	recordIndex          recordIndex
+	coordinatorClock uint64
+	timeout          time.Duration
+	voteTimestamp    uint64
+	recordIndex      recordIndex
+	// reportedDoubt is that of the attempt's recovery.
+	reportedDoubt        kv.RefusalReason
 	startTime, queryTime time.Duration
 	// staged is nil unless the values of the branch have records of their own.
 	staged *stagedRequest
@@ -64,6 +69,7 @@ func (p *participant) newBranch(id attemptID, request []byte, staged *stagedRequ
 		b.request = b.requestBuffer[:]
 	}
 	b.participant, b.id, b.request, b.startTime, b.queryTime = p, id, append(b.request[:0], request...), p.now, p.now
+	b.reportedDoubt = kv.RefusalNone
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.origin, id.sequence}
 	r := codec.NewReader(b.request)
@@ -74,8 +80,13 @@ func (p *participant) newBranch(id attemptID, request []byte, staged *stagedRequ
 func (p *participant) addBranch(b *branch) {
 	p.locks.BuildClaims(&b.locks)
 	p.branches.Insert(b.id.getHash(), b)
-	p.peers.getPeer(b.id.getShard()).beginWork(p.now)
+	if !b.isInRecovery() {
+		p.peers.getPeer(b.id.getShard()).beginWork(p.now)
+	}
 }
+
+// isInRecovery reports whether the branch has this shard's own locks of an attempt in its recoveryTable.
+func (b *branch) isInRecovery() bool { return b.id.getShard() == b.participant.shard }
 
 // readPrepare returns the branch that a prepare asks for, without adding it, and starts to load its
 // first row into the CPU cache. It returns nil for a malformed message.
@@ -155,8 +166,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	switch verdict {
 	case lock.Granted:
 		b.voteTimestamp = p.log.takeTimestamp()
-		p.scratch = format.AppendFailure(codec.AppendUint(b.id.appendTo(p.scratch[:0]), b.voteTimestamp), &b.locks.Failure)
-		p.scratch = b.appendRequest(p.scratch)
+		p.scratch = b.appendRequest(appendPrepareHeader(p.scratch[:0], b.id, b.voteTimestamp, &b.locks.Failure))
 		b.recordIndex = p.log.addRecord(recordPrepare, p.scratch)
 		p.counters.Prepares++
 		b.repeatVote()
@@ -174,11 +184,19 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	}
 }
 
+// appendPrepareHeader appends what precedes the branch request in a prepare record.
+func appendPrepareHeader(buffer []byte, id attemptID, voteTimestamp uint64, failure *kv.Failure) []byte {
+	return format.AppendFailure(codec.AppendUint(id.appendTo(buffer), voteTimestamp), failure)
+}
+
 // HandleWound asks the coordinator to abort the attempt.
 func (b *branch) HandleWound() { b.sendQuery() }
 
 func (b *branch) sendQuery() {
 	p, kind := b.participant, kindQuery
+	if b.isInRecovery() {
+		return
+	}
 	if b.locks.IsWounded() {
 		kind = kindWound
 	}
@@ -224,7 +242,9 @@ func (b *branch) abortBranch() {
 
 func (b *branch) removeBranch() {
 	b.participant.branches.Remove(b.id.getHash(), b)
-	b.participant.peers.getPeer(b.id.getShard()).endWork()
+	if !b.isInRecovery() {
+		b.participant.peers.getPeer(b.id.getShard()).endWork()
+	}
 	if b.staged != nil {
 		// The open batch refers to the memory of the request.
 		b.participant.stager.releaseRequest(b.staged)
@@ -281,11 +301,16 @@ func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.R
 	default:
 		// The coordinator has received this shard's vote.
 		p.peers.recordReply(from)
-		p.log.forgetRecord(b.recordIndex)
-		p.writer.applyDecision(&b.locks, &result, false)
-		b.removeBranch()
+		b.finishBranch(&result)
 	}
 	p.log.sealIfFull()
+}
+
+// finishBranch applies a decision that every leader of the coordinator's shard would take.
+func (b *branch) finishBranch(result *decisionResult) {
+	b.participant.log.forgetRecord(b.recordIndex)
+	b.participant.writer.applyDecision(&b.locks, result, false)
+	b.removeBranch()
 }
 
 // acknowledgeDelivery waits for a batch even if all attempts of the delivery were unknown: this leader
@@ -304,18 +329,23 @@ func (p *participant) handleAbort(id attemptID, r *codec.Reader) {
 	}
 }
 
+// getDoubt returns the refusal caused by a holder that cannot finish without shard.
+func (p *participant) getDoubt(shard keyspace.ShardID) kv.RefusalReason {
+	switch refusal := p.peers.getPeer(shard).refusal; {
+	case p.options.DisableInDoubtRefusal:
+		return kv.RefusalNone
+	case refusal == kv.RefusalUnreachable:
+		return kv.RefusalInDoubt
+	default:
+		return refusal
+	}
+}
+
 // sweepBranches asks the coordinators of old branches for their result, and marks the holders whose
 // coordinator is silent as in doubt.
 func (p *participant) sweepBranches() {
 	for _, b := range p.branches.Select(nil) {
-		coordinator := p.peers.getPeer(b.id.getShard())
-		doubt := coordinator.refusal
-		if doubt == kv.RefusalUnreachable {
-			doubt = kv.RefusalInDoubt
-		}
-		if p.options.DisableInDoubtRefusal {
-			doubt = kv.RefusalNone
-		}
+		coordinator, doubt := p.peers.getPeer(b.id.getShard()), max(p.getDoubt(b.id.getShard()), b.reportedDoubt)
 		switch {
 		case b.locks.IsHolding():
 			p.locks.SetDoubt(&b.locks, doubt)

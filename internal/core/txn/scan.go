@@ -122,7 +122,7 @@ func (s *scanner) stepDown() {
 	}
 }
 
-// writerList is a set of prepared branches that a request waits for.
+// writerList is a set of prepared branches, and of attempts with an intent, that a request waits for.
 type writerList []attemptID
 
 func (p *participant) listWriters(isSelected func(*branch) bool) (writers writerList) {
@@ -132,12 +132,15 @@ func (p *participant) listWriters(isSelected func(*branch) bool) (writers writer
 	return writers
 }
 
-// removeFinished shortens the list up to a branch that has not finished, and returns the refusal
-// that this branch causes if it is in doubt.
+// removeFinished shortens the list up to a writer that has not finished, and returns the refusal
+// that this writer causes if it is in doubt.
 func (w *writerList) removeFinished(p *participant) kv.RefusalReason {
 	for ; len(*w) > 0; *w = (*w)[1:] {
 		if b := p.findBranch((*w)[0]); b != nil {
 			return b.locks.GetDoubt()
+		}
+		if p.coordinator.findTransaction((*w)[0]) != nil {
+			break
 		}
 	}
 	return kv.RefusalNone

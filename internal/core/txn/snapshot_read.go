@@ -90,6 +90,10 @@ func (t *snapshotTable) handleArm(request *clientRequest) {
 		t.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 		return
 	}
+	if t.participant.coordinator.recoveries.isRecovering() {
+		t.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
+		return
+	}
 	s := &snapshot{
 		client: request.replyTo.client, owner: request.Owner, timestamp: t.log.clock + snapshotDistance,
 		deadline: t.now + min(request.Timeout, maxSnapshotLifetime), holdDeadline: never,
@@ -141,8 +145,8 @@ func (t *snapshotTable) handleAdvance(request *clientRequest) {
 	t.sendResponse(request.replyTo, &wire.Response{})
 }
 
-// handleRead waits for the branches that voted at or below the timestamp. Every later vote or
-// decision of this shard is above it.
+// handleRead waits for the branches and intents that voted at or below the timestamp. Every later vote
+// of this shard, and every other decision, is above it.
 func (t *snapshotTable) handleRead(request *clientRequest) {
 	s := t.findSnapshot(request)
 	if s == nil || !s.isAdvanced || s.isReading || s.entries == nil {
@@ -154,6 +158,8 @@ func (t *snapshotTable) handleRead(request *clientRequest) {
 		for writer := range entry.ListWriters() {
 			if b, isBranch := writer.Handler.(*branch); isBranch && b.voteTimestamp <= s.timestamp {
 				s.writers = append(s.writers, b.id)
+			} else if own, isOwn := writer.Handler.(*transaction); isOwn && own.mayCommitBy(s.timestamp) {
+				s.writers = append(s.writers, own.id)
 			}
 		}
 	}

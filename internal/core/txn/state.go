@@ -40,6 +40,9 @@ const (
 	recordValue
 	// recordPutStagedRow has a key, the timestamp of its version, and the recordIndex of its value.
 	recordPutStagedRow
+	// recordIntent has a recordIndex and a body with an attemptID, the outcome at the timestamp of the
+	// coordinator's vote, and the participants. The same batch has that vote's prepare record.
+	recordIntent
 )
 
 // recordIndex is an index into replicatedState.records, at most one above the highest used before.
@@ -119,7 +122,7 @@ func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, seque
 			}
 		case s.formatVersion < format.Version2:
 			r.Fail()
-		case kind == recordValue:
+		case kind == recordValue || kind == recordIntent:
 			s.applyRecord(kind, &r)
 		case kind == recordPutStagedRow && views != nil:
 			s.applyStagedRow(&r, views.rows)

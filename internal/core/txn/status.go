@@ -22,6 +22,13 @@ type Counters struct {
 	Committed  uint64 `json:"committed"`
 	Rejected   uint64 `json:"rejected"`
 	Duplicates uint64 `json:"duplicates"`
+	// OneRoundCommits is the part of Committed that was answered after one round, and Withdrawals counts
+	// the attempts that gave that up.
+	OneRoundCommits uint64 `json:"one_round_commits"`
+	Withdrawals     uint64 `json:"withdrawals"`
+	// RecoveredCommits and RecoveredAborts count the intents of earlier leaders that were decided here.
+	RecoveredCommits uint64 `json:"recovered_commits"`
+	RecoveredAborts  uint64 `json:"recovered_aborts"`
 	// Refused counts refusals of every method, and Conflicts those caused by a stale read.
 	Refused   uint64 `json:"refused"`
 	Conflicts uint64 `json:"conflicts"`
@@ -42,7 +49,7 @@ type Counters struct {
 	MalformedMessages uint64 `json:"malformed_messages"`
 }
 
-// InDoubtAttempt is a prepared attempt whose coordinator does not answer.
+// InDoubtAttempt is a prepared attempt whose coordinator does not answer, or cannot finish its recovery.
 type InDoubtAttempt struct {
 	// Attempt is SHARD/TERM/SEQUENCE.
 	Attempt     string           `json:"attempt"`
@@ -62,7 +69,7 @@ type Status struct {
 	// CommitLatency is the time from the arrival of a transaction to its durable decision.
 	CommitLatency histogram.Latency `json:"commit_latency"`
 	// PreparedCount and DecisionCount are the applied records that have not been forgotten. The first
-	// includes staged values.
+	// includes staged values, and the second intents.
 	PreparedCount int `json:"prepared_count"`
 	DecisionCount int `json:"decision_count"`
 	// ActiveCount and QueuedCount are the transactions that this leader runs and has yet to admit.
@@ -82,7 +89,7 @@ type Status struct {
 func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
 		Counters: e.counters, Clock: e.state.clock, FormatVersion: e.GetFormatVersion(), PreparedCount: e.state.countRecords(recordPrepare) + e.state.countRecords(recordValue),
-		DecisionCount: e.state.countRecords(recordDecision),
+		DecisionCount: e.state.countRecords(recordDecision) + e.state.countRecords(recordIntent),
 		CommitLatency: e.commitLatency,
 	}
 	l := e.leader

@@ -57,6 +57,8 @@ type voteState struct {
 // attempt is the state of a transaction's current execution.
 type attempt struct {
 	id attemptID
+	// intent is nil unless the attempt may commit in one round.
+	intent *intent
 	// hasOwnVerdict is set once the coordinator's own locks are settled.
 	hasOwnVerdict   bool
 	hasSentPrepares bool

@@ -43,6 +43,7 @@ type detector struct {
 var (
 	simulatorDetector = detector{"simulator", getSimulatorCommand, summarizeSimulation}
 	scenarioDetector  = detector{"scenarios", getScenarioCommand, summarizeTests}
+	oneRoundDetector  = detector{"one-round scenarios", getOneRoundCommand, summarizeTests}
 	logDetector       = detector{"log tests", getLogTestCommand, summarizeTests}
 	rejoinDetector    = detector{"rejoin tests", getRejoinTestCommand, summarizeTests}
 	clockDetector     = detector{"wrong clocks", getClockCommand, summarizeViolations}
@@ -58,6 +59,11 @@ func getScenarioCommand(ctx context.Context, v *variant, _ *settings) ([]string,
 	binaryPath, err := v.buildBinary(ctx, "./internal/tester/scenarios", "test", "-c", "-vet=off")
 	// -test.short omits the scenarios that build their own, unmutated, node binary.
 	return []string{binaryPath, "-test.short"}, err
+}
+
+func getOneRoundCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
+	arguments, err := getScenarioCommand(ctx, v, s)
+	return append(arguments, "-test.run", "OneRound|Intent|Recovery|Withdrawal"), err
 }
 
 func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

@@ -79,6 +79,8 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 			t.detectors = []*detector{&logDetector}
 		case m.needsRejoinTests:
 			t.detectors = []*detector{&simulatorDetector, &rejoinDetector}
+		case m.needsOneRoundTests:
+			t.detectors = []*detector{&simulatorDetector, &oneRoundDetector}
 		case m.needsWrongClocks:
 			t.detectors = []*detector{&clockDetector}
 		case !m.needsProcesses:

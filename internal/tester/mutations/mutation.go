@@ -15,8 +15,10 @@ type mutation struct {
 	needsLogTests bool
 	// needsRejoinTests is true if random faults may miss the schedule that shows the defect.
 	needsRejoinTests bool
+	// needsOneRoundTests is true if the scenarios of one-round commit show the defect, which saves the others.
+	needsOneRoundTests bool
 	// needsWrongClocks is true if only a cluster with TLS and skewed clocks shows the defect.
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, lockMutations, snapshotReadMutations, sessionMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, sessionMutations)

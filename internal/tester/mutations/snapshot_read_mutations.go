@@ -40,7 +40,7 @@ var snapshotReadMutations = []mutation{
 	},
 	{
 		name: "write-ties-with-snapshot-read", promise: 1, path: "internal/core/txn/batch.go",
-		original:    "log.clock%wire.SnapshotAlignment == 0",
+		original:    "timestamp%wire.SnapshotAlignment == 0",
 		replacement: "false",
 	},
 }

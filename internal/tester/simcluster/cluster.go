@@ -59,6 +59,8 @@ type Config struct {
 
 // Cluster is a simulated cluster. It is not safe for concurrent use.
 type Cluster struct {
+	// StartedEngines has the engine of every process so far, also of those that have stopped.
+	StartedEngines []*txn.Engine
 	// Noise applies to the messages that are sent while it is set.
 	Noise Noise
 

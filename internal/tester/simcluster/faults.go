@@ -21,7 +21,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 	(*faultInjector).rebootDuringExclusion, (*faultInjector).rebootDuringExclusion, (*faultInjector).rollBackMachine,
-	(*faultInjector).moveReplica,
+	(*faultInjector).moveReplica, (*faultInjector).deposeCoordinator, (*faultInjector).deposeCoordinator,
 }
 
 // faultInjector starts overlapping random faults within the fault model.
@@ -261,6 +261,32 @@ func (f *faultInjector) deposeLeader() func() {
 		f.scheduleUndo(cut.Remove)
 	})
 	return nil
+}
+
+// deposeCoordinator replaces a leader during a commit, and delays the messages between it and one
+// participant until its successor may have recovered the attempt. The clocks of its followers jump, so
+// that they elect that successor before it steps down.
+func (f *faultInjector) deposeCoordinator() func() {
+	return f.AddTrigger(func(m *Message) bool {
+		coordinator, participant := m.From, m.To
+		if MatchName("vote")(m) {
+			coordinator, participant = participant, coordinator
+		}
+		delayed := f.HoldMessages(MatchBetween([]wire.Address{coordinator}, []wire.Address{participant}), MatchName("prepare", "vote"))
+		delayed.Messages = append(delayed.Messages, m)
+		peers := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == coordinator.GetShard() && a != coordinator })
+		f.scheduleUndoAfter(f.drawDuration(30*time.Millisecond), func() {
+			cut := f.DropMessages(MatchBetween([]wire.Address{coordinator}, peers))
+			for index, peer := range peers {
+				f.scheduleUndoAfter(time.Duration(10+20*index)*time.Millisecond, func() { f.nodes[peer].JumpClock(time.Minute) })
+			}
+			f.scheduleUndoAfter(f.drawDuration(300*time.Millisecond), func() {
+				delayed.Release()
+				f.scheduleUndo(cut.Remove)
+			})
+		})
+		return false
+	}, MatchName(DrawOne(f.random, "prepare", "vote"))).Remove
 }
 
 func (f *faultInjector) dropMessageName() func() { return f.DropMessages(f.matchRandomStep()).Remove }

@@ -98,7 +98,7 @@ func (n *Node) Start() {
 
 // wrapEngine adds the monitor to the engine, or to its substitute from Config.NewEngine.
 func (n *Node) wrapEngine(engine *txn.Engine) replica.Engine {
-	n.Engine = engine
+	n.Engine, n.cluster.StartedEngines = engine, append(n.cluster.StartedEngines, engine)
 	if newEngine := n.cluster.config.NewEngine; newEngine != nil {
 		n.Engine = newEngine(n.Address, n.Store, &n.process)
 	}

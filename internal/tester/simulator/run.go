@@ -24,6 +24,10 @@ type Totals struct {
 	FaultCount    int           `json:"fault_count"`
 	EventCount    uint64        `json:"event_count"`
 	SimulatedTime time.Duration `json:"simulated_ns"`
+	// CommitCount includes OneRoundCount. RecoveryCount is the number of intents that a later leader decided.
+	CommitCount   uint64 `json:"commit_count"`
+	OneRoundCount uint64 `json:"one_round_count"`
+	RecoveryCount uint64 `json:"recovery_count"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -32,6 +36,9 @@ func (t *Totals) addTotals(other Totals) {
 	t.FaultCount += other.FaultCount
 	t.EventCount += other.EventCount
 	t.SimulatedTime += other.SimulatedTime
+	t.CommitCount += other.CommitCount
+	t.OneRoundCount += other.OneRoundCount
+	t.RecoveryCount += other.RecoveryCount
 }
 
 // Result is the result of one seed.
@@ -73,6 +80,10 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	r.workload = newWorkload(r.Scenario, random)
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
+	for _, engine := range r.StartedEngines {
+		c := engine.GetStatus(0).Counters
+		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
+	}
 	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()
 	return result
 }
@@ -89,6 +100,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableSnapshotReads:  random.IntN(8) == 0,
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
+			CommitRounds:          simcluster.DrawOne(random, 0, 1, 1, 2),
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,

@@ -20,6 +20,9 @@ func TestSeedsPass(t *testing.T) {
 	if totals.RunCount != runCount || totals.FaultCount < runCount || totals.CallCount < runCount {
 		t.Errorf("totals are %+v, expected %d runs with faults and calls", totals, runCount)
 	}
+	if min(totals.OneRoundCount, totals.CommitCount-totals.OneRoundCount) < totals.CommitCount/10 || totals.RecoveryCount < runCount/10 {
+		t.Errorf("totals are %+v, expected a tenth of the commits on each path, and a recovery in every tenth run", totals)
+	}
 }
 
 func TestOneSeedGivesOneTrace(t *testing.T) {

@@ -1,0 +1,76 @@
+package main
+
+const intentPath, recoveryPath = "internal/core/txn/intent.go", "internal/core/txn/intent_recovery.go"
+
+var oneRoundMutations = []mutation{
+	{
+		name: "answer-before-intent-is-durable", promise: 1, path: intentPath, needsOneRoundTests: true,
+		original:    "if !c.log.isApplied(t.intent.batch) {\n\t\tt.suspendAttempt",
+		replacement: "if false {\n\t\tt.suspendAttempt",
+	},
+	{
+		name: "abort-before-withdrawal-is-durable", promise: 2, path: intentPath, needsOneRoundTests: true,
+		original:    "\tt.intent.batch = c.log.open.sequence\n",
+		replacement: "",
+	},
+	{
+		name: "step-down-denies-intent", promise: 3, path: "internal/core/txn/coordinator.go", needsOneRoundTests: true,
+		original:    "c.sendUnknown(t.replyTo)",
+		replacement: "c.sendNotLeader(t.replyTo)",
+	},
+	{
+		name: "one-round-timestamp-from-clock", promise: 1, path: intentPath, needsOneRoundTests: true,
+		original:    "\tc.counters.OneRoundCommits++\n",
+		replacement: "\ttimestamp = c.log.takeTimestamp()\n",
+	},
+	{
+		name: "one-round-answer-is-not-held", promise: 1, path: intentPath, needsOneRoundTests: true,
+		original:    "c.log.hold.sendOrHold(timestamp,",
+		replacement: "c.log.hold.sendOrHold(0,",
+	},
+	{
+		name: "cut-ignores-intent", promise: 2, path: intentPath, needsOneRoundTests: true,
+		original:    "writers = append(writers, t.id)",
+		replacement: "_ = t",
+	},
+	{
+		name: "snapshot-read-ignores-intent", promise: 1, path: leaderSnapshotPath, needsOneRoundTests: true,
+		original:    "isOwn && own.mayCommitBy(s.timestamp)",
+		replacement: "isOwn && false",
+	},
+	{
+		name: "snapshot-read-is-armed-during-recovery", promise: 1, path: leaderSnapshotPath, needsOneRoundTests: true,
+		original:    "t.participant.coordinator.recoveries.isRecovering()",
+		replacement: "false",
+	},
+	{
+		name: "inquiry-sets-no-fence", promise: 2, path: recoveryPath, needsOneRoundTests: true,
+		original:    "p.log.advanceClock(fence)",
+		replacement: "_ = fence",
+	},
+	{
+		name: "inquiry-is-answered-at-once", promise: 2, path: recoveryPath, needsOneRoundTests: true,
+		original:    "p.log.sendVoteAfterBatch(from, id, p.scratch)",
+		replacement: "p.sender.Send(from, appendListElement([]byte{byte(kindVote)}, id, p.scratch))",
+	},
+	{
+		name: "recovery-presumes-abort", promise: 1, path: recoveryPath, needsOneRoundTests: true,
+		original:    "case v.kind == voteAbsent || !mayCommit:",
+		replacement: "case true || !mayCommit:",
+	},
+	{
+		name: "recovery-commits-absent-participant", promise: 2, path: recoveryPath, needsOneRoundTests: true,
+		original:    "case v.kind == voteAbsent || !mayCommit:",
+		replacement: "case !mayCommit:",
+	},
+	{
+		name: "recovery-reveals-abort-at-once", promise: 2, path: recoveryPath, needsOneRoundTests: true,
+		original:    "table.log.sendAfterBatch(table.peers.getPeer(p.shard).leader, table.scratch, 0)",
+		replacement: "table.sender.Send(table.peers.getPeer(p.shard).leader, table.scratch)",
+	},
+	{
+		name: "query-aborts-attempt-in-recovery", promise: 2, path: "internal/core/txn/coordinator.go", needsOneRoundTests: true,
+		original:    "case attempt != nil:",
+		replacement: "case false:",
+	},
+}
