@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
@@ -14,8 +15,8 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var config node.Config
-	var clusterPath, nodeID string
-	var isJSON bool
+	var clusterPath, nodeID, logPath string
+	var isJSON, initializesDirectory bool
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one replica in the foreground",
@@ -33,6 +34,13 @@ status 3 once its replica has moved to another host.`,
 			if clusterPath == "" || nodeID == "" {
 				return errors.New("both --cluster FILE and --id SHARD.REPLICA are required")
 			}
+			if logPath != "" {
+				logFile, err := logfile.Redirect(os.Stderr, logPath)
+				if err != nil {
+					return err
+				}
+				command.SetErr(logFile)
+			}
 			if config.Cluster, err = clusterfile.Load(clusterPath); err != nil {
 				return err
 			}
@@ -40,6 +48,11 @@ status 3 once its replica has moved to another host.`,
 				return err
 			}
 			config.Logger = newLogger(command, isJSON).With("node", config.Self.String())
+			if initializesDirectory {
+				if err := node.InitializeUnusedDirectory(config.Cluster, config.Self, config.Logger); err != nil {
+					return err
+				}
+			}
 			return node.Run(command.Context(), config)
 		},
 	}
@@ -47,9 +60,12 @@ status 3 once its replica has moved to another host.`,
 	flags.StringVar(&clusterPath, "cluster", os.Getenv(clusterfile.PathVariable), "cluster `FILE` or its directory")
 	flags.StringVar(&nodeID, "id", "", "the node, as `SHARD.REPLICA`")
 	flags.StringVar(&config.Host, "host", os.Getenv("PUCKETT_HOST"), "this machine's `HOST` in the cluster file; needed for a node that has moved, if that is not one of its addresses")
+	flags.BoolVar(&initializesDirectory, "initialize", os.Getenv("PUCKETT_INITIALIZE") == "true",
+		"treat an empty data directory as that of a new cluster, not as lost data; only for a cluster's first start (default $PUCKETT_INITIALIZE)")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")
+	flags.StringVar(&logPath, "log-file", "", "append standard error to `FILE`, and rotate it")
 	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
 	return command
 }

@@ -16,12 +16,16 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // installation is a cluster directory that a test operates with the puckett command.
@@ -328,4 +332,40 @@ func TestDownStopsNodesWhoseStarterRecordedNoPID(t *testing.T) {
 	if running := supervisor.FilterRunning(i.config.GetAllNodes(), true); len(running) > 0 {
 		t.Errorf("nodes %v run after cluster down", running)
 	}
+}
+
+func TestUpRotatesLogs(t *testing.T) {
+	i := newInstallation(t, 1, 1)
+	logPath := i.processes.GetLogPath(0)
+	requireNoError(t, errors.Join(os.Mkdir(filepath.Dir(logPath), 0o700), os.WriteFile(logPath, make([]byte, logfile.MaxBytes), 0o600)))
+	i.requireCommand("up")
+	requireNoError(t, i.processes.Stop(0))
+	if log := i.readFile("logs/0.0.log"); len(log) >= logfile.MaxBytes || !strings.Contains(log, "node stopped") || len(i.readFile("logs/0.0.log.1")) != logfile.MaxBytes {
+		t.Errorf("the log has %d bytes, expected only the output since the start, and the rest in 0.0.log.1", len(log))
+	}
+}
+
+func TestInitializeFlagStartsANewClusterAndLosesNoRow(t *testing.T) {
+	i := newInstallation(t, 1, 1)
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "data")))
+	t.Setenv("PUCKETT_INITIALIZE", "true")
+	i.requireCommand("up", "--timeout", "1m")
+	store, err := client.Open(i.directory, client.Config{Timeout: time.Minute})
+	requireNoError(t, err)
+	defer store.Close()
+	if outcome, err := store.Commit(t.Context(), "id", kv.Put("key", []byte("value"))); outcome.Status != kv.StatusCommitted {
+		t.Fatalf("the outcome is %+v with the error %v", outcome, err)
+	}
+	// The flag is still set when the preferred leader loses its disk.
+	i.requireCommand("down")
+	requireNoError(t, os.RemoveAll(i.config.Nodes[0].DataDirectory))
+	i.requireCommand("up", "--timeout", "1m")
+	if result, err := store.Read(t.Context(), "key"); err != nil || string(result.Rows[0].Value) != "value" {
+		t.Errorf("the result is %+v with the error %v, expected the row", result, err)
+	}
+
+	i.requireCommand("down")
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "data")))
+	i.editFile("cluster.yaml", "shard_count:", "restore_point: 2027-01-01T00:00:00Z\nshard_count:")
+	i.expectFailure("--initialize is only for a new cluster", "up")
 }

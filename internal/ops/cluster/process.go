@@ -92,7 +92,8 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 	}
 	defer logFile.Close()
 
-	command := exec.Command(s.options.Executable, "node", "--cluster", s.config.Path, "--id", node.String(), "--host", s.config.Nodes[node].Host)
+	command := exec.Command(s.options.Executable, "node", "--cluster", s.config.Path, "--id", node.String(), "--host", s.config.Nodes[node].Host,
+		"--log-file", logFile.Name())
 	if s.options.EnableFaultInjection {
 		command.Args = append(command.Args, "--enable-fault-injection")
 	}
@@ -102,7 +103,7 @@ func (s *Supervisor) startProcess(node wire.Address) error {
 	command.Env = append(append([]string(nil), nodeEnvironment...), os.Environ()...)
 	command.Env = append(command.Env, pidFileVariable+"="+pidPath)
 	command.Dir = s.config.GetDirectory()
-	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
+	command.Stderr, command.ExtraFiles = logFile, []*os.File{pidFile}
 	command.SysProcAttr = newProcessAttributes(s.options.IsDetached)
 	process, err := startChild(command)
 	if err != nil {
