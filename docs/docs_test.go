@@ -92,7 +92,7 @@ func runPage(t *testing.T, page, directory string) {
 	command := exec.CommandContext(ctx, "bash", "-c", script)
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) } // The EXIT trap must run.
 	command.Dir = directory
-	command.Env = append(os.Environ(), "PUCKETT="+clustertest.GetExecutable(t), "BASE_PORT="+basePort, "WORK_DIRECTORY="+directory, "NO_PROXY=127.0.0.1")
+	command.Env = append(os.Environ(), "PUCKETT="+clustertest.GetExecutable(t), "BASE_PORT="+basePort, "WORK_DIRECTORY="+directory, "NO_PROXY=127.0.0.1,localhost")
 	output, err := command.CombinedOutput()
 	if err != nil {
 		t.Fatalf("the commands failed: %v\n%s", err, output)
