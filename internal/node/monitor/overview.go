@@ -56,9 +56,12 @@ type Shard struct {
 	ID    keyspace.ShardID `json:"id"`
 	State ShardState       `json:"state"`
 	// Reason explains State, unless the replicas' reasons do.
-	Reason   string                         `json:"reason,omitempty"`
-	Replicas [keyspace.ReplicaCount]Replica `json:"replicas"`
-	Traffic  Traffic                        `json:"traffic"`
+	Reason string `json:"reason,omitempty"`
+	// IsTailOnly marks a slow or failing shard whose median latency is normal. The cause is then usually
+	// another shard, which some of its transactions need.
+	IsTailOnly bool                           `json:"is_tail_only"`
+	Replicas   [keyspace.ReplicaCount]Replica `json:"replicas"`
+	Traffic    Traffic                        `json:"traffic"`
 	// QueuedCount counts the requests that wait for admission or for a lock.
 	QueuedCount int `json:"queued_count"`
 	// UnreachableShards lists the shards that do not answer this one's leader.

@@ -74,6 +74,16 @@ func TestOverviewFollowsTheCallsThatClientsReport(t *testing.T) {
 	}
 }
 
+func TestOverviewTellsASlowShardFromThoseThatWaitForIt(t *testing.T) {
+	previous, current := newHealthySamples(time.Second, 0), newHealthySamples(2*time.Second, 0)
+	current[0].status.Calls = []wire.ShardCalls{newCalls(0, 100, 0, time.Second), newCalls(1, 10, 0, time.Second)}
+	current[3].status.Calls = []wire.ShardCalls{newCalls(1, 90, 0, time.Millisecond)}
+	shards := buildTestOverview(t, previous, current).Shards
+	if shards[0].IsTailOnly || !shards[1].IsTailOnly || shards[1].State != ShardSlow || shards[2].IsTailOnly {
+		t.Errorf("shards are %+v, expected IsTailOnly only for the slow shard 1", shards)
+	}
+}
+
 func TestOverviewShowsAPartitionBetweenTwoShards(t *testing.T) {
 	samples := newHealthySamples(time.Second, 0)
 	samples[0].status.Txn.UnreachableShards = []keyspace.ShardID{1}

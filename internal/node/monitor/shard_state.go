@@ -15,7 +15,7 @@ const (
 	ShardHealthy ShardState = "healthy"
 	// ShardDegraded serves, but a replica is down or not ready, or its leader cannot reach a serving shard.
 	ShardDegraded ShardState = "degraded"
-	// ShardSlow has a 99th percentile of latency above slowP99Millis.
+	// ShardSlow has a 99th percentile of latency above slowMillis.
 	ShardSlow ShardState = "slow"
 	// ShardFailing has at least failingPercent of its transactions refused or unknown.
 	ShardFailing ShardState = "failing"
@@ -26,7 +26,7 @@ const (
 )
 
 const (
-	slowP99Millis  = 250
+	slowMillis     = 250
 	failingPercent = 1
 )
 
@@ -50,10 +50,11 @@ func (o *Overview) classifyShards() {
 			shard.State, shard.Reason = ShardPartitioned, fmt.Sprintf("%d other shards cannot reach its leader", reportCounts[shard.ID])
 		case traffic.getFailedPercent() >= failingPercent:
 			shard.State, shard.Reason = ShardFailing, fmt.Sprintf("%.0f%% of its transactions are refused or end unknown", traffic.getFailedPercent())
-		case traffic.P99Millis > slowP99Millis:
+		case traffic.P99Millis > slowMillis:
 			shard.State, shard.Reason = ShardSlow, fmt.Sprintf("its transactions take %.0f ms at p50 and %.0f ms at p99", traffic.P50Millis, traffic.P99Millis)
 		case len(unreachable) > 0:
 			shard.State, shard.Reason = ShardDegraded, fmt.Sprintf("its leader cannot reach shards %d", unreachable)
 		}
+		shard.IsTailOnly = (shard.State == ShardSlow || shard.State == ShardFailing) && traffic.P50Millis <= slowMillis
 	}
 }

@@ -51,7 +51,7 @@ func startMockNode(t *testing.T) *mockNode {
 }
 
 // newLargeOverview has 48 shards on three hosts. The third host is down, and the last shard is
-// partitioned. The hot keys change their order with each pollNumber.
+// partitioned, which affects the first. The hot keys change their order with each pollNumber.
 func newLargeOverview(pollNumber int64) *monitor.Overview {
 	traffic := monitor.Traffic{CommittedPerSecond: float64(400_000 + pollNumber), P50Millis: 448, P99Millis: 900}
 	overview := &monitor.Overview{ClusterID: "c1", NodeCount: 144, Traffic: traffic, Shards: make([]monitor.Shard, 48)}
@@ -64,6 +64,7 @@ func newLargeOverview(pollNumber int64) *monitor.Overview {
 		shard.Replicas[2].Reason = "connection refused"
 	}
 	overview.Shards[47].State, overview.Shards[47].Reason = monitor.ShardPartitioned, "47 other shards cannot reach its leader"
+	overview.Shards[0].State, overview.Shards[0].Reason, overview.Shards[0].IsTailOnly = monitor.ShardFailing, "2% are refused", true
 	overview.HotKeys = []monitor.HotKey{{KeyStatus: lock.KeyStatus{Key: "<b>seats</b>", WritesPerSecond: 1234}}, {KeyStatus: lock.KeyStatus{Key: "route"}}}
 	if pollNumber%2 == 0 {
 		slices.Reverse(overview.HotKeys)
@@ -85,9 +86,10 @@ func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 		page.OpenURL(fmt.Sprintf("%s/?transaction_id=%d", node.url, reason))
 		page.WaitForText("output", `nothing was charged: row "seats" [a-z]+ [a-z, ]+\.$`)
 	}
-	page.WaitForText("#health", "^1 shard partitioned, 47 shards degraded$")
+	page.WaitForText("#health", "^1 shard partitioned, 1 shard failing, 46 shards degraded$")
 	page.WaitUntil(`document.querySelector("output").getBoundingClientRect().bottom < innerHeight`)
-	page.WaitForText("#problems", `^Shard 47 is partitioned: 47 other shards cannot reach its leader.*(\nNode \d+\.2 on host2.invalid is down: connection refused){48}$`)
+	page.WaitForText("#problems", `^Shard 47 is partitioned: 47 other shards cannot reach its leader.*(\nNode \d+\.2 on host2.invalid is down: connection refused){48}\nShard 0 is failing.*$`)
+	page.WaitUntil(`getComputedStyle(document.querySelector(".shard.failing")).backgroundColor === "rgba(0, 0, 0, 0)"`)
 	page.WaitUntil(`document.querySelector("#problems a").href === "http://host0.invalid:7447/" && document.querySelectorAll("#shard-grid a[href]").length === 144`)
 	page.WaitForText("#hot-keys", `<b>seats</b>\s+1,234`)
 	page.WaitForText("#in-doubt", `^47/1/9\s+3, 5`)

@@ -67,9 +67,10 @@ function createReplicaCell(replica) {
   return createElement("a", { class: `replica ${replica.state}`, href: replica.url, title }, REPLICA_SYMBOLS[replica.state]);
 }
 
-function createShardCell({ id, state, traffic, replicas, queued_count: queuedCount }) {
+function createShardCell({ id, state, traffic, replicas, queued_count: queuedCount, is_tail_only: isTailOnly }) {
   const createLabel = (text) => createElement("span", { class: "muted" }, text);
-  return createElement("div", { class: `shard ${state}`, title: `Shard ${id}: ${queuedCount} requests are queued at its leader` },
+  const title = `Shard ${id}: ${queuedCount} requests are queued at its leader`;
+  return createElement("div", { class: `shard ${state} ${isTailOnly ? "tail" : ""}`, title },
     createElement("div", {}, createElement("b", {}, id), createLabel(`${formatCount(traffic.committed_per_second)}/s`)),
     createElement("div", {}, ...replicas.map(createReplicaCell)),
     createElement("div", {}, createLabel(state === "healthy" ? `p99 ${traffic.p99_ms ? formatDuration(traffic.p99_ms) : "–"}` : state)));
@@ -81,9 +82,11 @@ function renderProblems(shards) {
     `Shard ${shard.id} is ${shard.state}: ${shard.reason}. Nodes `, ...joinElements(shard.replicas.map(createNodeLink)));
   const createNodeProblem = (replica) => createElement("li", {},
     "Node ", createNodeLink(replica), ` on ${new URL(replica.url).hostname} is ${formatCode(replica.state)}: ${replica.reason}`);
+  const affected = shards.filter((shard) => shard.reason).sort((a, b) => getRank(a) - getRank(b));
   const problems = [
-    ...shards.filter((shard) => shard.reason).sort((a, b) => getRank(a) - getRank(b) || b.traffic.p50_ms - a.traffic.p50_ms).map(createShardProblem),
+    ...affected.filter((shard) => !shard.is_tail_only).map(createShardProblem),
     ...shards.flatMap((shard) => shard.replicas).filter((replica) => replica.reason).map(createNodeProblem),
+    ...affected.filter((shard) => shard.is_tail_only).map(createShardProblem),
   ];
   updateContent("problem-count", `${problems.length} in all`);
   updateList("problems", problems);
