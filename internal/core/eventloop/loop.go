@@ -138,12 +138,13 @@ func New(config Config) (*Loop, error) {
 
 // HandleMessage handles a message that is not empty. payload need only be valid during the call.
 func (l *Loop) HandleMessage(from wire.Address, payload []byte) {
-	if !from.IsClient() {
+	switch {
+	case !from.IsClient():
 		l.pacer.recordMessage(from, payload)
-	} else if wire.Kind(payload[0]) == wire.KindCallReport && l.transport.GetRole(from) >= wire.RoleWrite {
+	case wire.Kind(payload[0]) == wire.KindCallReport && l.transport.GetRole(from) >= wire.RoleWrite:
 		l.calls.addReport(payload)
 		return
-	} else if !l.authorizeRequest(from, payload) {
+	case !l.authorizeRequest(from, payload):
 		return
 	}
 	l.Replica.HandleMessage(l.getInputTime(), from, payload)

@@ -41,8 +41,7 @@ func TestCrossCheckNamesTheCallsOfACycle(t *testing.T) {
 			c.build(b)
 			violations := Check(b.finishHistory(), Options{CrossCheck: true}).Violations
 			evidence := violations[slices.IndexFunc(violations, func(v Violation) bool { return v.Property == PropertyCrossCheck })].Evidence
-			isCall := func(line, expected string) bool { return strings.Contains(line, expected) }
-			if !slices.EqualFunc(evidence[1:], c.expected, isCall) {
+			if !slices.EqualFunc(evidence[1:], c.expected, strings.Contains) {
 				t.Errorf("the counterexample is\n%s\nexpected exactly the calls %q", strings.Join(evidence, "\n"), c.expected)
 			}
 		})
