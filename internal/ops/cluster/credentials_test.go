@@ -49,7 +49,7 @@ func startSecureInstallation(t *testing.T) *secureInstallation {
 
 	i.requireCommand("certificate issue", i.gatewayDirectory, "--names", "api.example")
 	requireNoError(t, os.Mkdir(filepath.Join(i.gatewayDirectory, "credentials"), 0o700))
-	tokenPath := i.writeGatewayFile("gateway.token", i.addToken("gateway-1", "write"))
+	tokenPath := i.writeGatewayFile("gateway.token", i.addWriteToken("gateway-1"))
 	for _, name := range []string{"cluster.yaml", "credentials/ca.pem"} {
 		i.writeGatewayFile(name, i.readFile(name))
 	}
@@ -92,9 +92,9 @@ func (i *secureInstallation) copyTokenList() {
 	i.writeGatewayFile("credentials/tokens.json", i.readFile("credentials/tokens.json"))
 }
 
-func (i *secureInstallation) addToken(name, role string) (secret string) {
+func (i *secureInstallation) addWriteToken(name string) (secret string) {
 	defer i.copyTokenList()
-	return strings.TrimSpace(i.requireCommand("token add", name, "--role", role))
+	return strings.TrimSpace(i.requireCommand("token add", name, "--role", "write"))
 }
 
 // revokeToken returns once the nodes and the gateway refuse secret.
@@ -258,7 +258,7 @@ func (i *secureInstallation) fetchMetrics(url, token string) (metrics string, ce
 
 func TestRotationAndRenewalUnderLoadFailNoRequest(t *testing.T) {
 	i := startSecureInstallation(t)
-	pids, firstToken := i.readPIDFiles(), i.addToken("checkout-1", "write")
+	pids, firstToken := i.readPIDFiles(), i.addWriteToken("checkout-1")
 	tokenPath := i.writeGatewayFile("checkout.token", firstToken)
 	waitForRequests, stop := i.startIncrements(tokenPath)
 	waitForRequests()
@@ -273,9 +273,9 @@ func TestRotationAndRenewalUnderLoadFailNoRequest(t *testing.T) {
 		})
 	}
 
-	secondToken := i.addToken("checkout-2", "write")
+	secondToken := i.addWriteToken("checkout-2")
 	i.writeGatewayFile("checkout.token", secondToken)
-	i.writeGatewayFile("gateway.token", i.addToken("gateway-2", "write"))
+	i.writeGatewayFile("gateway.token", i.addWriteToken("gateway-2"))
 	waitForRequests()
 	i.revokeToken("checkout-1", firstToken)
 	// The nodes forward calls without any of the role files.
@@ -291,10 +291,11 @@ func TestRotationAndRenewalUnderLoadFailNoRequest(t *testing.T) {
 
 func TestRevocationEndsOpenConnectionsAndStreams(t *testing.T) {
 	i := startSecureInstallation(t)
-	token := i.addToken("leaked", "write")
+	token := i.addWriteToken("leaked")
 	senders := i.newSenders(i.writeGatewayFile("leaked.token", token))
+	// With one tag, both requests of the SDK use the same connection.
 	for name, send := range senders {
-		requireNoError(t, send(token, name+" before"))
+		requireNoError(t, send(token, "{tag} before "+name))
 	}
 	idleStream, err := puckettv1connect.NewStoreServiceClient(i.newHTTPClient(), i.urls[0]).CommitStream(newTokenContext(newContext(t), token))
 	requireNoError(t, err)
@@ -326,7 +327,7 @@ func TestRevocationEndsOpenConnectionsAndStreams(t *testing.T) {
 	// A node closes a binary connection in the next iteration of its loop, which also answers this command.
 	i.requireCommand("status")
 	for name, send := range senders {
-		if err := send(token, name+" after"); connect.CodeOf(err) != connect.CodeUnauthenticated && !errors.Is(err, client.ErrDenied) {
+		if err := send(token, "{tag} after "+name); connect.CodeOf(err) != connect.CodeUnauthenticated && !errors.Is(err, client.ErrDenied) {
 			t.Errorf("%s: the error is %v, expected a refusal of the token", name, err)
 		}
 	}
