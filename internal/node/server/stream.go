@@ -37,6 +37,7 @@ type itemStream[Request, Response proto.Message] struct {
 	connection connect.StreamingHandlerConn
 	// released has a value if pendingBytes has decreased since the last receive.
 	released chan struct{}
+	window   streamWindow
 }
 
 // newStreamHandler serves a method that answers a stream of requests with a stream of results.
@@ -47,6 +48,7 @@ func newStreamHandler[Request, Response proto.Message](service *storeService, ki
 		defer streamCount.Dec()
 		s := &itemStream[Request, Response]{
 			batchRunner: newBatchRunner(service, kind, procedure), meter: getMeteredStream(ctx), connection: stream.Conn(), released: make(chan struct{}, 1),
+			window: streamWindow{changed: make(chan struct{}, 1)},
 		}
 		return s.serveStream(ctx)
 	}, options)
@@ -81,6 +83,7 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 				time.Sleep(time.Until(nextSendTime))
 			}
 			results, nextSendTime = s.queue.takeResults(results), time.Now().Add(sendInterval)
+			s.window.removeItems(results)
 			if sendErr = s.sendResults(results, sendErr); s.meter.pendingBytes.Load() == 0 {
 				results = nil
 				s.queue.releaseMemory()
@@ -92,7 +95,10 @@ func (s *itemStream[Request, Response]) serveStream(ctx context.Context) error {
 
 // receiveRequests returns nil once the client has closed its side.
 func (s *itemStream[Request, Response]) receiveRequests(ctx context.Context) error {
+	maxItemCount := windowItemsPerShard * s.service.monitor.GetConfig().ShardCount
 	for {
+		s.window.addItems(s.nextIndex)
+		s.window.waitForRoom(ctx, maxItemCount)
 		var message apiwire.Encoded[Request]
 		err := s.meter.receiveMessage(func() error { return s.connection.Receive(&message) })
 		switch {
