@@ -154,9 +154,10 @@ func (s *Supervisor) replaceChild(node wire.Address, process *child) {
 }
 
 // computeNiceValue returns the nice value at which nodeCount nodes leave most of a core to a thread of normal
-// priority. A higher one makes the kernel leave cores idle while nodes wait. See journal/overload.md.
+// priority. A higher one makes the kernel leave cores idle while nodes wait, and can stall a leader for an
+// election timeout. See journal/overload.md.
 func computeNiceValue(nodeCount, coreCount int) int {
-	const minNiceValue, maxNiceValue, stepsPerDoubling = 5, 19, 4.5
+	const minNiceValue, maxNiceValue, stepsPerDoubling = 5, 12, 4.5
 	return int(min(max(math.Ceil(stepsPerDoubling*math.Log2(float64(nodeCount)/float64(coreCount))), minNiceValue), maxNiceValue))
 }
 
