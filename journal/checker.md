@@ -81,3 +81,10 @@ each backtrack search all their subsets and 5 of 100,000 simulations inconclusiv
 - **Mismatch errors.** The operations are compared, not their hash, which is the store's and could omit a field.
 - **Resolution time.** Measuring from healing to the final answer would time the tester's own delay in asking.
   Only continuous polling counts, and only while no fault other than clock skew is active.
+
+## The counterexample of the cross-check
+
+It named only the call at which Porcupine stopped, which is one call of a cycle. Porcupine's longest partial order does not help either:
+in a long fork, the read that contradicts the last one is somewhere inside it. The search is now repeated without keys, without
+calls that write nothing, and without calls that it never reached. None of those removals can make a valid history invalid, so what
+remains has a whole cycle. Removing writes would shorten it further, but can create a violation that the history does not have.
