@@ -85,6 +85,9 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 		totals.RunCount, batch.FirstSeed, time.Since(startTime).Round(100*time.Millisecond),
 		totals.CallCount, totals.FaultCount, totals.EventCount, totals.SimulatedTime.Round(time.Second))
 	fmt.Fprintf(&summary, "%d commits, %d of them in one round, and %d recoveries\n", totals.CommitCount, totals.OneRoundCount, totals.RecoveryCount)
+	blocks := totals.Blocks
+	fmt.Fprintf(&summary, "escrow blocks: %d grants, %d additions, %d recalls, %d late prepares, %d failovers\n",
+		blocks.GrantCount, blocks.AdditionCount, blocks.RecallCount, blocks.LatePrepareCount, blocks.FailoverCount)
 	verdict, err := "pass", error(nil)
 	if len(failures) > 0 {
 		verdict, err = "fail", fmt.Errorf("%d of %d simulation runs failed", len(failures), totals.RunCount)

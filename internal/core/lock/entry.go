@@ -46,6 +46,8 @@ type Entry struct {
 	// referenceCount counts claims, pins and nonzero contention score.
 	referenceCount int32
 	inDoubtCount   int32
+	// blockBackoff is the number of additions until the key allows blocks.
+	blockBackoff int32
 	// omittedValueBytes is the size of a large value that row lacks, or 0. The store has that value.
 	omittedValueBytes int32
 	// lastWriterID is the request that last committed with a delta or exclusive lock.

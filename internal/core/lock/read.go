@@ -33,7 +33,7 @@ func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 		if isContended || r.IsRerun {
 			t.addContention(entry, waitWeight)
 		}
-		c.mode = ModeNone
+		c.mode, entry.blockBackoff = ModeNone, t.blockBackoff
 		if scope == ScopeAll || scope == ScopeContended && (isContended || entry.isHot) {
 			c.mode = mode
 		}
@@ -152,6 +152,9 @@ func (e *Entry) ListWriters() iter.Seq[*Request] {
 
 // GetDelta returns the sum and number of the additions of a write under a delta lock, and otherwise 0, 0.
 func (w Write) GetDelta() (sum int64, count uint64) {
+	if w.usage != nil {
+		return w.usage.Delta, w.usage.Count
+	}
 	c := w.claim
 	if c.mode != ModeDelta {
 		return 0, 0

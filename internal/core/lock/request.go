@@ -81,6 +81,8 @@ type Request struct {
 	ValueBudget int32
 	// IsPinnedElsewhere is true if the transaction needs a hot key of another shard, which coordinates it.
 	IsPinnedElsewhere bool
+	// IsBlock is true if the request's only step reserves units that CommitBlock applies in part.
+	IsBlock bool
 	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.
 	IsRerun, IsMultiShard bool
 	// RevocationTime, if it is not 0, is when younger waiters too may revoke the advisory locks.

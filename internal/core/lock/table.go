@@ -39,6 +39,7 @@ type Table struct {
 	// loadedRequests have received their last row since the last DispatchEvents.
 	loadedRequests []requestReference
 	writeBudget    int32
+	blockBackoff   int32
 
 	queues           []*waitQueue
 	changedQueues    []*waitQueue
@@ -145,9 +146,12 @@ func (t *Table) BuildClaims(r *Request) {
 		t.getClaim(r, r.Steps[index].Key).addStep(int32(index))
 	}
 	for index := range r.claims {
-		// Another reference means that this delta overlaps with other work on the key.
-		if c := &r.claims[index]; c.mode == ModeDelta && c.entry.referenceCount > 1 {
+		if c := &r.claims[index]; c.mode != ModeDelta {
+			c.entry.blockBackoff = t.blockBackoff
+		} else if c.entry.referenceCount > 1 {
+			// Another reference means that this delta overlaps with other work on the key.
 			t.addContention(c.entry, deltaWeight)
+			c.entry.blockBackoff = max(c.entry.blockBackoff-1, 0)
 		}
 	}
 }
@@ -223,7 +227,11 @@ func (r *Request) lowerModes() {
 }
 
 // Write is the change that a committing request makes to one row.
-type Write struct{ claim *claim }
+type Write struct {
+	claim *claim
+	// usage replaces the steps of a block.
+	usage *BlockUsage
+}
 
 // GetEntry returns the entry of the row.
 func (w Write) GetEntry() *Entry { return w.claim.entry }
@@ -231,7 +239,10 @@ func (w Write) GetEntry() *Entry { return w.claim.entry }
 // ApplyTo makes the change to row, which is the entry's row or an earlier state of it that differs
 // only by deltas.
 func (w Write) ApplyTo(row *kv.Row, timestamp uint64) {
-	if failure := w.claim.applySteps(row, timestamp); failure.Reason != kv.FailureNone {
+	if w.usage != nil {
+		row.Counter += w.usage.Delta
+		row.Version.DeltaCount += w.usage.Count
+	} else if failure := w.claim.applySteps(row, timestamp); failure.Reason != kv.FailureNone {
 		panic("commit: operation on locked key " + failure.Key + " failed with " + failure.Reason.String())
 	}
 }
@@ -249,11 +260,11 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 			continue
 		}
 		entry.writeRate++
-		beforeWrite(Write{c}, timestamp)
+		beforeWrite(Write{claim: c}, timestamp)
 		if c.isBlind() {
 			entry.isLoaded = true
 		}
-		Write{c}.ApplyTo(t.GetRow(entry), timestamp)
+		Write{claim: c}.ApplyTo(t.GetRow(entry), timestamp)
 		entry.copyValue()
 		if !entry.row.Exists() {
 			*t.getDeleteCount(entry)++

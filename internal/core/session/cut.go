@@ -54,7 +54,7 @@ func (s *Session) OpenCut(options Options, failedAttemptCount int, done func(*Cu
 			done(nil, err)
 			return
 		}
-		cut.Timestamp = highestClock + cutDistance + s.random.Uint64N(cutJitter)
+		cut.Timestamp = (highestClock + cutDistance + s.random.Uint64N(cutJitter)) &^ (wire.SnapshotAlignment - 1)
 		holdTimeout := max(holdRoundCount*(s.config.Clock()-startTime), minHoldTimeout) * time.Duration(1+failedAttemptCount)
 		request := wire.Request{CutTimestamp: cut.Timestamp, HoldTimeout: holdTimeout}
 		cut.runRounds(scope, request, []wire.Method{wire.MethodCutArm, wire.MethodCutAdvance, wire.MethodCutCapture}, done)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"strings"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -151,7 +152,7 @@ func (t *transaction) sendPrepares() bool {
 		t.logIntent()
 	}
 	for index := range t.voters {
-		if p := &t.voters[index]; t.needsVote(p) {
+		if p := &t.voters[index]; t.needsVote(p) && !t.omitPrepare(p) {
 			t.setState(p, voterAsked)
 			t.sendPrepare(p)
 		}
@@ -162,8 +163,12 @@ func (t *transaction) sendPrepares() bool {
 func (t *transaction) sendPrepare(p *voter) {
 	c := t.coordinator
 	p.sendTime = c.now
-	message := codec.AppendUint(codec.AppendUint(c.beginMessage(kindPrepare, t.id), c.log.clock), uint64(max(t.deadline-c.now, 0)>>timeoutShift))
-	c.sendMessage(c.peers.getPeer(p.shard).leader, t.appendBranchRequest(message, p.shard))
+	c.sendMessage(c.peers.getPeer(p.shard).leader, t.appendBranchRequest(c.beginPrepare(t.id, t.deadline), p.shard))
+}
+
+// beginPrepare starts a prepare, up to its branch request.
+func (c *coordinator) beginPrepare(id attemptID, deadline time.Duration) []byte {
+	return codec.AppendUint(codec.AppendUint(c.beginMessage(kindPrepare, id), c.log.clock), uint64(max(deadline-c.now, 0)>>timeoutShift))
 }
 
 func (t *transaction) countVote(p *voter, v *vote) {
@@ -218,7 +223,7 @@ func (t *transaction) decideIfReady() {
 			t.commitIntent()
 		} else if err := kv.ValidateUnusedTransactionID(t.getTransactionID()); err != nil {
 			t.answerWithoutDecision(newInvalidResponse(err))
-		} else {
+		} else if t.confirmBlocks() {
 			t.decideOutcome()
 		}
 	}
@@ -235,7 +240,9 @@ func (t *transaction) decideOutcome() {
 		outcome.Status = kv.StatusAborted
 	case t.failure.Reason == kv.FailureNone:
 		outcome.Status = kv.StatusCommitted
-		c.counters.Committed++
+		if c.counters.Committed++; t.usesBlocks {
+			c.blocks.spendCharges(timestamp)
+		}
 	default:
 		outcome.Status = kv.StatusRejected
 		c.counters.Rejected++

@@ -138,9 +138,13 @@ func (log *batchLog) addRecord(kind recordKind, body []byte) recordIndex {
 	} else {
 		log.indexCount++
 	}
+	log.replaceRecord(kind, index, body)
+	return index
+}
+
+func (log *batchLog) replaceRecord(kind recordKind, index recordIndex, body []byte) {
 	log.open.data = appendRecord(log.open.data, kind, index, body)
 	log.scheduleBatch(lazyFlushDelay)
-	return index
 }
 
 func (log *batchLog) forgetRecord(index recordIndex) {

@@ -109,9 +109,10 @@ func BenchmarkPurchase(b *testing.B) {
 			l.runIteration(now, (step+index)%pacesPerProposal == 0)
 		}
 	}
-	var committedCount uint64
+	var committedCount, prepareCount uint64
 	for _, l := range leaders {
-		committedCount += l.counters.Committed
+		committedCount, prepareCount = committedCount+l.counters.Committed, prepareCount+l.counters.Prepares
 	}
 	b.ReportMetric(float64(committedCount)/float64(b.N), "commits/op")
+	b.ReportMetric(float64(prepareCount)/float64(b.N), "prepares/op")
 }

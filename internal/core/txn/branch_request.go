@@ -16,6 +16,8 @@ const (
 	// elementStagedValue occurs only in a prepare record. It has the recordIndex of the value of the
 	// preceding step.
 	elementStagedValue
+	// elementBlock follows the only step of an escrow block. It needs format.Version2.
+	elementBlock
 )
 
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
@@ -86,6 +88,10 @@ func readBranchRequest(r *codec.Reader, locks *lock.Request, staged *stagedReque
 				break
 			}
 			staged.values = append(staged.values, stagedValue{position: len(locks.Steps) - 1, recordIndex: recordIndex(r.ReadUint())})
+		case elementBlock:
+			if locks.IsBlock = true; len(locks.Steps) != 1 || r.HasMore() {
+				r.Fail()
+			}
 		default:
 			r.Fail()
 		}

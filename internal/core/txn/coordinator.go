@@ -34,6 +34,7 @@ type coordinator struct {
 	decisions    decisionTable
 	intents      intentTable
 	recoveries   recoveryTable
+	blocks       blockTable
 	// lastSequence is that of the last attempt ID of this term.
 	lastSequence uint64
 	// nextExpiry is no later than the expiry of any active transaction.
@@ -48,7 +49,7 @@ func (c *coordinator) findTransaction(id attemptID) *transaction {
 }
 
 func (c *coordinator) hasWork() bool {
-	return c.transactions.Len()+c.decisions.groupCount > 0
+	return c.transactions.Len()+c.decisions.groupCount+c.blocks.count > 0
 }
 
 func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reader) {
@@ -61,7 +62,7 @@ func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reade
 	if t == nil {
 		if attempt := c.recoveries.findRecovery(id); attempt != nil {
 			c.recoveries.countVote(attempt, from.GetShard(), &v)
-		} else if v.kind == votePrepared {
+		} else if !c.blocks.handleVote(from.GetShard(), id, &v) && v.kind == votePrepared {
 			c.handleQuery(from, id, false)
 		}
 		return
@@ -91,6 +92,7 @@ func (c *coordinator) handleQuery(from wire.Address, id attemptID, isWound bool)
 	case attempt != nil:
 		// A new leader of the participant has yet to hear of any doubt.
 		c.recoveries.sendInquiry(from, attempt)
+	case c.blocks.handleQuery(from.GetShard(), id, isWound):
 	case d == nil:
 		c.sendMessage(from, c.beginMessage(kindAbort, id))
 	case c.log.isApplied(d.group.batch):

@@ -121,8 +121,8 @@ func (t *cutTable) confirmRequest(replyTo replyAddress) {
 func (t *cutTable) handleArm(request *clientRequest) {
 	switch timestamp := request.CutTimestamp; {
 	case timestamp == 0 || t.findArmedCut(timestamp) != nil:
-	case timestamp > maxCutTimestamp:
-		t.sendInvalid(request.replyTo, fmt.Errorf("cut timestamp is %d, the limit is %d", timestamp, maxCutTimestamp))
+	case timestamp > maxCutTimestamp || timestamp%wire.SnapshotAlignment != 0:
+		t.sendInvalid(request.replyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.SnapshotAlignment, maxCutTimestamp))
 		return
 	case t.log.formatVersion < format.Version2:
 		t.sendInvalid(request.replyTo, t.log.newFormatError("a backup", format.Version2))

@@ -78,7 +78,7 @@ func (l *leader) splitShardMessage(from wire.Address, r *codec.Reader) {
 			addMessage(kind, id, r.ReadBytes())
 		}
 		addMessage(kindDeliveryEnd, deliveryID, nil)
-	case kindAcknowledge, kindQuery, kindWound:
+	case kindAcknowledge, kindOffer, kindQuery, kindWound:
 		addMessage(kind, readShardAttemptID(r, l.shard), nil)
 	default:
 		r.Fail()

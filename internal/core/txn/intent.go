@@ -57,7 +57,12 @@ type intentTable struct {
 // canLogIntent reports whether the attempt needs nothing but the votes of its participants.
 func (t *transaction) canLogIntent() bool {
 	return t.holdsOutcomeRow && t.hasOwnVerdict && !t.locks.HasFailed() && len(t.voters) > 0 && !t.hasReads() && t.staged == nil &&
-		t.coordinator.log.formatVersion >= format.Version2 && kv.ValidateUnusedTransactionID(t.getTransactionID()) == nil
+		t.coordinator.log.formatVersion >= format.Version2 && kv.ValidateUnusedTransactionID(t.getTransactionID()) == nil && !t.canOmitPrepare()
+}
+
+// isLightLoad reports whether this coordinator can afford one round.
+func (c *coordinator) isLightLoad() bool {
+	return c.admission.limit.GetCount() <= maxOneRoundCount && c.admission.queuedCount == 0
 }
 
 // prefersOneRound reports whether one round is worth its cost. Either result is safe.
@@ -66,9 +71,8 @@ func (t *transaction) prefersOneRound() bool {
 	if c.options.CommitRounds != 0 {
 		return c.options.CommitRounds == 1
 	}
-	isLightLoad := c.admission.limit.GetCount() <= maxOneRoundCount && c.admission.queuedCount == 0
 	isUncontended := t.ticket.class == classRunning && t.attemptCount == 1 && !t.isPinned && c.now >= c.intents.backoffEnd
-	return isLightLoad && isUncontended && len(t.payload) <= maxPooledBytes && !c.peers.isProbing
+	return c.isLightLoad() && isUncontended && len(t.payload) <= maxPooledBytes && !c.peers.isProbing
 }
 
 // getCommitOutcome returns the outcome of a commit at timestamp.

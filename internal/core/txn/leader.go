@@ -66,6 +66,8 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 		decisions:  decisionTable{environment: env, peers: peers, log: log, unacknowledged: make([][]*delivery, env.shards.ShardCount)},
 		recoveries: recoveryTable{environment: env, peers: peers, log: log, participant: &l.participant, decisions: &l.coordinator.decisions},
 	}
+	l.coordinator.blocks = newBlockTable(&l.coordinator)
+	locks.SetBlockBackoff(l.coordinator.blocks.policy.backoffCount)
 	l.participant = participant{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, stager: &l.stager, coordinator: &l.coordinator,
 	}
@@ -168,6 +170,8 @@ func (l *leader) handleShardMessage(m *inboxMessage, r *codec.Reader) {
 		l.participant.handleInquiry(from, id, r)
 	case kindAcknowledge:
 		l.coordinator.decisions.handleAcknowledge(from, id)
+	case kindOffer:
+		l.coordinator.blocks.handleOffer(from.GetShard(), id)
 	case kindQuery, kindWound:
 		l.coordinator.handleQuery(from, id, m.kind == kindWound)
 	default:
@@ -195,6 +199,7 @@ func (l *leader) advanceTime() time.Duration {
 		l.peers.watchPeers()
 		l.sweepAttempts()
 		l.reader.sweepFetches()
+		l.coordinator.blocks.sweepBlocks()
 	}
 	if l.locks.HasWaiters() && l.now >= l.nextWound {
 		l.nextWound = l.now + lock.WoundGrace

@@ -31,6 +31,8 @@ const (
 	// kindInquiry asks for the vote on an attempt in recovery. It has the timestamp that every later vote
 	// must exceed, and the refusal that the attempt's locks cause meanwhile.
 	kindInquiry
+	// kindOffer says that the participant would grant escrow blocks for the attempt's additions.
+	kindOffer
 	// kindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	kindDeliveryEnd
 )
@@ -101,7 +103,8 @@ type decisionResult struct {
 	// timestamp is above that of every vote that the decision counted.
 	timestamp   uint64
 	isCommitted bool
-	// outcome is the value of the outcome row. It is empty if the coordinator has that row.
+	// outcome is the value of the outcome row. It is empty if the coordinator has that row. An escrow block
+	// has its usages here.
 	outcome []byte
 }
 

@@ -41,6 +41,13 @@ type Options struct {
 	// trip to a commit, but lets a new leader abort it while a participant is unreachable
 	// (journal/one-round-commit.md).
 	CommitRounds int `yaml:"commit_rounds"`
+	// DisableEscrowBlocks makes every addition wait for the vote of its counter's shard. The bounds of a hot
+	// counter are then narrower, but one leader limits its rate. Turn it on only if those bounds must
+	// be as narrow as possible (journal/escrow-blocks.md).
+	DisableEscrowBlocks bool `yaml:"disable_escrow_blocks"`
+	// BlockHolderCount replaces the number of undecided additions from which a counter has escrow blocks, and
+	// makes the blocks and their backoff tiny, so that tests use many.
+	BlockHolderCount int `test:"block_holder_count"`
 	// DeferAllReads sends every exact read to a snapshot, whatever its keys, so that tests take many.
 	DeferAllReads bool `test:"defer_all_reads"`
 	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the

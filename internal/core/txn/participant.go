@@ -57,6 +57,8 @@ type branch struct {
 	// reportedDoubt is that of the attempt's recovery.
 	reportedDoubt        kv.RefusalReason
 	startTime, queryTime time.Duration
+	// isRecalled and isRestored matter only for an escrow block.
+	isRecalled, isRestored bool
 	// staged is nil unless the values of the branch have records of their own.
 	staged *stagedRequest
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
@@ -69,7 +71,7 @@ func (p *participant) newBranch(id attemptID, request []byte, staged *stagedRequ
 		b.request = b.requestBuffer[:]
 	}
 	b.participant, b.id, b.request, b.startTime, b.queryTime = p, id, append(b.request[:0], request...), p.now, p.now
-	b.reportedDoubt = kv.RefusalNone
+	b.reportedDoubt, b.isRecalled, b.isRestored = kv.RefusalNone, false, false
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.origin, id.sequence}
 	r := codec.NewReader(b.request)
@@ -143,6 +145,8 @@ func (b *branch) HandleLoaded() {
 	p := b.participant
 	mayRedirect := !b.locks.IsPinnedElsewhere && p.options.Concurrency != ConcurrencyOptimistic
 	switch {
+	case b.locks.IsBlock:
+		b.grantBlock()
 	case p.locks.GetWaiterCount() >= maxWaiterCount:
 		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalOverloaded})
 	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
@@ -170,6 +174,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 		b.recordIndex = p.log.addRecord(recordPrepare, p.scratch)
 		p.counters.Prepares++
 		b.repeatVote()
+		b.offerBlocks()
 		p.log.sealIfFull()
 	case lock.Waiting:
 		b.repeatVote()
@@ -190,14 +195,20 @@ func appendPrepareHeader(buffer []byte, id attemptID, voteTimestamp uint64, fail
 }
 
 // HandleWound asks the coordinator to abort the attempt.
-func (b *branch) HandleWound() { b.sendQuery() }
+func (b *branch) HandleWound() {
+	if b.locks.IsBlock {
+		b.recallBlock()
+	} else {
+		b.sendQuery()
+	}
+}
 
 func (b *branch) sendQuery() {
 	p, kind := b.participant, kindQuery
 	if b.isInRecovery() {
 		return
 	}
-	if b.locks.IsWounded() {
+	if b.locks.IsWounded() || b.isRecalled {
 		kind = kindWound
 	}
 	b.queryTime = p.now
@@ -267,7 +278,7 @@ func (p *participant) restoreBranch(index recordIndex, records []record) {
 		staged.attachValues(b.locks.Steps, records)
 	}
 	b.voteTimestamp, b.locks.Failure = voteTimestamp, failure
-	b.recordIndex, b.queryTime = index, p.now-resendInterval
+	b.recordIndex, b.queryTime, b.isRestored = index, p.now-resendInterval, true
 	p.addBranch(b)
 	if !p.locks.LoadCachedRows(&b.locks) {
 		p.locks.BeginLoads(&b.locks)
@@ -301,6 +312,9 @@ func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.R
 	default:
 		// The coordinator has received this shard's vote.
 		p.peers.recordReply(from)
+		if b.locks.IsBlock && (b.isRestored || b.coordinator != from) {
+			p.counters.BlockFailovers++
+		}
 		b.finishBranch(&result)
 	}
 	p.log.sealIfFull()

@@ -62,6 +62,7 @@ func (s *scanner) handleScan(request *clientRequest) {
 			return step.Kind.IsWrite() && step.Key >= selection.StartKey && step.Key < selection.EndKey
 		})
 	})
+	s.participant.recallBlocks(writers)
 	s.pageCount++
 	s.waitingPages = append(s.waitingPages, &pageRequest{request.replyTo, selection, s.now + request.Timeout, writers})
 }

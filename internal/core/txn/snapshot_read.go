@@ -158,6 +158,7 @@ func (t *snapshotTable) handleRead(request *clientRequest) {
 		for writer := range entry.ListWriters() {
 			if b, isBranch := writer.Handler.(*branch); isBranch && b.voteTimestamp <= s.timestamp {
 				s.writers = append(s.writers, b.id)
+				b.recallBlock()
 			} else if own, isOwn := writer.Handler.(*transaction); isOwn && own.mayCommitBy(s.timestamp) {
 				s.writers = append(s.writers, own.id)
 			}

@@ -44,6 +44,14 @@ type Counters struct {
 	// Revocations and ExpiredLeases count advisory locks that were taken from their owner.
 	Revocations   uint64 `json:"revocations"`
 	ExpiredLeases uint64 `json:"expired_leases"`
+	// BlockGrants and BlockRecalls count the escrow blocks of this shard's counters. BlockAdditions counts the
+	// additions that this coordinator took from blocks, and LatePrepares the votes that it needed after all.
+	BlockGrants    uint64 `json:"block_grants"`
+	BlockRecalls   uint64 `json:"block_recalls"`
+	BlockAdditions uint64 `json:"block_additions"`
+	LatePrepares   uint64 `json:"late_prepares"`
+	// BlockFailovers counts the blocks that this shard settled after it or their coordinator had changed its leader.
+	BlockFailovers uint64 `json:"block_failovers"`
 	// Resends counts repeated prepares and decisions.
 	Resends           uint64 `json:"resends"`
 	MalformedMessages uint64 `json:"malformed_messages"`
@@ -84,6 +92,9 @@ type Status struct {
 	InDoubt           []InDoubtAttempt   `json:"in_doubt"`
 	UnreachableShards []keyspace.ShardID `json:"unreachable_shards"`
 }
+
+// GetCounters returns the Counters of GetStatus, which costs more.
+func (e *Engine) GetCounters() Counters { return e.counters }
 
 // GetStatus returns a description that shares no memory with the engine.
 func (e *Engine) GetStatus(now time.Duration) Status {

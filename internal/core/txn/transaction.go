@@ -63,6 +63,8 @@ type attempt struct {
 	hasOwnVerdict   bool
 	hasSentPrepares bool
 	isWounded       bool
+	// usesBlocks is true if escrow blocks replace the votes of the idle voters.
+	usesBlocks bool
 	// holdsOutcomeRow is true once the absent outcome row is locked, here or by a participant.
 	holdsOutcomeRow bool
 	// pendingVoteCount is the number of participants without a final vote.

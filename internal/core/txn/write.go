@@ -27,9 +27,12 @@ func (w *rowWriter) applyDecision(request *lock.Request, result *decisionResult,
 	if request.OutcomeKey != "" {
 		w.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: result.outcome}, result.timestamp)
 	}
-	if result.isCommitted {
+	switch {
+	case request.IsBlock:
+		w.settleBlock(request, result)
+	case result.isCommitted:
 		w.commitSteps(request, result.timestamp, isOwnDecision)
-	} else {
+	default:
 		w.locks.ReleaseRequest(request)
 	}
 }

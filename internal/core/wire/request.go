@@ -78,8 +78,9 @@ const (
 	MethodSnapshotConfirm
 )
 
-// SnapshotAlignment divides the timestamp of every snapshot and of no write, so the two never tie.
-const SnapshotAlignment = 1 << 10
+// SnapshotAlignment divides the timestamp of every snapshot and cut, and of no write. The two never tie,
+// and the writes between two multiples are on the same side of every snapshot and cut.
+const SnapshotAlignment = 1 << 14
 
 // LastMethod is the highest method.
 const LastMethod = MethodSnapshotConfirm

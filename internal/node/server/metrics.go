@@ -79,6 +79,8 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addCounter("conflicts", counters.Conflicts, "Attempts refused because of a stale read.")
 	s.addCounter("wounds", counters.Wounds, "Attempts aborted in favor of an older request.")
 	s.addCounter("prepares", counters.Prepares, "Prepares handled as a participant.")
+	s.addCounter("block_additions", counters.BlockAdditions, "Additions taken from escrow blocks, without a vote.")
+	s.addCounter("block_recalls", counters.BlockRecalls, "Escrow blocks recalled for an exact read or another request.")
 	s.addCounter("reads", counters.Reads, "Read requests.")
 	s.addGauge("transactions_active", uint64(engine.ActiveCount), "Transactions in progress at this coordinator.")
 	s.addGauge("transactions_queued", uint64(engine.QueuedCount), "Transactions that wait for admission.")

@@ -17,8 +17,10 @@ type mutation struct {
 	needsRejoinTests bool
 	// needsOneRoundTests is true if the scenarios of one-round commit show the defect, which saves the others.
 	needsOneRoundTests bool
+	// needsOnlySimulator is true if many seeds show the defect, which saves the scenarios.
+	needsOnlySimulator bool
 	// needsWrongClocks is true if only a cluster with TLS and skewed clocks shows the defect.
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, sessionMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, blockMutations, sessionMutations)

@@ -25,9 +25,10 @@ type Totals struct {
 	EventCount    uint64        `json:"event_count"`
 	SimulatedTime time.Duration `json:"simulated_ns"`
 	// CommitCount includes OneRoundCount. RecoveryCount is the number of intents that a later leader decided.
-	CommitCount   uint64 `json:"commit_count"`
-	OneRoundCount uint64 `json:"one_round_count"`
-	RecoveryCount uint64 `json:"recovery_count"`
+	CommitCount   uint64      `json:"commit_count"`
+	OneRoundCount uint64      `json:"one_round_count"`
+	RecoveryCount uint64      `json:"recovery_count"`
+	Blocks        BlockTotals `json:"blocks"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -39,6 +40,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.CommitCount += other.CommitCount
 	t.OneRoundCount += other.OneRoundCount
 	t.RecoveryCount += other.RecoveryCount
+	t.Blocks.addTotals(other.Blocks)
 }
 
 // Result is the result of one seed.
@@ -81,9 +83,10 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
 	for _, engine := range r.StartedEngines {
-		c := engine.GetStatus(0).Counters
+		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
 	}
+	r.totals.Blocks = r.GetBlockTotals()
 	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()
 	return result
 }
@@ -101,6 +104,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
 			CommitRounds:          simcluster.DrawOne(random, 0, 1, 1, 2),
+			BlockHolderCount:      simcluster.DrawOne(random, 0, 0, 0, 1, 1, 2),
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
@@ -120,6 +124,9 @@ func (r *run) executePhases() error {
 		burstCount, maxBurstSize = 12, maxCrossCheckConcurrency
 	}
 	duration := simcluster.DrawOne(r.random, 200*time.Millisecond, time.Second, 3*time.Second)
+	if r.config.Transaction.BlockHolderCount > 0 && !r.config.CrossCheck && r.shards.ShardCount > 1 {
+		r.scheduleAdditions(duration)
+	}
 	for range burstCount {
 		r.ScheduleAction(r.drawDuration(duration), func() { r.startBurst(maxBurstSize) })
 	}

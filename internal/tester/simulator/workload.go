@@ -55,7 +55,9 @@ type workload struct {
 	random   *rand.Rand
 	// keyCount is the number of keys of each family.
 	keyCount int
-	kinds    []callKind
+	// stockScale multiplies the stock rows and their maxima.
+	stockScale int64
+	kinds      []callKind
 	// transactions has the ID of each earlier transaction, with the function that starts it again.
 	transactions []pastTransaction
 	// reads has the earlier calls that read a mixed key first, as a source of versions.
@@ -75,7 +77,10 @@ type pastRead struct {
 
 // newWorkload enables a random subset of the kinds of call, so that some runs repeat a few often.
 func newWorkload(scenario *Scenario, random *rand.Rand) *workload {
-	w := &workload{scenario: scenario, random: random, keyCount: simcluster.DrawOne(random, 1, 2, 2, 3, 5)}
+	w := &workload{scenario: scenario, random: random, keyCount: simcluster.DrawOne(random, 1, 2, 2, 3, 5), stockScale: 1}
+	if scenario.config.Transaction.BlockHolderCount > 0 {
+		w.stockScale = simcluster.DrawOne[int64](random, 2, 10, 30, 100)
+	}
 	for _, kinds := range [][]callKind{writeKinds, otherKinds} {
 		for _, index := range random.Perm(len(kinds))[:1+random.IntN(len(kinds))] {
 			w.kinds = append(w.kinds, kinds[index])
@@ -94,7 +99,7 @@ func (w *workload) loadRows(client *Client) *Call {
 	for index := range w.keyCount {
 		operations = append(operations,
 			kv.PutCounter(w.getKey(walletPrefix, index), initialBalance, 0, math.MaxInt64),
-			kv.PutCounter(w.getKey(stockPrefix, index), initialStock, 0, maxStock))
+			kv.PutCounter(w.getKey(stockPrefix, index), w.stockScale*initialStock, 0, w.stockScale*maxStock))
 	}
 	client.Inflow = history.Assets{Money: int64(w.keyCount) * initialBalance}
 	return client.Commit("load", operations...)
@@ -232,7 +237,7 @@ func (w *workload) commitToggle(client *Client) *Call {
 
 // commitResize changes the maximum of a stock row, while additions to it are undecided.
 func (w *workload) commitResize(client *Client) *Call {
-	return w.startCommit(client, kv.SetMax(w.drawKey(stockPrefix), initialStock+w.random.Int64N(maxStock)))
+	return w.startCommit(client, kv.SetMax(w.drawKey(stockPrefix), w.stockScale*(initialStock+w.random.Int64N(maxStock))))
 }
 
 // commitInsert writes only on the shard of its ID, so that it does not advance any other clock.

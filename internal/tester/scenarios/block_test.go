@@ -1,0 +1,307 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// blockUnits is the size of the block of openBlock, and blockedValue the counter before any of it is spent.
+	blockUnits, blockedValue = 8, 98
+	// recallTimeout is far below the lifetime of a block.
+	recallTimeout = 60 * time.Millisecond
+)
+
+func newBlockConfig(shardCount int) config {
+	c := newConfig(shardCount)
+	c.Transaction.BlockHolderCount = 1
+	return c
+}
+
+// openBlock returns a counter on shard 0, for whose decreases shard 1 has a block.
+func (f *fixture) openBlock() (counter string) {
+	counter = f.createCounter("counter/", 0, blockedValue+2)
+	f.commitOperations(1, kv.Add(counter, -2))
+	f.RunFor(10 * time.Millisecond)
+	f.requireBounds(counter, blockedValue-blockUnits, blockedValue)
+	return counter
+}
+
+// spendBlock takes one unit from the block of openBlock.
+func (f *fixture) spendBlock(counter string) {
+	f.t.Helper()
+	expectedCount := f.GetBlockTotals().AdditionCount + 1
+	f.commitOperations(1, kv.Add(counter, -1))
+	f.requireTrue(f.GetBlockTotals().AdditionCount == expectedCount, "the addition did not use a block")
+}
+
+func (f *fixture) requireRecall(c *call) {
+	f.t.Helper()
+	f.requireTrue(f.RunUntil(recallTimeout, func() bool { return c.IsDone }) && c.Err == nil, "the call has no result after %v, and error %v", recallTimeout, c.Err)
+}
+
+// startHotAdditions takes single units of a new counter on shard 0, from shards 1 and 2, so fast that the
+// default policy uses blocks.
+func (f *fixture) startHotAdditions(value int64) (counter string, additions *load) {
+	counter, number := f.createCounter("counter/", 0, value), 0
+	return counter, f.startOpenLoop(100*time.Microsecond, func() *call {
+		number++
+		return f.client.Commit(f.NewTransactionID(keyspace.ShardID(1+number%2)), kv.Add(counter, -1))
+	})
+}
+
+// runHotAdditions runs a script that calls startHotAdditions.
+func runHotAdditions(t *testing.T, commitRounds int, script func(f *fixture)) {
+	if testing.Short() {
+		t.Skip("simulates up to 70,000 transactions")
+	}
+	t.Parallel()
+	c := newConfig(3)
+	c.Cluster.SyncLatency, c.Transaction.CommitRounds = 5*time.Millisecond, commitRounds
+	runOnce(t, c, script)
+}
+
+// measureBlockShare runs for duration, and returns the share of the commits that used a block.
+func (f *fixture) measureBlockShare(additions *load, duration time.Duration) float64 {
+	before := f.GetBlockTotals().AdditionCount
+	commitCount, _ := additions.measureCommits(duration)
+	return float64(f.GetBlockTotals().AdditionCount-before) / float64(commitCount)
+}
+
+func TestHotCounterUsesBlocksUnlessItIsRead(t *testing.T) {
+	runHotAdditions(t, 2, func(f *fixture) {
+		counter, additions := f.startHotAdditions(1_000_000)
+		f.RunFor(300 * time.Millisecond)
+		share := f.measureBlockShare(additions, time.Second)
+		f.requireTrue(share > 0.98, "blocks served %.3f of the additions", share)
+
+		reader := f.addSnapshotClient()
+		reads := f.startOpenLoop(500*time.Millisecond, func() *call { return reader.Read(counter) })
+		f.RunFor(300 * time.Millisecond)
+		share = f.measureBlockShare(additions, 1500*time.Millisecond)
+		f.requireTrue(share == 0, "blocks served %.3f of the additions between exact reads", share)
+
+		reads.stopCalls()
+		f.RunFor(3500 * time.Millisecond)
+		share = f.measureBlockShare(additions, 300*time.Millisecond)
+		f.requireTrue(share > 0.98, "blocks served %.3f of the additions after the reads", share)
+		additions.stopCalls()
+	})
+}
+
+// The counter's leader is lightly loaded, and has far fewer additions than it can take.
+func TestLightLoadUsesNoBlocks(t *testing.T) {
+	runHotAdditions(t, 0, func(f *fixture) {
+		_, additions := f.startHotAdditions(1_000_000)
+		share := f.measureBlockShare(additions, time.Second)
+		f.requireTrue(share == 0, "blocks served %.3f of the additions", share)
+		additions.stopCalls()
+	})
+}
+
+func TestBlocksEndBeforeTheCounterSellsOut(t *testing.T) {
+	const value = 70_000
+	runHotAdditions(t, 2, func(f *fixture) {
+		counter, additions := f.startHotAdditions(value)
+		f.RunFor(7100 * time.Millisecond)
+		additions.stopCalls()
+		f.requireCounter(counter, 0)
+		totals := f.GetBlockTotals()
+		f.requireTrue(totals.AdditionCount > value/10 && totals.RecallCount == 0, "block totals are %+v, expected additions and no recall", totals)
+	})
+}
+
+// Rule: whatever needs the exact row recalls its blocks, and then sees what they have spent.
+func TestRuleExactAccessRecallsBlocks(t *testing.T) {
+	const value = blockedValue - 1
+	commit := func(f *fixture, expected kv.Status, operation kv.Operation) {
+		c := f.client.Commit(f.NewTransactionID(2), operation)
+		f.requireRecall(c)
+		f.requireStatus(c, expected)
+	}
+	accesses := map[string]func(f *fixture, counter string){
+		"read": func(f *fixture, counter string) {
+			read := f.addSnapshotClient().Read(counter)
+			f.requireRecall(read)
+			f.requireCounters(read, value)
+		},
+		"scan": func(f *fixture, counter string) {
+			scan := f.client.Scan(session.ScanRequest{Prefix: counter})
+			f.requireRecall(scan)
+			f.requireTrue(scan.Page.Entries[0].Row.Counter == value, "the scan returned %+v, expected %d", scan.Page.Entries, value)
+		},
+		"transact": func(f *fixture, counter string) {
+			transact := f.client.Transact(f.NewTransactionID(2), simulator.Transaction{
+				Rounds: [][]string{{counter}}, Decide: func(rows []kv.Row) []kv.Operation { return []kv.Operation{kv.SetCounter(counter, 2*rows[0].Counter)} },
+			})
+			f.requireRecall(transact)
+			f.requireCounter(counter, 2*value)
+		},
+		"last units":     func(f *fixture, counter string) { commit(f, kv.StatusCommitted, kv.Add(counter, -value)) },
+		"spent unit":     func(f *fixture, counter string) { commit(f, kv.StatusRejected, kv.Add(counter, -value-1)) },
+		"tight minimum":  func(f *fixture, counter string) { commit(f, kv.StatusCommitted, kv.SetMin(counter, value)) },
+		"higher minimum": func(f *fixture, counter string) { commit(f, kv.StatusRejected, kv.SetMin(counter, value+1)) },
+	}
+	for name, access := range accesses {
+		for _, c := range []config{newBlockConfig(3), withSnapshotReads(newBlockConfig(3))} {
+			t.Run(fmt.Sprint(name, " with snapshots ", c.Transaction.DeferAllReads), func(t *testing.T) {
+				runOnce(t, c, func(f *fixture) {
+					counter := f.openBlock()
+					f.spendBlock(counter)
+					access(f, counter)
+				})
+			})
+		}
+	}
+}
+
+// Rule: an attempt that omitted a prepare sends it after all, if its block has been closed meanwhile.
+func TestRuleClosedBlockIsNotSpent(t *testing.T) {
+	runScenario(t, newBlockConfig(3), func(f *fixture) {
+		counter := f.openBlock()
+		votes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(2))
+		addition := f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1), kv.Put(f.NewKey("note", 2), nil))
+		f.waitForMessage(votes)
+		f.commitOperations(0, kv.Delete(counter))
+		votes.Release()
+		f.requireStatus(addition, kv.StatusRejected)
+		f.requireTrue(f.GetBlockTotals().LatePrepareCount == 1, "block totals are %+v, expected one late prepare", f.GetBlockTotals())
+	})
+}
+
+// Rule: a block serves only additions in its direction, up to its size, on a shard that has nothing else to do.
+func TestRuleBlockReplacesOnlyTheVoteThatItCovers(t *testing.T) {
+	requests := map[string]func(f *fixture, counter string) *call{
+		"increase": func(f *fixture, counter string) *call {
+			return f.client.Commit(f.NewTransactionID(1), kv.Add(counter, 1))
+		},
+		"excess": func(f *fixture, counter string) *call {
+			return f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -blockUnits-1))
+		},
+		"repeated key": func(f *fixture, counter string) *call {
+			return f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -blockUnits), kv.Add(counter, -blockUnits))
+		},
+		"put": func(f *fixture, counter string) *call {
+			return f.client.Commit(f.NewTransactionID(1), kv.PutCounter(counter, -1, -1, 0))
+		},
+		"read": func(f *fixture, counter string) *call {
+			return f.client.Transact(f.NewTransactionID(1), simulator.Transaction{
+				Rounds: [][]string{{f.NewKey("note", 0)}}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Add(counter, -1)} },
+			})
+		},
+	}
+	for name, request := range requests {
+		t.Run(name, func(t *testing.T) {
+			runOnce(t, newBlockConfig(2), func(f *fixture) {
+				f.requireStatus(request(f, f.openBlock()), kv.StatusCommitted)
+				f.requireTrue(f.GetBlockTotals().AdditionCount == 0, "the request used a block")
+			})
+		})
+	}
+}
+
+// Rule: what a block has spent is durable with the transactions, and survives the leaders of both shards.
+func TestRuleBlockSurvivesFailover(t *testing.T) {
+	for shard := range keyspace.ShardID(2) {
+		runScenario(t, newBlockConfig(2), func(f *fixture) {
+			counter := f.openBlock()
+			f.spendBlock(counter)
+			f.spendBlock(counter)
+			f.crashLeader(shard)
+			f.requireCounter(counter, blockedValue-2)
+		})
+	}
+}
+
+// Rule: a query about an open block is not answered with an abort, although the block has no delivery.
+//
+// The counter's new leader asks for the result of every prepared branch.
+func TestRuleOpenBlockIsNotPresumedAborted(t *testing.T) {
+	runScenario(t, newBlockConfig(2), func(f *fixture) {
+		counter := f.openBlock()
+		f.spendBlock(counter)
+		queries, leader := f.ObserveMessages(simcluster.MatchName("query")), f.FindLeader(0)
+		leader.Replica.BeginHandOver()
+		leader.Wake()
+		f.waitForMessage(queries)
+		f.RunFor(5 * time.Millisecond)
+		f.spendBlock(counter)
+		f.requireCounter(counter, blockedValue-2)
+	})
+}
+
+// Rule: a block's additions are on the same side of a backup as their transactions.
+func TestRuleBackupDividesABlock(t *testing.T) {
+	runScenario(t, newBlockConfig(2), func(f *fixture) {
+		counter := f.openBlock()
+		f.spendBlock(counter)
+		captures := f.ObserveMessages(simcluster.MatchName("cut-capture-request"))
+		backup := f.AddClient(0).Backup()
+		f.waitForMessage(captures)
+		f.spendBlock(counter)
+		f.AwaitCalls(backup)
+		// The checker compares the backup's rows with the history.
+		f.requireTrue(backup.Err == nil && f.GetBlockTotals().RecallCount == 0, "the backup has error %v, and the block totals are %+v", backup.Err, f.GetBlockTotals())
+	})
+}
+
+// Rule: a snapshot read has the additions of a block up to its timestamp, and no later one.
+func TestRuleSnapshotReadDividesABlock(t *testing.T) {
+	runScenario(t, withSnapshotReads(newBlockConfig(2)), func(f *fixture) {
+		reader, counter := f.addSnapshotClient(), f.openBlock()
+		f.spendBlock(counter)
+		recalls, confirmations := f.HoldMessages(simcluster.MatchName("wound")), f.ObserveMessages(simcluster.MatchName("snapshot-confirm-response"))
+		read := reader.Read(counter)
+		f.waitForMessage(confirmations)
+		f.spendBlock(counter)
+		recalls.Release()
+		f.requireCounters(read, blockedValue-1)
+	})
+}
+
+// Rule: an addition from a block is ordered after the writes that preceded the grant.
+//
+// The clock of the counter's shard jumps between the offer and the grant.
+func TestRuleBlockOrdersItsAdditionsAfterItsVote(t *testing.T) {
+	runScenario(t, newBlockConfig(2), func(f *fixture) {
+		counter := f.createCounter("counter/", 0, blockedValue)
+		offers := f.ObserveMessages(simcluster.MatchName("offer"))
+		first := f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -2))
+		f.waitForMessage(offers)
+		requests := f.HoldMessages(simcluster.MatchName("prepare"))
+		f.requireStatus(first, kv.StatusCommitted)
+		writer := f.AddClient(0)
+		writer.MinTimestamp = 1000
+		put := f.requireStatus(writer.Commit(f.NewTransactionID(0), kv.SetCounter(counter, blockedValue)), kv.StatusCommitted)
+		requests.Release()
+		f.RunFor(10 * time.Millisecond)
+		addition := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1)), kv.StatusCommitted)
+		f.requireTrue(f.GetBlockTotals().AdditionCount == 1 && addition.Timestamp > put.Timestamp,
+			"the addition has timestamp %d after a put at %d, and the block totals are %+v", addition.Timestamp, put.Timestamp, f.GetBlockTotals())
+	})
+}
+
+// A coordinator that is cut off keeps only the units of its block. Exact reads are refused until it returns.
+func TestStrandedBlockStopsNoOtherAddition(t *testing.T) {
+	runScenario(t, newBlockConfig(3), func(f *fixture) {
+		counter := f.openBlock()
+		f.spendBlock(counter)
+		partition := f.IsolateNodes(getAddresses(f.GetGroup(1)...)...)
+		f.RunFor(3 * time.Second)
+		f.commitOperations(2, kv.Add(counter, -(blockedValue-blockUnits)))
+		f.requireStatus(f.client.Commit(f.NewTransactionID(2), kv.Add(counter, -1)), kv.StatusRefused)
+		read := f.client.Read(counter)
+		f.AwaitCalls(read)
+		f.requireTrue(read.Err != nil, "the read returned %+v while a block was in doubt", read.Rows)
+		partition.Remove()
+		f.RunFor(time.Second)
+		f.requireCounter(counter, blockUnits-1)
+	})
+}

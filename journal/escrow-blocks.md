@@ -1,0 +1,53 @@
+# Escrow blocks: a counter that outgrows one shard
+
+## Problem
+
+In `crush.yaml` one route counter is in 14% of the purchases, and one stock row in 7%. Each addition needs a prepare, a vote and a decision at the
+counter's leader, which saturates near 130,000 of them a second on the machines of [scale-out.md](scale-out.md). That caps any cluster near 900,000
+purchases a second. On one machine, every avoided participant also saves CPU time.
+
+## Options
+
+Only the last was built. The figures of the others are calculated from the workload's distribution.
+
+| Option | Effect | Why it was or was not taken |
+|---|---|---|
+| Move the other slots away from the hot shard | Its share falls from 16 or 20% to 14% | The cap stays, and slots cannot move yet. |
+| Stripe the counter in the application | No cap for a total | It changes the workload, and a stock row has one bound. |
+| Merge the additions of one coordinator's iteration into one branch | With 21 purchases in an iteration, 3.1 times fewer branches on the hottest counter: 91,000 instead of 287,000 a second at 2,000,000 purchases. 0.31 fewer prepares a purchase. | Still near the limit, and every purchase still waits for that leader. Members abort separately, so it needs partial decisions, as blocks do. A member that waits for units would stop the others. |
+| A sub-counter row at each coordinator, refilled by transactions | No vote | Reads, scans, backups, restores, versions and puts would all have to learn of rows in parts. |
+| Long-lived reservations with periodic reports and their own records | No vote | The first plan. It needs its own recall, recovery and in-doubt handling on both sides. |
+| **A block is a prepared addition that its coordinator decides in part** | No vote. 0.9 fewer prepares a purchase at 500,000 a second. | Chosen. |
+
+Everything that needs an exact row already waits for prepared writers, wounds them, or is refused while they are in doubt. A block inherits all of that.
+What it has spent is an ordinary decision record, so a new leader delivers it without knowing what it is, and followers parse nothing new.
+The stored format gains one marker in a prepare record.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When does a transaction take its units? | At its decision. If the block is gone, it prepares late. | At its start: a recall would wait for every such transaction, and a block could be part of a deadlock. |
+| When is the record written? | With each addition, about 25 bytes. | Once a batch: a block has only one or two additions in a batch. |
+| How does a cut divide a block? | The record has a sum for each 2^14 timestamps, and cuts and snapshots lie on those boundaries. | Closing all blocks when a snapshot is armed: every snapshot arms every shard, also for unrelated keys. A coordinator can also pass a snapshot's timestamp before it learns it. |
+| Who finds the hot counters? | Their shard, from the number of holders, which it has anyway. | A sketch at each coordinator costs every transaction a lookup. |
+| Who gets a block? | Only a coordinator that has just sent an addition. | A broadcast strands units on shards that never use them. |
+| How long does a block live? | 200 ms. A recall then only saves time, and needs no retransmission. | Until it is recalled: an idle cluster would keep locks and inexact bounds. |
+| What ends the backoff? | 32,768 additions without any other request on the row. | A fixed time is too long for a saturated leader, or too short for a moderate one. |
+| Does a backup recall? | No. Its capture waits for the replacement. | A recall would start the backoff, and overload the leader at each backup. |
+| Under light load? | Only counters near a leader's limit, because a block needs two rounds ([one-round-commit.md](one-round-commit.md)). | One threshold would put 14% of the purchases at 40,000 a second on two rounds, which sets the p99. |
+
+## The threshold
+
+`BenchmarkPurchase` under Cachegrind, 600,000 purchases. Its additions stay undecided about half as long as real ones, so the default of 96 acts like its 48.
+
+| Least holders | Prepares a purchase | Instructions a purchase |
+|--:|--:|--:|
+| No blocks | 3.33 | 49,500 |
+| 192 | 2.69 | 45,700 |
+| 96 | 2.44 | 43,700 |
+| 48 | 2.15 | 41,700 |
+| 24 | 1.91 | 40,300 |
+| 12 | 1.75 | 40,100 |
+
+Lower thresholds gain little, and would put rows in doubt that a partition otherwise often spares.
