@@ -118,7 +118,10 @@ func (s *Session) HandleDisconnect(peer wire.Address) {
 // HandleDenial fails the calls that wait for a leader of shard with ErrDenied, because all its
 // replicas have refused the connection for the given reason.
 func (s *Session) HandleDenial(shard keyspace.ShardID, reason string) {
-	s.routes[shard].visitParked(func(e *exchange) {
+	route := &s.routes[shard]
+	// A refusal is an answer. Later calls must not end as unreachable, which invites a retry.
+	route.shardMissedRoundCount, route.isUnreachable = 0, false
+	route.visitParked(func(e *exchange) {
 		s.finishExchange(e, &wire.Response{Code: wire.CodeDenied, Message: reason})
 	})
 }

@@ -257,6 +257,7 @@ func (i *secureInstallation) fetchMetrics(url, token string) (metrics string, ce
 }
 
 func TestRotationAndRenewalUnderLoadFailNoRequest(t *testing.T) {
+	t.Parallel()
 	i := startSecureInstallation(t)
 	pids, firstToken := i.readPIDFiles(), i.addWriteToken("checkout-1")
 	tokenPath := i.writeGatewayFile("checkout.token", firstToken)
@@ -290,6 +291,7 @@ func TestRotationAndRenewalUnderLoadFailNoRequest(t *testing.T) {
 }
 
 func TestRevocationEndsOpenConnectionsAndStreams(t *testing.T) {
+	t.Parallel()
 	i := startSecureInstallation(t)
 	token := i.addWriteToken("leaked")
 	senders := i.newSenders(i.writeGatewayFile("leaked.token", token))
@@ -348,6 +350,7 @@ func TestAdministrativeRequestsAreLoggedWithTheTokenName(t *testing.T) {
 }
 
 func TestCommandsReportOutdatedCredentials(t *testing.T) {
+	t.Parallel()
 	i := newInstallation(t, 1, 1, "--tls")
 	// The operator's copy of the directory is not the one that the nodes read.
 	directory := t.TempDir()
