@@ -306,6 +306,14 @@ func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 	}
 }
 
+func TestSegmentTimeoutBetweenHostsOutlastsTCPRetransmission(t *testing.T) {
+	addresses := slices.Repeat([]string{"127.0.0.1:1", "127.0.0.2:1", "127.0.0.3:1"}, 48)
+	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval)
+	if timeout := table.getHost(4).getTimeout(); timeout != minRemoteSegmentTimeout {
+		t.Errorf("timeout %v, expected %v", timeout, minRemoteSegmentTimeout)
+	}
+}
+
 func TestInjectedLatencyIsAddedToWaitInRelay(t *testing.T) {
 	const relayInterval, oneWayLatency = 10 * time.Millisecond, 30 * time.Millisecond
 	r := newRelayTest(t, Config{Options: Options{RelayInterval: relayInterval}})

@@ -14,6 +14,10 @@ const (
 	// would make an overloaded host abandon its relays.
 	segmentTimeoutIntervals = 50
 	maxSegmentTimeout       = 800 * time.Millisecond
+	// minRemoteSegmentTimeout is the least timeout in a cluster of several hosts. It outlasts one TCP
+	// retransmission timeout. A late segment there usually means a slow host or path, which the substitutes
+	// share, and a change of relays adds handshakes and packets. See journal/scale-out.md.
+	minRemoteSegmentTimeout = 300 * time.Millisecond
 	// suspensionInterval is how long the substitutes of a failed relay are preferred to it. Without a mesh
 	// it is longer, because the relay is then tried with messages.
 	suspensionInterval, meshlessSuspensionInterval = 2 * time.Second, 10 * time.Second
@@ -75,8 +79,12 @@ type routeTable struct {
 
 func newRouteTable(layout topology, self wire.Address, relayInterval time.Duration) routeTable {
 	table := routeTable{hostByNode: layout.hostByNode, localHost: layout.hostByNode[self], relays: map[wire.Address]*relayState{}}
+	minTimeout := segmentTimeoutIntervals * relayInterval
+	if len(layout.relaysByHost) > 1 {
+		minTimeout = max(minTimeout, minRemoteSegmentTimeout)
+	}
 	for _, addresses := range layout.relaysByHost {
-		host := hostState{minTimeout: segmentTimeoutIntervals * relayInterval}
+		host := hostState{minTimeout: minTimeout}
 		for _, address := range addresses {
 			table.relays[address] = &relayState{address: address}
 			host.candidates = append(host.candidates, table.relays[address])
