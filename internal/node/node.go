@@ -158,6 +158,7 @@ func newNode(config Config) (*node, error) {
 	}
 	n.processors = newProcessorScaler(CountHostNodes(n.Cluster, n.Self))
 	n.applyDefaultCatchUpRate()
+	n.applyDefaultBatching()
 	if err = n.applyDefaultMemoryBudget(); err != nil {
 		return nil, err
 	}

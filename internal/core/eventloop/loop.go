@@ -120,6 +120,7 @@ func New(config Config) (*Loop, error) {
 		pacer: newPacer(config.Pacing, config.Engine.Keyspace.ShardCount), dueTime: never,
 		calls: callTotals{shardCount: config.Engine.Keyspace.ShardCount},
 	}
+	l.Engine.SetMinVoteDelay(pacesPerVote * l.pacer.getAddedPace())
 	var engine replica.Engine = l.Engine
 	if config.WrapEngine != nil {
 		engine = config.WrapEngine(l.Engine)
@@ -187,7 +188,7 @@ func (l *Loop) Advance() (Wait, error) {
 	if err := l.pollDisk(now); err != nil {
 		return Wait{}, err
 	}
-	l.Replica.SetProposalInterval(l.pacer.getProposalInterval())
+	l.Replica.SetProposalInterval(l.pacer.getProposalInterval(l.Replica.GetCommitLatency()))
 	deadline := min(l.Replica.Advance(now), l.nextWarmupCheck)
 	l.log.Submit()
 	wait, endTime := l.flushOutput(batchStart, now, deadline), l.getTime()

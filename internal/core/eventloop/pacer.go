@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// fanInWindow is the period over which a leader counts the shards that it hears from.
-	fanInWindow = 4 * time.Millisecond
+	// DefaultMaxPace and DefaultPacePerShard are the defaults of PacingOptions.
+	DefaultMaxPace, DefaultPacePerShard = 2 * time.Millisecond, 100 * time.Microsecond
+	// A leader counts the shards that it hears from over twice the longest pace, and minFanInWindow at least.
+	minFanInWindow = 4 * time.Millisecond
 	// unpacedShardCount is the highest fan-in that causes no pause. It covers a lone purchase.
 	unpacedShardCount = 6
 
@@ -63,8 +65,8 @@ type pacer struct {
 }
 
 func newPacer(options PacingOptions, shardCount int) pacer {
-	options.MaxPace = cmp.Or(options.MaxPace, 2*time.Millisecond)
-	options.PacePerShard = cmp.Or(options.PacePerShard, 100*time.Microsecond)
+	options.MaxPace = cmp.Or(options.MaxPace, DefaultMaxPace)
+	options.PacePerShard = cmp.Or(options.PacePerShard, DefaultPacePerShard)
 	options.PacesPerProposal = cmp.Or(options.PacesPerProposal, 3)
 	if options.DisablePacing {
 		options.MaxPace = 0
@@ -80,10 +82,16 @@ func (p *pacer) recordMessage(from wire.Address, payload []byte) {
 	}
 }
 
-func (p *pacer) getProposalInterval() time.Duration {
+// getAddedPace returns the part of options.MaxPace above the default, which a host with many nodes needs.
+func (p *pacer) getAddedPace() time.Duration { return max(p.options.MaxPace-DefaultMaxPace, 0) }
+
+func (p *pacer) getProposalInterval(commitLatency time.Duration) time.Duration {
 	// A stretched pace already makes large entries.
 	unstretchedPace := min(p.pace, max(p.options.MaxPace, p.options.MinPace))
-	return time.Duration(p.options.PacesPerProposal)*unstretchedPace + 2*(p.pace-unstretchedPace)
+	// A commit that outlasts the pace waits in the disk's queue. Fewer entries empty that queue, which
+	// saves more time than the longer interval costs. See journal/cluster-size.md.
+	diskDelay := min(max(commitLatency-p.pace, 0), p.getAddedPace(), p.pace)
+	return time.Duration(p.options.PacesPerProposal)*(unstretchedPace+diskDelay) + 2*(p.pace-unstretchedPace)
 }
 
 // RecordWakeDelay reports how long after Wait.PauseEnd the owner ran again.
@@ -102,7 +110,7 @@ func (p *pacer) getCommitDeadline() time.Duration { return p.lastStart + 2*p.pac
 // endIteration returns the earliest start of the next iteration. now is the start of the last batch
 // of work, so a leader whose work takes longer than the pace never pauses.
 func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
-	if now-p.windowStart >= max(fanInWindow, 2*p.stretchedPace) {
+	if now-p.windowStart >= max(minFanInWindow, 2*p.options.MaxPace, 2*p.stretchedPace) {
 		target := time.Duration(max(p.fanIn-unpacedShardCount, 0)) * p.options.PacePerShard
 		maxPace := p.options.MaxPace
 		if p.stretchedPace > maxPace && maxPace > 0 {

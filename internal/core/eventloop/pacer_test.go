@@ -72,3 +72,16 @@ func TestPaceStretchesWhilePausesEndLate(t *testing.T) {
 		}
 	}
 }
+
+func TestEntriesOfDenseHostFollowCommitLatency(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ maxPace, commitLatency, expected time.Duration }{
+		{DefaultMaxPace, time.Second, 6 * ms}, {14 * ms, 14 * ms, 42 * ms}, {14 * ms, 20 * ms, 60 * ms}, {14 * ms, time.Second, 78 * ms},
+	} {
+		p := newPacer(PacingOptions{MaxPace: c.maxPace, PacePerShard: c.maxPace}, testShardCount)
+		simulateTraffic(&p, 0, wire.FirstShardKind, testShardCount)
+		if interval := p.getProposalInterval(c.commitLatency); interval != c.expected {
+			t.Errorf("max_pace %v, commit latency %v: entry interval %v, expected %v", c.maxPace, c.commitLatency, interval, c.expected)
+		}
+	}
+}

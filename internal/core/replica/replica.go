@@ -294,6 +294,14 @@ func (r *Replica) HasProposalsInFlight() bool {
 	return r.leadership != nil && r.applier.hasUnappliedEntries()
 }
 
+// GetCommitLatency returns the moving average of the time from a proposal to its commit. It is 0 unless this replica leads.
+func (r *Replica) GetCommitLatency() time.Duration {
+	if r.leadership == nil {
+		return 0
+	}
+	return r.leadership.appends.commitLatency
+}
+
 // SetProposalInterval sets the minimum time between two proposals, which is initially 0. Leaders
 // that share a disk and propose as fast as they can only lengthen its queue.
 func (r *Replica) SetProposalInterval(interval time.Duration) { r.proposalInterval = interval }

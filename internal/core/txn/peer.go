@@ -41,7 +41,7 @@ type peerTable struct {
 	isProbing bool
 	// voteDelay is the moving average of the time from a prepare to its vote, over all shards.
 	// It is forgotten at voteDelayExpiry.
-	voteDelay, voteDelayExpiry time.Duration
+	voteDelay, voteDelayExpiry, minVoteDelay time.Duration
 	// nextPingAllTime limits the rate of pingAllLeaders.
 	nextPingAllTime time.Duration
 }
@@ -147,7 +147,13 @@ func (t *peerTable) isResendDue(p *peer, sendTime time.Duration) bool {
 
 // getAllowance returns the time by which every timeout of p is extended. A distant shard, or any
 // shard on machines that are short of CPU time, is slow and not dead.
-func (t *peerTable) getAllowance(p *peer) time.Duration { return max(2*p.roundTrip, 4*t.voteDelay) }
+func (t *peerTable) getAllowance(p *peer) time.Duration {
+	return max(2*p.roundTrip, 4*max(t.voteDelay, t.minVoteDelay))
+}
+
+// SetMinVoteDelay sets the least vote delay that timeouts allow for. It covers the start of a load,
+// when there is no measurement.
+func (e *Engine) SetMinVoteDelay(delay time.Duration) { e.peers.minVoteDelay = delay }
 
 // GetVoteDelay returns the recent average of the time from a prepare to its vote, or 0.
 func (e *Engine) GetVoteDelay() time.Duration { return e.peers.voteDelay }

@@ -56,6 +56,7 @@ type Loop struct {
 func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int) *Loop {
 	l := &Loop{cluster: cluster, locations: locations, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
 	l.gates, l.refusals = make([]overloadGate, cluster.ShardCount), make([]refusalCounter, cluster.ShardCount)
+	l.pacer.shardCount = cluster.ShardCount
 	l.session = session.New(session.Config{
 		Keyspace:        cluster.GetKeyspace(),
 		ClusterID:       uint64(cluster.ClusterID),

@@ -7,6 +7,9 @@ const (
 	// where the leaders read no more often than that.
 	pacingInterval = time.Millisecond
 	heavyEventRate = 80_000
+	// A flush writes to every leader, so beyond referenceShardCount the doubled interval grows with the
+	// shard count, up to maxPacingInterval.
+	referenceShardCount, maxPacingInterval = 48, 8 * time.Millisecond
 	// rateWindow is the period over which the event rate is measured.
 	rateWindow = 8 * time.Millisecond
 	// pacingEventRate is the number of calls and responses per second from which the loop paces.
@@ -15,6 +18,7 @@ const (
 
 // pacer decides when the loop trades latency for larger batches (journal/client-batching.md).
 type pacer struct {
+	shardCount int
 	// eventCount is the number of calls and responses since windowStart.
 	eventCount  int
 	windowStart time.Duration
@@ -27,7 +31,7 @@ func (p *pacer) getPause(iterationStart, now time.Duration) time.Duration {
 	if elapsed := now - p.windowStart; elapsed >= rateWindow {
 		switch rate := float64(p.eventCount) / elapsed.Seconds(); {
 		case rate >= heavyEventRate:
-			p.interval = 2 * pacingInterval
+			p.interval = min(2*pacingInterval*time.Duration(max(p.shardCount, referenceShardCount))/referenceShardCount, maxPacingInterval)
 		case rate >= pacingEventRate:
 			p.interval = pacingInterval
 		default:

@@ -28,3 +28,12 @@ func TestPacerPausesOnlyUnderLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestHeavyPaceFollowsShardCount(t *testing.T) {
+	for shardCount, expected := range map[int]time.Duration{4: 2 * time.Millisecond, 96: 4 * time.Millisecond, 334: maxPacingInterval} {
+		p := pacer{shardCount: shardCount, eventCount: heavyEventRate}
+		if pause := p.getPause(time.Second, time.Second); pause != expected {
+			t.Errorf("%d shards: pause %v, expected %v", shardCount, pause, expected)
+		}
+	}
+}
