@@ -43,3 +43,15 @@ on a smaller scale.
 a jump, because its followers seemed silent; it now skips that check when its own heartbeat is late.
 
 **Test.** `TestFailedTransferResumesProposalsAfterClockJump`.
+
+## A candidate's clock jump became its followers' election timeout
+
+**What.** A new leader's average commit latency starts from the duration of its election, limited by the candidacy's deadline, and extends
+its followers' timeouts. But that deadline is postponed while the candidate's vote is being synced. A clock jump of 7 minutes at that moment
+therefore counted in full, and after the leader's crash the only electable replica waited for over a minute. A pause or a stalled disk does the same.
+
+**Found.** 1 of 100,000 runs: an ID did not resolve within 10 s of healing.
+
+**Fix.** The limit is the term's first deadline.
+
+**Test.** `TestClockJumpOfCandidateDoesNotDelayNextElection`.

@@ -22,8 +22,8 @@ type electionTimer struct {
 	leaseExpiry time.Duration
 	// termCount counts the terms that began since the last contact with a leader.
 	termCount int
-	// termStartTime is when the latest of them began.
-	termStartTime time.Duration
+	// termStartTime is when the latest of them began, and termDeadline its deadline before any postponement.
+	termStartTime, termDeadline time.Duration
 	// timeoutExtension is that of the last leader. The next election has the same latency.
 	timeoutExtension time.Duration
 	// overdueTime is when the leader's next message is late. It is 0 unless the deadline and the lease
@@ -56,6 +56,7 @@ func (t *electionTimer) recordNewTerm() {
 	t.termStartTime, t.overdueTime = t.now, 0
 	factor := max(t.termCount, 1<<min(t.termCount-1, maxTimeoutDoublings))
 	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay()) + t.timeoutExtension + t.getDelayAllowance()
+	t.termDeadline = t.deadline
 }
 
 func (t *electionTimer) recordLeaderContact(timeoutExtension time.Duration) {
@@ -92,8 +93,8 @@ func (t *electionTimer) shortenTimeout() {
 
 // getElectionDuration returns how long the current term took to elect this replica.
 func (t *electionTimer) getElectionDuration() time.Duration {
-	// A longer wait would have ended the candidacy, unless the process did not run.
-	return min(t.now, t.deadline) - t.termStartTime
+	// A longer wait would have ended the candidacy, unless the process did not run or its sync stalled.
+	return min(t.now, t.termDeadline) - t.termStartTime
 }
 
 // advanceTimer reports whether the replica must campaign now.

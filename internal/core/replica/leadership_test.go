@@ -182,6 +182,21 @@ func TestFailedTransferResumesProposalsAfterClockJump(t *testing.T) {
 	}
 }
 
+// The duration of an election extends the timeouts of the winner's followers.
+func TestClockJumpOfCandidateDoesNotDelayNextElection(t *testing.T) {
+	g := startGroup(t, simcluster.Config{SyncLatency: 20 * time.Millisecond})
+	first, candidate := g.nodes[0], g.nodes[1]
+	term := candidate.GetStatus().Term
+	first.Crash()
+	g.waitUntil("the candidate syncs a new term", 2*time.Second, func() bool { return candidate.GetStatus().Term > term })
+	candidate.JumpClock(time.Hour)
+	g.waitForLeader(candidate, time.Second)
+	first.Start()
+	g.RunFor(200 * time.Millisecond)
+	candidate.LosePower()
+	g.waitUntil("another node leads", 3*time.Second, func() bool { return g.FindLeader(0) != nil })
+}
+
 func TestLeaderThatCannotReachShardTransfers(t *testing.T) {
 	g := startGroup(t, simcluster.Config{ShardCount: 2})
 	leader := g.nodes[0]
