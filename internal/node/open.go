@@ -8,9 +8,11 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/transport"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
 // openLoop opens the binary port and the files, and recovers the replica from them.
@@ -88,6 +90,9 @@ func (n *node) recoverReplica(ctx context.Context, loop *eventLoop) (err error) 
 		Replica: n.tuning.Replica, Pacing: n.tuning.Pacing,
 		Generation: n.Cluster.Nodes[n.Self].Generation, Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker), Marker: n.marker, Logger: n.Logger,
 		Transport: loop.transport, Log: replicaLog{loop.log, loop.requestStop}, Store: loop.store, GetTime: n.getUptime,
+		OnCutCapture: func(client wire.Address) {
+			n.Logger.Info(admin.AuditMessage, "token", loop.transport.GetClientName(client), "action", "backup", "allowed", true)
+		},
 	})
 	return err
 }

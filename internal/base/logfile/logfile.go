@@ -26,6 +26,8 @@ type Writer struct {
 
 	mutex     sync.Mutex
 	byteCount int64
+	// isRegular is false for a device or a pipe, which is never rotated.
+	isRegular bool
 }
 
 // Redirect makes descriptor refer to the end of the file at path, which it creates if necessary.
@@ -44,10 +46,7 @@ func (w *Writer) reopenFile() error {
 	if err != nil {
 		return err
 	}
-	if !info.Mode().IsRegular() {
-		return fmt.Errorf("log file %s is not a regular file", w.path)
-	}
-	w.byteCount = info.Size()
+	w.byteCount, w.isRegular = info.Size(), info.Mode().IsRegular()
 	return unix.Dup2(int(file.Fd()), int(w.descriptor.Fd()))
 }
 
@@ -55,7 +54,7 @@ func (w *Writer) reopenFile() error {
 func (w *Writer) Write(record []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.byteCount+int64(len(record)) > MaxBytes && w.renameFiles() == nil {
+	if w.isRegular && w.byteCount+int64(len(record)) > MaxBytes && w.renameFiles() == nil {
 		_ = w.reopenFile() // The next call tries again.
 	}
 	byteCount, err := w.descriptor.Write(record)

@@ -72,6 +72,8 @@ type Config struct {
 	Store     Store
 	// GetTime reads a monotonic clock whose values are positive.
 	GetTime func() time.Duration
+	// OnCutCapture, if set, is called for each permitted request that captures a cut, as a backup does.
+	OnCutCapture func(client wire.Address)
 	// WrapEngine, if set, returns the state machine that the replica drives in place of engine.
 	WrapEngine func(engine *txn.Engine) replica.Engine
 }
@@ -93,12 +95,13 @@ type Loop struct {
 	Engine  *txn.Engine
 	Replica *replica.Replica
 
-	transport Transport
-	log       Log
-	store     Store
-	getTime   func() time.Duration
-	pacer     pacer
-	calls     callTotals
+	transport    Transport
+	log          Log
+	store        Store
+	getTime      func() time.Duration
+	onCutCapture func(client wire.Address)
+	pacer        pacer
+	calls        callTotals
 
 	// inputTime is read once for all input between two calls of Advance. It is 0 before the first.
 	inputTime time.Duration
@@ -116,7 +119,7 @@ type Loop struct {
 func New(config Config) (*Loop, error) {
 	l := &Loop{
 		Engine:    txn.NewEngine(config.Engine, config.Store, config.Transport),
-		transport: config.Transport, log: config.Log, store: config.Store, getTime: config.GetTime,
+		transport: config.Transport, log: config.Log, store: config.Store, getTime: config.GetTime, onCutCapture: config.OnCutCapture,
 		pacer: newPacer(config.Pacing, config.Engine.Keyspace.ShardCount), dueTime: never,
 		calls: callTotals{shardCount: config.Engine.Keyspace.ShardCount},
 	}
@@ -169,7 +172,11 @@ func (l *Loop) authorizeRequest(client wire.Address, payload []byte) bool {
 	if len(payload) < 2 || wire.Kind(payload[0]) != wire.KindRequest {
 		return false
 	}
-	if l.transport.GetRole(client) >= wire.Method(payload[1]).GetRequiredRole() {
+	method := wire.Method(payload[1])
+	if l.transport.GetRole(client) >= method.GetRequiredRole() {
+		if method == wire.MethodCutCapture && l.onCutCapture != nil {
+			l.onCutCapture(client)
+		}
 		return true
 	}
 	var request wire.Request

@@ -175,8 +175,11 @@ func TestRestartStopsNoNodeThatCouldNotStart(t *testing.T) {
 		name, expectedText string
 		breakStart         func(i *installation)
 	}{
-		{"node key", "load node certificate", func(i *installation) { i.editFile("credentials/node-key.pem", "PRIVATE", "PUBLIC") }},
-		{"token", "write.token", func(i *installation) { requireNoError(i.t, os.Remove(i.directory+"/credentials/write.token")) }},
+		{"node key", "node-key.pem", func(i *installation) { i.editFile("credentials/node-key.pem", "PRIVATE", "PUBLIC") }},
+		{"token", "write.token", func(i *installation) { requireNoError(i.t, os.Truncate(i.directory+"/credentials/write.token", 0)) }},
+		{"token list", "tokens.json", func(i *installation) {
+			requireNoError(i.t, os.WriteFile(i.config.GetTokenDirectory().GetListPath(), []byte("{"), 0o600))
+		}},
 		{"tuning", "misspelled", func(i *installation) { i.editFile("cluster.yaml", "hosts:", "tuning: {misspelled: 1}\nhosts:") }},
 		{"data directory of another node", "belongs to node 0.1", func(i *installation) {
 			i.editFile("cluster.yaml", `id: "0.1",`, `id: "0.1", data_directory: empty,`, `id: "0.2",`, `id: "0.2", data_directory: data/0.1,`)

@@ -339,6 +339,11 @@ func TestRevocationEndsOpenConnectionsAndStreams(t *testing.T) {
 func TestAdministrativeRequestsAreLoggedWithTheTokenName(t *testing.T) {
 	i := newInstallation(t, 1, 1, "--tls")
 	i.requireCommand("up")
+	backup := exec.CommandContext(newContext(t), clustertest.GetExecutable(t), "backup", "--cluster", i.directory, t.TempDir())
+	requireNoError(t, backup.Run())
+	if logs := i.readFile("logs/0.0.log") + i.readFile("logs/0.1.log") + i.readFile("logs/0.2.log"); !strings.Contains(logs, "token=admin action=backup") {
+		t.Errorf("the logs are %q, expected the backup", logs)
+	}
 	for name, role := range map[string]string{"on-call": "admin", "reports": "read"} {
 		t.Setenv(clusterfile.TokenVariable, strings.TrimSpace(i.requireCommand("token add", name, "--role", role)))
 		_, _ = i.runCommand("force-rejoin", "0.0", "--accept-data-loss") // The node is not waiting, so the action fails.
