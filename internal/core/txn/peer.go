@@ -249,6 +249,8 @@ func (t *peerTable) sendPings(p *peer) {
 	if p.refusal == kv.RefusalUnreachable {
 		p.nextPingTime = t.now + slowProbeInterval
 	}
+	// A ping takes as long as a vote where leaders pause for long.
+	p.nextPingTime += 4 * t.minVoteDelay
 	for replica := range keyspace.ReplicaCount {
 		// The first ping goes to the leader alone, which is usually only busy.
 		if to := wire.GetNodeAddress(p.leader.GetShard(), replica); to == p.leader || t.now > p.probeStart {

@@ -158,9 +158,25 @@ func TestLeadersWithoutMeshDialOnlyRelays(t *testing.T) {
 	r.stopMember(r.nodes[getNode(r.getWindow(r.destinations[0]).route.exit.address)])
 	r.sendRound()
 	waitForAcknowledgements()
+	r.checkNoDirectConnection()
+}
+
+// A frame above maxSegmentBytes goes directly if it can, as does one whose segment is late.
+func TestLeaderWithoutMeshRelaysUntilItMayDial(t *testing.T) {
+	r := newRelayTestWithMesh(t, false, Config{Options: Options{RelayInterval: MaxRelayInterval}})
+	r.source.router.nextDialTime = never
+	r.sendTimes = append(r.sendTimes, time.Now())
+	for _, destination := range r.destinations {
+		r.source.Send(destination, append(makeMessage(wire.FirstShardKind, len(r.sendTimes)-1), make([]byte, maxSegmentBytes)...))
+	}
+	r.waitForAllMessages()
+	r.checkNoDirectConnection()
+}
+
+func (r *relayTest) checkNoDirectConnection() {
 	for _, destination := range r.destinations {
 		if r.source.endpoint.getPeer(destination).current != nil {
-			t.Errorf("node 0.0 is connected to %v, expected only connections to relays", destination)
+			r.t.Errorf("node 0.0 is connected to %v, expected only connections to relays", destination)
 		}
 	}
 }

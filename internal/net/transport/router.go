@@ -48,6 +48,7 @@ type router struct {
 	frameCount, flushCount int
 	lastFlushTime          time.Duration
 	nextScanTime           time.Duration
+	nextDialTime           time.Duration
 }
 
 func newRouter(e *endpoint) *router {
@@ -135,12 +136,36 @@ func (r *router) measureRate(now time.Duration) {
 	r.routes.chooseRoutes(now)
 }
 
+// sendDirectly uses the connection of l. If it may not dial one, it relays the frame without retaining it.
 func (r *router) sendDirectly(now time.Duration, l *link, body []byte) {
-	r.sendFrame(now, l, l.peer, &frameHeader{}, body)
+	if r.admitDial(now, l) {
+		r.sendFrame(now, l, l.peer, &frameHeader{}, body)
+	} else {
+		r.sendUnsequenced(now, l, r.routes.getHost(l.address).route, body)
+	}
+}
+
+// admitDial limits the dials to other shards in a cluster without a mesh, while a relay is connected.
+// Under overload every segment is late, and a dial for each would keep the cluster overloaded.
+func (r *router) admitDial(now time.Duration, l *link) bool {
+	if r.hasMesh || len(r.routes.hosts) == 0 || l.peer.current != nil || l.peer.isDialing || l.address.IsClient() || l.address.GetShard() == r.endpoint.self.GetShard() {
+		return true
+	}
+	entry := r.routes.getHost(l.address).route.entry
+	if now < r.nextDialTime && (now >= entry.resumeTime || r.endpoint.getPeer(entry.address).current != nil) {
+		return false
+	}
+	r.nextDialTime = now + meshlessDialInterval
+	return true
+}
+
+func (r *router) sendUnsequenced(now time.Duration, l *link, linkRoute route, body []byte) {
+	header := r.makeSegmentHeader(l, linkRoute)
+	r.sendFrame(now, l, r.endpoint.getPeer(linkRoute.entry.address), &header, body)
 }
 
 func (r *router) sendSegment(now time.Duration, l *link, body []byte) {
-	header := r.makeSegmentHeader(l)
+	header := r.makeSegmentHeader(l, l.outbound.route)
 	header.flags |= flagSequenced
 	l.outbound.addSegment(now, &header, body)
 	r.sendFrame(now, l, r.endpoint.getPeer(l.outbound.route.entry.address), &header, body)
@@ -148,8 +173,8 @@ func (r *router) sendSegment(now time.Duration, l *link, body []byte) {
 	r.scheduleScan(now)
 }
 
-func (r *router) makeSegmentHeader(l *link) frameHeader {
-	return frameHeader{flags: flagRelayed, source: r.endpoint.self, destination: l.address, exit: l.outbound.route.exit.address}
+func (r *router) makeSegmentHeader(l *link, linkRoute route) frameHeader {
+	return frameHeader{flags: flagRelayed, source: r.endpoint.self, destination: l.address, exit: linkRoute.exit.address}
 }
 
 // sendFrame completes header and applies the outbound faults, once for the whole route.
@@ -213,10 +238,9 @@ func (r *router) sendAcknowledgement(now time.Duration, l *link) {
 	r.updateRoute(now, l)
 	if !window.isUsable || r.hasMesh && now-window.route.entry.confirmedTime > segmentTimeoutIntervals*r.relayInterval {
 		r.sendDirectly(now, l, nil)
-		return
+	} else {
+		r.sendUnsequenced(now, l, window.route, nil)
 	}
-	header := r.makeSegmentHeader(l)
-	r.sendFrame(now, l, r.endpoint.getPeer(window.route.entry.address), &header, nil)
 }
 
 // handleTimeout suspends the first relay of the route that has delivered no later segment to any

@@ -24,6 +24,8 @@ const (
 	// meshlessDialDelay is how long a destination may be silent, behind relays that work, before a
 	// leader without a mesh dials it. A slow destination would otherwise get a handshake from every shard.
 	meshlessDialDelay = 2 * time.Second
+	// meshlessDialInterval is the least time between two such dials of one node.
+	meshlessDialInterval = 500 * time.Millisecond
 )
 
 // relayState is what one source knows about a relay.
