@@ -62,7 +62,7 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 			if request.Header.Get("Sec-Fetch-Dest") != "empty" || getToken(request) == "" {
 				writer.Header().Set("WWW-Authenticate", `Basic realm="Puckett: enter a token as the password"`)
 			}
-			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing, invalid or revoked token: send the header 'Authorization: Bearer TOKEN'"))
+			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing, revoked or invalid token: send the header 'Authorization: Bearer TOKEN'"))
 		case caller.Role < required:
 			err := fmt.Errorf("%s requires the %s role, but the token has the %s role", request.URL.Path, tokens.RoleNames[required], tokens.RoleNames[caller.Role])
 			writeError(writer, request, connect.CodePermissionDenied, err)
