@@ -27,6 +27,10 @@ removed, `TestRevocationEndsOpenConnectionsAndStreams` deletes a row after the r
 
 The SDK reads its token file at each dial. When the old token is revoked it reconnects, and repeats its requests with their IDs, as after any broken connection.
 
+The first test of a revoked SDK client passed with the disconnection removed: its second request went to another shard, and so dialled
+anew. Corrected, it found an older defect under the race detector. Refused dials counted as unanswered probes, so after 2 s a denied
+client's calls ended `refused` as unreachable. `TestShardThatDeniesIsNotUnreachable` covers it.
+
 | 4 shards, TLS, 5,000 purchases a second for 20 s, on a busy machine | Offered | Committed | p99 |
 |---|--:|--:|--:|
 | SDK; five rotations of its token and five renewals | 99,996 | 99,996 | 676 ms |
