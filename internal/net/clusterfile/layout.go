@@ -84,38 +84,29 @@ func (l *Layout) validateCounts() error {
 
 // chooseHosts returns the index of each node's host. Within a zone, both the node counts and the
 // leader counts of the hosts differ by at most one.
-//
-// The followers of one host's leaders are on as many hosts as possible. That spreads the replication
-// traffic over all pairs of hosts, and the leaders of a failed host over all others. See journal/scale-out.md.
 func chooseHosts(shardCount, hostCount int) []int {
-	hostIndexes := make([]int, shardCount*keyspace.ReplicaCount)
-	if hostCount == 1 {
-		return hostIndexes
-	}
-	// vacancies has, for each zone, the host of every node that has yet to be assigned, in round-robin order.
+	// vacancies has, for each zone, a host for every unassigned node, in round-robin order.
 	var vacancies [keyspace.ReplicaCount][]int
 	for zone := range vacancies {
 		for index := range shardCount {
 			vacancies[zone] = append(vacancies[zone], (index*keyspace.ReplicaCount+zone)%hostCount)
 		}
 	}
+	spread := newFollowerSpread(shardCount)
 	for shard := range keyspace.ShardID(shardCount) {
-		zone := keyspace.GetPreferredLeader(shard)
-		hostIndexes[wire.GetNodeAddress(shard, zone)], vacancies[zone] = vacancies[zone][0], vacancies[zone][1:]
+		vacant := &vacancies[keyspace.GetPreferredLeader(shard)]
+		spread.assignNode(getPreferredLeader(shard), (*vacant)[0])
+		*vacant = (*vacant)[1:]
 	}
-	followerCounts := map[[2]int]int{} // by the leader's host and the follower's
 	for shard := range keyspace.ShardID(shardCount) {
-		leader := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
-		countFollowers := func(host int) int { return followerCounts[[2]int{hostIndexes[leader], host}] }
-		for _, follower := range leader.ListPeers() {
+		for _, follower := range getPreferredLeader(shard).ListPeers() {
 			vacant := &vacancies[follower.GetReplica()]
-			host := slices.MinFunc(*vacant, func(a, b int) int { return cmp.Compare(countFollowers(a), countFollowers(b)) })
-			index := slices.Index(*vacant, host)
-			hostIndexes[follower], *vacant = host, slices.Delete(*vacant, index, index+1)
-			followerCounts[[2]int{hostIndexes[leader], host}]++
+			index := findMinIndex(*vacant, func(host int) int { return spread.countFollowers(follower, host) })
+			spread.assignNode(follower, (*vacant)[index])
+			*vacant = slices.Delete(*vacant, index, index+1)
 		}
 	}
-	return hostIndexes
+	return spread.hostIndexes
 }
 
 func (l *Layout) assignNodes() []hostEntry {

@@ -48,8 +48,12 @@ func (c *Config) PlanResize(resize Resize, basePort int) (*Config, error) {
 	for _, address := range resize.AddedHosts {
 		source.Hosts = append(source.Hosts, hostEntry{Address: address, Zone: new(source.findSmallestZone())})
 	}
+	spread, hosts := newFollowerSpread(c.ShardCount), c.GetHosts()
+	for _, node := range c.Nodes {
+		spread.assignNode(node.Address, slices.Index(hosts, node.Host))
+	}
 	for zone := range keyspace.ReplicaCount {
-		assignments, err := c.assignZone(source, zone)
+		assignments, err := c.assignZone(source, zone, spread)
 		if err != nil {
 			return nil, err
 		}
@@ -103,6 +107,7 @@ func (c *Config) findLowestPort() int {
 // hostAssignment has the nodes that a host will hold.
 type hostAssignment struct {
 	host               *hostEntry
+	hostIndex          int
 	leaders, followers []wire.Address
 }
 
@@ -111,7 +116,7 @@ func (a *hostAssignment) countLeaders() int { return len(a.leaders) }
 func (a *hostAssignment) countNodes() int { return len(a.leaders) + len(a.followers) }
 
 // assignZone returns the assignment of each host of zone that remains.
-func (c *Config) assignZone(source *document, zone int) ([]*hostAssignment, error) {
+func (c *Config) assignZone(source *document, zone int, spread *followerSpread) ([]*hostAssignment, error) {
 	var remaining []*hostAssignment
 	var displaced hostAssignment
 	for index := range source.Hosts {
@@ -121,7 +126,7 @@ func (c *Config) assignZone(source *document, zone int) ([]*hostAssignment, erro
 		}
 		assignment := &displaced
 		if !slices.Contains(source.Resize.RemovedHosts, host.Address) {
-			assignment = &hostAssignment{host: host}
+			assignment = &hostAssignment{host: host, hostIndex: index}
 			remaining = append(remaining, assignment)
 		}
 		for _, node := range c.Nodes {
@@ -137,14 +142,14 @@ func (c *Config) assignZone(source *document, zone int) ([]*hostAssignment, erro
 	if len(remaining) == 0 || len(remaining) > c.ShardCount {
 		return nil, fmt.Errorf("zone %d would have %d hosts, expected 1 to %d, because it has one replica of each shard", zone, len(remaining), c.ShardCount)
 	}
-	balanceNodes(remaining, displaced.leaders, (*hostAssignment).countLeaders, func(a *hostAssignment) *[]wire.Address { return &a.leaders })
-	balanceNodes(remaining, displaced.followers, (*hostAssignment).countNodes, func(a *hostAssignment) *[]wire.Address { return &a.followers })
+	spread.balanceNodes(remaining, displaced.leaders, (*hostAssignment).countLeaders, func(a *hostAssignment) *[]wire.Address { return &a.leaders })
+	spread.balanceNodes(remaining, displaced.followers, (*hostAssignment).countNodes, func(a *hostAssignment) *[]wire.Address { return &a.followers })
 	return remaining, nil
 }
 
 // balanceNodes adds displaced to the lists that getList selects, and moves nodes among those lists,
 // until the results of getCount are at most one apart.
-func balanceNodes(assignments []*hostAssignment, displaced []wire.Address, getCount func(*hostAssignment) int, getList func(*hostAssignment) *[]wire.Address) {
+func (s *followerSpread) balanceNodes(assignments []*hostAssignment, displaced []wire.Address, getCount func(*hostAssignment) int, getList func(*hostAssignment) *[]wire.Address) {
 	compareCounts := func(a, b *hostAssignment) int {
 		return cmp.Or(cmp.Compare(getCount(a), getCount(b)), cmp.Compare(a.countNodes(), b.countNodes()))
 	}
@@ -157,8 +162,12 @@ func balanceNodes(assignments []*hostAssignment, displaced []wire.Address, getCo
 			}
 			from = getList(highest)
 		}
-		last := len(*from) - 1
-		*getList(lowest), *from = append(*getList(lowest), (*from)[last]), (*from)[:last]
+		index := findMinIndex(*from, func(node wire.Address) int {
+			return s.countFollowers(node, lowest.hostIndex) - s.countFollowers(node, s.hostIndexes[node])
+		})
+		node := (*from)[index]
+		*getList(lowest), *from = append(*getList(lowest), node), slices.Delete(*from, index, index+1)
+		s.assignNode(node, lowest.hostIndex)
 	}
 }
 
