@@ -14,10 +14,11 @@ const (
 
 // inbox collects messages from other shards, so that the leader can load the objects of all of them
 // together. One message needs a chain of four dependent loads, each of which misses the CPU cache.
-// To the protocol this is a network delay. It saves 3% of a leader's CPU time at 250,000 purchases a
-// second. See journal/cache-misses.md.
+// To the protocol this is a network delay. See journal/cache-misses.md.
 type inbox struct {
-	payloads []byte
+	// byteCount is the size of the messages, and payloads has those that are decoded later.
+	byteCount int
+	payloads  []byte
 	messages []inboxMessage
 }
 
@@ -36,18 +37,20 @@ type inboxMessage struct {
 
 func (l *leader) queueShardMessage(from wire.Address, payload []byte) {
 	count := len(l.inbox.messages)
-	l.inbox.payloads = append(l.inbox.payloads, payload...)
+	if l.inbox.byteCount += len(payload); wire.Kind(payload[0]) != kindPrepare {
+		l.inbox.payloads = append(l.inbox.payloads, payload...)
+	}
 	r := codec.NewReader(payload)
 	if l.splitShardMessage(from, &r); r.Finish() != nil {
 		l.inbox.messages = l.inbox.messages[:count]
 		l.counters.MalformedMessages++
 	}
-	if len(l.inbox.messages) >= maxInboxCount || len(l.inbox.payloads) >= maxInboxBytes {
+	if len(l.inbox.messages) >= maxInboxCount || l.inbox.byteCount >= maxInboxBytes {
 		l.handleInbox()
 	}
 }
 
-// splitShardMessage adds the message at the end of inbox.payloads, which r reads, to inbox.messages.
+// splitShardMessage adds the message that r reads to inbox.messages. Unless it is a prepare, it is at the end of inbox.payloads.
 func (l *leader) splitShardMessage(from wire.Address, r *codec.Reader) {
 	kind := wire.Kind(r.ReadUint8())
 	addMessage := func(kind wire.Kind, id attemptID, body []byte) {
@@ -102,7 +105,7 @@ func (l *leader) handleInbox() {
 		}
 		l.locks.DispatchEvents()
 	}
-	l.inbox.messages, l.inbox.payloads = l.inbox.messages[:0], l.inbox.payloads[:0]
+	l.inbox = inbox{messages: l.inbox.messages[:0], payloads: l.inbox.payloads[:0]}
 	if cap(l.inbox.payloads) > 4*maxInboxBytes {
 		l.inbox = inbox{}
 	}

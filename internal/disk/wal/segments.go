@@ -24,10 +24,10 @@ const (
 	// in proportion to the use of the current segment, and are complete when that is fillDeadlinePercent used.
 	fillChunkBytes      = 128 << 10
 	fillDeadlinePercent = 85
-	// The fill ends early if fillWindowBytes are due within minFillWindow. Nodes under equal load
-	// need their segments together, and a fill doubles their writes. See journal/log.md.
-	fillWindowBytes = 512 << 10
-	minFillWindow   = 500 * time.Millisecond
+	// A fill doubles the writes, so chunks are skipped while the log takes less than minRateWindow
+	// for rateWindowBytes. See journal/log.md.
+	rateWindowBytes = 1 << 20
+	minRateWindow   = time.Second
 )
 
 // segment is one file. Its name has no meaning: the numbers of its frames give its order, so that
@@ -107,10 +107,14 @@ type segmentSet struct {
 	isTaskRunning bool
 	taskResults   chan *segment
 	closed        chan struct{}
-	// fillPermits has an element for each chunk that the task may write now, and unpermittedCount is
-	// the rest of its chunkCount.
-	fillPermits                  chan struct{}
+	// fillPermits has an element for each chunk that is due, which is false if the task skips it.
+	// unpermittedCount is the rest of its chunkCount.
+	fillPermits                  chan bool
 	chunkCount, unpermittedCount int64
+	// windowBytes have been allocated since windowStart. isFast is the result of the previous window.
+	windowBytes int64
+	windowStart time.Time
+	isFast      bool
 }
 
 // allocateFrame returns the write of the next frame. If the frame does not fit and no spare segment is
@@ -130,6 +134,9 @@ func (s *segmentSet) allocateFrame(frameNumber uint64, data []byte) writeRequest
 	current.size = max(current.size, offset+size)
 	if !s.isTaskRunning {
 		s.startTask()
+	}
+	if s.windowBytes += size; s.windowBytes >= rateWindowBytes {
+		s.isFast, s.windowBytes, s.windowStart = time.Since(s.windowStart) < minRateWindow, 0, time.Now()
 	}
 	s.permitFill(current)
 	return request
@@ -163,7 +170,7 @@ func (s *segmentSet) startTask() {
 		_, diskBytes := s.getUsage()
 		path, size := s.allocatePath(), int64(alignUp(int(min(max(diskBytes, minimumBytes), s.segmentBytes))))
 		s.chunkCount = (size + fillChunkBytes - 1) / fillChunkBytes
-		s.unpermittedCount, s.fillPermits = s.chunkCount, make(chan struct{}, s.chunkCount)
+		s.unpermittedCount, s.fillPermits = s.chunkCount, make(chan bool, s.chunkCount)
 		s.runTask(func() *segment { return s.prepareSegment(path, size) })
 	case s.spare[0].size < minimumBytes:
 		s.startRemoval(0)
@@ -188,7 +195,7 @@ func (s *segmentSet) startRemoval(spareIndex int) {
 func (s *segmentSet) permitFill(current *segment) {
 	requiredCount := s.chunkCount * current.getEndOffset() * 100 / (current.size * fillDeadlinePercent)
 	for ; s.unpermittedCount > max(s.chunkCount-requiredCount, 0); s.unpermittedCount-- {
-		s.fillPermits <- struct{}{}
+		s.fillPermits <- !s.isFast
 	}
 }
 
@@ -235,18 +242,14 @@ func (s *segmentSet) fillSegment(prepared *segment, size int64) error {
 		return err
 	}
 	prepared.size = size
-	var windowStart time.Time
 	for offset := int64(0); offset < size; offset += fillChunkBytes {
 		select {
 		case <-s.closed:
 			return errClosed
-		case <-s.fillPermits:
-		}
-		if offset%fillWindowBytes == 0 {
-			if time.Since(windowStart) < minFillWindow {
-				return nil
+		case isPermitted := <-s.fillPermits:
+			if !isPermitted {
+				continue
 			}
-			windowStart = time.Now()
 		}
 		if _, err := prepared.file.WriteAt(chunk[:min(fillChunkBytes, size-offset)], offset); err != nil {
 			return err
