@@ -11,7 +11,7 @@ type Version uint8
 const (
 	// Version1 has rows, prepare records and decision records.
 	Version1 Version = iota + 1
-	// Version2 adds the version record itself, cuts, escrow blocks, operations that set or keep bounds, the
+	// Version2 adds the version record itself, cuts, escrow blocks, feeds, operations that set or keep bounds, the
 	// fingerprints of outcomes, and the exclusion and progress in a replica's state record.
 	Version2
 )

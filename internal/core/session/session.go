@@ -161,7 +161,7 @@ func (s *Session) tagVersions(response *wire.Response) {
 
 func hasRetainedResults(response *wire.Response) bool {
 	return len(response.Fetched)+len(response.Entries)+len(response.StoredRows) > 0 ||
-		response.Outcome.Failure.Key != "" || response.NextKey != ""
+		response.Outcome.Failure.Key != "" || response.NextKey != "" || response.Feed != nil
 }
 
 // Advance processes deadlines, retries and probes that are due, and returns the time at which it

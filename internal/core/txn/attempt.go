@@ -276,6 +276,9 @@ func (t *transaction) logDecision(outcome *kv.Outcome, timestamp uint64) {
 	c := t.coordinator
 	c.outcomeScratch = format.AppendOutcome(c.outcomeScratch[:0], outcome)
 	result := decisionResult{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: c.outcomeScratch}
+	if c.log.feeds.isRecording {
+		c.log.feeds.recordDecision(t, &result)
+	}
 	c.decisions.addDecision(t.id, t.voters, t.outcomeShard, &result)
 	c.writer.applyDecision(&t.locks, &result, true)
 	c.transactions.Remove(t.id.getHash(), t)

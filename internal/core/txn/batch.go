@@ -34,6 +34,8 @@ type batch struct {
 	releasedValues []stagedValue
 	// clock is the leader's when the batch was sealed.
 	clock uint64
+	// resolvedTimestamp is 0 unless the shard records a feed. See feedLog.
+	resolvedTimestamp uint64
 	// messages holds the address and payload pairs that wait for the batch.
 	messages []byte
 	// votes has one message for each coordinator.
@@ -79,6 +81,7 @@ type batchLog struct {
 	// formatVersion limits the records of the open batch.
 	formatVersion format.Version
 	hold          answerHold
+	feeds         feedLog
 	open          *batch
 	// sealed is in order, and its first takenCount batches have been proposed.
 	sealed     []*batch
@@ -250,6 +253,7 @@ func (log *batchLog) sealBatch() {
 	for index := range b.releasedValues {
 		log.forgetRecord(b.releasedValues[index].recordIndex)
 	}
+	log.feeds.sealBlock(b)
 	b.clock, b.releasedValues = log.clock, nil
 	appendBatchHeader(b.data[:0], log.term, b.sequence, log.clock)
 	log.sealed = append(log.sealed, b)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -140,6 +141,7 @@ func FuzzClientRequest(f *testing.F) {
 		request := wire.Request{
 			Method: method, Timeout: time.Second, TransactionID: getKey("id", 1), Operations: operations, Keys: []string{stockKey}, Limit: 2,
 			Reads: []lock.ReadStamp{{Key: stockKey}}, CutTimestamp: 1 << 20,
+			Feed: &wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: "f"}}},
 		}
 		f.Add(request.Append(nil))
 	}

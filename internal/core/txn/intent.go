@@ -95,6 +95,7 @@ func (t *transaction) logIntent() {
 	for index := range t.voters {
 		c.scratch = codec.AppendUint(c.scratch, uint64(t.voters[index].shard))
 	}
+	c.scratch = c.log.feeds.appendIntentOperations(c.scratch, t)
 	t.intent.intentIndex = c.log.addRecord(recordIntent, c.scratch)
 	c.log.scheduleBatch(0)
 	c.log.sealIfFull()

@@ -40,6 +40,8 @@ type recovery struct {
 	outcome     kv.Outcome
 	highestVote uint64
 	voters      []voter
+	// operations is the result of format.AppendOperations, or nil if the shard recorded no feed.
+	operations []byte
 	// doubt is the refusal that the attempt's locks cause on all shards, while a participant is silent.
 	doubt kv.RefusalReason
 	// abortBatch, unless it is 0, removes the intent. The participants hear of the abort only once it is
@@ -53,7 +55,11 @@ func (table *recoveryTable) restoreIntent(index recordIndex, body []byte) {
 	attempt := &recovery{id: readAttemptID(&r), intentIndex: index}
 	format.ReadOutcome(&r, &attempt.outcome)
 	for attempt.highestVote = attempt.outcome.Timestamp; r.HasMore(); {
-		shard := keyspace.ShardID(r.ReadBounded(table.shards.ShardCount - 1))
+		shard := keyspace.ShardID(r.ReadBounded(intentOperationsMarker))
+		if shard == intentOperationsMarker {
+			attempt.operations = r.ReadRest()
+			break
+		}
 		attempt.voters = append(attempt.voters, voter{shard: shard, state: voterAsked})
 		table.peers.getPeer(shard).beginWork(table.now)
 	}
@@ -143,7 +149,11 @@ func (table *recoveryTable) commitAttempt(attempt *recovery, timestamp uint64) {
 	result := decisionResult{timestamp: timestamp, isCommitted: true, outcome: format.AppendOutcome(nil, &attempt.outcome)}
 	table.log.forgetRecord(attempt.intentIndex)
 	table.decisions.addDecision(attempt.id, attempt.voters, table.shard, &result)
-	table.participant.findBranch(attempt.id).finishBranch(&result)
+	own := table.participant.findBranch(attempt.id)
+	if attempt.operations != nil {
+		table.log.feeds.addEntry(own.locks.OutcomeKey[len(keyspace.OutcomePrefix):], attempt.operations, &result)
+	}
+	own.finishBranch(&result)
 	table.recoveries = slices.DeleteFunc(table.recoveries, func(other *recovery) bool { return other == attempt })
 	table.log.sealIfFull()
 }

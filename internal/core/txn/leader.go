@@ -75,6 +75,8 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
 	l.snapshots = snapshotTable{environment: env, peers: peers, locks: locks, log: log, participant: &l.participant}
 	l.cuts.restoreOpenCuts(state.openCuts)
+	log.feeds = feedLog{log: log, coordinator: &l.coordinator, store: &state.feeds, feeds: slices.Clone(state.feeds.feeds)}
+	log.feeds.updateFlags()
 	log.openBatch(1)
 	l.restoreRecords(state.records)
 	return l
@@ -141,6 +143,8 @@ func (l *leader) handleRequest(request *clientRequest) {
 		l.cuts.handleRenew(request)
 	case wire.MethodCutClose:
 		l.cuts.handleClose(request)
+	case wire.MethodFeedList, wire.MethodFeedRead, wire.MethodFeedAcknowledge, wire.MethodFeedCreate, wire.MethodFeedStart, wire.MethodFeedDelete:
+		l.log.feeds.handleRequest(request)
 	case wire.MethodCutScan: // The engine answers it in any role.
 	}
 }
@@ -187,6 +191,7 @@ func (l *leader) finishBatch(term, sequence uint64) {
 	}
 	l.coordinator.decisions.sendGroup(sequence)
 	l.coordinator.recoveries.removeAborted(sequence)
+	l.log.feeds.appliedResolved = b.resolvedTimestamp
 	l.log.releaseBatch(b)
 }
 
@@ -213,6 +218,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.locks.DispatchLongQueues()
 	l.locks.DecayContention(l.now)
 	l.scanner.advancePages()
+	l.log.feeds.enforceRetention()
 	l.cuts.advanceCuts()
 	l.snapshots.advanceSnapshots()
 	for l.admission.queuedCount > 0 && l.admission.admitNext() {

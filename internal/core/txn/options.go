@@ -48,6 +48,8 @@ type Options struct {
 	// BlockHolderCount replaces the number of undecided additions from which a counter has escrow blocks, and
 	// makes the blocks and their backoff tiny, so that tests use many.
 	BlockHolderCount int `test:"block_holder_count"`
+	// FeedPageBytes replaces the size of a feed's segments and pages, so that tests have many.
+	FeedPageBytes int `test:"feed_page_bytes"`
 	// DeferAllReads sends every exact read to a snapshot, whatever its keys, so that tests take many.
 	DeferAllReads bool `test:"defer_all_reads"`
 	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the

@@ -96,6 +96,7 @@ type replicatedState struct {
 	formatVersion format.Version
 	// openCuts has the timestamps of the cuts that are opened and not closed.
 	openCuts   []uint64
+	feeds      feedStore
 	rowScratch []byte
 }
 
@@ -122,6 +123,8 @@ func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, seque
 			}
 		case s.formatVersion < format.Version2:
 			r.Fail()
+		case kind >= recordFeeds && kind <= recordFeedSegments:
+			s.feeds.applyRecord(kind, &r, views)
 		case kind == recordValue || kind == recordIntent:
 			s.applyRecord(kind, &r)
 		case kind == recordPutStagedRow && views != nil:
@@ -193,7 +196,7 @@ func (s *replicatedState) encodeMetadata() []byte {
 	for index, content := range s.records {
 		buffer = appendRecord(buffer, content.kind, recordIndex(index), content.body)
 	}
-	return buffer
+	return s.feeds.appendMetadata(buffer)
 }
 
 func decodeReplicatedState(metadata []byte) (state replicatedState, err error) {

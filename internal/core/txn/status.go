@@ -91,6 +91,9 @@ type Status struct {
 	// InDoubt lists the oldest in-doubt attempts.
 	InDoubt           []InDoubtAttempt   `json:"in_doubt"`
 	UnreachableShards []keyspace.ShardID `json:"unreachable_shards"`
+	Feeds             []FeedStatus       `json:"feeds"`
+	// FeedBlockCount is the number of rows that hold the entries of Feeds.
+	FeedBlockCount uint64 `json:"feed_block_count"`
 }
 
 // GetCounters returns the Counters of GetStatus, which costs more.
@@ -109,6 +112,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	}
 	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards()
 	status.ActiveCount, status.QueuedCount = l.coordinator.transactions.Len(), l.admission.queuedCount
+	status.Feeds, status.FeedBlockCount = e.state.feeds.listStatuses(), e.state.feeds.nextSequence-e.state.feeds.firstSequence
 	status.AdmissionLimit, status.LoadingRowCount = l.admission.limit.GetLimit(), l.reader.loader.backlog.GetCount()
 	inDoubt := l.participant.branches.Select(func(b *branch) bool { return b.locks.GetDoubt() != kv.RefusalNone })
 	slices.SortStableFunc(inDoubt, func(a, b *branch) int { return cmp.Compare(a.startTime, b.startTime) })

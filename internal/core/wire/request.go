@@ -76,6 +76,19 @@ const (
 	MethodSnapshotRead
 	// MethodSnapshotConfirm releases the held answers, and confirms that none was sent earlier.
 	MethodSnapshotConfirm
+	// MethodFeedList returns the shard's Feeds, and a Timestamp above which it has answered no commit.
+	MethodFeedList
+	// MethodFeedRead returns a page of the Entries above Timestamp from Sequence on. Every entry from
+	// NextSequence on is above the returned Timestamp, which reaches MinTimestamp once the shard has decided up to that.
+	MethodFeedRead
+	// MethodFeedAcknowledge lets the shard discard the feed's entries up to Timestamp.
+	MethodFeedAcknowledge
+	// MethodFeedCreate makes the shard record a feed, and returns its RecordingStart in Timestamp.
+	MethodFeedCreate
+	// MethodFeedStart completes the creation with Start, the highest of those, which is also its MinTimestamp.
+	MethodFeedStart
+	// MethodFeedDelete removes a feed.
+	MethodFeedDelete
 )
 
 // SnapshotAlignment divides the timestamp of every snapshot and cut, and of no write. The two never tie,
@@ -83,7 +96,7 @@ const (
 const SnapshotAlignment = 1 << 14
 
 // LastMethod is the highest method.
-const LastMethod = MethodSnapshotConfirm
+const LastMethod = MethodFeedDelete
 
 // GetRequiredRole returns the lowest role that may call the method.
 func (m Method) GetRequiredRole() Role {
@@ -92,6 +105,11 @@ func (m Method) GetRequiredRole() Role {
 	case MethodProbe, MethodFetch, MethodValidate, MethodRelease, MethodBounds, MethodScan, MethodGetOutcome,
 		MethodSnapshotArm, MethodSnapshotAdvance, MethodSnapshotRead, MethodSnapshotConfirm:
 		return RoleRead
+	case MethodFeedList, MethodFeedRead:
+		return RoleRead
+	case MethodFeedAcknowledge:
+		return RoleWrite
+	case MethodFeedCreate, MethodFeedStart, MethodFeedDelete:
 	case MethodCommit, MethodResolve:
 		return RoleWrite
 	case MethodCutArm, MethodCutAdvance, MethodCutCapture, MethodCutScan, MethodCutRenew, MethodCutClose:
@@ -154,6 +172,9 @@ type Request struct {
 	CutTimestamp     uint64
 	// HoldTimeout has millisecond resolution.
 	HoldTimeout time.Duration
+
+	// Feed is set exactly for the feed methods.
+	Feed *FeedRequest
 }
 
 // MaxTimeout is the longest time for which a node keeps a request.
@@ -176,6 +197,9 @@ func (q *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer, q.IsMultiShard)
 	if q.Method == MethodBounds {
 		return codec.AppendList(buffer, q.Keys, appendKey)
+	}
+	if q.Method.IsFeed() {
+		return q.Feed.appendTo(buffer)
 	}
 	buffer = format.AppendOwner(buffer, q.Owner)
 	buffer = codec.AppendBytes(buffer, q.TransactionID)
@@ -213,6 +237,10 @@ func (q *Request) Decode(payload []byte) error {
 	}
 	if method == MethodBounds {
 		q.decodeKeys(&r)
+		return r.Finish()
+	}
+	if method.IsFeed() {
+		q.Feed = readFeedRequest(&r)
 		return r.Finish()
 	}
 	q.Owner, q.TransactionID = format.ReadOwner(&r), r.ReadString()

@@ -58,6 +58,8 @@ type Response struct {
 	StoredRows  []StoredRow
 	// NextKey is the StartKey of the next page, or empty after the last.
 	NextKey string
+	// Feed is set exactly for CodeOK and a feed method.
+	Feed *FeedResponse
 
 	Leader        int
 	Term          uint64
@@ -85,6 +87,8 @@ func (p *Response) Append(buffer []byte) []byte {
 		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
 		return appendTimeout(buffer, p.GroupInterval)
+	case p.Method.IsFeed():
+		return p.Feed.appendTo(buffer)
 	case p.Method == MethodBounds:
 		return codec.AppendList(buffer, p.Bounds, appendBounds)
 	case p.Method == MethodSnapshotArm:
@@ -118,6 +122,8 @@ func (p *Response) Decode(payload []byte) error {
 		p.Leader, p.Term = r.ReadBounded(keyspace.ReplicaCount)+NoLeader, r.ReadUint()
 		p.Shard, p.Message = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount-1)), r.ReadString()
 		p.GroupInterval = readTimeout(&r)
+	case p.Method.IsFeed():
+		p.Feed = readFeedResponse(&r)
 	case p.Method == MethodBounds:
 		p.Bounds = codec.Resize(p.Bounds, r.ReadBounded(kv.MaxOperationCount))
 		for index := range p.Bounds {

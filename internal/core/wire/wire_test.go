@@ -7,9 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
 )
+
+var sampleFeed = format.Feed{
+	Feed:        kv.Feed{Name: "f", Prefixes: []string{"p", "q"}, PartitionCount: 2, MaxBytes: 3},
+	HasOutcomes: true, IsExpired: true, RecordingStart: 4, Start: 5, Acknowledged: 6,
+}
 
 func getSampleRequests() []Request {
 	reads := []lock.ReadStamp{{Key: "r", Token: lock.ReadToken{Term: 1, Timestamp: 2, Count: 3}}}
@@ -25,6 +31,7 @@ func getSampleRequests() []Request {
 		},
 		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShard: true},
 		{Method: MethodBounds, Keys: []string{"a"}},
+		{Method: MethodFeedRead, MinTimestamp: 3, Feed: &FeedRequest{Feed: sampleFeed, Timestamp: 1, Sequence: 2}},
 		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, CutTimestamp: 1 << 40, HoldTimeout: time.Second},
 	}
 }
@@ -37,6 +44,7 @@ func getSampleResponses() []Response {
 	}
 	return []Response{
 		{Method: MethodCommit, ID: 1, Outcome: rejection},
+		{Method: MethodFeedRead, Feed: &FeedResponse{Failure: FeedFailureExpired, Timestamp: 1, Feeds: []FeedStatus{{sampleFeed, 7}}, Entries: []byte{1}, NextSequence: 2, HasMore: true}},
 		{Method: MethodFetch, Code: CodeRefused, Outcome: kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalInDoubt}},
 		{Method: MethodCommit, Code: CodeNotLeader, Leader: NoLeader, Term: 4},
 		{Method: MethodSnapshotArm, Timestamp: 1 << 40, HoldTimeout: time.Second},

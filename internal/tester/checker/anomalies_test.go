@@ -196,6 +196,26 @@ var stateAnomalies = []anomaly{
 			b.AddAudit(history.Audit{Shard: 3, Replica: replica, AppliedIndex: 9, Digest: digest})
 		}
 	}},
+	{"feed misses a commit", []Property{PropertyFeeds}, "is missing from feed", func(b *builder) {
+		b.addFeed()
+	}},
+	{"feed has half a transaction", []Property{PropertyFeeds}, "has the operations", func(b *builder) {
+		b.addFeed(kv.FeedTransaction{TransactionID: "t", Timestamp: 10, Operations: transfer[:1]})
+	}},
+	{"feed repeats a commit", []Property{PropertyFeeds}, "more than one pair", func(b *builder) {
+		b.addFeed(deliveredTransfer, deliveredTransfer)
+	}},
+	{"feed has a rejection", []Property{PropertyFeeds}, "did not commit", func(b *builder) {
+		b.addCommit(30, 40, "r", newRejected(11, kv.FailureBelowMinimum, 0, "wallet/0"), kv.Add("wallet/0", -500))
+		b.addFeed(deliveredTransfer, kv.FeedTransaction{TransactionID: "r", Timestamp: 11, Operations: []kv.Operation{kv.Add("wallet/0", -500)}})
+	}},
+	{"feed has an unknown ID", []Property{PropertyFeeds}, "no client sent", func(b *builder) {
+		b.addFeed(deliveredTransfer, kv.FeedTransaction{TransactionID: "x", Timestamp: 11})
+	}},
+	{"feed is out of order", []Property{PropertyFeeds}, "out of order", func(b *builder) {
+		b.addPut(30, 40, "wallet/9", 11)
+		b.addFeed(kv.FeedTransaction{TransactionID: "wallet/9", Timestamp: 11, Operations: []kv.Operation{kv.Put("wallet/9", nil)}}, deliveredTransfer)
+	}},
 	{"backup with half a transaction", []Property{PropertyBackups}, "wallet/0", func(b *builder) {
 		rows := maps.Clone(b.finalRows)
 		rows["wallet/0"] = afterDebit.Row

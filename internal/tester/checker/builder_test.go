@@ -151,6 +151,15 @@ func (b *builder) addTransfer() {
 	b.setFinalRows(afterDebit, afterCredit)
 }
 
+var deliveredTransfer = kv.FeedTransaction{TransactionID: "t", Timestamp: 10, Operations: transfer}
+
+// addFeed is addTransfer with a feed of the wallets, whose only batch has transactions.
+func (b *builder) addFeed(transactions ...kv.FeedTransaction) {
+	b.addTransfer()
+	b.AddFeed(history.Feed{Name: "wallets", Prefixes: []string{"wallet/"}, FirstTimestamp: 5, LastTimestamp: 20})
+	b.recorder.RecordFeedBatch("wallets", 5, &kv.FeedBatch{Transactions: transactions, Timestamp: 20})
+}
+
 // addPut records a transaction that creates the row whose key is its ID, and the effect.
 func (b *builder) addPut(invoked, completed int, transactionID string, timestamp uint64) {
 	b.addCommit(invoked, completed, transactionID, newCommitted(timestamp), kv.Put(transactionID, nil))

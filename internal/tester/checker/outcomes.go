@@ -11,7 +11,7 @@ import (
 // checkOutcomes compares all calls of each transaction ID, and determines which request decided it.
 func (c *check) checkOutcomes() {
 	c.groupEvents(grouping{
-		kinds: history.TransactionKinds | history.QueryKinds | 1<<history.KindBackupOutcome,
+		kinds: history.TransactionKinds | history.QueryKinds | 1<<history.KindBackupOutcome | 1<<history.KindFeedTransaction,
 		emit: func(w *worker, emit emitter) {
 			emit(w.record.TransactionID, uint64(max(w.record.Invoked, 0)), 0)
 		},
@@ -37,6 +37,7 @@ type transactionCalls struct {
 
 func (w *worker) visitTransactionID(events []event) (collisions []event) {
 	var backupOutcomes []history.Record
+	deliveries := make([]history.Position, 0, 4)
 	if len(w.callBuffer) < len(events) {
 		w.callBuffer = make([]history.Record, len(events))
 	}
@@ -51,6 +52,8 @@ func (w *worker) visitTransactionID(events []event) (collisions []event) {
 		switch {
 		case call.TransactionID != transactionID:
 			collisions = append(collisions, e)
+		case call.Kind == history.KindFeedTransaction:
+			deliveries = append(deliveries, call.Position)
 		case call.Kind == history.KindBackupOutcome:
 			backupOutcomes = append(backupOutcomes, *call)
 		default:
@@ -65,6 +68,7 @@ func (w *worker) visitTransactionID(events []event) (collisions []event) {
 		t.checkCalls()
 		t.checkBackupOutcomes(backupOutcomes)
 	}
+	t.checkFeeds(deliveries)
 	return collisions
 }
 

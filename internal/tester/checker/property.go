@@ -14,6 +14,7 @@ const (
 	PropertyScans
 	PropertyReplicaAgreement
 	PropertyBackups
+	PropertyFeeds
 	// PropertyNodeSurvival is decided by the runner, which watches the processes.
 	PropertyNodeSurvival
 	PropertyAtomicity
@@ -40,6 +41,7 @@ var propertyDefinitions = [propertyCount]struct {
 	PropertyScans:            {"scans", 1, "A scan returns only committed rows, and all acknowledged ones"},
 	PropertyReplicaAgreement: {"replica_agreement", 1, "The replicas of each shard end with the same rows"},
 	PropertyBackups:          {"backups", 1, "A backup is a prefix of the serial order"},
+	PropertyFeeds:            {"feeds", 1, "A feed has each commit once between its checkpoints, whole and in order"},
 	PropertyNodeSurvival:     {"node_survival", 1, "No node exits without a fault"},
 	PropertyAtomicity:        {"atomicity", 2, "The final state holds each commit whole, and nothing else"},
 	PropertyCounterBounds:    {"counter_bounds", 2, "No commit takes a counter outside its bounds"},

@@ -65,6 +65,8 @@ func (record *Record) decodeFields(data []byte) error {
 		record.Entries, record.Assets = readEntries(&r, record.Entries, 1), readAssets(&r)
 	case KindBackupRow:
 		record.Timestamp, record.Entries = r.ReadUint(), readEntries(&r, record.Entries, 1)
+	case KindFeedTransaction:
+		record.readFeedTransaction(&r)
 	case KindBackupOutcome:
 		record.Timestamp = r.ReadUint()
 		record.readAnswer(&r)

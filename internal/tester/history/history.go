@@ -92,6 +92,7 @@ type Metadata struct {
 	Faults         []Fault        `json:"faults"`
 	Audits         []Audit        `json:"audits"`
 	Backups        []Backup       `json:"backups"`
+	Feeds          []Feed         `json:"feeds,omitempty"`
 }
 
 // History is the record of one run. NewRecorder and the Add and Mark methods are safe for concurrent
@@ -174,6 +175,10 @@ func (m *Metadata) mergePart(part *Metadata) {
 	for _, backup := range part.Backups {
 		backup.Generator += m.GeneratorCount
 		m.Backups = append(m.Backups, backup)
+	}
+	for _, feed := range part.Feeds {
+		feed.Generator += m.GeneratorCount
+		m.Feeds = append(m.Feeds, feed)
 	}
 	m.GeneratorCount += part.GeneratorCount
 }

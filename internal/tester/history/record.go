@@ -25,6 +25,7 @@ const (
 	KindFinalRow
 	KindBackupRow
 	KindBackupOutcome
+	KindFeedTransaction
 )
 
 // KindSet has bit k set for each Kind k in it.
@@ -124,6 +125,9 @@ type Record struct {
 	OmitsVersions bool
 	// Assets are the inflow of a transaction, or what an initial or final row holds.
 	Assets Assets
+
+	// Delivery belongs to a transaction of a feed, which also has a TransactionID, a Timestamp and one request.
+	Delivery FeedDelivery
 
 	Bounds []KeyBounds
 	IsIdle bool

@@ -23,4 +23,4 @@ type mutation struct {
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, blockMutations, sessionMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, blockMutations, sessionMutations, feedMutations)

@@ -26,6 +26,7 @@ func (s *Scenario) checkHistory() error {
 		s.AwaitCalls(append([]*Call(nil), client.pending...)...)
 	}
 	s.resolveTransactions()
+	s.finishFeeds()
 	s.AwaitDelayedMessages()
 	// The last of them has arrived, but its receiver may not have processed it.
 	s.RunFor(pollInterval)
@@ -83,6 +84,9 @@ func (s *Scenario) checkIdleness(node *simcluster.Node) error {
 	if status.LockCount+status.WaiterCount+status.PreparedCount+status.DecisionCount+status.ActiveCount+status.QueuedCount > 0 {
 		return fmt.Errorf("has %d locks, %d waiters, %d prepare records, %d decision records and %d transactions",
 			status.LockCount, status.WaiterCount, status.PreparedCount, status.DecisionCount, status.ActiveCount+status.QueuedCount)
+	}
+	if status.FeedBlockCount > 0 {
+		return fmt.Errorf("has %d feed blocks, although every feed is acknowledged or expired", status.FeedBlockCount)
 	}
 	return nil
 }

@@ -13,6 +13,8 @@ var methodNames = map[wire.Method]string{
 	wire.MethodCutScan: "cut-scan", wire.MethodCutRenew: "cut-renew", wire.MethodCutClose: "cut-close",
 	wire.MethodSnapshotArm: "snapshot-arm", wire.MethodSnapshotAdvance: "snapshot-advance",
 	wire.MethodSnapshotRead: "snapshot-read", wire.MethodSnapshotConfirm: "snapshot-confirm",
+	wire.MethodFeedList: "feed-list", wire.MethodFeedRead: "feed-read", wire.MethodFeedAcknowledge: "feed-acknowledge",
+	wire.MethodFeedCreate: "feed-create", wire.MethodFeedStart: "feed-start", wire.MethodFeedDelete: "feed-delete",
 }
 
 // getMessageName returns a name such as "commit-request" or "commit-response" for a client's

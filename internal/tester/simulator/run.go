@@ -62,6 +62,8 @@ type run struct {
 	// activeClients has a running client in each element.
 	activeClients []*Client
 	totals        Totals
+	// backupFeed is nil in a run without restore points.
+	backupFeed *Feed
 	// isHealing is true once sequences may start no further call.
 	isHealing bool
 }
@@ -110,11 +112,13 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 		CrossCheck: random.IntN(6) == 0,
 	}
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
+	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 300)
 	return config
 }
 
 func (r *run) executePhases() error {
 	r.AwaitReadiness()
+	r.startContinuousBackup()
 	r.expectAnswers(r.workload.loadRows(r.AddClient(0)))
 	for range 1 + r.random.IntN(4) {
 		r.activeClients = append(r.activeClients, r.addSkewedClient())
@@ -134,6 +138,7 @@ func (r *run) executePhases() error {
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenBackup)
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenRead)
 	}
+	r.scheduleFeeds(duration)
 	r.totals.FaultCount = r.RunWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))
 	r.RunFor(maxBurstSpread)
 	r.isHealing = true
@@ -218,13 +223,17 @@ func (r *run) startUnevenBackup() {
 
 // startUnevenRead is startUnevenBackup for a read of all stock rows, which may take a snapshot.
 func (r *run) startUnevenRead() {
+	r.startUnevenSnapshot(func(client *Client) *Call { return client.Read(r.workload.listKeys(stockPrefix)...) }, (*workload).commitLocalDelta)
+}
+
+// startUnevenSnapshot starts a call that may take the rounds of a snapshot read, among calls of kinds.
+func (r *run) startUnevenSnapshot(startObserver func(*Client) *Call, kinds ...callKind) {
 	client := r.addUnevenClient(simcluster.MatchName("snapshot-advance-request", "snapshot-read-request"))
-	keys := r.workload.listKeys(stockPrefix)
-	// The first read discovers the leaders.
-	client.Read(keys...).onDone = func() {
+	// The first call discovers the leaders.
+	startObserver(client).onDone = func() {
 		r.ScheduleAction(r.drawDuration(maxBurstSpread), func() {
 			if !r.isHealing {
-				r.continueSequence(r.addSkewedClient(), client.Read(keys...), maxSequenceLength, (*workload).commitLocalDelta)
+				r.continueSequence(r.addSkewedClient(), startObserver(client), maxSequenceLength, kinds...)
 			}
 		})
 	}

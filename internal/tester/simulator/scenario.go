@@ -36,6 +36,7 @@ type Scenario struct {
 	history  *history.History
 	recorder *history.Recorder
 	clients  []*Client
+	feeds    []*Feed
 	// transactionIDs has the IDs in order of first use, and statuses the final answer of each, or
 	// else kv.StatusUnknown if any call ended so.
 	transactionIDs  []string

@@ -1,0 +1,60 @@
+package main
+
+const (
+	feedLogPath, feedStorePath      = "internal/core/txn/feed_log.go", "internal/core/txn/feed_store.go"
+	feedRequestPath, feedReaderPath = "internal/core/txn/feed_request.go", "internal/core/session/feed_reader.go"
+	feedSessionPath                 = "internal/core/session/feed.go"
+)
+
+var feedMutations = []mutation{
+	{
+		name: "feed-resolves-past-intent", promise: 1, path: feedLogPath,
+		original:    "return min(resolved, t.intent.ownVote)",
+		replacement: "return resolved",
+	},
+	{
+		name: "feed-resolves-past-recovery", promise: 1, path: feedLogPath,
+		original:    "resolved = min(resolved, attempt.outcome.Timestamp)",
+		replacement: "_ = attempt",
+	},
+	{
+		name: "feed-omits-recovered-commit", promise: 1, path: recoveryPath,
+		original:    "if attempt.operations != nil {",
+		replacement: "if false {",
+	},
+	{
+		name: "feed-starts-below-earlier-intent", promise: 1, path: feedRequestPath,
+		original:    "start := f.getIntentLimit()",
+		replacement: "start := f.log.clock + 1",
+	},
+	{
+		name: "feed-trims-to-fastest-consumer", promise: 1, path: feedLogPath,
+		original:    "acknowledged = min(acknowledged, feed.Acknowledged)",
+		replacement: "acknowledged = feed.Acknowledged",
+	},
+	{
+		name: "expired-feed-has-gap", promise: 1, path: feedRequestPath,
+		original:    "case feed.IsExpired:",
+		replacement: "case false:",
+	},
+	{
+		name: "feed-page-resolves-later-pages", promise: 1, path: feedRequestPath,
+		original:    "; !response.HasMore {",
+		replacement: "; true {",
+	},
+	{
+		name: "checkpoint-omits-feed-segments", promise: 1, path: feedStorePath,
+		original:    "codec.AppendList(buffer, s.segments,",
+		replacement: "codec.AppendList(buffer, s.segments[:0],",
+	},
+	{
+		name: "feed-checkpoint-divides-timestamp", promise: 1, path: feedReaderPath,
+		original:    " && f.ready[count].Timestamp > f.ready[count-1].Timestamp",
+		replacement: "",
+	},
+	{
+		name: "restore-point-holds-no-answer", promise: 1, path: feedSessionPath,
+		original:    "s.snapshots.queueRead(&snapshotRead{",
+		replacement: "s.summarizeFeeds(options, func(_ map[string]*feedSummary, present uint64, err error) { done(present, err) })\n\t_ = (&snapshotRead{",
+	},
+}
