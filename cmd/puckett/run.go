@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -68,6 +69,9 @@ func newRunCommand() *cobra.Command {
 	flags.TextVar(&f.options.Protocol, "protocol", f.options.Protocol, "send one-request transactions through the API instead of the Go SDK: http (JSON), grpc or grpc-stream")
 	flags.IntVar(&f.options.APINodeCount, "api-nodes", 0, "with --protocol: send to this many nodes instead of starting gateways (default 12 for http and grpc with --cluster)")
 	flags.DurationSliceVar(&f.options.BackupTimes, "backup-at", nil, "take a backup at each of these times, and check that it is a prefix of the serial order")
+	flags.BoolVar(&f.options.FollowsBackup, "follow-backup", false, "run a continuous backup, and report its lag")
+	flags.DurationSliceVar(&f.options.RestoreTimes, "restore-at", nil, "run a continuous backup, and check its restore point at each of these times")
+	flags.IntVar(&f.options.FeedConsumerCount, "feed-consumers", 0, "read a change feed with this many consumers, check it, and report its lag")
 	flags.StringVar(&f.outputs.reportPath, "report", "", "write the JSON report to this file")
 	flags.StringVar(&f.outputs.htmlPath, "html", "", "write the HTML report to this file")
 	flags.StringVar(&f.outputs.historyPath, "history", "", "write the history to this file, for 'puckett check'")
@@ -110,9 +114,9 @@ func (f *runFlags) executeRun(command *cobra.Command, path string) (err error) {
 	if err := specification.ScaleRates(f.rateScale); err != nil {
 		return fmt.Errorf("--rate-scale: %w", err)
 	}
-	for _, startTime := range f.options.BackupTimes {
+	for _, startTime := range slices.Concat(f.options.BackupTimes, f.options.RestoreTimes) {
 		if startTime < 0 || startTime > specification.GetDuration() {
-			return fmt.Errorf("--backup-at is %v, expected 0s to the end of the streams at %v", startTime, specification.GetDuration())
+			return fmt.Errorf("--backup-at or --restore-at is %v, expected 0s to the end of the streams at %v", startTime, specification.GetDuration())
 		}
 	}
 	return runWorkload(command, specification, f.options, f.outputs)

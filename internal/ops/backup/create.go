@@ -56,19 +56,25 @@ func Create(ctx context.Context, cluster *clusterfile.Config, directory string, 
 		return nil, err
 	}
 	defer pool.Close()
-	c := &creation{loop: pool.GetLoop(0), directory: directory, options: options}
-	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID.String(), Shards: make([]ShardSummary, cluster.ShardCount)}
-	c.manifest.SourceRestorePoint = cluster.RestorePoint
-	err = fileutil.FillDirectory(directory, directoryMode, func() error {
-		if err := c.runAttempts(ctx); err != nil {
-			return err
-		}
-		return writeManifest(directory, &c.manifest)
-	})
-	if err != nil {
+	c := newCreation(pool.GetLoop(0), cluster, directory, options)
+	if err := fileutil.FillDirectory(directory, directoryMode, func() error { return c.writeFiles(ctx) }); err != nil {
 		return nil, err
 	}
 	return &c.manifest, nil
+}
+
+func newCreation(loop *driver.Loop, cluster *clusterfile.Config, directory string, options Options) *creation {
+	c := &creation{loop: loop, directory: directory, options: options}
+	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID.String(), Shards: make([]ShardSummary, cluster.ShardCount)}
+	c.manifest.SourceRestorePoint = cluster.RestorePoint
+	return c
+}
+
+func (c *creation) writeFiles(ctx context.Context) error {
+	if err := c.runAttempts(ctx); err != nil {
+		return err
+	}
+	return writeManifest(c.directory, &c.manifest)
 }
 
 func (c *creation) runAttempts(ctx context.Context) error {

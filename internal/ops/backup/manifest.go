@@ -66,15 +66,6 @@ func (m *Manifest) GetTotals() (totals ShardSummary) {
 	return totals
 }
 
-// GetRestorePoint returns the time after which a cluster restored from the backup may lack commits.
-// A source that was itself restored already lacks those after its own restore point.
-func (m *Manifest) GetRestorePoint() time.Time {
-	if !m.SourceRestorePoint.IsZero() && m.SourceRestorePoint.Before(m.CreatedAt) {
-		return m.SourceRestorePoint
-	}
-	return m.CreatedAt
-}
-
 func getShardPath(directory string, shard keyspace.ShardID) string {
 	return filepath.Join(directory, fmt.Sprintf("shard-%04d.rows.zst", shard))
 }

@@ -9,12 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/base/merge"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -32,10 +29,8 @@ type RestoreOptions struct {
 
 type restoration struct {
 	*Backup
-	config     *clusterfile.Config
-	onProgress func(rowCount int)
-	// rowCount counts the rows and outcome rows that were assigned to a new shard.
-	rowCount atomic.Int64
+	config *clusterfile.Config
+	replay *Replay
 }
 
 // Restore creates a stopped cluster with a new cluster ID in directory, which must be empty or
@@ -43,10 +38,15 @@ type restoration struct {
 // leaves no cluster file, without which no node starts.
 func (b *Backup) Restore(ctx context.Context, directory string, options RestoreOptions) (*clusterfile.Config, error) {
 	options.Layout.ShardCount = cmp.Or(options.Layout.ShardCount, len(b.Manifest.Shards))
-	options.Layout.RestorePoint = b.Manifest.GetRestorePoint()
+	options.Layout.RestorePoint = b.GetRestorePoint()
 	return cluster.InitializeWithStores(directory, options.Layout, func(config *clusterfile.Config) error {
-		r := &restoration{Backup: b, config: config, onProgress: options.OnProgress}
-		return r.restoreShards(ctx)
+		replay, err := b.OpenReplay(ctx, config.ShardCount, directory)
+		if err != nil {
+			return err
+		}
+		replay.OnProgress = options.OnProgress
+		r := &restoration{Backup: b, config: config, replay: replay}
+		return errors.Join(r.restoreShards(ctx), replay.Close())
 	})
 }
 
@@ -65,7 +65,7 @@ func (r *restoration) restoreShards(ctx context.Context) error {
 		return err
 	}
 	totals := r.Manifest.GetTotals()
-	if actual, expected := r.rowCount.Load(), int64(totals.RowCount+totals.OutcomeCount); actual != expected {
+	if actual, expected := r.replay.rowCount.Load(), int64(totals.RowCount+totals.OutcomeCount); actual != expected {
 		return fmt.Errorf("%w: %d of its %d rows are in the file of another shard than their key's", ErrDamaged, expected-actual, expected)
 	}
 	for _, restored := range r.config.Nodes {
@@ -76,53 +76,20 @@ func (r *restoration) restoreShards(ctx context.Context) error {
 	return nil
 }
 
-// restoreShard merges the rows of a new shard from the files whose slots overlap its own.
 func (r *restoration) restoreShard(ctx context.Context, shard keyspace.ShardID) (err error) {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	var sources []merge.Source[wire.StoredRow]
-	for _, source := range r.config.GetKeyspace().FindOverlappingShards(shard, keyspace.Map{ShardCount: len(r.Manifest.Shards)}) {
-		reader, err := openShardFile(getShardPath(r.directory, source), r.Manifest.Shards[source])
-		if err != nil {
-			return err
-		}
-		defer reader.close()
-		sources = append(sources, func() ([]wire.StoredRow, error) { return r.readOwnRows(ctx, reader, shard) })
-	}
 	// A shard must continue after the cut even if it has no rows, or if its latest write was a delete.
-	builder, err := node.NewShardBuilder(r.config, shard, r.Manifest.Timestamp)
+	builder, err := node.NewShardBuilder(r.config, shard, r.Point.Timestamp)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, builder.Close()) }()
-	err = merge.VisitSorted(sources, func(row *wire.StoredRow) string { return row.Key }, func(row *wire.StoredRow) error {
-		return builder.WriteRow(row.Key, row.Value)
-	})
-	if err != nil {
+	if err := r.replay.VisitShard(ctx, shard, func(row wire.StoredRow) error { return builder.WriteRow(row.Key, row.Value) }); err != nil {
 		return err
 	}
 	return builder.Finish(ctx)
-}
-
-// readOwnRows returns the next rows of reader that belong to the new shard, or none at its end.
-func (r *restoration) readOwnRows(ctx context.Context, reader *shardReader, shard keyspace.ShardID) ([]wire.StoredRow, error) {
-	shardMap := r.config.GetKeyspace()
-	for ctx.Err() == nil {
-		rows, err := reader.readRows()
-		if len(rows) == 0 {
-			return nil, err
-		}
-		rows = slices.DeleteFunc(rows, func(row wire.StoredRow) bool { return shardMap.GetShard(row.Key) != shard })
-		if len(rows) > 0 {
-			r.rowCount.Add(int64(len(rows)))
-			if r.onProgress != nil {
-				r.onProgress(len(rows))
-			}
-			return rows, nil
-		}
-	}
-	return nil, ctx.Err()
 }
 
 // restrictToOwner sets the modes that Pebble leaves to the umask. The data directory has excluded

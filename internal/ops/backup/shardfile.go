@@ -127,28 +127,24 @@ func (r *shardReader) close() {
 	_ = r.file.Close() // The file was only read.
 }
 
-// readShardFile calls visit for each row, which is valid only during the call.
-func readShardFile(path string, expected ShardSummary, visit func(wire.StoredRow) error) error {
-	reader, err := openShardFile(path, expected)
+// readPage is readPairs, and checks that each value can be decoded.
+func readPage(input *bufio.Reader, page []byte, rows []wire.StoredRow) ([]byte, []wire.StoredRow, error) {
+	page, rows, err := readPairs(input, page, rows)
+	for index := 0; index < len(rows) && err == nil; index++ {
+		if row := &rows[index]; strings.HasPrefix(row.Key, keyspace.OutcomePrefix) {
+			_, err = format.DecodeOutcome(row.Value)
+		} else {
+			_, err = format.DecodeRow(row.Value)
+		}
+	}
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	defer reader.close()
-	for {
-		rows, err := reader.readRows()
-		if len(rows) == 0 {
-			return err
-		}
-		for _, row := range rows {
-			if err := visit(row); err != nil {
-				return err
-			}
-		}
-	}
+	return page, rows, nil
 }
 
-// readPage overwrites page and rows with the next page, and checks that each value can be decoded.
-func readPage(input *bufio.Reader, page []byte, rows []wire.StoredRow) ([]byte, []wire.StoredRow, error) {
+// readPairs overwrites page and rows with the keys and values of the next page.
+func readPairs(input *bufio.Reader, page []byte, rows []wire.StoredRow) ([]byte, []wire.StoredRow, error) {
 	length, err := binary.ReadUvarint(input)
 	if err != nil {
 		return nil, nil, err
@@ -161,17 +157,8 @@ func readPage(input *bufio.Reader, page []byte, rows []wire.StoredRow) ([]byte, 
 		return nil, nil, fmt.Errorf("read page of %d bytes: %s", length, err.Error())
 	}
 	r := codec.NewReader(page)
-	for r.HasMore() && err == nil {
-		row := wire.StoredRow{Key: r.ReadString(), Value: r.ReadBytes()}
-		if strings.HasPrefix(row.Key, keyspace.OutcomePrefix) {
-			_, err = format.DecodeOutcome(row.Value)
-		} else {
-			_, err = format.DecodeRow(row.Value)
-		}
-		rows = append(rows, row)
-	}
-	if err != nil {
-		return nil, nil, err
+	for r.HasMore() {
+		rows = append(rows, wire.StoredRow{Key: r.ReadString(), Value: r.ReadBytes()})
 	}
 	return page, rows, r.Finish()
 }

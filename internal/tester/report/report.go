@@ -50,6 +50,11 @@ type Report struct {
 	StalledShard      int     `json:"stalled_shard"`
 	StallStartSeconds float64 `json:"stall_start_seconds"`
 
+	// MaxFeedLagMS is the longest time from the invocation of a probe transaction to its delivery by the feed.
+	MaxFeedLagMS float64 `json:"max_feed_lag_ms,omitempty"`
+	// MaxBackupLagMS is the highest age of the continuous backup's last durable restore point.
+	MaxBackupLagMS float64 `json:"max_backup_lag_ms,omitempty"`
+
 	Streams map[string]*Stream `json:"streams"`
 	// Costs is absent if nothing committed, or if a node restarted while the streams ran.
 	Costs *Costs `json:"costs,omitempty"`

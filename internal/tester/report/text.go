@@ -100,6 +100,8 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.FaultsInjected > 0 || r.hasExternalFaults(), "Longest resolution after healing", fmt.Sprintf("%.0f ms", r.MaxResolveAfterHealMS))
 	addFigure(r.LeaderChanges > 0, "Leader changes", strconv.Itoa(r.LeaderChanges))
 	addFigure(r.MaxShardStallMS > 0, "Longest shard stall", fmt.Sprintf("%.0f ms (shard %d, from %.1f s)", r.MaxShardStallMS, r.StalledShard, r.StallStartSeconds))
+	addFigure(r.MaxFeedLagMS > 0, "Longest feed lag", fmt.Sprintf("%.0f ms", r.MaxFeedLagMS))
+	addFigure(r.MaxBackupLagMS > 0, "Longest backup lag", fmt.Sprintf("%.0f ms", r.MaxBackupLagMS))
 	addFigure(r.MaxGeneratorLagMS > 0, "Longest generator lag", fmt.Sprintf("%.1f ms", r.MaxGeneratorLagMS))
 	return rows
 }

@@ -45,7 +45,11 @@ func (r *run) runBackups(ctx context.Context, waitUntilAnswered func()) (err err
 	}
 	waitUntilAnswered()
 	for index, invoked := range invocationTimes {
-		if err := r.recordBackup(getDirectory(index), invoked); err != nil {
+		opened, err := backup.Open(getDirectory(index))
+		if err == nil {
+			err = r.recordBackup(ctx, opened, invoked)
+		}
+		if err != nil {
 			return fmt.Errorf("read the backup taken at %v: %w", r.BackupTimes[index], err)
 		}
 	}
@@ -71,18 +75,19 @@ func (r *run) createBackup(ctx context.Context, directory string) (time.Duration
 	return attemptTime, nil
 }
 
-func (r *run) recordBackup(directory string, invoked time.Duration) error {
-	opened, err := backup.Open(directory)
+func (r *run) recordBackup(ctx context.Context, opened *backup.Backup, invoked time.Duration) (err error) {
+	replay, err := opened.OpenReplay(ctx, len(opened.Manifest.Shards), r.Temporary.ParentDirectory)
 	if err != nil {
 		return err
 	}
-	timestamp, isRecorded := opened.Manifest.Timestamp, r.newKeyFilter()
+	defer func() { err = errors.Join(err, replay.Close()) }()
+	timestamp, isRecorded := opened.Point.Timestamp, r.newKeyFilter()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for shard := range opened.Manifest.Shards {
 		recorder := r.history.NewRecorder()
 		group.Go(func() error {
-			return opened.VisitShard(shard, func(stored wire.StoredRow) error {
+			return replay.VisitShard(ctx, keyspace.ShardID(shard), func(stored wire.StoredRow) error {
 				if !strings.HasPrefix(stored.Key, keyspace.OutcomePrefix) && !isRecorded(stored.Key) {
 					return nil
 				}

@@ -48,6 +48,12 @@ type Options struct {
 	// BackupTimes are the times from the start of the streams at which a backup is taken. The checker
 	// verifies that each is a prefix of the serial order.
 	BackupTimes []time.Duration
+	// FollowsBackup runs a continuous backup during the streams, and so does any of RestoreTimes. The
+	// checker verifies the restore point of each of those times.
+	FollowsBackup bool
+	RestoreTimes  []time.Duration
+	// FeedConsumerCount consumers, unless it is 0, divide a feed that the checker compares with the history.
+	FeedConsumerCount int
 
 	// ProfileDirectory, if set, receives CPU profiles from the middle of the run.
 	ProfileDirectory string
@@ -137,7 +143,8 @@ func (r *run) executePrimary(ctx context.Context) error {
 		return err
 	}
 	r.waitForPreferredLeaders(ctx)
-	if err := r.runWithLatency(ctx, r.runStreams); err != nil {
+	runStreams := func(ctx context.Context) error { return r.runWithLatency(ctx, r.runStreams) }
+	if err := r.runWithContinuousBackup(ctx, func(ctx context.Context) error { return r.runWithFeed(ctx, runStreams) }); err != nil {
 		return err
 	}
 	return r.recordFinalState(ctx)

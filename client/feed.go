@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// feedBatchBytes is the size at which a batch ends with the next timestamp.
+const feedBatchBytes = 512 << 10
+
+// FeedPosition names a feed by Name, and a Partition of it, which counts from 1 and may be 0 if there is
+// only one. Cursor is that of the last processed batch. If it is empty, the acknowledged one is used.
+type FeedPosition = session.FeedPosition
+
+// CreateFeed creates a change feed, which has every transaction that is invoked after the call returns nil.
+// A repeated call completes an interrupted creation, and leaves a complete feed unchanged.
+func (c *Client) CreateFeed(ctx context.Context, feed kv.Feed) error {
+	return driver.Run(ctx, c.getKeyLoop(feed.Name), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(error)) {
+		s.CreateFeed(options, feed, false, done)
+	})
+}
+
+// DeleteFeed deletes a feed and the transactions that it retains. Deleting an absent feed succeeds.
+func (c *Client) DeleteFeed(ctx context.Context, name string) error {
+	return driver.Run(ctx, c.getKeyLoop(name), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(error)) {
+		s.DeleteFeed(options, name, done)
+	})
+}
+
+// ListFeeds returns the feeds in order of their names.
+func (c *Client) ListFeeds(ctx context.Context) ([]kv.FeedStatus, error) {
+	return driver.CallWithOptions(ctx, c.pool.GetLoop(0), c.getOptions(ctx), (*session.Session).ListFeeds)
+}
+
+// AcknowledgeFeed declares that the transactions of the cursor's partition are processed up to cursor. The
+// cluster then discards them, and a subscription without a cursor starts there.
+func (c *Client) AcknowledgeFeed(ctx context.Context, cursor string) error {
+	return driver.Run(ctx, c.pool.GetLoop(0), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(error)) {
+		s.AcknowledgeFeed(options, cursor, done)
+	})
+}
+
+// Subscription reads one partition of a feed. It holds nothing in the cluster, so it needs no Close. It is
+// not safe for concurrent use.
+type Subscription struct {
+	stream  *driver.FeedStream
+	options CallOptions
+}
+
+// Subscribe returns a subscription. ctx applies only to this call.
+func (c *Client) Subscribe(ctx context.Context, position FeedPosition) (*Subscription, error) {
+	stream, err := driver.OpenFeed(ctx, c.getKeyLoop(position.Name), c.getOptions(ctx), position)
+	if err != nil {
+		return nil, err
+	}
+	return &Subscription{stream: stream, options: c.applyDefaults(c.options)}, nil
+}
+
+// Next waits for the next checkpoint, and returns the transactions up to it. If ctx ends, or a shard does not
+// answer within the client's timeout (*RefusedError), nothing is lost and Next may be called again.
+// kv.ErrFeedExpired and kv.ErrFeedNotFound are permanent.
+func (s *Subscription) Next(ctx context.Context) (kv.FeedBatch, error) {
+	for {
+		entries, hasAdvanced, err := s.stream.Poll(ctx, s.options, feedBatchBytes)
+		if err != nil {
+			return kv.FeedBatch{}, err
+		}
+		if hasAdvanced {
+			return s.stream.DecodeBatch(entries)
+		}
+	}
+}
+
+// GetCursor returns the cursor of the last batch, or the initial one.
+func (s *Subscription) GetCursor() string { return s.stream.GetCursor() }
+
+// HasReachedPresent reports whether Next has returned every commit that was acknowledged before Subscribe.
+func (s *Subscription) HasReachedPresent() bool { return s.stream.HasReachedPresent() }

@@ -1,0 +1,154 @@
+package runner
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/report"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// A probe is a transaction whose time from invocation to delivery is the feed's lag.
+	probeInterval = 100 * time.Millisecond
+	probeKey      = controlPrefix + "feed-probe"
+	// A consumer acknowledges after each acknowledgeInterval, and subscribes again from its cursor after each subscriptionLifetime.
+	acknowledgeInterval, subscriptionLifetime = time.Second, 5 * time.Second
+	feedRetryDelay                            = 100 * time.Millisecond
+)
+
+// feedRun is a feed of all transactions of the streams, and its consumers.
+type feedRun struct {
+	*run
+	// client has connections of its own, as another process would.
+	client *client.Client
+	name   string
+	start  time.Time
+
+	mutex    sync.Mutex
+	recorded history.Feed
+	maxLag   time.Duration
+}
+
+// runWithFeed calls action while FeedConsumerCount consumers read a new feed, and then reads that up to the present.
+func (r *run) runWithFeed(ctx context.Context, action func(context.Context) error) (err error) {
+	if r.FeedConsumerCount == 0 {
+		return action(ctx)
+	}
+	f := &feedRun{run: r, name: "tester-" + rand.Text(), start: time.Now()}
+	if f.client, err = client.Open(r.supervisor.GetConfig().Path, client.Config{}); err != nil {
+		return err
+	}
+	defer f.client.Close()
+	if err := f.client.CreateFeed(ctx, kv.Feed{Name: f.name, PartitionCount: r.FeedConsumerCount}); err != nil {
+		return fmt.Errorf("create the feed: %w", err)
+	}
+	defer func() { err = errors.Join(err, f.client.DeleteFeed(context.WithoutCancel(ctx), f.name)) }()
+	f.recorded = history.Feed{Name: f.name, LastTimestamp: math.MaxUint64}
+	group, ctx := errgroup.WithContext(ctx)
+	following, stopFollowing := context.WithCancel(ctx)
+	defer stopFollowing()
+	for partition := range r.FeedConsumerCount {
+		group.Go(func() error { return f.runConsumer(ctx, following, partition+1) })
+	}
+	group.Go(func() error { return f.sendProbes(following) })
+	group.Go(func() error {
+		defer stopFollowing()
+		err := action(ctx)
+		f.recorded.Drained = r.clock.getElapsed()
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.history.AddFeed(f.recorded)
+	r.report.MaxFeedLagMS = report.ToMilliseconds(f.maxLag)
+	return nil
+}
+
+func (f *feedRun) sendProbes(ctx context.Context) error {
+	for retry.Sleep(ctx, probeInterval) == nil {
+		// A probe that does not commit only omits a sample.
+		f.client.CommitAsync(client.CallOptions{}, fmt.Sprint(f.name, "+", time.Since(f.start)), []kv.Operation{kv.Put(probeKey, nil)}, func(kv.Outcome, error) {})
+	}
+	return nil
+}
+
+// feedConsumer reads one partition.
+type feedConsumer struct {
+	*feedRun
+	recorder        *history.Recorder
+	position        client.FeedPosition
+	checkpoint      uint64
+	acknowledgeTime time.Time
+}
+
+// runConsumer follows the feed until following ends, and then reads it up to the present.
+func (f *feedRun) runConsumer(ctx, following context.Context, partition int) error {
+	c := &feedConsumer{feedRun: f, recorder: f.history.NewRecorder(), position: client.FeedPosition{Name: f.name, Partition: partition}}
+	for following.Err() == nil {
+		lifetime, cancel := context.WithTimeout(following, subscriptionLifetime)
+		err := c.readFeed(lifetime, false)
+		if cancel(); errors.Is(err, kv.ErrFeedExpired) || errors.Is(err, kv.ErrFeedNotFound) || errors.Is(err, kv.ErrInvalid) {
+			return fmt.Errorf("read the feed: %w", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, resolutionTimeout)
+	defer cancel()
+	if err := retry.RunUntilSuccess(ctx, feedRetryDelay, func() error { return c.readFeed(ctx, true) }); err != nil {
+		return fmt.Errorf("read the feed up to the present: %w", err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.recorded.LastTimestamp = min(f.recorded.LastTimestamp, c.checkpoint)
+	return nil
+}
+
+func (c *feedConsumer) readFeed(ctx context.Context, stopsAtPresent bool) error {
+	subscription, err := c.client.Subscribe(ctx, c.position)
+	if err != nil {
+		return errors.Join(err, retry.Sleep(ctx, feedRetryDelay))
+	}
+	for !stopsAtPresent || !subscription.HasReachedPresent() {
+		batch, err := subscription.Next(ctx)
+		if err != nil {
+			return err
+		}
+		batch.Transactions = slices.DeleteFunc(batch.Transactions, c.isForeign)
+		c.recorder.RecordFeedBatch(c.name, c.checkpoint, &batch)
+		c.position.Cursor, c.checkpoint = batch.Cursor, batch.Timestamp
+		if time.Since(c.acknowledgeTime) >= acknowledgeInterval {
+			c.acknowledgeTime = time.Now()
+			if err := c.client.AcknowledgeFeed(ctx, batch.Cursor); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isForeign reports whether the history has no call of transaction. It measures the lag of a probe.
+func (f *feedRun) isForeign(transaction kv.FeedTransaction) bool {
+	if _, isStreamID := workload.ParseTransactionID(transaction.TransactionID); isStreamID {
+		return false
+	}
+	if invoked, err := time.ParseDuration(strings.TrimPrefix(transaction.TransactionID, f.name)); err == nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.maxLag = max(f.maxLag, time.Since(f.start)-invoked)
+	}
+	return true
+}

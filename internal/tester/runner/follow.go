@@ -1,0 +1,103 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/internal/tester/report"
+)
+
+// lagMeter measures the highest age of a continuous backup's last durable restore point.
+type lagMeter struct {
+	mutex     sync.Mutex
+	lastStart time.Time
+	maxLag    time.Duration
+}
+
+func (m *lagMeter) recordPoint(point backup.RestorePoint) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.lastStart.IsZero() {
+		m.maxLag = max(m.maxLag, time.Since(m.lastStart))
+	}
+	m.lastStart = point.Start
+}
+
+// waitForPoint returns once a restore point after the present is durable.
+func (m *lagMeter) waitForPoint(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, backupTimeout)
+	defer cancel()
+	start := time.Now()
+	return retry.RunUntilSuccess(ctx, feedRetryDelay, func() error {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		if m.lastStart.Before(start) {
+			return errors.New("the continuous backup has no new restore point")
+		}
+		return nil
+	})
+}
+
+// runWithContinuousBackup calls action while a continuous backup runs, and then records its restore points at RestoreTimes.
+func (r *run) runWithContinuousBackup(ctx context.Context, action func(context.Context) error) (err error) {
+	if !r.FollowsBackup && len(r.RestoreTimes) == 0 {
+		return action(ctx)
+	}
+	directory, err := os.MkdirTemp(r.Temporary.ParentDirectory, "puckett-backups-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	if err := r.followBackup(ctx, directory, action); err != nil {
+		return err
+	}
+	opened, err := backup.Open(directory)
+	for index := 0; index < len(r.RestoreTimes) && err == nil; index++ {
+		if err = opened.SelectPoint(r.clock.origin.Add(r.RestoreTimes[index])); err == nil {
+			err = r.recordBackup(ctx, opened, opened.Point.Start.Sub(r.clock.origin))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("read the continuous backup: %w", err)
+	}
+	return nil
+}
+
+func (r *run) followBackup(ctx context.Context, directory string, action func(context.Context) error) error {
+	var meter lagMeter
+	var feedName string
+	options := backup.FollowOptions{Options: backup.Options{MaxAttemptCount: math.MaxInt}, OnRestorePoint: meter.recordPoint, OnStart: func(name string) { feedName = name }}
+	group, groupContext := errgroup.WithContext(ctx)
+	following, stopFollowing := context.WithCancel(groupContext)
+	group.Go(func() error {
+		if err := backup.Follow(following, r.supervisor.GetConfig(), directory, options); following.Err() == nil {
+			return fmt.Errorf("continuous backup: %w", err)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer stopFollowing()
+		if err := meter.waitForPoint(groupContext); err != nil {
+			return err
+		}
+		if err := action(groupContext); err != nil {
+			return err
+		}
+		return meter.waitForPoint(groupContext)
+	})
+	err := group.Wait()
+	r.report.MaxBackupLagMS = report.ToMilliseconds(meter.maxLag)
+	if feedName != "" {
+		err = errors.Join(err, r.bulkClient.DeleteFeed(context.WithoutCancel(ctx), feedName))
+	}
+	return err
+}
