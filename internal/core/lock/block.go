@@ -26,13 +26,13 @@ func (t *Table) SetBlockBackoff(additionCount int32) { t.blockBackoff = addition
 // SuspendBlocks starts the backoff on the key of a block.
 func (t *Table) SuspendBlocks(block *Request) { block.claims[0].entry.blockBackoff = t.blockBackoff }
 
-// AllowsBlocks reports whether a loaded request only adds to counters that are not in a backoff, have at
-// least minHolderCount holders, and stay within their bounds after headroomFactor such requests.
-func (r *Request) AllowsBlocks(minHolderCount int, headroomFactor uint64) bool {
+// AllowsBlocks reports whether a loaded request only adds to counters that are not in a backoff, have at least
+// minHolderCount holders and minRate writes a second, and stay within their bounds after headroomFactor such requests.
+func (r *Request) AllowsBlocks(minHolderCount int, minRate float32, headroomFactor uint64) bool {
 	for index := range r.claims {
 		c := &r.claims[index]
 		entry := c.entry
-		if len(entry.holders) < minHolderCount || c.mode != ModeDelta || entry.blockBackoff > 0 || entry.row.Kind != kv.RowCounter {
+		if len(entry.holders) < minHolderCount || entry.writeRate < minRate || c.mode != ModeDelta || entry.blockBackoff > 0 || entry.row.Kind != kv.RowCounter {
 			return false
 		}
 		headroom := uint64(entry.row.Max - (entry.row.Counter + entry.pendingIncrease))

@@ -236,14 +236,16 @@ func (table *blockTable) handleVote(shard keyspace.ShardID, id attemptID, v *vot
 
 // renewBlock requests the successor of an open block, or retires it.
 func (table *blockTable) renewBlock(b *block) {
-	age := min(max(table.coordinator.now-b.grantTime, blockLifetime/maxBlockGrowth), blockLifetime)
-	if b.additionCount*uint64(blockLifetime/age) < table.getThresholds().minAdditionCount {
+	age := min(max(table.coordinator.now-b.grantTime, time.Millisecond), blockLifetime)
+	// This assumes that all coordinators have the same rate.
+	if rate := float32(b.additionCount) * float32(len(table.shardBlocks)) / float32(age.Seconds()); rate <= table.getMinRate()/2 {
 		table.retireBlock(b)
 		return
 	}
 	b.state, b.deadline = blockRenewing, never
 	successor := &block{key: b.key, isDecrease: b.isDecrease, shard: b.shard, predecessor: b}
-	table.requestBlock(successor, b.spentUnits*uint64(blockSizeFactor*blockLifetime/age))
+	period := max(blockLifetime, table.coordinator.peers.voteDelay)
+	table.requestBlock(successor, b.spentUnits*uint64(blockSizeFactor*period/max(age, blockLifetime/maxBlockGrowth)))
 }
 
 func (table *blockTable) retireBlock(b *block) {

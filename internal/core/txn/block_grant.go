@@ -19,7 +19,7 @@ func (b *branch) offerBlocks() {
 	p := b.participant
 	table := &p.coordinator.blocks
 	headroomFactor := 2 * table.policy.initialAdditionCount * table.policy.headroomFactor
-	if b.locks.AllowsBlocks(table.getThresholds().minHolderCount, headroomFactor) && !b.locks.IsBlock && p.canGrantBlocks() {
+	if b.locks.AllowsBlocks(table.policy.minHolderCount, table.getMinRate(), headroomFactor) && !b.locks.IsBlock && p.canGrantBlocks() {
 		p.sendMessage(b.coordinator, p.beginMessage(kindOffer, b.id))
 	}
 }
@@ -27,7 +27,7 @@ func (b *branch) offerBlocks() {
 // grantBlock prepares a block at once, or refuses it.
 func (b *branch) grantBlock() {
 	p := b.participant
-	if p.canGrantBlocks() && b.locks.AllowsBlocks(0, p.coordinator.blocks.policy.headroomFactor) && p.locks.AcquireLocks(&b.locks, p.now) == lock.Granted {
+	if p.canGrantBlocks() && b.locks.AllowsBlocks(0, 0, p.coordinator.blocks.policy.headroomFactor) && p.locks.AcquireLocks(&b.locks, p.now) == lock.Granted {
 		p.counters.BlockGrants++
 		b.HandleVerdict(lock.Granted)
 		return

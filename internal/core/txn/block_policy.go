@@ -5,8 +5,8 @@ import "time"
 const (
 	// blockLifetime is the age at which a block is replaced or retired.
 	blockLifetime = 200 * time.Millisecond
-	// A successor has blockSizeFactor times the units that its predecessor's rate needs in one lifetime,
-	// and at most maxBlockGrowth times that many if the predecessor was half spent early.
+	// A successor has blockSizeFactor times the units that its predecessor's rate needs in one lifetime, or in one
+	// vote delay if that is longer. That rate counts as at most maxBlockGrowth times its spent units in a lifetime.
 	blockSizeFactor, maxBlockGrowth = 4, 4
 	// maxBlockUnits keeps every sum and product of units far from an overflow.
 	maxBlockUnits = 1 << 48
@@ -18,8 +18,12 @@ const (
 
 // blockPolicy says when escrow blocks are used. It affects only speed. See journal/escrow-blocks.md.
 type blockPolicy struct {
-	// Under light load a block costs its transactions their one-round commit, so the thresholds are higher.
-	heavyLoad, lightLoad blockThresholds
+	// minHolderCount is the number of undecided additions from which a counter's shard offers blocks.
+	// Every shard then usually has one, so blocks leave few more rows in doubt during a partition.
+	minHolderCount int
+	// minRate is the additions a second that an offer needs too. Blocks get successors down to half of it.
+	// Under light load a block costs its transactions their one-round commit, so lightLoadRate applies.
+	minRate, lightLoadRate float32
 	// backoffCount is the argument of lock.Table.SetBlockBackoff. It amortizes the cost of a recall.
 	backoffCount int32
 	// headroomFactor is the number of blocks of the requested size that must fit before the counter's bound.
@@ -28,31 +32,21 @@ type blockPolicy struct {
 	initialAdditionCount uint64
 }
 
-// blockThresholds say how hot a counter must be.
-type blockThresholds struct {
-	// minHolderCount is the number of undecided additions from which the counter's shard offers blocks.
-	// Every shard then usually has one, so blocks leave few more rows in doubt during a partition.
-	minHolderCount int
-	// minAdditionCount is the number of additions in a lifetime from which a block gets a successor.
-	minAdditionCount uint64
-}
-
 func newBlockPolicy(options *Options, shardCount int) blockPolicy {
 	if count := options.BlockHolderCount; count > 0 {
-		thresholds := blockThresholds{minHolderCount: count, minAdditionCount: 1}
-		return blockPolicy{heavyLoad: thresholds, lightLoad: thresholds, backoffCount: int32(count - 1), headroomFactor: 1, initialAdditionCount: 4}
+		return blockPolicy{minHolderCount: count, backoffCount: int32(count - 1), headroomFactor: 1, initialAdditionCount: 4}
 	}
+	// At minRate a block serves 16 additions. lightLoadRate is about a quarter of what one leader can take.
+	minRate := 80 * float32(shardCount)
 	return blockPolicy{
-		heavyLoad: blockThresholds{minHolderCount: max(2*shardCount, 64), minAdditionCount: 8},
-		// 6,000 additions in a lifetime are 30,000 a second, about a quarter of what one leader can take.
-		lightLoad:    blockThresholds{minHolderCount: max(2*shardCount, 1024), minAdditionCount: uint64(max(6000/shardCount, 8))},
+		minHolderCount: max(2*shardCount, 64), minRate: minRate, lightLoadRate: max(minRate, 30_000),
 		backoffCount: 1 << 15, headroomFactor: 4 * uint64(shardCount), initialAdditionCount: 128,
 	}
 }
 
-func (table *blockTable) getThresholds() blockThresholds {
+func (table *blockTable) getMinRate() float32 {
 	if c := table.coordinator; c.isLightLoad() && c.options.CommitRounds != 2 {
-		return table.policy.lightLoad
+		return table.policy.lightLoadRate
 	}
-	return table.policy.heavyLoad
+	return table.policy.minRate
 }

@@ -68,13 +68,12 @@ func TestFormat1OutcomeOfIDWithWhitespaceIsReturned(t *testing.T) {
 
 func TestBlocksAreGrantedOnlyInFormat2(t *testing.T) {
 	h, key := newHarness(t), getKey("stock", 1)
+	h.engines[1].options.BlockHolderCount = 1
 	h.startWithFormat1(1)
 	h.expectStatus(h.sendCommit(getKey("load", 0), kv.PutCounter(key, 1<<30, 0, 1<<30)), kv.StatusCommitted)
 	for _, version := range []format.Version{format.Version1, format.Version2} {
 		h.engines[1].SetSupportedFormat(version)
-		for index := range 2 * h.engines[1].leader.coordinator.blocks.policy.lightLoad.minHolderCount {
-			h.sendCommit(getKey(fmt.Sprintf("purchase-%d-%d-", version, index), 0), kv.Add(key, -1))
-		}
+		h.sendCommit(getKey(fmt.Sprint("purchase", version), 0), kv.Add(key, -1))
 		h.expectIdle()
 		if grantCount := h.engines[1].counters.BlockGrants; (grantCount > 0) != (version == format.Version2) {
 			t.Errorf("%d grants in format version %d", grantCount, version)

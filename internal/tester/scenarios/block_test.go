@@ -106,6 +106,23 @@ func TestLightLoadUsesNoBlocks(t *testing.T) {
 	})
 }
 
+// A stalled participant makes many additions overlap, but the counter's rate is too low to pay for blocks.
+func TestSlowAdditionsGetNoBlocks(t *testing.T) {
+	c := newConfig(4)
+	c.Transaction.CommitRounds = 2
+	runOnce(t, c, func(f *fixture) {
+		counter, votes := f.createCounter("counter/", 0, 1_000_000), f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(3))
+		var calls []*call
+		for index := range keyspace.ShardID(100) {
+			calls = append(calls, f.client.Commit(f.NewTransactionID(1+index%2), kv.Add(counter, -1), kv.Put(f.NewKey("note", 3), nil)))
+		}
+		f.waitUntil("all additions are prepared", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).PreparedCount >= len(calls) })
+		votes.Release()
+		f.AwaitCalls(calls...)
+		f.requireTrue(f.GetBlockTotals().GrantCount == 0, "block totals are %+v, expected no grant", f.GetBlockTotals())
+	})
+}
+
 func TestBlocksEndBeforeTheCounterSellsOut(t *testing.T) {
 	const value = 70_000
 	runHotAdditions(t, 2, func(f *fixture) {
