@@ -30,7 +30,7 @@ The stored format gains one marker in a prepare record.
 | When does a transaction take its units? | At its decision. If the block is gone, it prepares late. | At its start: a recall would wait for every such transaction, and a block could be part of a deadlock. |
 | When is the record written? | With each addition, about 25 bytes. | Once a batch: a block has only one or two additions in a batch. |
 | How does a cut divide a block? | The record has a sum for each 2^14 timestamps, and cuts and snapshots lie on those boundaries. | Closing all blocks when a snapshot is armed: every snapshot arms every shard, also for unrelated keys. A coordinator can also pass a snapshot's timestamp before it learns it. |
-| Who finds the hot counters? | Their shard, from the number of holders, which it has anyway. | A sketch at each coordinator costs every transaction a lookup. |
+| Who finds the hot counters? | Their shard, from the number of holders and the write rate, which it has anyway. | A sketch at each coordinator costs every transaction a lookup. |
 | Who gets a block? | Only a coordinator that has just sent an addition. | A broadcast strands units on shards that never use them. |
 | How long does a block live? | 200 ms. A recall then only saves time, and needs no retransmission. | Until it is recalled: an idle cluster would keep locks and inexact bounds. |
 | What ends the backoff? | 32,768 additions without any other request on the row. | A fixed time is too long for a saturated leader, or too short for a moderate one. |
@@ -51,3 +51,36 @@ The stored format gains one marker in a prepare record.
 | 12 | 1.75 | 40,100 |
 
 Lower thresholds gain little, and would put rows in doubt that a partition otherwise often spares.
+
+## The gain on one machine is small
+
+`crush.yaml` at 400,000 a second for 12 s, on the full dataset and a quiet machine. The first three rows are one series of a throwaway
+generator, and the last two another, each in alternating order.
+
+| Variant | CPU us a purchase | p50 ms | p99 ms |
+|---|--:|--:|--:|
+| Before | 60.4, 60.5 | 33, 32 | 67, 56 |
+| Without the 8 hottest route counters, 0.39 a purchase | 59.1, 59.9 | 30, 31 | 64, 69 |
+| Without any route counter | 56.2, 56.9 | 31, 29 | 55, 56 |
+| `disable_escrow_blocks` | 61.7, 60.8, 59.2 | 34, 32, 31 | 67, 67, 57 |
+| Blocks | 60.4, 59.8, 58.4 | 32, 31, 30 | 56, 58, 61 |
+
+I expected 3 us from 0.8 fewer participants, and got 1. A hot row is the cheapest participant: its entry is in the CPU cache, and a batch writes it
+once. Looking up and spending blocks takes back about 3% of a leader's time. The purpose is the cap, not the CPU time.
+
+## What was wrong on the way
+
+- The first rule counted only holders. In an overloaded run with latencies of 400 ms, counters with a few hundred additions a second had enough of them.
+  Blocks at that rate expire unused, and each costs a prepare and an abort when there is no time to spare. An offer now also needs a rate
+  (`TestSlowAdditionsGetNoBlocks`).
+- The simulator's usual calls hardly reach a block: 3,000 seeds had 5,082 grants, but 1,398 additions and 27 late prepares, because any other
+  request recalls it and the counters are tiny. Sequences of additions that start before the faults, on larger counters, raised that to 14,849 and 273.
+
+## Testing
+
+50,000 seeds at d9ccff8 had 227,862 grants, 252,234 additions from blocks, 141,925 recalls, 4,943 late prepares, and 9,978 blocks that outlived a leader of
+either shard. All passed. An earlier 50,000 found [a defect of elections](bugs-simulator.md#a-candidates-clock-jump-became-its-followers-election-timeout), in a run with one shard.
+The checker needed no change: it sees only what clients see. The simulator detects each of 15 mutations within 62 seeds.
+
+A run of 36 real nodes with default settings had 80,000 purchases a second on 8 rows that sold out, with refunds, rare exact reads and rewrites, five backups and
+eight faults. One leader's metrics showed about 1.7 additions from blocks for each commit. It passed.
