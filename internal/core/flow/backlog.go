@@ -11,8 +11,7 @@ const (
 	rateInterval = 200 * time.Millisecond
 	// minRefusalCount is the shortest queue whose service rate says anything about the capacity.
 	minRefusalCount = 32
-	// A wait of more than maxRateGrowth timeouts is refused from the first tenth of a timeout on.
-	maxRateGrowth      = 2
+	// A queue refuses nothing until it has been busy for 1/earlyRefusalFactor of the timeout.
 	earlyRefusalFactor = 10
 	// maxWaitSeconds bounds the predicted wait of a queue that serves nothing.
 	maxWaitSeconds = 1e6
@@ -149,8 +148,9 @@ func (b *Backlog) getMinTimeout(now time.Duration) time.Duration {
 	case !b.IsRefusing(now) && now-b.busyStart < rateInterval:
 		return min(2*wait, 3*(now-b.busyStart))
 	case !b.IsRefusing(now) && b.rate > 0:
-		// The rate may still be rising with the limits, but not by more than a few times.
-		return min(2*wait, max(3*(now-b.busyStart), min(earlyRefusalFactor*(now-b.busyStart), wait/maxRateGrowth)))
+		// The rate may still be rising with the limits, so the two conditions of the rule meet at their geometric mean.
+		busyTime := now - b.busyStart
+		return min(2*wait, earlyRefusalFactor*busyTime, time.Duration(math.Sqrt(float64(2*wait)*float64(3*busyTime))))
 	case !b.IsRefusing(now):
 		return 3 * (now - b.busyStart)
 	case b.isSustained(now) && wait > sustainedWait:

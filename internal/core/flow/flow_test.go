@@ -127,6 +127,14 @@ func TestBacklogRefusesAnUnservableSurgeAfterATenthOfTheTimeout(t *testing.T) {
 	}
 }
 
+// Each accepted arrival that cannot be served costs its caller as much as one that is.
+func TestBacklogRefusesTenTimesItsCapacityEarly(t *testing.T) {
+	_, length := runQueue(500*time.Millisecond, 2*time.Second, func(time.Duration) int { return 10 })
+	if length > 2500 {
+		t.Errorf("%d items of 1 ms are queued with a timeout of 2 s, expected at most 2500", length)
+	}
+}
+
 // The callers that arrive until the next advice all follow the last one.
 func TestBacklogAcceptsTheArrivalsThatFollowItsAdvice(t *testing.T) {
 	const timeout, arrivalsPerItem = 2 * time.Second, 10
