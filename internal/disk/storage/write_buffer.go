@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"time"
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
@@ -12,6 +13,8 @@ const (
 	// bufferHeadroomBytes is address space for the log entry that takes a buffer past its bound.
 	bufferHeadroomBytes = 8 << 20
 	slotOffsetMask      = 1<<32 - 1
+	// Above fastWriteRate, in bytes a second, writes would reach a huge page before its delayed population.
+	fastWriteRate = 8 << 20
 )
 
 // writeBuffer holds the latest write to each key since a checkpoint began. It has a hash index
@@ -29,6 +32,9 @@ type writeBuffer struct {
 	capacityBytes int
 	// populatedBytes and populatedSlotCount are the parts of the regions that have been made resident.
 	populatedBytes, populatedSlotCount int
+	// lastUsedBytes was the size of the records when populatedBytes grew at lastPopulateTime.
+	lastUsedBytes    int
+	lastPopulateTime time.Time
 	// records and slots start in these regions, and move to the Go heap if they outgrow them.
 	recordRegion region[byte]
 	slotRegion   region[uint64]
@@ -55,10 +61,16 @@ func (b *writeBuffer) beginPopulate(usedBytes int) {
 		b.slotRegion.beginPopulate(b.populatedSlotCount, slotCount, maxPopulateDelay)
 		b.populatedSlotCount = slotCount
 	}
-	if end := min((usedBytes/hugePageBytes+2)*hugePageBytes, b.capacityBytes); b.populatedBytes < end {
-		b.recordRegion.beginPopulate(b.populatedBytes, end, maxPopulateDelay)
-		b.populatedBytes = end
+	end := min((usedBytes/hugePageBytes+2)*hugePageBytes, b.capacityBytes)
+	if b.populatedBytes >= end {
+		return
 	}
+	start, maxDelay := b.populatedBytes, maxPopulateDelay
+	if float64(usedBytes-b.lastUsedBytes) > fastWriteRate*time.Since(b.lastPopulateTime).Seconds() {
+		start, end, maxDelay = min(usedBytes, start), min(end+2*hugePageBytes, b.capacityBytes), 0
+	}
+	b.recordRegion.beginPopulate(start, end, maxDelay)
+	b.populatedBytes, b.lastUsedBytes, b.lastPopulateTime = end, usedBytes, time.Now()
 }
 
 func (b *writeBuffer) getMemoryBytes() int {

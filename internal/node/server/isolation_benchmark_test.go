@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -92,7 +93,10 @@ func sendWithoutLimit(ctx context.Context, c *isolationCluster, byteCount *atomi
 
 // writeLargeTransactions commits 2 MiB at a time to shardCount shards, through store or else HTTP.
 func writeLargeTransactions(ctx context.Context, c *isolationCluster, store *client.Client, shardCount int, byteCount *atomic.Int64) {
-	value := strings.Repeat("x", kv.MaxValueBytes-kv.MaxKeyBytes)
+	// The log would compress a repeated text.
+	randomBytes := make([]byte, (kv.MaxValueBytes-kv.MaxKeyBytes)/2)
+	rand.Read(randomBytes)
+	value := hex.EncodeToString(randomBytes)
 	runConcurrently(largeWriterCount, func(writer int) {
 		var operations []kv.Operation
 		var texts []string
