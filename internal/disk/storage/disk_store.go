@@ -148,8 +148,11 @@ func (s *DiskStore) Poll() {
 		s.pollWarmup()
 	}
 	s.pollViews()
-	s.outcomeGets.runCompletions()
-	s.gets.runCompletions()
+	// During an installation a lookup may have read the snapshot's rows, which are not current yet.
+	if s.install == nil {
+		s.outcomeGets.runCompletions()
+		s.gets.runCompletions()
+	}
 	s.scans.runCompletions()
 	s.chunks.runCompletions()
 }
