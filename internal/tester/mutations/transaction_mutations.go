@@ -59,7 +59,7 @@ var transactionMutations = []mutation{
 	{
 		name: "participant-never-asks", promise: 3, path: "internal/core/txn/participant.go",
 		original:    "if p.peers.isResendDue(coordinator, b.queryTime) {",
-		replacement: "if false {",
+		replacement: "if coordinator == nil {",
 	},
 	{
 		name: "record-only-commits", promise: 3, path: "internal/core/txn/write.go",
