@@ -95,3 +95,12 @@ after 1.2 s and elected after 1.5 s. Replay and the warm-ups of the leaders that
 At full size, single runs beside other jobs were worse than the scaled ones: see `docs/performance.md`. In the worst, with empty disks on 32 cores, 23 of 30 seconds missed
 95% or 250 ms, and the p99 was already 200 ms before the return. Its cause was not isolated. Before these changes, a quieter machine had given 97 to 99% and
 68 to 200 ms in six of seven runs, so the gain at full size is not shown.
+
+## On a quiet machine
+
+The same code met both targets in all six cases on a machine that ran nothing else: at least 98.8% and at most 151 ms. So the misses above came from
+the shared machine, and nothing was changed.
+
+There, two more runs with empty disks on 20 cores had worst seconds of 86% and 67%. In the second I sampled commits, run queue, steal time and disk every 20 ms. Its
+8 s above 700 ms coincided with 2 to 4.5 cores of steal time, and a run queue of about 140. The returning nodes took an estimated 15% of the CPU time, of which 6% were page faults.
+Pausing their warm-up while the scheduling delay is high might shorten such a phase; it was not tried.

@@ -125,8 +125,35 @@ Eight slow uploads sometimes did not keep the large pool full. With three instru
 evictions after 0 bytes, during allocations of 0.2 to 2.2 s. The client's timeout ran while the node allocated its buffer. It now stops meanwhile, and 15 of 15
 runs passed. A node that gets no CPU time for 500 ms while its pool is full can still evict an upload, which is then refused.
 
+## A stream without limit
+
+Its share of the memory pool let one stream have 30,000 requests in progress. To a leader that is ordinary load, whose latency target is hundreds of
+milliseconds. The server now also limits a stream's recent unanswered requests, by the shard count. Three virtual machines of 8 cores, two shards:
+
+| Window for each shard | Others' p50 ms, normally 2 to 8 | Their p99 ms | The stream's results, MiB/s | Purchases/s of a stream alone, 100 in a message |
+|---|---|---|---|---|
+| None | 76 to 96 | 207 to 519 | 14 to 15 | 74,000 to 97,000 |
+| 1,024 | 8 to 16 | 19 to 35 | 5 to 7 | 69,000 to 96,000 |
+| 256 | 4 to 7 | 9 to 15 | 3 to 4 | 40,000 to 57,000 |
+| 256, emptied at most every 10 ms (chosen; other machines) | 3 to 11 | 6 to 28 | 4 to 7 | 10 to 35% below no window |
+
+The first versions emptied the window only after 20 ms without room. A stream with a steady latency of 30 ms never waits that long, so 48 shards would have been
+limited to 410,000 a second. Emptying it by age guarantees 25,600 a second for each shard at any latency, also beside a stopped shard. For the same reason it does not help where a shard carries less.
+
+A window that follows the latency was not built: under load a disk-bound cluster takes three times its least latency, and a stream that fell behind would stay behind.
+
+## Page faults of the write buffer
+
+A log of all steps above 1.2 ms showed 12 applications of 8 to 9 ms in 5 s of large writes, on all three replicas. The buffer's next huge page is populated after a
+random delay of up to 400 ms, and 20 MiB/s reach it sooner. Above 8 MiB/s it is now populated at once, and further ahead. In four alternating pairs, the p99 beside eight SDK
+writers fell from 14.8, 10.2, 9.2 and 14.7 ms to 7.7, 10.4, 7.0 and 7.0. HTTP writers and the import did not change beyond their noise.
+
 ## What still misses
 
 The goal is a p99 within twice the normal one, which here is 3 to 4 ms through the SDK. A 4 MiB answer is still copied five times in two
 iterations, about 8 ms in all, and several times that when the memory is new. So the first second of large reads or uploads has a p99 of 15 to 60 ms, and
 the later ones are near the limit. Sending one answer in parts would need a change of the client protocol, and was not tried.
+
+The other long steps in that log are 2 ms to copy and hash a 2 MiB request and 2 ms to start it. Input buffers of stalled uploads take 3 to 28 ms to grow, by copying into
+new memory; a list of fixed chunks would not. A `Client` that is shared with eight large writers delays its purchases by 110 to 250 ms in their first second,
+probably while its loop copies their 16 MiB several times.

@@ -135,3 +135,37 @@ nodes. My explanation is that the kernel balances by weight, and so leaves a nod
 
 The value now follows the nodes for each core: 10 on 32 cores, and still 19 on 8 and 4. At 5M a second the generator then fell 0.75 to 1.9 s behind
 in three runs, against 0.6 s in one run at 19.
+
+## The worst runs
+
+The means met 80% of the peak, but single runs had 53% and 71%, and at 5M a second the generator fell behind. I traced the client's
+window, its refusals by cause and the leaders' limits four times a second. A fixed loop, timed beside each run, gave the machine's speed.
+
+**Most of the spread is not the load.** Six equal surges of twice the peak on 8 cores, in six runs, had a lowest surge of 90, 60, 64, 67, 68 and 80% of
+their best. On 4 cores, the loop took 2.6 to 6.0 ms, and goodput fell from 45,800 to 19,900 a second between those extremes. The limit follows a fixed latency,
+so a slower machine also has smaller batches. The surge from second 45 was low on 4 cores whether it offered four or ten times the peak.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| On 32 cores, 700,000 commits were built and then dropped in the first second of refusals | The SDK's gate accepted a wait of half the timeout, and its queue dropped commits after a third. The gate also stayed open for as long as its loop did not run, up to 1 s. | The gate uses a third, and counts the commits since its last update. The lag at 5M a second fell from 1.2 and 1.4 s to 0.76 and 0.78 s. Goodput on 8 cores did not change measurably. |
+| 195,000 unknown outcomes after a surge of 2 s | Retries with milliseconds left expired at once. So the window was never busy, and the gate ignored the latency. | While it refuses, the gate requires twice the last response's latency, less that response's age. The only rerun, on a host that withheld a third of the CPU time, had 47,000. |
+| An election at the start of a surge on 4 cores, while the follower's delay was 17 ms | Probably nice 19: a leader that shares a core with the generator gets 1.5% of it. | At most nice 12. See below. |
+| 300,000 commits were queued before the first refusal on 8 cores | A queue refused early only at a wait of two timeouts, or four times the final bound. | The bound falls with the time for which the queue has been busy. In six alternating pairs of runs, the median lag fell from 490 to 370 ms; the first 3 s committed no more. |
+
+The nice value was switched every 4 s within 100 s of overload, which removes the machine's drift. Means of six runs each, on 5.6M rows:
+
+| Nice value | 19 | 15 | 11 | 8 |
+|---|--:|--:|--:|--:|
+| Commits/s on 8 cores | 106,800 | 111,600 | 116,300 | 120,600 |
+| On 4 cores | 57,300 | 60,100 | 62,600 | 64,800 |
+
+At the start of a tenfold surge the generator then fell behind by up to 0.45 s with 13, 1.0 s with 10 and 2.3 s with 7, so 12 is a compromise.
+
+### What did not work
+
+- **A window that shrinks from its recent peak use** instead of its current use. The window swings between half and twice the leader's limit, and I
+  expected that to starve the leader. Switching every 6 s within a run showed no gain. Neither did marks at half of the target.
+- **A target 25% higher** gained 16% in three such runs on 8 cores, and nothing in the next three. The cycle of 24 s may have been in phase with the checkpoints.
+
+Not tried: the limit halves in the first second of a surge, while the generator takes three of eight cores, and needs 3 s to recover. A trace of that second on 32 cores has the
+workers waiting for the SDK loops' mutexes for half of their time.

@@ -23,7 +23,7 @@ const (
 	// advisedWait replaces it in GetAdvice. Half of the difference is for the arrivals that follow one advice,
 	// and the rest for those that are on their way when it is given.
 	advisedWait = 100 * time.Millisecond
-	// While arrivals are refused, an item is useful only if it waits for at most 1/WaitsPerTimeout of its timeout.
+	// WaitsPerTimeout is the least ratio of an item's timeout to its wait while arrivals are refused.
 	WaitsPerTimeout = 3
 )
 
@@ -36,8 +36,8 @@ const (
 // Backlog decides which arrivals a FIFO queue accepts. The zero value is an empty queue.
 //
 // A queue's length cannot tell a burst, which must be served, from overload, which must be refused.
-// So it accepts everything until it has been busy for a third of the arrival's timeout. After that it
-// refuses an arrival that would wait for more than half of its timeout at the measured service rate.
+// So it refuses an arrival that would wait for more than half of its timeout at the measured service rate,
+// once it has been busy for a third of that timeout. A longer wait is refused sooner in proportion.
 type Backlog struct {
 	count int
 	// busyStart is when the queue was last empty.
@@ -148,7 +148,7 @@ func (b *Backlog) getMinTimeout(now time.Duration) time.Duration {
 	case !b.IsRefusing(now) && now-b.busyStart < rateInterval:
 		return min(2*wait, 3*(now-b.busyStart))
 	case !b.IsRefusing(now) && b.rate > 0:
-		// The rate may still be rising with the limits, so the two conditions of the rule meet at their geometric mean.
+		// The rate may still be rising with the limits, so the result is the geometric mean of both conditions.
 		busyTime := now - b.busyStart
 		return min(2*wait, earlyRefusalFactor*busyTime, time.Duration(math.Sqrt(float64(2*wait)*float64(3*busyTime))))
 	case !b.IsRefusing(now):

@@ -16,7 +16,8 @@ const (
 )
 
 // streamWindow keeps the backlog of a stream that sends without limit in its client. One goroutine starts
-// the requests, and another finishes them.
+// the requests, and another finishes them. The receive buffer of a waiting stream is not reserved: it is
+// smaller than three times the reservation of a full window.
 type streamWindow struct {
 	// changed has a value if itemCount has decreased since the last receive.
 	changed chan struct{}
