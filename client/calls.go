@@ -65,7 +65,7 @@ func (c *Client) GetBounds(ctx context.Context, keys ...string) ([]kv.Bounds, er
 }
 
 // Scan returns one page of committed rows. A scan includes every commit acknowledged before it
-// began, but is not a snapshot. A prefix with a complete {tag} reads one shard, any other all shards.
+// began, but is not a snapshot; see OpenSnapshot. A prefix with a complete {tag} reads one shard, any other all shards.
 func (c *Client) Scan(ctx context.Context, request ScanRequest) (ScanPage, error) {
 	if err := request.Validate(); err != nil {
 		return ScanPage{}, err

@@ -89,8 +89,10 @@ func TestRoleLimitsRequestsOnBinaryPort(t *testing.T) {
 	requests := []wire.Request{
 		{ID: 1, Method: wire.MethodBounds, Keys: []string{"key"}},
 		{ID: 2, Method: wire.MethodCommit, TransactionID: "id", Operations: []kv.Operation{kv.Delete("key")}},
-		{ID: 3, Method: wire.MethodCutArm},
+		{ID: 3, Method: wire.MethodCutClose, CutTimestamp: 1 << 32},
+		{ID: 4, Method: wire.MethodCutClose, CutTimestamp: 1<<32 | wire.ReaderCutFlag},
 	}
+	requiredRoles := map[uint64]wire.Role{1: wire.RoleRead, 2: wire.RoleWrite, 3: wire.RoleAdmin, 4: wire.RoleRead}
 	for role, tokenName := range map[wire.Role]string{wire.RoleRead: "read", wire.RoleWrite: "write", wire.RoleAdmin: "admin"} {
 		token, err := os.ReadFile(config.CredentialsDirectory + "/" + tokenName + ".token")
 		requireSuccess(t, err)
@@ -111,7 +113,7 @@ func TestRoleLimitsRequestsOnBinaryPort(t *testing.T) {
 		connection.Close()
 		for _, request := range requests {
 			code, found := codes[request.ID]
-			if expectsDenial := role < request.Method.GetRequiredRole(); !found || (code == wire.CodeDenied) != expectsDenial {
+			if expectsDenial := role < requiredRoles[request.ID]; !found || (code == wire.CodeDenied) != expectsDenial {
 				t.Errorf("%s token, method %d: code %d (answered: %v), expected denial: %v", tokenName, request.Method, code, found, expectsDenial)
 			}
 		}

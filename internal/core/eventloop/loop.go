@@ -172,19 +172,23 @@ func (l *Loop) authorizeRequest(client wire.Address, payload []byte) bool {
 	if len(payload) < 2 || wire.Kind(payload[0]) != wire.KindRequest {
 		return false
 	}
-	method := wire.Method(payload[1])
-	if l.transport.GetRole(client) >= method.GetRequiredRole() {
-		if method == wire.MethodCutCapture && l.onCutCapture != nil {
-			l.onCutCapture(client)
-		}
+	method, role := wire.Method(payload[1]), l.transport.GetRole(client)
+	if role >= method.GetRequiredRole() && method != wire.MethodCutCapture {
 		return true
 	}
 	var request wire.Request
-	if request.Decode(payload) == nil {
+	if request.Decode(payload) != nil {
+		return false
+	}
+	if role < request.GetRequiredRole() {
 		response := wire.Response{Method: request.Method, ID: request.ID, Code: wire.CodeDenied, Leader: wire.NoLeader}
 		l.transport.Send(client, response.Append(nil))
+		return false
 	}
-	return false
+	if method == wire.MethodCutCapture && !wire.IsReaderCut(request.CutTimestamp) && l.onCutCapture != nil {
+		l.onCutCapture(client)
+	}
+	return true
 }
 
 // Advance does all pending work. Its error is that of Log.Poll, after which the loop cannot continue.

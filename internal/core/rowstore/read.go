@@ -40,9 +40,12 @@ type Scanner interface {
 }
 
 // View is the rows of a store at one moment. It keeps their memory and files until Close, which
-// does not affect the scans that have begun.
+// does not affect the reads that have begun.
 type View interface {
 	Scanner
+	// BeginRead starts to read keys, which it retains. Store.Poll calls onDone with their values in order,
+	// nil for an absent row. The result ends before a value that would take its size above byteLimit.
+	BeginRead(keys []string, byteLimit int, onDone func(values [][]byte))
 	Close()
 }
 

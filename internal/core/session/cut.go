@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -17,6 +18,8 @@ const (
 	cutDistance = 1 << 32
 	// cutJitter keeps the cuts of concurrent clients apart.
 	cutJitter = 1 << 30
+	// A reader's cut has these instead, because it spends the shards' budget for client timestamps.
+	readerCutDistance, readerCutJitter = 1 << 23, 1 << 22
 	// A shard holds answers for holdRoundCount times the duration of one round, and at least minHoldTimeout.
 	holdRoundCount = 3
 	minHoldTimeout = 100 * time.Millisecond
@@ -35,40 +38,52 @@ type Cut struct {
 	Timestamp uint64
 	session   *Session
 	shards    []cutShard
+	// owner is set for a reader's cut, whose timestamp another reader may choose too.
+	owner lock.Owner
 }
 
 type cutShard struct {
 	nextKey   string
 	renewTime time.Duration
-	// silentReplicas has a bit for each replica whose last page timed out.
-	silentReplicas uint8
 }
 
 // OpenCut makes one attempt at a cut. It ends with a *RefusedError if a shard changes its leader or
 // is slow during that attempt. Each of failedAttemptCount earlier failures lengthens the hold.
 func (s *Session) OpenCut(options Options, failedAttemptCount int, done func(*Cut, error)) {
-	scope, startTime := s.newScope(options), s.config.Clock()
-	cut := &Cut{session: s, shards: make([]cutShard, len(s.routes))}
+	s.attemptCut(s.newScope(options), false, failedAttemptCount, done)
+}
+
+func (s *Session) attemptCut(scope callScope, isReaderCut bool, failedAttemptCount int, done func(*Cut, error)) {
+	cut, startTime := &Cut{session: s, shards: make([]cutShard, len(s.routes))}, s.config.Clock()
 	s.callAllShards(scope, wire.Request{Method: wire.MethodCutArm}, func(highestClock uint64, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		cut.Timestamp = (highestClock + cutDistance + s.random.Uint64N(cutJitter)) &^ (wire.SnapshotAlignment - 1)
+		const lowBits = wire.ReaderCutFlag | (wire.SnapshotAlignment - 1)
+		if isReaderCut {
+			cut.Timestamp = (highestClock+readerCutDistance+s.random.Uint64N(readerCutJitter))&^lowBits | wire.ReaderCutFlag
+			cut.owner = s.newOwner()
+		} else {
+			cut.Timestamp = (highestClock + cutDistance + s.random.Uint64N(cutJitter)) &^ lowBits
+		}
 		holdTimeout := max(holdRoundCount*(s.config.Clock()-startTime), minHoldTimeout) * time.Duration(1+failedAttemptCount)
-		request := wire.Request{CutTimestamp: cut.Timestamp, HoldTimeout: holdTimeout}
+		request := wire.Request{CutTimestamp: cut.Timestamp, HoldTimeout: holdTimeout, Owner: cut.owner}
 		cut.runRounds(scope, request, []wire.Method{wire.MethodCutArm, wire.MethodCutAdvance, wire.MethodCutCapture}, done)
 	})
 }
 
 // runRounds sends each method to all shards once all have confirmed the one before it.
 func (c *Cut) runRounds(scope callScope, request wire.Request, methods []wire.Method, done func(*Cut, error)) {
-	request.Method = methods[0]
+	if request.Method = methods[0]; request.Method == wire.MethodCutAdvance && wire.IsReaderCut(c.Timestamp) {
+		request.MinTimestamp = c.Timestamp
+	}
 	c.session.callAllShards(scope, request, func(_ uint64, err error) {
 		switch {
 		case err != nil:
 			c.Close(func() { done(nil, err) })
 		case len(methods) > 1:
+			request.MinTimestamp = 0
 			c.runRounds(scope, request, methods[1:], done)
 		default:
 			done(c, nil)
@@ -98,7 +113,7 @@ func (s *Session) callAllShards(scope callScope, request wire.Request, done func
 
 // Close lets all shards discard the cut.
 func (c *Cut) Close(done func()) {
-	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: c.Timestamp}
+	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: c.Timestamp, Owner: c.owner}
 	c.session.callAllShards(c.session.newScope(Options{Timeout: closeTimeout}), request, func(uint64, error) { done() })
 }
 
@@ -114,24 +129,32 @@ func (c *Cut) ReadPage(options Options, shard keyspace.ShardID, rowLimit int, do
 	s, state := c.session, &c.shards[shard]
 	if now := s.config.Clock(); now >= state.renewTime {
 		state.renewTime = now + renewInterval
-		s.startExchange(exchangeConfig{callScope: s.newScope(Options{Timeout: renewInterval}), shard: shard, handler: handlerFunc(func(int, *wire.Response, bool) {})},
-			&wire.Request{Method: wire.MethodCutRenew, CutTimestamp: c.Timestamp})
+		s.renewCut(shard, c.Timestamp)
 	}
-	call := &cutPageCall{
-		session: s, scope: s.newScope(options), shard: shard, state: state, replicaTimeout: firstPageTimeout, done: done,
-		request: wire.Request{Method: wire.MethodCutScan, CutTimestamp: c.Timestamp, StartKey: state.nextKey, Limit: rowLimit},
-	}
-	call.startRound(0)
+	request := wire.Request{Method: wire.MethodCutScan, CutTimestamp: c.Timestamp, StartKey: state.nextKey, Limit: rowLimit}
+	s.callReplicas(s.newScope(options), shard, request, func(response *wire.Response) {
+		if err := getError(response); err != nil {
+			done(CutPage{}, fmt.Errorf("shard %d: %w", shard, err))
+			return
+		}
+		state.nextKey = response.NextKey
+		done(CutPage{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != ""}, nil)
+	})
 }
 
-// cutPageCall asks the replicas of a shard in turn for one page.
-type cutPageCall struct {
+// renewCut does not wait for the response.
+func (s *Session) renewCut(shard keyspace.ShardID, timestamp uint64) {
+	s.startExchange(exchangeConfig{callScope: s.newScope(Options{Timeout: renewInterval}), shard: shard, handler: handlerFunc(func(int, *wire.Response, bool) {})},
+		&wire.Request{Method: wire.MethodCutRenew, CutTimestamp: timestamp})
+}
+
+// replicaCall asks the replicas of a shard in turn for rows of a cut.
+type replicaCall struct {
 	session *Session
 	scope   callScope
-	shard   keyspace.ShardID
-	state   *cutShard
+	route   *route
 	request wire.Request
-	done    func(CutPage, error)
+	done    func(*wire.Response)
 
 	// replicas are yet to answer in this round, and missingCount have answered that they lack the cut.
 	replicas       []int
@@ -139,40 +162,47 @@ type cutPageCall struct {
 	replicaTimeout time.Duration
 }
 
+// callReplicas passes done the last response, which has kv.RefusalConflict only if no replica has the cut.
+func (s *Session) callReplicas(scope callScope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
+	call := &replicaCall{session: s, scope: scope, route: &s.routes[shard], request: request, replicaTimeout: firstPageTimeout, done: done}
+	call.startRound(0)
+}
+
 // startRound orders the replicas: followers before the leader, which has other work, and silent ones last.
-func (c *cutPageCall) startRound(startTime time.Duration) {
-	leader := c.session.routes[c.shard].leader
+func (c *replicaCall) startRound(startTime time.Duration) {
 	c.replicas, c.missingCount = nil, 0
 	for offset := range keyspace.ReplicaCount {
-		c.replicas = append(c.replicas, (leader+1+offset)%keyspace.ReplicaCount)
+		c.replicas = append(c.replicas, (c.route.leader+1+offset)%keyspace.ReplicaCount)
 	}
-	slices.SortStableFunc(c.replicas, func(a, b int) int { return cmp.Compare(c.state.silentReplicas>>a&1, c.state.silentReplicas>>b&1) })
+	slices.SortStableFunc(c.replicas, func(a, b int) int { return cmp.Compare(c.route.silentReplicas>>a&1, c.route.silentReplicas>>b&1) })
 	c.askReplica(startTime)
 }
 
-func (c *cutPageCall) askReplica(startTime time.Duration) {
+func (c *replicaCall) askReplica(startTime time.Duration) {
 	scope := c.scope
 	scope.deadline = min(scope.deadline, max(startTime, c.session.config.Clock())+c.replicaTimeout)
-	c.session.startExchange(exchangeConfig{callScope: scope, shard: c.shard, handler: c, startTime: startTime, isDirect: true, groupIndex: int32(c.replicas[0])}, &c.request)
+	c.session.startExchange(exchangeConfig{callScope: scope, shard: c.route.shard, handler: c, startTime: startTime, isDirect: true, groupIndex: int32(c.replicas[0])}, &c.request)
 }
 
-func (c *cutPageCall) handleResponse(replica int, response *wire.Response, _ bool) {
-	err, now := getError(response), c.session.config.Clock()
+func (c *replicaCall) handleResponse(replica int, response *wire.Response, _ bool) {
+	refusal, now := getRefusal(getError(response)), c.session.config.Clock()
 	c.replicas = c.replicas[1:]
-	c.state.silentReplicas &^= 1 << replica
-	switch getRefusal(err) {
+	c.route.silentReplicas &^= 1 << replica
+	switch refusal {
 	case kv.RefusalConflict:
 		c.missingCount++
 	case kv.RefusalTimeout, kv.RefusalUnavailable:
-		c.state.silentReplicas |= 1 << replica
+		c.route.silentReplicas |= 1 << replica
 	default:
 	}
 	switch {
-	case err == nil:
-		c.state.nextKey = response.NextKey
-		c.done(CutPage{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != ""}, nil)
-	case getRefusal(err) == kv.RefusalNone || c.missingCount == keyspace.ReplicaCount || now >= c.scope.deadline || c.session.isClosed:
-		c.done(CutPage{}, fmt.Errorf("shard %d: %w", c.shard, err))
+	case refusal == kv.RefusalNone || c.missingCount == keyspace.ReplicaCount:
+		c.done(response)
+	case now >= c.scope.deadline || c.session.isClosed:
+		if refusal == kv.RefusalConflict {
+			response.Outcome.Refusal = kv.RefusalUnavailable
+		}
+		c.done(response)
 	case len(c.replicas) > 0:
 		c.askReplica(0)
 	default:

@@ -62,6 +62,8 @@ func getError(response *wire.Response) error {
 		return new(newRefusedError(&response.Outcome))
 	case wire.CodeMismatch:
 		return &MismatchError{Outcome: response.Outcome}
+	case wire.CodeCutClosed:
+		return ErrSnapshotExpired
 	case wire.CodeDenied:
 		return fmt.Errorf("%w: %s", ErrDenied, cmp.Or(response.Message, "the token's role is too low for this method"))
 	case wire.CodeInvalid:

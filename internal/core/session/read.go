@@ -31,6 +31,10 @@ type readCall struct {
 // Otherwise it fetches, validates, and repeats both after a conflict. A read of a hot key with
 // undecided deltas joins a snapshot instead. The caller must not modify keys before done runs.
 func (s *Session) Read(options Options, keys []string, done ReadCallback) {
+	if options.snapshotTimestamp != 0 {
+		s.readSnapshot(s.newScope(options), options.snapshotTimestamp, keys, done)
+		return
+	}
 	call := &readCall{session: s, scope: s.newScope(options), keys: keys, done: done}
 	call.startAttempt()
 }

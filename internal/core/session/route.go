@@ -28,6 +28,9 @@ const (
 // route tracks the leader and the exchanges of one shard. Requests go only to a replica that has
 // answered a probe as the leader, so that a commit to a stopped shard is refused, not unknown.
 type route struct {
+	// silentReplicas has a bit for each replica whose last read of a cut timed out.
+	silentReplicas uint8
+
 	shard keyspace.ShardID
 	// leader and term come from the latest probe answered by a serving leader. All of inFlight was
 	// sent to that leader in that term. Before the first answer, leader is the preferred one.

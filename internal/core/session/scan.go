@@ -80,14 +80,18 @@ func (s *Session) scanShards(options Options, firstShard keyspace.ShardID, shard
 	// Keys hash evenly, so twice the mean row count per shard, plus 8, nearly always fills the page.
 	shardLimit := min(call.limit, 2*call.limit/shardCount+8)
 	call.session, call.scope = s, s.newScope(options)
-	call.request = wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, Limit: shardLimit}
+	call.request = wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, Limit: shardLimit, CutTimestamp: options.snapshotTimestamp}
 	for offset := range keyspace.ShardID(shardCount) {
 		call.requestPage(firstShard+offset, request.StartAfter+"\x00")
 	}
 }
 
 func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string) {
-	c.request.StartKey = startKey
+	if c.request.StartKey = startKey; c.request.CutTimestamp != 0 {
+		c.request.Method = wire.MethodCutScan
+		c.session.callSnapshot(c.scope, shard, c.request, func(response *wire.Response) { c.handleResponse(int(shard), response, false) })
+		return
+	}
 	c.session.startExchange(exchangeConfig{callScope: c.scope, shard: shard, groupIndex: int32(shard), handler: c}, &c.request)
 }
 

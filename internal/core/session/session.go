@@ -66,6 +66,8 @@ type Options struct {
 	// with a final status or kv.StatusUnknown, never with kv.StatusRefused.
 	WasUnknown bool
 
+	// snapshotTimestamp, unless it is 0, makes a read or scan use that snapshot. See AtSnapshot.
+	snapshotTimestamp uint64
 	// queueDelay is the time that the call has waited before it reached the session.
 	queueDelay time.Duration
 }
@@ -92,6 +94,7 @@ type Session struct {
 	exchanges     exchangeTable
 	snapshots     snapshotScheduler
 	reporter      callReporter
+	cutRenewals   []cutRenewal
 	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
 	queuedBytes, bulkBytes int
 	retryBudget            int

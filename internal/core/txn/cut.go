@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxCutCount limits the cuts that are armed or open on a shard.
+	// maxCutCount limits the backups that are armed or open on a shard, and separately the readers' cuts.
 	maxCutCount = 4
 	// armedCutTimeout limits the time from arming to capture, and openCutTimeout that between renewals.
 	armedCutTimeout = 10 * time.Second
@@ -51,13 +51,15 @@ type cutTable struct {
 
 	armedCuts []*armedCut
 	// openCuts have an open record and no close record, once all batches are applied.
-	openCuts []openCut
+	openCuts     []openCut
+	readerBudget readerCutBudget
 }
 
 // armedCut preserves the rows that change above its timestamp, until the transactions at or below
 // it have all been applied. It exists only in this leader's memory.
 type armedCut struct {
 	timestamp   uint64
+	owner       lock.Owner
 	deadline    time.Duration
 	holdTimeout time.Duration
 	// holdDeadline is never until an answer is held for this cut.
@@ -92,12 +94,30 @@ func (l *cutLoad) HandleLoaded() { l.isDone = true }
 
 type openCut struct {
 	timestamp uint64
-	deadline  time.Duration
+	// owner is zero after a change of leader.
+	owner lock.Owner
+	// A renewal moves deadline, but not past finalDeadline.
+	deadline, finalDeadline time.Duration
+}
+
+func (t *cutTable) addOpenCut(timestamp uint64, owner lock.Owner) {
+	cut := openCut{timestamp: timestamp, owner: owner, finalDeadline: never}
+	if wire.IsReaderCut(timestamp) {
+		cut.finalDeadline = t.now + kv.MaxSnapshotAge
+	}
+	cut.renewDeadline(t.now)
+	t.openCuts = append(t.openCuts, cut)
+}
+
+func (c *openCut) renewDeadline(now time.Duration) {
+	if c.deadline = now + openCutTimeout; wire.IsReaderCut(c.timestamp) {
+		c.deadline = min(now+readerCutTimeout, c.finalDeadline)
+	}
 }
 
 func (t *cutTable) restoreOpenCuts(timestamps []uint64) {
 	for _, timestamp := range timestamps {
-		t.openCuts = append(t.openCuts, openCut{timestamp, t.now + openCutTimeout})
+		t.addOpenCut(timestamp, lock.Owner{})
 	}
 }
 
@@ -119,28 +139,47 @@ func (t *cutTable) confirmRequest(replyTo replyAddress) {
 }
 
 func (t *cutTable) handleArm(request *clientRequest) {
-	switch timestamp := request.CutTimestamp; {
-	case timestamp == 0 || t.findArmedCut(timestamp) != nil:
+	timestamp := request.CutTimestamp
+	switch armed := t.findArmedCut(timestamp); {
+	case timestamp == 0 || armed != nil && armed.owner == request.Owner:
 	case timestamp > maxCutTimestamp || timestamp%wire.SnapshotAlignment != 0:
 		t.sendInvalid(request.replyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.SnapshotAlignment, maxCutTimestamp))
 		return
 	case t.log.formatVersion < format.Version2:
-		t.sendInvalid(request.replyTo, t.log.newFormatError("a backup", format.Version2))
+		t.sendInvalid(request.replyTo, t.log.newFormatError("a backup or snapshot", format.Version2))
 		return
 	case t.participant.coordinator.recoveries.isRecovering():
 		t.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
 		return
-	case timestamp <= t.log.clock:
+	case timestamp <= t.log.clock || armed != nil:
 		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 		return
-	case len(t.armedCuts)+len(t.openCuts) >= maxCutCount:
+	case t.countCuts(wire.IsReaderCut(timestamp)) >= maxCutCount:
 		t.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
+		return
+	case wire.IsReaderCut(timestamp):
+		t.armReaderCut(request)
 		return
 	default:
 		t.armCut(request)
 		return
 	}
 	t.confirmRequest(request.replyTo)
+}
+
+// countCuts returns the number of armed and open cuts of one kind.
+func (t *cutTable) countCuts(isReaderCut bool) (count int) {
+	for _, cut := range t.armedCuts {
+		if wire.IsReaderCut(cut.timestamp) == isReaderCut {
+			count++
+		}
+	}
+	for _, cut := range t.openCuts {
+		if wire.IsReaderCut(cut.timestamp) == isReaderCut {
+			count++
+		}
+	}
+	return count
 }
 
 // armCut makes every transaction load the rows that it overwrites, which the cut may have to preserve.
@@ -152,7 +191,7 @@ func (t *cutTable) armCut(request *clientRequest) {
 		t.locks.BeginLoads(&load.locks)
 	}
 	t.armedCuts = append(t.armedCuts, &armedCut{
-		timestamp: request.CutTimestamp, deadline: t.now + armedCutTimeout, preserved: map[string][]byte{},
+		timestamp: request.CutTimestamp, owner: request.Owner, deadline: t.now + armedCutTimeout, preserved: map[string][]byte{},
 		holdTimeout: min(request.HoldTimeout, maxHoldTimeout), holdDeadline: never, load: load, replyTo: request.replyTo,
 	})
 	t.updateHooks()
@@ -165,8 +204,9 @@ func (t *cutTable) endLoad(cut *armedCut) {
 	}
 }
 
+// handleAdvance leaves a reader's advance to its MinTimestamp, which the hintLimiter bounds.
 func (t *cutTable) handleAdvance(request *clientRequest) {
-	if t.findArmedCut(request.CutTimestamp) == nil {
+	if t.findArmedCut(request.CutTimestamp) == nil || wire.IsReaderCut(request.CutTimestamp) && t.log.clock < request.CutTimestamp {
 		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 		return
 	}
@@ -180,6 +220,7 @@ func (t *cutTable) handleCapture(request *clientRequest) {
 	switch cut := t.findArmedCut(request.CutTimestamp); {
 	case cut != nil && t.log.clock >= cut.timestamp:
 		t.endLoad(cut)
+		t.chargeHold(cut)
 		cut.isReleased, cut.replyTo = true, request.replyTo
 		cut.writers = t.participant.listWriters(func(b *branch) bool { return b.voteTimestamp <= cut.timestamp })
 		cut.writers = append(cut.writers, t.participant.coordinator.listIntentWriters(cut.timestamp)...)
@@ -193,16 +234,17 @@ func (t *cutTable) handleCapture(request *clientRequest) {
 
 func (t *cutTable) handleRenew(request *clientRequest) {
 	if index := t.findOpenCut(request.CutTimestamp); index >= 0 {
-		t.openCuts[index].deadline = t.now + openCutTimeout
+		t.openCuts[index].renewDeadline(t.now)
 	}
 	t.sendResponse(request.replyTo, &wire.Response{})
 }
 
 func (t *cutTable) handleClose(request *clientRequest) {
-	if cut := t.findArmedCut(request.CutTimestamp); cut != nil {
+	mayClose := func(owner lock.Owner) bool { return request.Owner == lock.Owner{} || request.Owner == owner }
+	if cut := t.findArmedCut(request.CutTimestamp); cut != nil && mayClose(cut.owner) {
 		t.abandonCut(cut, kv.RefusalConflict)
 	}
-	if index := t.findOpenCut(request.CutTimestamp); index >= 0 {
+	if index := t.findOpenCut(request.CutTimestamp); index >= 0 && mayClose(t.openCuts[index].owner) {
 		t.closeCut(index)
 	}
 	t.sendResponse(request.replyTo, &wire.Response{})
@@ -218,6 +260,7 @@ func (t *cutTable) abandonCut(cut *armedCut, reason kv.RefusalReason) {
 		t.sendRefusal(cut.replyTo, reason, 0)
 	}
 	t.endLoad(cut)
+	t.chargeHold(cut)
 	t.disarmCut(cut)
 }
 
@@ -302,7 +345,7 @@ func (t *cutTable) captureCut(cut *armedCut) {
 		t.log.sealIfFull()
 	}
 	t.log.addStateRecord(appendCutOpen(t.scratch[:0], cut.timestamp, len(cut.preserved)))
-	t.openCuts = append(t.openCuts, openCut{cut.timestamp, t.now + openCutTimeout})
+	t.addOpenCut(cut.timestamp, cut.owner)
 	t.confirmRequest(cut.replyTo)
 	t.disarmCut(cut)
 }

@@ -23,8 +23,10 @@ type viewTable struct {
 	// pendingRows are the preserved rows of pendingTimestamp, whose open record has yet to be applied.
 	pendingTimestamp uint64
 	pendingRows      []rowstore.Row
-	// pageCount is the number of pages that the store is reading.
-	pageCount int
+	// discardedTimestamp is that of the last reader's cut that a client has closed on this replica.
+	discardedTimestamp uint64
+	// These count the pages and the reads of keys in the store's queue.
+	backupPageCount, readerPageCount, readCount int
 }
 
 // cutView is the store at the cut's open record, corrected by the rows that had changed since the cut.
@@ -46,7 +48,7 @@ func (t *viewTable) openView(timestamp uint64, preservedCount int) {
 	if timestamp != t.pendingTimestamp {
 		t.pendingRows = nil
 	}
-	if len(t.pendingRows) == preservedCount {
+	if len(t.pendingRows) == preservedCount && timestamp != t.discardedTimestamp {
 		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), preserved: t.pendingRows}
 	}
 	t.pendingRows = nil
@@ -66,30 +68,36 @@ func (t *viewTable) closeAllViews() {
 	t.pendingRows = nil
 }
 
-func (t *viewTable) handleScan(request *clientRequest) {
-	view, replyTo := t.views[request.CutTimestamp], request.replyTo
-	switch {
-	case view == nil:
-		t.sendRefusal(replyTo, kv.RefusalConflict, 0)
-	case t.pageCount >= maxReadingPageCount:
-		t.sendRefusal(replyTo, kv.RefusalOverloaded, 0)
-	default:
-		selection := rowstore.Range{StartKey: strings.Clone(request.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Limit, ByteLimit: maxPageBytes}
-		t.pageCount++
-		view.rows.BeginScan(selection, func(page rowstore.Page) {
-			t.pageCount--
-			page = view.rewindPage(selection, page)
-			t.sendResponse(replyTo, &wire.Response{StoredRows: page.Rows, NextKey: page.NextKey})
-		})
+func (t *viewTable) handleScan(request *clientRequest, view *cutView) {
+	replyTo, isReaderCut, pageCount := request.replyTo, wire.IsReaderCut(request.CutTimestamp), &t.backupPageCount
+	selection := rowstore.Range{StartKey: strings.Clone(request.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Limit, ByteLimit: maxPageBytes}
+	if isReaderCut {
+		selection, pageCount = selectClientRows(request), &t.readerPageCount
 	}
+	if *pageCount >= maxReadingPageCount {
+		t.sendRefusal(replyTo, kv.RefusalOverloaded, 0)
+		return
+	}
+	*pageCount++
+	view.rows.BeginScan(selection, func(page rowstore.Page) {
+		*pageCount--
+		if page = view.rewindPage(selection, page); isReaderCut {
+			t.sendResponse(replyTo, newPageResponse(page))
+		} else {
+			t.sendResponse(replyTo, &wire.Response{StoredRows: page.Rows, NextKey: page.NextKey})
+		}
+	})
+}
+
+// findPreserved returns the index of the first preserved row that is not below key.
+func (v *cutView) findPreserved(key string) int {
+	return sort.Search(len(v.preserved), func(index int) bool { return v.preserved[index].Key >= key })
 }
 
 // rewindPage turns a page of the store's view into a page at the cut's timestamp, without system keys.
 func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowstore.Page {
-	findPreserved := func(key string) int {
-		return sort.Search(len(v.preserved), func(index int) bool { return v.preserved[index].Key >= key })
-	}
-	current, preserved := page.Rows, v.preserved[findPreserved(selection.StartKey):findPreserved(cmp.Or(page.NextKey, rowstore.KeyLimit))]
+	endIndex := v.findPreserved(cmp.Or(page.NextKey, selection.EndKey))
+	current, preserved := page.Rows, v.preserved[min(v.findPreserved(selection.StartKey), endIndex):endIndex]
 	result := rowstore.Page{Rows: make([]rowstore.Row, 0, len(current)), NextKey: page.NextKey}
 	for byteCount := 0; len(current)+len(preserved) > 0; {
 		var row rowstore.Row

@@ -71,8 +71,8 @@ func (r *reader) handleRead(request *clientRequest) {
 	}
 }
 
-func (r *reader) rejectOversizedRead(replyTo replyAddress) {
-	r.sendInvalid(replyTo, fmt.Errorf("the values read from shard %d exceed the limit of %d bytes", r.shard, kv.MaxReadBytes))
+func (e *environment) rejectOversizedRead(replyTo replyAddress) {
+	e.sendInvalid(replyTo, fmt.Errorf("the values read from shard %d exceed the limit of %d bytes", e.shard, kv.MaxReadBytes))
 }
 
 func (r *reader) deferRead(request *clientRequest, keys []string) {

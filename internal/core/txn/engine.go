@@ -162,11 +162,14 @@ func (e *Engine) handleRequest(from wire.Address, payload []byte) {
 	if err == nil {
 		err = e.validateRequest(&request.Request)
 	}
+	if err == nil && request.Method == wire.MethodCutClose {
+		e.views.discardReaderView(request)
+	}
 	switch {
 	case err != nil:
 		e.sendInvalid(request.replyTo, err)
-	case request.Method == wire.MethodCutScan:
-		e.views.handleScan(request)
+	case request.Method == wire.MethodCutScan || request.Method == wire.MethodCutRead:
+		e.handleViewRequest(request)
 	case e.leader != nil:
 		e.leader.handleRequest(request)
 		e.leader.locks.DispatchEvents()

@@ -44,7 +44,7 @@ func (l *leader) applyHint(request *clientRequest) bool {
 		return true
 	}
 	l.peers.pingAllLeaders()
-	if request.Method == wire.MethodValidate {
+	if request.Method == wire.MethodValidate || request.Method == wire.MethodCutAdvance {
 		l.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
 	} else {
 		l.sendInvalid(request.replyTo, fmt.Errorf("min_timestamp %d is too far above the clock %d of shard %d, expected a timestamp that this cluster returned",

@@ -145,7 +145,7 @@ func (l *leader) handleRequest(request *clientRequest) {
 		l.cuts.handleClose(request)
 	case wire.MethodFeedList, wire.MethodFeedRead, wire.MethodFeedAcknowledge, wire.MethodFeedCreate, wire.MethodFeedStart, wire.MethodFeedDelete:
 		l.log.feeds.handleRequest(request)
-	case wire.MethodCutScan: // The engine answers it in any role.
+	case wire.MethodCutScan, wire.MethodCutRead: // The engine answers them in any role.
 	}
 }
 

@@ -52,7 +52,7 @@ func (e *environment) validateRequest(request *wire.Request) error {
 		return validateReads(request.Reads, kv.ValidateKey)
 	case wire.MethodResolve, wire.MethodGetOutcome:
 		return e.validateOwnTransactionID(request.TransactionID)
-	case wire.MethodFetch, wire.MethodBounds, wire.MethodSnapshotArm:
+	case wire.MethodFetch, wire.MethodBounds, wire.MethodSnapshotArm, wire.MethodCutRead:
 		for _, key := range request.Keys {
 			if err := e.validateOwnKey(key); err != nil {
 				return err

@@ -48,15 +48,29 @@ type pageRequest struct {
 // getPrefixEnd returns the lowest key above all client keys with prefix. No byte of UTF-8 is 0xff.
 func getPrefixEnd(prefix string) string { return min(prefix+"\xff", keyspace.SystemPrefix) }
 
+// selectClientRows returns the range of a request's page, which shares no memory with the request.
+func selectClientRows(request *clientRequest) rowstore.Range {
+	return rowstore.Range{
+		StartKey: strings.Clone(max(request.Prefix, request.StartKey)), EndKey: getPrefixEnd(request.Prefix),
+		RowLimit: request.Limit, ByteLimit: maxPageBytes,
+	}
+}
+
+// newPageResponse decodes a page of client rows.
+func newPageResponse(page rowstore.Page) *wire.Response {
+	response := &wire.Response{Entries: make([]kv.Entry, len(page.Rows)), NextKey: page.NextKey}
+	for index, row := range page.Rows {
+		response.Entries[index] = kv.Entry{Key: row.Key, Row: mustDecodeStoredValue(row.Key, row.Value)}
+	}
+	return response
+}
+
 func (s *scanner) handleScan(request *clientRequest) {
 	if s.pageCount >= maxPageCount {
 		s.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
 		return
 	}
-	selection := rowstore.Range{
-		StartKey: strings.Clone(max(request.Prefix, request.StartKey)), EndKey: getPrefixEnd(request.Prefix),
-		RowLimit: request.Limit, ByteLimit: maxPageBytes,
-	}
+	selection := selectClientRows(request)
 	writers := s.participant.listWriters(func(b *branch) bool {
 		return slices.ContainsFunc(b.locks.Steps, func(step lock.Step) bool {
 			return step.Kind.IsWrite() && step.Key >= selection.StartKey && step.Key < selection.EndKey
@@ -108,11 +122,7 @@ func (s *scanner) readPage(page *pageRequest) {
 		s.readingCount--
 		s.pageCount--
 		s.counters.Reads++
-		response := wire.Response{Entries: make([]kv.Entry, len(stored.Rows)), NextKey: stored.NextKey}
-		for index, row := range stored.Rows {
-			response.Entries[index] = kv.Entry{Key: row.Key, Row: mustDecodeStoredValue(row.Key, row.Value)}
-		}
-		s.log.hold.sendOrHold(clock, page.replyTo.client, s.encodeResponse(page.replyTo, &response))
+		s.log.hold.sendOrHold(clock, page.replyTo.client, s.encodeResponse(page.replyTo, newPageResponse(stored)))
 	})
 }
 

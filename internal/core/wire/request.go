@@ -14,7 +14,7 @@ import (
 // Method selects what a Request does. Each method lists the fields that it uses and returns.
 type Method uint8
 
-// The methods. All but MethodProbe and MethodCutScan go to a shard's leader, and name only keys of that shard,
+// The methods. All but MethodProbe, MethodCutScan and MethodCutRead go to a shard's leader, and name only keys of that shard,
 // except MethodCommit.
 const (
 	// MethodProbe asks any replica for its shard's leader. The answer is CodeOK from the serving
@@ -58,10 +58,13 @@ const (
 	MethodCutCapture
 	// MethodCutScan asks any replica for up to Limit StoredRows of an open cut from StartKey,
 	// outcome rows included, and NextKey. RefusalConflict means that this replica lacks the cut.
+	// For a reader's cut it returns the Entries with Prefix instead.
 	MethodCutScan
-	// MethodCutRenew keeps the cut open for another 30 seconds.
+	// MethodCutRead asks any replica for the rows of Keys in an open cut, and returns them in Fetched.
+	MethodCutRead
+	// MethodCutRenew restarts the cut's idle timeout.
 	MethodCutRenew
-	// MethodCutClose discards the cut.
+	// MethodCutClose discards the cut. With an Owner, it does so only if that owner armed it.
 	MethodCutClose
 	// MethodSnapshotArm begins Owner's snapshot read of Keys, which may be empty, and returns a threshold
 	// above the shard's clock in Timestamp. The leader holds the answers above it. A snapshot takes three
@@ -112,7 +115,7 @@ func (m Method) GetRequiredRole() Role {
 	case MethodFeedCreate, MethodFeedStart, MethodFeedDelete:
 	case MethodCommit, MethodResolve:
 		return RoleWrite
-	case MethodCutArm, MethodCutAdvance, MethodCutCapture, MethodCutScan, MethodCutRenew, MethodCutClose:
+	case MethodCutArm, MethodCutAdvance, MethodCutCapture, MethodCutScan, MethodCutRead, MethodCutRenew, MethodCutClose:
 	}
 	return RoleAdmin
 }

@@ -38,6 +38,8 @@ const (
 	CodeDefer
 	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk, or for units.
 	CodeLoading
+	// CodeCutClosed means that a reader's cut has been closed or has expired.
+	CodeCutClosed
 )
 
 // Response answers the Request with the same ID. Fetched and Bounds follow the order of Request.Keys.

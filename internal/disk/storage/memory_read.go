@@ -88,6 +88,14 @@ func (v memoryView) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 	v.store.beginRead(func() { onDone(builder.page) })
 }
 
+func (v memoryView) BeginRead(keys []string, byteLimit int, onDone func(values [][]byte)) {
+	values, _ := readValues(keys, byteLimit, func(key string) ([]byte, error) {
+		row, _ := v.rows.Get(memoryRow{key: key})
+		return row.value, nil
+	})
+	v.store.beginRead(func() { onDone(values) })
+}
+
 func (memoryView) Close() {}
 
 // PrefetchRow implements Store, and does nothing.

@@ -128,16 +128,23 @@ func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 	})
 }
 
-// submitPage lets a page that was read during writes delay the next one, which leaves most of the
-// CPU time to transactions.
 func (s *DiskStore) submitPage(reader *pageReader, stored *pebble.Iterator, onDone func(rowstore.Page)) {
-	s.scans.submitTask(func(ctx context.Context) (func(), error) {
-		_ = waitForDelay(ctx, time.Until(s.nextPageTime)) // The page must close its iterator in any case.
-		startTime := time.Now()
+	s.submitPacedRead(func() (func(), error) {
 		page, err := reader.readPage(stored)
+		return func() { onDone(page) }, err
+	})
+}
+
+// submitPacedRead lets a read that ran during writes delay the next one, which leaves most of the
+// CPU time to transactions.
+func (s *DiskStore) submitPacedRead(read func() (complete func(), err error)) {
+	s.scans.submitTask(func(ctx context.Context) (func(), error) {
+		_ = waitForDelay(ctx, time.Until(s.nextPageTime)) // The read must close its iterator in any case.
+		startTime := time.Now()
+		complete, err := read()
 		if s.hasRecentWrite.Swap(false) {
 			s.nextPageTime = time.Now().Add(min(pagePauseRatio*time.Since(startTime), maxReadDelay))
 		}
-		return func() { onDone(page) }, err
+		return complete, err
 	})
 }

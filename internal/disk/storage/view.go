@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,6 +41,43 @@ func (v *diskView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page
 		reader.buffers = buffers
 		v.store.submitPage(reader, v.cloneIterator(reader.getIteratorOptions()), onDone)
 	})
+}
+
+func (v *diskView) BeginRead(keys []string, byteLimit int, onDone func(values [][]byte)) {
+	v.scheduleRead(func(buffers []sortedRecords) {
+		stored := v.cloneIterator(nil)
+		v.store.submitPacedRead(func() (func(), error) {
+			values, err := readValues(keys, byteLimit, func(key string) ([]byte, error) { return findValue(key, buffers, stored) })
+			return func() { onDone(values) }, errors.Join(err, stored.Close())
+		})
+	})
+}
+
+// readValues returns the result of View.BeginRead. findValue returns nil for an absent row.
+func readValues(keys []string, byteLimit int, findValue func(key string) ([]byte, error)) (values [][]byte, err error) {
+	for _, key := range keys {
+		value, err := findValue(key)
+		if byteLimit -= len(value); err != nil || byteLimit < 0 {
+			return values, err
+		}
+		values = append(values, bytes.Clone(value))
+	}
+	return values, nil
+}
+
+// findValue returns the value of key in stored as buffers modify it, or nil.
+func findValue(key string, buffers []sortedRecords, stored *pebble.Iterator) ([]byte, error) {
+	if buffered := newRecordIterator(key, buffers...); buffered.isValid() && buffered.getKey() == key {
+		if value, isDeleted := buffered.getValue(); !isDeleted {
+			return value, nil
+		}
+		return nil, nil
+	}
+	// The bounds keep the search from passing the deleted rows after key.
+	if stored.SetBounds([]byte(key), []byte(key+"\x00")); stored.First() {
+		return stored.ValueAndErr()
+	}
+	return nil, stored.Error()
 }
 
 // cloneIterator keeps the options of the view if options is nil.

@@ -18,6 +18,7 @@ func (w *worker) checkConservation() {
 	sum := w.sumTotals()
 	w.compareTotals("seats", sum.initialAssets.Seats, sum.inflowAssets.Seats, sum.finalAssets.Seats)
 	w.compareTotals("money", sum.initialAssets.Money, sum.inflowAssets.Money, sum.finalAssets.Money)
+	w.checkSnapshotTotals(sum.initialAssets)
 }
 
 func (w *worker) compareTotals(name string, initial, inflow, final int64) {

@@ -17,6 +17,8 @@ type backup struct {
 	history.Backup
 	// cuts has one element for each generator.
 	cuts []cut
+	// inflow is that of the commits in a snapshot.
+	inflow history.Assets
 }
 
 // cut delimits a backup in the time of one generator. A time that no call determines is startOfTime
@@ -63,7 +65,10 @@ func (c *cut) excludeAnswer(completion callTime) {
 // later timestamp may lack it.
 func (t *transactionCalls) checkBackupOutcomes(outcomeRows []history.Record) {
 	for _, b := range t.partialBackups {
-		t.checkedCounts[PropertyBackups]++
+		if t.checkedCounts[PropertyBackups]++; b.Snapshot != nil {
+			t.checkSnapshotMembership(&b)
+			continue
+		}
 		index := slices.IndexFunc(outcomeRows, func(row history.Record) bool { return row.Timestamp == b.Timestamp })
 		t.narrowCuts(b.cuts, index >= 0)
 		var problem string

@@ -160,6 +160,7 @@ func (t *transactionCalls) checkDecision() {
 	case outcome.Status == kv.StatusCommitted:
 		t.committedCount++
 		t.inflowAssets.Add(decider.Assets, 1)
+		t.addSnapshotInflow(decider.Assets, t.final.Outcome.Timestamp)
 	case isValidFailure(&outcome.Failure, request):
 		t.rejectedCount++
 	default:

@@ -70,6 +70,8 @@ func (w *worker) compareNextSnapshot(events []event) {
 	found := wrongBackupRow
 	if index == len(w.backups) {
 		found = wrongFinalRow
+	} else if snapshot := w.backups[index].Snapshot; snapshot != nil && snapshot.OmitsRows {
+		return
 	}
 	w.checkedCounts[found.property]++
 	if r.hasFailed || matchRow(&r.row, observed) {

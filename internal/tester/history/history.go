@@ -77,6 +77,17 @@ type Backup struct {
 	Invoked   time.Duration `json:"invoked_ns"`
 	// Generator is set by Merge.
 	Generator int `json:"generator"`
+	// Snapshot is nil for a backup.
+	Snapshot *Snapshot `json:"snapshot,omitempty"`
+}
+
+// Snapshot marks a Backup as a reader's snapshot, which has no outcome rows.
+type Snapshot struct {
+	// Opened is the time at which the client received it.
+	Opened time.Duration `json:"opened_ns"`
+	// Assets is the sum over its rows, which are recorded unless OmitsRows is true.
+	Assets    Assets `json:"assets"`
+	OmitsRows bool   `json:"omits_rows"`
 }
 
 // Metadata is the part of a history that is not in chunks.

@@ -29,6 +29,10 @@ func (w *worker) processAnswer(c *call) error {
 		w.recorder.RecordOutcomeQuery(&history.OutcomeQuery{
 			Interval: c.interval, TransactionID: c.request.ID.String(), IsResolve: true, Outcome: c.outcome,
 		})
+	case c.request.Stream.Kind == workload.KindAudit:
+		for shard := range keyspace.ShardID(w.plan.Keyspace.ShardCount) {
+			w.shards = append(w.shards, shard)
+		}
 	case c.request.Stream.Kind.IsRead():
 		w.recordRead(c)
 	default:

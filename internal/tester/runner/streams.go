@@ -54,6 +54,8 @@ type load struct {
 	gateways     gatewayGroup
 	clock        *clock
 	timeline     *nemesis.Timeline
+	// runAudit blocks until an audit has ended.
+	runAudit func(invoked time.Duration) (kv.Outcome, error)
 	// orders is nil if the workload has no refunds.
 	orders *orderPool
 	// requestPriority, if not nil, lets the generator run before the nodes from then on. Real clients
@@ -154,6 +156,7 @@ func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) e
 	usageBefore, gatewayCPUTime := r.measureUsage(ctx), shared.gateways.measureCPUTime()
 	group, ctx := errgroup.WithContext(ctx)
 	r.clock.origin = time.Now()
+	shared.runAudit = r.newAuditor(ctx).runAudit
 	shared.answered.Add(len(workers))
 	for _, current := range workers {
 		group.Go(func() error { return current.runLoop(ctx) })

@@ -10,7 +10,7 @@ var methodNames = map[wire.Method]string{
 	wire.MethodBounds: "bounds", wire.MethodScan: "scan", wire.MethodGetOutcome: "get-outcome",
 	wire.MethodCommit: "commit", wire.MethodResolve: "resolve",
 	wire.MethodCutArm: "cut-arm", wire.MethodCutAdvance: "cut-advance", wire.MethodCutCapture: "cut-capture",
-	wire.MethodCutScan: "cut-scan", wire.MethodCutRenew: "cut-renew", wire.MethodCutClose: "cut-close",
+	wire.MethodCutScan: "cut-scan", wire.MethodCutRead: "cut-read", wire.MethodCutRenew: "cut-renew", wire.MethodCutClose: "cut-close",
 	wire.MethodSnapshotArm: "snapshot-arm", wire.MethodSnapshotAdvance: "snapshot-advance",
 	wire.MethodSnapshotRead: "snapshot-read", wire.MethodSnapshotConfirm: "snapshot-confirm",
 	wire.MethodFeedList: "feed-list", wire.MethodFeedRead: "feed-read", wire.MethodFeedAcknowledge: "feed-acknowledge",

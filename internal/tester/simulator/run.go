@@ -213,12 +213,13 @@ func (r *run) startBurst(maxSize int) {
 // maxSequenceLength limits the calls that one client makes in turn during a backup or read.
 const maxSequenceLength = 30
 
-// startUnevenBackup takes a backup whose requests reach some shards late, while a client makes one call
+// startUnevenBackup takes a backup or snapshot whose requests reach some shards late, while a client makes one call
 // after another. Only real time orders those calls, so a wrong cut has a later one without an earlier one.
 func (r *run) startUnevenBackup() {
 	// A delay of this request alone is one that the earlier rounds have not measured.
 	client := r.addUnevenClient(simcluster.DrawOne(r.random, nil, []simcluster.Filter{simcluster.MatchName("cut-advance-request")})...)
-	r.continueSequence(r.addSkewedClient(), client.Backup(), maxSequenceLength, (*workload).commitInsert, (*workload).startCall)
+	observer := simcluster.DrawOne[callKind](r.random, (*workload).takeBackup, (*workload).auditSnapshot)(r.workload, client)
+	r.continueSequence(r.addSkewedClient(), observer, maxSequenceLength, (*workload).commitInsert, (*workload).startCall)
 }
 
 // startUnevenRead is startUnevenBackup for a read of all stock rows, which may take a snapshot.

@@ -93,7 +93,7 @@ func (g *Generator) drawContent(isHot bool) bool {
 		return g.drawTransferWallets()
 	case KindListAppend:
 		g.drawListSteps()
-	case KindRefund:
+	case KindRefund, KindAudit:
 	}
 	return true
 }

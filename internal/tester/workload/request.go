@@ -82,7 +82,7 @@ func (b *Builder) BuildTransaction(request *Request) (transactionID string, oper
 		operations = b.rail.BuildTransfer(order.WalletKey, b.rail.FormatWalletKey(int(request.DestinationWallet)), request.Amount)
 	case KindRestock:
 		operations = b.rail.BuildRestock(order.Legs)
-	case KindListAppend, KindAvailability, KindStrictRead:
+	case KindListAppend, KindAvailability, KindStrictRead, KindAudit:
 	}
 	return transactionID, operations
 }

@@ -22,13 +22,18 @@ const (
 	KindAvailability StreamKind = "availability"
 	KindStrictRead   StreamKind = "strict_read"
 	KindListAppend   StreamKind = "list_append"
+	KindAudit        StreamKind = "audit"
 )
 
 // IsRead reports whether requests of this kind are read-only, and so have no transaction ID.
-func (k StreamKind) IsRead() bool { return k == KindAvailability || k == KindStrictRead }
+func (k StreamKind) IsRead() bool {
+	return k == KindAvailability || k == KindStrictRead || k == KindAudit
+}
 
 // hasLegs reports whether requests of this kind name stock rows that the generator draws.
-func (k StreamKind) hasLegs() bool { return k == KindPurchase || k == KindRestock || k.IsRead() }
+func (k StreamKind) hasLegs() bool {
+	return k == KindPurchase || k == KindRestock || k.IsRead() && k != KindAudit
+}
 
 // hasMode reports whether Stream.Mode applies to this kind.
 func (k StreamKind) hasMode() bool { return k == KindPurchase || k == KindTransfer || k == KindRestock }

@@ -118,7 +118,7 @@ func (s *Stream) validateFields(dataset *Dataset) error {
 	}
 	return cmp.Or(
 		checkChoice("kind", s.Kind, KindPurchase, KindRefund, KindTopUp, KindTransfer, KindRestock,
-			KindAvailability, KindStrictRead, KindListAppend),
+			KindAvailability, KindStrictRead, KindListAppend, KindAudit),
 		s.validateArrivals(),
 		checkRange("hot_fraction", s.HotFraction, 0, 1),
 		checkRange("hot_zipf", s.HotZipf, 0, maxZipfExponent),
@@ -169,6 +169,8 @@ func (s *Stream) validateShardSpan() error {
 		return fmt.Errorf("shards is %d, expected 0, %d or %d", s.ShardCount, singleShardSpan, groupShardSpan)
 	case s.ShardCount == groupShardSpan && s.Kind != KindPurchase:
 		return fmt.Errorf("shards is %d, but kind %s has too few keys: only a purchase can span them", s.ShardCount, s.Kind)
+	case s.ShardCount != 0 && s.Kind == KindAudit:
+		return fmt.Errorf("shards is %d, but kind %s reads all shards", s.ShardCount, s.Kind)
 	case s.ShardCount != 0 && s.Kind == KindRefund:
 		return fmt.Errorf("shards is %d, but the keys of kind %s are those of its order", s.ShardCount, s.Kind)
 	}

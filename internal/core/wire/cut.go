@@ -1,0 +1,19 @@
+package wire
+
+// ReaderCutFlag is set in the timestamp of a cut that the read role may open, read and close, and clear in
+// that of a backup. The API calls a reader's cut a snapshot. See journal/snapshots.md.
+const ReaderCutFlag = SnapshotAlignment
+
+// IsReaderCut reports whether the cut with this timestamp is a reader's.
+func IsReaderCut(timestamp uint64) bool { return timestamp&ReaderCutFlag != 0 }
+
+// IsCut reports whether the method belongs to the cut protocol.
+func (m Method) IsCut() bool { return m >= MethodCutArm && m <= MethodCutClose }
+
+// GetRequiredRole returns the lowest role that may send the request.
+func (q *Request) GetRequiredRole() Role {
+	if q.Method.IsCut() && IsReaderCut(q.CutTimestamp) || q.Method == MethodCutArm && q.CutTimestamp == 0 {
+		return RoleRead
+	}
+	return q.Method.GetRequiredRole()
+}
