@@ -26,6 +26,8 @@ func TestClient(t *testing.T) {
 	t.Run("rerun and reuse", func(t *testing.T) { testRerunAndReuse(t, c) })
 	t.Run("canceled transaction", func(t *testing.T) { testCanceledTransact(t, c) })
 	t.Run("stateless transaction", func(t *testing.T) { testStatelessTransaction(t, c) })
+	t.Run("snapshot", func(t *testing.T) { testSnapshotBalances(t, c) })
+	t.Run("deletion by prefix", func(t *testing.T) { testDeletePrefix(t, c) })
 	t.Run("scan", func(t *testing.T) { testScan(t, c) })
 	t.Run("asynchronous calls reuse memory", func(t *testing.T) { testAllocations(t, c) })
 	t.Run("invalid requests", func(t *testing.T) { testInvalidRequests(t, c) })

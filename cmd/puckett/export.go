@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,10 +20,11 @@ const exportFileMode = 0o600
 
 type exportFlags struct {
 	clientFlags
-	formatName string
-	delimiter  string
-	prefix     string
-	overwrites bool
+	formatName    string
+	delimiter     string
+	prefix        string
+	overwrites    bool
+	skipsSnapshot bool
 }
 
 func (f *exportFlags) newWriter(path string) (rowfile.Writer, error) {
@@ -30,6 +33,30 @@ func (f *exportFlags) newWriter(path string) (rowfile.Writer, error) {
 		return rowfile.Writer{}, err
 	}
 	return rowfile.NewWriter(format, f.delimiter)
+}
+
+// exportRows opens a snapshot unless a flag selects other rows.
+func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, output io.Writer, options bulk.ExportOptions) (rowCount int, err error) {
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
+	var snapshot *client.Snapshot
+	switch flag := command.Flags().Lookup(snapshotFlag); {
+	case f.skipsSnapshot && flag.Changed:
+		return 0, errors.New("--no-snapshot excludes --snapshot")
+	case f.skipsSnapshot:
+		return bulk.Export(ctx, c, output, options)
+	case flag.Changed:
+		snapshot, err = c.AttachSnapshot(flag.Value.String())
+	default:
+		if snapshot, err = c.OpenSnapshot(ctx); err == nil {
+			defer snapshot.Close()
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	go renewSnapshot(ctx, snapshot)
+	return bulk.Export(ctx, snapshot, output, options)
 }
 
 func newExportCommand() *cobra.Command {
@@ -41,15 +68,17 @@ func newExportCommand() *cobra.Command {
 			}
 			writer, err := flags.newWriter("." + string(rowfile.FormatJSONLines))
 			if err == nil {
-				_, err = bulk.Export(command.Context(), c, command.OutOrStdout(), bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
+				_, err = flags.exportRows(command, c, command.OutOrStdout(), bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
 			}
 			return err
 		})
-	command.Long = command.Short + ".\n\nAn export is not a snapshot: use 'puckett backup' for a consistent copy of a cluster under load."
+	command.Long = command.Short + ".\n\nAn export reads a snapshot, so it has each transaction whole or not at all."
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension, and jsonl for standard output)")
 	command.Flags().StringVar(&flags.delimiter, "delimiter", "", "',' (default) or ';', which a spreadsheet expects where the decimal separator is a comma")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the keys with this prefix")
 	command.Flags().BoolVar(&flags.overwrites, "overwrite", false, "replace FILE if it exists")
+	command.Flags().BoolVar(&flags.skipsSnapshot, "no-snapshot", false, "read the current rows, which takes any time but may split transactions")
+	addSnapshotFlag(command)
 	return command
 }
 
@@ -66,7 +95,7 @@ func exportToFile(command *cobra.Command, c *client.Client, path string, flags *
 	reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Exporting", -1)
 	var rowCount int
 	err = fileutil.ReplaceFile(path, exportFileMode, func(output io.Writer) (err error) {
-		rowCount, err = bulk.Export(command.Context(), c, output, bulk.ExportOptions{Writer: writer, Prefix: flags.prefix, OnProgress: reportProgress})
+		rowCount, err = flags.exportRows(command, c, output, bulk.ExportOptions{Writer: writer, Prefix: flags.prefix, OnProgress: reportProgress})
 		return err
 	})
 	stopProgress()

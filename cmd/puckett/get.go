@@ -19,6 +19,9 @@ func newGetCommand() *cobra.Command {
 			if isRaw && (len(keys) > 1 || isBounds || flags.isJSON) {
 				return errors.New("--raw takes one key, and excludes --bounds and --json")
 			}
+			if isBounds && command.Flags().Changed(snapshotFlag) {
+				return errors.New("--bounds excludes --snapshot, in which every counter is exact")
+			}
 			if isBounds {
 				bounds, err := c.GetBounds(command.Context(), keys...)
 				for index := 0; index < len(bounds) && err == nil; index++ {
@@ -26,7 +29,11 @@ func newGetCommand() *cobra.Command {
 				}
 				return err
 			}
-			result, err := c.Read(command.Context(), keys...)
+			reader, err := selectReader(command, c)
+			if err != nil {
+				return err
+			}
+			result, err := reader.Read(command.Context(), keys...)
 			if err != nil {
 				return err
 			}
@@ -34,6 +41,7 @@ func newGetCommand() *cobra.Command {
 		})
 	command.Flags().BoolVar(&isRaw, "raw", false, "write only the value, unescaped unless the output is a terminal")
 	command.Flags().BoolVar(&isBounds, "bounds", false, "print the lowest and highest possible value of counters, without waiting for locks")
+	addSnapshotFlag(command)
 	return command
 }
 

@@ -21,14 +21,19 @@ func newScanCommand() *cobra.Command {
 				return fmt.Errorf("--limit is %d, expected 0 or more", limit)
 			}
 			request.Prefix = strings.Join(arguments, "")
-			return scanRows(command, c, request, limit, flags.isJSON)
+			reader, err := selectReader(command, c)
+			if err != nil {
+				return err
+			}
+			return scanRows(command, reader, request, limit, flags.isJSON)
 		})
 	command.Flags().IntVar(&limit, "limit", 100, "highest number of rows, or 0 for all")
 	command.Flags().StringVar(&request.StartAfter, "start-after", "", "list only keys above this one")
+	addSnapshotFlag(command)
 	return command
 }
 
-func scanRows(command *cobra.Command, c *client.Client, request client.ScanRequest, limit int, isJSON bool) error {
+func scanRows(command *cobra.Command, c client.Reader, request client.ScanRequest, limit int, isJSON bool) error {
 	output := bufio.NewWriter(command.OutOrStdout())
 	for rowCount := 0; ; {
 		request.Limit = kv.MaxScanRowCount

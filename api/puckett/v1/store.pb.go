@@ -1380,7 +1380,9 @@ type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// As in CommitRequest.
-	MinTimestamp  uint64 `protobuf:"varint,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	MinTimestamp uint64 `protobuf:"varint,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	// The result of OpenSnapshot, or empty for the current rows.
+	Snapshot      string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1429,13 @@ func (x *ReadRequest) GetMinTimestamp() uint64 {
 		return x.MinTimestamp
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
 }
 
 type ReadResponse struct {
@@ -1664,10 +1673,12 @@ func (x *Bounds) GetTimestamp() uint64 {
 type ScanRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The next_page_token of the previous page. It is valid only with the same prefix and cluster.
+	// The next_page_token of the previous page. It is valid only with the same prefix, snapshot and cluster.
 	PageToken string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// The highest number of rows: 1,000 by default, and at most 10,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// As in ReadRequest.
+	Snapshot      string `protobuf:"bytes,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1721,6 +1732,13 @@ func (x *ScanRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
 }
 
 type ScanResponse struct {
@@ -1777,6 +1795,283 @@ func (x *ScanResponse) GetNextPageToken() string {
 	return ""
 }
 
+type OpenSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotRequest) Reset() {
+	*x = OpenSnapshotRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotRequest) ProtoMessage() {}
+
+func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
+}
+
+type OpenSnapshotResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The snapshot has exactly the commits with a lower timestamp.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenSnapshotResponse) Reset() {
+	*x = OpenSnapshotResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenSnapshotResponse) ProtoMessage() {}
+
+func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *OpenSnapshotResponse) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *OpenSnapshotResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type CloseSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSnapshotRequest) Reset() {
+	*x = CloseSnapshotRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSnapshotRequest) ProtoMessage() {}
+
+func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CloseSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+type CloseSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseSnapshotResponse) Reset() {
+	*x = CloseSnapshotResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseSnapshotResponse) ProtoMessage() {}
+
+func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
+}
+
+type DeletePrefixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// As in ScanRequest.
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePrefixRequest) Reset() {
+	*x = DeletePrefixRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePrefixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePrefixRequest) ProtoMessage() {}
+
+func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
+func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DeletePrefixRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *DeletePrefixRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type DeletePrefixResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	DeletedCount uint32 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletePrefixResponse) Reset() {
+	*x = DeletePrefixResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletePrefixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletePrefixResponse) ProtoMessage() {}
+
+func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
+func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *DeletePrefixResponse) GetDeletedCount() uint32 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *DeletePrefixResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
 type OutcomeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
@@ -1788,7 +2083,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +2095,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +2108,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -1845,7 +2140,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +2152,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2165,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -1909,7 +2204,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2216,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2229,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -1975,7 +2270,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2282,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2295,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -2029,7 +2324,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2336,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2349,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -2080,7 +2375,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2387,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2400,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -2123,7 +2418,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2430,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2443,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 type CommitBatchRequest struct {
@@ -2164,7 +2459,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2471,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2484,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
@@ -2216,7 +2511,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2523,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2536,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -2268,7 +2563,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2575,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2588,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -2338,7 +2633,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2645,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2658,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Error) GetCode() string {
@@ -2399,7 +2694,7 @@ type GetBoundsBatchRequest struct {
 
 func (x *GetBoundsBatchRequest) Reset() {
 	*x = GetBoundsBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +2706,7 @@ func (x *GetBoundsBatchRequest) String() string {
 func (*GetBoundsBatchRequest) ProtoMessage() {}
 
 func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +2719,7 @@ func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
@@ -2451,7 +2746,7 @@ type GetBoundsBatchResponse struct {
 
 func (x *GetBoundsBatchResponse) Reset() {
 	*x = GetBoundsBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2758,7 @@ func (x *GetBoundsBatchResponse) String() string {
 func (*GetBoundsBatchResponse) ProtoMessage() {}
 
 func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2771,7 @@ func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
@@ -2501,7 +2796,7 @@ type GetBoundsResult struct {
 
 func (x *GetBoundsResult) Reset() {
 	*x = GetBoundsResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2808,7 @@ func (x *GetBoundsResult) String() string {
 func (*GetBoundsResult) ProtoMessage() {}
 
 func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2821,7 @@ func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
 func (*GetBoundsResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetBoundsResult) GetIndex() uint64 {
@@ -2558,7 +2853,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2865,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2878,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 type ListNodesResponse struct {
@@ -2601,7 +2896,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2908,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2921,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -2665,7 +2960,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2972,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2985,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Node) GetShard() uint32 {
@@ -2821,10 +3116,11 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x05value\x18\x01 \x01(\x03R\x05value\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\x03R\x03min\x12\x15\n" +
 	"\x03max\x18\x03 \x01(\x03H\x00R\x03max\x88\x01\x01B\x06\n" +
-	"\x04_max\"F\n" +
+	"\x04_max\"b\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12#\n" +
-	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\"Q\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\"Q\n" +
 	"\fReadResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"K\n" +
@@ -2841,14 +3137,29 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\ttimestamp\x18\x05 \x01(\x04R\ttimestampB\t\n" +
 	"\a_lowestB\n" +
 	"\n" +
-	"\b_highest\"Z\n" +
+	"\b_highest\"v\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"[\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1a\n" +
+	"\bsnapshot\x18\x04 \x01(\tR\bsnapshot\"[\n" +
 	"\fScanResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.puckett.v1.RowR\x04rows\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x15\n" +
+	"\x13OpenSnapshotRequest\"P\n" +
+	"\x14OpenSnapshotResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"2\n" +
+	"\x14CloseSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"\x17\n" +
+	"\x15CloseSnapshotResponse\"L\n" +
+	"\x13DeletePrefixRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"c\n" +
+	"\x14DeletePrefixResponse\x12#\n" +
+	"\rdeleted_count\x18\x01 \x01(\rR\fdeletedCount\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\\\n" +
 	"\x0eOutcomeRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12#\n" +
@@ -2936,12 +3247,15 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\atimeout\x10\x03\x12\x0f\n" +
 	"\vunavailable\x10\x04\x12\x0f\n" +
 	"\vunreachable\x10\x05\x12\f\n" +
-	"\bin_doubt\x10\x062\xf9\a\n" +
+	"\bin_doubt\x10\x062\xf5\t\n" +
 	"\fStoreService\x128\n" +
 	"\x06Commit\x12\x19.puckett.v1.CommitRequest\x1a\x13.puckett.v1.Outcome\x129\n" +
 	"\x04Read\x12\x17.puckett.v1.ReadRequest\x1a\x18.puckett.v1.ReadResponse\x12H\n" +
 	"\tGetBounds\x12\x1c.puckett.v1.GetBoundsRequest\x1a\x1d.puckett.v1.GetBoundsResponse\x129\n" +
-	"\x04Scan\x12\x17.puckett.v1.ScanRequest\x1a\x18.puckett.v1.ScanResponse\x12=\n" +
+	"\x04Scan\x12\x17.puckett.v1.ScanRequest\x1a\x18.puckett.v1.ScanResponse\x12Q\n" +
+	"\fOpenSnapshot\x12\x1f.puckett.v1.OpenSnapshotRequest\x1a .puckett.v1.OpenSnapshotResponse\x12T\n" +
+	"\rCloseSnapshot\x12 .puckett.v1.CloseSnapshotRequest\x1a!.puckett.v1.CloseSnapshotResponse\x12Q\n" +
+	"\fDeletePrefix\x12\x1f.puckett.v1.DeletePrefixRequest\x1a .puckett.v1.DeletePrefixResponse\x12=\n" +
 	"\n" +
 	"GetOutcome\x12\x1a.puckett.v1.OutcomeRequest\x1a\x13.puckett.v1.Outcome\x12A\n" +
 	"\x0eResolveOutcome\x12\x1a.puckett.v1.OutcomeRequest\x1a\x13.puckett.v1.Outcome\x12<\n" +
@@ -2967,7 +3281,7 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                    // 0: puckett.v1.Status
 	(FailureReason)(0),             // 1: puckett.v1.FailureReason
@@ -2992,25 +3306,31 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*Bounds)(nil),                 // 20: puckett.v1.Bounds
 	(*ScanRequest)(nil),            // 21: puckett.v1.ScanRequest
 	(*ScanResponse)(nil),           // 22: puckett.v1.ScanResponse
-	(*OutcomeRequest)(nil),         // 23: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),           // 24: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),          // 25: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),        // 26: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),       // 27: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),         // 28: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 29: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),     // 30: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),    // 31: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),           // 32: puckett.v1.CommitResult
-	(*Error)(nil),                  // 33: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),  // 34: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil), // 35: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),        // 36: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),       // 37: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 38: puckett.v1.ListNodesResponse
-	(*Node)(nil),                   // 39: puckett.v1.Node
-	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
+	(*OpenSnapshotRequest)(nil),    // 23: puckett.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),   // 24: puckett.v1.OpenSnapshotResponse
+	(*CloseSnapshotRequest)(nil),   // 25: puckett.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil),  // 26: puckett.v1.CloseSnapshotResponse
+	(*DeletePrefixRequest)(nil),    // 27: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),   // 28: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),         // 29: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),           // 30: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),          // 31: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),        // 32: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),       // 33: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),         // 34: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 35: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),     // 36: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),    // 37: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),           // 38: puckett.v1.CommitResult
+	(*Error)(nil),                  // 39: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),  // 40: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil), // 41: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),        // 42: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),       // 43: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),      // 44: puckett.v1.ListNodesResponse
+	(*Node)(nil),                   // 45: puckett.v1.Node
+	(*timestamppb.Timestamp)(nil),  // 46: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 47: google.protobuf.Duration
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	4,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -3024,8 +3344,8 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	0,  // 8: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
 	13, // 9: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 10: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	40, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	41, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	46, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	47, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
 	1,  // 13: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
 	15, // 14: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
 	11, // 15: puckett.v1.Row.version:type_name -> puckett.v1.Version
@@ -3034,50 +3354,56 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	14, // 18: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
 	14, // 19: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
 	2,  // 20: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	41, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	47, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
 	12, // 22: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
 	3,  // 23: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	41, // 24: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	32, // 25: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	47, // 24: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	38, // 25: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
 	12, // 26: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	33, // 27: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	41, // 28: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	39, // 27: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	47, // 28: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
 	18, // 29: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	41, // 30: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	36, // 31: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	47, // 30: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	42, // 31: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
 	20, // 32: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	33, // 33: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	39, // 34: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	39, // 33: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	45, // 34: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
 	3,  // 35: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
 	16, // 36: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
 	18, // 37: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
 	21, // 38: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	23, // 39: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	23, // 40: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	24, // 41: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	26, // 42: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	28, // 43: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	30, // 44: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	30, // 45: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	34, // 46: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	34, // 47: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	37, // 48: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	12, // 49: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	17, // 50: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	19, // 51: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	22, // 52: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	12, // 53: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	12, // 54: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	25, // 55: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	27, // 56: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	29, // 57: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	31, // 58: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	31, // 59: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	35, // 60: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	35, // 61: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	38, // 62: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	49, // [49:63] is the sub-list for method output_type
-	35, // [35:49] is the sub-list for method input_type
+	23, // 39: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	25, // 40: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	27, // 41: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	29, // 42: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	29, // 43: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	30, // 44: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	32, // 45: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	34, // 46: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	36, // 47: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	36, // 48: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	40, // 49: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	40, // 50: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	43, // 51: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	12, // 52: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	17, // 53: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	19, // 54: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	22, // 55: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	24, // 56: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	26, // 57: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	28, // 58: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	12, // 59: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	12, // 60: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	31, // 61: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	33, // 62: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	35, // 63: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	37, // 64: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	37, // 65: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	41, // 66: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	41, // 67: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	44, // 68: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	52, // [52:69] is the sub-list for method output_type
+	35, // [35:52] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -3116,14 +3442,14 @@ func file_puckett_v1_store_proto_init() {
 	}
 	file_puckett_v1_store_proto_msgTypes[12].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

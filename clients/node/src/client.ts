@@ -44,7 +44,19 @@ export interface WriteOptions extends CallOptions {
   readonly wasUnknown?: boolean | undefined;
 }
 
-export interface ScanOptions extends CallOptions {
+export interface ReadOptions extends CallOptions {
+  /** The result of `openSnapshot`. The default is the current rows. */
+  readonly snapshot?: Snapshot | undefined;
+}
+
+/** The rows of all shards at one point of the serial order. Any client of the cluster can read it. */
+export interface Snapshot {
+  readonly id: string;
+  /** The snapshot has exactly the commits with a lower timestamp. */
+  readonly timestamp: bigint;
+}
+
+export interface ScanOptions extends ReadOptions {
   /** The number of rows of one request: 1,000 by default, and at most 10,000. The timeout applies to each request. */
   readonly pageSize?: number | undefined;
 }
@@ -117,10 +129,10 @@ export class Client {
   }
 
   /** Reads keys, strictly serializably. */
-  async read<const Keys extends readonly string[]>(keys: Keys, options: CallOptions = {}): Promise<Rows<Keys>> {
-    const request = { keys: checkKeys(keys) };
+  async read<const Keys extends readonly string[]>(keys: Keys, options: ReadOptions = {}): Promise<Rows<Keys>> {
+    const request = { keys: checkKeys(keys), snapshot: getOptionalSnapshotId(options) };
     if (keys.length === 0) return convertRows([]);
-    const { rows } = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+    const { rows } = await this.#startCall(options, ["timeoutMs", "snapshot"]).retryRequest((connection, timeoutMs) =>
       connection.callUnary(timeoutMs, (service, callOptions) => service.read(request, callOptions)),
     );
     return convertRows(rows);
@@ -142,20 +154,54 @@ export class Client {
     };
   }
 
-  /** Yields the rows with prefix in key order, including all that were committed before. It is not a snapshot. */
+  /** Yields the rows with prefix in key order, including all that were committed before. Only a snapshot makes them consistent. */
   async *scan(prefix: string, options: ScanOptions = {}): AsyncGenerator<Row, void> {
     const request = {
       prefix: checkString("prefix", prefix),
       limit: checkPositive("pageSize", options.pageSize ?? 1000),
       pageToken: "",
+      snapshot: getOptionalSnapshotId(options),
     };
     do {
-      const page = await this.#startCall(options, ["timeoutMs", "pageSize"]).retryRequest((connection, timeoutMs) =>
+      const page = await this.#startCall(options, ["timeoutMs", "pageSize", "snapshot"]).retryRequest((connection, timeoutMs) =>
         connection.callUnary(timeoutMs, (service, callOptions) => service.scan(request, callOptions)),
       );
       for (const message of page.rows) yield new Row(message);
       request.pageToken = page.nextPageToken;
     } while (request.pageToken !== "");
+  }
+
+  /** Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour. Close it sooner. */
+  async openSnapshot(options: CallOptions = {}): Promise<Snapshot> {
+    const { snapshot, timestamp } = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+      connection.callUnary(timeoutMs, (service, callOptions) => service.openSnapshot({}, callOptions)),
+    );
+    return { id: snapshot, timestamp };
+  }
+
+  /** Closes a snapshot for all its readers. */
+  async closeSnapshot(snapshot: Snapshot, options: CallOptions = {}): Promise<void> {
+    const request = { snapshot: getSnapshotId(snapshot) };
+    await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+      connection.callUnary(timeoutMs, (service, callOptions) => service.closeSnapshot(request, callOptions)),
+    );
+  }
+
+  /**
+   * Deletes the rows with prefix, and returns their number, which omits a page whose response was lost.
+   * Atomicity and the timeout apply to each page of up to 1,000 rows. After an error, call it again.
+   */
+  async deletePrefix(prefix: string, options: CallOptions = {}): Promise<number> {
+    const request = { prefix: checkString("prefix", prefix), pageToken: "" };
+    let deletedCount = 0;
+    do {
+      const page = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+        connection.callUnary(timeoutMs, (service, callOptions) => service.deletePrefix(request, callOptions)),
+      );
+      deletedCount += page.deletedCount;
+      request.pageToken = page.nextPageToken;
+    } while (request.pageToken !== "");
+    return deletedCount;
   }
 
   /** Returns the recorded outcome of an ID, without a side effect. */
@@ -186,6 +232,16 @@ export class Client {
     const { timeoutMs, wasUnknown } = checkOptions(options, optionNames);
     return new Call(this.#pool, timeoutMs === undefined ? this.#timeoutMs : checkPositive("timeoutMs", timeoutMs), wasUnknown);
   }
+}
+
+function getSnapshotId(snapshot: Snapshot | null): string {
+  return typeof snapshot?.id === "string" && snapshot.id !== ""
+    ? snapshot.id
+    : throwInvalid("snapshot", snapshot, "the result of openSnapshot");
+}
+
+function getOptionalSnapshotId({ snapshot }: ReadOptions): string {
+  return snapshot === undefined ? "" : getSnapshotId(snapshot);
 }
 
 async function readCertificate(caFile: string): Promise<Buffer> {

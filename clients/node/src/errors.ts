@@ -11,6 +11,9 @@ export class InvalidRequestError extends PuckettError {}
 /** The token is missing or wrong, or its role is too low. */
 export class DeniedError extends PuckettError {}
 
+/** The snapshot was closed or has expired. Open a new one, and repeat all its reads. */
+export class SnapshotExpiredError extends PuckettError {}
+
 /** The client is closed. */
 export class ClosedError extends PuckettError {}
 
@@ -58,6 +61,7 @@ export class AttemptError extends Error {
 export function convertError(code: string, message: string, retryAfterMs: number, recorded?: FinalOutcome): Error {
   if (code === "invalid_argument") return new InvalidRequestError(message);
   if (code === "unauthenticated" || code === "permission_denied") return new DeniedError(message);
+  if (code === "failed_precondition" && message.includes("snapshot expired")) return new SnapshotExpiredError(message);
   if (code === "already_exists" && recorded) return new MismatchError(message, recorded);
   return new AttemptError(message, { retryAfterMs, isConnectionLost: code === "deadline_exceeded" });
 }

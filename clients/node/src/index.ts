@@ -4,3 +4,5 @@ export { add, checkAbsent, checkExists, checkVersion, deleteRow, put, putCounter
 export type { CounterBounds, Integer, Operation } from "./operations.js";
 export type { Bounds, Failure, FinalOutcome, Outcome, RecordedOutcome, Refusal, Row, Rows, Version } from "./results.js";
 export type { Transaction, TransactionFunction } from "./transaction.js";
+export type { ReadOptions, Snapshot } from "./client.js";
+export { SnapshotExpiredError } from "./errors.js";

@@ -108,6 +108,26 @@ test("scan returns all pages", async () => {
   assert.deepEqual(values, keys);
 });
 
+test("a snapshot keeps the rows that deletePrefix removes", async () => {
+  const prefix = randomUUID();
+  const keys = generateKeys(prefix, 1500);
+  await commitAll(...keys.map((key) => put(key, key)));
+  const snapshot = await client.openSnapshot();
+  assert.equal(await client.deletePrefix(prefix), keys.length);
+  assert.equal((await client.scan(prefix).next()).done, true);
+  const values = [];
+  for await (const row of client.scan(prefix, { snapshot })) values.push(row.getText());
+  assert.deepEqual(values, keys);
+  assert.equal((await client.read([`${prefix}/0000`], { snapshot }))[0].getText(), keys[0]);
+  await assert.rejects(client.read([prefix], { snapshot: snapshot.id as never }), /the result of openSnapshot/);
+  await assert.rejects(async () => {
+    for (let attempt = 0; attempt < 100; attempt++) {
+      await client.closeSnapshot(snapshot);
+      await client.read([prefix], { snapshot });
+    }
+  }, puckett.SnapshotExpiredError);
+});
+
 test("large and numerous commits fit the server's limits", async () => {
   const [value, counter] = [new Uint8Array(256 << 10).fill(255), randomUUID()];
   const groups = Array.from({ length: 5 }, () => generateKeys(randomUUID(), 7));

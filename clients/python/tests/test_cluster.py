@@ -102,6 +102,24 @@ def test_scan_returns_all_pages(client: Client, prefix: str) -> None:
     assert [row.get_text() for row in client.scan(prefix, page_size=4)] == keys
 
 
+def test_snapshot_keeps_the_rows_that_delete_prefix_removes(client: Client, prefix: str) -> None:
+    keys = [f"{prefix}{index:04}" for index in range(1500)]
+    commit_all(client, prefix, *(put(key, key) for key in keys))
+    snapshot = client.open_snapshot()
+    assert client.delete_prefix(prefix) == len(keys)
+    assert list(client.scan(prefix)) == []
+    assert [row.get_text() for row in client.scan(prefix, snapshot=snapshot)] == keys
+    assert client.read(keys[:1], snapshot=snapshot)[0].get_text() == keys[0]
+
+    def read_after_close() -> None:
+        for _ in range(100):
+            client.close_snapshot(snapshot)
+            client.read(keys[:1], snapshot=snapshot)
+
+    with pytest.raises(puckett.SnapshotExpiredError):
+        read_after_close()
+
+
 def test_large_commits_and_reads(client: Client, prefix: str) -> None:
     value = b"\xff" * (256 << 10)
     groups = [[f"{prefix}{group}/{index}" for index in range(7)] for group in range(5)]

@@ -44,7 +44,7 @@ type Scanner interface {
 type View interface {
 	Scanner
 	// BeginRead starts to read keys, which it retains. Store.Poll calls onDone with their values in order,
-	// nil for an absent row. The result ends before a value that would take its size above byteLimit.
+	// empty for an absent row. The result ends before a value that would take its size above byteLimit.
 	BeginRead(keys []string, byteLimit int, onDone func(values [][]byte))
 	Close()
 }

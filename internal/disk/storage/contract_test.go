@@ -136,9 +136,25 @@ func (r *contractRun) checkScan(scanner rowstore.Scanner, model modelState, star
 func (r *contractRun) replaceView() {
 	if r.view != nil {
 		r.checkScan(r.view, r.viewed, "", rowstore.KeyLimit)
+		r.checkViewRead()
 		r.view.Close()
 	}
 	r.view, r.viewed = r.subject.getStore().OpenView(), r.current.cloneState()
+}
+
+func (r *contractRun) checkViewRead() {
+	keys := make([]string, 20)
+	for index := range keys {
+		keys[index] = r.drawKey()
+	}
+	var values [][]byte
+	r.view.BeginRead(keys, 1<<20, func(result [][]byte) { values = result })
+	waitUntil(r.t, "the values", func() bool { r.subject.getStore().Poll(); return values != nil })
+	for index, key := range keys {
+		if expected := r.viewed.rows[key]; string(values[index]) != expected {
+			r.t.Fatalf("the view's value of %q is %q, expected %q", key, values[index], expected)
+		}
+	}
 }
 
 // beginGets starts lookups that complete during later steps.

@@ -13,6 +13,8 @@ import (
 type scanIdentity struct {
 	clusterID uint64
 	prefix    string
+	// snapshotID is empty for a scan of the current rows.
+	snapshotID string
 }
 
 // encodePageToken returns the token that continues the scan after lastKey, which begins with the
@@ -22,6 +24,7 @@ func (s scanIdentity) encodePageToken(lastKey string) string {
 		return ""
 	}
 	token := codec.AppendBytes(codec.AppendFixed(nil, s.clusterID), s.prefix)
+	token = codec.AppendBytes(token, s.snapshotID)
 	return base64.RawURLEncoding.EncodeToString(codec.AppendBytes(token, strings.TrimPrefix(lastKey, s.prefix)))
 }
 
@@ -32,7 +35,7 @@ func (s scanIdentity) decodePageToken(token string) (lastKey string, err error) 
 	}
 	data, err := base64.RawURLEncoding.DecodeString(token)
 	r := codec.NewReader(data)
-	clusterID, prefix, suffix := r.ReadFixed(), r.ReadString(), r.ReadString()
+	clusterID, prefix, snapshotID, suffix := r.ReadFixed(), r.ReadString(), r.ReadString(), r.ReadString()
 	switch {
 	case err != nil || r.Finish() != nil:
 		return "", fmt.Errorf("%w: page_token is malformed, expected the next_page_token of the previous page", kv.ErrInvalid)
@@ -40,6 +43,8 @@ func (s scanIdentity) decodePageToken(token string) (lastKey string, err error) 
 		return "", fmt.Errorf("%w: page_token is from another cluster (%016x, expected %016x); start the scan again", kv.ErrInvalid, clusterID, s.clusterID)
 	case prefix != s.prefix:
 		return "", fmt.Errorf("%w: page_token belongs to a scan of the prefix %.40q, but prefix is %.40q", kv.ErrInvalid, prefix, s.prefix)
+	case snapshotID != s.snapshotID:
+		return "", fmt.Errorf("%w: page_token belongs to a scan with the snapshot %.40q, but snapshot is %.40q", kv.ErrInvalid, snapshotID, s.snapshotID)
 	}
 	return prefix + suffix, nil
 }

@@ -111,6 +111,8 @@ func convertError(err error) *connect.Error {
 	switch {
 	case errors.Is(err, kv.ErrInvalid):
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, client.ErrSnapshotExpired):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case isRefused && refused.RetryAfter > 0:
 		converted := newDetailedError(connect.CodeUnavailable, err, encodeRetryDelay(refused.RetryAfter))
 		converted.Meta().Set("Retry-After", strconv.Itoa(int(math.Ceil(refused.RetryAfter.Seconds()))))
@@ -152,7 +154,11 @@ func (s *storeService) Commit(ctx context.Context, encoded *apiwire.Encoded[*puc
 
 func (s *storeService) Read(ctx context.Context, request *puckettv1.ReadRequest) (*puckettv1.ReadResponse, error) {
 	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.ReadResponse, error) {
-		result, err := store.Read(ctx, request.Keys...)
+		reader, err := store.SelectReader(request.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		result, err := reader.Read(ctx, request.Keys...)
 		if err != nil {
 			return nil, err
 		}
@@ -170,17 +176,53 @@ func (s *storeService) GetBounds(ctx context.Context, request *puckettv1.GetBoun
 
 func (s *storeService) Scan(ctx context.Context, request *puckettv1.ScanRequest) (*puckettv1.ScanResponse, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.ScanResponse, error) {
-		scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix}
+		reader, err := store.SelectReader(request.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix, snapshotID: request.Snapshot}
 		startAfter, err := scan.decodePageToken(request.PageToken)
 		if err != nil {
 			return nil, err
 		}
-		page, err := store.Scan(ctx, client.ScanRequest{Prefix: request.Prefix, StartAfter: startAfter, Limit: int(request.Limit)})
+		page, err := reader.Scan(ctx, client.ScanRequest{Prefix: request.Prefix, StartAfter: startAfter, Limit: int(request.Limit)})
 		response := &puckettv1.ScanResponse{Rows: make([]*puckettv1.Row, len(page.Entries)), NextPageToken: scan.encodePageToken(page.NextStartAfter)}
 		for index := range page.Entries {
 			response.Rows[index] = encodeRow(page.Entries[index].Key, &page.Entries[index].Row)
 		}
 		return response, err
+	})
+}
+
+func (s *storeService) OpenSnapshot(ctx context.Context, _ *puckettv1.OpenSnapshotRequest) (*puckettv1.OpenSnapshotResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.OpenSnapshotResponse, error) {
+		snapshot, err := store.OpenSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &puckettv1.OpenSnapshotResponse{Snapshot: snapshot.GetID(), Timestamp: snapshot.GetTimestamp()}, nil
+	})
+}
+
+func (s *storeService) CloseSnapshot(ctx context.Context, request *puckettv1.CloseSnapshotRequest) (*puckettv1.CloseSnapshotResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.CloseSnapshotResponse, error) {
+		snapshot, err := store.AttachSnapshot(request.Snapshot)
+		if err == nil {
+			snapshot.Close()
+		}
+		return &puckettv1.CloseSnapshotResponse{}, err
+	})
+}
+
+func (s *storeService) DeletePrefix(ctx context.Context, request *puckettv1.DeletePrefixRequest) (*puckettv1.DeletePrefixResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.DeletePrefixResponse, error) {
+		scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix}
+		startAfter, err := scan.decodePageToken(request.PageToken)
+		if err != nil {
+			return nil, err
+		}
+		deletedCount, startAfter, err := store.DeletePage(ctx, request.Prefix, startAfter)
+		return &puckettv1.DeletePrefixResponse{DeletedCount: uint32(deletedCount), NextPageToken: scan.encodePageToken(startAfter)}, err
 	})
 }
 

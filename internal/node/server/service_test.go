@@ -31,6 +31,7 @@ func TestAPI(t *testing.T) {
 		"repeated large key":   testRepeatedLargeKey,
 		"validate":             testValidate,
 		"contended row":        testContendedRow,
+		"snapshot":             testSnapshot,
 		"reflection":           testReflection,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, config) })

@@ -34,8 +34,8 @@ type exportLine struct {
 }
 
 // Export writes the rows with a prefix in key order, and returns their count. It scans the shards
-// in parallel. Like a scan, it is not a snapshot.
-func Export(ctx context.Context, c *client.Client, output io.Writer, options ExportOptions) (rowCount int, err error) {
+// in parallel. The result is consistent only if c is a snapshot.
+func Export(ctx context.Context, c client.Reader, output io.Writer, options ExportOptions) (rowCount int, err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	sources := make([]merge.Source[exportLine], c.GetShardCount())
 	for shard := range sources {
@@ -69,7 +69,7 @@ func Export(ctx context.Context, c *client.Client, output io.Writer, options Exp
 	return rowCount, err
 }
 
-func formatShard(ctx context.Context, c *client.Client, shard int, options ExportOptions, pages chan<- []exportLine) error {
+func formatShard(ctx context.Context, c client.Reader, shard int, options ExportOptions, pages chan<- []exportLine) error {
 	request := client.ScanRequest{Prefix: options.Prefix, Limit: exportPageRowCount}
 	for bufferBytes := 0; ; {
 		page, err := c.ScanShard(ctx, shard, request)

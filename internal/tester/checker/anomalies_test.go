@@ -222,6 +222,29 @@ var stateAnomalies = []anomaly{
 		b.addBackup(5, 9, rows)
 		b.addTransfer()
 	}},
+	{"totals of a snapshot with half a transaction", []Property{PropertyConservation}, "the snapshot at timestamp 9 has the totals", func(b *builder) {
+		rows := maps.Clone(b.finalRows)
+		rows["wallet/0"] = afterDebit.Row
+		b.addSnapshot(5, 30, 9, rows, true)
+		b.addTransfer()
+	}},
+	{"snapshot with the rows of a later timestamp", []Property{PropertyBackups}, "differs from the row", func(b *builder) {
+		b.addTransfer()
+		b.addSnapshot(5, 30, 9, b.finalRows, false)
+	}},
+	{"snapshot omits an acknowledged commit", []Property{PropertyBackups}, "but is missing from it", func(b *builder) {
+		b.addSnapshot(30, 40, 9, b.finalRows, false)
+		b.addTransfer()
+	}},
+	{"snapshot has a commit that began after it", []Property{PropertyBackups}, "was opened, but is in it", func(b *builder) {
+		b.addTransfer()
+		b.addSnapshot(1, 2, 20, b.finalRows, false)
+	}},
+	{"snapshot has the later commit of one client", []Property{PropertyBackups}, `missing: 0.030000s to 0.040000s: transaction "101"`, func(b *builder) {
+		b.addPut(30, 40, "101", 30)
+		b.addPut(50, 60, "102", 11)
+		b.addSnapshot(5, 70, 20, b.getRowsWithout("101"), false)
+	}},
 	{"backup without an outcome row", []Property{PropertyBackups}, "is missing from", func(b *builder) {
 		b.addTransfer()
 		b.addBackup(5, 10, b.finalRows)

@@ -127,6 +127,18 @@ func (b *builder) addBackup(invoked int, timestamp uint64, rows map[string]kv.Ro
 	}
 }
 
+// addSnapshot records a snapshot with the totals of rows, and with the rows themselves unless omitsRows is true.
+func (b *builder) addSnapshot(invoked, opened int, timestamp uint64, rows map[string]kv.Row, omitsRows bool) {
+	interval := newInterval(invoked, opened)
+	snapshot := &history.Snapshot{Opened: interval.Completed, OmitsRows: omitsRows}
+	for key, row := range rows {
+		if snapshot.Assets.Add(getTestAssets(key, row), 1); !omitsRows {
+			b.recorder.RecordBackupRow(timestamp, key, row)
+		}
+	}
+	b.AddBackup(history.Backup{Timestamp: timestamp, Invoked: interval.Invoked, Snapshot: snapshot})
+}
+
 // The transfer and its results.
 var (
 	transfer     = []kv.Operation{kv.Add("wallet/0", -30), kv.Add("wallet/1", 30)}

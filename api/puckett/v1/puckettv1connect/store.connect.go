@@ -41,6 +41,15 @@ const (
 	StoreServiceGetBoundsProcedure = "/puckett.v1.StoreService/GetBounds"
 	// StoreServiceScanProcedure is the fully-qualified name of the StoreService's Scan RPC.
 	StoreServiceScanProcedure = "/puckett.v1.StoreService/Scan"
+	// StoreServiceOpenSnapshotProcedure is the fully-qualified name of the StoreService's OpenSnapshot
+	// RPC.
+	StoreServiceOpenSnapshotProcedure = "/puckett.v1.StoreService/OpenSnapshot"
+	// StoreServiceCloseSnapshotProcedure is the fully-qualified name of the StoreService's
+	// CloseSnapshot RPC.
+	StoreServiceCloseSnapshotProcedure = "/puckett.v1.StoreService/CloseSnapshot"
+	// StoreServiceDeletePrefixProcedure is the fully-qualified name of the StoreService's DeletePrefix
+	// RPC.
+	StoreServiceDeletePrefixProcedure = "/puckett.v1.StoreService/DeletePrefix"
 	// StoreServiceGetOutcomeProcedure is the fully-qualified name of the StoreService's GetOutcome RPC.
 	StoreServiceGetOutcomeProcedure = "/puckett.v1.StoreService/GetOutcome"
 	// StoreServiceResolveOutcomeProcedure is the fully-qualified name of the StoreService's
@@ -77,8 +86,15 @@ type StoreServiceClient interface {
 	// GetBounds returns the lowest and highest possible value of counters. It never waits for a lock.
 	GetBounds(context.Context, *v1.GetBoundsRequest) (*v1.GetBoundsResponse, error)
 	// Scan returns one page of committed rows, including all that were acknowledged before the scan
-	// began. It is not a snapshot.
+	// began. Its pages are consistent with each other only in a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
+	// OpenSnapshot fixes the rows of all shards at one point of the serial order, for Read and Scan through any
+	// node. It expires a minute after its last use, or after an hour. They then fail with failed_precondition.
+	OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error)
+	// CloseSnapshot ends a snapshot for all its readers. At most four are open at a time.
+	CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error)
+	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
+	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
 	// If the ID's shard does not respond, it fails with the error code unavailable.
 	GetOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
@@ -141,6 +157,24 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StoreServiceScanProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("Scan")),
+			connect.WithClientOptions(opts...),
+		),
+		openSnapshot: connect.NewClient[v1.OpenSnapshotRequest, v1.OpenSnapshotResponse](
+			httpClient,
+			baseURL+StoreServiceOpenSnapshotProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("OpenSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		closeSnapshot: connect.NewClient[v1.CloseSnapshotRequest, v1.CloseSnapshotResponse](
+			httpClient,
+			baseURL+StoreServiceCloseSnapshotProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CloseSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		deletePrefix: connect.NewClient[v1.DeletePrefixRequest, v1.DeletePrefixResponse](
+			httpClient,
+			baseURL+StoreServiceDeletePrefixProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("DeletePrefix")),
 			connect.WithClientOptions(opts...),
 		),
 		getOutcome: connect.NewClient[v1.OutcomeRequest, v1.Outcome](
@@ -212,6 +246,9 @@ type storeServiceClient struct {
 	read            *connect.Client[v1.ReadRequest, v1.ReadResponse]
 	getBounds       *connect.Client[v1.GetBoundsRequest, v1.GetBoundsResponse]
 	scan            *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	openSnapshot    *connect.Client[v1.OpenSnapshotRequest, v1.OpenSnapshotResponse]
+	closeSnapshot   *connect.Client[v1.CloseSnapshotRequest, v1.CloseSnapshotResponse]
+	deletePrefix    *connect.Client[v1.DeletePrefixRequest, v1.DeletePrefixResponse]
 	getOutcome      *connect.Client[v1.OutcomeRequest, v1.Outcome]
 	resolveOutcome  *connect.Client[v1.OutcomeRequest, v1.Outcome]
 	fetch           *connect.Client[v1.FetchRequest, v1.FetchResponse]
@@ -254,6 +291,33 @@ func (c *storeServiceClient) GetBounds(ctx context.Context, req *v1.GetBoundsReq
 // Scan calls puckett.v1.StoreService.Scan.
 func (c *storeServiceClient) Scan(ctx context.Context, req *v1.ScanRequest) (*v1.ScanResponse, error) {
 	response, err := c.scan.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// OpenSnapshot calls puckett.v1.StoreService.OpenSnapshot.
+func (c *storeServiceClient) OpenSnapshot(ctx context.Context, req *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error) {
+	response, err := c.openSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CloseSnapshot calls puckett.v1.StoreService.CloseSnapshot.
+func (c *storeServiceClient) CloseSnapshot(ctx context.Context, req *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error) {
+	response, err := c.closeSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeletePrefix calls puckett.v1.StoreService.DeletePrefix.
+func (c *storeServiceClient) DeletePrefix(ctx context.Context, req *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error) {
+	response, err := c.deletePrefix.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -351,8 +415,15 @@ type StoreServiceHandler interface {
 	// GetBounds returns the lowest and highest possible value of counters. It never waits for a lock.
 	GetBounds(context.Context, *v1.GetBoundsRequest) (*v1.GetBoundsResponse, error)
 	// Scan returns one page of committed rows, including all that were acknowledged before the scan
-	// began. It is not a snapshot.
+	// began. Its pages are consistent with each other only in a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
+	// OpenSnapshot fixes the rows of all shards at one point of the serial order, for Read and Scan through any
+	// node. It expires a minute after its last use, or after an hour. They then fail with failed_precondition.
+	OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error)
+	// CloseSnapshot ends a snapshot for all its readers. At most four are open at a time.
+	CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error)
+	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
+	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
 	// If the ID's shard does not respond, it fails with the error code unavailable.
 	GetOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
@@ -411,6 +482,24 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		StoreServiceScanProcedure,
 		svc.Scan,
 		connect.WithSchema(storeServiceMethods.ByName("Scan")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceOpenSnapshotHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceOpenSnapshotProcedure,
+		svc.OpenSnapshot,
+		connect.WithSchema(storeServiceMethods.ByName("OpenSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceCloseSnapshotHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceCloseSnapshotProcedure,
+		svc.CloseSnapshot,
+		connect.WithSchema(storeServiceMethods.ByName("CloseSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceDeletePrefixHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceDeletePrefixProcedure,
+		svc.DeletePrefix,
+		connect.WithSchema(storeServiceMethods.ByName("DeletePrefix")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceGetOutcomeHandler := connect.NewUnaryHandlerSimple(
@@ -483,6 +572,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceGetBoundsHandler.ServeHTTP(w, r)
 		case StoreServiceScanProcedure:
 			storeServiceScanHandler.ServeHTTP(w, r)
+		case StoreServiceOpenSnapshotProcedure:
+			storeServiceOpenSnapshotHandler.ServeHTTP(w, r)
+		case StoreServiceCloseSnapshotProcedure:
+			storeServiceCloseSnapshotHandler.ServeHTTP(w, r)
+		case StoreServiceDeletePrefixProcedure:
+			storeServiceDeletePrefixHandler.ServeHTTP(w, r)
 		case StoreServiceGetOutcomeProcedure:
 			storeServiceGetOutcomeHandler.ServeHTTP(w, r)
 		case StoreServiceResolveOutcomeProcedure:
@@ -526,6 +621,18 @@ func (UnimplementedStoreServiceHandler) GetBounds(context.Context, *v1.GetBounds
 
 func (UnimplementedStoreServiceHandler) Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.Scan is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.OpenSnapshot is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.CloseSnapshot is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.DeletePrefix is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) GetOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error) {

@@ -2,7 +2,15 @@
 
 from ._async_client import AsyncClient
 from ._client import Client, Transaction
-from ._errors import ClosedError, DeniedError, InvalidRequestError, MismatchError, PuckettError, UnavailableError
+from ._errors import (
+    ClosedError,
+    DeniedError,
+    InvalidRequestError,
+    MismatchError,
+    PuckettError,
+    SnapshotExpiredError,
+    UnavailableError,
+)
 from ._operations import (
     Operation,
     add,
@@ -15,6 +23,7 @@ from ._operations import (
     set_bounds,
 )
 from ._results import Bounds, Failure, Outcome, Refusal, Row, Status, Version
+from ._snapshot import Snapshot
 from ._transaction import AsyncTransaction
 
 __all__ = [
@@ -32,6 +41,8 @@ __all__ = [
     "PuckettError",
     "Refusal",
     "Row",
+    "Snapshot",
+    "SnapshotExpiredError",
     "Status",
     "Transaction",
     "UnavailableError",

@@ -13,6 +13,7 @@ from ._node_pool import NodePool
 from ._operations import Operation, encode_commit
 from ._results import Bounds, Outcome, Row, convert_bounds, convert_recorded_outcome, convert_row
 from ._scheduler import AsyncioScheduler, Scheduler
+from ._snapshot import Snapshot, get_optional_snapshot_id, get_snapshot_id
 from ._transaction import AsyncTransactionFunction, run_transaction
 from ._validation import check_int64, check_keys, check_request_size, check_string, check_timeout, raise_invalid
 from .v1 import store_pb2 as api
@@ -98,9 +99,11 @@ class AsyncClient:
         check_string("fingerprint", fingerprint)
         return await run_transaction(self._start_call(timeout, was_unknown), transaction_id, fingerprint, function)
 
-    async def read(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Row]:
-        """Returns one row for each key, strictly serializably."""
-        request = api.ReadRequest(keys=check_keys(keys))
+    async def read(
+        self, keys: Iterable[str], *, snapshot: Snapshot | None = None, timeout: float | None = None
+    ) -> list[Row]:
+        """Returns one row for each key, strictly serializably or from `snapshot`."""
+        request = api.ReadRequest(keys=check_keys(keys), snapshot=get_optional_snapshot_id(snapshot))
         if not request.keys:
             return []
         rows = await self._start_call(timeout).call_unary(
@@ -117,21 +120,58 @@ class AsyncClient:
         return [convert_bounds(message) for message in messages]
 
     async def scan(
-        self, prefix: str, *, page_size: int = DEFAULT_PAGE_SIZE, timeout: float | None = None
+        self,
+        prefix: str,
+        *,
+        page_size: int = DEFAULT_PAGE_SIZE,
+        snapshot: Snapshot | None = None,
+        timeout: float | None = None,
     ) -> AsyncGenerator[Row, None]:
-        """Yields the rows with `prefix` in key order, including all that were committed before. It is not a snapshot.
+        """Yields the rows with `prefix` in key order, including all that were committed before.
 
-        `timeout` applies to each page.
+        Only `snapshot` makes them consistent. `timeout` applies to each page.
         """
         if not 0 < check_int64("page_size", page_size) <= 10_000:
             raise_invalid("page_size", page_size, "1 to 10000")
-        request = api.ScanRequest(prefix=check_string("prefix", prefix), limit=page_size)
+        request = api.ScanRequest(
+            prefix=check_string("prefix", prefix), limit=page_size, snapshot=get_optional_snapshot_id(snapshot)
+        )
         while True:
             page = await self._start_call(timeout).call_unary("Scan", request, api.ScanResponse, lambda page: page)
             for row in page.rows:
                 yield convert_row(row)
             if not page.next_page_token:
                 return
+            request.page_token = page.next_page_token
+
+    async def open_snapshot(self, *, timeout: float | None = None) -> Snapshot:
+        """Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour."""
+        return await self._start_call(timeout).call_unary(
+            "OpenSnapshot",
+            api.OpenSnapshotRequest(),
+            api.OpenSnapshotResponse,
+            lambda response: Snapshot(response.snapshot, response.timestamp),
+        )
+
+    async def close_snapshot(self, snapshot: Snapshot, *, timeout: float | None = None) -> None:
+        """Closes a snapshot for all its readers."""
+        request = api.CloseSnapshotRequest(snapshot=get_snapshot_id(snapshot))
+        await self._start_call(timeout).call_unary("CloseSnapshot", request, api.CloseSnapshotResponse, lambda _: None)
+
+    async def delete_prefix(self, prefix: str, *, timeout: float | None = None) -> int:
+        """Deletes the rows with `prefix`, and returns their number, which omits a page whose response was lost.
+
+        Atomicity and `timeout` apply to each page of up to 1,000 rows. After an exception, call it again.
+        """
+        request = api.DeletePrefixRequest(prefix=check_string("prefix", prefix))
+        deleted_count = 0
+        while True:
+            page = await self._start_call(timeout).call_unary(
+                "DeletePrefix", request, api.DeletePrefixResponse, lambda page: page
+            )
+            deleted_count += page.deleted_count
+            if not page.next_page_token:
+                return deleted_count
             request.page_token = page.next_page_token
 
     async def get_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:

@@ -8,6 +8,7 @@ from ._async_client import DEFAULT_PAGE_SIZE, DEFAULT_TIMEOUT, AsyncClient, conn
 from ._operations import Operation
 from ._results import Bounds, Outcome, Row
 from ._scheduler import BlockingScheduler, run_blocking
+from ._snapshot import Snapshot
 from ._transaction import AsyncTransaction
 
 
@@ -88,19 +89,38 @@ class Client:
             )
         )
 
-    def read(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Row]:
-        """Returns one row for each key, strictly serializably."""
-        return run_blocking(self._client.read(keys, timeout=timeout))
+    def read(self, keys: Iterable[str], *, snapshot: Snapshot | None = None, timeout: float | None = None) -> list[Row]:
+        """Returns one row for each key, strictly serializably or from `snapshot`."""
+        return run_blocking(self._client.read(keys, snapshot=snapshot, timeout=timeout))
 
     def get_bounds(self, keys: Iterable[str], *, timeout: float | None = None) -> list[Bounds]:
         """Returns the lowest and highest possible value of counters. It never waits for a lock."""
         return run_blocking(self._client.get_bounds(keys, timeout=timeout))
 
-    def scan(self, prefix: str, *, page_size: int = DEFAULT_PAGE_SIZE, timeout: float | None = None) -> Iterator[Row]:
-        """Yields the rows with `prefix` in key order. It is not a snapshot."""
-        rows = self._client.scan(prefix, page_size=page_size, timeout=timeout)
+    def scan(
+        self,
+        prefix: str,
+        *,
+        page_size: int = DEFAULT_PAGE_SIZE,
+        snapshot: Snapshot | None = None,
+        timeout: float | None = None,
+    ) -> Iterator[Row]:
+        """Yields the rows with `prefix` in key order. Only `snapshot` makes them consistent."""
+        rows = self._client.scan(prefix, page_size=page_size, snapshot=snapshot, timeout=timeout)
         while (row := run_blocking(anext(rows, None))) is not None:
             yield row
+
+    def open_snapshot(self, *, timeout: float | None = None) -> Snapshot:
+        """Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour."""
+        return run_blocking(self._client.open_snapshot(timeout=timeout))
+
+    def close_snapshot(self, snapshot: Snapshot, *, timeout: float | None = None) -> None:
+        """Closes a snapshot for all its readers."""
+        run_blocking(self._client.close_snapshot(snapshot, timeout=timeout))
+
+    def delete_prefix(self, prefix: str, *, timeout: float | None = None) -> int:
+        """Deletes the rows with `prefix`, in transactions of up to 1,000 rows, and returns their number."""
+        return run_blocking(self._client.delete_prefix(prefix, timeout=timeout))
 
     def get_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:
         """Returns the recorded outcome of an ID, or the non-final not_found or pending. It has no side effect."""

@@ -20,6 +20,10 @@ class DeniedError(PuckettError):
     """The token is missing or wrong, or its role is too low."""
 
 
+class SnapshotExpiredError(PuckettError):
+    """The snapshot was closed or has expired. Open a new one, and repeat all its reads."""
+
+
 class ClosedError(PuckettError):
     """The client is closed, or belongs to the parent of a forked process."""
 
@@ -72,6 +76,8 @@ def convert_error(code: str, message: str, retry_after: float, recorded: Outcome
         return InvalidRequestError(message)
     if code in ("unauthenticated", "permission_denied"):
         return DeniedError(message)
+    if code == "failed_precondition" and "snapshot expired" in message:
+        return SnapshotExpiredError(message)
     if code == "already_exists" and recorded is not None:
         mismatch = MismatchError(message)
         mismatch.outcome = recorded

@@ -230,12 +230,14 @@ class Counter(_message.Message):
     def __init__(self, value: _Optional[int] = ..., min: _Optional[int] = ..., max: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("keys", "min_timestamp")
+    __slots__ = ("keys", "min_timestamp", "snapshot")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     keys: _containers.RepeatedScalarFieldContainer[str]
     min_timestamp: int
-    def __init__(self, keys: _Optional[_Iterable[str]] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+    snapshot: str
+    def __init__(self, keys: _Optional[_Iterable[str]] = ..., min_timestamp: _Optional[int] = ..., snapshot: _Optional[str] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
     __slots__ = ("rows", "timestamp")
@@ -274,14 +276,16 @@ class Bounds(_message.Message):
     def __init__(self, key: _Optional[str] = ..., lowest: _Optional[int] = ..., highest: _Optional[int] = ..., may_be_missing: bool = ..., timestamp: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("prefix", "page_token", "limit")
+    __slots__ = ("prefix", "page_token", "limit", "snapshot")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     page_token: str
     limit: int
-    def __init__(self, prefix: _Optional[str] = ..., page_token: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+    snapshot: str
+    def __init__(self, prefix: _Optional[str] = ..., page_token: _Optional[str] = ..., limit: _Optional[int] = ..., snapshot: _Optional[str] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "next_page_token")
@@ -290,6 +294,44 @@ class ScanResponse(_message.Message):
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     next_page_token: str
     def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class OpenSnapshotRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class OpenSnapshotResponse(_message.Message):
+    __slots__ = ("snapshot", "timestamp")
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    snapshot: str
+    timestamp: int
+    def __init__(self, snapshot: _Optional[str] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class CloseSnapshotRequest(_message.Message):
+    __slots__ = ("snapshot",)
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    snapshot: str
+    def __init__(self, snapshot: _Optional[str] = ...) -> None: ...
+
+class CloseSnapshotResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class DeletePrefixRequest(_message.Message):
+    __slots__ = ("prefix", "page_token")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    page_token: str
+    def __init__(self, prefix: _Optional[str] = ..., page_token: _Optional[str] = ...) -> None: ...
+
+class DeletePrefixResponse(_message.Message):
+    __slots__ = ("deleted_count", "next_page_token")
+    DELETED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    deleted_count: int
+    next_page_token: str
+    def __init__(self, deleted_count: _Optional[int] = ..., next_page_token: _Optional[str] = ...) -> None: ...
 
 class OutcomeRequest(_message.Message):
     __slots__ = ("transaction_id", "min_timestamp")

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func newSnapshotCommand() *cobra.Command {
+	var openFlags, closeFlags clientFlags
+	command := &cobra.Command{Use: "snapshot", Short: "Fix the rows of all shards for get, scan and export with --snapshot"}
+	command.Long = fmt.Sprintf("%s.\n\nA snapshot expires %v after its last use, or after %v.", command.Short, kv.SnapshotIdleTimeout, kv.MaxSnapshotAge)
+	command.AddCommand(
+		newClientCommand("open", "Open a snapshot, and print its ID", cobra.NoArgs, &openFlags, func(command *cobra.Command, c *client.Client, _ []string) error {
+			snapshot, err := c.OpenSnapshot(command.Context())
+			if err != nil {
+				return err
+			}
+			if openFlags.isJSON {
+				return printJSON(command.OutOrStdout(), snapshotJSON{snapshot.GetID(), newJSONInteger(snapshot.GetTimestamp())})
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), snapshot.GetID())
+			return err
+		}),
+		newClientCommand("close ID", "Close a snapshot", cobra.ExactArgs(1), &closeFlags, func(_ *cobra.Command, c *client.Client, arguments []string) error {
+			snapshot, err := c.AttachSnapshot(arguments[0])
+			if err == nil {
+				snapshot.Close()
+			}
+			return err
+		}),
+	)
+	return command
+}
+
+type snapshotJSON struct {
+	Snapshot  string              `json:"snapshot"`
+	Timestamp jsonInteger[uint64] `json:"timestamp"`
+}
+
+const snapshotFlag = "snapshot"
+
+func addSnapshotFlag(command *cobra.Command) {
+	command.Flags().String(snapshotFlag, "", "read the snapshot with this ID, from 'puckett snapshot open'")
+}
+
+// selectReader returns the snapshot that --snapshot names, or else c. An empty ID, as a failed command
+// substitution leaves, is an error.
+func selectReader(command *cobra.Command, c *client.Client) (client.Reader, error) {
+	if flag := command.Flags().Lookup(snapshotFlag); flag.Changed {
+		return c.AttachSnapshot(flag.Value.String())
+	}
+	return c, nil
+}
+
+// renewSnapshot reads snapshot until ctx ends, so that it does not expire while the output is blocked.
+func renewSnapshot(ctx context.Context, snapshot *client.Snapshot) {
+	const interval = 10 * time.Second
+	for retry.Sleep(ctx, interval) == nil {
+		// The export's next page reports a failure.
+		_, _ = snapshot.Scan(ctx, client.ScanRequest{Limit: 1})
+	}
+}

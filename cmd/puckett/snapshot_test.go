@@ -1,0 +1,38 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func TestSnapshotCommands(t *testing.T) {
+	path := clustertest.Start(t, 2).GetConfig().Path
+	t.Setenv(clusterfile.PathVariable, path)
+	c := clienttest.Open(t, path)
+	clienttest.Commit(t, c, kv.Put("u/1", []byte("a")), kv.Put("u/2", []byte("b")), kv.Put("v", []byte("c")))
+	snapshot, err := c.OpenSnapshot(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	flag := " --snapshot " + snapshot.GetID()
+	runSteps(t, []commandStep{
+		{"delete-prefix u/", "", `^Deleted 2 rows.\n$`},
+		{"delete-prefix ", "", `^error: .*prefix is empty`},
+		{"get u/1" + flag, "", "^u/1\t\"a\"\n$"},
+		{"scan u/" + flag, "", "^u/1\t\"a\"\nu/2\t\"b\"\n$"},
+		{"export --prefix u/2" + flag, "", `^{"key":"u/2","value":"b"}\n$`},
+		{"export", "", `^{"key":"v","value":"c"}\n$`},
+		{"export --no-snapshot", "", `^{"key":"v","value":"c"}\n$`},
+		{"export --no-snapshot" + flag, "", `^error: --no-snapshot excludes`},
+		{"get u/1 --bounds" + flag, "", `^error: --bounds excludes`},
+		{"scan --snapshot=", "", `^error: .*snapshot "" is malformed`},
+		{"snapshot close " + snapshot.GetID(), "", `^$`},
+		{"snapshot close 00000000000000010000000000004000", "", `^error: .*another cluster`},
+		{"snapshot open", "", `^[0-9a-f]{32}\n$`},
+		{"snapshot open --json", "", `^{"snapshot":"[0-9a-f]{32}","timestamp":\d+}\n$`},
+	})
+}

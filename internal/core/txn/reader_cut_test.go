@@ -1,0 +1,118 @@
+package txn
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+var readerOwner = lock.Owner{Priority: 1}
+
+// callCut sends a method of the cut protocol to shard 1, as a reader that asks for the longest hold.
+func (h *harness) callCut(method wire.Method, timestamp uint64) wire.Response {
+	h.t.Helper()
+	request := wire.Request{Method: method, CutTimestamp: timestamp, HoldTimeout: time.Hour, Owner: readerOwner, Keys: []string{stockKey}, Limit: 100}
+	if method == wire.MethodCutAdvance {
+		request.MinTimestamp = timestamp
+	}
+	return h.waitForResponse(h.sendRequest(1, request))
+}
+
+func (h *harness) expectCutCodes(timestamp uint64, expected wire.Code, methods ...wire.Method) {
+	h.t.Helper()
+	for _, method := range methods {
+		if response := h.callCut(method, timestamp); response.Code != expected {
+			h.t.Fatalf("method %d of cut %d: response %+v, expected code %d", method, timestamp, response, expected)
+		}
+	}
+}
+
+func getReaderTimestamp(index int) uint64 { return uint64(index+1)<<24 | wire.ReaderCutFlag }
+
+func (h *harness) openReaderCut(index int) (timestamp uint64) {
+	h.t.Helper()
+	h.expectCutCodes(getReaderTimestamp(index), wire.CodeOK, wire.MethodCutArm, wire.MethodCutAdvance, wire.MethodCutCapture)
+	return getReaderTimestamp(index)
+}
+
+// skipTime is runFor for an idle cluster.
+func (h *harness) skipTime(duration time.Duration) {
+	h.now += duration
+	h.runFor(2 * lazyFlushDelay)
+}
+
+func TestReaderCutExpiresWhenIdleOrOld(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	forgotten, renewed, startTime := h.openReaderCut(0), h.openReaderCut(1), h.now
+	for h.now+kv.SnapshotIdleTimeout+time.Second < startTime+kv.MaxSnapshotAge {
+		h.skipTime(kv.SnapshotIdleTimeout)
+		h.expectCutCodes(renewed, wire.CodeOK, wire.MethodCutRead, wire.MethodCutRenew)
+	}
+	h.expectCutCodes(forgotten, wire.CodeCutClosed, wire.MethodCutRead, wire.MethodCutScan)
+	h.skipTime(startTime + kv.MaxSnapshotAge - h.now)
+	h.expectCutCodes(renewed, wire.CodeCutClosed, wire.MethodCutRead)
+	h.expectIdle()
+}
+
+func TestReaderCutsLeaveRoomForBackupsAndHideOutcomes(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	h.expectStatus(h.sendCommit(getKey("id", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
+	for index := range maxCutCount {
+		h.openReaderCut(index)
+	}
+	h.expectCutCodes(getReaderTimestamp(maxCutCount), wire.CodeRefused, wire.MethodCutArm)
+	h.expectCutCodes(testCutTimestamp, wire.CodeOK, wire.MethodCutArm)
+	if page := h.callCut(wire.MethodCutScan, getReaderTimestamp(0)); len(page.StoredRows) > 0 || len(page.Entries) != 1 {
+		t.Errorf("page is %+v, expected only the entry of %q", page, stockKey)
+	}
+}
+
+func TestReaderCannotHoldAnswersForLong(t *testing.T) {
+	const testDuration = 60 * time.Second
+	h := newStockedHarness(t, 5)
+	var heldTime time.Duration
+	for index, endTime := 0, h.now+testDuration; h.now < endTime; index++ {
+		if response := h.callCut(wire.MethodCutArm, getReaderTimestamp(index)); response.Code != wire.CodeOK {
+			h.skipTime(response.Outcome.RetryAfter)
+			continue
+		}
+		h.expectCutCodes(getReaderTimestamp(index), wire.CodeOK, wire.MethodCutAdvance)
+		startTime := h.now
+		h.expectStatus(h.sendCommit(getKey(h.now.String(), 1), kv.Add(stockKey, 0)), kv.StatusCommitted)
+		if heldTime += h.now - startTime; h.now-startTime > readerHoldTimeout+tickInterval {
+			t.Fatalf("a commit took %v, expected at most %v", h.now-startTime, readerHoldTimeout+tickInterval)
+		}
+	}
+	if limit := (testDuration+readerBudgetBurst)/readerHoldCostRatio + readerHoldTimeout; heldTime == 0 || heldTime > limit {
+		t.Errorf("answers were held for %v of %v, expected at most %v", heldTime, testDuration, limit)
+	}
+}
+
+func TestReaderCannotExhaustTheClock(t *testing.T) {
+	const timestamp = 1<<62 | wire.ReaderCutFlag
+	h := newStockedHarness(t, 5)
+	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm)
+	h.expectCutCodes(timestamp, wire.CodeRefused, wire.MethodCutAdvance)
+	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodCutAdvance, CutTimestamp: timestamp}))
+	if clock := h.engines[1].leader.log.clock; clock > maxHintBudget {
+		t.Errorf("clock is %d, expected at most %d", clock, uint64(maxHintBudget))
+	}
+}
+
+func TestReaderThatChoosesTheSameTimestampClosesNothing(t *testing.T) {
+	h, timestamp := newStockedHarness(t, 5), getReaderTimestamp(0)
+	callAsOther := func(method wire.Method) wire.Code {
+		return h.waitForResponse(h.sendRequest(1, wire.Request{Method: method, CutTimestamp: timestamp, Owner: lock.Owner{Priority: 2}})).Code
+	}
+	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm)
+	if code := callAsOther(wire.MethodCutArm); code != wire.CodeRefused {
+		t.Errorf("the second arm request has code %d, expected a refusal", code)
+	}
+	for _, method := range []wire.Method{wire.MethodCutAdvance, wire.MethodCutCapture, wire.MethodCutRead} {
+		callAsOther(wire.MethodCutClose)
+		h.expectCutCodes(timestamp, wire.CodeOK, method)
+	}
+}

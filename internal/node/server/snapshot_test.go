@@ -1,0 +1,46 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+)
+
+func findField(t *testing.T, name, response string) string {
+	t.Helper()
+	match := regexp.MustCompile(`"` + name + `":"([^"]+)"`).FindStringSubmatch(response)
+	if match == nil {
+		t.Fatalf("response %s lacks the field %s", response, name)
+	}
+	return match[1]
+}
+
+func testSnapshot(t *testing.T, config *clusterfile.Config) {
+	e, other := newEndpoint(t, config), newEndpoint(t, config)
+	other.baseURL = config.GetURL(4)
+	e.expectCommit("before-snapshot", `{"put":{"key":"snap/1","value":"one"}},{"put":{"key":"snap/2","value":"two"}}`, http.StatusOK, "committed")
+	snapshotID := findField(t, "snapshot", e.expectCall("OpenSnapshot", `{}`, http.StatusOK, "timestamp"))
+	withSnapshot := func(fields string) string { return fmt.Sprintf(`{"snapshot":%q,%s}`, snapshotID, fields) }
+	e.expectCall("DeletePrefix", `{"prefix":"snap/"}`, http.StatusOK, `"deleted_count":2`, `"next_page_token":""`)
+	e.expectCall("DeletePrefix", `{}`, http.StatusBadRequest, "prefix is empty")
+	e.expectCall("Scan", `{"prefix":"snap/"}`, http.StatusOK, `"rows":[]`)
+
+	other.expectCall("Read", withSnapshot(`"keys":["snap/2","snap/3"]`), http.StatusOK, `"value":"two"`, `"key":"snap/3","exists":false`)
+	pageToken := findField(t, "next_page_token", other.expectCall("Scan", withSnapshot(`"prefix":"snap/","limit":1`), http.StatusOK, `"value":"one"`))
+	nextPage := `"prefix":"snap/","page_token":"` + pageToken + `"`
+	e.expectCall("Scan", withSnapshot(nextPage), http.StatusOK, `"value":"two"`)
+	e.expectCall("Scan", "{"+nextPage+"}", http.StatusBadRequest, "belongs to a scan with the snapshot")
+	e.expectCall("Read", `{"snapshot":"7","keys":["a"]}`, http.StatusBadRequest, "malformed")
+	e.expectCall("Read", withSnapshot(`"keys":["a"],"min_timestamp":"999999999999999"`), http.StatusBadRequest, "above the snapshot's timestamp")
+
+	// A follower that misses the close on a slow machine serves the snapshot until its log closes it.
+	for code, deadline := http.StatusOK, time.Now().Add(20*time.Second); code == http.StatusOK && time.Now().Before(deadline); {
+		other.expectCall("CloseSnapshot", `{"snapshot":"`+snapshotID+`"}`, http.StatusOK, "{}")
+		code, _ = e.sendRequest(http.MethodPost, servicePath+"Read", withSnapshot(`"keys":["snap/1"]`))
+	}
+	e.expectCall("Read", withSnapshot(`"keys":["snap/1"]`), http.StatusBadRequest, "failed_precondition", "snapshot expired")
+}

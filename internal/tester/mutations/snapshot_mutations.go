@@ -1,0 +1,26 @@
+package main
+
+const readerCutPath = "internal/core/txn/reader_cut.go"
+
+var snapshotMutations = []mutation{
+	{
+		name: "snapshot-key-read-ignores-preserved-row", promise: 1, path: readerCutPath, needsOnlySimulator: true,
+		original:    "view.preserved[position].Key == key",
+		replacement: "false",
+	},
+	{
+		name: "snapshot-holds-no-answer", promise: 1, path: "internal/core/txn/cut.go", needsOnlySimulator: true,
+		original:    "t.writer.observer = t; !cut.isReleased",
+		replacement: "t.writer.observer = t; !cut.isReleased && !wire.IsReaderCut(cut.timestamp)",
+	},
+	{
+		name: "snapshot-scan-reads-current-rows", promise: 2, path: "internal/core/session/scan.go", needsOnlySimulator: true,
+		original:    "c.request.CutTimestamp != 0",
+		replacement: "false",
+	},
+	{
+		name: "snapshot-page-exceeds-its-prefix", promise: 1, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,
+		original:    "cmp.Or(page.NextKey, selection.EndKey)",
+		replacement: "cmp.Or(page.NextKey, keyspace.SystemPrefix)",
+	},
+}
