@@ -19,7 +19,7 @@ const (
 
 // sendCutStep sends a method of the cut protocol to shard 1.
 func (h *harness) sendCutStep(method wire.Method) uint64 {
-	return h.sendRequest(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, HoldTimeout: testHoldTimeout})
+	return h.sendRequest(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, HoldTimeout: testHoldTimeout, Owner: cutOwner})
 }
 
 func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {

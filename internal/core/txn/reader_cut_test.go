@@ -9,12 +9,12 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-var readerOwner = lock.Owner{Priority: 1}
+var cutOwner = lock.Owner{Priority: 1}
 
 // callCut sends a method of the cut protocol to shard 1, as a reader that asks for the longest hold.
 func (h *harness) callCut(method wire.Method, timestamp uint64) wire.Response {
 	h.t.Helper()
-	request := wire.Request{Method: method, CutTimestamp: timestamp, HoldTimeout: time.Hour, Owner: readerOwner, Keys: []string{stockKey}, Limit: 100}
+	request := wire.Request{Method: method, CutTimestamp: timestamp, HoldTimeout: time.Hour, Owner: cutOwner, Keys: []string{stockKey}, Limit: 100}
 	if method == wire.MethodCutAdvance {
 		request.MinTimestamp = timestamp
 	}
