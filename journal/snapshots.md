@@ -1,0 +1,43 @@
+# Snapshots
+
+## The problem
+
+A reconciliation by `Scan` during sales was off by 146,100 cents and 7 seats. A backup's cut is exact, but it needed the admin token, for good reasons. Its client
+chooses a timestamp up to 3 x 2^61 and moves every clock there, holds all answers for up to 1 s as often as it likes, can take all four
+slots or close another's cut, and reads the outcome rows.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Multi-version rows | Not built. Every write would pay, and a hot counter has hundreds of thousands of versions a second. |
+| A node drives the cut for the reader | Not built. The SDK talks to the leaders, so this needs a second coordinator between shards, and a node would still have to limit its callers. |
+| The reader drives the cut, and each leader limits it | Chosen. The session code of backups is reused, and the simulator runs it. |
+| Callers at about the same time share a cut | Not built. A close can arrive at any node, so it needs leases that survive a leader change. Readers share by ID instead. |
+
+A reader's cut is one whose timestamp has bit 14 set. That needs no new record, every replica can tell the two kinds apart, and
+authorization is a test of the request. The ID of a snapshot is the cluster ID and that timestamp, so no node or gateway keeps state.
+
+| What a reader could do | Limit |
+|---|---|
+| Exhaust the clocks | Its advance is an ordinary `MinTimestamp`, under the budget of `cuts.md`. The distance is 2^23 instead of 2^32, or 256 snapshots would empty that budget. |
+| Hold answers | 250 ms or four vote delays at once, and a token bucket that charges 50 times the duration of each hold. |
+| Make replicas copy their write buffers | The same bucket charges 500 ms for each cut. |
+| Keep files and memory | Four cuts, a minute without a read, an hour in all. A new leader restarts both times. |
+| Block or close a backup | Separate slots and page queues. The read role cannot name a backup's timestamp. |
+
+The older snapshot reads (`snapshot-reads.md`) have no such budget: a reader that arms and advances them without end can delay answers by 20 to 100 ms.
+
+## What turned up
+
+- The short distance leaves 128 timestamps to choose from, so two readers can choose the same one. The loser's cleanup would close the winner's
+  cut, so a cut now has an owner.
+- "No replica has the cut" cannot be established while one replica is down, and an expired snapshot would look like a timeout. A serving leader whose
+  clock has passed the cut knows that it is closed, and says so.
+- Followers apply a close up to 50 ms late, and would serve reads after `CloseSnapshot` had returned. The close now goes to them too.
+- A snapshot must be renewed on all shards, or a scan of one shard after another would lose the last.
+
+## Checking
+
+A snapshot has no outcome rows, so the checker takes its timestamp as the claim of which commits it has. It then checks that claim
+as for a backup, adds that no commit began after the opening, and compares the rows and the totals. An audit of the full dataset records only its totals.
