@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// DefaultMaxPace and DefaultPacePerShard are the defaults of PacingOptions.
-	DefaultMaxPace, DefaultPacePerShard = 2 * time.Millisecond, 100 * time.Microsecond
+	// DefaultMaxPace is the default of PacingOptions.MaxPace.
+	DefaultMaxPace = 2 * time.Millisecond
+	// DefaultPacePerShard is the default of PacingOptions.PacePerShard.
+	DefaultPacePerShard = 100 * time.Microsecond
 	// A leader counts the shards that it hears from over twice the longest pace, and minFanInWindow at least.
 	minFanInWindow = 4 * time.Millisecond
 	// unpacedShardCount is the highest fan-in that causes no pause. It covers a lone purchase.
@@ -28,7 +30,8 @@ const (
 
 // PacingOptions are the switches of the pacer. A zero field selects the default.
 type PacingOptions struct {
-	// MaxPace limits the time for which a busy leader pauses between iterations. It defaults to 2 ms.
+	// MaxPace limits the time for which a busy leader pauses between iterations. It defaults to 2 ms,
+	// but a node derives it and PacePerShard from its host.
 	MaxPace time.Duration `yaml:"max_pace"`
 	// PacePerShard is the pause for each shard of the fan-in beyond the first six. It defaults to 100 us.
 	PacePerShard time.Duration `yaml:"pace_per_shard"`

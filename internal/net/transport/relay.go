@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// DefaultRelayInterval is the default of Options.RelayInterval, and MaxRelayInterval its limit.
-	DefaultRelayInterval, MaxRelayInterval = time.Millisecond, 10 * time.Millisecond
+	// DefaultRelayInterval is the default of Options.RelayInterval.
+	DefaultRelayInterval = time.Millisecond
+	// MaxRelayInterval is its limit.
+	MaxRelayInterval = 10 * time.Millisecond
 	// Each cycle writes to every destination. While the host is short of CPU time, the interval grows to
 	// relayWakeDelayFactor times the excess of the wake delay, up to maxStretchedRelayInterval.
 	relayWakeDelayFactor      = 8

@@ -32,7 +32,8 @@ func newRelayTestWithMesh(t *testing.T, hasMesh bool, config Config, hosts ...st
 		r.source.router.startRate = 0
 	}
 	for _, node := range r.nodes {
-		node.router.hasMesh = hasMesh
+		// With the limit on dials, a stall of the test could lose messages.
+		node.router.hasMesh, node.router.dialInterval = hasMesh, 0
 	}
 	for node := range wire.Address(len(r.nodes)) {
 		if node > 0 && isPreferredLeader(node) {

@@ -48,13 +48,15 @@ type router struct {
 	frameCount, flushCount int
 	lastFlushTime          time.Duration
 	nextScanTime           time.Duration
-	nextDialTime           time.Duration
+	// dialInterval and nextDialTime belong to admitDial.
+	dialInterval, nextDialTime time.Duration
 }
 
 func newRouter(e *endpoint) *router {
 	r := &router{
 		endpoint: e, links: make([]*link, e.nodeCount), relayInterval: e.config.Options.RelayInterval,
 		hasMesh: e.nodeCount <= MaxMeshShardCount*keyspace.ReplicaCount, startRate: startRelayRate, nextScanTime: never,
+		dialInterval: meshlessDialInterval,
 	}
 	r.updateTopology()
 	return r
@@ -155,7 +157,7 @@ func (r *router) admitDial(now time.Duration, l *link) bool {
 	if now < r.nextDialTime && (now >= entry.resumeTime || r.endpoint.getPeer(entry.address).current != nil) {
 		return false
 	}
-	r.nextDialTime = now + meshlessDialInterval
+	r.nextDialTime = now + r.dialInterval
 	return true
 }
 

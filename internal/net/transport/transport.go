@@ -6,7 +6,8 @@
 // Messages to one destination arrive in order and at most once, with three exceptions. They can be
 // lost when a connection breaks, a queue overflows or a fault is injected. They can be reordered
 // when one connection replaces another. Messages between shards, which relays aggregate under load,
-// can also be reordered and duplicated when their route changes.
+// can also be reordered and duplicated when their route changes. Above MaxMeshShardCount they can be
+// lost too, if all routes fail and the limit on dials is reached.
 package transport
 
 import (
