@@ -56,7 +56,7 @@ func (c *Client) Subscribe(ctx context.Context, position FeedPosition) (*Subscri
 	if err != nil {
 		return nil, err
 	}
-	return &Subscription{stream: stream, options: c.applyDefaults(c.options)}, nil
+	return &Subscription{stream: stream, options: CallOptions{Timeout: c.defaultTimeout}}, nil
 }
 
 // Next waits for the next checkpoint, and returns the transactions up to it. If ctx ends, or a shard does not

@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newOutcomeCommand(),
 		newImportCommand(),
 		newExportCommand(),
+		newFeedCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newCheckCommand(),

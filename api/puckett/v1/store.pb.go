@@ -222,6 +222,60 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 	return file_puckett_v1_store_proto_rawDescGZIP(), []int{2}
 }
 
+type FeedState int32
+
+const (
+	FeedState_feed_state_unspecified FeedState = 0
+	FeedState_feed_active            FeedState = 1
+	// The feed has exceeded max_bytes. It records nothing more, and can only be deleted.
+	FeedState_feed_expired FeedState = 2
+	// The feed is on only some shards. Repeat its creation or deletion.
+	FeedState_feed_incomplete FeedState = 3
+)
+
+// Enum value maps for FeedState.
+var (
+	FeedState_name = map[int32]string{
+		0: "feed_state_unspecified",
+		1: "feed_active",
+		2: "feed_expired",
+		3: "feed_incomplete",
+	}
+	FeedState_value = map[string]int32{
+		"feed_state_unspecified": 0,
+		"feed_active":            1,
+		"feed_expired":           2,
+		"feed_incomplete":        3,
+	}
+)
+
+func (x FeedState) Enum() *FeedState {
+	p := new(FeedState)
+	*p = x
+	return p
+}
+
+func (x FeedState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FeedState) Descriptor() protoreflect.EnumDescriptor {
+	return file_puckett_v1_store_proto_enumTypes[3].Descriptor()
+}
+
+func (FeedState) Type() protoreflect.EnumType {
+	return &file_puckett_v1_store_proto_enumTypes[3]
+}
+
+func (x FeedState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FeedState.Descriptor instead.
+func (FeedState) EnumDescriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and reused for every retry. At most 128 bytes, without whitespace at either end.
@@ -3016,6 +3070,693 @@ func (x *Node) GetPreferredLeader() bool {
 	return false
 }
 
+// Feed defines a change feed.
+type Feed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64 ASCII letters, digits, '-' and '_'.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If any is given, the feed has only the transactions that write a key with one of them.
+	Prefixes []string `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The number of consumers that divide the feed: 1 by default, and at most the number of shards.
+	PartitionCount uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	// The feed expires when the unacknowledged records of one shard exceed this. 1 GiB by default.
+	MaxBytes      int64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Feed) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Feed) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Feed) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+func (x *Feed) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+type CreateFeedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateFeedResponse) Reset() {
+	*x = CreateFeedResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateFeedResponse) ProtoMessage() {}
+
+func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
+func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
+}
+
+type ListFeedsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFeedsRequest) Reset() {
+	*x = ListFeedsRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFeedsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFeedsRequest) ProtoMessage() {}
+
+func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
+func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
+}
+
+type ListFeedsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Feeds         []*FeedStatus          `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFeedsResponse) Reset() {
+	*x = ListFeedsResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFeedsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFeedsResponse) ProtoMessage() {}
+
+func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
+func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ListFeedsResponse) GetFeeds() []*FeedStatus {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+type FeedStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Feed  *Feed                  `protobuf:"bytes,1,opt,name=feed,proto3" json:"feed,omitempty"`
+	State FeedState              `protobuf:"varint,2,opt,name=state,proto3,enum=puckett.v1.FeedState" json:"state,omitempty"`
+	// The highest among the shards.
+	UnacknowledgedBytes int64 `protobuf:"varint,3,opt,name=unacknowledged_bytes,json=unacknowledgedBytes,proto3" json:"unacknowledged_bytes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *FeedStatus) Reset() {
+	*x = FeedStatus{}
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedStatus) ProtoMessage() {}
+
+func (x *FeedStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
+func (*FeedStatus) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *FeedStatus) GetFeed() *Feed {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
+func (x *FeedStatus) GetState() FeedState {
+	if x != nil {
+		return x.State
+	}
+	return FeedState_feed_state_unspecified
+}
+
+func (x *FeedStatus) GetUnacknowledgedBytes() int64 {
+	if x != nil {
+		return x.UnacknowledgedBytes
+	}
+	return 0
+}
+
+type DeleteFeedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteFeedRequest) Reset() {
+	*x = DeleteFeedRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteFeedRequest) ProtoMessage() {}
+
+func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
+func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *DeleteFeedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteFeedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteFeedResponse) Reset() {
+	*x = DeleteFeedResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteFeedResponse) ProtoMessage() {}
+
+func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
+func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
+}
+
+type SubscribeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From 1. It is required if the feed has several partitions, unless cursor is set.
+	Partition uint32 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// That of the last processed batch. The default is the acknowledged cursor.
+	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Ends the stream with the first batch that has reached_present.
+	StopAtPresent bool `protobuf:"varint,4,opt,name=stop_at_present,json=stopAtPresent,proto3" json:"stop_at_present,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeRequest) Reset() {
+	*x = SubscribeRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeRequest) ProtoMessage() {}
+
+func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
+func (*SubscribeRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *SubscribeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SubscribeRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SubscribeRequest) GetStopAtPresent() bool {
+	if x != nil {
+		return x.StopAtPresent
+	}
+	return false
+}
+
+type ReadFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in SubscribeRequest.
+	Name      string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Partition uint32 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Cursor    string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// That of the batch with this cursor. It is optional, and saves the server from finding the position again.
+	Continuation  string `protobuf:"bytes,4,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedRequest) Reset() {
+	*x = ReadFeedRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedRequest) ProtoMessage() {}
+
+func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
+func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ReadFeedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetContinuation() string {
+	if x != nil {
+		return x.Continuation
+	}
+	return ""
+}
+
+// FeedBatch has exactly the transactions of one partition between two checkpoints, in timestamp
+// order. It may have none. It ends with the timestamp at which it reaches 512 KiB.
+type FeedBatch struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions []*FeedTransaction     `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Resumes the feed after this batch.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Every commit that was acknowledged before Subscribe, or before the last ReadFeed without a
+	// continuation, has been delivered.
+	ReachedPresent bool `protobuf:"varint,3,opt,name=reached_present,json=reachedPresent,proto3" json:"reached_present,omitempty"`
+	// Set by ReadFeed.
+	Continuation  string `protobuf:"bytes,4,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedBatch) Reset() {
+	*x = FeedBatch{}
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedBatch) ProtoMessage() {}
+
+func (x *FeedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
+func (*FeedBatch) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *FeedBatch) GetTransactions() []*FeedTransaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *FeedBatch) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedBatch) GetReachedPresent() bool {
+	if x != nil {
+		return x.ReachedPresent
+	}
+	return false
+}
+
+func (x *FeedBatch) GetContinuation() string {
+	if x != nil {
+		return x.Continuation
+	}
+	return ""
+}
+
+// FeedTransaction is a committed transaction with all its operations.
+type FeedTransaction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// As in its Outcome.
+	Timestamp     uint64       `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Operations    []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedTransaction) Reset() {
+	*x = FeedTransaction{}
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedTransaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedTransaction) ProtoMessage() {}
+
+func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
+func (*FeedTransaction) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *FeedTransaction) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *FeedTransaction) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *FeedTransaction) GetOperations() []*Operation {
+	if x != nil {
+		return x.Operations
+	}
+	return nil
+}
+
+type AcknowledgeFeedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeFeedRequest) Reset() {
+	*x = AcknowledgeFeedRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeFeedRequest) ProtoMessage() {}
+
+func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeFeedRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgeFeedRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *AcknowledgeFeedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type AcknowledgeFeedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeFeedResponse) Reset() {
+	*x = AcknowledgeFeedResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeFeedResponse) ProtoMessage() {}
+
+func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeFeedResponse.ProtoReflect.Descriptor instead.
+func (*AcknowledgeFeedResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
+}
+
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
 
 const file_puckett_v1_store_proto_rawDesc = "" +
@@ -3219,7 +3960,48 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12)\n" +
-	"\x10preferred_leader\x18\x04 \x01(\bR\x0fpreferredLeader*\x80\x01\n" +
+	"\x10preferred_leader\x18\x04 \x01(\bR\x0fpreferredLeader\"|\n" +
+	"\x04Feed\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\tR\bprefixes\x12'\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12\x1b\n" +
+	"\tmax_bytes\x18\x04 \x01(\x03R\bmaxBytes\"\x14\n" +
+	"\x12CreateFeedResponse\"\x12\n" +
+	"\x10ListFeedsRequest\"A\n" +
+	"\x11ListFeedsResponse\x12,\n" +
+	"\x05feeds\x18\x01 \x03(\v2\x16.puckett.v1.FeedStatusR\x05feeds\"\x92\x01\n" +
+	"\n" +
+	"FeedStatus\x12$\n" +
+	"\x04feed\x18\x01 \x01(\v2\x10.puckett.v1.FeedR\x04feed\x12+\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.puckett.v1.FeedStateR\x05state\x121\n" +
+	"\x14unacknowledged_bytes\x18\x03 \x01(\x03R\x13unacknowledgedBytes\"'\n" +
+	"\x11DeleteFeedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12DeleteFeedResponse\"\x84\x01\n" +
+	"\x10SubscribeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12&\n" +
+	"\x0fstop_at_present\x18\x04 \x01(\bR\rstopAtPresent\"\x7f\n" +
+	"\x0fReadFeedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\"\n" +
+	"\fcontinuation\x18\x04 \x01(\tR\fcontinuation\"\xb1\x01\n" +
+	"\tFeedBatch\x12?\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x1b.puckett.v1.FeedTransactionR\ftransactions\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +
+	"\x0freached_present\x18\x03 \x01(\bR\x0ereachedPresent\x12\"\n" +
+	"\fcontinuation\x18\x04 \x01(\tR\fcontinuation\"\x8d\x01\n" +
+	"\x0fFeedTransaction\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x125\n" +
+	"\n" +
+	"operations\x18\x03 \x03(\v2\x15.puckett.v1.OperationR\n" +
+	"operations\"0\n" +
+	"\x16AcknowledgeFeedRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\x19\n" +
+	"\x17AcknowledgeFeedResponse*\x80\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12status_unspecified\x10\x00\x12\r\n" +
 	"\tcommitted\x10\x01\x12\f\n" +
@@ -3247,7 +4029,12 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\atimeout\x10\x03\x12\x0f\n" +
 	"\vunavailable\x10\x04\x12\x0f\n" +
 	"\vunreachable\x10\x05\x12\f\n" +
-	"\bin_doubt\x10\x062\xf5\t\n" +
+	"\bin_doubt\x10\x06*_\n" +
+	"\tFeedState\x12\x1a\n" +
+	"\x16feed_state_unspecified\x10\x00\x12\x0f\n" +
+	"\vfeed_active\x10\x01\x12\x10\n" +
+	"\ffeed_expired\x10\x02\x12\x13\n" +
+	"\x0ffeed_incomplete\x10\x032\xac\r\n" +
 	"\fStoreService\x128\n" +
 	"\x06Commit\x12\x19.puckett.v1.CommitRequest\x1a\x13.puckett.v1.Outcome\x129\n" +
 	"\x04Read\x12\x17.puckett.v1.ReadRequest\x1a\x18.puckett.v1.ReadResponse\x12H\n" +
@@ -3265,7 +4052,15 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\vCommitBatch\x12\x1e.puckett.v1.CommitBatchRequest\x1a\x1f.puckett.v1.CommitBatchResponse\x12S\n" +
 	"\fCommitStream\x12\x1e.puckett.v1.CommitBatchRequest\x1a\x1f.puckett.v1.CommitBatchResponse(\x010\x01\x12W\n" +
 	"\x0eGetBoundsBatch\x12!.puckett.v1.GetBoundsBatchRequest\x1a\".puckett.v1.GetBoundsBatchResponse\x12\\\n" +
-	"\x0fGetBoundsStream\x12!.puckett.v1.GetBoundsBatchRequest\x1a\".puckett.v1.GetBoundsBatchResponse(\x010\x01\x12H\n" +
+	"\x0fGetBoundsStream\x12!.puckett.v1.GetBoundsBatchRequest\x1a\".puckett.v1.GetBoundsBatchResponse(\x010\x01\x12>\n" +
+	"\n" +
+	"CreateFeed\x12\x10.puckett.v1.Feed\x1a\x1e.puckett.v1.CreateFeedResponse\x12H\n" +
+	"\tListFeeds\x12\x1c.puckett.v1.ListFeedsRequest\x1a\x1d.puckett.v1.ListFeedsResponse\x12K\n" +
+	"\n" +
+	"DeleteFeed\x12\x1d.puckett.v1.DeleteFeedRequest\x1a\x1e.puckett.v1.DeleteFeedResponse\x12B\n" +
+	"\tSubscribe\x12\x1c.puckett.v1.SubscribeRequest\x1a\x15.puckett.v1.FeedBatch0\x01\x12>\n" +
+	"\bReadFeed\x12\x1b.puckett.v1.ReadFeedRequest\x1a\x15.puckett.v1.FeedBatch\x12Z\n" +
+	"\x0fAcknowledgeFeed\x12\".puckett.v1.AcknowledgeFeedRequest\x1a#.puckett.v1.AcknowledgeFeedResponse\x12H\n" +
 	"\tListNodes\x12\x1c.puckett.v1.ListNodesRequest\x1a\x1d.puckett.v1.ListNodesResponseB:Z8github.com/puckett-rail/puckett/api/puckett/v1;puckettv1b\x06proto3"
 
 var (
@@ -3280,133 +4075,164 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 	return file_puckett_v1_store_proto_rawDescData
 }
 
-var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_puckett_v1_store_proto_goTypes = []any{
-	(Status)(0),                    // 0: puckett.v1.Status
-	(FailureReason)(0),             // 1: puckett.v1.FailureReason
-	(RefusalReason)(0),             // 2: puckett.v1.RefusalReason
-	(*CommitRequest)(nil),          // 3: puckett.v1.CommitRequest
-	(*Operation)(nil),              // 4: puckett.v1.Operation
-	(*Put)(nil),                    // 5: puckett.v1.Put
-	(*PutCounter)(nil),             // 6: puckett.v1.PutCounter
-	(*SetBounds)(nil),              // 7: puckett.v1.SetBounds
-	(*Add)(nil),                    // 8: puckett.v1.Add
-	(*Delete)(nil),                 // 9: puckett.v1.Delete
-	(*Check)(nil),                  // 10: puckett.v1.Check
-	(*Version)(nil),                // 11: puckett.v1.Version
-	(*Outcome)(nil),                // 12: puckett.v1.Outcome
-	(*Failure)(nil),                // 13: puckett.v1.Failure
-	(*Row)(nil),                    // 14: puckett.v1.Row
-	(*Counter)(nil),                // 15: puckett.v1.Counter
-	(*ReadRequest)(nil),            // 16: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),           // 17: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),       // 18: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil),      // 19: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),                 // 20: puckett.v1.Bounds
-	(*ScanRequest)(nil),            // 21: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),           // 22: puckett.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),    // 23: puckett.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),   // 24: puckett.v1.OpenSnapshotResponse
-	(*CloseSnapshotRequest)(nil),   // 25: puckett.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil),  // 26: puckett.v1.CloseSnapshotResponse
-	(*DeletePrefixRequest)(nil),    // 27: puckett.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),   // 28: puckett.v1.DeletePrefixResponse
-	(*OutcomeRequest)(nil),         // 29: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),           // 30: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),          // 31: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),        // 32: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),       // 33: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),         // 34: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 35: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),     // 36: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),    // 37: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),           // 38: puckett.v1.CommitResult
-	(*Error)(nil),                  // 39: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),  // 40: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil), // 41: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),        // 42: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),       // 43: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),      // 44: puckett.v1.ListNodesResponse
-	(*Node)(nil),                   // 45: puckett.v1.Node
-	(*timestamppb.Timestamp)(nil),  // 46: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 47: google.protobuf.Duration
+	(Status)(0),                     // 0: puckett.v1.Status
+	(FailureReason)(0),              // 1: puckett.v1.FailureReason
+	(RefusalReason)(0),              // 2: puckett.v1.RefusalReason
+	(FeedState)(0),                  // 3: puckett.v1.FeedState
+	(*CommitRequest)(nil),           // 4: puckett.v1.CommitRequest
+	(*Operation)(nil),               // 5: puckett.v1.Operation
+	(*Put)(nil),                     // 6: puckett.v1.Put
+	(*PutCounter)(nil),              // 7: puckett.v1.PutCounter
+	(*SetBounds)(nil),               // 8: puckett.v1.SetBounds
+	(*Add)(nil),                     // 9: puckett.v1.Add
+	(*Delete)(nil),                  // 10: puckett.v1.Delete
+	(*Check)(nil),                   // 11: puckett.v1.Check
+	(*Version)(nil),                 // 12: puckett.v1.Version
+	(*Outcome)(nil),                 // 13: puckett.v1.Outcome
+	(*Failure)(nil),                 // 14: puckett.v1.Failure
+	(*Row)(nil),                     // 15: puckett.v1.Row
+	(*Counter)(nil),                 // 16: puckett.v1.Counter
+	(*ReadRequest)(nil),             // 17: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),            // 18: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),        // 19: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),       // 20: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                  // 21: puckett.v1.Bounds
+	(*ScanRequest)(nil),             // 22: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),            // 23: puckett.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),     // 24: puckett.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),    // 25: puckett.v1.OpenSnapshotResponse
+	(*CloseSnapshotRequest)(nil),    // 26: puckett.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil),   // 27: puckett.v1.CloseSnapshotResponse
+	(*DeletePrefixRequest)(nil),     // 28: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),    // 29: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),          // 30: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),            // 31: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),           // 32: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),         // 33: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),        // 34: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),          // 35: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 36: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),      // 37: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),     // 38: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),            // 39: puckett.v1.CommitResult
+	(*Error)(nil),                   // 40: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),   // 41: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil),  // 42: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),         // 43: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),        // 44: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 45: puckett.v1.ListNodesResponse
+	(*Node)(nil),                    // 46: puckett.v1.Node
+	(*Feed)(nil),                    // 47: puckett.v1.Feed
+	(*CreateFeedResponse)(nil),      // 48: puckett.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),        // 49: puckett.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),       // 50: puckett.v1.ListFeedsResponse
+	(*FeedStatus)(nil),              // 51: puckett.v1.FeedStatus
+	(*DeleteFeedRequest)(nil),       // 52: puckett.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),      // 53: puckett.v1.DeleteFeedResponse
+	(*SubscribeRequest)(nil),        // 54: puckett.v1.SubscribeRequest
+	(*ReadFeedRequest)(nil),         // 55: puckett.v1.ReadFeedRequest
+	(*FeedBatch)(nil),               // 56: puckett.v1.FeedBatch
+	(*FeedTransaction)(nil),         // 57: puckett.v1.FeedTransaction
+	(*AcknowledgeFeedRequest)(nil),  // 58: puckett.v1.AcknowledgeFeedRequest
+	(*AcknowledgeFeedResponse)(nil), // 59: puckett.v1.AcknowledgeFeedResponse
+	(*timestamppb.Timestamp)(nil),   // 60: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),     // 61: google.protobuf.Duration
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
-	4,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
-	5,  // 1: puckett.v1.Operation.put:type_name -> puckett.v1.Put
-	6,  // 2: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
-	8,  // 3: puckett.v1.Operation.add:type_name -> puckett.v1.Add
-	9,  // 4: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
-	10, // 5: puckett.v1.Operation.check:type_name -> puckett.v1.Check
-	7,  // 6: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
-	11, // 7: puckett.v1.Check.version:type_name -> puckett.v1.Version
+	5,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
+	6,  // 1: puckett.v1.Operation.put:type_name -> puckett.v1.Put
+	7,  // 2: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
+	9,  // 3: puckett.v1.Operation.add:type_name -> puckett.v1.Add
+	10, // 4: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
+	11, // 5: puckett.v1.Operation.check:type_name -> puckett.v1.Check
+	8,  // 6: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
+	12, // 7: puckett.v1.Check.version:type_name -> puckett.v1.Version
 	0,  // 8: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
-	13, // 9: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
+	14, // 9: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 10: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	46, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	47, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	60, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	61, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
 	1,  // 13: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	15, // 14: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	11, // 15: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	14, // 16: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	20, // 17: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	14, // 18: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	14, // 19: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	16, // 14: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	12, // 15: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	15, // 16: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	21, // 17: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	15, // 18: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	15, // 19: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
 	2,  // 20: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	47, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
-	12, // 22: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	3,  // 23: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	47, // 24: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	38, // 25: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
-	12, // 26: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	39, // 27: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	47, // 28: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
-	18, // 29: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	47, // 30: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	42, // 31: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
-	20, // 32: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	39, // 33: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	45, // 34: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
-	3,  // 35: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	16, // 36: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	18, // 37: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	21, // 38: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	23, // 39: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
-	25, // 40: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
-	27, // 41: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
-	29, // 42: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	29, // 43: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	30, // 44: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	32, // 45: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	34, // 46: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	36, // 47: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	36, // 48: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	40, // 49: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	40, // 50: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	43, // 51: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	12, // 52: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	17, // 53: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	19, // 54: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	22, // 55: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	24, // 56: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
-	26, // 57: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
-	28, // 58: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
-	12, // 59: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	12, // 60: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	31, // 61: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	33, // 62: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	35, // 63: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	37, // 64: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	37, // 65: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	41, // 66: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	41, // 67: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	44, // 68: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	52, // [52:69] is the sub-list for method output_type
-	35, // [35:52] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	61, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	13, // 22: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	4,  // 23: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	61, // 24: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	39, // 25: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	13, // 26: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	40, // 27: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	61, // 28: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	19, // 29: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	61, // 30: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	43, // 31: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	21, // 32: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	40, // 33: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	46, // 34: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	51, // 35: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
+	47, // 36: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
+	3,  // 37: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
+	57, // 38: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
+	5,  // 39: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
+	4,  // 40: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	17, // 41: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	19, // 42: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	22, // 43: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	24, // 44: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	26, // 45: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	28, // 46: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	30, // 47: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	30, // 48: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	31, // 49: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	33, // 50: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	35, // 51: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	37, // 52: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	37, // 53: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	41, // 54: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	41, // 55: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	47, // 56: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
+	49, // 57: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
+	52, // 58: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
+	54, // 59: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
+	55, // 60: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
+	58, // 61: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
+	44, // 62: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	13, // 63: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	18, // 64: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	20, // 65: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	23, // 66: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	25, // 67: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	27, // 68: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	29, // 69: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	13, // 70: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	13, // 71: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	32, // 72: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	34, // 73: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	36, // 74: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	38, // 75: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	38, // 76: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	42, // 77: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	42, // 78: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	48, // 79: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
+	50, // 80: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
+	53, // 81: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
+	56, // 82: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
+	56, // 83: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
+	59, // 84: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
+	45, // 85: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	63, // [63:86] is the sub-list for method output_type
+	40, // [40:63] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -3448,8 +4274,8 @@ func file_puckett_v1_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   43,
+			NumEnums:      4,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Connection } from "./connection.js";
+import type { Connection, UnaryInvocation } from "./connection.js";
 import { AttemptError, MismatchError, PuckettError, UnavailableError } from "./errors.js";
 import type { CommitRequest } from "./generated/puckett/v1/store_pb.js";
 import type { NodePool } from "./node-pool.js";
@@ -50,6 +50,10 @@ export class Call {
         if (error.details.retryToken) throw error;
       }
     }
+  }
+
+  callUnary<Response>(invoke: UnaryInvocation<Response>): Promise<Response> {
+    return this.retryRequest((connection, timeoutMs) => connection.callUnary(timeoutMs, invoke));
   }
 
   commitRequest(request: Sized<CommitRequest>): Promise<FinalOutcome> {

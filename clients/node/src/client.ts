@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 import { Call } from "./call.js";
 import { AttemptError, InvalidRequestError, UnavailableError } from "./errors.js";
+import { convertFeedBatch, convertFeedStatus, type FeedBatch, type FeedOptions, type FeedStatus } from "./feed.js";
 import { NodePool } from "./node-pool.js";
 import { buildCommit, type Operation } from "./operations.js";
 import {
@@ -15,6 +16,7 @@ import {
 } from "./results.js";
 import { runTransaction, type TransactionFunction } from "./transaction.js";
 import {
+  checkInt64,
   checkKeys,
   checkOptions,
   checkPositive,
@@ -59,6 +61,15 @@ export interface Snapshot {
 export interface ScanOptions extends ReadOptions {
   /** The number of rows of one request: 1,000 by default, and at most 10,000. The timeout applies to each request. */
   readonly pageSize?: number | undefined;
+}
+
+export interface SubscribeOptions extends CallOptions {
+  /** From 1. It is required if the feed has several partitions, unless `cursor` is set. */
+  readonly partition?: number | undefined;
+  /** That of the last processed batch. The default is the acknowledged cursor. */
+  readonly cursor?: string | undefined;
+  /** Ends once every earlier commit has been delivered, instead of waiting for more. */
+  readonly stopAtPresent?: boolean | undefined;
 }
 
 /** A client of one cluster. Share it within a process: it batches concurrent calls. */
@@ -226,6 +237,53 @@ export class Client {
         return { status: "unknown", retryAfterMs: error.retryAfterMs, detail: error.message };
       throw error;
     }
+  }
+
+  /** Creates a change feed of the transactions that begin afterwards. A repeated call changes nothing. */
+  async createFeed(name: string, options: FeedOptions & CallOptions = {}): Promise<void> {
+    const call = this.#startCall(options, ["timeoutMs", "prefixes", "partitionCount", "maxBytes"]);
+    const request = {
+      name: checkString("name", name),
+      prefixes: checkKeys(options.prefixes ?? []),
+      partitionCount: checkPositive("partitionCount", options.partitionCount ?? 1),
+      maxBytes: checkInt64("maxBytes", options.maxBytes ?? 0),
+    };
+    await call.callUnary((service, callOptions) => service.createFeed(request, callOptions));
+  }
+
+  /** Deletes a feed, if it exists, and the transactions that it retains. */
+  async deleteFeed(name: string, options: CallOptions = {}): Promise<void> {
+    const request = { name: checkString("name", name) };
+    await this.#startCall(options).callUnary((service, callOptions) => service.deleteFeed(request, callOptions));
+  }
+
+  /** Returns the feeds in order of their names. */
+  async listFeeds(options: CallOptions = {}): Promise<FeedStatus[]> {
+    const { feeds } = await this.#startCall(options).callUnary((service, callOptions) => service.listFeeds({}, callOptions));
+    return feeds.map(convertFeedStatus);
+  }
+
+  /** Yields the batches of one partition of a feed, and continues through failures. The timeout applies to each request. */
+  async *subscribe(name: string, options: SubscribeOptions = {}): AsyncGenerator<FeedBatch, void> {
+    const request = {
+      name: checkString("name", name),
+      partition: options.partition === undefined ? 0 : checkPositive("partition", options.partition),
+      cursor: checkString("cursor", options.cursor ?? ""),
+      continuation: "",
+    };
+    for (let isLast = false; !isLast;) {
+      const call = this.#startCall(options, ["timeoutMs", "partition", "cursor", "stopAtPresent"]);
+      const batch = await call.callUnary((service, callOptions) => service.readFeed(request, callOptions));
+      if (batch.cursor !== request.cursor) yield convertFeedBatch(batch);
+      Object.assign(request, { cursor: batch.cursor, continuation: batch.continuation });
+      isLast = options.stopAtPresent === true && batch.reachedPresent;
+    }
+  }
+
+  /** Declares that the cursor's partition is processed up to the cursor. The cluster then discards those transactions. */
+  async acknowledgeFeed(cursor: string, options: CallOptions = {}): Promise<void> {
+    const request = { cursor: checkString("cursor", cursor) };
+    await this.#startCall(options).callUnary((service, callOptions) => service.acknowledgeFeed(request, callOptions));
   }
 
   #startCall(options: WriteOptions, optionNames = ["timeoutMs"]): Call {

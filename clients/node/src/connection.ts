@@ -16,6 +16,11 @@ export interface Credentials {
 
 type Service = Client<typeof api.StoreService>;
 
+export type UnaryInvocation<Response> = (
+  service: Service,
+  options: { timeoutMs: number; headers: Record<string, string> },
+) => Promise<Response>;
+
 /** One HTTP/2 connection to a node or gateway. Its methods make one request, and never retry. */
 export class Connection {
   readonly createdAt = performance.now();
@@ -61,10 +66,7 @@ export class Connection {
     return bounds;
   }
 
-  async callUnary<Response>(
-    timeoutMs: number,
-    invoke: (service: Service, options: { timeoutMs: number; headers: Record<string, string> }) => Promise<Response>,
-  ): Promise<Response> {
+  async callUnary<Response>(timeoutMs: number, invoke: UnaryInvocation<Response>): Promise<Response> {
     try {
       return await invoke(this.#service, { timeoutMs, headers: this.#headers });
     } catch (reason) {

@@ -17,6 +17,12 @@ export class SnapshotExpiredError extends PuckettError {}
 /** The client is closed. */
 export class ClosedError extends PuckettError {}
 
+/** The feed does not exist, or is not the one of the cursor. */
+export class FeedNotFoundError extends PuckettError {}
+
+/** Transactions after the cursor have been discarded: the feed exceeded its maxBytes, or a later cursor was acknowledged. */
+export class FeedExpiredError extends PuckettError {}
+
 /** The transaction ID was used for another transaction, whose result is `outcome`. */
 export class MismatchError extends PuckettError {
   constructor(
@@ -62,6 +68,8 @@ export function convertError(code: string, message: string, retryAfterMs: number
   if (code === "invalid_argument") return new InvalidRequestError(message);
   if (code === "unauthenticated" || code === "permission_denied") return new DeniedError(message);
   if (code === "failed_precondition" && message.includes("snapshot expired")) return new SnapshotExpiredError(message);
+  if (code === "not_found") return new FeedNotFoundError(message);
+  if (code === "out_of_range") return new FeedExpiredError(message);
   if (code === "already_exists" && recorded) return new MismatchError(message, recorded);
   return new AttemptError(message, { retryAfterMs, isConnectionLost: code === "deadline_exceeded" });
 }

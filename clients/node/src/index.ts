@@ -3,6 +3,9 @@ export { ClosedError, DeniedError, InvalidRequestError, MismatchError, PuckettEr
 export { add, checkAbsent, checkExists, checkVersion, deleteRow, put, putCounter, setBounds } from "./operations.js";
 export type { CounterBounds, Integer, Operation } from "./operations.js";
 export type { Bounds, Failure, FinalOutcome, Outcome, RecordedOutcome, Refusal, Row, Rows, Version } from "./results.js";
+export type { SubscribeOptions } from "./client.js";
+export { FeedExpiredError, FeedNotFoundError } from "./errors.js";
+export type { FeedBatch, FeedOperation, FeedOptions, FeedStatus, FeedTransaction } from "./feed.js";
 export type { Transaction, TransactionFunction } from "./transaction.js";
 export type { ReadOptions, Snapshot } from "./client.js";
 export { SnapshotExpiredError } from "./errors.js";

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -75,4 +76,21 @@ func Run(ctx context.Context, loop *Loop, options session.Options, start func(*s
 		start(s, options, func(err error) { done(struct{}{}, err) })
 	})
 	return err
+}
+
+// refusalRetryDelay separates the attempts of RetryRefusals.
+const refusalRetryDelay = 200 * time.Millisecond
+
+// RetryRefusals repeats call while it returns a *session.RefusedError, which it passes to onRefusal unless that is nil.
+func RetryRefusals(ctx context.Context, onRefusal func(error), call func() error) error {
+	return retry.RunUntilSuccess(ctx, refusalRetryDelay, func() error {
+		err := call()
+		if _, isRefused := errors.AsType[*session.RefusedError](err); err != nil && !isRefused {
+			return retry.MarkPermanent(err)
+		}
+		if err != nil && onRefusal != nil {
+			onRefusal(err)
+		}
+		return err
+	})
 }

@@ -19,6 +19,10 @@ type route struct {
 	role         wire.Role
 }
 
+var feedRoles = map[string]wire.Role{
+	"ListFeeds": wire.RoleRead, "Subscribe": wire.RoleRead, "ReadFeed": wire.RoleRead, "CreateFeed": wire.RoleAdmin, "DeleteFeed": wire.RoleAdmin,
+}
+
 func listRoutes() []route {
 	routes := []route{
 		{"GET", "/", wire.RoleRead},
@@ -40,6 +44,9 @@ func listRoutes() []route {
 		name, role := string(methods.Get(index).Name()), wire.RoleWrite
 		if name == "Read" || name == "Scan" || strings.HasSuffix(name, "Snapshot") || name == "ListNodes" || strings.HasPrefix(name, "Get") {
 			role = wire.RoleRead
+		}
+		if feedRole, found := feedRoles[name]; found {
+			role = feedRole
 		}
 		routes = append(routes, route{"POST", servicePath + name, role})
 	}

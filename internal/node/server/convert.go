@@ -79,6 +79,10 @@ func encodeRows(call *meteredCall, keys []string, rows []kv.Row) ([]*puckettv1.R
 	return messages, nil
 }
 
+func encodeVersion(version kv.Version) *puckettv1.Version {
+	return &puckettv1.Version{Timestamp: version.Timestamp, DeltaCount: version.DeltaCount, ClusterId: version.ClusterID}
+}
+
 // encodeRow shares the value of row.
 func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 	message := &puckettv1.Row{Key: key, Exists: row.Exists()}
@@ -86,7 +90,7 @@ func encodeRow(key string, row *kv.Row) *puckettv1.Row {
 		return message
 	}
 	if row.Version != (kv.Version{}) {
-		message.Version = &puckettv1.Version{Timestamp: row.Version.Timestamp, DeltaCount: row.Version.DeltaCount, ClusterId: row.Version.ClusterID}
+		message.Version = encodeVersion(row.Version)
 	}
 	switch {
 	case row.Kind == kv.RowCounter:

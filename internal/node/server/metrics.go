@@ -45,6 +45,7 @@ func (m nodeCollector) Collect(channel chan<- prometheus.Metric) {
 	sink := metricSink{channel, prometheus.Labels{"node": status.Address.String()}}
 	sink.addReplicaMetrics(&status)
 	sink.addTransactionMetrics(&status)
+	sink.addFeedMetrics(&status)
 	sink.addClientMetrics(&status)
 	sink.addResourceMetrics(&status)
 }
@@ -90,6 +91,16 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addGauge("hot_keys", uint64(engine.HotKeyCount), "Keys in lock-queue mode.")
 	s.addGauge("unreachable_shards", uint64(len(engine.UnreachableShards)), "Shards that do not answer this leader.")
 	s.addHistogram("commit_duration_seconds", &engine.CommitLatency, "Time from arrival at the coordinator to the decision. Callers see puckett_client_transaction_duration_seconds.")
+}
+
+// addFeedMetrics reports nothing on a replica that does not serve.
+func (s metricSink) addFeedMetrics(status *admin.Status) {
+	for _, feed := range status.Txn.Feeds {
+		sink := metricSink{s.channel, prometheus.Labels{"node": s.labels["node"], "feed": feed.Name}}
+		sink.addGauge("feed_unacknowledged_bytes", uint64(feed.UnacknowledgedBytes), "Size of the records that this shard retains for the feed.")
+		sink.addGauge("feed_max_bytes", uint64(feed.MaxBytes), "Size of those records above which the feed expires.")
+		sink.addFlag("feed_expired", feed.IsExpired, "1 if the feed has exceeded that size.")
+	}
 }
 
 func (s metricSink) addClientMetrics(status *admin.Status) {

@@ -58,6 +58,7 @@ func (s *Server) addAPIRoutes() {
 		puckettv1connect.StoreServiceGetBoundsBatchProcedure, puckettv1connect.StoreServiceGetBoundsStreamProcedure, wire.RoleRead, boundsKind)
 	addBatchMethods[*puckettv1.CommitBatchRequest, *puckettv1.CommitBatchResponse](r,
 		puckettv1connect.StoreServiceCommitBatchProcedure, puckettv1connect.StoreServiceCommitStreamProcedure, wire.RoleWrite, commitKind)
+	r.addFeedRoutes()
 
 	limits := connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(largeMessageBytes))
 	reflector := grpcreflect.NewStaticReflector(puckettv1connect.StoreServiceName)

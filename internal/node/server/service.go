@@ -44,7 +44,8 @@ type storeService struct {
 	isGateway   bool
 	metrics     *callMetrics
 	// draining ends when the server shuts down.
-	draining context.Context
+	draining      context.Context
+	subscriptions subscriptionTable
 
 	mutex sync.Mutex
 	// client is nil until it has been opened. It connects to nothing before its first call.
@@ -113,6 +114,10 @@ func convertError(err error) *connect.Error {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case errors.Is(err, client.ErrSnapshotExpired):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
+	case errors.Is(err, kv.ErrFeedNotFound):
+		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, kv.ErrFeedExpired):
+		return connect.NewError(connect.CodeOutOfRange, err)
 	case isRefused && refused.RetryAfter > 0:
 		converted := newDetailedError(connect.CodeUnavailable, err, encodeRetryDelay(refused.RetryAfter))
 		converted.Meta().Set("Retry-After", strconv.Itoa(int(math.Ceil(refused.RetryAfter.Seconds()))))

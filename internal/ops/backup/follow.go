@@ -29,9 +29,9 @@ const (
 	restorePointInterval = time.Second
 	// maxSyncInterval lets a follower that is behind its restore points acknowledge what it has written.
 	maxSyncInterval = 2 * restorePointInterval
-	// followTimeout limits one request to all shards, and followRetryDelay follows a refused one.
-	followTimeout, followRetryDelay = 3 * time.Second, 200 * time.Millisecond
-	frameEntryBytes                 = 4 << 20
+	// followTimeout limits one request to all shards.
+	followTimeout   = 3 * time.Second
+	frameEntryBytes = 4 << 20
 )
 
 var followOptions = session.Options{Timeout: followTimeout}
@@ -153,7 +153,7 @@ func (f *follower) openStream(ctx context.Context, cluster *clusterfile.Config) 
 	if err != nil {
 		return nil, err
 	}
-	err = f.retryRefusals(ctx, func() (err error) {
+	err = driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
 		stream, err = driver.OpenFeed(ctx, f.feedLoop, followOptions, session.FeedPosition{Name: f.head.FeedName, Cursor: f.head.Cursor})
 		return err
 	})
@@ -186,27 +186,14 @@ func (f *follower) createFullCopy(ctx context.Context, cluster *clusterfile.Conf
 }
 
 func (f *follower) runCall(ctx context.Context, start func(*session.Session, session.Options, func(error))) error {
-	return f.retryRefusals(ctx, func() error { return driver.Run(ctx, f.feedLoop, followOptions, start) })
-}
-
-func (f *follower) retryRefusals(ctx context.Context, attempt func() error) error {
-	return retry.RunUntilSuccess(ctx, followRetryDelay, func() error {
-		err := attempt()
-		if _, isRefused := errors.AsType[*session.RefusedError](err); err != nil && !isRefused {
-			return retry.MarkPermanent(err)
-		}
-		if err != nil && f.OnRetry != nil {
-			f.OnRetry(err)
-		}
-		return err
-	})
+	return driver.RetryRefusals(ctx, f.OnRetry, func() error { return driver.Run(ctx, f.feedLoop, followOptions, start) })
 }
 
 func (f *follower) takeRestorePoints(ctx context.Context) error {
 	for {
 		var point RestorePoint
 		failedAttemptCount := -1
-		err := f.retryRefusals(ctx, func() (err error) {
+		err := driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
 			point.Start, failedAttemptCount = time.Now(), failedAttemptCount+1
 			point.Timestamp, err = driver.Call(ctx, f.pointLoop, func(s *session.Session, done func(uint64, error)) {
 				s.TakeRestorePoint(followOptions, failedAttemptCount, done)
@@ -259,7 +246,7 @@ func (f *follower) copyEntries(ctx context.Context, stream *driver.FeedStream) e
 	next, buffer := frame{timestamp: stream.GetTimestamp()}, []byte(nil)
 	for {
 		var entries []format.FeedEntry
-		err := f.retryRefusals(ctx, func() (err error) {
+		err := driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
 			entries, _, err = stream.Poll(ctx, followOptions, frameEntryBytes)
 			return err
 		})

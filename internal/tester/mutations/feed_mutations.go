@@ -8,52 +8,57 @@ const (
 
 var feedMutations = []mutation{
 	{
-		name: "feed-resolves-past-intent", promise: 1, path: feedLogPath,
+		name: "feed-resolves-past-intent", promise: 1, path: feedLogPath, needsOnlySimulator: true,
 		original:    "return min(resolved, t.intent.ownVote)",
 		replacement: "return resolved",
 	},
 	{
-		name: "feed-resolves-past-recovery", promise: 1, path: feedLogPath,
+		name: "feed-resolves-past-recovery", promise: 1, path: feedLogPath, needsOnlySimulator: true,
 		original:    "resolved = min(resolved, attempt.outcome.Timestamp)",
 		replacement: "_ = attempt",
 	},
 	{
-		name: "feed-omits-recovered-commit", promise: 1, path: recoveryPath,
+		name: "feed-omits-recovered-commit", promise: 1, path: recoveryPath, needsOnlySimulator: true,
 		original:    "if attempt.operations != nil {",
 		replacement: "if false {",
 	},
 	{
-		name: "feed-starts-below-earlier-intent", promise: 1, path: feedRequestPath,
+		name: "feed-starts-below-earlier-intent", promise: 1, path: feedRequestPath, needsOneRoundTests: true,
 		original:    "start := f.getIntentLimit()",
 		replacement: "start := f.log.clock + 1",
 	},
 	{
-		name: "feed-trims-to-fastest-consumer", promise: 1, path: feedLogPath,
+		name: "feed-present-ignores-recovery", promise: 1, path: feedRequestPath, needsOneRoundTests: true,
+		original:    "response.Timestamp = f.getIntentLimit()",
+		replacement: "",
+	},
+	{
+		name: "feed-trims-to-fastest-consumer", promise: 1, path: feedLogPath, needsOnlySimulator: true,
 		original:    "acknowledged = min(acknowledged, feed.Acknowledged)",
 		replacement: "acknowledged = feed.Acknowledged",
 	},
 	{
-		name: "expired-feed-has-gap", promise: 1, path: feedRequestPath,
+		name: "expired-feed-has-gap", promise: 1, path: feedRequestPath, needsOnlySimulator: true,
 		original:    "case feed.IsExpired:",
 		replacement: "case false:",
 	},
 	{
-		name: "feed-page-resolves-later-pages", promise: 1, path: feedRequestPath,
+		name: "feed-page-resolves-later-pages", promise: 1, path: feedRequestPath, needsOnlySimulator: true,
 		original:    "; !response.HasMore {",
 		replacement: "; true {",
 	},
 	{
-		name: "checkpoint-omits-feed-segments", promise: 1, path: feedStorePath,
+		name: "checkpoint-omits-feed-segments", promise: 1, path: feedStorePath, needsOnlySimulator: true,
 		original:    "codec.AppendList(buffer, s.segments,",
 		replacement: "codec.AppendList(buffer, s.segments[:0],",
 	},
 	{
-		name: "feed-checkpoint-divides-timestamp", promise: 1, path: feedReaderPath,
+		name: "feed-checkpoint-divides-timestamp", promise: 1, path: feedReaderPath, needsOnlySimulator: true,
 		original:    " && f.ready[count].Timestamp > f.ready[count-1].Timestamp",
 		replacement: "",
 	},
 	{
-		name: "restore-point-holds-no-answer", promise: 1, path: feedSessionPath,
+		name: "restore-point-holds-no-answer", promise: 1, path: feedSessionPath, needsOnlySimulator: true,
 		original:    "s.snapshots.queueRead(&snapshotRead{",
 		replacement: "s.summarizeFeeds(options, func(_ map[string]*feedSummary, present uint64, err error) { done(present, err) })\n\t_ = (&snapshotRead{",
 	},

@@ -97,6 +97,9 @@ func (c *Consumer) Restart(usesStoredCursor bool) {
 	}
 }
 
+// HasReachedPresent reports whether the consumer has processed every commit from before its reader was opened.
+func (c *Consumer) HasReachedPresent() bool { return c.reader != nil && c.reader.HasReachedPresent() }
+
 func (c *Consumer) endStep(err error, done func()) {
 	c.feed.checkError(err)
 	c.Err = err
@@ -174,11 +177,15 @@ func (c *Client) TakeRestorePoint(feed *Feed) *Call {
 // Drain reads every partition up to the present. It requires a cluster without faults, and idle consumers.
 func (f *Feed) Drain() {
 	s := f.scenario
-	drained, deadline := s.takeHistoryTime(), s.GetTime()+recoveryTimeout
+	drained := s.takeHistoryTime()
 	for _, c := range f.Consumers {
-		for c.Restart(true); !f.IsExpired && s.Err() == nil && (c.reader == nil || !c.reader.HasReachedPresent()); s.AwaitStep(c.Poll) {
-			if s.GetTime() >= deadline {
-				s.Fail(fmt.Errorf("liveness: feed %s did not reach the present within %v of healing: %v", f.definition.Name, recoveryTimeout, c.Err))
+		// With one block on a page, a long feed takes longer than recoveryTimeout, so that limits each checkpoint.
+		checkpoint, progressTime := c.Checkpoint, s.GetTime()
+		for c.Restart(true); !f.IsExpired && s.Err() == nil && !c.HasReachedPresent(); s.AwaitStep(c.Poll) {
+			if c.Checkpoint > checkpoint {
+				checkpoint, progressTime = c.Checkpoint, s.GetTime()
+			} else if s.GetTime()-progressTime >= recoveryTimeout {
+				s.Fail(fmt.Errorf("liveness: without faults, feed %s had no checkpoint for %v, with the last error %q", f.definition.Name, recoveryTimeout, fmt.Sprint(c.Err)))
 			}
 		}
 	}

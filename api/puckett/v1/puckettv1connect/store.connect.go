@@ -73,6 +73,19 @@ const (
 	// StoreServiceGetBoundsStreamProcedure is the fully-qualified name of the StoreService's
 	// GetBoundsStream RPC.
 	StoreServiceGetBoundsStreamProcedure = "/puckett.v1.StoreService/GetBoundsStream"
+	// StoreServiceCreateFeedProcedure is the fully-qualified name of the StoreService's CreateFeed RPC.
+	StoreServiceCreateFeedProcedure = "/puckett.v1.StoreService/CreateFeed"
+	// StoreServiceListFeedsProcedure is the fully-qualified name of the StoreService's ListFeeds RPC.
+	StoreServiceListFeedsProcedure = "/puckett.v1.StoreService/ListFeeds"
+	// StoreServiceDeleteFeedProcedure is the fully-qualified name of the StoreService's DeleteFeed RPC.
+	StoreServiceDeleteFeedProcedure = "/puckett.v1.StoreService/DeleteFeed"
+	// StoreServiceSubscribeProcedure is the fully-qualified name of the StoreService's Subscribe RPC.
+	StoreServiceSubscribeProcedure = "/puckett.v1.StoreService/Subscribe"
+	// StoreServiceReadFeedProcedure is the fully-qualified name of the StoreService's ReadFeed RPC.
+	StoreServiceReadFeedProcedure = "/puckett.v1.StoreService/ReadFeed"
+	// StoreServiceAcknowledgeFeedProcedure is the fully-qualified name of the StoreService's
+	// AcknowledgeFeed RPC.
+	StoreServiceAcknowledgeFeedProcedure = "/puckett.v1.StoreService/AcknowledgeFeed"
 	// StoreServiceListNodesProcedure is the fully-qualified name of the StoreService's ListNodes RPC.
 	StoreServiceListNodesProcedure = "/puckett.v1.StoreService/ListNodes"
 )
@@ -120,6 +133,22 @@ type StoreServiceClient interface {
 	GetBoundsBatch(context.Context, *v1.GetBoundsBatchRequest) (*v1.GetBoundsBatchResponse, error)
 	// GetBoundsStream runs independent GetBounds requests, in the way of CommitStream.
 	GetBoundsStream(context.Context) (*connect.BidiStreamForClientSimple[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse], error)
+	// CreateFeed creates a change feed, which has every transaction that is invoked after the call
+	// succeeds. A repeated call completes an interrupted creation, and leaves a complete feed unchanged.
+	CreateFeed(context.Context, *v1.Feed) (*v1.CreateFeedResponse, error)
+	// ListFeeds returns the feeds in order of their names.
+	ListFeeds(context.Context, *v1.ListFeedsRequest) (*v1.ListFeedsResponse, error)
+	// DeleteFeed deletes a feed and the transactions that it retains. Deleting an absent feed succeeds.
+	DeleteFeed(context.Context, *v1.DeleteFeedRequest) (*v1.DeleteFeedResponse, error)
+	// Subscribe streams one partition of a feed, with at least one batch every second. After the error
+	// code unavailable, subscribe again from the last processed cursor. The codes not_found and
+	// out_of_range (the position has expired) are permanent.
+	Subscribe(context.Context, *v1.SubscribeRequest) (*connect.ServerStreamForClient[v1.FeedBatch], error)
+	// ReadFeed returns the next batch of Subscribe, for which it waits up to a second.
+	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.FeedBatch, error)
+	// AcknowledgeFeed declares that the cursor's partition is processed up to the cursor. The cluster
+	// then discards those transactions.
+	AcknowledgeFeed(context.Context, *v1.AcknowledgeFeedRequest) (*v1.AcknowledgeFeedResponse, error)
 	// ListNodes returns the API addresses in the server's cluster file. It does not test them.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 }
@@ -231,6 +260,42 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("GetBoundsStream")),
 			connect.WithClientOptions(opts...),
 		),
+		createFeed: connect.NewClient[v1.Feed, v1.CreateFeedResponse](
+			httpClient,
+			baseURL+StoreServiceCreateFeedProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CreateFeed")),
+			connect.WithClientOptions(opts...),
+		),
+		listFeeds: connect.NewClient[v1.ListFeedsRequest, v1.ListFeedsResponse](
+			httpClient,
+			baseURL+StoreServiceListFeedsProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ListFeeds")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteFeed: connect.NewClient[v1.DeleteFeedRequest, v1.DeleteFeedResponse](
+			httpClient,
+			baseURL+StoreServiceDeleteFeedProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("DeleteFeed")),
+			connect.WithClientOptions(opts...),
+		),
+		subscribe: connect.NewClient[v1.SubscribeRequest, v1.FeedBatch](
+			httpClient,
+			baseURL+StoreServiceSubscribeProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Subscribe")),
+			connect.WithClientOptions(opts...),
+		),
+		readFeed: connect.NewClient[v1.ReadFeedRequest, v1.FeedBatch](
+			httpClient,
+			baseURL+StoreServiceReadFeedProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ReadFeed")),
+			connect.WithClientOptions(opts...),
+		),
+		acknowledgeFeed: connect.NewClient[v1.AcknowledgeFeedRequest, v1.AcknowledgeFeedResponse](
+			httpClient,
+			baseURL+StoreServiceAcknowledgeFeedProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("AcknowledgeFeed")),
+			connect.WithClientOptions(opts...),
+		),
 		listNodes: connect.NewClient[v1.ListNodesRequest, v1.ListNodesResponse](
 			httpClient,
 			baseURL+StoreServiceListNodesProcedure,
@@ -258,6 +323,12 @@ type storeServiceClient struct {
 	commitStream    *connect.Client[v1.CommitBatchRequest, v1.CommitBatchResponse]
 	getBoundsBatch  *connect.Client[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]
 	getBoundsStream *connect.Client[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]
+	createFeed      *connect.Client[v1.Feed, v1.CreateFeedResponse]
+	listFeeds       *connect.Client[v1.ListFeedsRequest, v1.ListFeedsResponse]
+	deleteFeed      *connect.Client[v1.DeleteFeedRequest, v1.DeleteFeedResponse]
+	subscribe       *connect.Client[v1.SubscribeRequest, v1.FeedBatch]
+	readFeed        *connect.Client[v1.ReadFeedRequest, v1.FeedBatch]
+	acknowledgeFeed *connect.Client[v1.AcknowledgeFeedRequest, v1.AcknowledgeFeedResponse]
 	listNodes       *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 }
 
@@ -397,6 +468,56 @@ func (c *storeServiceClient) GetBoundsStream(ctx context.Context) (*connect.Bidi
 	return c.getBoundsStream.CallBidiStreamSimple(ctx)
 }
 
+// CreateFeed calls puckett.v1.StoreService.CreateFeed.
+func (c *storeServiceClient) CreateFeed(ctx context.Context, req *v1.Feed) (*v1.CreateFeedResponse, error) {
+	response, err := c.createFeed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListFeeds calls puckett.v1.StoreService.ListFeeds.
+func (c *storeServiceClient) ListFeeds(ctx context.Context, req *v1.ListFeedsRequest) (*v1.ListFeedsResponse, error) {
+	response, err := c.listFeeds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteFeed calls puckett.v1.StoreService.DeleteFeed.
+func (c *storeServiceClient) DeleteFeed(ctx context.Context, req *v1.DeleteFeedRequest) (*v1.DeleteFeedResponse, error) {
+	response, err := c.deleteFeed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Subscribe calls puckett.v1.StoreService.Subscribe.
+func (c *storeServiceClient) Subscribe(ctx context.Context, req *v1.SubscribeRequest) (*connect.ServerStreamForClient[v1.FeedBatch], error) {
+	return c.subscribe.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// ReadFeed calls puckett.v1.StoreService.ReadFeed.
+func (c *storeServiceClient) ReadFeed(ctx context.Context, req *v1.ReadFeedRequest) (*v1.FeedBatch, error) {
+	response, err := c.readFeed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AcknowledgeFeed calls puckett.v1.StoreService.AcknowledgeFeed.
+func (c *storeServiceClient) AcknowledgeFeed(ctx context.Context, req *v1.AcknowledgeFeedRequest) (*v1.AcknowledgeFeedResponse, error) {
+	response, err := c.acknowledgeFeed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListNodes calls puckett.v1.StoreService.ListNodes.
 func (c *storeServiceClient) ListNodes(ctx context.Context, req *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
 	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
@@ -449,6 +570,22 @@ type StoreServiceHandler interface {
 	GetBoundsBatch(context.Context, *v1.GetBoundsBatchRequest) (*v1.GetBoundsBatchResponse, error)
 	// GetBoundsStream runs independent GetBounds requests, in the way of CommitStream.
 	GetBoundsStream(context.Context, *connect.BidiStream[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]) error
+	// CreateFeed creates a change feed, which has every transaction that is invoked after the call
+	// succeeds. A repeated call completes an interrupted creation, and leaves a complete feed unchanged.
+	CreateFeed(context.Context, *v1.Feed) (*v1.CreateFeedResponse, error)
+	// ListFeeds returns the feeds in order of their names.
+	ListFeeds(context.Context, *v1.ListFeedsRequest) (*v1.ListFeedsResponse, error)
+	// DeleteFeed deletes a feed and the transactions that it retains. Deleting an absent feed succeeds.
+	DeleteFeed(context.Context, *v1.DeleteFeedRequest) (*v1.DeleteFeedResponse, error)
+	// Subscribe streams one partition of a feed, with at least one batch every second. After the error
+	// code unavailable, subscribe again from the last processed cursor. The codes not_found and
+	// out_of_range (the position has expired) are permanent.
+	Subscribe(context.Context, *v1.SubscribeRequest, *connect.ServerStream[v1.FeedBatch]) error
+	// ReadFeed returns the next batch of Subscribe, for which it waits up to a second.
+	ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.FeedBatch, error)
+	// AcknowledgeFeed declares that the cursor's partition is processed up to the cursor. The cluster
+	// then discards those transactions.
+	AcknowledgeFeed(context.Context, *v1.AcknowledgeFeedRequest) (*v1.AcknowledgeFeedResponse, error)
 	// ListNodes returns the API addresses in the server's cluster file. It does not test them.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 }
@@ -556,6 +693,42 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("GetBoundsStream")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceCreateFeedHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceCreateFeedProcedure,
+		svc.CreateFeed,
+		connect.WithSchema(storeServiceMethods.ByName("CreateFeed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceListFeedsHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceListFeedsProcedure,
+		svc.ListFeeds,
+		connect.WithSchema(storeServiceMethods.ByName("ListFeeds")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceDeleteFeedHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceDeleteFeedProcedure,
+		svc.DeleteFeed,
+		connect.WithSchema(storeServiceMethods.ByName("DeleteFeed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceSubscribeHandler := connect.NewServerStreamHandlerSimple(
+		StoreServiceSubscribeProcedure,
+		svc.Subscribe,
+		connect.WithSchema(storeServiceMethods.ByName("Subscribe")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceReadFeedHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceReadFeedProcedure,
+		svc.ReadFeed,
+		connect.WithSchema(storeServiceMethods.ByName("ReadFeed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceAcknowledgeFeedHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceAcknowledgeFeedProcedure,
+		svc.AcknowledgeFeed,
+		connect.WithSchema(storeServiceMethods.ByName("AcknowledgeFeed")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceListNodesHandler := connect.NewUnaryHandlerSimple(
 		StoreServiceListNodesProcedure,
 		svc.ListNodes,
@@ -596,6 +769,18 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceGetBoundsBatchHandler.ServeHTTP(w, r)
 		case StoreServiceGetBoundsStreamProcedure:
 			storeServiceGetBoundsStreamHandler.ServeHTTP(w, r)
+		case StoreServiceCreateFeedProcedure:
+			storeServiceCreateFeedHandler.ServeHTTP(w, r)
+		case StoreServiceListFeedsProcedure:
+			storeServiceListFeedsHandler.ServeHTTP(w, r)
+		case StoreServiceDeleteFeedProcedure:
+			storeServiceDeleteFeedHandler.ServeHTTP(w, r)
+		case StoreServiceSubscribeProcedure:
+			storeServiceSubscribeHandler.ServeHTTP(w, r)
+		case StoreServiceReadFeedProcedure:
+			storeServiceReadFeedHandler.ServeHTTP(w, r)
+		case StoreServiceAcknowledgeFeedProcedure:
+			storeServiceAcknowledgeFeedHandler.ServeHTTP(w, r)
 		case StoreServiceListNodesProcedure:
 			storeServiceListNodesHandler.ServeHTTP(w, r)
 		default:
@@ -669,6 +854,30 @@ func (UnimplementedStoreServiceHandler) GetBoundsBatch(context.Context, *v1.GetB
 
 func (UnimplementedStoreServiceHandler) GetBoundsStream(context.Context, *connect.BidiStream[v1.GetBoundsBatchRequest, v1.GetBoundsBatchResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.GetBoundsStream is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) CreateFeed(context.Context, *v1.Feed) (*v1.CreateFeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.CreateFeed is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ListFeeds(context.Context, *v1.ListFeedsRequest) (*v1.ListFeedsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.ListFeeds is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) DeleteFeed(context.Context, *v1.DeleteFeedRequest) (*v1.DeleteFeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.DeleteFeed is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Subscribe(context.Context, *v1.SubscribeRequest, *connect.ServerStream[v1.FeedBatch]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.Subscribe is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ReadFeed(context.Context, *v1.ReadFeedRequest) (*v1.FeedBatch, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.ReadFeed is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) AcknowledgeFeed(context.Context, *v1.AcknowledgeFeedRequest) (*v1.AcknowledgeFeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.AcknowledgeFeed is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {

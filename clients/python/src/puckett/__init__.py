@@ -5,12 +5,15 @@ from ._client import Client, Transaction
 from ._errors import (
     ClosedError,
     DeniedError,
+    FeedExpiredError,
+    FeedNotFoundError,
     InvalidRequestError,
     MismatchError,
     PuckettError,
     SnapshotExpiredError,
     UnavailableError,
 )
+from ._feed import FeedBatch, FeedOperation, FeedStatus, FeedTransaction
 from ._operations import (
     Operation,
     add,
@@ -34,6 +37,12 @@ __all__ = [
     "ClosedError",
     "DeniedError",
     "Failure",
+    "FeedBatch",
+    "FeedExpiredError",
+    "FeedNotFoundError",
+    "FeedOperation",
+    "FeedStatus",
+    "FeedTransaction",
     "InvalidRequestError",
     "MismatchError",
     "Operation",

@@ -9,6 +9,7 @@ from typing import Self
 from ._call import Call
 from ._connection import Credentials
 from ._errors import AttemptError, InvalidRequestError, PuckettError, UnavailableError
+from ._feed import FeedBatch, FeedStatus, convert_feed_batch, convert_feed_status
 from ._node_pool import NodePool
 from ._operations import Operation, encode_commit
 from ._results import Bounds, Outcome, Row, convert_bounds, convert_recorded_outcome, convert_row
@@ -20,6 +21,7 @@ from .v1 import store_pb2 as api
 
 DEFAULT_TIMEOUT = 10.0
 DEFAULT_PAGE_SIZE = 1000
+DEFAULT_FEED_MAX_BYTES = 1 << 30
 _CONNECT_HINT = "is the cluster up? With TLS it needs an https URL and its ca.pem as ca_file"
 
 
@@ -186,6 +188,69 @@ class AsyncClient:
         except UnavailableError as error:
             return Outcome("unknown", retry_after=error.retry_after, detail=str(error))
 
+    async def create_feed(
+        self,
+        name: str,
+        *,
+        prefixes: Iterable[str] = (),
+        partition_count: int = 1,
+        max_bytes: int = DEFAULT_FEED_MAX_BYTES,
+        timeout: float | None = None,
+    ) -> None:
+        """Creates a change feed of the transactions that begin afterwards. A repeated call changes nothing.
+
+        With `prefixes` it has only those that write a key with one of them. `partition_count` consumers
+        divide it. It expires when the unacknowledged records of one shard exceed `max_bytes`.
+        """
+        request = api.Feed(
+            name=check_string("name", name),
+            prefixes=check_keys(prefixes),
+            partition_count=_check_partition("partition_count", partition_count),
+            max_bytes=check_int64("max_bytes", max_bytes),
+        )
+        await self._start_call(timeout).call_unary("CreateFeed", request, api.CreateFeedResponse, lambda _: None)
+
+    async def delete_feed(self, name: str, *, timeout: float | None = None) -> None:
+        """Deletes a feed, if it exists, and the transactions that it retains."""
+        request = api.DeleteFeedRequest(name=check_string("name", name))
+        await self._start_call(timeout).call_unary("DeleteFeed", request, api.DeleteFeedResponse, lambda _: None)
+
+    async def list_feeds(self, *, timeout: float | None = None) -> list[FeedStatus]:
+        """Returns the feeds in order of their names."""
+        call = self._start_call(timeout)
+        feeds = await call.call_unary("ListFeeds", api.ListFeedsRequest(), api.ListFeedsResponse, lambda it: it.feeds)
+        return [convert_feed_status(feed) for feed in feeds]
+
+    async def subscribe(
+        self,
+        name: str,
+        *,
+        partition: int | None = None,
+        cursor: str = "",
+        stop_at_present: bool = False,
+        timeout: float | None = None,
+    ) -> AsyncGenerator[FeedBatch, None]:
+        """Yields the batches of a feed after `cursor`, or after the acknowledged one, and continues through failures.
+
+        `partition` counts from 1, and is required if the feed has several. With `stop_at_present` it ends
+        once every earlier commit has been delivered. `timeout` applies to each request.
+        """
+        request = api.ReadFeedRequest(name=check_string("name", name), cursor=check_string("cursor", cursor))
+        if partition is not None:
+            request.partition = _check_partition("partition", partition)
+        while True:
+            batch = await self._start_call(timeout).call_unary("ReadFeed", request, api.FeedBatch, lambda batch: batch)
+            if batch.cursor != request.cursor:
+                yield convert_feed_batch(batch)
+            if stop_at_present and batch.reached_present:
+                return
+            request.cursor, request.continuation = batch.cursor, batch.continuation
+
+    async def acknowledge_feed(self, cursor: str, *, timeout: float | None = None) -> None:
+        """Declares that the cursor's partition is processed up to `cursor`, so that the cluster discards that."""
+        request, call = api.AcknowledgeFeedRequest(cursor=check_string("cursor", cursor)), self._start_call(timeout)
+        await call.call_unary("AcknowledgeFeed", request, api.AcknowledgeFeedResponse, lambda _: None)
+
     def _start_call(self, timeout: float | None, was_unknown: bool = False) -> Call:
         return Call(self._pool, self._timeout if timeout is None else check_timeout(timeout), was_unknown)
 
@@ -209,6 +274,10 @@ async def connect_pool(
             raise UnavailableError(f"{error} ({_CONNECT_HINT})", "unreachable") from None
         raise
     return pool
+
+
+def _check_partition(name: str, value: int) -> int:
+    return value if 0 < check_int64(name, value) < 2**31 else raise_invalid(name, value, "1 to 2^31-1")
 
 
 def _parse_seed(seed: str, has_ca_file: bool) -> str:

@@ -4,7 +4,8 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
-from ._async_client import DEFAULT_PAGE_SIZE, DEFAULT_TIMEOUT, AsyncClient, connect_pool
+from ._async_client import DEFAULT_FEED_MAX_BYTES, DEFAULT_PAGE_SIZE, DEFAULT_TIMEOUT, AsyncClient, connect_pool
+from ._feed import FeedBatch, FeedStatus
 from ._operations import Operation
 from ._results import Bounds, Outcome, Row
 from ._scheduler import BlockingScheduler, run_blocking
@@ -129,3 +130,47 @@ class Client:
     def resolve_outcome(self, transaction_id: str, *, timeout: float | None = None) -> Outcome:
         """Returns the final outcome of an ID, and aborts it if it has none."""
         return run_blocking(self._client.resolve_outcome(transaction_id, timeout=timeout))
+
+    def create_feed(
+        self,
+        name: str,
+        *,
+        prefixes: Iterable[str] = (),
+        partition_count: int = 1,
+        max_bytes: int = DEFAULT_FEED_MAX_BYTES,
+        timeout: float | None = None,
+    ) -> None:
+        """Creates a change feed of the transactions that begin afterwards. A repeated call changes nothing."""
+        run_blocking(
+            self._client.create_feed(
+                name, prefixes=prefixes, partition_count=partition_count, max_bytes=max_bytes, timeout=timeout
+            )
+        )
+
+    def delete_feed(self, name: str, *, timeout: float | None = None) -> None:
+        """Deletes a feed, if it exists, and the transactions that it retains."""
+        run_blocking(self._client.delete_feed(name, timeout=timeout))
+
+    def list_feeds(self, *, timeout: float | None = None) -> list[FeedStatus]:
+        """Returns the feeds in order of their names."""
+        return run_blocking(self._client.list_feeds(timeout=timeout))
+
+    def subscribe(
+        self,
+        name: str,
+        *,
+        partition: int | None = None,
+        cursor: str = "",
+        stop_at_present: bool = False,
+        timeout: float | None = None,
+    ) -> Iterator[FeedBatch]:
+        """Yields the batches of one partition of a feed after `cursor`, or after the acknowledged one."""
+        batches = self._client.subscribe(
+            name, partition=partition, cursor=cursor, stop_at_present=stop_at_present, timeout=timeout
+        )
+        while (batch := run_blocking(anext(batches, None))) is not None:
+            yield batch
+
+    def acknowledge_feed(self, cursor: str, *, timeout: float | None = None) -> None:
+        """Declares that the cursor's partition is processed up to `cursor`, so that the cluster discards that."""
+        run_blocking(self._client.acknowledge_feed(cursor, timeout=timeout))

@@ -28,6 +28,14 @@ class ClosedError(PuckettError):
     """The client is closed, or belongs to the parent of a forked process."""
 
 
+class FeedNotFoundError(PuckettError):
+    """The feed does not exist, or is not the one of the cursor."""
+
+
+class FeedExpiredError(PuckettError):
+    """Transactions after the cursor are discarded: the feed exceeded `max_bytes`, or a later cursor is acknowledged."""
+
+
 class MismatchError(PuckettError):
     """The transaction ID was used for another transaction, whose result is `outcome`."""
 
@@ -78,6 +86,10 @@ def convert_error(code: str, message: str, retry_after: float, recorded: Outcome
         return DeniedError(message)
     if code == "failed_precondition" and "snapshot expired" in message:
         return SnapshotExpiredError(message)
+    if code == "not_found":
+        return FeedNotFoundError(message)
+    if code == "out_of_range":
+        return FeedExpiredError(message)
     if code == "already_exists" and recorded is not None:
         mismatch = MismatchError(message)
         mismatch.outcome = recorded

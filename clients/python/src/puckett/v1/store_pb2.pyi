@@ -38,6 +38,13 @@ class RefusalReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     unavailable: _ClassVar[RefusalReason]
     unreachable: _ClassVar[RefusalReason]
     in_doubt: _ClassVar[RefusalReason]
+
+class FeedState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    feed_state_unspecified: _ClassVar[FeedState]
+    feed_active: _ClassVar[FeedState]
+    feed_expired: _ClassVar[FeedState]
+    feed_incomplete: _ClassVar[FeedState]
 status_unspecified: Status
 committed: Status
 rejected: Status
@@ -60,6 +67,10 @@ timeout: RefusalReason
 unavailable: RefusalReason
 unreachable: RefusalReason
 in_doubt: RefusalReason
+feed_state_unspecified: FeedState
+feed_active: FeedState
+feed_expired: FeedState
+feed_incomplete: FeedState
 
 class CommitRequest(_message.Message):
     __slots__ = ("transaction_id", "operations", "token", "min_timestamp")
@@ -474,3 +485,105 @@ class Node(_message.Message):
     address: str
     preferred_leader: bool
     def __init__(self, shard: _Optional[int] = ..., replica: _Optional[int] = ..., address: _Optional[str] = ..., preferred_leader: bool = ...) -> None: ...
+
+class Feed(_message.Message):
+    __slots__ = ("name", "prefixes", "partition_count", "max_bytes")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    prefixes: _containers.RepeatedScalarFieldContainer[str]
+    partition_count: int
+    max_bytes: int
+    def __init__(self, name: _Optional[str] = ..., prefixes: _Optional[_Iterable[str]] = ..., partition_count: _Optional[int] = ..., max_bytes: _Optional[int] = ...) -> None: ...
+
+class CreateFeedResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListFeedsRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ListFeedsResponse(_message.Message):
+    __slots__ = ("feeds",)
+    FEEDS_FIELD_NUMBER: _ClassVar[int]
+    feeds: _containers.RepeatedCompositeFieldContainer[FeedStatus]
+    def __init__(self, feeds: _Optional[_Iterable[_Union[FeedStatus, _Mapping]]] = ...) -> None: ...
+
+class FeedStatus(_message.Message):
+    __slots__ = ("feed", "state", "unacknowledged_bytes")
+    FEED_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    UNACKNOWLEDGED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    feed: Feed
+    state: FeedState
+    unacknowledged_bytes: int
+    def __init__(self, feed: _Optional[_Union[Feed, _Mapping]] = ..., state: _Optional[_Union[FeedState, str]] = ..., unacknowledged_bytes: _Optional[int] = ...) -> None: ...
+
+class DeleteFeedRequest(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
+
+class DeleteFeedResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class SubscribeRequest(_message.Message):
+    __slots__ = ("name", "partition", "cursor", "stop_at_present")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    STOP_AT_PRESENT_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    partition: int
+    cursor: str
+    stop_at_present: bool
+    def __init__(self, name: _Optional[str] = ..., partition: _Optional[int] = ..., cursor: _Optional[str] = ..., stop_at_present: bool = ...) -> None: ...
+
+class ReadFeedRequest(_message.Message):
+    __slots__ = ("name", "partition", "cursor", "continuation")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    PARTITION_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    partition: int
+    cursor: str
+    continuation: str
+    def __init__(self, name: _Optional[str] = ..., partition: _Optional[int] = ..., cursor: _Optional[str] = ..., continuation: _Optional[str] = ...) -> None: ...
+
+class FeedBatch(_message.Message):
+    __slots__ = ("transactions", "cursor", "reached_present", "continuation")
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    REACHED_PRESENT_FIELD_NUMBER: _ClassVar[int]
+    CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    transactions: _containers.RepeatedCompositeFieldContainer[FeedTransaction]
+    cursor: str
+    reached_present: bool
+    continuation: str
+    def __init__(self, transactions: _Optional[_Iterable[_Union[FeedTransaction, _Mapping]]] = ..., cursor: _Optional[str] = ..., reached_present: bool = ..., continuation: _Optional[str] = ...) -> None: ...
+
+class FeedTransaction(_message.Message):
+    __slots__ = ("transaction_id", "timestamp", "operations")
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    OPERATIONS_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    timestamp: int
+    operations: _containers.RepeatedCompositeFieldContainer[Operation]
+    def __init__(self, transaction_id: _Optional[str] = ..., timestamp: _Optional[int] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ...) -> None: ...
+
+class AcknowledgeFeedRequest(_message.Message):
+    __slots__ = ("cursor",)
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    cursor: str
+    def __init__(self, cursor: _Optional[str] = ...) -> None: ...
+
+class AcknowledgeFeedResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...

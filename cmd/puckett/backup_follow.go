@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// followFlags are the flags of a continuous backup.
+type followFlags struct {
+	isEnabled      bool
+	metricsAddress string
+	maxBytes       int64
+}
+
+func (f *followFlags) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.BoolVar(&f.isEnabled, "follow", false, "then add every change, and a restore point each second, until interrupted; resumes the backup in DIR")
+	flags.StringVar(&f.metricsAddress, "metrics", "", "with --follow: serve the lag at http://`HOST:PORT`/metrics")
+	flags.Int64Var(&f.maxBytes, "max-bytes", kv.DefaultFeedMaxBytes, "with --follow, for a new backup: "+maxFeedBytesUsage)
+}
+
+func (f *followFlags) validateFlags(command *cobra.Command) error {
+	if !f.isEnabled && (command.Flags().Changed("metrics") || command.Flags().Changed("max-bytes")) {
+		return errors.New("--metrics and --max-bytes need --follow")
+	}
+	if f.maxBytes < 1 {
+		return fmt.Errorf("--max-bytes is %d, expected at least 1", f.maxBytes)
+	}
+	return nil
+}
+
+// followBackup returns nil when the command is interrupted.
+func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.Config, directory string, copyOptions backup.Options, stopProgress func()) error {
+	var lastPoint atomic.Pointer[backup.RestorePoint]
+	if f.metricsAddress != "" {
+		stopServer, err := serveBackupLag(f.metricsAddress, &lastPoint)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		defer stopServer()
+	}
+	log := command.ErrOrStderr()
+	var feedName string
+	reportFirstPoint := sync.OnceFunc(func() {
+		stopProgress()
+		fmt.Fprintf(log, "Following the cluster through feed %s.\n", feedName)
+	})
+	err := backup.Follow(command.Context(), config, directory, backup.FollowOptions{
+		Options: copyOptions, MaxBytes: f.maxBytes,
+		OnStart: func(name string) { feedName = name },
+		OnRetry: func(cause error) { fmt.Fprintf(log, "Retrying: %v\n", cause) },
+		OnRestorePoint: func(point backup.RestorePoint) {
+			lastPoint.Store(&point)
+			reportFirstPoint()
+		},
+	})
+	switch {
+	case errors.Is(err, kv.ErrFeedExpired), errors.Is(err, kv.ErrFeedNotFound):
+		return fmt.Errorf("the backup cannot continue, so start another in a new directory; its restore points stay valid: %w", err)
+	case !errors.Is(err, context.Canceled):
+		return err
+	}
+	fmt.Fprintf(log, "Stopped. The cluster retains the changes until the same command resumes, or until 'puckett feed delete %s'.\n", feedName)
+	return nil
+}
+
+// serveBackupLag serves one gauge, which is infinite before the first restore point.
+func serveBackupLag(address string, lastPoint *atomic.Pointer[backup.RestorePoint]) (stopServer func(), _ error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	registry, mux := prometheus.NewRegistry(), http.NewServeMux()
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "puckett_backup_lag_seconds", Help: "Age of the last durable restore point."}, func() float64 {
+		if point := lastPoint.Load(); point != nil {
+			return time.Since(point.Start).Seconds()
+		}
+		return math.Inf(1)
+	}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second}
+	go func() { _ = server.Serve(listener) }() // A scraper notices a server that has failed.
+	return func() { _ = server.Close() }, nil
+}

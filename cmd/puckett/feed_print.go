@@ -1,0 +1,101 @@
+package main
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// appendFeedBatch appends one line for each transaction. It uses no reflection, so that one core prints the
+// transactions of a whole cluster.
+func appendFeedBatch(buffer []byte, batch *kv.FeedBatch, isJSON, printsCursor bool) []byte {
+	for index := range batch.Transactions {
+		if transaction := &batch.Transactions[index]; isJSON {
+			buffer = appendTransactionJSON(buffer, transaction)
+		} else {
+			buffer = appendTransactionText(buffer, transaction)
+		}
+	}
+	switch {
+	case printsCursor && isJSON:
+		return fmt.Appendf(buffer, "{\"cursor\":%q}\n", batch.Cursor)
+	case printsCursor:
+		return fmt.Appendf(buffer, "checkpoint cursor=%s\n", batch.Cursor)
+	}
+	return buffer
+}
+
+func appendTransactionText(buffer []byte, transaction *kv.FeedTransaction) []byte {
+	buffer = fmt.Appendf(buffer, "id=%s timestamp=%d", quoteIfNeeded(transaction.TransactionID), transaction.Timestamp)
+	for _, operation := range transaction.Operations {
+		buffer = fmt.Appendf(buffer, "\t%v %s", operation.Kind, quoteIfNeeded(operation.Key))
+		switch operation.Kind {
+		case kv.OperationPut:
+			buffer = strconv.AppendQuote(append(buffer, ' '), string(operation.Value))
+		case kv.OperationPutCounter, kv.OperationAdd:
+			buffer = strconv.AppendInt(append(buffer, ' '), operation.Number, 10)
+		default:
+		}
+	}
+	return append(buffer, '\n')
+}
+
+func appendTransactionJSON(buffer []byte, transaction *kv.FeedTransaction) []byte {
+	buffer = rowfile.AppendJSONString(append(buffer, `{"transaction_id":`...), transaction.TransactionID)
+	buffer = append(rowfile.AppendJSONInteger(append(buffer, `,"timestamp":`...), transaction.Timestamp), `,"operations":[`...)
+	for index := range transaction.Operations {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = appendOperationJSON(buffer, &transaction.Operations[index])
+	}
+	return append(buffer, "]}\n"...)
+}
+
+func appendOperationJSON(buffer []byte, operation *kv.Operation) []byte {
+	buffer = append(append(append(buffer, `{"kind":"`...), operation.Kind.String()...), `","key":`...)
+	buffer = rowfile.AppendJSONString(buffer, operation.Key)
+	switch operation.Kind {
+	case kv.OperationPut:
+		if utf8.Valid(operation.Value) {
+			buffer = rowfile.AppendJSONString(append(buffer, `,"value":`...), string(operation.Value))
+		} else {
+			buffer = append(base64.StdEncoding.AppendEncode(append(buffer, `,"value_base64":"`...), operation.Value), '"')
+		}
+	case kv.OperationPutCounter:
+		buffer = appendBoundsJSON(rowfile.AppendJSONInteger(append(buffer, `,"counter":`...), operation.Number), operation)
+	case kv.OperationAdd:
+		if buffer = rowfile.AppendJSONInteger(append(buffer, `,"delta":`...), operation.Number); operation.Create {
+			buffer = appendBoundsJSON(append(buffer, `,"create":true`...), operation)
+		}
+	case kv.OperationSetBounds:
+		buffer = appendBoundsJSON(buffer, operation)
+	case kv.OperationCheckVersion:
+		buffer = fmt.Appendf(buffer, `,"version":%q`, formatVersion(operation.Version))
+	default:
+	}
+	return append(buffer, '}')
+}
+
+// appendBoundsJSON omits a bound that set_bounds keeps, and the max of an unbounded counter.
+func appendBoundsJSON(buffer []byte, operation *kv.Operation) []byte {
+	if operation.KeepsMin {
+		buffer = append(buffer, `,"keep_min":true`...)
+	}
+	if operation.KeepsMax {
+		buffer = append(buffer, `,"keep_max":true`...)
+	}
+	isSetBounds := operation.Kind == kv.OperationSetBounds
+	if !isSetBounds || !operation.KeepsMin {
+		buffer = rowfile.AppendJSONInteger(append(buffer, `,"min":`...), operation.Min)
+	}
+	if isSetBounds && !operation.KeepsMax || !isSetBounds && operation.Max != math.MaxInt64 {
+		buffer = rowfile.AppendJSONInteger(append(buffer, `,"max":`...), operation.Max)
+	}
+	return buffer
+}

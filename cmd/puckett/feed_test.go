@@ -1,0 +1,46 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+)
+
+func TestFeedCommands(t *testing.T) {
+	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 2).GetConfig().Path)
+	runSteps(t, []commandStep{
+		{"put order/before x", "", `^committed`},
+		{"feed create orders --prefix order/", "", `^created feed=orders\n$`},
+		{"feed create orders --prefix order/ --json", "", `^{"name":"orders","status":"created"}\n$`},
+		{"feed create orders", "", `^error: .* feed "orders" exists with prefixes \["order/"]`},
+		{"feed read orders", "", `^$`},
+		{"commit --id a add_or_create w -2 -5 none put order/\x1b x set_counter c 1 set_bounds c 0 9 delete d", "", `^committed`},
+		{"commit --id other put w/1 x check_absent order/1", "", `^committed`},
+		{"commit --id rejected put order/2 x check_exists d", "", `^rejected`},
+		{"feed read orders --json", "", `^{"transaction_id":"a","timestamp":\d+,"operations":\[{"kind":"add","key":"w","delta":-2,"create":true,"min":-5},` +
+			`{"kind":"put","key":"order/\\u001b","value":"x"},{"kind":"put_counter","key":"c","counter":1,"keep_min":true,"keep_max":true,"min":0},` +
+			`{"kind":"set_bounds","key":"c","min":0,"max":9},{"kind":"delete","key":"d"}]}\n$`},
+		{"feed read orders --acknowledge --checkpoints", "", `id=a timestamp=\d+\tadd w -2\tput "order/\\x1b" "x"\t.*\ncheckpoint cursor=orders\.`},
+		{"feed read orders", "", `^$`},
+		{"feed read orders --cursor orders.1.1.1.1.0", "", `^error: .* malformed`},
+
+		{"feed create halves --partitions 2", "", `^created`},
+		{"feed read halves", "", `^error: .* partition is 0, expected 1 to 2`},
+		{"feed read halves --partition 2", "", `^$`},
+		{"feed create thirds --partitions 3", "", `^error: .* partition count is 3`},
+		{"feed create a.b", "", `^error: .* feed name "a.b"`},
+		{"feed create small --max-bytes 100", "", `^created`},
+		{"put large " + strings.Repeat("x", 200), "", `^committed`},
+		// A read up to the present waits for the record, which may follow the answer to the commit.
+		{"feed read orders", "", `^$`},
+		{"feed read small", "", `^error: feed position has expired`},
+		{"feed create small --max-bytes 100", "", `^error: feed position has expired`},
+		{"feed list", "", `\nhalves +active +2 .*\norders +active +1 +\d+ +1073741824 +order/\nsmall +expired`},
+		{"feed delete small", "", `^deleted feed=small\n$`},
+		{"feed read small", "", `^error: feed not found: "small"`},
+		{"feed list --json", "", `^{"name":"halves",.*}\n{"name":"orders","state":"active","prefixes":\["order/"],.*}\n$`},
+		{"backup unused --metrics 127.0.0.1:0", "", `^error: --metrics and --max-bytes need --follow`},
+	})
+}

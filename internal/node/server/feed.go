@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// maxBatchWait is the time without a checkpoint after which an empty batch is sent.
+	maxBatchWait = time.Second
+	// subscriberTimeout ends a stream whose client does not read a batch. The client resumes from its cursor.
+	subscriberTimeout = time.Minute
+)
+
+func (r methodRouter) addFeedRoutes() {
+	addMethod(r, puckettv1connect.StoreServiceListFeedsProcedure, wire.RoleRead, r.service.ListFeeds)
+	addMethod(r, puckettv1connect.StoreServiceReadFeedProcedure, wire.RoleRead, r.service.ReadFeed)
+	addMethod(r, puckettv1connect.StoreServiceAcknowledgeFeedProcedure, wire.RoleWrite, r.service.AcknowledgeFeed)
+	addMethod(r, puckettv1connect.StoreServiceCreateFeedProcedure, wire.RoleAdmin, r.service.CreateFeed)
+	addMethod(r, puckettv1connect.StoreServiceDeleteFeedProcedure, wire.RoleAdmin, r.service.DeleteFeed)
+	const procedure = puckettv1connect.StoreServiceSubscribeProcedure
+	handler := connect.NewServerStreamHandlerSimple(procedure, r.service.Subscribe, r.streamOptions, connect.WithReadMaxBytes(includedMessageBytes))
+	r.addRoute(procedure, wire.RoleRead, requireContentType(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller := subscriber{controller: http.NewResponseController(writer), validity: getValidity(request.Body)}
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), subscriberKey{}, caller)))
+	})))
+}
+
+// subscriber is the connection and the token of a call of Subscribe.
+type subscriber struct {
+	controller *http.ResponseController
+	validity   context.Context
+}
+
+type subscriberKey struct{}
+
+func (s *storeService) CreateFeed(ctx context.Context, feed *puckettv1.Feed) (*puckettv1.CreateFeedResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.CreateFeedResponse, error) {
+		return &puckettv1.CreateFeedResponse{}, store.CreateFeed(ctx, kv.Feed{Name: feed.Name, Prefixes: feed.Prefixes, PartitionCount: int(feed.PartitionCount), MaxBytes: feed.MaxBytes})
+	})
+}
+
+func (s *storeService) DeleteFeed(ctx context.Context, request *puckettv1.DeleteFeedRequest) (*puckettv1.DeleteFeedResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.DeleteFeedResponse, error) {
+		return &puckettv1.DeleteFeedResponse{}, store.DeleteFeed(ctx, request.Name)
+	})
+}
+
+func (s *storeService) AcknowledgeFeed(ctx context.Context, request *puckettv1.AcknowledgeFeedRequest) (*puckettv1.AcknowledgeFeedResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.AcknowledgeFeedResponse, error) {
+		return &puckettv1.AcknowledgeFeedResponse{}, store.AcknowledgeFeed(ctx, request.Cursor)
+	})
+}
+
+func (s *storeService) ListFeeds(ctx context.Context, _ *puckettv1.ListFeedsRequest) (*puckettv1.ListFeedsResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.ListFeedsResponse, error) {
+		statuses, err := store.ListFeeds(ctx)
+		response := &puckettv1.ListFeedsResponse{}
+		for _, status := range statuses {
+			feed := &puckettv1.Feed{Name: status.Name, Prefixes: status.Prefixes, PartitionCount: uint32(status.PartitionCount), MaxBytes: status.MaxBytes}
+			response.Feeds = append(response.Feeds, &puckettv1.FeedStatus{Feed: feed, State: puckettv1.FeedState(status.State), UnacknowledgedBytes: status.UnacknowledgedBytes})
+		}
+		return response, err
+	})
+}
+
+func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeedRequest) (*puckettv1.FeedBatch, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.FeedBatch, error) {
+		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor}
+		subscription, err := s.subscriptions.acquireSubscription(ctx, store, position, request.Continuation)
+		if err != nil {
+			return nil, err
+		}
+		batch, err := readBatch(ctx, subscription)
+		if err != nil {
+			s.subscriptions.releaseSubscription()
+			return nil, err
+		}
+		position.Cursor = batch.Cursor
+		batch.Continuation = s.subscriptions.suspendSubscription(subscription, position)
+		return batch, nil
+	})
+}
+
+func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.SubscribeRequest, stream *connect.ServerStream[puckettv1.FeedBatch]) error {
+	caller := ctx.Value(subscriberKey{}).(subscriber)
+	// The server's ReadTimeout would end the stream. The deadlines fail only for a closed connection.
+	_ = caller.controller.SetReadDeadline(time.Time{})
+	subscription, err := forwardCall(ctx, s, 0, func(store *client.Client) (*client.Subscription, error) {
+		return s.subscriptions.acquireSubscription(ctx, store, client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor}, "")
+	})
+	if err != nil {
+		return err
+	}
+	defer s.subscriptions.releaseSubscription()
+	for s.draining.Err() == nil {
+		batch, err := readBatch(ctx, subscription)
+		switch {
+		case err != nil:
+			return convertError(err)
+		case caller.validity.Err() != nil:
+			return connect.NewError(connect.CodeUnauthenticated, errors.New("the token has been revoked; subscribe again with another one"))
+		}
+		_ = caller.controller.SetWriteDeadline(time.Now().Add(subscriberTimeout))
+		if err := stream.Send(batch); err != nil || request.StopAtPresent && batch.ReachedPresent {
+			return err
+		}
+	}
+	return connect.NewError(connect.CodeUnavailable, errors.New("the server is shutting down; subscribe again at another one"))
+}
+
+// readBatch returns an empty batch at the previous cursor if no checkpoint arrives in time.
+func readBatch(ctx context.Context, subscription *client.Subscription) (*puckettv1.FeedBatch, error) {
+	wait := maxBatchWait
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		wait = min(wait, time.Until(deadline)/2)
+	}
+	waiting, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	batch, err := subscription.Next(waiting)
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		return nil, err
+	}
+	return &puckettv1.FeedBatch{Transactions: encodeTransactions(batch.Transactions), Cursor: subscription.GetCursor(), ReachedPresent: subscription.HasReachedPresent()}, nil
+}

@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/session"
+)
+
+const (
+	// maxSubscriptionCount bounds the memory of a server's subscriptions. One that is behind buffers about 1 MiB a shard.
+	maxSubscriptionCount = 16
+	// suspensionTimeout frees the subscription of a caller of ReadFeed that has not returned.
+	suspensionTimeout = 30 * time.Second
+)
+
+// subscriptionTable limits the subscriptions of a server, and keeps those of ReadFeed between its calls.
+// That is only a cache: the cursor is the whole position.
+type subscriptionTable struct {
+	mutex       sync.Mutex
+	activeCount int
+	// suspended are in order of their last use.
+	suspended []*suspendedSubscription
+}
+
+type suspendedSubscription struct {
+	continuation string
+	position     client.FeedPosition
+	subscription *client.Subscription
+	timer        *time.Timer
+}
+
+// acquireSubscription returns the suspended subscription of continuation, or a new one. Unless it fails,
+// releaseSubscription or suspendSubscription must follow.
+func (t *subscriptionTable) acquireSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (*client.Subscription, error) {
+	subscription, err := t.reserveSubscription(position, continuation)
+	if subscription != nil || err != nil {
+		return subscription, err
+	}
+	if subscription, err = store.Subscribe(ctx, position); err != nil {
+		t.releaseSubscription()
+	}
+	return subscription, err
+}
+
+func (t *subscriptionTable) reserveSubscription(position client.FeedPosition, continuation string) (subscription *client.Subscription, _ error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.activeCount >= maxSubscriptionCount {
+		return nil, session.ErrOverloaded
+	}
+	t.activeCount++
+	if index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool { return s.continuation == continuation && s.position == position }); index >= 0 {
+		subscription = t.suspended[index].subscription
+		t.removeSuspended(index)
+	} else if t.activeCount+len(t.suspended) > maxSubscriptionCount {
+		t.removeSuspended(0)
+	}
+	return subscription, nil
+}
+
+func (t *subscriptionTable) removeSuspended(index int) {
+	t.suspended[index].timer.Stop()
+	t.suspended = slices.Delete(t.suspended, index, index+1)
+}
+
+func (t *subscriptionTable) releaseSubscription() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.activeCount--
+}
+
+// suspendSubscription returns the continuation of a subscription that is at position.
+func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition) string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	s := &suspendedSubscription{continuation: rand.Text(), position: position, subscription: subscription}
+	s.timer = time.AfterFunc(suspensionTimeout, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if index := slices.Index(t.suspended, s); index >= 0 {
+			t.removeSuspended(index)
+		}
+	})
+	t.activeCount, t.suspended = t.activeCount-1, append(t.suspended, s)
+	return s.continuation
+}

@@ -1,0 +1,159 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// startFollower starts 'backup --follow', and returns the function that kills it.
+func startFollower(t *testing.T, source *clusterfile.Config, directory string) (killFollower func()) {
+	command := exec.Command(clustertest.GetExecutable(t), "backup", directory, "--follow", "--cluster", source.Path)
+	command.Stderr = t.Output()
+	requireNoError(t, command.Start())
+	killFollower = sync.OnceFunc(func() {
+		requireNoError(t, command.Process.Kill())
+		_ = command.Wait() // It reports the signal.
+	})
+	t.Cleanup(killFollower)
+	return killFollower
+}
+
+// waitForPoint returns the backup once it has a restore point that began after the call.
+func waitForPoint(t *testing.T, directory string) (opened *backup.Backup) {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	start := time.Now()
+	requireNoError(t, retry.RunUntilSuccess(ctx, 50*time.Millisecond, func() (err error) {
+		if opened, err = backup.Open(directory); err == nil && (len(opened.Points) == 0 || opened.Point.Start.Before(start)) {
+			return errors.New("no new restore point")
+		}
+		return err
+	}))
+	return opened
+}
+
+// commitRound changes rows in every way, and records the outcomes of a rejection and an abort.
+func commitRound(t *testing.T, c *client.Client, round int) {
+	for index := range 20 {
+		key := fmt.Sprint("row/", index)
+		operations := [][]kv.Operation{
+			{kv.Put(key, fmt.Append(nil, round))}, {kv.Delete(key)}, {kv.SetCounter(key, 1), kv.SetMax(key, 9), kv.Add(key, 2)},
+		}[(index+round)%3]
+		clienttest.Commit(t, c, append(operations, kv.AddOrCreate("count", 1, 0, math.MaxInt64))...)
+	}
+	_, rejectErr := c.Commit(t.Context(), fmt.Sprint("rejected-", round), kv.CheckAbsent("count"))
+	_, resolveErr := c.ResolveOutcome(t.Context(), fmt.Sprint("aborted-", round))
+	requireNoError(t, errors.Join(rejectErr, resolveErr))
+}
+
+// describeState returns all rows with their versions, and the outcomes of commitRound.
+func describeState(t *testing.T, c *client.Client) string {
+	page, err := c.Scan(t.Context(), client.ScanRequest{})
+	requireNoError(t, err)
+	var text strings.Builder
+	for _, entry := range page.Entries {
+		entry.Row.Version.ClusterID = 0
+		fmt.Fprintln(&text, entry)
+	}
+	for _, transactionID := range []string{"rejected-0", "rejected-1", "rejected-3", "aborted-1", "aborted-3"} {
+		outcome, err := c.GetOutcome(t.Context(), transactionID)
+		requireNoError(t, err)
+		fmt.Fprintln(&text, transactionID, outcome.Status, outcome.Failure, outcome.RequestHash)
+	}
+	return text.String()
+}
+
+func requireRestoredState(t *testing.T, opened *backup.Backup, shardCount int, expected string) {
+	if actual := describeState(t, clienttest.Open(t, startRestored(t, opened, shardCount).GetConfig().Path)); actual != expected {
+		t.Errorf("the restored cluster has:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
+
+func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
+	t.Parallel()
+	source, directory := clustertest.Start(t, 2).GetConfig(), filepath.Join(t.TempDir(), "backup")
+	c := clienttest.Open(t, source.Path)
+	commitRound(t, c, 0)
+	killFollower := startFollower(t, source, directory)
+	waitForPoint(t, directory)
+	if err := backup.Follow(t.Context(), source, directory, backup.FollowOptions{}); err == nil || !strings.Contains(err.Error(), "another 'backup --follow'") {
+		t.Errorf("a second follower ended with %v, expected a lock error", err)
+	}
+	commitRound(t, c, 1)
+	waitForPoint(t, directory)
+	earlierState, earlierTime := describeState(t, c), time.Now()
+	commitRound(t, c, 2)
+
+	killFollower()
+	logPath := filepath.Join(directory, "changes.log")
+	content, err := os.ReadFile(logPath)
+	requireNoError(t, errors.Join(err, os.WriteFile(logPath, append(content, "torn write"...), 0o600)))
+	commitRound(t, c, 3)
+	killFollower = startFollower(t, source, directory)
+	opened := waitForPoint(t, directory)
+	killFollower()
+
+	opened.SetSortBytes(1)
+	requireRestoredState(t, opened, 1, describeState(t, c))
+	requireNoError(t, opened.SelectPoint(earlierTime))
+	requireRestoredState(t, opened, 3, earlierState)
+	if err := opened.SelectPoint(earlierTime.Add(-time.Hour)); err == nil || !strings.Contains(err.Error(), "before the first restore point") {
+		t.Errorf("a time before the backup has the error %v", err)
+	}
+	t.Run("damage is refused", func(t *testing.T) { testLogDamage(t, directory) })
+	t.Run("a deleted feed is no gap", func(t *testing.T) {
+		feeds, err := c.ListFeeds(t.Context())
+		requireNoError(t, errors.Join(err, c.DeleteFeed(t.Context(), feeds[0].Name), c.CreateFeed(t.Context(), feeds[0].Feed)))
+		if err := backup.Follow(t.Context(), source, directory, backup.FollowOptions{}); !errors.Is(err, kv.ErrFeedNotFound) {
+			t.Errorf("error %v, expected %v", err, kv.ErrFeedNotFound)
+		}
+	})
+}
+
+func testLogDamage(t *testing.T, directory string) {
+	changes := map[string]func(path string, content []byte) error{
+		"removed":   func(path string, _ []byte) error { return os.Remove(path) },
+		"truncated": func(path string, content []byte) error { return os.Truncate(path, int64(len(content)/4)) },
+		"altered": func(path string, content []byte) error {
+			content[len(content)/4] ^= 1
+			return os.WriteFile(path, content, 0o600)
+		},
+	}
+	for _, name := range []string{"changes.log", "changes.json"} {
+		for description, change := range changes {
+			damaged := filepath.Join(t.TempDir(), "copy")
+			requireNoError(t, os.CopyFS(damaged, os.DirFS(directory)))
+			content, err := os.ReadFile(filepath.Join(damaged, name))
+			requireNoError(t, errors.Join(err, change(filepath.Join(damaged, name), content)))
+			if _, err := backup.Open(damaged); !errors.Is(err, backup.ErrDamaged) {
+				t.Errorf("%s %s: error %v, expected %v", description, name, err, backup.ErrDamaged)
+			}
+		}
+	}
+}
+
+func TestFollowRefusesADirectoryWithOtherFiles(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "copy")
+	requireNoError(t, os.CopyFS(directory, os.DirFS(fixtureDirectory)))
+	err := backup.Follow(t.Context(), clustertest.Start(t, 1).GetConfig(), directory, backup.FollowOptions{})
+	if _, statErr := os.Stat(filepath.Join(directory, "changes.log")); err == nil || statErr == nil {
+		t.Errorf("error %v and stat error %v, expected a refusal that creates no file", err, statErr)
+	}
+}

@@ -1,0 +1,83 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// createFeed returns a complete feed of all transactions. The end of the scenario checks it.
+func (f *fixture) createFeed(partitionCount int) *simulator.Feed {
+	feed := f.CreateFeed(kv.Feed{Name: "all", PartitionCount: partitionCount}, false, nil)
+	f.waitUntil("the feed is created", func() bool { return feed.Consumers != nil })
+	return feed
+}
+
+// Rule: an intent from before a feed lacks its operations, so it cannot commit after the feed's start.
+func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
+	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+		prepares := f.HoldMessages(simcluster.MatchName("prepare"))
+		f.DropMessages(simcluster.MatchName("vote"), simcluster.MatchTo(f.FindLeader(0).Address))
+		f.startDebit(f.client)
+		f.createFeed(1)
+		prepares.Release()
+		f.waitUntil("both participants have prepared", func() bool {
+			return simulator.GetEngineStatus(f.FindLeader(1)).PreparedCount+simulator.GetEngineStatus(f.FindLeader(2)).PreparedCount == 2
+		})
+		f.waitForRecovery(f.crashLeader(0), 0, 1)
+	})
+}
+
+// Rule: a read up to the present includes a commit that was answered in one round, and is still in recovery.
+func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
+	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+		consumer := f.createFeed(1).Consumers[0]
+		// The commit's timestamp is then above every clock.
+		f.client.MinTimestamp = 1<<20 + 1000
+		f.AwaitCalls(f.client.GetBounds(f.keys[1]))
+		f.client.MinTimestamp = 0
+		votes := f.HoldMessages(simcluster.MatchName("vote"))
+		debit := f.startDebit(f.client)
+		f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
+		votes.Release()
+		answered := f.requireStatus(debit, kv.StatusCommitted)
+		inquiries := f.HoldMessages(simcluster.MatchName("inquiry"))
+		leader := f.crashLeader(0)
+		f.AwaitStep(consumer.Poll)
+
+		// The participants answer before the recovery, with a resolved timestamp just below the commit's.
+		read := f.HoldMessages(simcluster.MatchName("feed-read-request"), simcluster.MatchTo(leader.Address))
+		f.AwaitStep(func(done func()) {
+			consumer.Poll(done)
+			f.RunFor(20 * time.Millisecond)
+			inquiries.Release()
+			f.waitForRecovery(leader, 1, 0)
+			read.Release()
+		})
+		for range 20 {
+			if !consumer.HasReachedPresent() {
+				f.AwaitStep(consumer.Poll)
+			}
+		}
+		f.requireTrue(consumer.HasReachedPresent() && consumer.Checkpoint >= answered.Timestamp, "the consumer is at %d, expected at least %d", consumer.Checkpoint, answered.Timestamp)
+	})
+}
+
+func TestFeedOfAnIdleClusterCausesNoLogWrite(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		consumer := f.createFeed(1).Consumers[0]
+		f.createCounter("counter/", 0, 5)
+		pollRepeatedly := func() (batchCount uint64) {
+			for range 5 {
+				f.AwaitStep(consumer.Poll)
+				f.RunFor(100 * time.Millisecond)
+			}
+			return simulator.GetEngineStatus(f.FindLeader(0)).Counters.Batches + simulator.GetEngineStatus(f.FindLeader(1)).Counters.Batches
+		}
+		before, after := pollRepeatedly(), pollRepeatedly()
+		f.requireTrue(consumer.HasReachedPresent() && before == after, "%d batches after %d, expected no more", after, before)
+	})
+}
