@@ -219,6 +219,7 @@ func (l *Loop) flushOutput(batchStart, now, deadline time.Duration) Wait {
 	}
 	l.transport.Flush()
 	l.hadProposalsInFlight, l.initialAppliedIndex = l.Replica.HasProposalsInFlight(), l.Replica.GetAppliedIndex()
+	l.pacer.recordRunningCount(l.Engine.GetRunningCount())
 	wait := Wait{PauseEnd: l.pacer.endIteration(batchStart), Deadline: deadline}
 	if isUrgent {
 		wait.PauseEnd = batchStart
@@ -262,5 +263,5 @@ type Statistics struct {
 
 // GetStatistics returns the counters since New.
 func (l *Loop) GetStatistics() Statistics {
-	return Statistics{Iterations: l.pacer.iterations, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.pace, Delay: l.delay}
+	return Statistics{Iterations: l.pacer.iterations, PacedIterations: l.pacer.pacedIterations, Pace: l.pacer.getPause(), Delay: l.delay}
 }

@@ -18,6 +18,12 @@ const (
 	// unpacedShardCount is the highest fan-in that causes no pause. It covers a lone purchase.
 	unpacedShardCount = 6
 
+	// A leader that coordinates at most lightRunningCount transactions on average, on a host with spare
+	// CPU time, pauses for half of the pace. Its log entries keep their interval. See journal/one-round-commit.md.
+	lightRunningCount = 24
+	// runningCountWeight is the inverse weight of a sample in that average.
+	runningCountWeight = 16
+
 	// When the host is short of CPU time, a pause ends late. The longest pace is then wakeDelayFactor times
 	// the excess of that delay, up to maxStretchedPace, so that the cluster does fewer and larger iterations
 	// instead of waiting in the run queue. See journal/overload.md.
@@ -42,6 +48,9 @@ type PacingOptions struct {
 	// message, but multiplies packets and wake-ups. Turn it on if every leader has a core of its
 	// own. See journal/event-loop.md.
 	DisablePacing bool `yaml:"disable_pacing"`
+	// DisableHalfPace makes a lightly loaded leader pause for the whole pace. That saves CPU time and adds
+	// latency. Turn it on if the host's idle cores are needed for other work. See journal/one-round-commit.md.
+	DisableHalfPace bool `yaml:"disable_half_pace"`
 	// MinPace is a test option. It makes a replica pause whatever its fan-in, so that a small
 	// simulated cluster paces.
 	MinPace time.Duration `test:"min_pace"`
@@ -60,7 +69,9 @@ type pacer struct {
 	windowStart time.Duration
 	fanIn       int
 
-	wakeDelay flow.WakeDelay
+	// runningCount is the moving average of the transactions that the leader coordinates.
+	runningCount float64
+	wakeDelay    flow.WakeDelay
 	// stretchedPace replaces options.MaxPace while it is longer.
 	stretchedPace               time.Duration
 	pace, lastStart             time.Duration
@@ -107,8 +118,20 @@ func (p *pacer) recordDelays(wakeDelay, voteDelay time.Duration) {
 	p.stretchedPace = min(wakeDelayFactor*p.wakeDelay.GetExcess(), voteDelay/pacesPerVote, maxStretchedPace)
 }
 
+func (p *pacer) recordRunningCount(count int) {
+	p.runningCount += (float64(count) - p.runningCount) / runningCountWeight
+}
+
+// getPause returns the least time between two iterations.
+func (p *pacer) getPause() time.Duration {
+	if p.runningCount > lightRunningCount || p.wakeDelay.GetExcess() > 0 || p.getAddedPace() > 0 || p.options.DisableHalfPace {
+		return p.pace
+	}
+	return max(p.pace/2, p.options.MinPace)
+}
+
 // getCommitDeadline returns the time until which the current iteration may wait for a commit.
-func (p *pacer) getCommitDeadline() time.Duration { return p.lastStart + 2*p.pace }
+func (p *pacer) getCommitDeadline() time.Duration { return p.lastStart + 2*p.getPause() }
 
 // endIteration returns the earliest start of the next iteration. now is the start of the last batch
 // of work, so a leader whose work takes longer than the pace never pauses.
@@ -127,5 +150,5 @@ func (p *pacer) endIteration(now time.Duration) (nextStart time.Duration) {
 	if p.pace > 0 {
 		p.pacedIterations++
 	}
-	return now + p.pace
+	return now + p.getPause()
 }

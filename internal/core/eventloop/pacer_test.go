@@ -45,6 +45,29 @@ func TestPaceFollowsFanIn(t *testing.T) {
 	}
 }
 
+func TestLightLoadHalvesThePauseButNotTheEntryInterval(t *testing.T) {
+	for name, c := range map[string]struct {
+		options                  PacingOptions
+		runningCount             int
+		wakeDelay, expectedPause time.Duration
+	}{
+		"light":        {runningCount: lightRunningCount - 1, expectedPause: DefaultMaxPace / 2},
+		"heavy":        {runningCount: lightRunningCount + 1, expectedPause: DefaultMaxPace},
+		"late wake-up": {wakeDelay: 2 * time.Millisecond, expectedPause: DefaultMaxPace},
+		"disabled":     {options: PacingOptions{DisableHalfPace: true}, expectedPause: DefaultMaxPace},
+	} {
+		p := newPacer(c.options, testShardCount)
+		for range 400 {
+			p.recordRunningCount(c.runningCount)
+			p.recordDelays(c.wakeDelay, 0)
+		}
+		pause := simulateTraffic(&p, 0, wire.FirstShardKind, testShardCount)
+		if interval := p.getProposalInterval(0); pause != c.expectedPause || interval != 3*DefaultMaxPace {
+			t.Errorf("%s: pause %v and entry interval %v, expected %v and %v", name, pause, interval, c.expectedPause, 3*DefaultMaxPace)
+		}
+	}
+}
+
 func TestDisabledPacerNeverPauses(t *testing.T) {
 	p := newPacer(PacingOptions{DisablePacing: true}, testShardCount)
 	if simulateTraffic(&p, 0, wire.FirstShardKind, testShardCount); p.pacedIterations != 0 {

@@ -94,6 +94,14 @@ const (
 	ticketClassCount
 )
 
+// GetRunningCount returns the number of transactions that this replica coordinates, without those in a long wait.
+func (e *Engine) GetRunningCount() int {
+	if e.leader == nil {
+		return 0
+	}
+	return e.leader.admission.limit.GetCount()
+}
+
 func (a *admission) getTarget() time.Duration { return flow.GetTarget(a.longestTimeout) }
 
 func (a *admission) hasRoom(headroom int) bool {

@@ -84,7 +84,7 @@ func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordin
 }
 
 // BenchmarkPurchase measures the CPU time that all leaders together spend on one purchase, without
-// network, log or store. The leaders take turns on one core, with the batch sizes of 500,000 a second.
+// network, log or store. The leaders take turns on one core, with the batch sizes and two rounds of 500,000 a second.
 func BenchmarkPurchase(b *testing.B) {
 	const pace, pacesPerProposal, purchasesPerPace = 2 * time.Millisecond, 3, 1000
 	shards := keyspace.Map{ShardCount: 48}
@@ -94,7 +94,7 @@ func BenchmarkPurchase(b *testing.B) {
 		shard := keyspace.ShardID(index)
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 		leaders[index] = &benchmarkLeader{network: leaders}
-		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards}, rows, leaders[index])
+		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards, Options: Options{CommitRounds: 2}}, rows, leaders[index])
 		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
 	}
 	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards)
