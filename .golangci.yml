@@ -47,6 +47,7 @@ linters:
           allow:
             - bytes$
             - cmp$
+            - container/heap$
             - encoding/binary$
             - errors$
             - fmt$

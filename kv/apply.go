@@ -19,6 +19,8 @@ func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 		return r.addDelta(operation, timestamp)
 	case OperationDelete:
 		*r = Row{}
+	case OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
+		return r.applyHoldOperation(operation, timestamp)
 	case OperationCheckAbsent:
 		if r.Kind != RowAbsent {
 			return FailureRowExists

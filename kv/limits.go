@@ -83,7 +83,7 @@ func ValidateOperations(operations []Operation) error {
 	byteCount := 0
 	for index := range operations {
 		operation := &operations[index]
-		if err := validateOperation(operation); err != nil {
+		if err := validateOperation(operations, index); err != nil {
 			return fmt.Errorf("operations[%d]: %w", index, err)
 		}
 		byteCount += len(operation.Key) + len(operation.Value)
@@ -94,7 +94,8 @@ func ValidateOperations(operations []Operation) error {
 	return nil
 }
 
-func validateOperation(operation *Operation) error {
+func validateOperation(operations []Operation, index int) error {
+	operation := &operations[index]
 	keepsBound := operation.KeepsMin || operation.KeepsMax
 	switch {
 	case !operation.Kind.IsWrite() && !operation.Kind.isCheck():
@@ -109,6 +110,8 @@ func validateOperation(operation *Operation) error {
 		return fmt.Errorf("%w: set_bounds requires min or max", ErrInvalid)
 	case operation.Min > operation.Max && !keepsBound:
 		return fmt.Errorf("%w: min %d is greater than max %d", ErrInvalid, operation.Min, operation.Max)
+	case operation.Kind.IsHoldKind():
+		return validateHoldOperation(operations, index)
 	}
 	return ValidateKey(operation.Key)
 }

@@ -19,18 +19,25 @@ const (
 	OperationCheckAbsent
 	OperationCheckVersion
 	OperationSetBounds
+	OperationHold
+	OperationConfirmHold
+	OperationReleaseHold
+	// OperationExpireHold occurs only in change feeds.
+	OperationExpireHold
 )
 
 // String returns the name of the kind in the API.
 func (k OperationKind) String() string {
-	return getEnumName(uint8(k), "", "put", "put_counter", "add", "delete", "check_exists", "check_absent", "check_version", "set_bounds")
+	return getEnumName(uint8(k), "", "put", "put_counter", "add", "delete", "check_exists", "check_absent", "check_version", "set_bounds",
+		"hold", "confirm_hold", "release_hold", "expire_hold")
 }
 
 // IsWrite reports whether an operation of this kind can change its row.
 func (k OperationKind) IsWrite() bool {
 	//exhaustive:enforce
 	switch k {
-	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds:
+	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds,
+		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
 		return true
 	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
 	}
@@ -44,13 +51,14 @@ func (k OperationKind) isCheck() bool {
 	switch k {
 	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
 		return true
-	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds:
+	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds,
+		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
 	}
 	return false
 }
 
 // Operation is one step of a transaction. Build it with Put, PutCounter, SetCounter, SetBounds,
-// SetMin, SetMax, Add, AddOrCreate, Delete, CheckExists, CheckAbsent or CheckVersion.
+// SetMin, SetMax, Add, AddOrCreate, Delete, CheckExists, CheckAbsent, CheckVersion, Hold, ConfirmHold or ReleaseHold.
 type Operation struct {
 	Kind OperationKind
 	// Create makes an addition to an absent row start from a counter of 0 bounded by Min and Max.
@@ -58,9 +66,10 @@ type Operation struct {
 	// KeepsMin and KeepsMax make a put_counter or set_bounds keep that bound of an existing counter,
 	// instead of setting it to Min or Max.
 	KeepsMin, KeepsMax bool
-	Key                string
-	Value              []byte
-	// Number is the value of a put_counter or the delta of an addition.
+	// Key is the transaction ID of the hold for an operation that ends one.
+	Key   string
+	Value []byte
+	// Number is the value of a put_counter, the delta of an addition, or the timeout of a hold in nanoseconds.
 	Number   int64
 	Min, Max int64
 	Version  Version
@@ -70,11 +79,12 @@ type Operation struct {
 func (o *Operation) IsBlind() bool {
 	//exhaustive:enforce
 	switch o.Kind {
-	case OperationPut, OperationDelete:
+	case OperationPut, OperationDelete, OperationHold:
 		return true
 	case OperationPutCounter:
 		return !o.KeepsMin && !o.KeepsMax
-	case OperationAdd, OperationSetBounds, OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
+	case OperationAdd, OperationSetBounds, OperationCheckExists, OperationCheckAbsent, OperationCheckVersion,
+		OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
 	}
 	return false
 }

@@ -51,18 +51,25 @@ const (
 	FailureRowExists
 	FailureVersionMismatch
 	FailureNotCounter
+	// FailureHoldNotFound means that no hold has committed with the ID. The next three name the state of an ended one.
+	FailureHoldNotFound
+	FailureHoldConfirmed
+	FailureHoldReleased
+	FailureHoldExpired
 )
 
 // String returns the name of the reason in the API.
 func (r FailureReason) String() string {
-	return getEnumName(uint8(r), "none", "below_minimum", "above_maximum", "row_absent", "row_exists", "version_mismatch", "not_counter")
+	return getEnumName(uint8(r), "none", "below_minimum", "above_maximum", "row_absent", "row_exists", "version_mismatch", "not_counter",
+		"hold_not_found", "hold_confirmed", "hold_released", "hold_expired")
 }
 
 // Failure names an operation whose guard failed. If several would fail, it names one of them.
 type Failure struct {
 	Reason         FailureReason
 	OperationIndex int
-	Key            string
+	// Key is that of the row, or the ID of the hold if Reason.IsHoldReason.
+	Key string
 }
 
 // RefusalReason is the cause of StatusRefused.
@@ -119,4 +126,6 @@ type Outcome struct {
 	// RestorePoint is set for StatusNotFound and StatusAborted in a cluster that was restored from a
 	// backup. The source cluster may have committed the ID after that time.
 	RestorePoint time.Time
+	// Hold is set by GetOutcome for a committed hold.
+	Hold *HoldStatus
 }

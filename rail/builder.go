@@ -1,6 +1,7 @@
 package rail
 
 import (
+	"time"
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -76,10 +77,38 @@ func (b *Builder) getOperations(start int) []kv.Operation {
 func (b *Builder) BuildPurchase(transactionID string, order *Order, orderBytes int) []kv.Operation {
 	start := len(b.operations)
 	b.addLegs(order.Legs, -1)
+	b.addPayment(transactionID, order, orderBytes)
+	return b.getOperations(start)
+}
+
+// BuildHold decrements each leg's stock until timeout.
+func (b *Builder) BuildHold(legs []Leg, timeout time.Duration) []kv.Operation {
+	start := len(b.operations)
+	b.addLegs(legs, -1)
+	b.addOperations(kv.Hold(timeout))
+	return b.getOperations(start)
+}
+
+// BuildConfirmation confirms a hold on the legs of order, with the rest of a purchase.
+func (b *Builder) BuildConfirmation(transactionID, holdID string, order *Order, orderBytes int) []kv.Operation {
+	start := len(b.operations)
+	b.addOperations(kv.ConfirmHold(holdID))
+	b.addPayment(transactionID, order, orderBytes)
+	return b.getOperations(start)
+}
+
+// BuildRelease returns the seats of a hold.
+func (b *Builder) BuildRelease(holdID string) []kv.Operation {
+	start := len(b.operations)
+	b.addOperations(kv.ReleaseHold(holdID))
+	return b.getOperations(start)
+}
+
+// addPayment adds the operations of a purchase besides those on stock.
+func (b *Builder) addPayment(transactionID string, order *Order, orderBytes int) {
 	orderKey := b.formatTaggedKey(OrderPrefix, transactionID)
 	b.addOperations(kv.Add(order.WalletKey, -order.Amount), kv.Put(orderKey, b.takeAppendedBytes(appendOrder(b.buffer, order, orderBytes))))
 	b.addRoute(order, 1)
-	return b.getOperations(start)
 }
 
 // BuildRefund cancels an order: it returns the seats, and the amount less refundedAmount, which

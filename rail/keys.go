@@ -1,11 +1,11 @@
-// Package rail implements ticketing on top of package client: purchases, refunds, top-ups,
+// Package rail implements ticketing on top of package client: purchases, holds, refunds, top-ups,
 // transfers, restocking and availability.
 //
 // Stock rows, wallets and route totals are counters. An order is an immutable bytes row on the
 // shard of its transaction ID. Two sums change only through TopUp and Restock:
 //
 //	money = wallet balances + order amounts - refund counters
-//	seats = stock rows + order seats - cancellation counters
+//	seats = stock rows + seats of active holds + order seats - cancellation counters
 package rail
 
 import "strconv"
@@ -18,6 +18,8 @@ const (
 	RoutePrefix  = "r/"
 	// OrderPrefix starts the key of an encoded Order.
 	OrderPrefix = "order/"
+	// CartPrefix starts the key of the encoded Order of a hold. It counts in neither sum.
+	CartPrefix = "cart/"
 	// RefundPrefix starts the key of the counter of cents refunded for an order.
 	RefundPrefix = "refund/"
 	// CancellationPrefix starts the key of the counter of seats returned by an order's cancellation.
@@ -35,6 +37,9 @@ func FormatRouteKey(route int) string { return RoutePrefix + strconv.Itoa(route)
 
 // FormatOrderKey returns the key of an order. The order's ID is the transaction ID of its purchase.
 func FormatOrderKey(orderID string) string { return string(appendTaggedKey(nil, OrderPrefix, orderID)) }
+
+// FormatCartKey returns the key of the order that a hold is for.
+func FormatCartKey(holdID string) string { return string(appendTaggedKey(nil, CartPrefix, holdID)) }
 
 // FormatRefundKey returns the key of an order's refund counter.
 func FormatRefundKey(orderID string) string {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -44,6 +45,12 @@ func getOperationSyntaxes() []operationSyntax {
 			version, err := parseVersion(arguments[0])
 			return kv.CheckVersion(key, version), err
 		}},
+		{"hold TIMEOUT", func(text string, _ []string) (kv.Operation, error) {
+			timeout, err := time.ParseDuration(text)
+			return kv.Hold(timeout), err
+		}},
+		{"confirm_hold HOLD_ID", newKeyBuilder(kv.ConfirmHold)},
+		{"release_hold HOLD_ID", newKeyBuilder(kv.ReleaseHold)},
 	}
 }
 
@@ -84,12 +91,14 @@ func newCommitCommand() *cobra.Command {
 		func(_ *cobra.Command, _ *client.Client, tokens []string) ([]kv.Operation, error) {
 			return parseOperations(tokens)
 		})
-	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. The operations are:\n"}
+	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. hold reverses the transaction's additions after TIMEOUT, such as 10m,\nunless another one confirms or releases it by its ID. The operations are:\n"}
 	for _, syntax := range getOperationSyntaxes() {
 		lines = append(lines, "  "+syntax.usage)
 	}
 	command.Long = strings.Join(lines, "\n")
-	command.Example = "  puckett commit --id order-17 add s/12/3 -2 add w/alice -5000 put 'order/{order-17}' '2 seats'"
+	command.Example = "  puckett commit --id order-17 add s/12/3 -2 add w/alice -5000 put 'order/{order-17}' '2 seats'\n" +
+		"  puckett commit --id cart-18 add s/12/3 -2 hold 10m\n" +
+		"  puckett commit --id order-18 confirm_hold cart-18 add w/alice -5000"
 	return command
 }
 

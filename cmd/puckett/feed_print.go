@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
@@ -33,7 +34,11 @@ func appendFeedBatch(buffer []byte, batch *kv.FeedBatch, isJSON, printsCursor bo
 func appendTransactionText(buffer []byte, transaction *kv.FeedTransaction) []byte {
 	buffer = fmt.Appendf(buffer, "id=%s timestamp=%d", quoteIfNeeded(transaction.TransactionID), transaction.Timestamp)
 	for _, operation := range transaction.Operations {
-		buffer = fmt.Appendf(buffer, "\t%v %s", operation.Kind, quoteIfNeeded(operation.Key))
+		argument := quoteIfNeeded(operation.Key)
+		if operation.Kind == kv.OperationHold {
+			argument = time.Duration(operation.Number).String()
+		}
+		buffer = fmt.Appendf(buffer, "\t%v %s", operation.Kind, argument)
 		switch operation.Kind {
 		case kv.OperationPut:
 			buffer = strconv.AppendQuote(append(buffer, ' '), string(operation.Value))
@@ -75,6 +80,8 @@ func appendOperationJSON(buffer []byte, operation *kv.Operation) []byte {
 		}
 	case kv.OperationSetBounds:
 		buffer = appendBoundsJSON(buffer, operation)
+	case kv.OperationHold:
+		buffer = fmt.Appendf(buffer, `,"timeout_ms":%d`, time.Duration(operation.Number).Milliseconds())
 	case kv.OperationCheckVersion:
 		buffer = fmt.Appendf(buffer, `,"version":%q`, formatVersion(operation.Version))
 	default:

@@ -24,6 +24,10 @@ func TestFeedCommands(t *testing.T) {
 			`{"kind":"set_bounds","key":"c","min":0,"max":9},{"kind":"delete","key":"d"}]}\n$`},
 		{"feed read orders --acknowledge --checkpoints", "", `id=a timestamp=\d+\tadd w -2\tput "order/\\x1b" "x"\t.*\ncheckpoint cursor=orders\.`},
 		{"feed read orders", "", `^$`},
+		{"commit --id h add w 1 put order/h x hold 10m", "", `^committed`},
+		{"outcome h --json", "", `"hold_state":"active","hold":{"deadline":"2`},
+		{"feed read orders", "", `\thold 10m0s\n$`},
+		{"feed read orders --json", "", `{"kind":"hold","key":"","timeout_ms":600000}]}\n$`},
 		{"feed read orders --cursor orders.1.1.1.1.0", "", `^error: .* malformed`},
 
 		{"feed create halves --partitions 2", "", `^created`},

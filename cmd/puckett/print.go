@@ -91,6 +91,33 @@ type outcomeJSON struct {
 	RetryAfterMillis int64               `json:"retry_after_ms,omitzero"`
 	Failure          *failureJSON        `json:"failure,omitempty"`
 	RestorePoint     time.Time           `json:"restore_point,omitzero"`
+	HoldState        string              `json:"hold_state,omitempty"`
+	Hold             holdJSON            `json:"hold,omitzero"`
+}
+
+type holdJSON struct {
+	Deadline        time.Time            `json:"deadline"`
+	ExpiryTime      time.Time            `json:"expiry_time,omitzero"`
+	FailedReversals []failedReversalJSON `json:"failed_reversals,omitempty"`
+}
+
+type failedReversalJSON struct {
+	Key    jsonText           `json:"key"`
+	Delta  jsonInteger[int64] `json:"delta"`
+	Reason string             `json:"reason"`
+}
+
+// describeHold returns the JSON of hold, and its part of an outcome's line.
+func describeHold(hold *kv.HoldStatus) (printed holdJSON, text string) {
+	printed, text = holdJSON{Deadline: hold.Deadline, ExpiryTime: hold.ExpiryTime}, " hold_state="+hold.State.String()
+	if !hold.Deadline.IsZero() {
+		text += " deadline=" + hold.Deadline.Format(time.RFC3339)
+	}
+	for _, failed := range hold.FailedReversals {
+		printed.FailedReversals = append(printed.FailedReversals, failedReversalJSON{jsonText(failed.Key), newJSONInteger(failed.Delta), failed.Reason.String()})
+		text += fmt.Sprintf("\nfailed_reversal key=%s delta=%d reason=%v", quoteIfNeeded(failed.Key), failed.Delta, failed.Reason)
+	}
+	return printed, text
 }
 
 type failureJSON struct {
@@ -119,6 +146,10 @@ func printOutcome(output io.Writer, transactionID string, outcome kv.Outcome, is
 	}
 	if printed.RestorePoint = outcome.RestorePoint.UTC(); !printed.RestorePoint.IsZero() {
 		line += " restore_point=" + printed.RestorePoint.Format(time.RFC3339)
+	}
+	if outcome.Hold != nil {
+		details, text := describeHold(outcome.Hold)
+		printed.HoldState, printed.Hold, line = outcome.Hold.State.String(), details, line+text
 	}
 	if isJSON {
 		return printJSON(output, printed)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
@@ -16,9 +17,10 @@ import (
 )
 
 const (
-	seatPriceCents = 2500
-	maxSeatCount   = 9
-	maxBodyBytes   = 4096
+	seatPriceCents     = 2500
+	maxSeatCount       = 9
+	maxBodyBytes       = 4096
+	defaultHoldTimeout = 10 * time.Minute
 )
 
 type purchaseRequest struct {
@@ -41,16 +43,23 @@ type (
 	}
 )
 
-type checkout struct{ tickets rail.Service }
+type checkout struct {
+	tickets     rail.Service
+	holdTimeout time.Duration
+}
 
-func newHandler(tickets rail.Service) http.Handler {
-	c := checkout{tickets: tickets}
+func newHandler(tickets rail.Service, holdTimeout time.Duration) http.Handler {
+	c := checkout{tickets: tickets, holdTimeout: holdTimeout}
 	mux := http.NewServeMux()
 	// The caller chooses the order ID, which is also the transaction ID. A repeated PUT therefore
 	// returns the first result, and never charges twice.
 	mux.HandleFunc("PUT /orders/{id}", c.purchaseOrder)
 	mux.HandleFunc("GET /orders/{id}", c.getOrder)
 	mux.HandleFunc("DELETE /orders/{id}", c.refundOrder)
+	// A cart holds seats while the rider pays. Each payment attempt has its own order ID.
+	mux.HandleFunc("PUT /carts/{cart}", c.holdSeats)
+	mux.HandleFunc("DELETE /carts/{cart}", c.releaseSeats)
+	mux.HandleFunc("PUT /carts/{cart}/orders/{id}", c.confirmSeats)
 	mux.HandleFunc("GET /seats/{train}/{row}", c.getSeats)
 	return mux
 }
@@ -58,30 +67,76 @@ func newHandler(tickets rail.Service) http.Handler {
 // getOrderID prefixes the ID from the URL, so that a caller cannot record an outcome under the ID of a refund.
 func getOrderID(r *http.Request) string { return "buy-" + r.PathValue("id") }
 
-func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {
+func getHoldID(r *http.Request) string { return "cart-" + r.PathValue("cart") }
+
+// readOrder answers an invalid request, and returns false.
+func readOrder(w http.ResponseWriter, r *http.Request) (order rail.Order, isValid bool) {
 	var request purchaseRequest
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {
 		writeStatus(w, http.StatusBadRequest, err.Error())
-		return
+		return order, false
 	}
 	if request.SeatCount < 1 || request.SeatCount > maxSeatCount {
 		writeStatus(w, http.StatusBadRequest, fmt.Sprintf("seats is %d, expected 1 to %d", request.SeatCount, maxSeatCount))
-		return
+		return order, false
 	}
-	order := rail.Order{
+	return rail.Order{
 		WalletKey: rail.WalletPrefix + request.Wallet,
 		Amount:    request.SeatCount * seatPriceCents,
 		Legs:      []rail.Leg{{StockKey: rail.FormatStockKey(request.Train, request.Row), SeatCount: request.SeatCount}},
+	}, true
+}
+
+func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {
+	if order, isValid := readOrder(w, r); isValid {
+		outcome, err := c.tickets.Purchase(r.Context(), getOrderID(r), order)
+		writeSale(w, outcome, err, "purchased")
 	}
-	outcome, err := c.tickets.Purchase(r.Context(), getOrderID(r), order)
+}
+
+func (c checkout) holdSeats(w http.ResponseWriter, r *http.Request) {
+	if order, isValid := readOrder(w, r); isValid {
+		outcome, err := c.tickets.Hold(r.Context(), getHoldID(r), order, c.holdTimeout)
+		if outcome.Status == kv.StatusCommitted && outcome.IsDuplicate {
+			// The hold may have ended since the first request.
+			outcome, err = c.tickets.Client.GetOutcome(r.Context(), getHoldID(r))
+		}
+		if outcome.Hold != nil && outcome.Hold.State.IsFinal() {
+			writeStatus(w, http.StatusGone, "hold_"+outcome.Hold.State.String())
+			return
+		}
+		writeSale(w, outcome, err, "held")
+	}
+}
+
+func (c checkout) confirmSeats(w http.ResponseWriter, r *http.Request) {
+	outcome, err := c.tickets.Confirm(r.Context(), getOrderID(r), getHoldID(r))
+	writeSale(w, outcome, err, "purchased")
+}
+
+func (c checkout) releaseSeats(w http.ResponseWriter, r *http.Request) {
+	// Without this, a hold that is still in flight could commit after the answer "no such cart".
+	outcome, err := c.tickets.Client.ResolveOutcome(r.Context(), getHoldID(r))
+	if err == nil && outcome.Status.IsFinal() {
+		outcome, err = c.tickets.Release(r.Context(), "release-"+r.PathValue("cart"), getHoldID(r))
+	}
+	writeSale(w, outcome, err, "released")
+}
+
+// writeSale is writeOutcome with the cause of a rejection.
+func writeSale(w http.ResponseWriter, outcome kv.Outcome, err error, committedText string) {
 	switch failure := outcome.Failure; {
 	case outcome.Status != kv.StatusRejected:
-		writeOutcome(w, outcome, err, "purchased")
+		writeOutcome(w, outcome, err, committedText)
+	case failure.Reason == kv.FailureHoldNotFound:
+		writeError(w, rail.ErrHoldNotFound)
+	case failure.Reason.IsHoldReason():
+		writeStatus(w, http.StatusGone, failure.Reason.String())
 	case failure.Reason != kv.FailureBelowMinimum:
 		writeStatus(w, http.StatusNotFound, "no such wallet or train")
-	case failure.Key == order.WalletKey:
+	case strings.HasPrefix(failure.Key, rail.WalletPrefix):
 		writeStatus(w, http.StatusPaymentRequired, "insufficient funds")
 	default:
 		writeStatus(w, http.StatusConflict, "sold out")
@@ -143,9 +198,11 @@ func writeError(w http.ResponseWriter, err error) {
 		setRetryAfter(w, refused.RetryAfter)
 		writeStatus(w, http.StatusServiceUnavailable, "repeat the same request")
 	case isMismatch:
-		writeStatus(w, http.StatusUnprocessableEntity, "the order ID belongs to another purchase")
+		writeStatus(w, http.StatusUnprocessableEntity, "the ID belongs to another purchase")
 	case errors.Is(err, rail.ErrOrderNotFound):
 		writeStatus(w, http.StatusNotFound, "no such order")
+	case errors.Is(err, rail.ErrHoldNotFound):
+		writeStatus(w, http.StatusNotFound, "no such cart")
 	case errors.Is(err, kv.ErrInvalid):
 		writeStatus(w, http.StatusBadRequest, err.Error())
 	default:

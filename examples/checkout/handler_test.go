@@ -21,7 +21,7 @@ func TestCheckout(t *testing.T) {
 	}
 	store := clienttest.Open(t, clusterPath)
 	clienttest.Commit(t, store, kv.PutCounter("s/13/0", 1<<53+1, 0, math.MaxInt64))
-	handler := newHandler(rail.Service{Client: store})
+	handler := newHandler(rail.Service{Client: store}, defaultHoldTimeout)
 
 	const twoSeats = `{"wallet":"alice","train":12,"row":0,"seats":2}`
 	steps := []struct {
@@ -48,6 +48,23 @@ func TestCheckout(t *testing.T) {
 		{"DELETE", "/orders/1", "", http.StatusOK, "refunded"},
 		{"GET", "/orders/1", "", http.StatusOK, `"refunded":"5000"`},
 		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":"2"`},
+
+		{"PUT", "/carts/a", `{"wallet":"bob","train":12,"row":0,"seats":1}`, http.StatusOK, "held"},
+		{"PUT", "/carts/b", twoSeats, http.StatusConflict, "sold out"},
+		{"PUT", "/carts/b/orders/6", "", http.StatusNotFound, "no such cart"},
+		{"PUT", "/carts/a/orders/6", "", http.StatusPaymentRequired, "insufficient funds"},
+		{"DELETE", "/carts/a", "", http.StatusOK, "released"},
+		{"PUT", "/carts/a/orders/7", "", http.StatusGone, "hold_released"},
+		{"PUT", "/carts/c", twoSeats, http.StatusOK, "held"},
+		{"PUT", "/carts/c", twoSeats, http.StatusOK, "held"},
+		{"PUT", "/carts/c/orders/8", "", http.StatusOK, "purchased"},
+		{"PUT", "/carts/c/orders/8", "", http.StatusOK, "purchased"},
+		{"PUT", "/carts/c/orders/9", "", http.StatusGone, "hold_confirmed"},
+		{"PUT", "/carts/c", twoSeats, http.StatusGone, "hold_confirmed"},
+		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":"0"`},
+		{"DELETE", "/orders/8", "", http.StatusOK, "refunded"},
+		{"DELETE", "/carts/d", "", http.StatusNotFound, "no such cart"},
+		{"PUT", "/carts/d", twoSeats, http.StatusConflict, "aborted"},
 	}
 	for index, step := range steps {
 		recorder := httptest.NewRecorder()

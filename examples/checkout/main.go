@@ -3,10 +3,14 @@
 //
 //	puckett import examples/checkout/data.csv
 //	go run ./examples/checkout
-//	curl -X PUT localhost:8080/orders/1 -d '{"wallet":"alice","train":12,"row":0,"seats":2}'
+//	curl -X PUT localhost:8080/carts/a -d '{"wallet":"alice","train":12,"row":0,"seats":2}'
+//	curl -X PUT localhost:8080/carts/a/orders/1
 //	curl localhost:8080/orders/1
 //	curl localhost:8080/seats/12/0
 //	curl -X DELETE localhost:8080/orders/1
+//
+// The first PUT holds the seats, and the second pays. DELETE /carts/a releases them, and PUT /orders/2 with the
+// same body buys without a hold.
 package main
 
 import (
@@ -23,17 +27,18 @@ import (
 func main() {
 	clusterPath := flag.String("cluster", os.Getenv("PUCKETT_CLUSTER"), "cluster file")
 	address := flag.String("listen", "127.0.0.1:8080", "address of the HTTP listener")
+	holdTimeout := flag.Duration("hold-timeout", defaultHoldTimeout, "time for which a cart holds its seats")
 	flag.Parse()
-	log.Fatal(serveCheckout(*clusterPath, *address))
+	log.Fatal(serveCheckout(*clusterPath, *address, *holdTimeout))
 }
 
-func serveCheckout(clusterPath, address string) error {
+func serveCheckout(clusterPath, address string, holdTimeout time.Duration) error {
 	store, err := client.Open(clusterPath, client.Config{Timeout: 5 * time.Second})
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	server := &http.Server{Addr: address, Handler: newHandler(rail.Service{Client: store}), ReadTimeout: 10 * time.Second}
+	server := &http.Server{Addr: address, Handler: newHandler(rail.Service{Client: store}, holdTimeout), ReadTimeout: 10 * time.Second}
 	log.Printf("listening on http://%s", address)
 	return server.ListenAndServe()
 }

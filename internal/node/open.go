@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 
+	"github.com/puckett-rail/puckett/internal/base/wallclock"
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -86,7 +87,7 @@ func (n *node) recoverReplica(ctx context.Context, loop *eventLoop) (err error) 
 		return err
 	}
 	loop.Loop, err = eventloop.New(eventloop.Config{
-		Engine:  txn.Config{Self: n.Self, Keyspace: n.Cluster.GetKeyspace(), Options: n.tuning.Txn},
+		Engine:  txn.Config{Self: n.Self, Keyspace: n.Cluster.GetKeyspace(), Options: n.tuning.Txn, GetWallClock: wallclock.Now},
 		Replica: n.tuning.Replica, Pacing: n.tuning.Pacing,
 		Generation: n.Cluster.Nodes[n.Self].Generation, Seed: rand.Uint64(), Recovered: describeRecovered(loop.log, n.marker), Marker: n.marker, Logger: n.Logger,
 		Transport: loop.transport, Log: replicaLog{loop.log, loop.requestStop}, Store: loop.store, GetTime: n.getUptime,

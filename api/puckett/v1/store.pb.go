@@ -104,18 +104,28 @@ const (
 	FailureReason_row_exists          FailureReason = 4
 	FailureReason_version_mismatch    FailureReason = 5
 	FailureReason_not_counter         FailureReason = 6
+	// No hold has committed with the ID.
+	FailureReason_hold_not_found FailureReason = 7
+	// The hold has already ended in this way.
+	FailureReason_hold_confirmed FailureReason = 8
+	FailureReason_hold_released  FailureReason = 9
+	FailureReason_hold_expired   FailureReason = 10
 )
 
 // Enum value maps for FailureReason.
 var (
 	FailureReason_name = map[int32]string{
-		0: "failure_unspecified",
-		1: "below_minimum",
-		2: "above_maximum",
-		3: "row_absent",
-		4: "row_exists",
-		5: "version_mismatch",
-		6: "not_counter",
+		0:  "failure_unspecified",
+		1:  "below_minimum",
+		2:  "above_maximum",
+		3:  "row_absent",
+		4:  "row_exists",
+		5:  "version_mismatch",
+		6:  "not_counter",
+		7:  "hold_not_found",
+		8:  "hold_confirmed",
+		9:  "hold_released",
+		10: "hold_expired",
 	}
 	FailureReason_value = map[string]int32{
 		"failure_unspecified": 0,
@@ -125,6 +135,10 @@ var (
 		"row_exists":          4,
 		"version_mismatch":    5,
 		"not_counter":         6,
+		"hold_not_found":      7,
+		"hold_confirmed":      8,
+		"hold_released":       9,
+		"hold_expired":        10,
 	}
 )
 
@@ -276,6 +290,66 @@ func (FeedState) EnumDescriptor() ([]byte, []int) {
 	return file_puckett_v1_store_proto_rawDescGZIP(), []int{3}
 }
 
+type Hold_State int32
+
+const (
+	Hold_state_unspecified Hold_State = 0
+	Hold_active            Hold_State = 1
+	// This and the next two are final.
+	Hold_confirmed Hold_State = 2
+	Hold_released  Hold_State = 3
+	Hold_expired   Hold_State = 4
+	// A confirmation, release or expiry has been undecided for a while. The hold may be active or not.
+	Hold_ending Hold_State = 5
+)
+
+// Enum value maps for Hold_State.
+var (
+	Hold_State_name = map[int32]string{
+		0: "state_unspecified",
+		1: "active",
+		2: "confirmed",
+		3: "released",
+		4: "expired",
+		5: "ending",
+	}
+	Hold_State_value = map[string]int32{
+		"state_unspecified": 0,
+		"active":            1,
+		"confirmed":         2,
+		"released":          3,
+		"expired":           4,
+		"ending":            5,
+	}
+)
+
+func (x Hold_State) Enum() *Hold_State {
+	p := new(Hold_State)
+	*p = x
+	return p
+}
+
+func (x Hold_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Hold_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_puckett_v1_store_proto_enumTypes[4].Descriptor()
+}
+
+func (Hold_State) Type() protoreflect.EnumType {
+	return &file_puckett_v1_store_proto_enumTypes[4]
+}
+
+func (x Hold_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Hold_State.Descriptor instead.
+func (Hold_State) EnumDescriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{2, 0}
+}
+
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and reused for every retry. At most 128 bytes, without whitespace at either end.
@@ -285,7 +359,9 @@ type CommitRequest struct {
 	Token []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	// A timestamp that this cluster returned. The result's is at least as high. One far above the
 	// cluster's clocks is invalid.
-	MinTimestamp  uint64 `protobuf:"varint,4,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	MinTimestamp uint64 `protobuf:"varint,4,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	// Makes the transaction a hold. It is the same as a last operation hold.
+	Hold          *Hold `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +424,13 @@ func (x *CommitRequest) GetMinTimestamp() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
 // Operation is one step of a transaction.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -359,6 +442,10 @@ type Operation struct {
 	//	*Operation_Delete
 	//	*Operation_Check
 	//	*Operation_SetBounds
+	//	*Operation_ConfirmHold
+	//	*Operation_ReleaseHold
+	//	*Operation_Hold
+	//	*Operation_ExpireHold
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,6 +542,42 @@ func (x *Operation) GetSetBounds() *SetBounds {
 	return nil
 }
 
+func (x *Operation) GetConfirmHold() *HoldEnd {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ConfirmHold); ok {
+			return x.ConfirmHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetReleaseHold() *HoldEnd {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ReleaseHold); ok {
+			return x.ReleaseHold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetHold() *Hold {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetExpireHold() *HoldEnd {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ExpireHold); ok {
+			return x.ExpireHold
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -483,6 +606,25 @@ type Operation_SetBounds struct {
 	SetBounds *SetBounds `protobuf:"bytes,6,opt,name=set_bounds,json=setBounds,proto3,oneof"`
 }
 
+type Operation_ConfirmHold struct {
+	// Makes the hold's additions permanent.
+	ConfirmHold *HoldEnd `protobuf:"bytes,7,opt,name=confirm_hold,json=confirmHold,proto3,oneof"`
+}
+
+type Operation_ReleaseHold struct {
+	// Reverses the hold's additions. The transaction is rejected if a reversal fails.
+	ReleaseHold *HoldEnd `protobuf:"bytes,8,opt,name=release_hold,json=releaseHold,proto3,oneof"`
+}
+
+type Operation_Hold struct {
+	Hold *Hold `protobuf:"bytes,9,opt,name=hold,proto3,oneof"`
+}
+
+type Operation_ExpireHold struct {
+	// Occurs only in change feeds.
+	ExpireHold *HoldEnd `protobuf:"bytes,10,opt,name=expire_hold,json=expireHold,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_PutCounter) isOperation_Kind() {}
@@ -494,6 +636,233 @@ func (*Operation_Delete) isOperation_Kind() {}
 func (*Operation_Check) isOperation_Kind() {}
 
 func (*Operation_SetBounds) isOperation_Kind() {}
+
+func (*Operation_ConfirmHold) isOperation_Kind() {}
+
+func (*Operation_ReleaseHold) isOperation_Kind() {}
+
+func (*Operation_Hold) isOperation_Kind() {}
+
+func (*Operation_ExpireHold) isOperation_Kind() {}
+
+// Hold makes the store reverse the transaction's add operations after a timeout, unless confirm_hold or
+// release_hold comes first. The other operations are permanent.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 ms to 30 days.
+	Timeout       *durationpb.Duration `protobuf:"bytes,1,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_puckett_v1_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Hold) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+// HoldEnd ends a hold, atomically with the other operations. The transaction is rejected unless the hold is active.
+type HoldEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the transaction that is the hold.
+	TransactionId string `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldEnd) Reset() {
+	*x = HoldEnd{}
+	mi := &file_puckett_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldEnd) ProtoMessage() {}
+
+func (x *HoldEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldEnd.ProtoReflect.Descriptor instead.
+func (*HoldEnd) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HoldEnd) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+// HoldDetails describes a hold that is neither confirmed nor released.
+type HoldDetails struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the timeout, on the clock of the node that committed the hold.
+	Deadline *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Set for expired.
+	ExpiryTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// The additions that remain in effect although the hold has expired.
+	FailedReversals []*FailedReversal `protobuf:"bytes,3,rep,name=failed_reversals,json=failedReversals,proto3" json:"failed_reversals,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HoldDetails) Reset() {
+	*x = HoldDetails{}
+	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldDetails) ProtoMessage() {}
+
+func (x *HoldDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldDetails.ProtoReflect.Descriptor instead.
+func (*HoldDetails) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HoldDetails) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *HoldDetails) GetExpiryTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return nil
+}
+
+func (x *HoldDetails) GetFailedReversals() []*FailedReversal {
+	if x != nil {
+		return x.FailedReversals
+	}
+	return nil
+}
+
+// FailedReversal is an addition that an expiry could not make.
+type FailedReversal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The negated sum of the hold's additions to key.
+	Delta         int64         `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	Reason        FailureReason `protobuf:"varint,3,opt,name=reason,proto3,enum=puckett.v1.FailureReason" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedReversal) Reset() {
+	*x = FailedReversal{}
+	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedReversal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedReversal) ProtoMessage() {}
+
+func (x *FailedReversal) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedReversal.ProtoReflect.Descriptor instead.
+func (*FailedReversal) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FailedReversal) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *FailedReversal) GetDelta() int64 {
+	if x != nil {
+		return x.Delta
+	}
+	return 0
+}
+
+func (x *FailedReversal) GetReason() FailureReason {
+	if x != nil {
+		return x.Reason
+	}
+	return FailureReason_failure_unspecified
+}
 
 // Put stores a bytes row, replacing any existing row.
 type Put struct {
@@ -510,7 +879,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_puckett_v1_store_proto_msgTypes[2]
+	mi := &file_puckett_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +891,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[2]
+	mi := &file_puckett_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +904,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{2}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Put) GetKey() string {
@@ -606,7 +975,7 @@ type PutCounter struct {
 
 func (x *PutCounter) Reset() {
 	*x = PutCounter{}
-	mi := &file_puckett_v1_store_proto_msgTypes[3]
+	mi := &file_puckett_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +987,7 @@ func (x *PutCounter) String() string {
 func (*PutCounter) ProtoMessage() {}
 
 func (x *PutCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[3]
+	mi := &file_puckett_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +1000,7 @@ func (x *PutCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCounter.ProtoReflect.Descriptor instead.
 func (*PutCounter) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutCounter) GetKey() string {
@@ -691,7 +1060,7 @@ type SetBounds struct {
 
 func (x *SetBounds) Reset() {
 	*x = SetBounds{}
-	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	mi := &file_puckett_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +1072,7 @@ func (x *SetBounds) String() string {
 func (*SetBounds) ProtoMessage() {}
 
 func (x *SetBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	mi := &file_puckett_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +1085,7 @@ func (x *SetBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBounds.ProtoReflect.Descriptor instead.
 func (*SetBounds) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetBounds) GetKey() string {
@@ -758,7 +1127,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	mi := &file_puckett_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +1139,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	mi := &file_puckett_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +1152,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Add) GetKey() string {
@@ -831,7 +1200,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_puckett_v1_store_proto_msgTypes[6]
+	mi := &file_puckett_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +1212,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[6]
+	mi := &file_puckett_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +1225,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delete) GetKey() string {
@@ -882,7 +1251,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_puckett_v1_store_proto_msgTypes[7]
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1263,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[7]
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1276,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Check) GetKey() string {
@@ -991,7 +1360,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_puckett_v1_store_proto_msgTypes[8]
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1372,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[8]
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1385,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -1068,14 +1437,17 @@ type Outcome struct {
 	Rerun bool `protobuf:"varint,10,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	// Set if the cluster is overloaded. An earlier retry would probably be refused again. It is also
 	// the error detail of a read that is refused for that reason.
-	RetryAfter    *durationpb.Duration `protobuf:"bytes,11,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	RetryAfter *durationpb.Duration `protobuf:"bytes,11,opt,name=retry_after,json=retryAfter,proto3" json:"retry_after,omitempty"`
+	// GetOutcome sets these for a committed hold.
+	HoldState     *Hold_State  `protobuf:"varint,12,opt,name=hold_state,json=holdState,proto3,enum=puckett.v1.Hold_State,oneof" json:"hold_state,omitempty"`
+	Hold          *HoldDetails `protobuf:"bytes,13,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_puckett_v1_store_proto_msgTypes[9]
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1459,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[9]
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1472,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetStatus() Status {
@@ -1180,19 +1552,34 @@ func (x *Outcome) GetRetryAfter() *durationpb.Duration {
 	return nil
 }
 
+func (x *Outcome) GetHoldState() Hold_State {
+	if x != nil && x.HoldState != nil {
+		return *x.HoldState
+	}
+	return Hold_state_unspecified
+}
+
+func (x *Outcome) GetHold() *HoldDetails {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
 // Failure names an operation whose guard failed.
 type Failure struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Key            string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Reason         FailureReason          `protobuf:"varint,2,opt,name=reason,proto3,enum=puckett.v1.FailureReason" json:"reason,omitempty"`
-	OperationIndex uint32                 `protobuf:"varint,3,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a reason that starts with hold_, this is the ID of the hold.
+	Key            string        `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Reason         FailureReason `protobuf:"varint,2,opt,name=reason,proto3,enum=puckett.v1.FailureReason" json:"reason,omitempty"`
+	OperationIndex uint32        `protobuf:"varint,3,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_puckett_v1_store_proto_msgTypes[10]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1591,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[10]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1604,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Failure) GetKey() string {
@@ -1262,7 +1649,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1661,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1674,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Row) GetKey() string {
@@ -1381,7 +1768,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1780,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1793,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Counter) GetValue() int64 {
@@ -1443,7 +1830,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1842,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1855,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -1504,7 +1891,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1903,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1916,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadResponse) GetRows() []*Row {
@@ -1557,7 +1944,7 @@ type GetBoundsRequest struct {
 
 func (x *GetBoundsRequest) Reset() {
 	*x = GetBoundsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1956,7 @@ func (x *GetBoundsRequest) String() string {
 func (*GetBoundsRequest) ProtoMessage() {}
 
 func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1969,7 @@ func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetBoundsRequest) GetKeys() []string {
@@ -1609,7 +1996,7 @@ type GetBoundsResponse struct {
 
 func (x *GetBoundsResponse) Reset() {
 	*x = GetBoundsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +2008,7 @@ func (x *GetBoundsResponse) String() string {
 func (*GetBoundsResponse) ProtoMessage() {}
 
 func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +2021,7 @@ func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBoundsResponse) GetBounds() []*Bounds {
@@ -1661,7 +2048,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +2060,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +2073,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Bounds) GetKey() string {
@@ -1739,7 +2126,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +2138,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +2151,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -1807,7 +2194,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +2206,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +2219,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1857,7 +2244,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +2256,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +2269,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 type OpenSnapshotResponse struct {
@@ -1896,7 +2283,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2295,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2308,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshot() string {
@@ -1947,7 +2334,7 @@ type CloseSnapshotRequest struct {
 
 func (x *CloseSnapshotRequest) Reset() {
 	*x = CloseSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2346,7 @@ func (x *CloseSnapshotRequest) String() string {
 func (*CloseSnapshotRequest) ProtoMessage() {}
 
 func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2359,7 @@ func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CloseSnapshotRequest) GetSnapshot() string {
@@ -1990,7 +2377,7 @@ type CloseSnapshotResponse struct {
 
 func (x *CloseSnapshotResponse) Reset() {
 	*x = CloseSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2389,7 @@ func (x *CloseSnapshotResponse) String() string {
 func (*CloseSnapshotResponse) ProtoMessage() {}
 
 func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2402,7 @@ func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 type DeletePrefixRequest struct {
@@ -2030,7 +2417,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2429,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2442,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -2084,7 +2471,7 @@ type DeletePrefixResponse struct {
 
 func (x *DeletePrefixResponse) Reset() {
 	*x = DeletePrefixResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2483,7 @@ func (x *DeletePrefixResponse) String() string {
 func (*DeletePrefixResponse) ProtoMessage() {}
 
 func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2496,7 @@ func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
 func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeletePrefixResponse) GetDeletedCount() uint32 {
@@ -2137,7 +2524,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2536,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2549,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -2194,7 +2581,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2593,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2606,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -2258,7 +2645,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2657,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2670,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -2324,7 +2711,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2723,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2736,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -2378,7 +2765,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2777,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2790,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -2429,7 +2816,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2828,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2841,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -2472,7 +2859,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2871,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2884,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 type CommitBatchRequest struct {
@@ -2513,7 +2900,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2912,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2925,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
@@ -2565,7 +2952,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2964,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2977,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -2617,7 +3004,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +3016,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +3029,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -2687,7 +3074,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +3086,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +3099,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Error) GetCode() string {
@@ -2748,7 +3135,7 @@ type GetBoundsBatchRequest struct {
 
 func (x *GetBoundsBatchRequest) Reset() {
 	*x = GetBoundsBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +3147,7 @@ func (x *GetBoundsBatchRequest) String() string {
 func (*GetBoundsBatchRequest) ProtoMessage() {}
 
 func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +3160,7 @@ func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
@@ -2800,7 +3187,7 @@ type GetBoundsBatchResponse struct {
 
 func (x *GetBoundsBatchResponse) Reset() {
 	*x = GetBoundsBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +3199,7 @@ func (x *GetBoundsBatchResponse) String() string {
 func (*GetBoundsBatchResponse) ProtoMessage() {}
 
 func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3212,7 @@ func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
@@ -2850,7 +3237,7 @@ type GetBoundsResult struct {
 
 func (x *GetBoundsResult) Reset() {
 	*x = GetBoundsResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3249,7 @@ func (x *GetBoundsResult) String() string {
 func (*GetBoundsResult) ProtoMessage() {}
 
 func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3262,7 @@ func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
 func (*GetBoundsResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBoundsResult) GetIndex() uint64 {
@@ -2907,7 +3294,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3306,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3319,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
 }
 
 type ListNodesResponse struct {
@@ -2950,7 +3337,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3349,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3362,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3014,7 +3401,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3413,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3426,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Node) GetShard() uint32 {
@@ -3087,7 +3474,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3486,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3499,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Feed) GetName() string {
@@ -3151,7 +3538,7 @@ type CreateFeedResponse struct {
 
 func (x *CreateFeedResponse) Reset() {
 	*x = CreateFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3550,7 @@ func (x *CreateFeedResponse) String() string {
 func (*CreateFeedResponse) ProtoMessage() {}
 
 func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3563,7 @@ func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
 func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
 }
 
 type ListFeedsRequest struct {
@@ -3187,7 +3574,7 @@ type ListFeedsRequest struct {
 
 func (x *ListFeedsRequest) Reset() {
 	*x = ListFeedsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3586,7 @@ func (x *ListFeedsRequest) String() string {
 func (*ListFeedsRequest) ProtoMessage() {}
 
 func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3599,7 @@ func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
 }
 
 type ListFeedsResponse struct {
@@ -3224,7 +3611,7 @@ type ListFeedsResponse struct {
 
 func (x *ListFeedsResponse) Reset() {
 	*x = ListFeedsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3623,7 @@ func (x *ListFeedsResponse) String() string {
 func (*ListFeedsResponse) ProtoMessage() {}
 
 func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3636,7 @@ func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListFeedsResponse) GetFeeds() []*FeedStatus {
@@ -3271,7 +3658,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3670,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3683,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *FeedStatus) GetFeed() *Feed {
@@ -3329,7 +3716,7 @@ type DeleteFeedRequest struct {
 
 func (x *DeleteFeedRequest) Reset() {
 	*x = DeleteFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3728,7 @@ func (x *DeleteFeedRequest) String() string {
 func (*DeleteFeedRequest) ProtoMessage() {}
 
 func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3741,7 @@ func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DeleteFeedRequest) GetName() string {
@@ -3372,7 +3759,7 @@ type DeleteFeedResponse struct {
 
 func (x *DeleteFeedResponse) Reset() {
 	*x = DeleteFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3771,7 @@ func (x *DeleteFeedResponse) String() string {
 func (*DeleteFeedResponse) ProtoMessage() {}
 
 func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3784,7 @@ func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
 }
 
 type SubscribeRequest struct {
@@ -3415,7 +3802,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3814,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3827,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -3485,7 +3872,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3884,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3897,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReadFeedRequest) GetName() string {
@@ -3559,7 +3946,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3958,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3971,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -3628,7 +4015,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +4027,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +4040,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *FeedTransaction) GetTransactionId() string {
@@ -3686,7 +4073,7 @@ type AcknowledgeFeedRequest struct {
 
 func (x *AcknowledgeFeedRequest) Reset() {
 	*x = AcknowledgeFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +4085,7 @@ func (x *AcknowledgeFeedRequest) String() string {
 func (*AcknowledgeFeedRequest) ProtoMessage() {}
 
 func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +4098,7 @@ func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *AcknowledgeFeedRequest) GetCursor() string {
@@ -3729,7 +4116,7 @@ type AcknowledgeFeedResponse struct {
 
 func (x *AcknowledgeFeedResponse) Reset() {
 	*x = AcknowledgeFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +4128,7 @@ func (x *AcknowledgeFeedResponse) String() string {
 func (*AcknowledgeFeedResponse) ProtoMessage() {}
 
 func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +4141,7 @@ func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
 }
 
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
@@ -3762,14 +4149,15 @@ var File_puckett_v1_store_proto protoreflect.FileDescriptor
 const file_puckett_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16puckett/v1/store.proto\x12\n" +
-	"puckett.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
+	"puckett.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xce\x01\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x125\n" +
 	"\n" +
 	"operations\x18\x02 \x03(\v2\x15.puckett.v1.OperationR\n" +
 	"operations\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12#\n" +
-	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\"\xa9\x02\n" +
+	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\x12$\n" +
+	"\x04hold\x18\x05 \x01(\v2\x10.puckett.v1.HoldR\x04hold\"\xfd\x03\n" +
 	"\tOperation\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.puckett.v1.PutH\x00R\x03put\x129\n" +
 	"\vput_counter\x18\x02 \x01(\v2\x16.puckett.v1.PutCounterH\x00R\n" +
@@ -3778,8 +4166,36 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\v2\x12.puckett.v1.DeleteH\x00R\x06delete\x12)\n" +
 	"\x05check\x18\x05 \x01(\v2\x11.puckett.v1.CheckH\x00R\x05check\x126\n" +
 	"\n" +
-	"set_bounds\x18\x06 \x01(\v2\x15.puckett.v1.SetBoundsH\x00R\tsetBoundsB\x06\n" +
-	"\x04kind\"_\n" +
+	"set_bounds\x18\x06 \x01(\v2\x15.puckett.v1.SetBoundsH\x00R\tsetBounds\x128\n" +
+	"\fconfirm_hold\x18\a \x01(\v2\x13.puckett.v1.HoldEndH\x00R\vconfirmHold\x128\n" +
+	"\frelease_hold\x18\b \x01(\v2\x13.puckett.v1.HoldEndH\x00R\vreleaseHold\x12&\n" +
+	"\x04hold\x18\t \x01(\v2\x10.puckett.v1.HoldH\x00R\x04hold\x126\n" +
+	"\vexpire_hold\x18\n" +
+	" \x01(\v2\x13.puckett.v1.HoldEndH\x00R\n" +
+	"expireHoldB\x06\n" +
+	"\x04kind\"\x9d\x01\n" +
+	"\x04Hold\x123\n" +
+	"\atimeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"`\n" +
+	"\x05State\x12\x15\n" +
+	"\x11state_unspecified\x10\x00\x12\n" +
+	"\n" +
+	"\x06active\x10\x01\x12\r\n" +
+	"\tconfirmed\x10\x02\x12\f\n" +
+	"\breleased\x10\x03\x12\v\n" +
+	"\aexpired\x10\x04\x12\n" +
+	"\n" +
+	"\x06ending\x10\x05\"0\n" +
+	"\aHoldEnd\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\xc9\x01\n" +
+	"\vHoldDetails\x126\n" +
+	"\bdeadline\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12;\n" +
+	"\vexpiry_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expiryTime\x12E\n" +
+	"\x10failed_reversals\x18\x03 \x03(\v2\x1a.puckett.v1.FailedReversalR\x0ffailedReversals\"k\n" +
+	"\x0eFailedReversal\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05delta\x18\x02 \x01(\x03R\x05delta\x121\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x19.puckett.v1.FailureReasonR\x06reason\"_\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\tH\x00R\x05value\x12#\n" +
@@ -3822,7 +4238,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\vdelta_count\x18\x02 \x01(\x04R\n" +
 	"deltaCount\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xf7\x03\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xef\x04\n" +
 	"\aOutcome\x12*\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x12.puckett.v1.StatusR\x06status\x12\x1c\n" +
 	"\tduplicate\x18\x02 \x01(\bR\tduplicate\x12\x1c\n" +
@@ -3837,10 +4253,14 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x05rerun\x18\n" +
 	" \x01(\bR\x05rerun\x12:\n" +
 	"\vretry_after\x18\v \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"retryAfterB\n" +
+	"retryAfter\x12:\n" +
+	"\n" +
+	"hold_state\x18\f \x01(\x0e2\x16.puckett.v1.Hold.StateH\x02R\tholdState\x88\x01\x01\x12+\n" +
+	"\x04hold\x18\r \x01(\v2\x17.puckett.v1.HoldDetailsR\x04holdB\n" +
 	"\n" +
 	"\b_refusalB\x0e\n" +
-	"\f_retry_token\"w\n" +
+	"\f_retry_tokenB\r\n" +
+	"\v_hold_state\"w\n" +
 	"\aFailure\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.puckett.v1.FailureReasonR\x06reason\x12'\n" +
@@ -4010,7 +4430,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\arefused\x10\x04\x12\v\n" +
 	"\aunknown\x10\x05\x12\r\n" +
 	"\tnot_found\x10\x06\x12\v\n" +
-	"\apending\x10\a*\x95\x01\n" +
+	"\apending\x10\a*\xe2\x01\n" +
 	"\rFailureReason\x12\x17\n" +
 	"\x13failure_unspecified\x10\x00\x12\x11\n" +
 	"\rbelow_minimum\x10\x01\x12\x11\n" +
@@ -4020,7 +4440,12 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"row_exists\x10\x04\x12\x14\n" +
 	"\x10version_mismatch\x10\x05\x12\x0f\n" +
-	"\vnot_counter\x10\x06*\x83\x01\n" +
+	"\vnot_counter\x10\x06\x12\x12\n" +
+	"\x0ehold_not_found\x10\a\x12\x12\n" +
+	"\x0ehold_confirmed\x10\b\x12\x11\n" +
+	"\rhold_released\x10\t\x12\x10\n" +
+	"\fhold_expired\x10\n" +
+	"*\x83\x01\n" +
 	"\rRefusalReason\x12\x17\n" +
 	"\x13refusal_unspecified\x10\x00\x12\f\n" +
 	"\bconflict\x10\x01\x12\x0e\n" +
@@ -4075,164 +4500,181 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 	return file_puckett_v1_store_proto_rawDescData
 }
 
-var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                     // 0: puckett.v1.Status
 	(FailureReason)(0),              // 1: puckett.v1.FailureReason
 	(RefusalReason)(0),              // 2: puckett.v1.RefusalReason
 	(FeedState)(0),                  // 3: puckett.v1.FeedState
-	(*CommitRequest)(nil),           // 4: puckett.v1.CommitRequest
-	(*Operation)(nil),               // 5: puckett.v1.Operation
-	(*Put)(nil),                     // 6: puckett.v1.Put
-	(*PutCounter)(nil),              // 7: puckett.v1.PutCounter
-	(*SetBounds)(nil),               // 8: puckett.v1.SetBounds
-	(*Add)(nil),                     // 9: puckett.v1.Add
-	(*Delete)(nil),                  // 10: puckett.v1.Delete
-	(*Check)(nil),                   // 11: puckett.v1.Check
-	(*Version)(nil),                 // 12: puckett.v1.Version
-	(*Outcome)(nil),                 // 13: puckett.v1.Outcome
-	(*Failure)(nil),                 // 14: puckett.v1.Failure
-	(*Row)(nil),                     // 15: puckett.v1.Row
-	(*Counter)(nil),                 // 16: puckett.v1.Counter
-	(*ReadRequest)(nil),             // 17: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),            // 18: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),        // 19: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil),       // 20: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),                  // 21: puckett.v1.Bounds
-	(*ScanRequest)(nil),             // 22: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),            // 23: puckett.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),     // 24: puckett.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),    // 25: puckett.v1.OpenSnapshotResponse
-	(*CloseSnapshotRequest)(nil),    // 26: puckett.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil),   // 27: puckett.v1.CloseSnapshotResponse
-	(*DeletePrefixRequest)(nil),     // 28: puckett.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),    // 29: puckett.v1.DeletePrefixResponse
-	(*OutcomeRequest)(nil),          // 30: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),            // 31: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),           // 32: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),         // 33: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),        // 34: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),          // 35: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),         // 36: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),      // 37: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),     // 38: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),            // 39: puckett.v1.CommitResult
-	(*Error)(nil),                   // 40: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),   // 41: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil),  // 42: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),         // 43: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),        // 44: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 45: puckett.v1.ListNodesResponse
-	(*Node)(nil),                    // 46: puckett.v1.Node
-	(*Feed)(nil),                    // 47: puckett.v1.Feed
-	(*CreateFeedResponse)(nil),      // 48: puckett.v1.CreateFeedResponse
-	(*ListFeedsRequest)(nil),        // 49: puckett.v1.ListFeedsRequest
-	(*ListFeedsResponse)(nil),       // 50: puckett.v1.ListFeedsResponse
-	(*FeedStatus)(nil),              // 51: puckett.v1.FeedStatus
-	(*DeleteFeedRequest)(nil),       // 52: puckett.v1.DeleteFeedRequest
-	(*DeleteFeedResponse)(nil),      // 53: puckett.v1.DeleteFeedResponse
-	(*SubscribeRequest)(nil),        // 54: puckett.v1.SubscribeRequest
-	(*ReadFeedRequest)(nil),         // 55: puckett.v1.ReadFeedRequest
-	(*FeedBatch)(nil),               // 56: puckett.v1.FeedBatch
-	(*FeedTransaction)(nil),         // 57: puckett.v1.FeedTransaction
-	(*AcknowledgeFeedRequest)(nil),  // 58: puckett.v1.AcknowledgeFeedRequest
-	(*AcknowledgeFeedResponse)(nil), // 59: puckett.v1.AcknowledgeFeedResponse
-	(*timestamppb.Timestamp)(nil),   // 60: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),     // 61: google.protobuf.Duration
+	(Hold_State)(0),                 // 4: puckett.v1.Hold.State
+	(*CommitRequest)(nil),           // 5: puckett.v1.CommitRequest
+	(*Operation)(nil),               // 6: puckett.v1.Operation
+	(*Hold)(nil),                    // 7: puckett.v1.Hold
+	(*HoldEnd)(nil),                 // 8: puckett.v1.HoldEnd
+	(*HoldDetails)(nil),             // 9: puckett.v1.HoldDetails
+	(*FailedReversal)(nil),          // 10: puckett.v1.FailedReversal
+	(*Put)(nil),                     // 11: puckett.v1.Put
+	(*PutCounter)(nil),              // 12: puckett.v1.PutCounter
+	(*SetBounds)(nil),               // 13: puckett.v1.SetBounds
+	(*Add)(nil),                     // 14: puckett.v1.Add
+	(*Delete)(nil),                  // 15: puckett.v1.Delete
+	(*Check)(nil),                   // 16: puckett.v1.Check
+	(*Version)(nil),                 // 17: puckett.v1.Version
+	(*Outcome)(nil),                 // 18: puckett.v1.Outcome
+	(*Failure)(nil),                 // 19: puckett.v1.Failure
+	(*Row)(nil),                     // 20: puckett.v1.Row
+	(*Counter)(nil),                 // 21: puckett.v1.Counter
+	(*ReadRequest)(nil),             // 22: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),            // 23: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),        // 24: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),       // 25: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                  // 26: puckett.v1.Bounds
+	(*ScanRequest)(nil),             // 27: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),            // 28: puckett.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),     // 29: puckett.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),    // 30: puckett.v1.OpenSnapshotResponse
+	(*CloseSnapshotRequest)(nil),    // 31: puckett.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil),   // 32: puckett.v1.CloseSnapshotResponse
+	(*DeletePrefixRequest)(nil),     // 33: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),    // 34: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),          // 35: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),            // 36: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),           // 37: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),         // 38: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),        // 39: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),          // 40: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 41: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),      // 42: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),     // 43: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),            // 44: puckett.v1.CommitResult
+	(*Error)(nil),                   // 45: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),   // 46: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil),  // 47: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),         // 48: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),        // 49: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 50: puckett.v1.ListNodesResponse
+	(*Node)(nil),                    // 51: puckett.v1.Node
+	(*Feed)(nil),                    // 52: puckett.v1.Feed
+	(*CreateFeedResponse)(nil),      // 53: puckett.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),        // 54: puckett.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),       // 55: puckett.v1.ListFeedsResponse
+	(*FeedStatus)(nil),              // 56: puckett.v1.FeedStatus
+	(*DeleteFeedRequest)(nil),       // 57: puckett.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),      // 58: puckett.v1.DeleteFeedResponse
+	(*SubscribeRequest)(nil),        // 59: puckett.v1.SubscribeRequest
+	(*ReadFeedRequest)(nil),         // 60: puckett.v1.ReadFeedRequest
+	(*FeedBatch)(nil),               // 61: puckett.v1.FeedBatch
+	(*FeedTransaction)(nil),         // 62: puckett.v1.FeedTransaction
+	(*AcknowledgeFeedRequest)(nil),  // 63: puckett.v1.AcknowledgeFeedRequest
+	(*AcknowledgeFeedResponse)(nil), // 64: puckett.v1.AcknowledgeFeedResponse
+	(*durationpb.Duration)(nil),     // 65: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 66: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
-	5,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
-	6,  // 1: puckett.v1.Operation.put:type_name -> puckett.v1.Put
-	7,  // 2: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
-	9,  // 3: puckett.v1.Operation.add:type_name -> puckett.v1.Add
-	10, // 4: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
-	11, // 5: puckett.v1.Operation.check:type_name -> puckett.v1.Check
-	8,  // 6: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
-	12, // 7: puckett.v1.Check.version:type_name -> puckett.v1.Version
-	0,  // 8: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
-	14, // 9: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
-	2,  // 10: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	60, // 11: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	61, // 12: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
-	1,  // 13: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	16, // 14: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	12, // 15: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	15, // 16: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	21, // 17: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	15, // 18: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	15, // 19: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 20: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	61, // 21: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
-	13, // 22: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	4,  // 23: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	61, // 24: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	39, // 25: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
-	13, // 26: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	40, // 27: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	61, // 28: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
-	19, // 29: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	61, // 30: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	43, // 31: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
-	21, // 32: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	40, // 33: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	46, // 34: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
-	51, // 35: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
-	47, // 36: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
-	3,  // 37: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
-	57, // 38: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
-	5,  // 39: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
-	4,  // 40: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	17, // 41: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	19, // 42: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	22, // 43: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	24, // 44: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
-	26, // 45: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
-	28, // 46: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
-	30, // 47: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	30, // 48: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	31, // 49: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	33, // 50: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	35, // 51: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	37, // 52: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	37, // 53: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	41, // 54: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	41, // 55: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	47, // 56: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
-	49, // 57: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
-	52, // 58: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
-	54, // 59: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
-	55, // 60: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
-	58, // 61: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
-	44, // 62: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	13, // 63: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	18, // 64: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	20, // 65: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	23, // 66: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	25, // 67: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
-	27, // 68: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
-	29, // 69: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
-	13, // 70: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	13, // 71: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	32, // 72: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	34, // 73: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	36, // 74: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	38, // 75: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	38, // 76: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	42, // 77: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	42, // 78: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	48, // 79: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
-	50, // 80: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
-	53, // 81: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
-	56, // 82: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
-	56, // 83: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
-	59, // 84: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
-	45, // 85: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	63, // [63:86] is the sub-list for method output_type
-	40, // [40:63] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	6,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
+	7,  // 1: puckett.v1.CommitRequest.hold:type_name -> puckett.v1.Hold
+	11, // 2: puckett.v1.Operation.put:type_name -> puckett.v1.Put
+	12, // 3: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
+	14, // 4: puckett.v1.Operation.add:type_name -> puckett.v1.Add
+	15, // 5: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
+	16, // 6: puckett.v1.Operation.check:type_name -> puckett.v1.Check
+	13, // 7: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
+	8,  // 8: puckett.v1.Operation.confirm_hold:type_name -> puckett.v1.HoldEnd
+	8,  // 9: puckett.v1.Operation.release_hold:type_name -> puckett.v1.HoldEnd
+	7,  // 10: puckett.v1.Operation.hold:type_name -> puckett.v1.Hold
+	8,  // 11: puckett.v1.Operation.expire_hold:type_name -> puckett.v1.HoldEnd
+	65, // 12: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
+	66, // 13: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
+	66, // 14: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
+	10, // 15: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
+	1,  // 16: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
+	17, // 17: puckett.v1.Check.version:type_name -> puckett.v1.Version
+	0,  // 18: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
+	19, // 19: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
+	2,  // 20: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
+	66, // 21: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	65, // 22: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	4,  // 23: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
+	9,  // 24: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
+	1,  // 25: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
+	21, // 26: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	17, // 27: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	20, // 28: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	26, // 29: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	20, // 30: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	20, // 31: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 32: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	65, // 33: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	18, // 34: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	5,  // 35: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	65, // 36: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	44, // 37: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	18, // 38: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	45, // 39: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	65, // 40: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	24, // 41: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	65, // 42: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	48, // 43: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	26, // 44: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	45, // 45: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	51, // 46: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	56, // 47: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
+	52, // 48: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
+	3,  // 49: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
+	62, // 50: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
+	6,  // 51: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
+	5,  // 52: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	22, // 53: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	24, // 54: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	27, // 55: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	29, // 56: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	31, // 57: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	33, // 58: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	35, // 59: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	35, // 60: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	36, // 61: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	38, // 62: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	40, // 63: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	42, // 64: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	42, // 65: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	46, // 66: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	46, // 67: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	52, // 68: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
+	54, // 69: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
+	57, // 70: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
+	59, // 71: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
+	60, // 72: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
+	63, // 73: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
+	49, // 74: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	18, // 75: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	23, // 76: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	25, // 77: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	28, // 78: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	30, // 79: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	32, // 80: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	34, // 81: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	18, // 82: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	18, // 83: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	37, // 84: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	39, // 85: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	41, // 86: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	43, // 87: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	43, // 88: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	47, // 89: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	47, // 90: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	53, // 91: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
+	55, // 92: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
+	58, // 93: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
+	61, // 94: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
+	61, // 95: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
+	64, // 96: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
+	50, // 97: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	75, // [75:98] is the sub-list for method output_type
+	52, // [52:75] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -4247,35 +4689,39 @@ func file_puckett_v1_store_proto_init() {
 		(*Operation_Delete)(nil),
 		(*Operation_Check)(nil),
 		(*Operation_SetBounds)(nil),
+		(*Operation_ConfirmHold)(nil),
+		(*Operation_ReleaseHold)(nil),
+		(*Operation_Hold)(nil),
+		(*Operation_ExpireHold)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[2].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[6].OneofWrappers = []any{
 		(*Put_Value)(nil),
 		(*Put_BinaryValue)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[3].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[4].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[5].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[7].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[7].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[11].OneofWrappers = []any{
 		(*Check_Exists)(nil),
 		(*Check_Absent)(nil),
 		(*Check_Version)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[11].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[13].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[15].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_BinaryValue)(nil),
 		(*Row_Counter)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[12].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[28].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[16].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   56,
+			NumEnums:      5,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,7 +1,7 @@
 // The types of change feeds, and their conversion from protobuf messages.
 
 import * as api from "./generated/puckett/v1/store_pb.js";
-import type { Version } from "./results.js";
+import { convertDelay, type Version } from "./results.js";
 
 /** The definition of a change feed. */
 export interface FeedOptions {
@@ -35,6 +35,9 @@ export type FeedOperation = { readonly key: string } & (
   | (FeedBounds & { readonly kind: "add"; readonly delta: bigint; readonly create: boolean })
   | (FeedBounds & { readonly kind: "set_bounds" })
   | { readonly kind: "delete" | "check_exists" | "check_absent" }
+  // The key of a hold is empty. That of its end is the hold's ID, and a reversal follows as additions.
+  | { readonly kind: "hold"; readonly timeoutMs: number }
+  | { readonly kind: "confirm_hold" | "release_hold" | "expire_hold" }
   | { readonly kind: "check_version"; readonly version: Version }
 );
 
@@ -88,6 +91,14 @@ function convertOperation({ kind }: api.Operation): FeedOperation {
       return { kind: "delete", key: kind.value.key };
     case "check":
       return convertCheck(kind.value);
+    case "hold":
+      return { kind: "hold", key: "", timeoutMs: convertDelay(kind.value.timeout) };
+    case "confirmHold":
+      return { kind: "confirm_hold", key: kind.value.transactionId };
+    case "releaseHold":
+      return { kind: "release_hold", key: kind.value.transactionId };
+    case "expireHold":
+      return { kind: "expire_hold", key: kind.value.transactionId };
     default:
       throw new TypeError("the feed has an operation that this client does not know; upgrade the client");
   }

@@ -1,6 +1,7 @@
 // The steps of a transaction. Each function validates and copies its arguments. The messages are
 // literals, because protobuf's create() would take longer than their encoding.
 
+import { durationFromMs } from "@bufbuild/protobuf/wkt";
 import type * as api from "./generated/puckett/v1/store_pb.js";
 import type { Version } from "./results.js";
 import { checkInt64, checkList, checkOptions, checkRequestSize, checkString, checkUint64, throwInvalid } from "./validation.js";
@@ -110,6 +111,27 @@ export function checkVersion(key: string, version: Version): Operation {
     { case: "check", value: { $typeName: "puckett.v1.Check", key, condition: { case: "version", value } } },
     key,
   );
+}
+
+/** Makes the transaction a hold: its additions are reversed after the timeout, unless it is confirmed or released. */
+export function hold(options: { timeoutMs: number }): Operation {
+  const { timeoutMs } = checkOptions(options, ["timeoutMs"]);
+  if (!Number.isSafeInteger(timeoutMs)) throwInvalid("timeoutMs", timeoutMs, "an integer");
+  return new Operation({ case: "hold", value: { $typeName: "puckett.v1.Hold", timeout: durationFromMs(timeoutMs) } }, "");
+}
+
+/** Makes the additions of the hold with this transaction ID permanent. Rejects the transaction unless the hold is active. */
+export function confirmHold(holdId: string): Operation {
+  return new Operation({ case: "confirmHold", value: buildHoldEnd(holdId) }, holdId);
+}
+
+/** Reverses the additions of the hold with this transaction ID. Rejects the transaction unless the hold is active. */
+export function releaseHold(holdId: string): Operation {
+  return new Operation({ case: "releaseHold", value: buildHoldEnd(holdId) }, holdId);
+}
+
+function buildHoldEnd(holdId: string): api.HoldEnd {
+  return { $typeName: "puckett.v1.HoldEnd", transactionId: checkString("holdId", holdId) };
 }
 
 function checkBounds({ min, max }: CounterBounds): { min: bigint | undefined; max: bigint | undefined } {

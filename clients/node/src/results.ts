@@ -6,11 +6,39 @@ import * as api from "./generated/puckett/v1/store_pb.js";
 
 export type Refusal = "conflict" | "overloaded" | "timeout" | "unavailable" | "unreachable" | "in_doubt";
 
+export type FailureReason =
+  | "below_minimum"
+  | "above_maximum"
+  | "row_absent"
+  | "row_exists"
+  | "version_mismatch"
+  | "not_counter"
+  | "hold_not_found"
+  | "hold_confirmed"
+  | "hold_released"
+  | "hold_expired";
+
 /** The operation whose bound or check failed. */
 export interface Failure {
+  /** For a reason that starts with `hold_`, this is the ID of the hold. */
   readonly key: string;
-  readonly reason: "below_minimum" | "above_maximum" | "row_absent" | "row_exists" | "version_mismatch" | "not_counter";
+  readonly reason: FailureReason;
   readonly operationIndex: number;
+}
+
+/** An addition that the expiry of a hold could not make. */
+export interface FailedReversal {
+  readonly key: string;
+  readonly delta: bigint;
+  readonly reason: FailureReason;
+}
+
+/** The state of a committed hold. With `ending`, its confirmation, release or expiry is undecided. */
+export interface HoldStatus {
+  readonly state: "active" | "confirmed" | "released" | "expired" | "ending";
+  /** Undefined once the hold is confirmed or released. */
+  readonly deadline: Date | undefined;
+  readonly failedReversals: readonly FailedReversal[];
 }
 
 interface Recorded {
@@ -27,7 +55,7 @@ interface Restorable {
 
 /** An outcome that never changes. */
 export type FinalOutcome =
-  | (Recorded & { readonly status: "committed" })
+  | (Recorded & { readonly status: "committed"; /** Set by `getOutcome` for a hold. */ readonly hold?: HoldStatus })
   | (Recorded & { readonly status: "rejected"; readonly failure: Failure })
   | (Restorable & { readonly status: "aborted" });
 
@@ -143,8 +171,22 @@ export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutc
 
 /** @internal */
 export function convertRecordedOutcome(message: api.Outcome): RecordedOutcome {
+  if (message.holdState !== undefined)
+    return { status: "committed", duplicate: message.duplicate, rerun: false, hold: convertHold(message.holdState, message.hold) };
   if (message.status !== api.Status.not_found && message.status !== api.Status.pending) return convertFinalOutcome(message);
   return { status: message.status === api.Status.pending ? "pending" : "not_found", restorePoint: convertRestorePoint(message) };
+}
+
+function convertHold(state: api.Hold_State, details: api.HoldDetails | undefined): HoldStatus {
+  return {
+    state: api.Hold_State[state] as HoldStatus["state"],
+    deadline: details?.deadline && timestampDate(details.deadline),
+    failedReversals: (details?.failedReversals ?? []).map(({ key, delta, reason }) => ({
+      key,
+      delta,
+      reason: api.FailureReason[reason] as FailureReason,
+    })),
+  };
 }
 
 function convertRestorePoint({ restorePoint }: api.Outcome): Date | undefined {

@@ -240,3 +240,25 @@ test("TLS and tokens", async (context) => {
   assert.deepEqual([(await reader.read([key]))[0].value, (await reader.getBounds([key]))[0].highest], [7n, 7n]);
   await assert.rejects(reader.commit(randomUUID(), [add(key, 1)]), { name: "DeniedError", message: /requires the write role/ });
 });
+
+test("a hold is confirmed, released or expired", async () => {
+  const [key, deletedKey, paid, returned, forgotten] = [randomUUID(), randomUUID(), randomUUID(), randomUUID(), randomUUID()];
+  const getHold = async (holdId: string) => {
+    const outcome = await client.getOutcome(holdId);
+    assert(outcome.status === "committed" && outcome.hold);
+    return outcome.hold;
+  };
+  await commitAll(putCounter(key, 3), putCounter(deletedKey, 1));
+  for (const holdId of [paid, returned]) await client.commit(holdId, [add(key, -1), puckett.hold({ timeoutMs: 600_000 })]);
+  assert(((await getHold(paid)).deadline?.getTime() ?? 0) > Date.now());
+  await commitAll(puckett.confirmHold(paid), puckett.releaseHold(returned));
+  assert.deepEqual([(await getHold(paid)).state, (await getHold(returned)).state], ["confirmed", "released"]);
+
+  await client.commit(forgotten, [add(key, -2), add(deletedKey, -1), puckett.deleteRow(deletedKey), puckett.hold({ timeoutMs: 1 })]);
+  while ((await getHold(forgotten)).state !== "expired");
+  assert.deepEqual((await getHold(forgotten)).failedReversals, [{ key: deletedKey, delta: 1n, reason: "row_absent" }]);
+  const late = await client.commit(randomUUID(), [puckett.confirmHold(forgotten)]);
+  assert.deepEqual(late.status === "rejected" && late.failure, { key: forgotten, reason: "hold_expired", operationIndex: 0 });
+  assert.equal((await client.read([key]))[0].value, 2n);
+  assert.throws(() => puckett.hold({ timeoutMs: NaN }), /timeoutMs/);
+});

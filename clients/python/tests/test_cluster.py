@@ -269,3 +269,29 @@ def test_tls_and_tokens(prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
         assert reader.read([prefix])[0].value == reader.get_bounds([prefix])[0].highest == 7
         with pytest.raises(puckett.DeniedError, match="requires the write role"):
             reader.commit(prefix + "denied", [add(prefix, 1)])
+
+
+def test_hold_is_confirmed_released_or_expired(client: Client, prefix: str) -> None:
+    def get_hold(hold_id: str) -> puckett.HoldStatus:
+        hold = client.get_outcome(hold_id).hold
+        assert hold
+        return hold
+
+    key, deleted, paid, returned, forgotten = (prefix + name for name in "abcde")
+    commit_all(client, prefix, put_counter(key, 3), put_counter(deleted, 1))
+    for hold_id in (paid, returned):
+        commit_all(client, hold_id, add(key, -1), puckett.hold(600))
+    assert get_hold(paid).state == "active"
+    assert get_hold(paid).deadline
+    commit_all(client, prefix + "end", puckett.confirm_hold(paid), puckett.release_hold(returned))
+    assert (get_hold(paid).state, get_hold(returned).state) == ("confirmed", "released")
+
+    commit_all(client, forgotten, add(key, -2), add(deleted, -1), puckett.delete_row(deleted), puckett.hold(0.001))
+    while get_hold(forgotten).state != "expired":
+        pass
+    assert get_hold(forgotten).failed_reversals == (puckett.FailedReversal(deleted, 1, "row_absent"),)
+    late = client.commit(prefix + "late", [puckett.confirm_hold(forgotten)])
+    assert late.failure == Failure(forgotten, "hold_expired", 0)
+    assert client.read([key])[0].value == 2
+    with pytest.raises(InvalidRequestError, match="timeout"):
+        puckett.hold(float("nan"))

@@ -66,6 +66,8 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 		return AppendLimits(buffer, operation.Min, operation.Max)
 	case kv.OperationCheckVersion:
 		return AppendVersion(buffer, operation.Version)
+	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
+		return codec.AppendBytes(codec.AppendInt(buffer, operation.Number), operation.Value)
 	default:
 	}
 	return buffer
@@ -88,6 +90,8 @@ func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 		operation.Min, operation.Max = ReadLimits(r)
 	case kv.OperationCheckVersion:
 		operation.Version = ReadVersion(r)
+	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
+		operation.Number, operation.Value = r.ReadInt(), r.ReadBytes()
 	default:
 	}
 }
@@ -178,5 +182,5 @@ func ReadFailure(r *codec.Reader) kv.Failure {
 	if reason == kv.FailureNone {
 		return kv.Failure{}
 	}
-	return kv.Failure{Reason: reason, OperationIndex: r.ReadBounded(kv.MaxOperationCount), Key: r.ReadString()}
+	return kv.Failure{Reason: reason, OperationIndex: r.ReadBounded(MaxStepCount), Key: r.ReadString()}
 }

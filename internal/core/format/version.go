@@ -11,7 +11,7 @@ type Version uint8
 const (
 	// Version1 has rows, prepare records and decision records.
 	Version1 Version = iota + 1
-	// Version2 adds the version record itself, cuts, escrow blocks, feeds, operations that set or keep bounds, the
+	// Version2 adds the version record itself, cuts, escrow blocks, feeds, holds, operations that set or keep bounds, the
 	// fingerprints of outcomes, and the exclusion and progress in a replica's state record.
 	Version2
 )
@@ -33,7 +33,7 @@ func GetOperationVersion(operation *kv.Operation) Version {
 	case kv.OperationPut, kv.OperationPutCounter, kv.OperationAdd, kv.OperationDelete,
 		kv.OperationCheckExists, kv.OperationCheckAbsent, kv.OperationCheckVersion:
 		return Version1
-	case kv.OperationSetBounds:
+	case kv.OperationSetBounds, kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
 		return Version2
 	}
 	return CurrentVersion

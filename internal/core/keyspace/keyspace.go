@@ -19,6 +19,11 @@ const (
 // The prefixes of the keys that are not client keys. They do not occur in UTF-8, so no client can
 // name such a key, and they sort after all client keys.
 const (
+	// HoldPrefix starts the keys of holds. Each is ActiveHoldPrefix or EndedHoldPrefix and the hold's
+	// transaction ID, and has the slot of that ID. Their values are encoded like those of client keys.
+	HoldPrefix       = "\xfd"
+	ActiveHoldPrefix = HoldPrefix + "a"
+	EndedHoldPrefix  = HoldPrefix + "e"
 	// SystemPrefix starts the keys of a shard's own state. They belong to no slot, and are in no backup.
 	SystemPrefix = "\xfe"
 	// OutcomePrefix, followed by a transaction ID, is the key of an outcome row.
@@ -31,6 +36,7 @@ type KeyClass uint8
 // The key classes, in key order.
 const (
 	ClientKey KeyClass = iota
+	HoldKey
 	SystemKey
 	OutcomeKey
 )
@@ -38,13 +44,26 @@ const (
 // GetKeyClass returns the class of a stored key.
 func GetKeyClass(key string) KeyClass {
 	switch {
-	case strings.HasPrefix(key, OutcomePrefix):
+	case key == "" || key[0] < HoldPrefix[0]:
+		return ClientKey
+	case key[0] == OutcomePrefix[0]:
 		return OutcomeKey
-	case strings.HasPrefix(key, SystemPrefix):
+	case key[0] == SystemPrefix[0]:
 		return SystemKey
 	default:
-		return ClientKey
+		return HoldKey
 	}
+}
+
+// GetHoldID returns the transaction ID in a key of the class HoldKey.
+func GetHoldID(key string) string { return key[min(len(ActiveHoldPrefix), len(key)):] }
+
+// DescribeKey returns a copy of a client key, or text that names the hold of a key of the class HoldKey.
+func DescribeKey(key string) string {
+	if GetKeyClass(key) == HoldKey {
+		return "hold " + GetHoldID(key)
+	}
+	return strings.Clone(key)
 }
 
 // ShardID is a shard number, from 0.
@@ -66,10 +85,13 @@ func GetTag(key string) (tag string, found bool) {
 	return key[start+1 : start+1+length], true
 }
 
-// GetSlot returns the slot of a client key or of an outcome row's stored key.
+// GetSlot returns the slot of a client key or of the stored key of an outcome row or a hold.
 func GetSlot(key string) Slot {
 	if transactionID, isOutcome := strings.CutPrefix(key, OutcomePrefix); isOutcome {
 		return getTransactionSlot(transactionID)
+	}
+	if GetKeyClass(key) == HoldKey {
+		return getTransactionSlot(GetHoldID(key))
 	}
 	if tag, found := GetTag(key); found {
 		key = tag

@@ -1,6 +1,9 @@
 package lock
 
-import "github.com/puckett-rail/puckett/kv"
+import (
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/kv"
+)
 
 // RowSource has the applied rows. The table copies the values that it returns.
 type RowSource interface {
@@ -13,7 +16,7 @@ type RowSource interface {
 }
 
 // maxEagerValueBytes is the largest value that every load keeps. It exceeds every outcome row. No guard
-// reads a value, so an entry has a larger one only if it was written, or a request has a budget for it.
+// reads the value of a client key, so an entry has a larger one only if it was written, or a request has a budget for it.
 const maxEagerValueBytes = 2 << 10
 
 // Residency is the part of some rows that is in memory.
@@ -164,7 +167,7 @@ func (t *Table) dispatchLoaded() {
 }
 
 func (e *Entry) setLoadedRow(row kv.Row, keepsLargeValue bool) {
-	if e.row, e.isLoaded = row, true; len(row.Value) <= maxEagerValueBytes || keepsLargeValue {
+	if e.row, e.isLoaded = row, true; len(row.Value) <= maxEagerValueBytes || keepsLargeValue || keyspace.GetKeyClass(e.Key) == keyspace.HoldKey {
 		e.copyValue()
 	} else {
 		e.row.Value, e.omittedValueBytes = nil, int32(len(row.Value))

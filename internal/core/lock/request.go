@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -239,6 +240,10 @@ func (c *claim) applySteps(row *kv.Row, timestamp uint64) kv.Failure {
 	for index := c.firstStep; index != noStep; {
 		step := &c.request.Steps[index]
 		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
+			if reason == kv.FailureRowExists && keyspace.GetKeyClass(step.Key) == keyspace.HoldKey {
+				// This is the probe of a coordinator that needs the hold's reversal.
+				return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: string(row.Value)}
+			}
 			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: step.Key}
 		}
 		index = step.next

@@ -4,7 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 // KeyStatus describes one contended key.
@@ -47,7 +48,7 @@ func (t *Table) GetStatus(keyLimit int) Status {
 	})
 	for _, entry := range hottest[:min(keyLimit, len(hottest))] {
 		key := KeyStatus{
-			Key: strings.Clone(entry.Key), Mode: "optimistic", ContentionScore: entry.contentionScore, WritesPerSecond: entry.writeRate,
+			Key: keyspace.DescribeKey(entry.Key), Mode: "optimistic", ContentionScore: entry.contentionScore, WritesPerSecond: entry.writeRate,
 			HolderCount: len(entry.holders) + len(entry.advisoryHolders), InDoubtCount: int(entry.inDoubtCount),
 		}
 		if entry.isHot {

@@ -220,6 +220,7 @@ func (f *FeedReader) DecodeBatch(entries []format.FeedEntry) (_ kv.FeedBatch, er
 		if operations, err = entry.DecodeOperations(operations); err != nil {
 			return kv.FeedBatch{}, fmt.Errorf("operations of transaction %q: %w", entry.TransactionID, err)
 		}
+		operations = operations[:start+len(format.ConvertToClientOperations(operations[start:]))]
 		for position := start; position < len(operations); position++ {
 			if operations[position].Kind == kv.OperationCheckVersion {
 				operations[position].Version.ClusterID = f.session.config.ClusterID

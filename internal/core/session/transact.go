@@ -130,7 +130,7 @@ func (a *Attempt) getRows(keys []string) ([]kv.Row, error) {
 	}
 	for index := range a.record.Operations {
 		operation := &a.record.Operations[index]
-		if readIndex, found := a.readIndexes[operation.Key]; found {
+		if readIndex, found := a.readIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
 			// A failed guard leaves the row unchanged here, and rejects the commit.
 			entries[readIndex].Row.Apply(operation, 0)
 		}

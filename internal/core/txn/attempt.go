@@ -34,6 +34,9 @@ func (t *transaction) clearForeignVersions() {
 // attempt in the queue of a hot key holds nothing elsewhere. waitForUnits makes an exception.
 func (t *transaction) beginAttempt() {
 	c := t.coordinator
+	if t.hasHoldOperations && t.holds == nil {
+		t.expandHolds()
+	}
 	c.lastSequence++
 	t.attempt = attempt{id: newAttemptID(c.shard, c.term, c.lastSequence)}
 	t.attemptCount++
@@ -81,7 +84,7 @@ func (t *transaction) HandleVerdict(verdict lock.Verdict) {
 	switch verdict {
 	case lock.Granted, lock.Failed:
 		if !t.hasOwnVerdict {
-			t.hasOwnVerdict, t.holdsOutcomeRow = true, t.holdsOutcomeRow || t.locks.OutcomeKey != ""
+			t.hasOwnVerdict, t.holdsOutcomeRow = true, t.holdsOutcomeRow || t.outcomeShard == c.shard
 			if t.locks.HasFailed() && t.failure.Reason == kv.FailureNone {
 				t.failure, t.failureTimestamp = t.locks.Failure, c.log.takeTimestamp()
 			}
@@ -221,8 +224,10 @@ func (t *transaction) decideIfReady() {
 	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
 		if t.intent != nil {
 			t.commitIntent()
-		} else if err := kv.ValidateUnusedTransactionID(t.getTransactionID()); err != nil {
+		} else if err := kv.ValidateUnusedTransactionID(t.getTransactionID()); err != nil && !t.isExpiry() {
 			t.answerWithoutDecision(newInvalidResponse(err))
+		} else if t.holds != nil && t.failure.Reason != kv.FailureNone && t.handleHoldFailure() {
+			return
 		} else if t.confirmBlocks() {
 			t.decideOutcome()
 		}
@@ -258,7 +263,12 @@ func (t *transaction) decideOutcome() {
 			}
 		}
 	}
-	c.log.respondAfterBatch(t.replyTo, &response)
+	if t.isExpiry() {
+		c.counters.FailedReversals += uint64(len(t.holds.failedReversals))
+		c.log.scheduleBatch(0)
+	} else {
+		c.log.respondAfterBatch(t.replyTo, &response)
+	}
 	c.log.open.tickets = append(c.log.open.tickets, t.ticket)
 	t.logDecision(outcome, timestamp)
 }
@@ -276,6 +286,9 @@ func (t *transaction) logDecision(outcome *kv.Outcome, timestamp uint64) {
 	c := t.coordinator
 	c.outcomeScratch = format.AppendOutcome(c.outcomeScratch[:0], outcome)
 	result := decisionResult{timestamp: timestamp, isCommitted: outcome.Status == kv.StatusCommitted, outcome: c.outcomeScratch}
+	if t.isExpiry() {
+		result.outcome = nil
+	}
 	if c.log.feeds.isRecording {
 		c.log.feeds.recordDecision(t, &result)
 	}

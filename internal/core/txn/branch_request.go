@@ -76,7 +76,7 @@ func readBranchRequest(r *codec.Reader, locks *lock.Request, staged *stagedReque
 	for r.HasMore() {
 		switch r.ReadUint8() {
 		case elementStep:
-			locks.Steps = append(locks.Steps, lock.Step{Index: r.ReadBounded(kv.MaxOperationCount)})
+			locks.Steps = append(locks.Steps, lock.Step{Index: r.ReadBounded(format.MaxStepCount)})
 			format.ReadOperation(r, &locks.Steps[len(locks.Steps)-1].Operation)
 		case elementRead:
 			locks.Reads = append(locks.Reads, format.ReadReadStamp(r))

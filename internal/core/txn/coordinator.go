@@ -35,6 +35,7 @@ type coordinator struct {
 	intents      intentTable
 	recoveries   recoveryTable
 	blocks       blockTable
+	expirer      expirer
 	// lastSequence is that of the last attempt ID of this term.
 	lastSequence uint64
 	// nextExpiry is no later than the expiry of any active transaction.

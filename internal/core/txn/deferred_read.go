@@ -46,7 +46,8 @@ func (r *reader) listKeys(request *clientRequest) []string {
 		}
 		return r.keyScratch
 	case wire.MethodGetOutcome:
-		return append(r.keyScratch[:0], keyspace.OutcomePrefix+request.TransactionID)
+		return append(r.keyScratch[:0], keyspace.OutcomePrefix+request.TransactionID,
+			keyspace.ActiveHoldPrefix+request.TransactionID, keyspace.EndedHoldPrefix+request.TransactionID)
 	default:
 		return request.Keys
 	}

@@ -33,6 +33,8 @@ type Config struct {
 	Self     wire.Address
 	Keyspace keyspace.Map
 	Options  Options
+	// GetWallClock dates holds. A wrong result changes only when they expire.
+	GetWallClock func() time.Time
 }
 
 // Sender is a wire.Sender that reports how far a client is behind.
@@ -66,7 +68,7 @@ type Engine struct {
 func NewEngine(config Config, rows rowstore.Rows, sender Sender) *Engine {
 	e := &Engine{rows: rows, supportedFormat: format.MinPeerVersion, redirectedPeer: config.Self, environment: environment{
 		self: config.Self, shard: config.Self.GetShard(), shards: config.Keyspace,
-		options: config.Options, sender: sender, leaderReplica: wire.NoLeader,
+		options: config.Options, getWallClock: config.GetWallClock, sender: sender, leaderReplica: wire.NoLeader,
 	}}
 	e.peers = newPeerTable(&e.environment)
 	e.views = viewTable{environment: &e.environment, rows: rows, views: map[uint64]*cutView{}}

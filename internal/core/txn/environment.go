@@ -13,10 +13,11 @@ import (
 // the time of the current event, the counters, and immediate messages. Only Engine changes the role
 // and the time.
 type environment struct {
-	self    wire.Address
-	shard   keyspace.ShardID
-	shards  keyspace.Map
-	options Options
+	self         wire.Address
+	shard        keyspace.ShardID
+	shards       keyspace.Map
+	options      Options
+	getWallClock func() time.Time
 
 	now  time.Duration
 	term uint64
@@ -58,7 +59,9 @@ func (e *environment) encodeResponse(to replyAddress, response *wire.Response) [
 
 // sendResponse answers at once. The answer must not depend on the leader's state being current.
 func (e *environment) sendResponse(to replyAddress, response *wire.Response) {
-	e.sender.Send(to.client, e.encodeResponse(to, response))
+	if to.method != methodExpire {
+		e.sender.Send(to.client, e.encodeResponse(to, response))
+	}
 }
 
 func (e *environment) sendNotLeader(to replyAddress) {

@@ -57,7 +57,8 @@ type intentTable struct {
 // canLogIntent reports whether the attempt needs nothing but the votes of its participants.
 func (t *transaction) canLogIntent() bool {
 	return t.holdsOutcomeRow && t.hasOwnVerdict && !t.locks.HasFailed() && len(t.voters) > 0 && !t.hasReads() && t.staged == nil &&
-		t.coordinator.log.formatVersion >= format.Version2 && kv.ValidateUnusedTransactionID(t.getTransactionID()) == nil && !t.canOmitPrepare()
+		t.coordinator.log.formatVersion >= format.Version2 && kv.ValidateUnusedTransactionID(t.getTransactionID()) == nil && !t.canOmitPrepare() &&
+		!t.needsTwoRounds()
 }
 
 // isLightLoad reports whether this coordinator can afford one round.

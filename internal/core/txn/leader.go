@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -56,7 +57,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 		indexCount: recordIndex(len(state.records)), hold: newAnswerHold(env),
 		voteListIndexes: make([]int, env.shards.ShardCount),
 	}
-	l.writer = rowWriter{locks: locks, log: log, snapshots: &l.snapshots}
+	l.writer = rowWriter{locks: locks, log: log, snapshots: &l.snapshots, expirer: &l.coordinator.expirer}
 	l.reader = reader{environment: env, peers: peers, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
 	l.reader.largeReads = newReadPacer(log, &admission.bulkPacer)
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
@@ -67,6 +68,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 		recoveries: recoveryTable{environment: env, peers: peers, log: log, participant: &l.participant, decisions: &l.coordinator.decisions},
 	}
 	l.coordinator.blocks = newBlockTable(&l.coordinator)
+	l.coordinator.expirer = expirer{coordinator: &l.coordinator, timers: map[string]*holdTimer{}, scanKey: keyspace.ActiveHoldPrefix}
 	locks.SetBlockBackoff(l.coordinator.blocks.policy.backoffCount)
 	l.participant = participant{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, stager: &l.stager, coordinator: &l.coordinator,
@@ -225,7 +227,9 @@ func (l *leader) advanceTime() time.Duration {
 		l.locks.DispatchEvents()
 	}
 	l.stager.advanceStaging()
+	l.coordinator.expirer.advanceExpiries()
 	l.locks.DispatchEvents()
+	l.reader.advanceHoldLookups()
 	return l.getNextDeadline()
 }
 
@@ -247,7 +251,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	switch {
 	case l.locks.HasWaiters():
 		next = min(l.nextWound, l.nextTick)
-	case l.coordinator.hasWork() || l.admission.queuedCount+l.participant.branches.Len()+len(l.reader.fetches)+len(l.cuts.armedCuts) > 0 || l.peers.isProbing:
+	case l.coordinator.hasWork() || l.admission.queuedCount+l.participant.branches.Len()+len(l.reader.fetches)+len(l.reader.holdLookups)+len(l.cuts.armedCuts) > 0 || l.peers.isProbing:
 		next = l.nextTick
 	case l.locks.HasContention() || len(l.cuts.openCuts) > 0:
 		next = l.now + lock.DecayInterval
@@ -256,7 +260,8 @@ func (l *leader) getNextDeadline() time.Duration {
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
 		next = min(next, dueTime)
 	}
-	return min(next, l.reader.largeReads.getNextStartTime(), l.stager.getNextChunkTime(), l.admission.getNextBulkTime(), l.snapshots.getNextDeadline())
+	return min(next, l.reader.largeReads.getNextStartTime(), l.stager.getNextChunkTime(), l.admission.getNextBulkTime(), l.snapshots.getNextDeadline(),
+		l.coordinator.expirer.getNextDeadline())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.

@@ -35,6 +35,7 @@ type reader struct {
 	fetches       []*fetch
 	ownerFetches  map[lock.Owner][]*fetch
 	deferredReads []*deferredRead
+	holdLookups   []holdLookup
 	largeReads    readPacer
 	grouper       readGrouper
 	leases        leaseTracker
@@ -293,7 +294,10 @@ func (r *reader) handleBounds(request *clientRequest) {
 func (r *reader) handleGetOutcome(request *clientRequest) {
 	outcome := kv.Outcome{Status: kv.StatusNotFound}
 	if row, hasWriter := r.locks.PeekRow(keyspace.OutcomePrefix + request.TransactionID); row.Exists() {
-		outcome = getOutcome(&row)
+		if outcome = getOutcome(&row); outcome.Status == kv.StatusCommitted {
+			r.lookUpHold(request, &outcome)
+			return
+		}
 	} else if hasWriter {
 		outcome.Status = kv.StatusPending
 	} else if err := kv.ValidateUnusedTransactionID(request.TransactionID); err != nil {
@@ -306,6 +310,9 @@ func (r *reader) handleGetOutcome(request *clientRequest) {
 // stepDown sends the clients of unanswered fetches to the next leader.
 func (r *reader) stepDown() {
 	r.largeReads.stepDown()
+	for index := range r.holdLookups {
+		r.sendNotLeader(r.holdLookups[index].replyTo)
+	}
 	for _, d := range r.deferredReads {
 		r.sendNotLeader(d.request.replyTo)
 	}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -49,7 +50,7 @@ func (e *environment) validateRequest(request *wire.Request) error {
 		if err := kv.ValidateOperations(request.Operations); err != nil {
 			return err
 		}
-		return validateReads(request.Reads, kv.ValidateKey)
+		return cmp.Or(validateHold(request.TransactionID, request.Operations), validateReads(request.Reads, kv.ValidateKey))
 	case wire.MethodResolve, wire.MethodGetOutcome:
 		return e.validateOwnTransactionID(request.TransactionID)
 	case wire.MethodFetch, wire.MethodBounds, wire.MethodSnapshotArm, wire.MethodCutRead:

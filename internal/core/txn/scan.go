@@ -46,7 +46,7 @@ type pageRequest struct {
 }
 
 // getPrefixEnd returns the lowest key above all client keys with prefix. No byte of UTF-8 is 0xff.
-func getPrefixEnd(prefix string) string { return min(prefix+"\xff", keyspace.SystemPrefix) }
+func getPrefixEnd(prefix string) string { return min(prefix+"\xff", keyspace.HoldPrefix) }
 
 // selectClientRows returns the range of a request's page, which shares no memory with the request.
 func selectClientRows(request *clientRequest) rowstore.Range {

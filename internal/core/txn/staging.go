@@ -55,7 +55,7 @@ func (o *Options) getMinChunkBytes() int { return cmp.Or(o.StagedChunkBytes, flo
 
 // isStageable reports whether an operation has a value that is worth a record of its own.
 func (o *Options) isStageable(operation *kv.Operation) bool {
-	return len(operation.Value) > o.getMinChunkBytes()/valuesPerChunk
+	return operation.Kind == kv.OperationPut && len(operation.Value) > o.getMinChunkBytes()/valuesPerChunk
 }
 
 // mayStage reports whether a request of byteCount is large, and would delay small transactions.

@@ -52,6 +52,13 @@ type Counters struct {
 	LatePrepares   uint64 `json:"late_prepares"`
 	// BlockFailovers counts the blocks that this shard settled after it or their coordinator had changed its leader.
 	BlockFailovers uint64 `json:"block_failovers"`
+	// Holds and the next three count the holds with an ID of this shard. FailedReversals counts the additions
+	// that their expiries could not reverse.
+	Holds           uint64 `json:"holds"`
+	ConfirmedHolds  uint64 `json:"confirmed_holds"`
+	ReleasedHolds   uint64 `json:"released_holds"`
+	ExpiredHolds    uint64 `json:"expired_holds"`
+	FailedReversals uint64 `json:"failed_reversals"`
 	// Resends counts repeated prepares and decisions.
 	Resends           uint64 `json:"resends"`
 	MalformedMessages uint64 `json:"malformed_messages"`
@@ -87,7 +94,10 @@ type Status struct {
 	AdmissionLimit int `json:"admission_limit"`
 	// LoadingRowCount is the number of rows that requests wait for the disk to read.
 	LoadingRowCount int `json:"loading_row_count"`
-	InDoubtCount    int `json:"in_doubt_count"`
+	// ActiveHoldCount includes OverdueHoldCount, the holds whose expiry is queued or running.
+	ActiveHoldCount  int `json:"active_hold_count"`
+	OverdueHoldCount int `json:"overdue_hold_count"`
+	InDoubtCount     int `json:"in_doubt_count"`
 	// InDoubt lists the oldest in-doubt attempts.
 	InDoubt           []InDoubtAttempt   `json:"in_doubt"`
 	UnreachableShards []keyspace.ShardID `json:"unreachable_shards"`
@@ -114,6 +124,8 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	status.ActiveCount, status.QueuedCount = l.coordinator.transactions.Len(), l.admission.queuedCount
 	status.Feeds, status.FeedBlockCount = e.state.feeds.listStatuses(), e.state.feeds.nextSequence-e.state.feeds.firstSequence
 	status.AdmissionLimit, status.LoadingRowCount = l.admission.limit.GetLimit(), l.reader.loader.backlog.GetCount()
+	expirer := &l.coordinator.expirer
+	status.ActiveHoldCount, status.OverdueHoldCount = len(expirer.timers), len(expirer.timers)-len(expirer.waiting)
 	inDoubt := l.participant.branches.Select(func(b *branch) bool { return b.locks.GetDoubt() != kv.RefusalNone })
 	slices.SortStableFunc(inDoubt, func(a, b *branch) int { return cmp.Compare(a.startTime, b.startTime) })
 	status.InDoubtCount = len(inDoubt)
@@ -128,7 +140,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 func (b *branch) getKeys() []string {
 	var keys []string
 	for index := range b.locks.Steps {
-		keys = append(keys, strings.Clone(b.locks.Steps[index].Key))
+		keys = append(keys, keyspace.DescribeKey(b.locks.Steps[index].Key))
 	}
 	for _, read := range b.locks.Reads {
 		keys = append(keys, strings.Clone(read.Key))

@@ -17,7 +17,7 @@ const maxStoredTimestamp = 1 << 63
 // appendStoredValue encodes row. In the lock table, the row of a system key or an outcome key is a
 // bytes row whose value is the stored value.
 func appendStoredValue(buffer []byte, key string, row *kv.Row) []byte {
-	if keyspace.GetKeyClass(key) != keyspace.ClientKey {
+	if keyspace.GetKeyClass(key) >= keyspace.SystemKey {
 		return append(buffer, row.Value...)
 	}
 	return format.AppendRow(buffer, row)
@@ -27,7 +27,7 @@ func appendStoredValue(buffer []byte, key string, row *kv.Row) []byte {
 func decodeStoredValue(key string, value []byte) (row kv.Row, err error) {
 	//exhaustive:enforce
 	switch keyspace.GetKeyClass(key) {
-	case keyspace.ClientKey:
+	case keyspace.ClientKey, keyspace.HoldKey:
 		return format.DecodeRow(value)
 	case keyspace.OutcomeKey:
 		_, err = format.DecodeOutcome(value)
@@ -59,6 +59,9 @@ func ValidateStoredRow(key string, value []byte) (timestamp uint64, err error) {
 	}
 	if transactionID, isOutcome := strings.CutPrefix(key, keyspace.OutcomePrefix); isOutcome {
 		timestamp, err = getOutcome(&row).Timestamp, kv.ValidateTransactionID(transactionID)
+	} else if keyspace.GetKeyClass(key) == keyspace.HoldKey {
+		_, err = format.DecodeHoldRow(key, &row)
+		timestamp, err = row.Version.Timestamp, cmp.Or(err, kv.ValidateTransactionID(keyspace.GetHoldID(key)))
 	} else {
 		timestamp, err = row.Version.Timestamp, cmp.Or(kv.ValidateKey(key), validateRow(&row))
 	}

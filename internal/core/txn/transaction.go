@@ -21,13 +21,14 @@ type transaction struct {
 	replyTo replyAddress
 	owner   lock.Owner
 	// payload is the memory of the keys and values.
-	payload       []byte
-	outcomeKey    string
-	operations    []kv.Operation
-	reads         []lock.ReadStamp
-	isInteractive bool
-	isPinned      bool
-	hasYielded    bool
+	payload           []byte
+	outcomeKey        string
+	operations        []kv.Operation
+	reads             []lock.ReadStamp
+	isInteractive     bool
+	isPinned          bool
+	hasYielded        bool
+	hasHoldOperations bool
 	// isCongested is true if the transaction waited long for the leader's own limit.
 	isCongested bool
 	deadline    time.Duration
@@ -39,6 +40,8 @@ type transaction struct {
 	attemptCount int
 	// staged is nil unless the values for the coordinator's own shard have records of their own.
 	staged *stagedRequest
+	// holds is nil until the first attempt of a transaction with hasHoldOperations.
+	holds *holdExpansion
 
 	locks lock.Request
 }
@@ -120,7 +123,7 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 	t.coordinator, t.replyTo, t.owner = c, request.replyTo, request.Owner
 	t.isInteractive, t.fingerprint, t.isPinned = request.IsInteractive, request.Fingerprint, request.IsPinned
 	t.deadline, t.attemptCount, t.isCongested, t.hasYielded = c.now+request.Timeout, 0, false, false
-	t.ticket = admissionTicket{arrivalTime: c.now}
+	t.ticket, t.hasHoldOperations = admissionTicket{arrivalTime: c.now}, false
 	if len(request.payload) >= flow.BulkBytes {
 		t.ticket.class, t.ticket.bulkBytes = classBulk, int32(len(request.payload))
 	}
@@ -140,6 +143,10 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 }
 
 func (t *transaction) returnToPool() {
+	if t.isExpiry() {
+		t.coordinator.expirer.finishExpiry(t.holds.expiry)
+	}
+	t.holds = nil
 	if cap(t.payload) <= maxPooledBytes {
 		t.coordinator.pool.Put(t)
 	}
@@ -155,10 +162,16 @@ func (t *transaction) getLatestStart() time.Duration {
 func (t *transaction) findVoters() {
 	shards := t.coordinator.shards
 	t.keyShards, t.voters = t.keyShards[:0], t.voterBuffer[:0]
-	t.outcomeShard = shards.GetShard(t.outcomeKey)
+	if t.outcomeShard = shards.GetShard(t.outcomeKey); t.isExpiry() {
+		t.outcomeShard = t.coordinator.shard
+	}
 	t.addVoter(t.outcomeShard)
 	for index := range t.operations {
-		t.keyShards = append(t.keyShards, shards.GetShard(t.operations[index].Key))
+		if operation := &t.operations[index]; operation.Kind.IsHoldKind() {
+			t.keyShards = append(t.keyShards, t.getHoldShard(operation))
+		} else {
+			t.keyShards = append(t.keyShards, shards.GetShard(operation.Key))
+		}
 	}
 	for index := range t.reads {
 		t.keyShards = append(t.keyShards, shards.GetShard(t.reads[index].Key))
@@ -195,7 +208,7 @@ func (t *transaction) buildLocks() {
 	locks.Reset()
 	locks.Handler, locks.Owner, locks.Tiebreak = t, t.owner, [2]uint64{t.id.origin, t.id.sequence}
 	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !c.options.DisableEarlyHandoff
-	if t.outcomeShard == c.shard {
+	if t.outcomeShard == c.shard && !t.isExpiry() {
 		locks.OutcomeKey = t.outcomeKey
 	}
 	for index, shard := range t.keyShards {

@@ -17,6 +17,7 @@ type rowWriter struct {
 	locks     *lock.Table
 	log       *batchLog
 	snapshots *snapshotTable
+	expirer   *expirer
 	// observer may be nil.
 	observer writeObserver
 }
@@ -39,7 +40,10 @@ func (w *rowWriter) applyDecision(request *lock.Request, result *decisionResult,
 
 func (w *rowWriter) commitSteps(request *lock.Request, timestamp uint64, isOwnDecision bool) {
 	for index := range request.Steps {
-		w.log.open.rowBytes += len(request.Steps[index].Value)
+		step := &request.Steps[index]
+		if w.log.open.rowBytes += len(step.Value); step.Kind.IsHoldKind() {
+			w.expirer.observeStep(step)
+		}
 	}
 	w.locks.CommitWrites(request, timestamp, func(write lock.Write, timestamp uint64) {
 		entry := write.GetEntry()

@@ -80,7 +80,10 @@ func (p *Response) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(append(buffer, byte(KindResponse), byte(p.Method), byte(p.Code)), p.ID)
 	switch {
 	case p.hasOutcome():
-		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate, p.Outcome.IsRerun, p.IsCongested)
+		buffer = codec.AppendFlags(append(buffer, byte(p.Outcome.Refusal)), p.Outcome.IsDuplicate, p.Outcome.IsRerun, p.IsCongested, p.Outcome.Hold != nil)
+		if hold := p.Outcome.Hold; hold != nil {
+			buffer = codec.AppendUint(format.AppendHoldStatus(buffer, hold), hold.EndTimestamp)
+		}
 		if p.Code == CodeRefused {
 			buffer = appendTimeout(buffer, p.Outcome.RetryAfter)
 		}
@@ -114,7 +117,11 @@ func (p *Response) Decode(payload []byte) error {
 	switch {
 	case p.hasOutcome():
 		p.Outcome.Refusal = kv.RefusalReason(r.ReadUint8())
-		r.ReadFlags(&p.Outcome.IsDuplicate, &p.Outcome.IsRerun, &p.IsCongested)
+		var hasHold bool
+		if r.ReadFlags(&p.Outcome.IsDuplicate, &p.Outcome.IsRerun, &p.IsCongested, &hasHold); hasHold {
+			p.Outcome.Hold = format.ReadHoldStatus(&r)
+			p.Outcome.Hold.EndTimestamp = r.ReadUint()
+		}
 		if p.Code == CodeRefused {
 			p.Outcome.RetryAfter = readTimeout(&r)
 		}

@@ -42,12 +42,7 @@ func (b *Batch) Decode(data []byte) error {
 				b.Elements = append(b.Elements, reader.content)
 			}
 		case tagTimeout:
-			if timeout == nil {
-				timeout = new(durationpb.Duration)
-			}
-			if err := (proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}).Unmarshal(reader.content, timeout); err != nil {
-				return fmt.Errorf("%w: timeout: %w", kv.ErrInvalid, err)
-			}
+			timeout, reader.err = mergeTimeout(timeout, reader.content)
 		}
 	}
 	switch b.Timeout = timeout.AsDuration(); {
@@ -76,6 +71,5 @@ func AppendMessageElement(batch []byte, element proto.Message) []byte {
 
 // AppendTimeout appends a positive timeout to a batch of requests.
 func AppendTimeout(batch []byte, timeout time.Duration) []byte {
-	batch, contentStart := beginMessage(batch, tagTimeout)
-	return endMessage(appendInteger(appendInteger(batch, tagSeconds, uint64(timeout/time.Second)), tagNanos, uint64(timeout%time.Second)), contentStart)
+	return appendDuration(batch, tagTimeout, timeout)
 }

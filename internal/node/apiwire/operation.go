@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 	"unicode/utf8"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -12,13 +13,18 @@ import (
 
 // The tags of Operation, and of the messages in it.
 const (
-	tagPut        = 1*numberUnit + typeBytes
-	tagPutCounter = 2*numberUnit + typeBytes
-	tagAdd        = 3*numberUnit + typeBytes
-	tagDelete     = 4*numberUnit + typeBytes
-	tagCheck      = 5*numberUnit + typeBytes
-	tagSetBounds  = 6*numberUnit + typeBytes
+	tagPut         = 1*numberUnit + typeBytes
+	tagPutCounter  = 2*numberUnit + typeBytes
+	tagAdd         = 3*numberUnit + typeBytes
+	tagDelete      = 4*numberUnit + typeBytes
+	tagCheck       = 5*numberUnit + typeBytes
+	tagSetBounds   = 6*numberUnit + typeBytes
+	tagConfirmHold = 7*numberUnit + typeBytes
+	tagReleaseHold = 8*numberUnit + typeBytes
+	tagHold        = 9*numberUnit + typeBytes
+	tagExpireHold  = 10*numberUnit + typeBytes
 
+	// tagKey is also that of the ID in a HoldEnd.
 	tagKey = 1*numberUnit + typeBytes
 
 	tagPutText   = 2*numberUnit + typeBytes
@@ -54,6 +60,7 @@ type operationFields struct {
 	key              string
 	value            []byte
 	version          kv.Version
+	hold             holdFields
 	// integers has the varint fields by number, and presenceMask has a bit for each that is set.
 	integers     [tagCounterKeepMax/numberUnit + 1]uint64
 	presenceMask uint8
@@ -64,7 +71,7 @@ func decodeOperation(data []byte) (kv.Operation, error) {
 	reader := fieldReader{data: data}
 	for reader.readField() {
 		switch reader.tag {
-		case tagPut, tagPutCounter, tagAdd, tagDelete, tagCheck, tagSetBounds:
+		case tagPut, tagPutCounter, tagAdd, tagDelete, tagCheck, tagSetBounds, tagConfirmHold, tagReleaseHold, tagHold, tagExpireHold:
 			if reader.tag != fields.kindTag {
 				fields = operationFields{kindTag: reader.tag}
 			}
@@ -83,6 +90,9 @@ func decodeOperation(data []byte) (kv.Operation, error) {
 
 // mergeKind reads the message that f.kindTag selects.
 func (f *operationFields) mergeKind(data []byte) error {
+	if f.kindTag == tagHold {
+		return f.hold.mergeHold(data)
+	}
 	reader := fieldReader{data: data}
 	for reader.readField() {
 		switch tag := reader.tag; {
@@ -147,8 +157,14 @@ func (f *operationFields) buildOperation() (operation kv.Operation, err error) {
 		operation = kv.Delete(f.key)
 	case tagCheck:
 		return f.buildCheck()
+	case tagHold:
+		return f.hold.buildHold()
+	case tagConfirmHold:
+		operation = kv.ConfirmHold(f.key)
+	case tagReleaseHold:
+		operation = kv.ReleaseHold(f.key)
 	default:
-		err = errors.New("expected one of put, put_counter, set_bounds, add, delete and check")
+		err = errors.New("expected one of put, put_counter, set_bounds, add, delete, check, hold, confirm_hold and release_hold")
 	}
 	return operation, err
 }
@@ -194,12 +210,15 @@ func (f *operationFields) buildCheck() (kv.Operation, error) {
 var kindTags = [...]uint64{
 	kv.OperationPut: tagPut, kv.OperationPutCounter: tagPutCounter, kv.OperationAdd: tagAdd, kv.OperationDelete: tagDelete,
 	kv.OperationCheckExists: tagCheck, kv.OperationCheckAbsent: tagCheck, kv.OperationCheckVersion: tagCheck, kv.OperationSetBounds: tagSetBounds,
+	kv.OperationHold: tagHold, kv.OperationConfirmHold: tagConfirmHold, kv.OperationReleaseHold: tagReleaseHold, kv.OperationExpireHold: tagExpireHold,
 }
 
 // AppendOperation appends the fields of an Operation message. The kind of operation must be valid.
 func AppendOperation(output []byte, operation *kv.Operation) []byte {
 	output, contentStart := beginMessage(output, kindTags[operation.Kind])
-	output = appendContent(output, tagKey, operation.Key)
+	if operation.Kind != kv.OperationHold {
+		output = appendContent(output, tagKey, operation.Key)
+	}
 	number, minimum, maximum := uint64(operation.Number), uint64(operation.Min), uint64(operation.Max)
 	//exhaustive:enforce
 	switch operation.Kind {
@@ -219,7 +238,9 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		if output = appendInteger(output, tagAddDelta, number); operation.Create {
 			output = appendInteger(appendInteger(appendFlag(output, tagAddCreate, true), tagAddMin, minimum), tagAddMax, maximum)
 		}
-	case kv.OperationDelete:
+	case kv.OperationHold:
+		output = appendDuration(output, tagHoldTimeout, time.Duration(operation.Number))
+	case kv.OperationDelete, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
 	case kv.OperationCheckExists:
 		output = appendFlag(output, tagCheckExists, true)
 	case kv.OperationCheckAbsent:

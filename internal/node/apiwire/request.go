@@ -13,6 +13,7 @@ const (
 	tagOperations         = 2*numberUnit + typeBytes
 	tagToken              = 3*numberUnit + typeBytes
 	tagCommitMinTimestamp = 4*numberUnit + typeVarint
+	tagCommitHold         = 5*numberUnit + typeBytes
 
 	tagKeys               = 1*numberUnit + typeBytes
 	tagBoundsMinTimestamp = 2*numberUnit + typeVarint
@@ -21,9 +22,10 @@ const (
 // CommitRequest is the message of that name. The SDK validates its strings and sizes.
 type CommitRequest struct {
 	TransactionID string
-	Operations    []kv.Operation
-	Token         []byte
-	MinTimestamp  uint64
+	// Operations end with the field hold, if that is set.
+	Operations   []kv.Operation
+	Token        []byte
+	MinTimestamp uint64
 }
 
 // Decode replaces r, and reuses r.Operations. An error wraps kv.ErrInvalid. An invalid operation
@@ -31,6 +33,7 @@ type CommitRequest struct {
 func (r *CommitRequest) Decode(data []byte) (err error) {
 	*r = CommitRequest{Operations: r.Operations[:0]}
 	operationCount, reader := 0, fieldReader{data: data}
+	var hold holdFields
 	for reader.readField() {
 		switch reader.tag {
 		case tagTransactionID:
@@ -43,9 +46,19 @@ func (r *CommitRequest) Decode(data []byte) (err error) {
 			r.Token = reader.content
 		case tagCommitMinTimestamp:
 			r.MinTimestamp = reader.integer
+		case tagCommitHold:
+			reader.err = hold.mergeHold(reader.content)
 		}
 	}
-	return cmp.Or(reader.err, checkCount(operationCount, "operations"), err)
+	if err = cmp.Or(reader.err, checkCount(operationCount, "operations"), err); err != nil || !hold.isSet {
+		return err
+	}
+	operation, err := hold.buildHold()
+	if err != nil {
+		return fmt.Errorf("%w: %w", kv.ErrInvalid, err)
+	}
+	r.Operations = append(r.Operations, operation)
+	return nil
 }
 
 func (r *CommitRequest) addOperation(data []byte) error {

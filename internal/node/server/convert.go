@@ -48,6 +48,23 @@ func fillOutcome(message *puckettv1.Outcome, outcome *kv.Outcome, retryToken []b
 	if !outcome.Status.IsFinal() {
 		message.RetryToken = retryToken
 	}
+	if hold := outcome.Hold; hold != nil {
+		message.HoldState, message.Hold = new(puckettv1.Hold_State(hold.State)), encodeHoldDetails(hold)
+	}
+}
+
+func encodeHoldDetails(hold *kv.HoldStatus) *puckettv1.HoldDetails {
+	if hold.Deadline.IsZero() {
+		return nil
+	}
+	details := &puckettv1.HoldDetails{Deadline: timestamppb.New(hold.Deadline)}
+	if hold.State == kv.HoldExpired {
+		details.ExpiryTime = timestamppb.New(hold.ExpiryTime)
+	}
+	for _, failed := range hold.FailedReversals {
+		details.FailedReversals = append(details.FailedReversals, &puckettv1.FailedReversal{Key: failed.Key, Delta: failed.Delta, Reason: puckettv1.FailureReason(failed.Reason)})
+	}
+	return details
 }
 
 func encodeRetryDelay(retryDelay time.Duration) *durationpb.Duration {

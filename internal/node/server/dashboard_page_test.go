@@ -82,9 +82,9 @@ func waitForRefresh(page browsertest.Page) {
 func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 	page := browsertest.NewPage(t, browsertest.PhoneWidth)
 	node := startMockNode(t)
-	for reason := kv.FailureBelowMinimum; reason <= kv.FailureNotCounter; reason++ {
+	for reason := kv.FailureBelowMinimum; reason <= kv.FailureHoldExpired; reason++ {
 		page.OpenURL(fmt.Sprintf("%s/?transaction_id=%d", node.url, reason))
-		page.WaitForText("output", `nothing was charged: row "seats" [a-z]+ [a-z, ]+\.$`)
+		page.WaitForText("output", `nothing was charged: (row|hold) "seats" [a-z]+ [a-z, ]+\.$`)
 	}
 	page.WaitForText("#health", "^1 shard partitioned, 1 shard failing, 46 shards degraded$")
 	page.WaitUntil(`document.querySelector("output").getBoundingClientRect().bottom < innerHeight`)

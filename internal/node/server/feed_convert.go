@@ -2,7 +2,10 @@ package server
 
 import (
 	"math"
+	"time"
 	"unicode/utf8"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/kv"
@@ -51,6 +54,14 @@ func encodeOperation(operation *kv.Operation) *puckettv1.Operation {
 		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Absent{Absent: true}}}
 	case kv.OperationCheckVersion:
 		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Version{Version: encodeVersion(operation.Version)}}}
+	case kv.OperationHold:
+		message.Kind = &puckettv1.Operation_Hold{Hold: &puckettv1.Hold{Timeout: durationpb.New(time.Duration(operation.Number))}}
+	case kv.OperationConfirmHold:
+		message.Kind = &puckettv1.Operation_ConfirmHold{ConfirmHold: &puckettv1.HoldEnd{TransactionId: key}}
+	case kv.OperationReleaseHold:
+		message.Kind = &puckettv1.Operation_ReleaseHold{ReleaseHold: &puckettv1.HoldEnd{TransactionId: key}}
+	case kv.OperationExpireHold:
+		message.Kind = &puckettv1.Operation_ExpireHold{ExpireHold: &puckettv1.HoldEnd{TransactionId: key}}
 	}
 	return message
 }

@@ -36,7 +36,7 @@ func appendJSONOperation(text []byte, operation *kv.Operation) []byte {
 	switch kind := operation.Kind; {
 	case kind == kv.OperationPut:
 		return fmt.Appendf(text, `{"put":{"key":%s,"binary_value":"%s"}}`, key, base64.StdEncoding.EncodeToString(operation.Value))
-	case kind == kv.OperationSetBounds, operation.KeepsMin, operation.KeepsMax:
+	case kind == kv.OperationSetBounds, kind.IsHoldKind(), operation.KeepsMin, operation.KeepsMax:
 		// These are rare, so the slower encoder suffices. It fails only for a key that is not UTF-8.
 		var message puckettv1.Operation
 		_ = proto.Unmarshal(apiwire.AppendOperation(nil, operation), &message)

@@ -213,7 +213,7 @@ func (a *access) setTransaction(s step, key string, before, after *history.Row) 
 		if !isValidFailure(&s.Outcome.Failure, s.request) || s.Outcome.Failure.Key != key {
 			return true
 		}
-		operations = operations[:s.Outcome.Failure.OperationIndex+1]
+		operations = operations[:findFailedOperation(&s.Outcome.Failure, s.request)+1]
 	}
 	isRead := slices.ContainsFunc(s.request.Reads, func(read history.Entry) bool { return read.Key == key })
 	summary := summarizeOperations(operations, key)

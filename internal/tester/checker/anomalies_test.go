@@ -349,7 +349,7 @@ func getViolatedProperties(result *Result) []Property {
 
 func TestEveryAnomalyIsReported(t *testing.T) {
 	isCovered := [propertyCount]bool{PropertyNodeSurvival: true}
-	for _, c := range slices.Concat(serializabilityAnomalies, stateAnomalies, outcomeAnomalies) {
+	for _, c := range slices.Concat(serializabilityAnomalies, stateAnomalies, holdAnomalies, outcomeAnomalies) {
 		t.Run(c.name, func(t *testing.T) {
 			b := newBuilder()
 			c.build(b)

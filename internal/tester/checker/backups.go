@@ -64,6 +64,9 @@ func (c *cut) excludeAnswer(completion callTime) {
 // worker's cuts. The outcome row of a rejection is written after its timestamp, so a backup at a
 // later timestamp may lack it.
 func (t *transactionCalls) checkBackupOutcomes(outcomeRows []history.Record) {
+	if _, isExpiry := kv.ParseExpiryID(t.calls[0].TransactionID); isExpiry {
+		return
+	}
 	for _, b := range t.partialBackups {
 		if t.checkedCounts[PropertyBackups]++; b.Snapshot != nil {
 			t.checkSnapshotMembership(&b)

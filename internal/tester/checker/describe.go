@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -96,7 +97,7 @@ func describeAnswer(call *history.Record) string {
 }
 
 func describeOperation(operation history.Operation) string {
-	text := fmt.Sprintf("%v %s", operation.Kind, operation.Key)
+	text := fmt.Sprintf("%v %s", operation.Kind, keyspace.DescribeKey(operation.Key))
 	switch {
 	case operation.Kind == kv.OperationPut:
 		return text + " " + describeValue(operation.Value)

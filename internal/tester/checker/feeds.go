@@ -68,7 +68,7 @@ func (t *transactionCalls) checkDelivery(feed *history.Feed, request *history.Re
 		problem = "is between more than one pair of checkpoints of"
 	case delivered.Timestamp != t.final.Outcome.Timestamp:
 		problem = fmt.Sprintf("has timestamp %d in", delivered.Timestamp)
-	case !slices.Equal(delivered.Requests[0].Operations, request.Operations):
+	case !slices.EqualFunc(delivered.Requests[0].Operations, request.Operations, isDeliveryOf):
 		problem = fmt.Sprintf("has the operations %s in", describeList(delivered.Requests[0].Operations, describeOperation))
 	case delivered.Timestamp < delivered.Delivery.MinTimestamp || delivered.Timestamp > delivered.Delivery.Checkpoint:
 		problem = fmt.Sprintf("is out of order, among the timestamps %d to %d of", delivered.Delivery.MinTimestamp, delivered.Delivery.Checkpoint)
@@ -78,4 +78,10 @@ func (t *transactionCalls) checkDelivery(feed *history.Feed, request *history.Re
 	if problem != "" {
 		t.reportCalls(PropertyFeeds, fmt.Sprintf("%s feed %q", problem, feed.Name))
 	}
+}
+
+// isDeliveryOf allows for a feed, in which a reversal is ordinary additions.
+func isDeliveryOf(delivered, requested history.Operation) bool {
+	requested.IsReversal = false
+	return delivered == requested
 }

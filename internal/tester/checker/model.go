@@ -59,6 +59,8 @@ func (s step) applyToKey(key string, item int, row *history.Row) *discrepancy {
 		return nil
 	case kv.FailureBelowMinimum, kv.FailureAboveMaximum:
 		return exceededBound
+	case kv.FailureHoldNotFound, kv.FailureHoldConfirmed, kv.FailureHoldReleased, kv.FailureHoldExpired:
+		return repeatedHoldEnd
 	default:
 		return ignoredGuard
 	}
@@ -68,22 +70,22 @@ func (s step) applyToKey(key string, item int, row *history.Row) *discrepancy {
 // on its key fails: escrow can prove a failure without knowing which of them is the first.
 func (s step) checkRejection(key string, row history.Row) *discrepancy {
 	failure := &s.Outcome.Failure
-	if !isValidFailure(failure, s.request) || failure.Key != key {
+	failedIndex := findFailedOperation(failure, s.request)
+	if failedIndex < 0 || failure.Key != key {
 		return nil
 	}
-	index, reason := applyOperations(&row, key, s.request.Operations[:failure.OperationIndex+1], s.Outcome.Timestamp, false)
+	index, reason := applyOperations(&row, key, s.request.Operations[:failedIndex+1], s.Outcome.Timestamp, false)
 	switch {
 	case reason == kv.FailureNone:
 		return falseRejection
-	case index == failure.OperationIndex && reason != failure.Reason:
+	case index == failedIndex && reason != failure.Reason:
 		return wrongRejection
 	}
 	return nil
 }
 
 func isValidFailure(failure *kv.Failure, request *history.Request) bool {
-	index := failure.OperationIndex
-	return index >= 0 && index < len(request.Operations) && request.Operations[index].Key == failure.Key
+	return findFailedOperation(failure, request) >= 0
 }
 
 // applyOperations executes those operations that name key, up to the first that fails. isCommitted
@@ -114,6 +116,8 @@ func applyOperations(row *history.Row, key string, operations []history.Operatio
 func applyOperation(row *history.Row, operation *history.Operation, timestamp uint64) kv.FailureReason {
 	exists, created := row.Kind != kv.RowAbsent, kv.Version{Timestamp: timestamp}
 	switch kind := operation.Kind; {
+	case kind.IsHoldKind():
+		return applyHoldOperation(row, kind, created)
 	case kind == kv.OperationPut:
 		*row = history.Row{Kind: kv.RowBytes, Value: operation.Value, Version: created}
 	case kind == kv.OperationDelete:

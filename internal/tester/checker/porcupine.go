@@ -66,7 +66,8 @@ func (w *worker) runCrossCheck() {
 		for index, key := range slices.Sorted(maps.Keys(s.keyIndexes)) {
 			s.keyIndexes[key] = index
 			s.initialState = append(s.initialState, w.getInitialRow(initialRows, key))
-			if w.metadata.HasFinalState {
+			// A hold that a client ended needs no final row.
+			if _, isListed := finalRows[key]; w.metadata.HasFinalState && (isListed || !history.IsHoldKey(key)) {
 				s.operations = append(s.operations, &searchOperation{items: []searchItem{{key: key}}, finalRow: new(finalRows[key])})
 			}
 		}

@@ -20,6 +20,7 @@ const (
 	PropertyAtomicity
 	PropertyCounterBounds
 	PropertyConservation
+	PropertyHolds
 	PropertyRefusals
 	PropertyFinalOutcomes
 	PropertyResolution
@@ -46,6 +47,7 @@ var propertyDefinitions = [propertyCount]struct {
 	PropertyAtomicity:        {"atomicity", 2, "The final state holds each commit whole, and nothing else"},
 	PropertyCounterBounds:    {"counter_bounds", 2, "No commit takes a counter outside its bounds"},
 	PropertyConservation:     {"conservation", 2, "Seats and money are neither created nor lost"},
+	PropertyHolds:            {"holds", 2, "Exactly one of confirmation, release and expiry ends each hold"},
 	PropertyRefusals:         {"refusals", 3, "A refused request has no effect"},
 	PropertyFinalOutcomes:    {"final_outcomes", 3, "A final outcome never changes"},
 	PropertyResolution:       {"resolution", 3, "An unknown outcome resolves within 10 s of healing"},

@@ -45,7 +45,7 @@ func (c *check) loadScanPages() {
 
 func (p *scanPage) coversKey(key string) bool {
 	isBeforeEnd := !p.HasMore || len(p.Entries) > 0 && key <= p.Entries[len(p.Entries)-1].Key
-	return isBeforeEnd && key > p.StartAfter && strings.HasPrefix(key, p.Prefix)
+	return isBeforeEnd && key > p.StartAfter && strings.HasPrefix(key, p.Prefix) && !history.IsHoldKey(key)
 }
 
 // checkScans compares the replayed key with every page that covers it.

@@ -23,7 +23,7 @@ func (w *worker) loadRow(record *history.Record) {
 			w.loadSnapshotRow(index, row)
 		}
 	case history.KindFinalRow:
-		if !w.metadata.HasFinalState || !w.loadSnapshotRow(len(w.backups), row) {
+		if !w.metadata.HasFinalState || !w.loadSnapshotRow(len(w.backups), row) || history.IsHoldKey(r.key) {
 			return
 		}
 		w.finalRowCount++
@@ -67,10 +67,14 @@ func (w *worker) compareNextSnapshot(events []event) {
 	r := &w.replay
 	index, observed := r.nextSnapshot, r.snapshotRows[r.nextSnapshot]
 	r.nextSnapshot++
+	if index == len(w.backups) && history.IsHoldKey(r.key) {
+		w.checkHoldEnd(observed)
+		return
+	}
 	found := wrongBackupRow
 	if index == len(w.backups) {
 		found = wrongFinalRow
-	} else if snapshot := w.backups[index].Snapshot; snapshot != nil && snapshot.OmitsRows {
+	} else if snapshot := w.backups[index].Snapshot; snapshot != nil && (snapshot.OmitsRows || history.IsHoldKey(r.key)) {
 		return
 	}
 	w.checkedCounts[found.property]++

@@ -91,8 +91,12 @@ func (s step) visitItems(visit emitter) {
 	for item := range s.request.Reads {
 		visit(s.request.Reads[item].Key, s.Outcome.Timestamp, item)
 	}
+	failedIndex := -1
+	if s.Outcome.Status != kv.StatusCommitted {
+		failedIndex = findFailedOperation(&s.Outcome.Failure, s.request)
+	}
 	for index := range s.request.Operations {
-		if s.Outcome.Status == kv.StatusCommitted || index == s.Outcome.Failure.OperationIndex {
+		if s.Outcome.Status == kv.StatusCommitted || index == failedIndex {
 			visit(s.request.Operations[index].Key, s.Outcome.Timestamp, len(s.request.Reads)+index)
 		}
 	}

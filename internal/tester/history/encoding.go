@@ -18,7 +18,8 @@ const (
 	createFlag     = 0x80
 	keepsMinFlag   = 0x40
 	keepsMaxFlag   = 0x20
-	operationFlags = createFlag | keepsMinFlag | keepsMaxFlag
+	reversalFlag   = 0x10
+	operationFlags = createFlag | keepsMinFlag | keepsMaxFlag | reversalFlag
 )
 
 // resizeUncleared returns length elements with unspecified contents, reusing those of elements.
@@ -87,6 +88,9 @@ func appendAnswer(buffer []byte, transactionID string, outcome *kv.Outcome, isMi
 		return buffer
 	}
 	buffer = codec.AppendInt(append(buffer, byte(outcome.Failure.Reason)), int64(outcome.Failure.OperationIndex))
+	if outcome.Failure.Reason.IsHoldReason() {
+		return codec.AppendBytes(buffer, GetHoldKey(outcome.Failure.Key))
+	}
 	return codec.AppendBytes(buffer, outcome.Failure.Key)
 }
 
@@ -106,17 +110,13 @@ func (record *Record) readAnswer(r *codec.Reader) {
 }
 
 // appendAttempt stores the hash relative to that of a final answer, so that it usually takes one byte.
-func appendAttempt(buffer []byte, attempt *Attempt, answer *kv.Outcome) []byte {
+func (r *Recorder) appendAttempt(buffer []byte, transactionID string, attempt *Attempt, answer *kv.Outcome) []byte {
 	hash := attempt.Hash
 	if answer.Status.IsFinal() {
 		hash ^= answer.RequestHash
 	}
 	buffer = appendEntries(codec.AppendUint(buffer, hash), attempt.Reads)
-	buffer = codec.AppendCount(buffer, len(attempt.Operations))
-	for index := range attempt.Operations {
-		buffer = appendOperation(buffer, &attempt.Operations[index])
-	}
-	return buffer
+	return r.appendOperations(buffer, transactionID, attempt.Operations)
 }
 
 func (record *Record) readTransaction(r *codec.Reader) {
@@ -137,8 +137,8 @@ func (record *Record) readTransaction(r *codec.Reader) {
 	}
 }
 
-func appendOperation(buffer []byte, operation *kv.Operation) []byte {
-	tag, create := byte(operation.Kind), operation.Kind == kv.OperationAdd && operation.Create
+func appendOperation(buffer []byte, operation *kv.Operation, flags byte) []byte {
+	tag, create := byte(operation.Kind)|flags, operation.Kind == kv.OperationAdd && operation.Create
 	if create {
 		tag |= createFlag
 	}
@@ -157,7 +157,7 @@ func appendOperation(buffer []byte, operation *kv.Operation) []byte {
 		return format.AppendLimits(codec.AppendInt(buffer, operation.Number), operation.Min, operation.Max)
 	case operation.Kind == kv.OperationSetBounds:
 		return format.AppendLimits(buffer, operation.Min, operation.Max)
-	case operation.Kind == kv.OperationAdd:
+	case operation.Kind == kv.OperationAdd || operation.Kind == kv.OperationHold:
 		return codec.AppendInt(buffer, operation.Number)
 	case operation.Kind == kv.OperationCheckVersion:
 		return format.AppendVersion(buffer, operation.Version)
@@ -169,7 +169,7 @@ func readOperation(r *codec.Reader, operation *Operation) {
 	tag := r.ReadUint8()
 	*operation = Operation{
 		Kind: kv.OperationKind(tag &^ operationFlags), Key: r.ReadString(),
-		Create: tag&createFlag != 0, KeepsMin: tag&keepsMinFlag != 0, KeepsMax: tag&keepsMaxFlag != 0,
+		Create: tag&createFlag != 0, KeepsMin: tag&keepsMinFlag != 0, KeepsMax: tag&keepsMaxFlag != 0, IsReversal: tag&reversalFlag != 0,
 	}
 	switch {
 	case operation.Kind == kv.OperationPut:
@@ -179,7 +179,7 @@ func readOperation(r *codec.Reader, operation *Operation) {
 		operation.Min, operation.Max = format.ReadLimits(r)
 	case operation.Kind == kv.OperationSetBounds:
 		operation.Min, operation.Max = format.ReadLimits(r)
-	case operation.Kind == kv.OperationAdd:
+	case operation.Kind == kv.OperationAdd || operation.Kind == kv.OperationHold:
 		operation.Number = r.ReadInt()
 	case operation.Kind == kv.OperationCheckVersion:
 		operation.Version = format.ReadVersion(r)

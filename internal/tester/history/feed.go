@@ -43,7 +43,9 @@ func (r *Recorder) RecordFeedBatch(name string, previousCheckpoint uint64, batch
 		buffer := codec.AppendBytes(codec.AppendBytes(r.beginRecord(KindFeedTransaction), name), transaction.TransactionID)
 		buffer = codec.AppendUint(buffer, transaction.Timestamp)
 		buffer = codec.AppendInt(codec.AppendInt(buffer, int64(transaction.Timestamp-minTimestamp)), int64(batch.Timestamp-transaction.Timestamp))
-		r.storeRecord(codec.AppendList(buffer, transaction.Operations, appendOperation))
+		r.storeRecord(codec.AppendList(buffer, transaction.Operations, func(buffer []byte, operation *kv.Operation) []byte {
+			return appendRequestedOperation(buffer, transaction.TransactionID, operation)
+		}))
 		minTimestamp = max(minTimestamp, transaction.Timestamp)
 	}
 }

@@ -85,10 +85,12 @@ type Operation struct {
 	Kind               kv.OperationKind
 	Create             bool
 	KeepsMin, KeepsMax bool
-	Key                string
-	Value              Value
-	Number, Min, Max   int64
-	Version            kv.Version
+	// IsReversal marks an addition that the preceding release_hold implies.
+	IsReversal       bool
+	Key              string
+	Value            Value
+	Number, Min, Max int64
+	Version          kv.Version
 }
 
 // Request is the content of a Commit call, or of one Attempt.

@@ -92,6 +92,9 @@ type Scan struct {
 // Recorder appends records to a History. It is not safe for concurrent use. Its methods copy their
 // arguments, and allocate only when a chunk is full.
 type Recorder struct {
+	// GetHoldOperations returns the request of a hold that a recorded call releases or finds expired.
+	GetHoldOperations func(holdID string) []kv.Operation
+
 	history     *History
 	current     *chunk
 	buffer      []byte
@@ -119,7 +122,7 @@ func (r *Recorder) RecordCommit(call *Commit) {
 	}
 	buffer := appendAnswer(r.beginCall(KindCommit, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
 	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), 1)
-	r.storeRecord(appendAttempt(buffer, &attempt, &call.Outcome))
+	r.storeRecord(r.appendAttempt(buffer, call.TransactionID, &attempt, &call.Outcome))
 }
 
 // RecordTransact records a call of Transact.
@@ -127,7 +130,7 @@ func (r *Recorder) RecordTransact(call *Transact) {
 	buffer := appendAnswer(r.beginCall(KindTransact, call.Interval), call.TransactionID, &call.Outcome, call.IsMismatch)
 	buffer = codec.AppendCount(appendAssets(buffer, call.Inflow), len(call.Attempts))
 	for index := range call.Attempts {
-		buffer = appendAttempt(buffer, &call.Attempts[index], &call.Outcome)
+		buffer = r.appendAttempt(buffer, call.TransactionID, &call.Attempts[index], &call.Outcome)
 	}
 	r.storeRecord(buffer)
 }
@@ -198,6 +201,11 @@ func (r *Recorder) RecordStoredBackupRow(timestamp uint64, stored wire.StoredRow
 		return err
 	}
 	row, err := format.DecodeRow(stored.Value)
+	if err == nil && IsHoldKey(stored.Key) {
+		var hold *kv.HoldStatus
+		hold, err = format.DecodeHoldRow(stored.Key, &row)
+		stored.Key, row = GetHoldKey(keyspace.GetHoldID(stored.Key)), newHoldRow(hold.State, row.Version.Timestamp)
+	}
 	r.RecordBackupRow(timestamp, stored.Key, row)
 	return err
 }

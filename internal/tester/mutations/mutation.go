@@ -23,4 +23,4 @@ type mutation struct {
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, snapshotMutations, blockMutations, sessionMutations, feedMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, snapshotMutations, blockMutations, holdMutations, sessionMutations, feedMutations)

@@ -56,6 +56,8 @@ type Report struct {
 	MaxBackupLagMS float64 `json:"max_backup_lag_ms,omitempty"`
 
 	Streams map[string]*Stream `json:"streams"`
+	// Holds is absent without a checkout stream.
+	Holds *Holds `json:"holds,omitempty"`
 	// Costs is absent if nothing committed, or if a node restarted while the streams ran.
 	Costs *Costs `json:"costs,omitempty"`
 	// MaxGeneratorLagMS is the longest time from a scheduled arrival to its submission. It is part

@@ -109,6 +109,9 @@ func (r *Report) getFigures() [][]string {
 // getDetails returns the label and value of the secondary figures.
 func (r *Report) getDetails() [][]string {
 	rows := r.Costs.getFigures()
+	if r.Holds != nil {
+		rows = append(rows, []string{"Holds", r.Holds.String()})
+	}
 	for _, name := range r.getStreamNames() {
 		if refusals := r.Streams[name].Refusals; len(refusals) > 0 {
 			rows = append(rows, []string{"Refusals of " + name, formatRefusals(refusals)})

@@ -19,6 +19,10 @@ const resolveInterval = 200 * time.Millisecond
 
 // processAnswer records an answered call, and frees it or schedules its resolution.
 func (w *worker) processAnswer(c *call) error {
+	if c.role == roleHoldLookup {
+		w.processHoldLookup(c)
+		return nil
+	}
 	_, isMismatch := errors.AsType[*client.MismatchError](c.err)
 	if c.err != nil && !isMismatch {
 		return fmt.Errorf("stream %s: %w", c.request.Stream.Name, c.err)
@@ -41,12 +45,15 @@ func (w *worker) processAnswer(c *call) error {
 	if c.role == roleScheduled {
 		w.unansweredCount--
 		// A repeated refund would draw another order.
-		mayRetry := c.outcome.RetryAfter > 0 && c.outcome.Status == kv.StatusRefused && c.request.Stream.Kind != workload.KindRefund
+		mayRetry := c.outcome.RetryAfter > 0 && c.outcome.Status == kv.StatusRefused && c.request.Stream.Kind != workload.KindRefund && !c.request.IsHoldEnd()
 		if !mayRetry || !w.scheduleRetry(c.request.Number, c.dueTime, c.interval.Completed+c.outcome.RetryAfter) {
 			w.statistics.addAnswer(c, w.shards, w.timeline.IsReachable(w.shards, c.dueTime, c.interval.Completed))
+			if c.request.Stream.Kind == workload.KindCheckout {
+				w.continueCheckout(c)
+			}
 		}
 	}
-	isNewOrder := c.outcome.Status == kv.StatusCommitted && c.request.Stream.Kind == workload.KindPurchase && c.role != roleDuplicate
+	isNewOrder := c.outcome.Status == kv.StatusCommitted && c.request.CreatesOrder() && c.role != roleDuplicate
 	if isNewOrder && w.orders != nil {
 		w.orders.addPurchase(c.request.Number)
 	}
@@ -90,7 +97,14 @@ func (w *worker) recordTransaction(c *call, isMismatch bool) {
 	transactionID, operations := w.builder.BuildTransaction(&c.request)
 	w.addShard(w.plan.Keyspace.GetTransactionShard(transactionID))
 	for index := range operations {
-		w.addShard(w.plan.Keyspace.GetShard(operations[index].Key))
+		if operations[index].Kind != kv.OperationHold {
+			w.addShard(w.plan.Keyspace.GetShard(operations[index].Key))
+		}
+	}
+	if w.recordedRequest = &c.request; c.request.IsHoldEnd() && !c.request.CreatesOrder() {
+		for _, operation := range w.holdBuilder.BuildHold(&c.request)[:len(c.request.Legs)] {
+			w.addShard(w.plan.Keyspace.GetShard(operation.Key))
+		}
 	}
 	for _, step := range c.request.ListSteps {
 		w.addShard(w.plan.Keyspace.GetShard(step.Key))

@@ -25,6 +25,8 @@ const (
 	roleDuplicate
 	// roleResolution is ResolveOutcome for a transaction whose outcome was unknown.
 	roleResolution
+	// roleHoldLookup is GetOutcome for a hold that no answer has shown to be ended.
+	roleHoldLookup
 )
 
 // call is one SDK call. It holds the request in numbers; its keys and operations are built once for
@@ -37,6 +39,8 @@ type call struct {
 	// dueTime is the scheduled time of the submission, and delayNumber orders equal due times.
 	dueTime     time.Duration
 	delayNumber uint64
+	// holdArrival is the scheduled time of the hold, in the later calls of a checkout.
+	holdArrival time.Duration
 
 	interval history.Interval
 	// outcome has StatusCommitted for an answered read.
@@ -62,7 +66,7 @@ func newCall(w *worker) *call {
 func (w *worker) submitCall(c *call) {
 	options := client.CallOptions{Timeout: w.plan.Clients.Timeout}
 	c.interval.Invoked = w.clock.getElapsed()
-	if c.role != roleResolution {
+	if c.role < roleResolution {
 		// The timeout runs from the scheduled arrival. A negative one has expired, and 0 is the default.
 		options.Timeout = cmp.Or(c.dueTime+options.Timeout-c.interval.Invoked, -1)
 	}
@@ -71,6 +75,9 @@ func (w *worker) submitCall(c *call) {
 	case c.role == roleResolution:
 		options.Timeout = max(options.Timeout, minResolveTimeout)
 		w.client.ResolveOutcomeAsync(options, request.ID.String(), c.onOutcome)
+	case c.role == roleHoldLookup:
+		options.Timeout = max(options.Timeout, minResolveTimeout)
+		w.client.GetOutcomeAsync(options, request.ID.String(), c.onOutcome)
 	case request.Stream.Kind == workload.KindAvailability:
 		if c.onBounds == nil {
 			c.onBounds = c.handleBounds

@@ -108,7 +108,11 @@ func (r *run) newKeyFilter() func(key string) bool {
 		if number == 0 {
 			return !strings.HasPrefix(key, controlPrefix)
 		}
-		if tag, found := keyspace.GetTag(key); found {
+		tag, found := keyspace.GetTag(key)
+		if history.IsHoldKey(key) {
+			tag, found = keyspace.GetHoldID(key), true
+		}
+		if found {
 			id, isID := workload.ParseTransactionID(tag)
 			return isID && id.GetRun() == number
 		}

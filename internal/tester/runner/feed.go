@@ -142,7 +142,8 @@ func (c *feedConsumer) readFeed(ctx context.Context, stopsAtPresent bool) error 
 
 // isForeign reports whether the history has no call of transaction. It measures the lag of a probe.
 func (f *feedRun) isForeign(transaction kv.FeedTransaction) bool {
-	if _, isStreamID := workload.ParseTransactionID(transaction.TransactionID); isStreamID {
+	clientID, _ := kv.ParseExpiryID(transaction.TransactionID)
+	if _, isStreamID := workload.ParseTransactionID(clientID); isStreamID {
 		return false
 	}
 	if invoked, err := time.ParseDuration(strings.TrimPrefix(transaction.TransactionID, f.name)); err == nil {

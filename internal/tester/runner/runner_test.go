@@ -85,6 +85,7 @@ streams:
   - {name: read_then_delta, kind: purchase, mode: read_then_delta, duration: 2s, count: 20}
   - {name: single, kind: purchase, mode: read_modify_write, duration: 2s, count: 20, shards: 1}
   - {name: group, kind: purchase, duration: 2s, count: 20, shards: 6}
+  - {name: checkout, kind: checkout, duration: 2s, count: 200, hold_timeout: 1s, payment_delay: 1200ms}
   - {name: early_refund, kind: refund, count: 5}
   - {name: refund, kind: refund, start: 1s, duration: 2s, count: 200}
   - {name: top_up, kind: top_up, duration: 2s, count: 100}
@@ -94,10 +95,13 @@ streams:
   - {name: strict_read, kind: strict_read, duration: 2s, count: 20}
   - {name: list_append, kind: list_append, duration: 2s, count: 50, keys: 20}`, options, checker.VerdictPass)
 	checkPropertiesPassed(t, result, checker.PropertyConservation, checker.PropertyListAppend, checker.PropertyTrueRejections,
-		checker.PropertyAtMostOnce, checker.PropertyReplicaAgreement, checker.PropertyLockRelease)
+		checker.PropertyHolds, checker.PropertyAtMostOnce, checker.PropertyReplicaAgreement, checker.PropertyLockRelease)
 	streams := result.Report.Streams
 	if early := streams["early_refund"]; early.Skipped != 5 || early.Offered != 0 {
 		t.Errorf("refunds before any order: %+v, expected all to be skipped", early)
+	}
+	if holds := result.Report.Holds; holds.Expired == 0 || holds.Confirmed+holds.Released+holds.Expired != streams["checkout"].Committed {
+		t.Errorf("holds are %v, expected an end for each of %d", holds, streams["checkout"].Committed)
 	}
 	delete(streams, "early_refund")
 	for name, stream := range streams {

@@ -11,8 +11,10 @@ import (
 
 // statistics are the measurements of one worker, or of several after merge.
 type statistics struct {
-	timeout                time.Duration
+	timeout time.Duration
+	// streams has the statistics of each stream, and then those of each stream's confirmations and releases.
 	streams                []streamStatistics
+	holds                  report.Holds
 	shards                 []shardActivity
 	maxLag, lastAnswerTime time.Duration
 	// commitCount counts committed transactions, without reads.
@@ -43,7 +45,7 @@ type secondStatistics struct {
 func newStatistics(plan *workload.Plan) *statistics {
 	s := &statistics{
 		timeout: plan.Clients.Timeout,
-		streams: make([]streamStatistics, len(plan.Streams)),
+		streams: make([]streamStatistics, 2*len(plan.Streams)),
 		shards:  make([]shardActivity, plan.Keyspace.ShardCount),
 	}
 	return s
@@ -52,6 +54,9 @@ func newStatistics(plan *workload.Plan) *statistics {
 // addAnswer counts the answer to a scheduled request that involves shards.
 func (s *statistics) addAnswer(c *call, shards []keyspace.ShardID, isReachable bool) {
 	stream, status := &s.streams[c.request.Number.GetStreamIndex()], c.outcome.Status
+	if c.request.IsHoldEnd() {
+		stream = &s.streams[len(s.streams)/2+c.request.Number.GetStreamIndex()]
+	}
 	// Latency counts from the scheduled arrival, so a generator that falls behind hides no delay.
 	latency := stream.addOutcome(c.dueTime, c.interval.Completed, &c.outcome, s.timeout, isReachable)
 	s.lastAnswerTime = max(s.lastAnswerTime, c.interval.Completed)
@@ -142,6 +147,7 @@ func (s *streamStatistics) getSecond(second int) *secondStatistics {
 
 func (s *statistics) mergeStatistics(other *statistics) {
 	s.maxLag, s.lastAnswerTime = max(s.maxLag, other.maxLag), max(s.lastAnswerTime, other.lastAnswerTime)
+	s.holds.Add(other.holds)
 	for index := range s.streams {
 		s.streams[index].mergeStatistics(&other.streams[index])
 	}
@@ -227,6 +233,10 @@ func (r *run) reportStatistics(workers []*worker) {
 	for index := range r.plan.Streams {
 		stream := &r.plan.Streams[index]
 		r.report.Streams[stream.Name] = total.streams[index].buildStreamReport(stream)
+		if stream.Kind == workload.KindCheckout {
+			r.report.Streams[stream.Name+holdEndSuffix] = total.streams[len(r.plan.Streams)+index].buildStreamReport(stream)
+			r.report.Holds = &total.holds
+		}
 	}
 	r.report.MaxGeneratorLagMS = report.ToMilliseconds(total.maxLag)
 	longest := findLongestStall(total.shards, total.lastAnswerTime, r.nemesis.Timeline.IsReachable)

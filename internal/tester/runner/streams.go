@@ -63,6 +63,7 @@ type load struct {
 	requestPriority func()
 	// commitsThroughSDK is true if committer is client.
 	commitsThroughSDK bool
+	hasExactClocks    bool
 	// answered is done once every scheduled request has its answer.
 	answered sync.WaitGroup
 	// isAbandoned makes the workers stop resolving unknown outcomes.
@@ -84,7 +85,7 @@ func computePeakRate(plan *workload.Plan, generatorCount int) (peakRate float64)
 		var rate float64
 		for _, stream := range plan.Streams {
 			if stream.Start <= started.Start && started.Start <= stream.GetEnd() {
-				rate += stream.Rate + float64(stream.Count)/max(stream.Duration, burstDuration).Seconds()
+				rate += (stream.Rate + float64(stream.Count)/max(stream.Duration, burstDuration).Seconds()) * stream.GetCallsPerRequest()
 			}
 		}
 		peakRate = max(peakRate, rate)
@@ -106,7 +107,7 @@ func (r *run) runStreams(ctx context.Context) (err error) {
 	r.connectToLeaders(ctx)
 	shared := &load{
 		plan: r.plan, number: r.rendezvous.number, client: r.client, committer: r.client, boundsReader: r.client, gateways: gateways, clock: &r.clock,
-		timeline: r.nemesis.Timeline, commitsThroughSDK: r.Protocol == "", orders: newOrderPool(r.plan.Workload),
+		timeline: r.nemesis.Timeline, commitsThroughSDK: r.Protocol == "", orders: newOrderPool(r.plan.Workload), hasExactClocks: r.hasExactClocks(),
 	}
 	if r.ClusterFile == "" {
 		shared.requestPriority = sync.OnceFunc(func() {
@@ -180,7 +181,7 @@ func (r *run) runWorkers(ctx context.Context, shared *load, workers []*worker) e
 		if r.HasExternalFaults && r.Generator.Index == 0 {
 			r.history.AddFault(history.Fault{Kind: history.ExternalFaultKind, Target: "unknown", End: r.clock.getElapsed()})
 		}
-		abandonTimer.Reset(r.plan.Clients.DuplicateDelay + r.plan.Clients.Timeout + resolutionTimeout)
+		abandonTimer.Reset(r.plan.Clients.DuplicateDelay + r.plan.Clients.Timeout + getLongestHoldTimeout(r.plan) + resolutionTimeout)
 		return nil
 	})
 	return group.Wait()

@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -56,6 +56,13 @@ type worker struct {
 	resolvingCount  int
 	shards          []keyspace.ShardID
 
+	// unendedHolds wait for a lookup, and lookupCount counts the calls of roleHoldLookup.
+	unendedHolds deque.Deque[unendedHold]
+	lookupCount  int
+	// recordedRequest is that of the call which the recorder receives. holdBuilder builds its hold.
+	recordedRequest *workload.Request
+	holdBuilder     *workload.Builder
+
 	completionMutex sync.Mutex
 	completions     []*call
 	// spareCompletions is the slice that completions is exchanged with.
@@ -65,16 +72,18 @@ type worker struct {
 func newWorker(shared *load, partition workload.Partition, recorder *history.Recorder) *worker {
 	const treeDegree = 16
 	w := &worker{
-		load:       shared,
-		generator:  shared.plan.NewGenerator(shared.number),
-		builder:    shared.plan.NewBuilder(),
-		recorder:   recorder,
-		random:     shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
-		statistics: newStatistics(shared.plan),
+		load:        shared,
+		generator:   shared.plan.NewGenerator(shared.number),
+		builder:     shared.plan.NewBuilder(),
+		holdBuilder: shared.plan.NewBuilder(),
+		recorder:    recorder,
+		random:      shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
+		statistics:  newStatistics(shared.plan),
 		delayedCalls: btree.NewG(treeDegree, func(a, b *call) bool {
 			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.delayNumber < b.delayNumber
 		}),
 	}
+	recorder.GetHoldOperations = func(string) []kv.Operation { return w.holdBuilder.BuildHold(w.recordedRequest) }
 	for index := range shared.plan.Streams {
 		w.arrivals = append(w.arrivals, shared.plan.NewArrivals(index, partition))
 	}
@@ -104,8 +113,9 @@ func (w *worker) runLoop(ctx context.Context) error {
 		nextArrival = min(nextArrival, nextRetry)
 		nextDelayed := w.submitDelayedCalls(now)
 		if nextArrival == workload.Never && w.unansweredCount == 0 {
-			if markAnswered(); w.liveCount == 0 {
-				return nil
+			markAnswered()
+			if err := w.submitHoldLookups(now); err != nil || w.liveCount == 0 {
+				return err
 			}
 		}
 		if next := min(nextArrival, nextDelayed, now+idleInterval); next > now {
@@ -151,15 +161,27 @@ func (w *worker) submitRequest(number workload.RequestNumber, arrival, now time.
 			return err
 		}
 	}
-	if request.IsDuplicated && !isRetry {
-		duplicate := w.acquireCall(roleDuplicate, arrival+request.DuplicateDelay)
-		duplicate.request = *request
-		duplicate.request.Legs = slices.Clone(request.Legs)
-		w.delayCall(duplicate)
+	if !isRetry {
+		w.scheduleDuplicate(c)
 	}
 	w.unansweredCount++
 	w.submitCall(c)
 	return nil
+}
+
+func (w *worker) scheduleDuplicate(c *call) {
+	if c.request.IsDuplicated {
+		w.delayCall(w.copyCall(c, roleDuplicate, c.dueTime+c.request.DuplicateDelay))
+	}
+}
+
+// copyCall returns a new call with the request of c.
+func (w *worker) copyCall(c *call, role callRole, dueTime time.Duration) *call {
+	copied := w.acquireCall(role, dueTime)
+	legs := append(copied.request.Legs[:0], c.request.Legs...)
+	copied.request, copied.holdArrival = c.request, c.holdArrival
+	copied.request.Legs = legs
+	return copied
 }
 
 func (w *worker) delayCall(c *call) {

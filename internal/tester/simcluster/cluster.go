@@ -73,6 +73,7 @@ type Cluster struct {
 	rules   []*Rule
 	// arrivalTimes has the arrival time of the last ordered message of each link.
 	arrivalTimes       map[link]time.Duration
+	hasWrongClock      bool
 	lastDelayedArrival time.Duration
 	monitors           []shardMonitor
 	traceDigest        *xxhash.Digest

@@ -14,6 +14,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 )
 
+// WallClockOrigin is the true time since the Unix epoch at which a simulation starts.
+const WallClockOrigin = 24 * time.Hour
+
 // Node is a machine with a disk and a replica process.
 type Node struct {
 	process
@@ -44,6 +47,7 @@ type Node struct {
 	// hasTakenOver is true once the node has completed a handshake since MoveReplica.
 	hasTakenOver bool
 
+	wallClockOffset    time.Duration
 	syncDelay          time.Duration
 	isDiskStalled      bool
 	stalledCompletions []func()
@@ -77,7 +81,10 @@ func (n *Node) Start() {
 	n.clockOrigin = cluster.now - time.Millisecond
 	handler := &nodeHandler{node: n}
 	config := eventloop.Config{
-		Engine:  txn.Config{Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction},
+		Engine: txn.Config{
+			Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction,
+			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
+		},
 		Replica: cluster.config.Options, Pacing: cluster.config.Pacing,
 		Generation: n.generation, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
@@ -95,6 +102,14 @@ func (n *Node) Start() {
 	n.Replica, n.loopHandler = handler.loop.Replica, handler
 	n.startHandler(handler)
 }
+
+// SetWallClockOffset makes the machine's wall clock wrong by offset.
+func (n *Node) SetWallClockOffset(offset time.Duration) {
+	n.wallClockOffset, n.cluster.hasWrongClock = offset, true
+}
+
+// HasWrongClock reports whether any wall clock has been set or any monotonic clock has jumped.
+func (c *Cluster) HasWrongClock() bool { return c.hasWrongClock }
 
 // wrapEngine adds the monitor to the engine, or to its substitute from Config.NewEngine.
 func (n *Node) wrapEngine(engine *txn.Engine) replica.Engine {

@@ -59,7 +59,7 @@ func (s *Scenario) AddClient(clockOffset time.Duration) *Client {
 	client.Client = s.Cluster.AddClient(func(process *simcluster.Client) simcluster.Handler {
 		client.session = session.New(session.Config{
 			ClusterID: clusterID, Keyspace: s.shards, Sender: process, Clock: process.GetClock,
-			WallClockOrigin: (24*time.Hour + clockOffset).Microseconds(), Seed: s.config.Cluster.Seed<<16 + uint64(len(s.clients)),
+			WallClockOrigin: (simcluster.WallClockOrigin + clockOffset).Microseconds(), Seed: s.config.Cluster.Seed<<16 + uint64(len(s.clients)),
 		})
 		return client.session
 	})
@@ -98,7 +98,10 @@ func (c *Client) endCall(call *Call, err error) {
 	call.IsDone, call.Err, call.interval.Completed = true, err, s.takeHistoryTime()
 	c.pending = slices.DeleteFunc(c.pending, func(other *Call) bool { return other == call })
 	if s.config.Cluster.Trace != nil {
-		s.Logf("%v ends %s: error %v, outcome %+v, rows %v, bounds %v", c.Address, call.name, err, call.Outcome, call.Rows, call.Bounds)
+		// The trace must not have the address of the hold.
+		outcome := call.Outcome
+		outcome.Hold = nil
+		s.Logf("%v ends %s: error %v, outcome %+v, hold %+v, rows %v, bounds %v", c.Address, call.name, err, outcome, call.Outcome.Hold, call.Rows, call.Bounds)
 	}
 	call.record()
 	if call.onDone != nil {
@@ -135,6 +138,7 @@ func (c *Call) IsMismatch() bool {
 func (c *Client) Commit(transactionID string, operations ...kv.Operation) *Call {
 	call, options, done := c.beginOutcomeCall("commit", transactionID)
 	inflow := c.Inflow
+	c.scenario.registerHold(transactionID, operations)
 	call.record = func() {
 		c.scenario.recorder.RecordCommit(&history.Commit{
 			Interval: call.interval, TransactionID: transactionID, Operations: operations,
@@ -218,9 +222,10 @@ func (c *Client) queryOutcome(transactionID string, isResolve bool) *Call {
 	}
 	call, options, done := c.beginOutcomeCall(name, transactionID)
 	call.record = func() {
-		c.scenario.recorder.RecordOutcomeQuery(&history.OutcomeQuery{
-			Interval: call.interval, TransactionID: transactionID, IsResolve: isResolve, Outcome: call.Outcome,
-		})
+		record := history.OutcomeQuery{Interval: call.interval, TransactionID: transactionID, IsResolve: isResolve, Outcome: call.Outcome}
+		if c.scenario.recorder.RecordOutcomeQuery(&record); call.Outcome.Hold != nil {
+			c.scenario.recorder.RecordHoldState(&record)
+		}
 	}
 	query(options, transactionID, done)
 	return call

@@ -26,6 +26,7 @@ func (s *Scenario) checkHistory() error {
 		s.AwaitCalls(append([]*Call(nil), client.pending...)...)
 	}
 	s.resolveTransactions()
+	s.awaitHoldEnds()
 	s.finishFeeds()
 	s.AwaitDelayedMessages()
 	// The last of them has arrived, but its receiver may not have processed it.

@@ -29,6 +29,7 @@ type Totals struct {
 	OneRoundCount uint64      `json:"one_round_count"`
 	RecoveryCount uint64      `json:"recovery_count"`
 	Blocks        BlockTotals `json:"blocks"`
+	Holds         HoldTotals  `json:"holds"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -41,6 +42,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.OneRoundCount += other.OneRoundCount
 	t.RecoveryCount += other.RecoveryCount
 	t.Blocks.addTotals(other.Blocks)
+	t.Holds.addTotals(other.Holds)
 }
 
 // Result is the result of one seed.
@@ -82,11 +84,16 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	r := &run{Scenario: NewScenario(config), random: random}
 	r.Logf("%d shards, %+v, %+v", config.Cluster.ShardCount, config.Transaction, config.Cluster.Options)
 	r.workload = newWorkload(r.Scenario, random)
+	// An expiry is an open call until the end of the run, which is too much concurrency for Porcupine.
+	if !config.CrossCheck && seed%3 == 0 {
+		r.enableHolds()
+	}
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
+		r.totals.Holds.addTotals(HoldTotals{c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
 	r.totals.Blocks = r.GetBlockTotals()
 	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()

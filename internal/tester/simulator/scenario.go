@@ -41,6 +41,7 @@ type Scenario struct {
 	// else kv.StatusUnknown if any call ended so.
 	transactionIDs  []string
 	statuses        map[string]kv.Status
+	holds           map[string]requestedHold
 	lastHistoryTime time.Duration
 	nameCount       int
 }
@@ -51,10 +52,12 @@ func NewScenario(config Config) *Scenario {
 	config.Cluster.NameMessage = getMessageName
 	config.Cluster.Transaction = config.Transaction
 	recorded := history.New(config.History)
-	return &Scenario{
+	s := &Scenario{
 		Cluster: simcluster.New(config.Cluster), config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
-		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{},
+		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{}, holds: map[string]requestedHold{},
 	}
+	s.recorder.GetHoldOperations = func(holdID string) []kv.Operation { return s.holds[holdID].operations }
+	return s
 }
 
 // NewKey returns an unused key that starts with prefix and belongs to shard.

@@ -63,6 +63,7 @@ type workload struct {
 	transactions []pastTransaction
 	// reads has the earlier calls that read a mixed key first, as a source of versions.
 	reads      []pastRead
+	holdIDs    []string
 	valueCount int
 }
 

@@ -53,6 +53,9 @@ func (g *Generator) GenerateRequest(number RequestNumber, request *Request) erro
 		*request = Request{Stream: g.stream.Stream, Number: number, Route: noRoute, Legs: request.Legs[:0]}
 		g.usedShards = g.usedShards[:0]
 		if g.drawContent(isHot) && (g.stream.Kind.IsRead() || g.drawID()) {
+			if g.stream.Kind == KindCheckout {
+				g.drawCheckout()
+			}
 			return nil
 		}
 	}
@@ -66,13 +69,16 @@ func (g *Generator) GenerateRequest(number RequestNumber, request *Request) erro
 func (g *Generator) PredictCommitID(number RequestNumber) (TransactionID, bool) {
 	stream := g.plan.streams[number.GetStreamIndex()].Stream
 	request := Request{Stream: stream}
-	return newTransactionID(g.run, number, 0), stream.ShardCount == 0 && !stream.Kind.IsRead() && !request.IsInteractive()
+	return newTransactionID(g.run, number, 0), stream.ShardCount == 0 && stream.Kind != KindCheckout && !stream.Kind.IsRead() && !request.IsInteractive()
 }
 
 // AttachOrder makes refund reverse the purchase with the given number.
 func (g *Generator) AttachOrder(refund *Request, purchase RequestNumber) error {
 	order := Request{Legs: refund.Legs}
 	err := g.GenerateRequest(purchase, &order)
+	if order.Stream.Kind == KindCheckout {
+		order.BeginHoldEnd()
+	}
 	refund.OrderID, refund.Legs, refund.Wallet, refund.Route, refund.Amount = order.ID, order.Legs, order.Wallet, order.Route, order.Amount
 	return err
 }
@@ -81,7 +87,7 @@ func (g *Generator) AttachOrder(refund *Request, purchase RequestNumber) error {
 func (g *Generator) drawContent(isHot bool) bool {
 	request := g.request
 	switch g.stream.Kind {
-	case KindPurchase, KindStrictRead:
+	case KindPurchase, KindCheckout, KindStrictRead:
 		return g.drawLegs(isHot) && g.selectRoute() && g.drawWallet(&request.Wallet)
 	case KindRestock, KindAvailability:
 		return g.drawLegs(isHot)

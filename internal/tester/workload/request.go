@@ -27,6 +27,7 @@ type Request struct {
 	Route                     int64
 	Amount                    int64
 	ListSteps                 []ListStep
+	Checkout                  Checkout
 }
 
 // Leg is a number of seats in one stock row.
@@ -40,17 +41,27 @@ func (r *Request) IsInteractive() bool {
 	return r.Stream.Kind == KindListAppend || r.Stream.Mode != rail.ModeDelta
 }
 
-// GetInflow returns the seats and money that enter the store if the request commits.
+// GetInflow returns the seats and money that enter the store if the request commits. Held seats
+// are in no row, so they leave with the hold and enter with its end.
 func (r *Request) GetInflow() (seatCount, money int64) {
-	if r.Stream.Kind == KindTopUp {
+	switch kind := r.Stream.Kind; {
+	case kind == KindTopUp:
 		return 0, r.Amount
+	case kind == KindRestock, r.IsHoldEnd():
+		return r.CountSeats(), 0
+	case kind == KindCheckout:
+		return -r.CountSeats(), 0
+	default:
+		return 0, 0
 	}
-	if r.Stream.Kind == KindRestock {
-		for _, leg := range r.Legs {
-			seatCount += leg.SeatCount
-		}
+}
+
+// CountSeats returns the seats of all legs.
+func (r *Request) CountSeats() (seatCount int64) {
+	for _, leg := range r.Legs {
+		seatCount += leg.SeatCount
 	}
-	return seatCount, 0
+	return seatCount
 }
 
 // Builder converts requests to keys and operations in reused memory. Each call invalidates the
@@ -74,6 +85,8 @@ func (b *Builder) BuildTransaction(request *Request) (transactionID string, oper
 	switch request.Stream.Kind {
 	case KindPurchase:
 		operations = b.rail.BuildPurchase(transactionID, order, b.layout.OrderBytes)
+	case KindCheckout:
+		operations = b.buildCheckout(request, transactionID)
 	case KindRefund:
 		operations = b.rail.BuildRefund(b.formatID(request.OrderID), order, 0)
 	case KindTopUp:

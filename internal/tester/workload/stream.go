@@ -15,6 +15,7 @@ type StreamKind string
 // The stream kinds.
 const (
 	KindPurchase     StreamKind = "purchase"
+	KindCheckout     StreamKind = "checkout"
 	KindRefund       StreamKind = "refund"
 	KindTopUp        StreamKind = "top_up"
 	KindTransfer     StreamKind = "transfer"
@@ -32,7 +33,7 @@ func (k StreamKind) IsRead() bool {
 
 // hasLegs reports whether requests of this kind name stock rows that the generator draws.
 func (k StreamKind) hasLegs() bool {
-	return k == KindPurchase || k == KindRestock || k.IsRead() && k != KindAudit
+	return k == KindPurchase || k == KindCheckout || k == KindRestock || k.IsRead() && k != KindAudit
 }
 
 // hasMode reports whether Stream.Mode applies to this kind.
@@ -73,6 +74,10 @@ type Stream struct {
 	Amount     Range `yaml:"amount"`
 	// ListCount is the number of active lists of a list_append stream.
 	ListCount int `yaml:"keys"`
+
+	HoldTimeout     time.Duration `yaml:"hold_timeout"`
+	PaymentDelay    time.Duration `yaml:"payment_delay"`
+	ConfirmFraction float64       `yaml:"confirm_fraction"`
 }
 
 // Weights maps each possible value to its relative frequency.
@@ -87,7 +92,10 @@ type HotWallets struct {
 // UnmarshalYAML decodes a stream over its defaults.
 func (s *Stream) UnmarshalYAML(node *yaml.Node) error {
 	type stream Stream
-	*s = Stream{HotZipf: 1, Amount: Range{Min: 500, Max: 20_000}, ListCount: 100}
+	*s = Stream{
+		HotZipf: 1, Amount: Range{Min: 500, Max: 20_000}, ListCount: 100,
+		HoldTimeout: 10 * time.Second, PaymentDelay: 5 * time.Second, ConfirmFraction: 0.7,
+	}
 	if err := node.Load((*stream)(s), yaml.WithKnownFields()); err != nil {
 		return err
 	}

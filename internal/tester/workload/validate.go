@@ -117,7 +117,7 @@ func (s *Stream) validateFields(dataset *Dataset) error {
 		return errors.New("name is required")
 	}
 	return cmp.Or(
-		checkChoice("kind", s.Kind, KindPurchase, KindRefund, KindTopUp, KindTransfer, KindRestock,
+		checkChoice("kind", s.Kind, KindPurchase, KindCheckout, KindRefund, KindTopUp, KindTransfer, KindRestock,
 			KindAvailability, KindStrictRead, KindListAppend, KindAudit),
 		s.validateArrivals(),
 		checkRange("hot_fraction", s.HotFraction, 0, 1),
@@ -128,6 +128,7 @@ func (s *Stream) validateFields(dataset *Dataset) error {
 		s.Amount.validateFields("amount", 0),
 		checkRange("keys", s.ListCount, 1, maxListCount),
 		s.validateWallets(dataset),
+		s.validateCheckout(),
 		s.validateShardSpan(),
 		s.validateLegs(dataset),
 	)

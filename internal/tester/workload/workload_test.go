@@ -54,6 +54,7 @@ streams:
 	expected := Stream{
 		Name: "a", Kind: KindPurchase, Duration: time.Second, Rate: 5, Mode: rail.ModeDelta, HotZipf: 1, ListCount: 100,
 		Legs: Weights{1: 0.6, 2: 0.3, 3: 0.1}, Seats: Weights{1: 0.7, 2: 0.2, 4: 0.1}, Amount: Range{Min: 500, Max: 20_000},
+		HoldTimeout: 10 * time.Second, PaymentDelay: 5 * time.Second, ConfirmFraction: 0.7,
 	}
 	if !reflect.DeepEqual(parsed.Streams[0], expected) {
 		t.Errorf("stream is %+v, expected %+v", parsed.Streams[0], expected)

@@ -20,12 +20,15 @@ from ._operations import (
     check_absent,
     check_exists,
     check_version,
+    confirm_hold,
     delete_row,
+    hold,
     put,
     put_counter,
+    release_hold,
     set_bounds,
 )
-from ._results import Bounds, Failure, Outcome, Refusal, Row, Status, Version
+from ._results import Bounds, FailedReversal, Failure, HoldStatus, Outcome, Refusal, Row, Status, Version
 from ._snapshot import Snapshot
 from ._transaction import AsyncTransaction
 
@@ -36,6 +39,7 @@ __all__ = [
     "Client",
     "ClosedError",
     "DeniedError",
+    "FailedReversal",
     "Failure",
     "FeedBatch",
     "FeedExpiredError",
@@ -43,6 +47,7 @@ __all__ = [
     "FeedOperation",
     "FeedStatus",
     "FeedTransaction",
+    "HoldStatus",
     "InvalidRequestError",
     "MismatchError",
     "Operation",
@@ -60,8 +65,11 @@ __all__ = [
     "check_absent",
     "check_exists",
     "check_version",
+    "confirm_hold",
     "delete_row",
+    "hold",
     "put",
     "put_counter",
+    "release_hold",
     "set_bounds",
 ]

@@ -3,12 +3,23 @@
 from dataclasses import dataclass
 from typing import Literal, cast
 
-from ._results import Version
+from ._results import Version, convert_delay
 from .v1 import store_pb2 as api
 
 FeedState = Literal["active", "expired", "incomplete"]
 OperationKind = Literal[
-    "put", "put_counter", "add", "set_bounds", "delete", "check_exists", "check_absent", "check_version"
+    "put",
+    "put_counter",
+    "add",
+    "set_bounds",
+    "delete",
+    "check_exists",
+    "check_absent",
+    "check_version",
+    "hold",
+    "confirm_hold",
+    "release_hold",
+    "expire_hold",
 ]
 
 
@@ -29,6 +40,7 @@ class FeedOperation:
 
     kind: OperationKind
     key: str
+    """Empty for a hold. For its end this is the hold's ID, and a reversal follows as additions."""
     value: str | bytes | int | None = None
     delta: int = 0
     create: bool = False
@@ -37,6 +49,7 @@ class FeedOperation:
     keep_min: bool = False
     keep_max: bool = False
     version: Version | None = None
+    timeout: float = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -76,6 +89,10 @@ def _convert_operation(message: api.Operation) -> FeedOperation:
         raise TypeError("the feed has an operation that this client does not know; upgrade the client")
     if kind == "check":
         return _convert_check(message.check)
+    if kind == "hold":
+        return FeedOperation(kind, "", timeout=convert_delay(message.hold.timeout))
+    if kind.endswith("_hold"):
+        return FeedOperation(kind, getattr(message, kind).transaction_id)
     arguments = {field.name.removeprefix("binary_"): value for field, value in getattr(message, kind).ListFields()}
     if kind == "put_counter":
         arguments = {"value": 0, "min": 0} | arguments

@@ -82,6 +82,25 @@ def check_version(key: str, version: Version) -> Operation:
     return Operation(api.Operation(check=api.Check(key=check_string("key", key), version=dataclasses.asdict(version))))
 
 
+def hold(timeout: float) -> Operation:
+    """Makes the transaction a hold: its additions are reversed after `timeout` seconds, unless it ends earlier."""
+    if isinstance(timeout, bool) or not isinstance(timeout, int | float) or not 0 < timeout < 2**32:
+        raise_invalid("timeout", timeout, "a positive number of seconds")
+    message = api.Operation()
+    message.hold.timeout.FromMicroseconds(round(timeout * 1e6))
+    return Operation(message)
+
+
+def confirm_hold(hold_id: str) -> Operation:
+    """Makes the additions of the hold with this transaction ID permanent. The hold must be active."""
+    return Operation(api.Operation(confirm_hold=api.HoldEnd(transaction_id=check_string("hold_id", hold_id))))
+
+
+def release_hold(hold_id: str) -> Operation:
+    """Reverses the additions of the hold with this transaction ID. The hold must be active."""
+    return Operation(api.Operation(release_hold=api.HoldEnd(transaction_id=check_string("hold_id", hold_id))))
+
+
 def _assign_bounds(message: api.PutCounter | api.SetBounds | api.Add, min: int | None, max: int | None) -> None:
     if min is not None:
         message.min = check_int64("min", min)

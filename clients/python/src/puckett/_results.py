@@ -11,7 +11,19 @@ from .v1 import store_pb2 as api
 
 Status = Literal["committed", "rejected", "aborted", "refused", "unknown", "not_found", "pending"]
 Refusal = Literal["conflict", "overloaded", "timeout", "unavailable", "unreachable", "in_doubt"]
-FailureReason = Literal["below_minimum", "above_maximum", "row_absent", "row_exists", "version_mismatch", "not_counter"]
+FailureReason = Literal[
+    "below_minimum",
+    "above_maximum",
+    "row_absent",
+    "row_exists",
+    "version_mismatch",
+    "not_counter",
+    "hold_not_found",
+    "hold_confirmed",
+    "hold_released",
+    "hold_expired",
+]
+HoldState = Literal["active", "confirmed", "released", "expired", "ending"]
 
 
 @dataclass(frozen=True, slots=True)
@@ -19,8 +31,28 @@ class Failure:
     """The operation whose bound or check failed."""
 
     key: str
+    """For a reason that starts with hold_, this is the ID of the hold."""
     reason: FailureReason
     operation_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class FailedReversal:
+    """An addition that the expiry of a hold could not make."""
+
+    key: str
+    delta: int
+    reason: FailureReason
+
+
+@dataclass(frozen=True, slots=True)
+class HoldStatus:
+    """The state of a committed hold. With ending, its confirmation, release or expiry is undecided."""
+
+    state: HoldState
+    deadline: datetime | None
+    """None once the hold is confirmed or released."""
+    failed_reversals: tuple[FailedReversal, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +79,8 @@ class Outcome:
     """The delay in seconds that an overloaded cluster asks for."""
     detail: str = ""
     """The last failure of a call that ended as refused or unknown."""
+    hold: HoldStatus | None = None
+    """Set by `get_outcome` for a committed hold."""
 
     def __bool__(self) -> NoReturn:
         raise TypeError("an Outcome has no truth value; compare its status")
@@ -154,11 +188,22 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
 
 
 def convert_recorded_outcome(message: api.Outcome) -> Outcome:
+    if message.HasField("hold_state"):
+        return Outcome("committed", hold=_convert_hold(message))
     if message.status not in (api.not_found, api.pending):
         return convert_final_outcome(message)
     return Outcome(
         "pending" if message.status == api.pending else "not_found", restore_point=_convert_restore_point(message)
     )
+
+
+def _convert_hold(message: api.Outcome) -> HoldStatus:
+    deadline = message.hold.deadline.ToDatetime(UTC) if message.HasField("hold") else None
+    failed_reversals = tuple(
+        FailedReversal(failed.key, failed.delta, cast("FailureReason", api.FailureReason.Name(failed.reason)))
+        for failed in message.hold.failed_reversals
+    )
+    return HoldStatus(cast("HoldState", api.Hold.State.Name(message.hold_state)), deadline, failed_reversals)
 
 
 def _convert_restore_point(message: api.Outcome) -> datetime | None:

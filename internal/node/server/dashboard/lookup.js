@@ -11,10 +11,24 @@ const FAILURE_DESCRIPTIONS = {
   row_exists: "already existed",
   version_mismatch: "had changed since it was read",
   not_counter: "was not a counter",
+  hold_not_found: "did not exist",
+  hold_confirmed: "had already been confirmed",
+  hold_released: "had been released",
+  hold_expired: "had expired",
+};
+const HOLD_DESCRIPTIONS = {
+  active: ({ deadline }) => `It is active, and its additions are reversed at ${deadline} unless it is confirmed.`,
+  confirmed: () => "It was confirmed, so its additions are permanent.",
+  released: () => "It was released, so its additions were reversed.",
+  expired: ({ expiry_time, failed_reversals = [] }) => `It expired at ${expiry_time}, so its additions were reversed.` +
+    failed_reversals.map(({ key, delta, reason }) => ` But adding ${delta} failed: row ${JSON.stringify(key)} ${FAILURE_DESCRIPTIONS[reason]}.`).join(""),
+  ending: () => "Its confirmation, release or expiry is undecided. Look it up again shortly.",
 };
 const OUTCOME_DESCRIPTIONS = {
-  committed: () => "Committed: the transaction took effect, exactly once.",
-  rejected: ({ failure }) => `Rejected, so nothing was charged: row ${JSON.stringify(failure.key)} ${FAILURE_DESCRIPTIONS[failure.reason]}.`,
+  committed: ({ hold_state, hold }) =>
+    hold_state ? `Committed as a hold. ${HOLD_DESCRIPTIONS[hold_state](hold)}` : "Committed: the transaction took effect, exactly once.",
+  rejected: ({ failure: { key, reason } }) =>
+    `Rejected, so nothing was charged: ${reason.startsWith("hold_") ? "hold" : "row"} ${JSON.stringify(key)} ${FAILURE_DESCRIPTIONS[reason]}.`,
   aborted: () => "Aborted: nothing was charged, and this ID can never commit.",
   pending: () => "Pending: an attempt is undecided. Look it up again shortly.",
   not_found: () => "Not found: nothing was charged so far, but a delayed request can still commit. 'puckett outcome --resolve' makes it final.",

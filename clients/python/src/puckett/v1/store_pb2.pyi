@@ -28,6 +28,10 @@ class FailureReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     row_exists: _ClassVar[FailureReason]
     version_mismatch: _ClassVar[FailureReason]
     not_counter: _ClassVar[FailureReason]
+    hold_not_found: _ClassVar[FailureReason]
+    hold_confirmed: _ClassVar[FailureReason]
+    hold_released: _ClassVar[FailureReason]
+    hold_expired: _ClassVar[FailureReason]
 
 class RefusalReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -60,6 +64,10 @@ row_absent: FailureReason
 row_exists: FailureReason
 version_mismatch: FailureReason
 not_counter: FailureReason
+hold_not_found: FailureReason
+hold_confirmed: FailureReason
+hold_released: FailureReason
+hold_expired: FailureReason
 refusal_unspecified: RefusalReason
 conflict: RefusalReason
 overloaded: RefusalReason
@@ -73,32 +81,88 @@ feed_expired: FeedState
 feed_incomplete: FeedState
 
 class CommitRequest(_message.Message):
-    __slots__ = ("transaction_id", "operations", "token", "min_timestamp")
+    __slots__ = ("transaction_id", "operations", "token", "min_timestamp", "hold")
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     MIN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    HOLD_FIELD_NUMBER: _ClassVar[int]
     transaction_id: str
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
     token: bytes
     min_timestamp: int
-    def __init__(self, transaction_id: _Optional[str] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., token: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ...) -> None: ...
+    hold: Hold
+    def __init__(self, transaction_id: _Optional[str] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., token: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds")
+    __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds", "confirm_hold", "release_hold", "hold", "expire_hold")
     PUT_FIELD_NUMBER: _ClassVar[int]
     PUT_COUNTER_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
     CHECK_FIELD_NUMBER: _ClassVar[int]
     SET_BOUNDS_FIELD_NUMBER: _ClassVar[int]
+    CONFIRM_HOLD_FIELD_NUMBER: _ClassVar[int]
+    RELEASE_HOLD_FIELD_NUMBER: _ClassVar[int]
+    HOLD_FIELD_NUMBER: _ClassVar[int]
+    EXPIRE_HOLD_FIELD_NUMBER: _ClassVar[int]
     put: Put
     put_counter: PutCounter
     add: Add
     delete: Delete
     check: Check
     set_bounds: SetBounds
-    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., put_counter: _Optional[_Union[PutCounter, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., set_bounds: _Optional[_Union[SetBounds, _Mapping]] = ...) -> None: ...
+    confirm_hold: HoldEnd
+    release_hold: HoldEnd
+    hold: Hold
+    expire_hold: HoldEnd
+    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., put_counter: _Optional[_Union[PutCounter, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., set_bounds: _Optional[_Union[SetBounds, _Mapping]] = ..., confirm_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., release_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ..., expire_hold: _Optional[_Union[HoldEnd, _Mapping]] = ...) -> None: ...
+
+class Hold(_message.Message):
+    __slots__ = ("timeout",)
+    class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        state_unspecified: _ClassVar[Hold.State]
+        active: _ClassVar[Hold.State]
+        confirmed: _ClassVar[Hold.State]
+        released: _ClassVar[Hold.State]
+        expired: _ClassVar[Hold.State]
+        ending: _ClassVar[Hold.State]
+    state_unspecified: Hold.State
+    active: Hold.State
+    confirmed: Hold.State
+    released: Hold.State
+    expired: Hold.State
+    ending: Hold.State
+    TIMEOUT_FIELD_NUMBER: _ClassVar[int]
+    timeout: _duration_pb2.Duration
+    def __init__(self, timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+
+class HoldEnd(_message.Message):
+    __slots__ = ("transaction_id",)
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    def __init__(self, transaction_id: _Optional[str] = ...) -> None: ...
+
+class HoldDetails(_message.Message):
+    __slots__ = ("deadline", "expiry_time", "failed_reversals")
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
+    EXPIRY_TIME_FIELD_NUMBER: _ClassVar[int]
+    FAILED_REVERSALS_FIELD_NUMBER: _ClassVar[int]
+    deadline: _timestamp_pb2.Timestamp
+    expiry_time: _timestamp_pb2.Timestamp
+    failed_reversals: _containers.RepeatedCompositeFieldContainer[FailedReversal]
+    def __init__(self, deadline: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., expiry_time: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., failed_reversals: _Optional[_Iterable[_Union[FailedReversal, _Mapping]]] = ...) -> None: ...
+
+class FailedReversal(_message.Message):
+    __slots__ = ("key", "delta", "reason")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    DELTA_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    delta: int
+    reason: FailureReason
+    def __init__(self, key: _Optional[str] = ..., delta: _Optional[int] = ..., reason: _Optional[_Union[FailureReason, str]] = ...) -> None: ...
 
 class Put(_message.Message):
     __slots__ = ("key", "value", "binary_value")
@@ -179,7 +243,7 @@ class Version(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ..., delta_count: _Optional[int] = ..., cluster_id: _Optional[int] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after")
+    __slots__ = ("status", "duplicate", "timestamp", "failure", "refusal", "attempt_count", "request_hash", "retry_token", "restore_point", "rerun", "retry_after", "hold_state", "hold")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     DUPLICATE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
@@ -191,6 +255,8 @@ class Outcome(_message.Message):
     RESTORE_POINT_FIELD_NUMBER: _ClassVar[int]
     RERUN_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_FIELD_NUMBER: _ClassVar[int]
+    HOLD_STATE_FIELD_NUMBER: _ClassVar[int]
+    HOLD_FIELD_NUMBER: _ClassVar[int]
     status: Status
     duplicate: bool
     timestamp: int
@@ -202,7 +268,9 @@ class Outcome(_message.Message):
     restore_point: _timestamp_pb2.Timestamp
     rerun: bool
     retry_after: _duration_pb2.Duration
-    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    hold_state: Hold.State
+    hold: HoldDetails
+    def __init__(self, status: _Optional[_Union[Status, str]] = ..., duplicate: bool = ..., timestamp: _Optional[int] = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., refusal: _Optional[_Union[RefusalReason, str]] = ..., attempt_count: _Optional[int] = ..., request_hash: _Optional[int] = ..., retry_token: _Optional[bytes] = ..., restore_point: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., rerun: bool = ..., retry_after: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ..., hold_state: _Optional[_Union[Hold.State, str]] = ..., hold: _Optional[_Union[HoldDetails, _Mapping]] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ("key", "reason", "operation_index")

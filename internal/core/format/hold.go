@@ -1,0 +1,133 @@
+package format
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// MaxStepCount limits the operations of a transaction after the expansion of its hold operations.
+const MaxStepCount = 3*kv.MaxOperationCount + kv.MaxReleaseCount*kv.MaxHoldAdditionCount
+
+// ActiveHold is the content of the row of a hold that has not ended.
+type ActiveHold struct {
+	Deadline time.Time
+	Timeout  time.Duration
+	// Reversal has one addition for each key that the hold changed.
+	Reversal []kv.Operation
+}
+
+// BuildReversal returns the additions that undo those among operations, one for each key with a nonzero sum.
+func BuildReversal(operations []kv.Operation) (reversal []kv.Operation, err error) {
+	for _, addition := range operations {
+		if addition.Kind != kv.OperationAdd {
+			continue
+		}
+		index := slices.IndexFunc(reversal, func(other kv.Operation) bool { return other.Key == addition.Key })
+		if index < 0 {
+			index, reversal = len(reversal), append(reversal, kv.Add(addition.Key, 0))
+		}
+		sum, reason := kv.AddWithinBounds(-reversal[index].Number, addition.Number, -math.MaxInt64, math.MaxInt64)
+		if reason != kv.FailureNone {
+			return nil, fmt.Errorf("%w: the reversal of the hold's additions to key %q overflows 64 bits", kv.ErrInvalid, addition.Key)
+		}
+		reversal[index].Number = -sum
+	}
+	return slices.DeleteFunc(reversal, func(addition kv.Operation) bool { return addition.Number == 0 }), nil
+}
+
+func appendTime(buffer []byte, moment time.Time) []byte {
+	return codec.AppendInt(buffer, moment.UnixMicro())
+}
+
+func readTime(r *codec.Reader) time.Time { return time.UnixMicro(r.ReadInt()).UTC() }
+
+// AppendActiveHold appends the value of the row with keyspace.ActiveHoldPrefix.
+func AppendActiveHold(buffer []byte, hold *ActiveHold) []byte {
+	buffer = codec.AppendInt(appendTime(append(buffer, byte(kv.HoldActive)), hold.Deadline), int64(hold.Timeout))
+	return codec.AppendList(buffer, hold.Reversal, AppendOperation)
+}
+
+// DecodeActiveHold is the inverse of AppendActiveHold. The keys share the memory of value.
+func DecodeActiveHold(value []byte) (ActiveHold, error) {
+	r := codec.NewReader(value)
+	state, hold := kv.HoldState(r.ReadUint8()), ActiveHold{Deadline: readTime(&r), Timeout: time.Duration(r.ReadInt())}
+	if state != kv.HoldActive || hold.Timeout < kv.MinHoldTimeout || hold.Timeout > kv.MaxHoldTimeout {
+		r.Fail()
+	}
+	hold.Reversal = make([]kv.Operation, r.ReadBounded(kv.MaxHoldAdditionCount))
+	for index := range hold.Reversal {
+		addition := &hold.Reversal[index]
+		if ReadOperation(&r, addition); addition.Kind != kv.OperationAdd || kv.ValidateKey(addition.Key) != nil {
+			r.Fail()
+		}
+	}
+	return hold, r.Finish()
+}
+
+// AppendHoldStatus appends status without its EndTimestamp. For a final state, that is the value of the
+// row with keyspace.EndedHoldPrefix.
+func AppendHoldStatus(buffer []byte, status *kv.HoldStatus) []byte {
+	if buffer = append(buffer, byte(status.State)); status.State == kv.HoldConfirmed || status.State == kv.HoldReleased {
+		return buffer
+	}
+	if buffer = appendTime(buffer, status.Deadline); status.State != kv.HoldExpired {
+		return buffer
+	}
+	return codec.AppendList(appendTime(buffer, status.ExpiryTime), status.FailedReversals, func(buffer []byte, failed *kv.FailedReversal) []byte {
+		return codec.AppendUint(append(codec.AppendInt(codec.AppendBytes(buffer, failed.Key), failed.Delta), byte(failed.Reason)), failed.Timestamp)
+	})
+}
+
+// ReadHoldStatus reads what AppendHoldStatus wrote. The result does not share the input.
+func ReadHoldStatus(r *codec.Reader) *kv.HoldStatus {
+	status := &kv.HoldStatus{State: kv.HoldState(r.ReadUint8())}
+	switch status.State {
+	case kv.HoldConfirmed, kv.HoldReleased:
+	case kv.HoldActive, kv.HoldEnding:
+		status.Deadline = readTime(r)
+	case kv.HoldExpired:
+		status.Deadline, status.ExpiryTime = readTime(r), readTime(r)
+		for range r.ReadBounded(kv.MaxHoldAdditionCount) {
+			status.FailedReversals = append(status.FailedReversals, kv.FailedReversal{
+				Key: strings.Clone(r.ReadString()), Delta: r.ReadInt(), Reason: kv.FailureReason(r.ReadUint8()), Timestamp: r.ReadUint(),
+			})
+		}
+	default:
+		r.Fail()
+	}
+	return status
+}
+
+// DecodeHoldRow returns the status that the existing row of a hold key records.
+func DecodeHoldRow(key string, row *kv.Row) (*kv.HoldStatus, error) {
+	if strings.HasPrefix(key, keyspace.ActiveHoldPrefix) {
+		hold, err := DecodeActiveHold(row.Value)
+		return &kv.HoldStatus{State: kv.HoldActive, Deadline: hold.Deadline}, err
+	}
+	r := codec.NewReader(row.Value)
+	status := ReadHoldStatus(&r)
+	if status.EndTimestamp = row.Version.Timestamp; !status.State.IsFinal() || !strings.HasPrefix(key, keyspace.EndedHoldPrefix) {
+		r.Fail()
+	}
+	return status, r.Finish()
+}
+
+// ConvertToClientOperations converts the operations of an expanded transaction, in place, to the form that
+// package kv documents. It removes those that only maintain the rows of a hold.
+func ConvertToClientOperations(operations []kv.Operation) []kv.Operation {
+	for index := range operations {
+		if operation := &operations[index]; operation.Kind == kv.OperationHold {
+			*operation = kv.Hold(time.Duration(operation.Number))
+		} else if operation.Kind.IsHoldKind() {
+			*operation = kv.Operation{Kind: operation.Kind, Key: keyspace.GetHoldID(operation.Key)}
+		}
+	}
+	return slices.DeleteFunc(operations, func(operation kv.Operation) bool { return keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey })
+}

@@ -1,0 +1,175 @@
+package txn
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// holdExpansion replaces the hold operations of a transaction with operations on rows, so that the rest of
+// the commit path needs no knowledge of holds. See journal/holds.md.
+//
+// A hold writes an active row, which has its reversal and never changes. A confirmation, release or expiry
+// writes the hold's end row, which must be absent, and deletes the active row, which must exist. So at most
+// one of them commits.
+//
+// The coordinator learns a reversal from a probe: an attempt whose only operations always fail, with the
+// value of the active row if there is one. Any other failure of a probe is the transaction's rejection.
+type holdExpansion struct {
+	// requested are the operations as the client sent them.
+	requested []kv.Operation
+	// requestedIndexes has, for each operation of the transaction, the index in requested that it stems from.
+	requestedIndexes []int
+	// probedHolds are the active rows of the first releases in requested, or that of an expiry.
+	probedHolds []format.ActiveHold
+	isProbing   bool
+	// expiry is nil for the transaction of a client.
+	expiry          *holdTimer
+	failedReversals []kv.FailedReversal
+}
+
+// validateHold checks what kv.ValidateOperations cannot.
+func validateHold(transactionID string, operations []kv.Operation) (err error) {
+	for index := 0; err == nil && index < len(operations); index++ {
+		switch operation := &operations[index]; {
+		case operation.Kind == kv.OperationHold:
+			_, err = format.BuildReversal(operations)
+		case operation.Kind.IsHoldKind() && operation.Key == transactionID:
+			err = fmt.Errorf("operations[%d]: %w: %v names its own transaction_id %q; the request that ends a hold needs another ID than the hold",
+				index, kv.ErrInvalid, operation.Kind, transactionID)
+		}
+	}
+	return err
+}
+
+// getHoldShard returns the shard of a hold operation, before or after its expansion.
+func (t *transaction) getHoldShard(operation *kv.Operation) keyspace.ShardID {
+	switch t.hasHoldOperations = true; {
+	case t.holds != nil:
+		return t.coordinator.shards.GetShard(operation.Key)
+	case operation.Kind == kv.OperationHold:
+		return t.outcomeShard
+	default:
+		return t.coordinator.shards.GetTransactionShard(operation.Key)
+	}
+}
+
+func (t *transaction) isExpiry() bool { return t.replyTo.method == methodExpire }
+
+// needsTwoRounds reports whether the attempt is a probe, which would withdraw an intent, or has no outcome row.
+func (t *transaction) needsTwoRounds() bool {
+	return t.holds != nil && (t.holds.isProbing || t.isExpiry())
+}
+
+// expandHolds sets the operations and voters of the next attempt.
+func (t *transaction) expandHolds() {
+	if t.holds == nil {
+		t.holds = &holdExpansion{requested: t.operations}
+		t.operations = nil
+	}
+	h, probedCount := t.holds, 0
+	t.operations, h.requestedIndexes, h.isProbing = slices.Grow(t.operations[:0], len(h.requested)+2), h.requestedIndexes[:0], false
+	for index := 0; index < len(h.requested) && !h.isProbing; index++ {
+		switch operation := &h.requested[index]; {
+		case !operation.Kind.IsHoldKind():
+			t.appendExpansion(index, *operation)
+		case operation.Kind == kv.OperationHold:
+			t.appendHold(index)
+		case operation.Kind == kv.OperationConfirmHold:
+			t.appendHoldEnd(index, &kv.HoldStatus{State: kv.HoldConfirmed}, kv.Delete)
+		case probedCount < len(h.probedHolds):
+			t.appendReversal(index, &h.probedHolds[probedCount])
+			probedCount++
+		default:
+			// Without the reversal, the guards of the other operations could fail wrongly.
+			t.operations, h.requestedIndexes, h.isProbing = t.operations[:0], h.requestedIndexes[:0], true
+			t.appendHoldEnd(index, &kv.HoldStatus{State: kv.HoldReleased}, kv.CheckAbsent)
+		}
+	}
+	t.findVoters()
+}
+
+func (t *transaction) appendExpansion(requestedIndex int, operations ...kv.Operation) {
+	t.operations = append(t.operations, operations...)
+	for range operations {
+		t.holds.requestedIndexes = append(t.holds.requestedIndexes, requestedIndex)
+	}
+}
+
+func (t *transaction) appendHold(index int) {
+	c, operation := t.coordinator, t.holds.requested[index]
+	hold := format.ActiveHold{Timeout: time.Duration(operation.Number)}
+	hold.Deadline = c.getWallClock().Add(hold.Timeout)
+	hold.Reversal, _ = format.BuildReversal(t.holds.requested) // validateHold has returned its error.
+	c.scratch = format.AppendActiveHold(c.scratch[:0], &hold)
+	operation.Key, operation.Value = keyspace.ActiveHoldPrefix+t.getTransactionID(), slices.Clone(c.scratch)
+	t.appendExpansion(index, operation)
+}
+
+// appendHoldEnd writes the end row first, so that its failure takes precedence over that of the active row.
+func (t *transaction) appendHoldEnd(index int, status *kv.HoldStatus, newLastOperation func(activeKey string) kv.Operation) {
+	operation := t.holds.requested[index]
+	activeKey := keyspace.ActiveHoldPrefix + operation.Key
+	operation.Key, operation.Value = keyspace.EndedHoldPrefix+operation.Key, format.AppendHoldStatus(nil, status)
+	t.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))
+}
+
+func (t *transaction) appendReversal(index int, hold *format.ActiveHold) {
+	status := kv.HoldStatus{State: kv.HoldReleased}
+	if t.isExpiry() {
+		status = kv.HoldStatus{State: kv.HoldExpired, Deadline: hold.Deadline, ExpiryTime: t.coordinator.getWallClock(), FailedReversals: t.holds.failedReversals}
+	}
+	t.appendHoldEnd(index, &status, kv.Delete)
+	for _, addition := range hold.Reversal {
+		if !slices.ContainsFunc(status.FailedReversals, func(failed kv.FailedReversal) bool { return failed.Key == addition.Key }) {
+			t.appendExpansion(index, addition)
+		}
+	}
+}
+
+// handleHoldFailure precedes the rejection of an expanded transaction. It returns true if it has begun another
+// attempt or ended the transaction instead. Otherwise it has restated the failure for the requested operations.
+func (t *transaction) handleHoldFailure() (isHandled bool) {
+	h, failure := t.holds, &t.failure
+	operation := &t.operations[failure.OperationIndex]
+	isOnHoldRow := keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey
+	switch {
+	case isOnHoldRow && failure.Reason == kv.FailureRowExists:
+		h.probedHolds = append(h.probedHolds, mustDecodeActiveHold([]byte(failure.Key)))
+	case !t.isExpiry():
+		if failure.OperationIndex = h.requestedIndexes[failure.OperationIndex]; isOnHoldRow {
+			failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
+		}
+		return false
+	case isOnHoldRow:
+		t.coordinator.expirer.cancelTimer(h.expiry.holdID)
+		t.abortAttempt(true)
+		t.finishRequest()
+		return true
+	default:
+		// The expiry returns the other units, and the end row records these.
+		h.failedReversals = append(h.failedReversals, kv.FailedReversal{
+			Key: strings.Clone(failure.Key), Delta: operation.Number, Reason: failure.Reason, Timestamp: t.failureTimestamp,
+		})
+	}
+	t.abortAttempt(false)
+	if h.isProbing {
+		t.attemptCount--
+	}
+	t.expandHolds()
+	t.beginAttempt()
+	return true
+}
+
+func mustDecodeActiveHold(value []byte) format.ActiveHold {
+	hold, err := format.DecodeActiveHold(value)
+	if err != nil {
+		panic(fmt.Sprintf("active hold %x: %v", value, err))
+	}
+	return hold
+}

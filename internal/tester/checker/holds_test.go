@@ -1,0 +1,50 @@
+package checker
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+var heldTransfer = append([]kv.Operation{kv.Hold(50 * time.Millisecond)}, transfer...)
+
+// addHold is addTransfer as a hold, whose timeout ends at 60 ms.
+func (b *builder) addHold() {
+	b.recorder.GetHoldOperations = func(string) []kv.Operation { return heldTransfer }
+	b.addCommit(10, 20, "t", newCommitted(10), heldTransfer...)
+	b.setFinalRows(afterDebit, afterCredit)
+}
+
+// addExpiry records that a lookup found the hold expired at timestamp 20.
+func (b *builder) addExpiry(failedReversals ...kv.FailedReversal) {
+	outcome := kv.Outcome{Hold: &kv.HoldStatus{State: kv.HoldExpired, EndTimestamp: 20, FailedReversals: failedReversals}}
+	b.recorder.RecordHoldEnd(&history.OutcomeQuery{Interval: newInterval(90, 100), TransactionID: "t", Outcome: outcome}, 60*time.Millisecond, history.Assets{})
+}
+
+var reversedWallets = []kv.Entry{{Key: "wallet/0", Row: newCounter(100, 0, 2)}, {Key: "wallet/1", Row: newCounter(100, 0, 2)}}
+
+var holdAnomalies = []anomaly{
+	{"hold never ends", []Property{PropertyHolds}, "never confirmed", (*builder).addHold},
+	{"confirmation after the expiry", []Property{PropertyHolds, PropertyCrossCheck}, "not active", func(b *builder) {
+		b.addHold()
+		b.addExpiry()
+		b.addCommit(70, 80, "c", newCommitted(30), kv.ConfirmHold("t"))
+		b.setFinalRows(reversedWallets...)
+	}},
+	{"release without its reversal", []Property{PropertyAtomicity, PropertyCrossCheck}, "expected row: 100 (version 0+2)", func(b *builder) {
+		b.addHold()
+		b.addCommit(30, 40, "r", newCommitted(20), kv.ReleaseHold("t"))
+	}},
+	{"early expiry", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, "hold_expired", func(b *builder) {
+		b.addHold()
+		b.addExpiry()
+		b.addCommit(30, 40, "c", newRejected(30, kv.FailureHoldExpired, 0, "t"), kv.ConfirmHold("t"))
+		b.setFinalRows(reversedWallets...)
+	}},
+	{"reversal fails without a cause", []Property{PropertyConservation, PropertyTrueRejections, PropertyCrossCheck}, "guard holds", func(b *builder) {
+		b.addHold()
+		b.addExpiry(kv.FailedReversal{Key: "wallet/0", Delta: 30, Reason: kv.FailureAboveMaximum, Timestamp: 15})
+		b.setFinalRows(reversedWallets[1])
+	}},
+}

@@ -1,0 +1,69 @@
+package main
+
+const (
+	holdPath       = "internal/core/txn/hold.go"
+	holdExpiryPath = "internal/core/txn/hold_expiry.go"
+)
+
+var holdMutations = []mutation{
+	{
+		name: "ended-hold-ends-again", promise: 2, path: holdPath, needsOnlySimulator: true,
+		original:    "t.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
+		replacement: "if operation.Kind == kv.OperationConfirmHold {\nt.appendExpansion(index, kv.Put(operation.Key, operation.Value), kv.Delete(activeKey))\nreturn\n}\nt.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
+	},
+	{
+		name: "absent-hold-is-confirmed", promise: 2, path: holdPath, needsOnlySimulator: true,
+		original:    "kv.CheckExists(activeKey), newLastOperation(activeKey))",
+		replacement: "map[bool]kv.Operation{true: kv.Delete(activeKey), false: kv.CheckExists(activeKey)}[operation.Kind == kv.OperationConfirmHold], newLastOperation(activeKey))",
+	},
+	{
+		name: "probe-keeps-the-other-operations", promise: 5, path: holdPath, needsOnlySimulator: true,
+		original:    "t.operations, h.requestedIndexes, h.isProbing = t.operations[:0], h.requestedIndexes[:0], true",
+		replacement: "",
+	},
+	{
+		name: "failed-reversal-is-silent", promise: 2, path: holdPath, needsOnlySimulator: true,
+		original:    "t.appendHoldEnd(index, &status, kv.Delete)",
+		replacement: "t.appendHoldEnd(index, &kv.HoldStatus{State: status.State}, kv.Delete)",
+	},
+	{
+		name: "failed-reversal-skips-all-others", promise: 2, path: holdPath, needsOnlySimulator: true,
+		original:    "return failed.Key == addition.Key",
+		replacement: "return true",
+	},
+	{
+		name: "reversal-ignores-repeated-keys", promise: 2, path: "internal/core/format/hold.go", needsOnlySimulator: true,
+		original:    "reversal[index].Number = -sum",
+		replacement: "_, reversal[index].Number = sum, -addition.Number",
+	},
+	{
+		name: "new-leader-forgets-holds", promise: 2, path: "internal/core/txn/leader.go", needsOnlySimulator: true,
+		original:    ", scanKey: keyspace.ActiveHoldPrefix",
+		replacement: ", scanKey: keyspace.EndedHoldPrefix[:0]",
+	},
+	{
+		name: "new-leader-expires-holds-at-once", promise: 1, path: holdExpiryPath, needsOnlySimulator: true,
+		original:    "0), hold.Timeout))",
+		replacement: "0), 0))",
+	},
+	{
+		name: "late-clock-keeps-holds", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
+		original:    "0), hold.Timeout))",
+		replacement: "0), kv.MaxHoldTimeout))",
+	},
+	{
+		name: "refused-expiry-is-not-repeated", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
+		original:    "e.runningCount--; !timer.isCanceled",
+		replacement: "e.runningCount--; false",
+	},
+	{
+		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold_lookup.go", needsOnlySimulator: true,
+		original:    "row, hasWriter := r.locks.PeekRow(key)",
+		replacement: "row, hasWriter := *r.locks.GetRow(lookup.ended), false",
+	},
+	{
+		name: "backup-omits-holds", promise: 1, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,
+		original:    "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey",
+		replacement: "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey && keyspace.GetKeyClass(row.Key) != keyspace.HoldKey",
+	},
+}

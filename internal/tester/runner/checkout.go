@@ -1,0 +1,112 @@
+package runner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/report"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// holdEndSuffix follows a checkout stream's name in that of the statistics of its confirmations and releases.
+	holdEndSuffix = " ends"
+	// wallClockTolerance is the drift that one machine's wall clock may have within a hold's timeout.
+	wallClockTolerance = 50 * time.Millisecond
+)
+
+// unendedHold is a checkout whose hold may have committed, and which no answer has shown to be ended.
+type unendedHold struct {
+	number  workload.RequestNumber
+	arrival time.Duration
+}
+
+// hasExactClocks reports whether all nodes read the same wall clock throughout the run.
+func (r *run) hasExactClocks() bool {
+	return r.ClusterFile == "" && !slices.ContainsFunc(r.plan.Faults, func(fault workload.Fault) bool { return fault.Kind == workload.FaultClockSkew })
+}
+
+func getLongestHoldTimeout(plan *workload.Plan) (longest time.Duration) {
+	for index := range plan.Streams {
+		if stream := &plan.Streams[index]; stream.Kind == workload.KindCheckout {
+			longest = max(longest, stream.HoldTimeout)
+		}
+	}
+	return longest
+}
+
+// continueCheckout follows the last answer to a scheduled transaction of a checkout.
+func (w *worker) continueCheckout(c *call) {
+	request, status, totals := &c.request, c.outcome.Status, &w.statistics.holds
+	if !request.IsHoldEnd() {
+		c.holdArrival = c.dueTime
+	}
+	switch {
+	case request.IsHoldEnd() && status == kv.StatusCommitted && request.CreatesOrder():
+		totals.Confirmed++
+	case request.IsHoldEnd() && status == kv.StatusCommitted:
+		totals.Released++
+	case !request.IsHoldEnd() && status == kv.StatusCommitted && request.Checkout.End != workload.EndByExpiry:
+		end := w.copyCall(c, roleScheduled, c.interval.Completed+request.Checkout.PaymentDelay)
+		end.request.BeginHoldEnd()
+		w.unansweredCount++
+		w.delayCall(end)
+		w.scheduleDuplicate(end)
+	case request.IsHoldEnd(), status == kv.StatusCommitted, status == kv.StatusUnknown, status == kv.StatusRefused && request.IsDuplicated:
+		w.unendedHolds.PushBack(unendedHold{request.Number, c.holdArrival})
+	}
+}
+
+// submitHoldLookups asks how the holds ended, once each of the worker's transactions has its outcome.
+func (w *worker) submitHoldLookups(now time.Duration) error {
+	for w.liveCount == w.lookupCount && w.lookupCount < maxResolvingCount && w.unendedHolds.Len() > 0 {
+		hold := w.unendedHolds.PopFront()
+		c := w.acquireCall(roleHoldLookup, now)
+		if err := w.generator.GenerateRequest(hold.number, &c.request); err != nil {
+			return err
+		}
+		w.lookupCount++
+		c.holdArrival, c.dueTime = hold.arrival, max(now, hold.arrival+c.request.Stream.HoldTimeout)
+		w.delayCall(c)
+	}
+	return nil
+}
+
+// processHoldLookup records the end of a hold, or repeats the lookup. The checker reports a hold without an end.
+func (w *worker) processHoldLookup(c *call) {
+	hold, status := c.outcome.Hold, c.outcome.Status
+	switch {
+	case hold != nil && hold.State.IsFinal():
+		w.recordHoldEnd(c)
+	case (hold != nil || !status.IsFinal() && status != kv.StatusNotFound) && !w.isAbandoned.Load():
+		c.dueTime = c.interval.Invoked + resolveInterval
+		w.delayCall(c)
+		return
+	}
+	w.lookupCount--
+	w.releaseCall(c)
+}
+
+func (w *worker) recordHoldEnd(c *call) {
+	hold, totals, earliestExpiry := c.outcome.Hold, &w.statistics.holds, c.holdArrival
+	if w.hasExactClocks {
+		earliestExpiry += max(c.request.Stream.HoldTimeout-wallClockTolerance, 0)
+	}
+	w.recordedRequest = &c.request
+	lookup := history.OutcomeQuery{Interval: c.interval, TransactionID: c.request.ID.String(), Outcome: c.outcome}
+	w.recorder.RecordHoldEnd(&lookup, earliestExpiry, history.Assets{Seats: c.request.CountSeats()})
+	switch hold.State {
+	case kv.HoldConfirmed:
+		totals.Confirmed++
+	case kv.HoldReleased:
+		totals.Released++
+	default:
+		totals.Expired++
+		totals.FailedReversals += int64(len(hold.FailedReversals))
+		if w.hasExactClocks {
+			totals.MaxExpiryDelayMS = max(totals.MaxExpiryDelayMS, report.ToMilliseconds(hold.ExpiryTime.Sub(hold.Deadline)))
+		}
+	}
+}

@@ -1,0 +1,203 @@
+package scenarios
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	holdTimeout = 3 * time.Second
+	// maxExpiryDelay is the promised time from the timeout to the return of the seats.
+	maxExpiryDelay = 2 * time.Second
+)
+
+// holdFixture has a hold with an ID of shard 0, on both seats of a row on shard 1 and of one on shard 2.
+type holdFixture struct {
+	*fixture
+	holdID   string
+	keys     []string
+	deadline time.Duration
+}
+
+func runHoldScenario(t *testing.T, script func(f *holdFixture)) {
+	runScenario(t, newConfig(3), func(base *fixture) {
+		f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 1, 2), base.createCounter("seats/", 2, 2)}}
+		f.deadline = f.GetTime() + holdTimeout
+		f.requireStatus(f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Add(f.keys[1], -2), kv.Hold(holdTimeout)), kv.StatusCommitted)
+		script(f)
+	})
+}
+
+func (f *holdFixture) requireState(expected kv.HoldState) *kv.HoldStatus {
+	f.t.Helper()
+	hold := f.requireStatus(f.AddClient(0).GetOutcome(f.holdID), kv.StatusCommitted).Hold
+	f.requireTrue(hold != nil && hold.State == expected, "hold is %+v, expected %v", hold, expected)
+	return hold
+}
+
+func (f *holdFixture) requireFailure(expected kv.Failure, operations ...kv.Operation) {
+	f.t.Helper()
+	failure := f.requireStatus(f.client.Commit(f.NewTransactionID(1), operations...), kv.StatusRejected).Failure
+	f.requireTrue(failure == expected, "failure is %+v, expected %+v", failure, expected)
+}
+
+// requirePunctualExpiry requires that the hold is active shortly before its deadline, and reversed within the promised delay.
+func (f *holdFixture) requirePunctualExpiry() {
+	f.t.Helper()
+	f.RunFor(f.deadline - 200*time.Millisecond - f.GetTime())
+	f.requireState(kv.HoldActive)
+	f.RunFor(f.deadline + maxExpiryDelay - f.GetTime())
+	f.requireBounds(f.keys[0], 2, 2)
+	f.requireState(kv.HoldExpired)
+}
+
+func TestLateConfirmationOfHoldIsRejected(t *testing.T) {
+	runHoldScenario(t, func(f *holdFixture) {
+		f.requirePunctualExpiry()
+		f.requireFailure(kv.Failure{Reason: kv.FailureHoldExpired, OperationIndex: 1, Key: f.holdID}, kv.Put("order", nil), kv.ConfirmHold(f.holdID))
+		f.requireFailure(kv.Failure{Reason: kv.FailureHoldExpired, Key: f.holdID}, kv.ReleaseHold(f.holdID))
+		f.requireFailure(kv.Failure{Reason: kv.FailureHoldNotFound, Key: "absent"}, kv.ReleaseHold("absent"), kv.Add(f.keys[0], -3))
+	})
+}
+
+func TestHoldExpiresAfterEveryNodeHasRestarted(t *testing.T) {
+	runHoldScenario(t, func(f *holdFixture) {
+		for _, node := range f.GetNodes() {
+			node.Crash()
+			node.Start()
+		}
+		f.requirePunctualExpiry()
+	})
+}
+
+func TestWallClockJumpDoesNotMoveTheExpiryOfAHold(t *testing.T) {
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		runHoldScenario(t, func(f *holdFixture) {
+			f.FindLeader(0).SetWallClockOffset(offset)
+			f.requirePunctualExpiry()
+		})
+	}
+}
+
+func TestSuccessorWithLateClockExtendsHoldByAtMostItsTimeout(t *testing.T) {
+	runHoldScenario(t, func(f *holdFixture) {
+		for _, node := range f.GetGroup(0) {
+			node.SetWallClockOffset(-time.Hour)
+		}
+		f.FindLeader(0).Crash()
+		f.waitUntil("shard 0 has a leader", func() bool { return f.FindLeader(0) != nil })
+		f.deadline = f.GetTime() + holdTimeout
+		f.requirePunctualExpiry()
+	})
+}
+
+func TestReleasedHoldReturnsSeatsToLaterOperations(t *testing.T) {
+	runHoldScenario(t, func(f *holdFixture) {
+		f.requireFailure(kv.Failure{Reason: kv.FailureBelowMinimum, Key: f.keys[0]}, kv.Add(f.keys[0], -1), kv.ReleaseHold(f.holdID))
+		f.requireFailure(kv.Failure{Reason: kv.FailureBelowMinimum, OperationIndex: 1, Key: f.keys[0]}, kv.ReleaseHold(f.holdID), kv.Add(f.keys[0], -3))
+		f.requireState(kv.HoldActive)
+		f.commitOperations(2, kv.ReleaseHold(f.holdID), kv.Add(f.keys[0], -1), kv.Hold(holdTimeout))
+		f.requireCounter(f.keys[0], 1)
+		f.requireState(kv.HoldReleased)
+		f.RunFor(holdTimeout + maxExpiryDelay)
+		f.requireCounter(f.keys[0], 2)
+	})
+}
+
+func TestFailedReversalOfHoldIsRecorded(t *testing.T) {
+	for reason, change := range map[kv.FailureReason]func(key string) kv.Operation{
+		kv.FailureRowAbsent:    kv.Delete,
+		kv.FailureNotCounter:   func(key string) kv.Operation { return kv.Put(key, nil) },
+		kv.FailureAboveMaximum: func(key string) kv.Operation { return kv.SetMax(key, 1) },
+	} {
+		runHoldScenario(t, func(f *holdFixture) {
+			f.commitOperations(0, change(f.keys[1]))
+			f.requireFailure(kv.Failure{Reason: reason, Key: f.keys[1]}, kv.ReleaseHold(f.holdID))
+			f.requirePunctualExpiry()
+			failed := f.requireState(kv.HoldExpired).FailedReversals
+			f.requireTrue(len(failed) == 1 && failed[0].Key == f.keys[1] && failed[0].Delta == 2 && failed[0].Reason == reason, "failed reversals are %+v, expected %v", failed, reason)
+			count := simulator.GetEngineStatus(f.FindLeader(0)).Counters.FailedReversals
+			f.requireTrue(count == 1, "the leader counts %d failed reversals, expected 1", count)
+		})
+	}
+}
+
+// The client has heard of the confirmation, which the hold's shard has only prepared when the timeout ends.
+func TestPreparedConfirmationOfHoldExcludesExpiry(t *testing.T) {
+	runHoldScenario(t, func(f *holdFixture) {
+		decisions := f.HoldMessages(simcluster.MatchName("decision"))
+		f.commitOperations(1, kv.ConfirmHold(f.holdID))
+		f.requireState(kv.HoldEnding)
+		f.RunFor(holdTimeout + maxExpiryDelay)
+		lookup := f.client.GetOutcome(f.holdID)
+		f.ScheduleAction(100*time.Millisecond, decisions.Release)
+		hold := f.requireStatus(lookup, kv.StatusCommitted).Hold
+		f.requireTrue(hold.State == kv.HoldConfirmed, "hold is %+v, expected confirmed", hold)
+		f.RunFor(maxExpiryDelay)
+		f.requireCounter(f.keys[0], 0)
+	})
+}
+
+func TestHoldExpiresOnceItsRowIsReachable(t *testing.T) {
+	runHoldScenario(t, func(f *holdFixture) {
+		for _, node := range f.GetGroup(2) {
+			node.Crash()
+		}
+		f.RunFor(holdTimeout + 10*time.Second)
+		f.requireBounds(f.keys[0], 0, 0)
+		f.HealFaults()
+		f.AwaitReadiness()
+		f.RunFor(maxExpiryDelay)
+		f.requireCounter(f.keys[1], 2)
+	})
+}
+
+// The row of this hold exceeds the values that the lock table usually keeps.
+func TestLargestHoldIsReleased(t *testing.T) {
+	runOnce(t, newConfig(3), func(f *fixture) {
+		var operations []kv.Operation
+		for index := range kv.MaxHoldAdditionCount {
+			operations = append(operations, kv.AddOrCreate(fmt.Sprint(strings.Repeat("k", 1000), index), 1, 0, math.MaxInt64))
+		}
+		f.requireStatus(f.client.Commit("hold", append(operations, kv.Hold(time.Hour))...), kv.StatusCommitted)
+		f.RunFor(time.Second)
+		f.commitOperations(1, append(slices.Repeat([]kv.Operation{kv.CheckAbsent("absent")}, kv.MaxOperationCount-1), kv.ReleaseHold("hold"))...)
+		f.requireCounter(operations[0].Key, 0)
+	})
+}
+
+// A new leader finds that all its holds are overdue. That is one shard's part of 250,000 holds on 48 shards.
+func TestBurstOfHoldExpiriesIsPaced(t *testing.T) {
+	const holdCount = 5200
+	runOnce(t, newConfig(2), func(f *fixture) {
+		key := f.createCounter("seats/", 1, holdCount)
+		for range holdCount / 100 {
+			var holds []*call
+			for range 100 {
+				holds = append(holds, f.client.Commit(f.NewTransactionID(0), kv.Add(key, -1), kv.Hold(holdTimeout)))
+			}
+			f.requireTrue(f.countStatus(holds, kv.StatusCommitted) == len(holds), "a hold did not commit")
+		}
+		for _, node := range f.GetGroup(0) {
+			node.Crash()
+		}
+		f.RunFor(holdTimeout)
+		f.HealFaults()
+		const shard keyspace.ShardID = 0
+		f.waitUntil("shard 0 has a leader", func() bool { return f.FindLeader(shard) != nil })
+		f.RunFor(250 * time.Millisecond)
+		count := simulator.GetEngineStatus(f.FindLeader(shard)).Counters.ExpiredHolds
+		f.requireTrue(count > 0 && count < holdCount/3, "%d of %d holds expired in a quarter of the window", count, holdCount)
+		f.RunFor(maxExpiryDelay - 500*time.Millisecond)
+		f.requireCounter(key, holdCount)
+	})
+}

@@ -1,0 +1,140 @@
+package kv
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Limits of holds.
+const (
+	MinHoldTimeout = time.Millisecond
+	MaxHoldTimeout = 30 * 24 * time.Hour
+	// MaxHoldAdditionCount limits the add operations of a transaction that is a hold.
+	MaxHoldAdditionCount = 256
+	// MaxReleaseCount limits the holds that one transaction releases.
+	MaxReleaseCount = 16
+)
+
+// Hold makes its transaction a hold. The transaction commits as usual, and the store reverses its add
+// operations after timeout, unless ConfirmHold or ReleaseHold comes first. Its other operations are permanent.
+func Hold(timeout time.Duration) Operation {
+	return Operation{Kind: OperationHold, Number: int64(timeout)}
+}
+
+// ConfirmHold makes the additions of the hold with this transaction ID permanent. The transaction is
+// rejected unless the hold is active.
+func ConfirmHold(transactionID string) Operation {
+	return Operation{Kind: OperationConfirmHold, Key: transactionID}
+}
+
+// ReleaseHold reverses the additions of the hold with this transaction ID. Later operations of its
+// transaction see the result. The transaction is rejected unless the hold is active and every reversal succeeds.
+func ReleaseHold(transactionID string) Operation {
+	return Operation{Kind: OperationReleaseHold, Key: transactionID}
+}
+
+// expiryIDPrefix begins with whitespace, which ValidateUnusedTransactionID forbids to clients.
+const expiryIDPrefix = " expiry:"
+
+// GetExpiryID returns the ID under which a change feed has the expiry of a hold. It has no outcome.
+func GetExpiryID(holdID string) string { return expiryIDPrefix + holdID }
+
+// ParseExpiryID is the inverse of GetExpiryID. It returns any other ID unchanged, with false.
+func ParseExpiryID(transactionID string) (holdID string, isExpiry bool) {
+	return strings.CutPrefix(transactionID, expiryIDPrefix)
+}
+
+// HoldState is the state of a committed hold.
+type HoldState uint8
+
+// The hold states. The numeric values are part of the stored format.
+const (
+	HoldActive HoldState = iota + 1
+	HoldConfirmed
+	HoldReleased
+	HoldExpired
+	// HoldEnding is not stored. It means that a confirmation, release or expiry is undecided, so that the
+	// hold may be active or not.
+	HoldEnding
+)
+
+// String returns the name of the state in the API.
+func (s HoldState) String() string {
+	return getEnumName(uint8(s), "", "active", "confirmed", "released", "expired", "ending")
+}
+
+// IsFinal reports whether the hold has ended.
+func (s HoldState) IsFinal() bool { return s >= HoldConfirmed && s <= HoldExpired }
+
+// HoldStatus describes a committed hold.
+type HoldStatus struct {
+	State HoldState
+	// Deadline is the end of the timeout, on the wall clock of the node that committed the hold. It is
+	// zero for a hold that is confirmed or released.
+	Deadline time.Time
+	// ExpiryTime is set for HoldExpired.
+	ExpiryTime time.Time
+	// EndTimestamp is the Outcome.Timestamp of the transaction that ended the hold.
+	EndTimestamp uint64
+	// FailedReversals has the additions that remain in effect although the hold has expired.
+	FailedReversals []FailedReversal
+}
+
+// FailedReversal is an addition that the expiry of a hold could not make.
+type FailedReversal struct {
+	Key string
+	// Delta is the negated sum of the hold's additions to Key.
+	Delta  int64
+	Reason FailureReason
+	// Timestamp is a logical time at which the addition failed for Reason.
+	Timestamp uint64
+}
+
+// IsHoldKind reports whether an operation of this kind creates or ends a hold. Its Key is not that of a row.
+func (k OperationKind) IsHoldKind() bool { return k >= OperationHold && k <= OperationExpireHold }
+
+// IsHoldReason reports whether the Key of a failure with this reason is the ID of a hold.
+func (r FailureReason) IsHoldReason() bool {
+	return r >= FailureHoldNotFound && r <= FailureHoldExpired
+}
+
+// applyHoldOperation stores operation.Value, which the store has derived and which starts with a HoldState.
+// A hold's end row is written once.
+func (r *Row) applyHoldOperation(operation *Operation, timestamp uint64) FailureReason {
+	if operation.Kind != OperationHold && len(r.Value) > 0 {
+		return FailureHoldConfirmed + FailureReason(HoldState(r.Value[0])-HoldConfirmed)
+	}
+	*r = Row{Kind: RowBytes, Value: operation.Value, Version: Version{Timestamp: timestamp}}
+	return FailureNone
+}
+
+// validateHoldOperation checks operations[index], which is of a hold kind.
+func validateHoldOperation(operations []Operation, index int) error {
+	operation := &operations[index]
+	switch timeout := time.Duration(operation.Number); {
+	case operation.Kind == OperationExpireHold || len(operation.Value) > 0:
+		return fmt.Errorf("%w: only the store sends expire_hold, or a hold operation with a value", ErrInvalid)
+	case operation.Kind == OperationReleaseHold && countOperations(operations[:index], OperationReleaseHold) == MaxReleaseCount:
+		return fmt.Errorf("%w: the limit is %d release_hold operations", ErrInvalid, MaxReleaseCount)
+	case operation.Kind != OperationHold:
+		return ValidateTransactionID(operation.Key)
+	case timeout < MinHoldTimeout || timeout > MaxHoldTimeout:
+		return fmt.Errorf("%w: hold timeout is %v, expected %v to %v", ErrInvalid, timeout, MinHoldTimeout, MaxHoldTimeout)
+	case operation.Key != "" || countOperations(operations, OperationHold) > 1:
+		return fmt.Errorf("%w: a transaction has at most one hold operation, which has no key", ErrInvalid)
+	}
+	if count := countOperations(operations, OperationAdd); count == 0 || count > MaxHoldAdditionCount {
+		return fmt.Errorf("%w: the hold has %d add operations, expected 1 to %d", ErrInvalid, count, MaxHoldAdditionCount)
+	}
+	return nil
+}
+
+func countOperations(operations []Operation, kind OperationKind) (count int) {
+	for index := range operations {
+		if operations[index].Kind == kind {
+			count++
+		}
+	}
+	return count
+}
