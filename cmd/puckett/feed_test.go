@@ -27,7 +27,7 @@ func TestFeedCommands(t *testing.T) {
 		{"commit --id h add w 1 put order/h x hold 10m", "", `^committed`},
 		{"outcome h --json", "", `"hold_state":"active","hold":{"deadline":"2`},
 		{"feed read orders", "", `\thold 10m0s\n$`},
-		{"feed read orders --json", "", `{"kind":"hold","key":"","timeout_ms":600000}]}\n$`},
+		{"feed read orders --json --acknowledge", "", `{"kind":"hold","key":"","timeout_ms":600000}]}\n$`},
 		{"feed read orders --cursor orders.1.1.1.1.0", "", `^error: .* malformed`},
 
 		{"feed create halves --partitions 2", "", `^created`},
