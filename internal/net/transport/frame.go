@@ -43,6 +43,8 @@ const (
 	flagGoodbye
 	// flagPlacement marks a body of placement entries instead of messages.
 	flagPlacement
+	// flagExitLost marks a relay's report that it has no connection to the relay in the exit field.
+	flagExitLost
 )
 
 type frameHeader struct {

@@ -69,6 +69,10 @@ func (t *Transport) getNextDeadline(pollScope scope) time.Duration {
 func (t *Transport) handleFrame(now time.Duration, from *connection, header *frameHeader, body []byte) error {
 	source := from.peer.address
 	if isRelay(source) {
+		if header.flags&flagExitLost != 0 && isRelay(header.exit) {
+			t.router.handleDisconnect(now, header.exit)
+			return nil
+		}
 		if source = header.source; !t.isNode(source) || header.destination != t.config.Self {
 			return fmt.Errorf("%w: segment from %v to %v", errCorruptFrame, source, header.destination)
 		}

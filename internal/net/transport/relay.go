@@ -104,4 +104,14 @@ func (r *relay) handleFrame(now time.Duration, from *connection, header *frameHe
 	return nil
 }
 
-func (r *relay) handleDisconnect(wire.Address) {}
+// handleDisconnect reports the loss of another relay to the sources, which would otherwise wait for a timeout.
+func (r *relay) handleDisconnect(address wire.Address) {
+	if !isRelay(address) {
+		return
+	}
+	for _, p := range r.endpoint.peers {
+		if p.current != nil && !isRelay(p.address) {
+			r.endpoint.sendFrame(p, &frameHeader{flags: flagExitLost, exit: address}, nil)
+		}
+	}
+}

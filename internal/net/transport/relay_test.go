@@ -195,6 +195,16 @@ func TestLeaderWithoutMeshDialsDestinationThatRelaysCannotReach(t *testing.T) {
 	r.waitForAllMessages()
 }
 
+func TestEntryRelayReportsStoppedExitRelay(t *testing.T) {
+	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
+	host := r.source.router.routes.getHost(r.destinations[0])
+	host.minTimeout = time.Hour
+	stopped := host.route.exit
+	r.stopMember(r.nodes[getNode(stopped.address)])
+	r.sendUntil("the exit relay has a substitute", func() bool { return host.route.exit != stopped })
+	r.waitForAllMessages()
+}
+
 func TestPausedDestinationDoesNotSuspendRelay(t *testing.T) {
 	r := newRelayTest(t, Config{})
 	paused, healthy := r.destinations[0], r.destinations[1]
