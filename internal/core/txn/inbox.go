@@ -19,7 +19,7 @@ type inbox struct {
 	// byteCount is the size of the messages, and payloads has those that are decoded later.
 	byteCount int
 	payloads  []byte
-	messages []inboxMessage
+	messages  []inboxMessage
 }
 
 // inboxMessage is a message, or one element of a message that has a list.
