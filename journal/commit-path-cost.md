@@ -129,9 +129,23 @@ All stores also made their next huge page resident at the same moment. They now 
 
 Every run above lasted 20 s or less. In three runs of 60 s at 400,000 a second (ecf063c), the p99 of most seconds was 37 to 60 ms until second 41, 36 and 33. It then
 rose to the timeout within a few seconds, and was normal again from second 54, 48 and 47. Up to 3% of the purchases were refused. On another machine, a run of 50 s at 0fbd98a
-had constant CPU use and disk latency throughout, and no such phase. The logs begin to reuse their segments at about that time, and no compaction has started yet.
+had constant CPU use and disk latency throughout, and no such phase. The first host throttles its disk: see `log-compression.md`.
 
 At 40,000 a second, three runs of 60 s at 0fbd98a had a p99 of 39, 36 and 34 ms. The two-round runs of `one-round-commit.md`, on older code and another host, had 27 to 30 ms,
 and no slow seconds. Block padding takes a log above 1 MB/s even at that rate, so it no longer fills its segments. I suspected that, and it is not the cause: in three
 alternating pairs of 15 s on a slower host, the p99 was 46, 43 and 38 ms without the fill, and 46, 46 and 44 ms with it. On that host 800296e had 37 and 38 ms around
-a run of 46 ms, at the same median. So the tail at this rate has probably regressed, for a reason that is not known.
+a run of 46 ms, at the same median.
+
+A quiet host showed the regression, in two alternating rounds of 20 s:
+
+| Commit | p50 ms | p99 ms |
+|---|--:|--:|
+| 800296e | 18.7, 18.7 | 25.2, 25.0 |
+| af32512 | 18.8, 18.9 | 24.9, 25.7 |
+| e649fb1 | 19.1, 19.4 | 25.5, 25.8 |
+| d277dd1 | 20.7, 20.7 | 32.8, 32.5 |
+
+Between the last two, the injected delay began to add to a relay's wait, which may explain the median. `filefrag` showed that the logs had stopped filling their
+segments even at this rate, so most syncs converted an extent. The fill now follows the log's own rate (`log.md`). I did not measure that change alone.
+
+The first second at 400,000 has a p99 of 55 to 95 ms. A higher initial admission limit (1,024) and a pace that does not stretch made no difference beyond the noise, in ten runs of 3 and 12 s.

@@ -159,3 +159,6 @@ on Pebble's crashable memory file system, loses directory changes too.
 ## A fast log does not fill its segments
 
 From 1 MB/s a new segment is only reserved with `fallocate`. At 450,000 purchases a second the zeros saturated the disk. See `commit-path-cost.md`.
+
+The first version judged the speed of the fill, which is twice the log's while segments grow, and gave up for the rest of the segment. It therefore stopped at normal load too.
+Now each chunk is written or skipped by the log's rate in the latest window.

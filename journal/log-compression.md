@@ -1,0 +1,52 @@
+# Compressing log entries
+
+## Problem
+
+At 400,000 purchases a second, every run of 60 s was overloaded for 10 to 15 s, from between second 28 and 41. Runs of 20 s showed nothing.
+I suspected the reuse of log segments, and then memory. `/proc/diskstats`, sampled every 4 s, showed the cause:
+
+| Second | Writes/s | MB/s | ms a write |
+|--:|--:|--:|--:|
+| 8 to 28 | 37,000 to 43,000 | 520 to 630 | 0.3 to 0.7 |
+| 32 to 48 | 6,600 to 9,500 | 446 to 534 | 8 to 13 |
+| 56 to 60 | 20,000 to 24,000 | 565 to 572 | 1.0 |
+
+After 16 to 28 GB at full speed, that host's virtual disk accepts only about 450 MB/s. A purchase logged 1,128 bytes over its three replicas, and
+checkpoints wrote about 300 more. Another host showed no such limit, which is why the first search found nothing.
+
+## Options
+
+A batch repeats key prefixes, transaction IDs and timestamps, so general compression finds what a denser encoding of each record would, and needs no
+second wire format. It runs once on the leader, before Raft, and so shrinks the three logs, the replication traffic and the cached log.
+
+Batches of `crush`, on a busy machine:
+
+| Codec | Size | ns a byte |
+|---|--:|--:|
+| `golang/snappy` | 0.609 | 2.26 |
+| `s2` | 0.620 | 2.05 |
+| `s2`, Snappy's format (chosen) | 0.620 | 1.99 |
+| `s2`, "better" | 0.587 | 7.8 |
+| MinLZ, two levels | 0.618, 0.579 | 2.2, 4.7 |
+| Zstandard | 0.505 | 11 |
+
+Leaders are the busiest processes, so the faster codecs win. Snappy's block format is frozen, which suits stored data, and `s2` was already a dependency.
+Compression and decompression take about 1.9% of the CPU samples. A purchase now logs about 710 bytes.
+
+A batch below 512 bytes seldom saves a disk block. One above 256 KiB is left alone, because the replica's limits count compressed bytes, and a highly compressible batch
+would pass them with far more work than they allow for. An entry of format 1 has a record kind where a compressed one has its marker, so both are read.
+
+## Result
+
+Single runs of 60 s on the host with the limit:
+
+| Offered/s | | p99 ms | The disk |
+|--:|---|--:|---|
+| 400,000 | uncompressed | 5,000, 934, 2,040 | 520 to 630 MB/s, then throttled |
+| 400,000 | compressed (576b2d3) | 52 | 360 to 500 MB/s, at most 0.4 ms a write |
+| 400,000 | and with escrow blocks (24ab6b6) | 45 | the same |
+| 450,000 | 24ab6b6 | 119 | throttled in the last 5 s |
+| 500,000 | 576b2d3, 24ab6b6 | 155, 860 | throttled from second 39 and 33 |
+
+So on that host the disk's bandwidth, not the CPU, ends a long run at 500,000: 26 of 32 cores are busy, and most seconds before the throttling have a p99 of 36 to 60 ms.
+Not tried: logging a prepare's operations only by reference in the coordinator's record, and a witness that logs no payload.
