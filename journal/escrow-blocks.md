@@ -68,6 +68,24 @@ generator, and the last two another, each in alternating order.
 I expected 3 us from 0.8 fewer participants, and got 1. A hot row is the cheapest participant: its entry is in the CPU cache, and a batch writes it
 once. Looking up and spending blocks takes back about 3% of a leader's time. The purpose is the cap, not the CPU time.
 
+## What a recall costs
+
+Simulated, so without noise: 6 shards, syncs of 4 ms, and 8,000 transactions a second that add to one counter and write on another shard. Each request
+comes three times, 4.7 s apart, which is just after the backoff and so the worst case.
+
+| Request | Its latency without blocks, ms | With blocks | Additions' p99 and maximum without blocks, ms | With blocks |
+|---|--:|--:|--:|--:|
+| None | | | 40, 49 | 39, 47 |
+| `Read` | 47, 40, 40 | 30, 24, 28 | 40, 47 | 40, 63 |
+| `Scan` | 59, 48, 53 | 35, 37, 36 | 40, 47 | 40, 60 |
+| `Transact` | 63, 59, 62 | 83, 74, 92 | 42, 82 | 50, 110 |
+| A backup until its capture, once | 91 | 96 | 40, 48 | 39, 44 |
+
+I expected reads to get slower. They get faster, because closing a block waits for no vote. A `Transact` loses, probably because the late prepares are older than it is.
+
+On 144 nodes, one row had 20,000 purchases a second while four other shards were cut off for 5 s. With and without blocks, 83 to 84% of them committed in each
+of those seconds, and the p99 was normal in the first whole second afterwards. The cost is in units: the stranded blocks hold about 0.07 s of that row's sales, by calculation.
+
 ## What was wrong on the way
 
 - The first rule counted only holders. In an overloaded run with latencies of 400 ms, counters with a few hundred additions a second had enough of them.
