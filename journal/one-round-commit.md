@@ -5,7 +5,7 @@
 On a shared disk one commit of a shard takes 5 to 7 ms, and a purchase waits for two in series. Parallel commit removes
 the second from the client's path.
 
-## What was built
+## The first version
 
 Commit 8bffc0b has it behind `one_round_commit=true`, and 3d441f3 removes it.
 
@@ -33,7 +33,7 @@ Three alternating runs each, on 144 nodes. The first row compares d1a09d1 with t
 | p99 ms | 33.6, 30.7, 31.2 | 25.0, 26.5, 26.7 |
 | `stranded-locks.yaml`, 18 s: reachable p99 ms | 49.3, 53.5, 48.5 | 43.5, 43.1, 40.1 |
 
-## Choice
+## The first choice
 
 Two rounds. One round saves 4 ms at the median, but it lost at the headline rate, logs 40% more, and has a safety rule that
 the tester cannot see.
@@ -59,3 +59,84 @@ otherwise idle machine. The binary is 8bffc0b with `internal/wal/segments.go` of
 
 The stall did explain the worse tail. One round lowers the p99 at normal load by 8 ms. At 250,000 a second it has the same p99 for 7% more CPU
 time and 60% more disk writes, and those two limit the headline.
+
+## The second version: a choice for each attempt
+
+The p99 at 40,000 a second was still 34 to 39 ms, and the disk allows no more syncs (`commit-path-cost.md`). Both protocols now run side by side. Three parts of the
+first version were replaced, because cuts, snapshot reads and flow control had added more ways for an abort or an answer to escape.
+
+| Question | First version | Now | Why |
+|---|---|---|---|
+| How is an unprepared participant fenced? | A permanent record of the lowest term of each coordinator | The intent allows votes up to its timestamp plus 2^20, and an inquiry advances the participant's clock past that | No state and no check on a participant's path. A term fence would also block a coordinator for good after a forced rejoin that lowers its term. |
+| How does an attempt abort? | At once, with every message about it sent after the batch | It withdraws the intent, ignores all events until that is durable, and then runs the ordinary code | One rule instead of one for each message. A snapshot read answers from memory, so it could otherwise miss an attempt that the next leader commits. |
+| When are the coordinator's rows written? | At the last vote, with the answer added to the intent's batch | When the intent is applied too | The decision in memory is then final, and a snapshot may read it. |
+
+The price of the first row: a vote far above the coordinator's clock, as after a backup's advance of 2^32, takes the second round. The price of the second: a rejection by a
+participant takes three rounds. So a coordinator takes two rounds for 100 ms after any final vote other than "prepared", on either path. It does not have to try one round to learn
+that it would fail.
+
+One hazard was new. A deposed leader can now answer a client, and it knows nothing of its successor's cut or snapshot. Its answer above that timestamp is not held, so a later commit
+on a slow shard could be included without it. A leader therefore arms neither while it recovers an intent. Once an intent is recovered, it is fenced, or the clock has passed its commit.
+
+### Tests
+
+The random simulator has a new fault that deposes a coordinator during a commit, and delays one participant. With it, the missing fence fails at seed 472, where 12,000 runs of the
+first version had passed. 60,000 runs had 1.69M commits, 273,000 of them in one round, and 41,000 recoveries. Many of the others have one shard or reads.
+
+Each of 14 mutations fails a scripted scenario, and 12 also fail within 3,000 seeds. The simulator misses a snapshot that is armed during a recovery, and a recovery that
+reveals its abort at once. The second needs three leaders of one shard.
+
+`stranded-locks.yaml` was shortened to 22 s, and 16 leaders were killed as its partition began. One run each, on a busy machine:
+
+| | Adaptive | Two rounds |
+|---|--:|--:|
+| Reachable purchases of the hot row that committed | 99.90% | 99.92% |
+| Of the other rows | 99.77% | 99.85% |
+| Purchases refused as `in_doubt` | 0 | 0 |
+| Their reachable p99, ms | 257, 149 | 145, 117 |
+| Longest resolution after healing, ms | 268 | 0 |
+
+An intent is stranded only if its leader is lost between the start of a partition and the abort of its attempts. After that, a late shard makes the coordinator take two rounds.
+Additions pass a stranded one, as they pass those of a coordinator that is cut off.
+
+### The crossover
+
+Single runs of 15 s on an idle machine, with `commit_rounds` forced, before escrow blocks and the halved pause.
+
+| Purchases/s | p50 ms: two rounds, one | p99 ms | CPU us a purchase |
+|--:|---|---|---|
+| 40,000 | 20.4, 16.1 | 32.0, 27.9 | 243, 254 |
+| 120,000 | 23.0, 17.9 | 32.5, 24.6 | 107, 109 |
+| 250,000 | 26.5, 22.0 | 40.8, 34.3 | 72, 77 |
+
+I expected a crossover near 150,000 a second, and began with a limit of 64 running transactions. There is none while the host has idle cores. The limit is now 128, which a
+coordinator of this cluster reaches above 250,000 a second. A stretched pace also selects two rounds, for hosts that saturate at a lower rate.
+
+By Cachegrind with `GOGC=off`, `BenchmarkPurchase` takes 57,020 instructions a purchase before the change, 57,140 with two rounds, and 60,880 with one.
+
+### The pace
+
+With one round, a purchase waits for one log entry but still for three paced iterations. The simulator, with 48 shards and no shared disk, reproduced the first version's figures
+(20.6 and 27.3 ms against 14.7 and 19.8). It predicted a p99 of 15.9 ms for a pace of 1 ms, 14.1 ms for 0.5 ms, and 18.4 ms for 2 ms without holding the output for a commit.
+
+These are single runs of 9 s at 40,000 a second, on a small dataset and an idle machine.
+
+| Rounds | Pace, entry interval in ms | Links | p50 ms | p99 ms | p99 of the median second | Busy cores |
+|--:|---|---|--:|--:|--:|--:|
+| 2 | 2, 6 | relays | 20.5 | 30.5 | 28.9 | 9.9 |
+| 1 | 2, 6 | relays | 15.9, 16.6, 16.2 | 22.6, 26.8, 23.7 | 21.1, 23.7, 22.5 | 10.2, 10.2, 9.8 |
+| 1 | 2, 4 | relays | 15.3 | 24.2 | 23.3 | 10.2 |
+| 1 | **1, 6** | **relays** | 15.3 | 20.5 | 19.5 | 10.4 |
+| 1 | 1, 6 | relays every 0.5 ms | 15.1 | 21.8 | 19.6 | 11.3 |
+| 1 | 0.5, 6 | relays every 0.25 ms | 14.0 | 20.4 | 19.7 | 13.6 |
+| 1 | 2, 6 | direct | 15.5 | 24.0 | 21.8 | 13.6 |
+| 1 | 1, 4 | direct | 16.1 | 23.8 | 21.9 | 15.3 |
+| 1 | 1, 5 | direct | 14.4 | 22.0 | 19.6 | 15.0 |
+| 1 | 1, 6 | direct | 14.0 | 18.4 | 18.2 | 13.4 |
+| 1 | 1, 6, and the second follower every 100 | direct | 14.2 | 18.6 | 18.3 | 13.6 |
+| 1 | 1, 7 | direct | 14.9 | 19.7 | 19.1 | 12.9 |
+| 1 | 0.5, 6 | direct | 14.1 | 22.0 | 20.6 | 15.6 |
+| 1 | 0.25, 6 | direct | 16.4 | 23.5 | 23.4 | 17.8 |
+
+Half the pace takes about 3 ms off the p99 for 3% more CPU time. A leader now uses it while it runs at most 24 transactions on average and its pauses end on time; `disable_half_pace`
+keeps the whole pace. Direct links take off another 1.3 to 2 ms for 29% more, so relays stay the default. Shorter paces lose, contrary to the simulator, which has no cost for a wake-up.

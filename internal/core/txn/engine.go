@@ -226,6 +226,9 @@ func (e *Engine) IsAwaitingLockHolder() bool {
 	return e.leader != nil && e.leader.reader.awaitedCount > 0
 }
 
+// SetHostSaturated reports whether the host is short of CPU time. A leader then takes the cheaper path of a commit.
+func (e *Engine) SetHostSaturated(isSaturated bool) { e.isHostSaturated = isSaturated }
+
 // HasBatch reports whether TakeBatch has a batch that is due.
 func (e *Engine) HasBatch() bool { return e.leader != nil && e.leader.log.isDue() }
 

@@ -24,6 +24,8 @@ type environment struct {
 	// leaderReplica is the leader of this shard, or wire.NoLeader.
 	leaderReplica int
 	isServing     bool
+	// isHostSaturated is true while the host is short of CPU time.
+	isHostSaturated bool
 
 	counters      Counters
 	commitLatency histogram.Latency

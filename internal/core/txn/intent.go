@@ -29,7 +29,7 @@ const (
 
 	// maxOneRoundCount is the number of running transactions above which a coordinator takes two rounds,
 	// because they cost less CPU time and log space.
-	maxOneRoundCount = 64
+	maxOneRoundCount = 128
 	// A withdrawal adds a round. After a vote that would cause one, a coordinator takes two rounds for
 	// withdrawalBackoff.
 	withdrawalBackoff = 100 * time.Millisecond
@@ -63,7 +63,7 @@ func (t *transaction) canLogIntent() bool {
 
 // isLightLoad reports whether this coordinator can afford one round.
 func (c *coordinator) isLightLoad() bool {
-	return c.admission.limit.GetCount() <= maxOneRoundCount && c.admission.queuedCount == 0
+	return c.admission.limit.GetCount() <= maxOneRoundCount && c.admission.queuedCount == 0 && !c.isHostSaturated
 }
 
 // prefersOneRound reports whether one round is worth its cost. Either result is safe.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -29,6 +30,7 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 		"two rounds forced":                {commitRounds: 2},
 		"large":                            {valueBytes: maxPooledBytes},
 		"large, one round forced":          {valueBytes: maxPooledBytes, commitRounds: 1, expectedCount: 1},
+		"saturated host":                   {prepare: func(h *harness) { h.engines[0].SetHostSaturated(true) }},
 		"format 1":                         {prepare: func(h *harness) { h.startWithFormat1(0) }, commitRounds: 1},
 		"just after a failed vote":         {prepare: rejectRemotely},
 		"long after a failed vote":         {prepare: func(h *harness) { rejectRemotely(h); h.runFor(withdrawalBackoff) }, expectedCount: 1},
@@ -38,9 +40,10 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 			h.expectStatus(h.sendCommit(getKey("refused", 0), kv.Delete(getKey("row", 2))), kv.StatusRefused)
 		}},
 		"busy": {expectedCount: maxOneRoundCount, prepare: func(h *harness) {
-			// These need only shard 2, whose limit would otherwise delay the last put.
-			for index := range maxOneRoundCount {
-				h.sendCommit(getKey("busy"+strconv.Itoa(index)+"-", 0), kv.CheckAbsent(getKey("absent", 2)))
+			// The last put starts at once only if the limit of its participant has room.
+			h.engines[0].peers.getPeer(1).voteLimit = flow.Limit{}
+			for range maxOneRoundCount {
+				h.sendRemotePut(nil)
 			}
 		}},
 	}
