@@ -31,7 +31,7 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 	err := cmp.Or(kv.ValidateTransactionID(transactionID), kv.ValidateOperations(operations))
 	if err == nil {
 		shard := c.shardMap.GetTransactionShard(transactionID)
-		if retryDelay := c.checkShardOverload(options, shard); retryDelay > 0 {
+		if retryDelay := c.checkShardOverload(options, shard, operations); retryDelay > 0 {
 			done(kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded, RetryAfter: retryDelay, AttemptCount: 1}, nil)
 			return
 		}
@@ -54,13 +54,13 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 
 // CheckOverload returns the RetryAfter with which a commit of transactionID would now be refused as
 // overloaded, or 0. It sends nothing, so a caller can shed load before it builds the transaction. The
-// cluster's metrics count a result above 0 as a refused transaction.
+// cluster's metrics count a result above 0 as a refused transaction. The end of a hold is exempt, so do not ask for one.
 func (c *Client) CheckOverload(options CallOptions, transactionID string) time.Duration {
-	return c.checkShardOverload(options, c.shardMap.GetTransactionShard(transactionID))
+	return c.checkShardOverload(options, c.shardMap.GetTransactionShard(transactionID), nil)
 }
 
-func (c *Client) checkShardOverload(options CallOptions, shard keyspace.ShardID) time.Duration {
-	if options.WasUnknown {
+func (c *Client) checkShardOverload(options CallOptions, shard keyspace.ShardID, operations []kv.Operation) time.Duration {
+	if options.WasUnknown || kv.EndsHold(operations) {
 		return 0
 	}
 	loop, timeout := c.pool.GetLoop(shard), c.applyDefaults(options).Timeout

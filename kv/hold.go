@@ -99,6 +99,16 @@ func (r FailureReason) IsHoldReason() bool {
 	return r >= FailureHoldNotFound && r <= FailureHoldExpired
 }
 
+// EndsHold reports whether operations confirm or release a hold.
+func EndsHold(operations []Operation) bool {
+	for index := range operations {
+		if kind := operations[index].Kind; kind == OperationConfirmHold || kind == OperationReleaseHold {
+			return true
+		}
+	}
+	return false
+}
+
 // applyHoldOperation stores operation.Value, which the store has derived and which starts with a HoldState.
 // A hold's end row is written once.
 func (r *Row) applyHoldOperation(operation *Operation, timestamp uint64) FailureReason {

@@ -172,7 +172,12 @@ export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutc
 /** @internal */
 export function convertRecordedOutcome(message: api.Outcome): RecordedOutcome {
   if (message.holdState !== undefined)
-    return { status: "committed", duplicate: message.duplicate, rerun: false, hold: convertHold(message.holdState, message.hold) };
+    return {
+      status: "committed",
+      duplicate: message.duplicate,
+      rerun: false,
+      hold: convertHold(message.holdState, message.hold),
+    };
   if (message.status !== api.Status.not_found && message.status !== api.Status.pending) return convertFinalOutcome(message);
   return { status: message.status === api.Status.pending ? "pending" : "not_found", restorePoint: convertRestorePoint(message) };
 }

@@ -254,7 +254,12 @@ test("a hold is confirmed, released or expired", async () => {
   await commitAll(puckett.confirmHold(paid), puckett.releaseHold(returned));
   assert.deepEqual([(await getHold(paid)).state, (await getHold(returned)).state], ["confirmed", "released"]);
 
-  await client.commit(forgotten, [add(key, -2), add(deletedKey, -1), puckett.deleteRow(deletedKey), puckett.hold({ timeoutMs: 1 })]);
+  await client.commit(forgotten, [
+    add(key, -2),
+    add(deletedKey, -1),
+    puckett.deleteRow(deletedKey),
+    puckett.hold({ timeoutMs: 1 }),
+  ]);
   while ((await getHold(forgotten)).state !== "expired");
   assert.deepEqual((await getHold(forgotten)).failedReversals, [{ key: deletedKey, delta: 1n, reason: "row_absent" }]);
   const late = await client.commit(randomUUID(), [puckett.confirmHold(forgotten)]);

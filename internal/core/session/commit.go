@@ -97,7 +97,9 @@ func (done lookupCallback) handleResponse(_ int, response *wire.Response, wasUnk
 
 func (s *Session) callTransactionShard(options Options, request *wire.Request, handler responseHandler) {
 	shard := s.selectCoordinator(request)
-	s.startExchange(exchangeConfig{callScope: s.newScope(options), shard: shard, handler: handler, isTransaction: request.Method == wire.MethodCommit}, request)
+	s.startExchange(exchangeConfig{
+		callScope: s.newScope(options), shard: shard, handler: handler, isTransaction: request.Method == wire.MethodCommit, endsHold: kv.EndsHold(request.Operations),
+	}, request)
 }
 
 // handlerFunc adapts a function to responseHandler.

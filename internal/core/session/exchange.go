@@ -60,6 +60,8 @@ type exchangeConfig struct {
 	awaitsDecision bool
 	// isDirect sends the request once, to the replica that groupIndex names, whether or not it leads.
 	isDirect bool
+	// endsHold exempts a commit from the window. Its refusal would waste the hold, and add the work of an expiry.
+	endsHold bool
 	// isTransaction marks a whole call of Commit, which the call report includes.
 	isTransaction bool
 }

@@ -33,7 +33,7 @@ type parking struct {
 // isNewCommit reports whether e starts a small transaction. Other exchanges continue one, or are
 // cheap, or are bulk commits.
 func (e *exchange) isNewCommit() bool {
-	return e.method == wire.MethodCommit && !e.isContinuation && !e.isBulk()
+	return e.method == wire.MethodCommit && !e.isContinuation && !e.endsHold && !e.isBulk()
 }
 
 func (p *parking) hasParkedExchanges() bool { return p.commits.first != nil || p.others.first != nil }

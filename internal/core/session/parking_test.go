@@ -84,3 +84,16 @@ func TestOldParkedCommitIsSentInABurstAndRefusedUnderOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestEndOfHoldPassesAFullWindow(t *testing.T) {
+	h := newHarness(t, Config{})
+	h.completeSlowCommits(400*time.Millisecond, true)
+	for h.routes[0].commits.first == nil {
+		h.startCommit(0, Options{})
+	}
+	sentCount := len(h.requests)
+	h.Commit(Options{}, h.requests[0].TransactionID, []kv.Operation{kv.ConfirmHold("hold")}, func(kv.Outcome, error) {})
+	if len(h.requests) != sentCount+1 {
+		t.Errorf("%d requests were sent for a confirmation, expected 1", len(h.requests)-sentCount)
+	}
+}

@@ -178,9 +178,8 @@ func (w *worker) scheduleDuplicate(c *call) {
 // copyCall returns a new call with the request of c.
 func (w *worker) copyCall(c *call, role callRole, dueTime time.Duration) *call {
 	copied := w.acquireCall(role, dueTime)
-	legs := append(copied.request.Legs[:0], c.request.Legs...)
 	copied.request, copied.holdArrival = c.request, c.holdArrival
-	copied.request.Legs = legs
+	copied.request.Legs = append(copied.legs[:0], c.request.Legs...) //nolint:gocritic // The copy needs its own memory.
 	return copied
 }
 
