@@ -84,3 +84,18 @@ second of the call. Normal seconds have 6 to 14. Compactions had removed some of
 | `scan` | 442, 88 | 6, 9, 16 |
 | `scan8` | 3,965, 590; term 3 in both | 13, 10, 16; term 1 |
 | `backup` | 3,867, 133; took 27 and 38 s | 46, 23, 10; took 11, 10 and 13 s |
+
+## The tail at twice the disk's rate
+
+On quiet machines of 8 cores the cached p99 at 25,000/s is still above 50 ms in 10 of 23 runs. The event loop is 70% busy, with a flat profile, and lookups take three more cores.
+
+| Variant, in alternating runs | Runs | Median cached p99 ms | Runs at or below 50 ms | Median cold commits/s |
+|---|--:|--:|--:|--:|
+| 16 workers (kept) | 17 | 45 | 12 | 12,900 |
+| 12 workers | 8 | 47 | 6 | 14,300 |
+| 8 workers | 17 | 37 | 16 | 11,200 |
+| At most 18 processors instead of 34 | 9 | 49 | 5 | 12,300 |
+| `GOGC=500` | 9 | 50 | 5 | 13,000 |
+
+An earlier series of six pairs had favoured `GOGC=500`, 37 against 49 ms. Eight workers probably help because log syncs wait behind fewer reads. I kept 16, because half
+as many would halve the lookups of a disk with a higher latency. A worker count that follows the log's sync latency was not tried.
