@@ -52,7 +52,19 @@ The stored format gains one marker in a prepare record.
 
 Lower thresholds gain little, and would put rows in doubt that a partition otherwise often spares.
 
-## The gain on one machine is small
+## The cap is gone
+
+Every purchase takes the same stock row and route counter: 350,000 a second for 8 s, on 144 nodes and 2.8M rows. Other jobs shared the machine, most in the last two pairs.
+
+| | Purchases/s | Refused | p50 ms | p99 ms |
+|---|--:|--:|--:|--:|
+| `disable_escrow_blocks` | 347,900; 308,900; 333,700 | 2,866; 73,324; 6,991 | 47, 707, 411 | 524, timeout, 1,453 |
+| Blocks | 349,000; 346,900; 348,400 | 0 | 26, 49, 53 | 54, 356, 300 |
+
+On 48 servers with 192 shards, `crush.yaml` at 2,000,000 a second had 37,000 prepares a second at its busiest leader, and 23,500 at the average one.
+Without blocks, the hottest counter alone would need 287,000. [scale-out.md](scale-out.md) has those runs.
+
+## The gain in CPU time is small
 
 `crush.yaml` at 400,000 a second for 12 s, on the full dataset and a quiet machine. The first three rows are one series of a throwaway
 generator, and the last two another, each in alternating order.
@@ -86,6 +98,17 @@ I expected reads to get slower. They get faster, because closing a block waits f
 On 144 nodes, one row had 20,000 purchases a second while four other shards were cut off for 5 s. With and without blocks, 83 to 84% of them committed in each
 of those seconds, and the p99 was normal in the first whole second afterwards. The cost is in units: the stranded blocks hold about 0.07 s of that row's sales, by calculation.
 
+Workloads that often read or rewrite their hot rows stay in the backoff. These are alternating runs of 6 to 10 s on a shared machine, with at most 2.8M rows.
+`mixed-modes` varied far more between runs than between the variants, so it would not show a small loss.
+
+| Workload | p99 without blocks, ms | With blocks |
+|---|--:|--:|
+| `browse`: purchases, exact reads | 38, 118 | 40, 112 |
+| `sell-out` at 200,000 a second | 174 | 177 |
+| `mixed-modes` at 200,000 a second, four pairs | 80, 312, 156, 174 | 124, 71, 193, 266 |
+| `abort-storm` | 1,482 | 1,433 |
+| `crush` at 200,000 a second with two exact reads of the hottest row: purchases, reads | 100, 157 | 91, 141 |
+
 ## What was wrong on the way
 
 - The first rule counted only holders. In an overloaded run with latencies of 400 ms, counters with a few hundred additions a second had enough of them.
@@ -97,7 +120,8 @@ of those seconds, and the p99 was normal in the first whole second afterwards. T
 ## Testing
 
 50,000 seeds at d9ccff8 had 227,862 grants, 252,234 additions from blocks, 141,925 recalls, 4,943 late prepares, and 9,978 blocks that outlived a leader of
-either shard. All passed. An earlier 50,000 found [a defect of elections](bugs-simulator.md#a-candidates-clock-jump-became-its-followers-election-timeout), in a run with one shard.
+either shard. All passed. An earlier 50,000 found [a defect of elections](bugs-simulator.md#a-candidates-clock-jump-became-its-followers-election-timeout), in a run with one shard,
+and a later 50,000 a [stale snapshot read](snapshot-reads.md), which a script reproduced without any block.
 The checker needed no change: it sees only what clients see. The simulator detects each of 15 mutations within 62 seeds.
 
 A run of 36 real nodes with default settings had 80,000 purchases a second on 8 rows that sold out, with refunds, rare exact reads and rewrites, five backups and
