@@ -129,10 +129,25 @@ func (e *expirer) scanActiveRows() {
 	e.coordinator.loader.rows.BeginScan(selection, func(page rowstore.Page) {
 		e.isScanning, e.scanKey = false, page.NextKey
 		for _, stored := range page.Rows {
-			hold := mustDecodeActiveHold(mustDecodeStoredValue(stored.Key, stored.Value).Value)
-			e.addTimer(keyspace.GetHoldID(stored.Key), min(max(hold.Deadline.Sub(e.coordinator.getWallClock()), 0), hold.Timeout))
+			e.restoreTimer(stored.Key, mustDecodeStoredValue(stored.Key, stored.Value).Value)
 		}
 	})
+}
+
+// restoreTimer adds the timer of a hold of an earlier term, from the key and value of its active row.
+func (e *expirer) restoreTimer(key string, value []byte) {
+	hold := mustDecodeActiveHold(value)
+	e.addTimer(keyspace.GetHoldID(key), min(max(hold.Deadline.Sub(e.coordinator.getWallClock()), 0), hold.Timeout))
+}
+
+// restoreBranchTimers precedes the commit of a restored branch. Its client may have been answered in an
+// earlier term, so the timeout of its hold must not start again.
+func (e *expirer) restoreBranchTimers(steps []lock.Step) {
+	for index := range steps {
+		if steps[index].Kind == kv.OperationHold {
+			e.restoreTimer(steps[index].Key, steps[index].Value)
+		}
+	}
 }
 
 // advanceExpiries starts the next group of expiries if it is due.

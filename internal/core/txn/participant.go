@@ -322,6 +322,9 @@ func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.R
 
 // finishBranch applies a decision that every leader of the coordinator's shard would take.
 func (b *branch) finishBranch(result *decisionResult) {
+	if b.isRestored && result.isCommitted {
+		b.participant.writer.expirer.restoreBranchTimers(b.locks.Steps)
+	}
 	b.participant.log.forgetRecord(b.recordIndex)
 	b.participant.writer.applyDecision(&b.locks, result, false)
 	b.removeBranch()
