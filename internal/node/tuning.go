@@ -27,6 +27,7 @@ const (
 
 // Tuning has the options of every component of a node. The zero value selects the defaults. Each
 // field of the options is a tuning switch or a test option, and switchTag or testOptionTag has its name.
+// A field with the tag "derived" follows from the switch that this names.
 type Tuning struct {
 	Txn       txn.Options
 	Replica   replica.Options
@@ -45,6 +46,7 @@ func ParseTuning(fileTuning, testOptions map[string]string) (Tuning, error) {
 	if err = errors.Join(err, tuning.validateValues()); err != nil {
 		return Tuning{}, fmt.Errorf("tuning: %w", err)
 	}
+	tuning.deriveErasure()
 	return tuning, nil
 }
 
@@ -139,6 +141,9 @@ func (t *Tuning) validateValues() error {
 	}
 	if roundCount := t.Txn.CommitRounds; roundCount > 2 {
 		return fmt.Errorf("commit_rounds is %d, expected 1, 2, or 0 for the adaptive choice", roundCount)
+	}
+	if erasureTime := t.Txn.ErasureTime; erasureTime != 0 && erasureTime < minErasureTime {
+		return fmt.Errorf("erasure_time is %v, expected at least %v", erasureTime, minErasureTime)
 	}
 	if size := t.Storage.MemoryBytes; size != 0 && (size < storage.MinMemoryBytes || size > storage.MaxMemoryBytes) {
 		return fmt.Errorf("memory_bytes is %d, expected %d to %d", size, storage.MinMemoryBytes, storage.MaxMemoryBytes)

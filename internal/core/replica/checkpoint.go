@@ -6,6 +6,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
+// DefaultCheckpointInterval is the default of Options.CheckpointInterval.
+const DefaultCheckpointInterval = 5 * time.Minute
+
 // snapshotRetentionFactor multiplies Options.RetainedLogBytes while a follower receives a snapshot
 // and the entries after it, so that it does not need another one when it has finished.
 const snapshotRetentionFactor = 8

@@ -141,7 +141,7 @@ func (o Options) applyDefaults() Options {
 	o.ExclusionTimeout = max(cmp.Or(o.ExclusionTimeout, 8*time.Second), o.ElectionTimeout)
 	o.MaxProposalsInFlight = cmp.Or(o.MaxProposalsInFlight, 1)
 	o.LazyAppendInterval = cmp.Or(o.LazyAppendInterval, 30*time.Millisecond)
-	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, 5*time.Minute)
+	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, DefaultCheckpointInterval)
 	o.CheckpointLogBytes = cmp.Or(o.CheckpointLogBytes, 64<<20)
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
 	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)

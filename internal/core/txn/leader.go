@@ -42,7 +42,7 @@ type leader struct {
 	hints       hintLimiter
 	inbox       inbox
 
-	nextTick, nextWound, nextSweep time.Duration
+	nextTick, nextWound, nextSweep, nextErasureBatch time.Duration
 }
 
 func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *replicatedState) *leader {
@@ -222,6 +222,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.scanner.advancePages()
 	l.log.feeds.enforceRetention()
 	l.cuts.advanceCuts()
+	l.scheduleErasureBatch()
 	l.snapshots.advanceSnapshots()
 	for l.admission.queuedCount > 0 && l.admission.admitNext() {
 		l.locks.DispatchEvents()
@@ -256,6 +257,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	case l.locks.HasContention() || len(l.cuts.openCuts) > 0:
 		next = l.now + lock.DecayInterval
 	}
+	next = min(next, l.getErasureDeadline())
 	// A batch that is already due waits for the log, whose progress causes the next call.
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
 		next = min(next, dueTime)

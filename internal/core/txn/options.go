@@ -1,5 +1,7 @@
 package txn
 
+import "time"
+
 // ConcurrencyMode selects when the reads of a read-write transaction take advisory locks.
 type ConcurrencyMode string
 
@@ -45,6 +47,9 @@ type Options struct {
 	// counter are then narrower, but one leader limits its rate. Turn it on only if those bounds must
 	// be as narrow as possible (journal/escrow-blocks.md).
 	DisableEscrowBlocks bool `yaml:"disable_escrow_blocks"`
+	// ErasureTime, unless it is 0, is the time after which deleted data is in no file of a replica. It is off
+	// by default because each replica then rewrites all its rows six times in that time (journal/erasure.md).
+	ErasureTime time.Duration `yaml:"erasure_time"`
 	// BlockHolderCount replaces the number of undecided additions from which a counter has escrow blocks, and
 	// makes the blocks and their backoff tiny, so that tests use many.
 	BlockHolderCount int `test:"block_holder_count"`

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -32,6 +33,8 @@ type Options struct {
 	// cache. It is a bound: each of them takes memory as its data grows. A node replaces 0 by its
 	// share of the host's memory.
 	MemoryBytes int `yaml:"memory_bytes"`
+	// RewriteInterval, unless it is 0, is the period at which all tables are rewritten without their deleted data.
+	RewriteInterval time.Duration `derived:"erasure_time"`
 }
 
 // memoryBudget divides Options.MemoryBytes.

@@ -161,6 +161,11 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 	}
+	if s.config.Options.RewriteInterval > 0 {
+		// The manifest has the first and last key of former tables. Pebble now replaces it whenever that
+		// halves it, and keeps one predecessor.
+		options.MaxManifestFileSize = 1
+	}
 	for level := range options.Levels {
 		options.TargetFileSizes[level] = targetFileBytes
 		options.Levels[level].BlockSize = blockBytes

@@ -103,6 +103,9 @@ func Open(config Config) (*DiskStore, error) {
 	metrics := store.database.Metrics()
 	store.tableMetrics.Store(metrics)
 	store.jobs.Go(store.serveTableMetrics)
+	if config.Options.RewriteInterval > 0 {
+		store.startJob("rewrite tables", store.rewritePeriodically)
+	}
 	if metrics.Total().TablesCount > 0 {
 		store.beginWarmup()
 	} else {

@@ -38,6 +38,9 @@ type Options struct {
 	DisableAIO bool `yaml:"disable_aio"`
 	// SegmentBytes is the maximum size of a new segment. The default is 8 MiB.
 	SegmentBytes int `yaml:"segment_bytes"`
+	// MaxSegmentAge, unless it is 0, is the age from which a segment takes no more frames, and is removed
+	// instead of recycled. Only writes notice the age.
+	MaxSegmentAge time.Duration `derived:"erasure_time"`
 }
 
 // Config describes a Log.

@@ -23,6 +23,7 @@ func Open(config Config) (*Log, error) {
 		fs:           config.FS,
 		directory:    config.Directory,
 		segmentBytes: int64(cmp.Or(config.Options.SegmentBytes, defaultSegmentBytes)),
+		maxAge:       config.Options.MaxSegmentAge,
 		isAIOEnabled: config.isAIOEnabled(),
 		observeAIO:   config.ObserveAIO,
 		taskResults:  make(chan *segment, 1),

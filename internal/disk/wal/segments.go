@@ -43,6 +43,9 @@ type segment struct {
 	aioObserver AIOObserver
 	// size is the length of the written part of the file.
 	size int64
+	// isUnused is true until the first frame of a new file, which sets firstWriteTime. That is zero for a recovered file.
+	isUnused       bool
+	firstWriteTime time.Time
 	// boundaries[i] is the offset of frame firstFrame+i. The last one is the offset of the next frame.
 	firstFrame uint64
 	boundaries []int64
@@ -97,6 +100,7 @@ type segmentSet struct {
 	fs           vfs.FS
 	directory    string
 	segmentBytes int64
+	maxAge       time.Duration
 	nextFileID   int
 	isAIOEnabled bool
 	observeAIO   func(path string, descriptor uintptr) (AIOObserver, error)
@@ -122,11 +126,15 @@ type segmentSet struct {
 func (s *segmentSet) allocateFrame(frameNumber uint64, data []byte) writeRequest {
 	s.collectTask()
 	current, size := s.live[len(s.live)-1], int64(len(data))
-	if current.getEndOffset()+size > current.size && current.getEndOffset() > 0 && len(s.spare) > 0 && s.spare[0].file != nil {
+	isExhausted := current.getEndOffset()+size > current.size || s.isTooOld(current)
+	if isExhausted && current.getEndOffset() > 0 && len(s.spare) > 0 && s.spare[0].file != nil && !s.isTooOld(s.spare[0]) {
 		_ = current.close() // All its frames are durable, so an error loses nothing.
 		current, s.spare = s.spare[0], s.spare[1:]
 		current.resetFrames(frameNumber)
 		s.live = append(s.live, current)
+		if current.isUnused {
+			current.isUnused, current.firstWriteTime = false, time.Now()
+		}
 	}
 	offset := current.getEndOffset()
 	request := writeRequest{segment: current, data: data, offset: offset, isExtending: offset+size > current.size}
@@ -140,6 +148,10 @@ func (s *segmentSet) allocateFrame(frameNumber uint64, data []byte) writeRequest
 	}
 	s.permitFill(current)
 	return request
+}
+
+func (s *segmentSet) isTooOld(candidate *segment) bool {
+	return s.maxAge > 0 && !candidate.isUnused && time.Since(candidate.firstWriteTime) >= s.maxAge
 }
 
 // recycleSegments recycles the segments before firstLive. The frame that recorded firstLive must be durable.
@@ -161,11 +173,13 @@ func (s *segmentSet) getUsage() (segmentCount int, diskBytes int64) {
 	return segmentCount, diskBytes
 }
 
-// startTask prepares or opens the next spare segment, or removes an undersized or surplus one. A failed
+// startTask prepares or opens the next spare segment, or removes an old, undersized or surplus one. A failed
 // task is harmless: the log extends its current file, and reports the errors of those writes.
 func (s *segmentSet) startTask() {
 	minimumBytes := s.segmentBytes / segmentGrowthRange
 	switch {
+	case s.maxAge > 0 && slices.ContainsFunc(s.spare, s.isTooOld):
+		s.removeOldSegments()
 	case len(s.spare) == 0:
 		_, diskBytes := s.getUsage()
 		path, size := s.allocatePath(), int64(alignUp(int(min(max(diskBytes, minimumBytes), s.segmentBytes))))
@@ -192,8 +206,28 @@ func (s *segmentSet) startRemoval(spareIndex int) {
 	s.runTask(func() *segment { s.removeSegment(unused); return nil })
 }
 
+func (s *segmentSet) removeOldSegments() {
+	var oldSegments []*segment
+	s.spare = slices.DeleteFunc(s.spare, func(candidate *segment) bool {
+		isOld := s.isTooOld(candidate)
+		if isOld {
+			oldSegments = append(oldSegments, candidate)
+		}
+		return isOld
+	})
+	s.runTask(func() *segment {
+		for _, unused := range oldSegments {
+			s.removeSegment(unused)
+		}
+		return nil
+	})
+}
+
 func (s *segmentSet) permitFill(current *segment) {
 	requiredCount := s.chunkCount * current.getEndOffset() * 100 / (current.size * fillDeadlinePercent)
+	if s.isTooOld(current) {
+		requiredCount = s.chunkCount
+	}
 	for ; s.unpermittedCount > max(s.chunkCount-requiredCount, 0); s.unpermittedCount-- {
 		s.fillPermits <- !s.isFast
 	}
@@ -224,7 +258,7 @@ func (s *segmentSet) allocatePath() string {
 
 // prepareSegment returns a new durable file of size zero bytes, or nil if it fails.
 func (s *segmentSet) prepareSegment(path string, size int64) *segment {
-	prepared := &segment{path: path}
+	prepared := &segment{path: path, isUnused: true}
 	if s.openSegment(prepared) != nil || s.fillSegment(prepared, size) != nil || prepared.file.Sync() != nil || syncDirectory(s.fs, s.directory) != nil {
 		s.removeSegment(prepared)
 		return nil
