@@ -107,6 +107,34 @@ func (s *Snapshot) VisitRows(ctx context.Context, prefix string, visit func(shar
 	return group.Wait()
 }
 
+// HoldPage has Holds in the order of their IDs, and the NextStartAfter that continues the scan, which is
+// empty on the last page.
+type HoldPage = session.HoldPage
+
+// ScanHolds returns up to 1,000 of the holds that are active in the snapshot, with an ID above startAfter.
+// The rows lack what these holds have taken, so a reconciliation adds their reversals.
+func (s *Snapshot) ScanHolds(ctx context.Context, startAfter string) (HoldPage, error) {
+	if err := (ScanRequest{StartAfter: startAfter}).Validate(); err != nil {
+		return HoldPage{}, err
+	}
+	return driver.CallWithOptions(ctx, s.client.pool.GetLoop(0), s.client.getOptions(ctx), func(current *session.Session, options CallOptions, done func(HoldPage, error)) {
+		current.ScanHolds(options, startAfter, done)
+	})
+}
+
+// VisitHolds calls visit with each result of ScanHolds, in order.
+func (s *Snapshot) VisitHolds(ctx context.Context, visit func(*kv.ActiveHold) error) error {
+	for startAfter := ""; ; {
+		page, err := s.ScanHolds(ctx, startAfter)
+		for index := 0; index < len(page.Holds) && err == nil; index++ {
+			err = visit(&page.Holds[index])
+		}
+		if startAfter = page.NextStartAfter; err != nil || startAfter == "" {
+			return err
+		}
+	}
+}
+
 // Close ends the snapshot for all its readers, and may be repeated. It waits for at most 1.2 s. A shard
 // that does not answer lets the snapshot expire.
 func (s *Snapshot) Close() {

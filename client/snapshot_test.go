@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
@@ -54,6 +55,7 @@ func testSnapshotBalances(t *testing.T, c *client.Client) {
 			break
 		}
 	}
+	clienttest.Commit(t, c, kv.Add(keys[0], -30), kv.Hold(time.Hour))
 	totals, err := rail.Service{Client: c}.ComputeTotals(t.Context())
 	if err != nil || money != walletCount*balance || totals.Money != money {
 		t.Errorf("the scan has %d cents, and the totals are %+v with error %v; expected %d", money, totals, err, walletCount*balance)

@@ -35,6 +35,7 @@ The older snapshot reads (`snapshot-reads.md`) have no such budget: a reader tha
 - "No replica has the cut" cannot be established while one replica is down, and an expired snapshot would look like a timeout. A serving leader whose
   clock has passed the cut knows that it is closed, and says so.
 - Followers apply a close up to 50 ms late, and would serve reads after `CloseSnapshot` had returned. The close now goes to them too.
+- The rows alone do not balance while holds are active: their seats have left the stock and are in no order. Hence `ScanHolds`.
 - A snapshot must be renewed on all shards, or a scan of one shard after another would lose the last.
 
 ## Checking

@@ -7,3 +7,13 @@ const (
 	SnapshotIdleTimeout = time.Minute
 	MaxSnapshotAge      = time.Hour
 )
+
+// ActiveHold is a hold that has not ended in a snapshot.
+type ActiveHold struct {
+	TransactionID string
+	// Timestamp is that of the hold's commit.
+	Timestamp uint64
+	Deadline  time.Time
+	// Reversal has the add operations that a release or expiry would apply, one for each key.
+	Reversal []Operation
+}

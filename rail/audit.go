@@ -14,7 +14,7 @@ type Totals struct {
 	Timestamp uint64
 }
 
-// ComputeTotals sums all rows in a snapshot, while sales continue.
+// ComputeTotals sums all rows and active holds in a snapshot, while sales continue.
 func (s Service) ComputeTotals(ctx context.Context) (Totals, error) {
 	snapshot, err := s.Client.OpenSnapshot(ctx)
 	if err != nil {
@@ -22,12 +22,15 @@ func (s Service) ComputeTotals(ctx context.Context) (Totals, error) {
 	}
 	defer snapshot.Close()
 	var totalSeatCount, totalMoney atomic.Int64
-	err = snapshot.VisitRows(ctx, "", func(_ int, entries []kv.Entry) error {
-		seatCount, money := SumRowTotals(entries)
+	addTotals := func(seatCount, money int64) error {
 		totalSeatCount.Add(seatCount)
 		totalMoney.Add(money)
 		return nil
-	})
+	}
+	err = snapshot.VisitRows(ctx, "", func(_ int, entries []kv.Entry) error { return addTotals(SumRowTotals(entries)) })
+	if err == nil {
+		err = snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error { return addTotals(GetHoldTotals(hold)) })
+	}
 	if err != nil {
 		return Totals{}, err
 	}
@@ -38,6 +41,15 @@ func (s Service) ComputeTotals(ctx context.Context) (Totals, error) {
 func SumRowTotals(entries []kv.Entry) (seatCount, money int64) {
 	for index := range entries {
 		rowSeatCount, rowMoney := GetRowTotals(entries[index].Key, entries[index].Row)
+		seatCount, money = seatCount+rowSeatCount, money+rowMoney
+	}
+	return seatCount, money
+}
+
+// GetHoldTotals returns the seats and money that an active hold has taken from the rows.
+func GetHoldTotals(hold *kv.ActiveHold) (seatCount, money int64) {
+	for _, addition := range hold.Reversal {
+		rowSeatCount, rowMoney := GetRowTotals(addition.Key, kv.Row{Kind: kv.RowCounter, Counter: addition.Number})
 		seatCount, money = seatCount+rowSeatCount, money+rowMoney
 	}
 	return seatCount, money

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,7 +16,7 @@ import (
 )
 
 func newSnapshotCommand() *cobra.Command {
-	var openFlags, closeFlags clientFlags
+	var openFlags, holdFlags, closeFlags clientFlags
 	command := &cobra.Command{Use: "snapshot", Short: "Fix the rows of all shards for get, scan and export with --snapshot"}
 	command.Long = fmt.Sprintf("%s.\n\nA snapshot expires %v after its last use, or after %v.", command.Short, kv.SnapshotIdleTimeout, kv.MaxSnapshotAge)
 	command.AddCommand(
@@ -28,6 +31,16 @@ func newSnapshotCommand() *cobra.Command {
 			_, err = fmt.Fprintln(command.OutOrStdout(), snapshot.GetID())
 			return err
 		}),
+		newClientCommand("holds ID", "List what the active holds of a snapshot have taken from each key", cobra.ExactArgs(1), &holdFlags,
+			func(command *cobra.Command, c *client.Client, arguments []string) error {
+				snapshot, err := c.AttachSnapshot(arguments[0])
+				if err != nil {
+					return err
+				}
+				output := bufio.NewWriter(command.OutOrStdout())
+				err = snapshot.VisitHolds(command.Context(), func(hold *kv.ActiveHold) error { return printActiveHold(output, hold, holdFlags.isJSON) })
+				return errors.Join(err, output.Flush())
+			}),
 		newClientCommand("close ID", "Close a snapshot", cobra.ExactArgs(1), &closeFlags, func(_ *cobra.Command, c *client.Client, arguments []string) error {
 			snapshot, err := c.AttachSnapshot(arguments[0])
 			if err == nil {
@@ -42,6 +55,28 @@ func newSnapshotCommand() *cobra.Command {
 type snapshotJSON struct {
 	Snapshot  string              `json:"snapshot"`
 	Timestamp jsonInteger[uint64] `json:"timestamp"`
+}
+
+type heldAmountJSON struct {
+	TransactionID jsonText           `json:"transaction_id"`
+	Key           jsonText           `json:"key"`
+	Reversal      jsonInteger[int64] `json:"reversal"`
+	Deadline      time.Time          `json:"deadline"`
+}
+
+// printActiveHold prints one line for each key of hold.
+func printActiveHold(output io.Writer, hold *kv.ActiveHold, isJSON bool) (err error) {
+	for _, addition := range hold.Reversal {
+		if isJSON {
+			err = printJSON(output, heldAmountJSON{jsonText(hold.TransactionID), jsonText(addition.Key), newJSONInteger(addition.Number), hold.Deadline})
+		} else {
+			_, err = fmt.Fprintf(output, "%s\t%s\t%d\t%s\n", quoteIfNeeded(hold.TransactionID), quoteIfNeeded(addition.Key), addition.Number, hold.Deadline.Format(time.RFC3339))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 const snapshotFlag = "snapshot"

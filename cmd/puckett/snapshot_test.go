@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -14,16 +15,18 @@ func TestSnapshotCommands(t *testing.T) {
 	t.Setenv(clusterfile.PathVariable, path)
 	c := clienttest.Open(t, path)
 	clienttest.Commit(t, c, kv.Put("u/1", []byte("a")), kv.Put("u/2", []byte("b")), kv.Put("v", []byte("c")))
+	clienttest.Commit(t, c, kv.AddOrCreate("u/held", -2, -5, 5), kv.Hold(time.Hour))
 	snapshot, err := c.OpenSnapshot(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
 	flag := " --snapshot " + snapshot.GetID()
 	runSteps(t, []commandStep{
-		{"delete-prefix u/", "", `^Deleted 2 rows.\n$`},
+		{"delete-prefix u/", "", `^Deleted 3 rows.\n$`},
 		{"delete-prefix ", "", `^error: .*prefix is empty`},
 		{"get u/1" + flag, "", "^u/1\t\"a\"\n$"},
-		{"scan u/" + flag, "", "^u/1\t\"a\"\nu/2\t\"b\"\n$"},
+		{"scan u/" + flag, "", "^u/1\t\"a\"\nu/2\t\"b\"\nu/held\t-2"},
+		{"snapshot holds " + snapshot.GetID(), "", `^\w+\tu/held\t2\t\S+Z\n$`},
 		{"export --prefix u/2" + flag, "", `^{"key":"u/2","value":"b"}\n$`},
 		{"export", "", `^{"key":"v","value":"c"}\n$`},
 		{"export --no-snapshot", "", `^{"key":"v","value":"c"}\n$`},

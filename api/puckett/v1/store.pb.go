@@ -2405,6 +2405,175 @@ func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
 	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
+type ScanHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required.
+	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// As in ScanRequest.
+	PageToken     string `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanHoldsRequest) Reset() {
+	*x = ScanHoldsRequest{}
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanHoldsRequest) ProtoMessage() {}
+
+func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ScanHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ScanHoldsRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *ScanHoldsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ScanHoldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000, in the order of their IDs.
+	Holds []*ActiveHold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanHoldsResponse) Reset() {
+	*x = ScanHoldsResponse{}
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanHoldsResponse) ProtoMessage() {}
+
+func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ScanHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ScanHoldsResponse) GetHolds() []*ActiveHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *ScanHoldsResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type ActiveHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TransactionId string                 `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	Deadline      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// What a release or expiry would add, with one element for each key.
+	Reversal      []*Add `protobuf:"bytes,3,rep,name=reversal,proto3" json:"reversal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActiveHold) Reset() {
+	*x = ActiveHold{}
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActiveHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActiveHold) ProtoMessage() {}
+
+func (x *ActiveHold) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActiveHold.ProtoReflect.Descriptor instead.
+func (*ActiveHold) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ActiveHold) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *ActiveHold) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *ActiveHold) GetReversal() []*Add {
+	if x != nil {
+		return x.Reversal
+	}
+	return nil
+}
+
 type DeletePrefixRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
@@ -2417,7 +2586,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2598,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2611,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -2471,7 +2640,7 @@ type DeletePrefixResponse struct {
 
 func (x *DeletePrefixResponse) Reset() {
 	*x = DeletePrefixResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2652,7 @@ func (x *DeletePrefixResponse) String() string {
 func (*DeletePrefixResponse) ProtoMessage() {}
 
 func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2665,7 @@ func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
 func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeletePrefixResponse) GetDeletedCount() uint32 {
@@ -2524,7 +2693,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2705,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2718,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -2581,7 +2750,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2762,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2775,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -2645,7 +2814,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2826,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2839,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -2711,7 +2880,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2892,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2905,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -2765,7 +2934,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2946,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2959,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -2816,7 +2985,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2997,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +3010,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -2859,7 +3028,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3040,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3053,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 type CommitBatchRequest struct {
@@ -2900,7 +3069,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3081,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3094,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
@@ -2952,7 +3121,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3133,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3146,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -3004,7 +3173,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3185,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3198,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -3074,7 +3243,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3255,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3268,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Error) GetCode() string {
@@ -3135,7 +3304,7 @@ type GetBoundsBatchRequest struct {
 
 func (x *GetBoundsBatchRequest) Reset() {
 	*x = GetBoundsBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3316,7 @@ func (x *GetBoundsBatchRequest) String() string {
 func (*GetBoundsBatchRequest) ProtoMessage() {}
 
 func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3329,7 @@ func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
@@ -3187,7 +3356,7 @@ type GetBoundsBatchResponse struct {
 
 func (x *GetBoundsBatchResponse) Reset() {
 	*x = GetBoundsBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3368,7 @@ func (x *GetBoundsBatchResponse) String() string {
 func (*GetBoundsBatchResponse) ProtoMessage() {}
 
 func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3381,7 @@ func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
@@ -3237,7 +3406,7 @@ type GetBoundsResult struct {
 
 func (x *GetBoundsResult) Reset() {
 	*x = GetBoundsResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3418,7 @@ func (x *GetBoundsResult) String() string {
 func (*GetBoundsResult) ProtoMessage() {}
 
 func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3431,7 @@ func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
 func (*GetBoundsResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetBoundsResult) GetIndex() uint64 {
@@ -3294,7 +3463,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3475,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3488,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
 }
 
 type ListNodesResponse struct {
@@ -3337,7 +3506,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3518,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3531,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3401,7 +3570,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3582,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3595,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Node) GetShard() uint32 {
@@ -3474,7 +3643,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3655,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3668,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Feed) GetName() string {
@@ -3538,7 +3707,7 @@ type CreateFeedResponse struct {
 
 func (x *CreateFeedResponse) Reset() {
 	*x = CreateFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3719,7 @@ func (x *CreateFeedResponse) String() string {
 func (*CreateFeedResponse) ProtoMessage() {}
 
 func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3732,7 @@ func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
 func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
 }
 
 type ListFeedsRequest struct {
@@ -3574,7 +3743,7 @@ type ListFeedsRequest struct {
 
 func (x *ListFeedsRequest) Reset() {
 	*x = ListFeedsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3755,7 @@ func (x *ListFeedsRequest) String() string {
 func (*ListFeedsRequest) ProtoMessage() {}
 
 func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3768,7 @@ func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
 }
 
 type ListFeedsResponse struct {
@@ -3611,7 +3780,7 @@ type ListFeedsResponse struct {
 
 func (x *ListFeedsResponse) Reset() {
 	*x = ListFeedsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3792,7 @@ func (x *ListFeedsResponse) String() string {
 func (*ListFeedsResponse) ProtoMessage() {}
 
 func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3805,7 @@ func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListFeedsResponse) GetFeeds() []*FeedStatus {
@@ -3658,7 +3827,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3839,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3852,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *FeedStatus) GetFeed() *Feed {
@@ -3716,7 +3885,7 @@ type DeleteFeedRequest struct {
 
 func (x *DeleteFeedRequest) Reset() {
 	*x = DeleteFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3728,7 +3897,7 @@ func (x *DeleteFeedRequest) String() string {
 func (*DeleteFeedRequest) ProtoMessage() {}
 
 func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3741,7 +3910,7 @@ func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DeleteFeedRequest) GetName() string {
@@ -3759,7 +3928,7 @@ type DeleteFeedResponse struct {
 
 func (x *DeleteFeedResponse) Reset() {
 	*x = DeleteFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3940,7 @@ func (x *DeleteFeedResponse) String() string {
 func (*DeleteFeedResponse) ProtoMessage() {}
 
 func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3953,7 @@ func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
 }
 
 type SubscribeRequest struct {
@@ -3802,7 +3971,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3983,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3996,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -3872,7 +4041,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +4053,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +4066,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadFeedRequest) GetName() string {
@@ -3946,7 +4115,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4127,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4140,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -4015,7 +4184,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4196,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4209,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FeedTransaction) GetTransactionId() string {
@@ -4073,7 +4242,7 @@ type AcknowledgeFeedRequest struct {
 
 func (x *AcknowledgeFeedRequest) Reset() {
 	*x = AcknowledgeFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4085,7 +4254,7 @@ func (x *AcknowledgeFeedRequest) String() string {
 func (*AcknowledgeFeedRequest) ProtoMessage() {}
 
 func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4098,7 +4267,7 @@ func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AcknowledgeFeedRequest) GetCursor() string {
@@ -4116,7 +4285,7 @@ type AcknowledgeFeedResponse struct {
 
 func (x *AcknowledgeFeedResponse) Reset() {
 	*x = AcknowledgeFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4128,7 +4297,7 @@ func (x *AcknowledgeFeedResponse) String() string {
 func (*AcknowledgeFeedResponse) ProtoMessage() {}
 
 func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4141,7 +4310,7 @@ func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
 }
 
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
@@ -4314,7 +4483,19 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"2\n" +
 	"\x14CloseSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"\x17\n" +
-	"\x15CloseSnapshotResponse\"L\n" +
+	"\x15CloseSnapshotResponse\"M\n" +
+	"\x10ScanHoldsRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\tR\tpageToken\"i\n" +
+	"\x11ScanHoldsResponse\x12,\n" +
+	"\x05holds\x18\x01 \x03(\v2\x16.puckett.v1.ActiveHoldR\x05holds\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x98\x01\n" +
+	"\n" +
+	"ActiveHold\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x126\n" +
+	"\bdeadline\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12+\n" +
+	"\breversal\x18\x03 \x03(\v2\x0f.puckett.v1.AddR\breversal\"L\n" +
 	"\x13DeletePrefixRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
 	"\n" +
@@ -4459,14 +4640,15 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x16feed_state_unspecified\x10\x00\x12\x0f\n" +
 	"\vfeed_active\x10\x01\x12\x10\n" +
 	"\ffeed_expired\x10\x02\x12\x13\n" +
-	"\x0ffeed_incomplete\x10\x032\xac\r\n" +
+	"\x0ffeed_incomplete\x10\x032\xf6\r\n" +
 	"\fStoreService\x128\n" +
 	"\x06Commit\x12\x19.puckett.v1.CommitRequest\x1a\x13.puckett.v1.Outcome\x129\n" +
 	"\x04Read\x12\x17.puckett.v1.ReadRequest\x1a\x18.puckett.v1.ReadResponse\x12H\n" +
 	"\tGetBounds\x12\x1c.puckett.v1.GetBoundsRequest\x1a\x1d.puckett.v1.GetBoundsResponse\x129\n" +
 	"\x04Scan\x12\x17.puckett.v1.ScanRequest\x1a\x18.puckett.v1.ScanResponse\x12Q\n" +
 	"\fOpenSnapshot\x12\x1f.puckett.v1.OpenSnapshotRequest\x1a .puckett.v1.OpenSnapshotResponse\x12T\n" +
-	"\rCloseSnapshot\x12 .puckett.v1.CloseSnapshotRequest\x1a!.puckett.v1.CloseSnapshotResponse\x12Q\n" +
+	"\rCloseSnapshot\x12 .puckett.v1.CloseSnapshotRequest\x1a!.puckett.v1.CloseSnapshotResponse\x12H\n" +
+	"\tScanHolds\x12\x1c.puckett.v1.ScanHoldsRequest\x1a\x1d.puckett.v1.ScanHoldsResponse\x12Q\n" +
 	"\fDeletePrefix\x12\x1f.puckett.v1.DeletePrefixRequest\x1a .puckett.v1.DeletePrefixResponse\x12=\n" +
 	"\n" +
 	"GetOutcome\x12\x1a.puckett.v1.OutcomeRequest\x1a\x13.puckett.v1.Outcome\x12A\n" +
@@ -4501,7 +4683,7 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                     // 0: puckett.v1.Status
 	(FailureReason)(0),              // 1: puckett.v1.FailureReason
@@ -4536,40 +4718,43 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*OpenSnapshotResponse)(nil),    // 30: puckett.v1.OpenSnapshotResponse
 	(*CloseSnapshotRequest)(nil),    // 31: puckett.v1.CloseSnapshotRequest
 	(*CloseSnapshotResponse)(nil),   // 32: puckett.v1.CloseSnapshotResponse
-	(*DeletePrefixRequest)(nil),     // 33: puckett.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),    // 34: puckett.v1.DeletePrefixResponse
-	(*OutcomeRequest)(nil),          // 35: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),            // 36: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),           // 37: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),         // 38: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),        // 39: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),          // 40: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),         // 41: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),      // 42: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),     // 43: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),            // 44: puckett.v1.CommitResult
-	(*Error)(nil),                   // 45: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),   // 46: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil),  // 47: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),         // 48: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),        // 49: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 50: puckett.v1.ListNodesResponse
-	(*Node)(nil),                    // 51: puckett.v1.Node
-	(*Feed)(nil),                    // 52: puckett.v1.Feed
-	(*CreateFeedResponse)(nil),      // 53: puckett.v1.CreateFeedResponse
-	(*ListFeedsRequest)(nil),        // 54: puckett.v1.ListFeedsRequest
-	(*ListFeedsResponse)(nil),       // 55: puckett.v1.ListFeedsResponse
-	(*FeedStatus)(nil),              // 56: puckett.v1.FeedStatus
-	(*DeleteFeedRequest)(nil),       // 57: puckett.v1.DeleteFeedRequest
-	(*DeleteFeedResponse)(nil),      // 58: puckett.v1.DeleteFeedResponse
-	(*SubscribeRequest)(nil),        // 59: puckett.v1.SubscribeRequest
-	(*ReadFeedRequest)(nil),         // 60: puckett.v1.ReadFeedRequest
-	(*FeedBatch)(nil),               // 61: puckett.v1.FeedBatch
-	(*FeedTransaction)(nil),         // 62: puckett.v1.FeedTransaction
-	(*AcknowledgeFeedRequest)(nil),  // 63: puckett.v1.AcknowledgeFeedRequest
-	(*AcknowledgeFeedResponse)(nil), // 64: puckett.v1.AcknowledgeFeedResponse
-	(*durationpb.Duration)(nil),     // 65: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 66: google.protobuf.Timestamp
+	(*ScanHoldsRequest)(nil),        // 33: puckett.v1.ScanHoldsRequest
+	(*ScanHoldsResponse)(nil),       // 34: puckett.v1.ScanHoldsResponse
+	(*ActiveHold)(nil),              // 35: puckett.v1.ActiveHold
+	(*DeletePrefixRequest)(nil),     // 36: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),    // 37: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),          // 38: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),            // 39: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),           // 40: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),         // 41: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),        // 42: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),          // 43: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 44: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),      // 45: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),     // 46: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),            // 47: puckett.v1.CommitResult
+	(*Error)(nil),                   // 48: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),   // 49: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil),  // 50: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),         // 51: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),        // 52: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 53: puckett.v1.ListNodesResponse
+	(*Node)(nil),                    // 54: puckett.v1.Node
+	(*Feed)(nil),                    // 55: puckett.v1.Feed
+	(*CreateFeedResponse)(nil),      // 56: puckett.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),        // 57: puckett.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),       // 58: puckett.v1.ListFeedsResponse
+	(*FeedStatus)(nil),              // 59: puckett.v1.FeedStatus
+	(*DeleteFeedRequest)(nil),       // 60: puckett.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),      // 61: puckett.v1.DeleteFeedResponse
+	(*SubscribeRequest)(nil),        // 62: puckett.v1.SubscribeRequest
+	(*ReadFeedRequest)(nil),         // 63: puckett.v1.ReadFeedRequest
+	(*FeedBatch)(nil),               // 64: puckett.v1.FeedBatch
+	(*FeedTransaction)(nil),         // 65: puckett.v1.FeedTransaction
+	(*AcknowledgeFeedRequest)(nil),  // 66: puckett.v1.AcknowledgeFeedRequest
+	(*AcknowledgeFeedResponse)(nil), // 67: puckett.v1.AcknowledgeFeedResponse
+	(*durationpb.Duration)(nil),     // 68: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 69: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	6,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
@@ -4584,17 +4769,17 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	8,  // 9: puckett.v1.Operation.release_hold:type_name -> puckett.v1.HoldEnd
 	7,  // 10: puckett.v1.Operation.hold:type_name -> puckett.v1.Hold
 	8,  // 11: puckett.v1.Operation.expire_hold:type_name -> puckett.v1.HoldEnd
-	65, // 12: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
-	66, // 13: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
-	66, // 14: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
+	68, // 12: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
+	69, // 13: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
+	69, // 14: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
 	10, // 15: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
 	1,  // 16: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
 	17, // 17: puckett.v1.Check.version:type_name -> puckett.v1.Version
 	0,  // 18: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
 	19, // 19: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
 	2,  // 20: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	66, // 21: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	65, // 22: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	69, // 21: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	68, // 22: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
 	4,  // 23: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
 	9,  // 24: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
 	1,  // 25: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
@@ -4603,78 +4788,83 @@ var file_puckett_v1_store_proto_depIdxs = []int32{
 	20, // 28: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
 	26, // 29: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
 	20, // 30: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	20, // 31: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 32: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	65, // 33: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
-	18, // 34: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	5,  // 35: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	65, // 36: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	44, // 37: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
-	18, // 38: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	45, // 39: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	65, // 40: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
-	24, // 41: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	65, // 42: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	48, // 43: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
-	26, // 44: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	45, // 45: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	51, // 46: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
-	56, // 47: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
-	52, // 48: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
-	3,  // 49: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
-	62, // 50: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
-	6,  // 51: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
-	5,  // 52: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	22, // 53: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	24, // 54: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	27, // 55: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	29, // 56: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
-	31, // 57: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
-	33, // 58: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
-	35, // 59: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	35, // 60: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	36, // 61: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	38, // 62: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	40, // 63: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	42, // 64: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	42, // 65: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	46, // 66: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	46, // 67: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	52, // 68: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
-	54, // 69: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
-	57, // 70: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
-	59, // 71: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
-	60, // 72: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
-	63, // 73: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
-	49, // 74: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	18, // 75: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	23, // 76: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	25, // 77: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	28, // 78: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	30, // 79: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
-	32, // 80: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
-	34, // 81: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
-	18, // 82: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	18, // 83: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	37, // 84: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	39, // 85: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	41, // 86: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	43, // 87: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	43, // 88: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	47, // 89: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	47, // 90: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	53, // 91: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
-	55, // 92: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
-	58, // 93: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
-	61, // 94: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
-	61, // 95: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
-	64, // 96: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
-	50, // 97: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	75, // [75:98] is the sub-list for method output_type
-	52, // [52:75] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 31: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
+	69, // 32: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
+	14, // 33: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
+	20, // 34: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 35: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	68, // 36: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	18, // 37: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	5,  // 38: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	68, // 39: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	47, // 40: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	18, // 41: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	48, // 42: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	68, // 43: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	24, // 44: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	68, // 45: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	51, // 46: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	26, // 47: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	48, // 48: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	54, // 49: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	59, // 50: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
+	55, // 51: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
+	3,  // 52: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
+	65, // 53: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
+	6,  // 54: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
+	5,  // 55: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	22, // 56: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	24, // 57: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	27, // 58: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	29, // 59: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	31, // 60: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	33, // 61: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
+	36, // 62: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	38, // 63: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	38, // 64: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	39, // 65: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	41, // 66: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	43, // 67: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	45, // 68: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	45, // 69: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	49, // 70: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	49, // 71: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	55, // 72: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
+	57, // 73: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
+	60, // 74: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
+	62, // 75: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
+	63, // 76: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
+	66, // 77: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
+	52, // 78: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	18, // 79: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	23, // 80: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	25, // 81: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	28, // 82: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	30, // 83: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	32, // 84: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	34, // 85: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
+	37, // 86: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	18, // 87: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	18, // 88: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	40, // 89: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	42, // 90: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	44, // 91: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	46, // 92: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	46, // 93: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	50, // 94: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	50, // 95: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	56, // 96: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
+	58, // 97: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
+	61, // 98: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
+	64, // 99: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
+	64, // 100: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
+	67, // 101: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
+	53, // 102: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	79, // [79:103] is the sub-list for method output_type
+	55, // [55:79] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -4714,14 +4904,14 @@ func file_puckett_v1_store_proto_init() {
 	}
 	file_puckett_v1_store_proto_msgTypes[16].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[32].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   60,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,4 +1,5 @@
 import { readFile } from "node:fs/promises";
+import { timestampDate } from "@bufbuild/protobuf/wkt";
 import { Call } from "./call.js";
 import { AttemptError, InvalidRequestError, UnavailableError } from "./errors.js";
 import { convertFeedBatch, convertFeedStatus, type FeedBatch, type FeedOptions, type FeedStatus } from "./feed.js";
@@ -56,6 +57,14 @@ export interface Snapshot {
   readonly id: string;
   /** The snapshot has exactly the commits with a lower timestamp. */
   readonly timestamp: bigint;
+}
+
+/** A hold that has not ended in a snapshot. */
+export interface ActiveHold {
+  readonly transactionId: string;
+  readonly deadline: Date | undefined;
+  /** What a release or expiry would add to each key. */
+  readonly reversal: ReadonlyMap<string, bigint>;
 }
 
 export interface ScanOptions extends ReadOptions {
@@ -188,6 +197,21 @@ export class Client {
       connection.callUnary(timeoutMs, (service, callOptions) => service.openSnapshot({}, callOptions)),
     );
     return { id: snapshot, timestamp };
+  }
+
+  /** Yields the holds that are active in a snapshot. A reconciliation adds their reversals to the rows. */
+  async *scanHolds(snapshot: Snapshot, options: CallOptions = {}): AsyncGenerator<ActiveHold, void> {
+    const request = { snapshot: getSnapshotId(snapshot), pageToken: "" };
+    do {
+      const page = await this.#startCall(options).retryRequest((connection, timeoutMs) =>
+        connection.callUnary(timeoutMs, (service, callOptions) => service.scanHolds(request, callOptions)),
+      );
+      for (const { transactionId, deadline, reversal } of page.holds) {
+        const additions = new Map(reversal.map(({ key, delta = 0n }) => [key, delta]));
+        yield { transactionId, deadline: deadline && timestampDate(deadline), reversal: additions };
+      }
+      request.pageToken = page.nextPageToken;
+    } while (request.pageToken !== "");
   }
 
   /** Closes a snapshot for all its readers. */

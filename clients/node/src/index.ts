@@ -9,5 +9,5 @@ export type { SubscribeOptions } from "./client.js";
 export { FeedExpiredError, FeedNotFoundError } from "./errors.js";
 export type { FeedBatch, FeedOperation, FeedOptions, FeedStatus, FeedTransaction } from "./feed.js";
 export type { Transaction, TransactionFunction } from "./transaction.js";
-export type { ReadOptions, Snapshot } from "./client.js";
+export type { ActiveHold, ReadOptions, Snapshot } from "./client.js";
 export { SnapshotExpiredError } from "./errors.js";

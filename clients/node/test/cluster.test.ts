@@ -128,6 +128,16 @@ test("a snapshot keeps the rows that deletePrefix removes", async () => {
   }, puckett.SnapshotExpiredError);
 });
 
+test("a snapshot lists the active holds", async () => {
+  const [holdId, key] = [randomUUID(), randomUUID()];
+  await client.commit(holdId, [add(key, 2, { create: true }), puckett.hold({ timeoutMs: 600_000 })]);
+  const snapshot = await client.openSnapshot();
+  const reversals = [];
+  for await (const hold of client.scanHolds(snapshot)) if (hold.transactionId === holdId) reversals.push(...hold.reversal);
+  await client.closeSnapshot(snapshot);
+  assert.deepEqual(reversals, [[key, -2n]]);
+});
+
 test("large and numerous commits fit the server's limits", async () => {
   const [value, counter] = [new Uint8Array(256 << 10).fill(255), randomUUID()];
   const groups = Array.from({ length: 5 }, () => generateKeys(randomUUID(), 7));

@@ -120,6 +120,13 @@ def test_snapshot_keeps_the_rows_that_delete_prefix_removes(client: Client, pref
         read_after_close()
 
 
+def test_snapshot_lists_the_active_holds(client: Client, prefix: str) -> None:
+    client.commit(prefix, [add(prefix, 2, create=True), puckett.hold(timeout=600)])
+    snapshot = client.open_snapshot()
+    assert [hold.reversal for hold in client.scan_holds(snapshot) if hold.transaction_id == prefix] == [{prefix: -2}]
+    client.close_snapshot(snapshot)
+
+
 def test_large_commits_and_reads(client: Client, prefix: str) -> None:
     value = b"\xff" * (256 << 10)
     groups = [[f"{prefix}{group}/{index}" for index in range(7)] for group in range(5)]

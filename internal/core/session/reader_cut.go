@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -133,4 +134,28 @@ func (s *Session) readSnapshot(scope callScope, timestamp uint64, keys []string,
 			}
 		})
 	}
+}
+
+// HoldPage has active holds in the order of their IDs.
+type HoldPage struct {
+	Holds []kv.ActiveHold
+	// NextStartAfter continues the scan. It is empty on the last page.
+	NextStartAfter string
+}
+
+// ScanHolds returns a page of the active holds whose ID is above startAfter. options must be from AtSnapshot.
+func (s *Session) ScanHolds(options Options, startAfter string, done func(HoldPage, error)) {
+	request := ScanRequest{Prefix: keyspace.ActiveHoldPrefix, StartAfter: keyspace.ActiveHoldPrefix + startAfter}
+	s.Scan(options, request, func(page ScanPage, err error) {
+		result := HoldPage{Holds: make([]kv.ActiveHold, len(page.Entries)), NextStartAfter: keyspace.GetHoldID(page.NextStartAfter)}
+		for index, entry := range page.Entries {
+			hold, err := format.DecodeActiveHold(entry.Row.Value)
+			if err != nil {
+				done(HoldPage{}, fmt.Errorf("decode %s: %w", keyspace.DescribeKey(entry.Key), err))
+				return
+			}
+			result.Holds[index] = kv.ActiveHold{TransactionID: keyspace.GetHoldID(entry.Key), Timestamp: entry.Row.Version.Timestamp, Deadline: hold.Deadline, Reversal: hold.Reversal}
+		}
+		done(result, err)
+	})
 }

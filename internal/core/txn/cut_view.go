@@ -73,6 +73,9 @@ func (t *viewTable) handleScan(request *clientRequest, view *cutView) {
 	selection := rowstore.Range{StartKey: strings.Clone(request.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Limit, ByteLimit: maxPageBytes}
 	if isReaderCut {
 		selection, pageCount = selectClientRows(request), &t.readerPageCount
+		if request.Prefix == keyspace.ActiveHoldPrefix {
+			selection.EndKey = keyspace.EndedHoldPrefix
+		}
 	}
 	if *pageCount >= maxReadingPageCount {
 		t.sendRefusal(replyTo, kv.RefusalOverloaded, 0)

@@ -42,7 +42,7 @@ func listRoutes() []route {
 	methods := puckettv1.File_puckett_v1_store_proto.Services().Get(0).Methods()
 	for index := range methods.Len() {
 		name, role := string(methods.Get(index).Name()), wire.RoleWrite
-		if name == "Read" || name == "Scan" || strings.HasSuffix(name, "Snapshot") || name == "ListNodes" || strings.HasPrefix(name, "Get") {
+		if name == "Read" || strings.HasPrefix(name, "Scan") || strings.HasSuffix(name, "Snapshot") || name == "ListNodes" || strings.HasPrefix(name, "Get") {
 			role = wire.RoleRead
 		}
 		if feedRole, found := feedRoles[name]; found {

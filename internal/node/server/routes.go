@@ -46,6 +46,7 @@ func (s *Server) addAPIRoutes() {
 	addMethod(r, puckettv1connect.StoreServiceScanProcedure, wire.RoleRead, s.service.Scan)
 	addMethod(r, puckettv1connect.StoreServiceOpenSnapshotProcedure, wire.RoleRead, s.service.OpenSnapshot)
 	addMethod(r, puckettv1connect.StoreServiceCloseSnapshotProcedure, wire.RoleRead, s.service.CloseSnapshot)
+	addMethod(r, puckettv1connect.StoreServiceScanHoldsProcedure, wire.RoleRead, s.service.ScanHolds)
 	addMethod(r, puckettv1connect.StoreServiceDeletePrefixProcedure, wire.RoleWrite, s.service.DeletePrefix)
 	addMethod(r, puckettv1connect.StoreServiceGetOutcomeProcedure, wire.RoleRead, s.service.GetOutcome)
 	addMethod(r, puckettv1connect.StoreServiceListNodesProcedure, wire.RoleRead, s.service.ListNodes)

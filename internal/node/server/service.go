@@ -199,26 +199,6 @@ func (s *storeService) Scan(ctx context.Context, request *puckettv1.ScanRequest)
 	})
 }
 
-func (s *storeService) OpenSnapshot(ctx context.Context, _ *puckettv1.OpenSnapshotRequest) (*puckettv1.OpenSnapshotResponse, error) {
-	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.OpenSnapshotResponse, error) {
-		snapshot, err := store.OpenSnapshot(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return &puckettv1.OpenSnapshotResponse{Snapshot: snapshot.GetID(), Timestamp: snapshot.GetTimestamp()}, nil
-	})
-}
-
-func (s *storeService) CloseSnapshot(ctx context.Context, request *puckettv1.CloseSnapshotRequest) (*puckettv1.CloseSnapshotResponse, error) {
-	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.CloseSnapshotResponse, error) {
-		snapshot, err := store.AttachSnapshot(request.Snapshot)
-		if err == nil {
-			snapshot.Close()
-		}
-		return &puckettv1.CloseSnapshotResponse{}, err
-	})
-}
-
 func (s *storeService) DeletePrefix(ctx context.Context, request *puckettv1.DeletePrefixRequest) (*puckettv1.DeletePrefixResponse, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.DeletePrefixResponse, error) {
 		scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix}

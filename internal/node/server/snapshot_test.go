@@ -23,6 +23,7 @@ func testSnapshot(t *testing.T, config *clusterfile.Config) {
 	e, other := newEndpoint(t, config), newEndpoint(t, config)
 	other.baseURL = config.GetURL(4)
 	e.expectCommit("before-snapshot", `{"put":{"key":"snap/1","value":"one"}},{"put":{"key":"snap/2","value":"two"}}`, http.StatusOK, "committed")
+	e.expectCall("Commit", `{"transaction_id":"snapshot-hold","hold":{"timeout":"3600s"},"operations":[{"add":{"key":"held","delta":-2,"create":true,"min":-9}}]}`, http.StatusOK, "committed")
 	snapshotID := findField(t, "snapshot", e.expectCall("OpenSnapshot", `{}`, http.StatusOK, "timestamp"))
 	withSnapshot := func(fields string) string { return fmt.Sprintf(`{"snapshot":%q,%s}`, snapshotID, fields) }
 	e.expectCall("DeletePrefix", `{"prefix":"snap/"}`, http.StatusOK, `"deleted_count":2`, `"next_page_token":""`)
@@ -30,6 +31,7 @@ func testSnapshot(t *testing.T, config *clusterfile.Config) {
 	e.expectCall("Scan", `{"prefix":"snap/"}`, http.StatusOK, `"rows":[]`)
 
 	other.expectCall("Read", withSnapshot(`"keys":["snap/2","snap/3"]`), http.StatusOK, `"value":"two"`, `"key":"snap/3","exists":false`)
+	other.expectCall("ScanHolds", withSnapshot(`"page_token":""`), http.StatusOK, `"transaction_id":"snapshot-hold"`, `"reversal":[{"key":"held","delta":"2"`)
 	pageToken := findField(t, "next_page_token", other.expectCall("Scan", withSnapshot(`"prefix":"snap/","limit":1`), http.StatusOK, `"value":"one"`))
 	nextPage := `"prefix":"snap/","page_token":"` + pageToken + `"`
 	e.expectCall("Scan", withSnapshot(nextPage), http.StatusOK, `"value":"two"`)

@@ -53,3 +53,8 @@ func (w *worker) checkSnapshotTotals(initial history.Assets) {
 		}
 	}
 }
+
+// isOmittedHold reports whether a snapshot is right to lack the hold with key, because it lists only active ones.
+func isOmittedHold(key string, expected, observed history.Row) bool {
+	return history.IsHoldKey(key) && observed.Kind == kv.RowAbsent && expected.Value != history.GetHoldValue(kv.HoldActive)
+}

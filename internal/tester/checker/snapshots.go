@@ -74,7 +74,7 @@ func (w *worker) compareNextSnapshot(events []event) {
 	found := wrongBackupRow
 	if index == len(w.backups) {
 		found = wrongFinalRow
-	} else if snapshot := w.backups[index].Snapshot; snapshot != nil && (snapshot.OmitsRows || history.IsHoldKey(r.key)) {
+	} else if snapshot := w.backups[index].Snapshot; snapshot != nil && (snapshot.OmitsRows || isOmittedHold(r.key, r.row, observed)) {
 		return
 	}
 	w.checkedCounts[found.property]++

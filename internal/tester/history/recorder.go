@@ -188,6 +188,11 @@ func (r *Recorder) RecordBackupRow(timestamp uint64, key string, row kv.Row) {
 	r.storeRecord(appendEntry(codec.AppendUint(r.beginRecord(KindBackupRow), timestamp), key, &row))
 }
 
+// RecordSnapshotHold records a hold that is active in the snapshot at timestamp.
+func (r *Recorder) RecordSnapshotHold(timestamp uint64, hold *kv.ActiveHold) {
+	r.RecordBackupRow(timestamp, GetHoldKey(hold.TransactionID), newHoldRow(kv.HoldActive, hold.Timestamp))
+}
+
 // RecordBackupOutcome records an outcome row of the backup at timestamp.
 func (r *Recorder) RecordBackupOutcome(timestamp uint64, transactionID string, outcome *kv.Outcome) {
 	r.storeRecord(appendAnswer(codec.AppendUint(r.beginRecord(KindBackupOutcome), timestamp), transactionID, outcome, false))

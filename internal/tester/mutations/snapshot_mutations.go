@@ -19,6 +19,11 @@ var snapshotMutations = []mutation{
 		replacement: "false",
 	},
 	{
+		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,
+		original:    "selection.EndKey = keyspace.EndedHoldPrefix",
+		replacement: "",
+	},
+	{
 		name: "snapshot-page-exceeds-its-prefix", promise: 1, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,
 		original:    "cmp.Or(page.NextKey, selection.EndKey)",
 		replacement: "cmp.Or(page.NextKey, keyspace.SystemPrefix)",

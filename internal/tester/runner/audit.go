@@ -32,7 +32,7 @@ func (r *run) newAuditor(ctx context.Context) *auditor {
 	return &auditor{run: r, ctx: ctx, recorder: r.history.NewRecorder()}
 }
 
-// runAudit sums all rows of a snapshot, and records it for the checker. clients.timeout limits each of its calls.
+// runAudit sums all rows and active holds of a snapshot, and records it for the checker. clients.timeout limits each of its calls.
 func (a *auditor) runAudit(invoked time.Duration) (kv.Outcome, error) {
 	snapshot, err := a.bulkClient.WithOptions(client.CallOptions{Timeout: a.plan.Clients.Timeout}).OpenSnapshot(a.ctx)
 	if err != nil {
@@ -54,21 +54,35 @@ func (a *auditor) runAudit(invoked time.Duration) (kv.Outcome, error) {
 		}
 		return nil
 	})
+	var holds []kv.ActiveHold
+	if err == nil {
+		err = snapshot.VisitHolds(a.ctx, func(hold *kv.ActiveHold) error {
+			if isRecorded(history.GetHoldKey(hold.TransactionID)) {
+				seatCount, money := rail.GetHoldTotals(hold)
+				record.Assets.Add(history.Assets{Seats: seatCount, Money: money}, 1)
+				holds = append(holds, *hold)
+			}
+			return nil
+		})
+	}
 	if errors.Is(err, client.ErrSnapshotExpired) {
 		return kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalUnavailable}, nil
 	} else if err != nil {
 		return kv.Outcome{}, err
 	}
 	if !record.OmitsRows {
-		a.recordRows(snapshot.GetTimestamp(), pages)
+		a.recordRows(snapshot.GetTimestamp(), pages, holds)
 	}
 	a.history.AddBackup(history.Backup{Timestamp: snapshot.GetTimestamp(), Invoked: invoked, Snapshot: &record})
 	return kv.Outcome{Status: kv.StatusCommitted, AttemptCount: 1}, nil
 }
 
-func (a *auditor) recordRows(timestamp uint64, pages [][]kv.Entry) {
+func (a *auditor) recordRows(timestamp uint64, pages [][]kv.Entry, holds []kv.ActiveHold) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	for index := range holds {
+		a.recorder.RecordSnapshotHold(timestamp, &holds[index])
+	}
 	for _, entries := range pages {
 		a.recordedRowCount += len(entries)
 		for index := range entries {

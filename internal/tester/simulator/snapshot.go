@@ -15,7 +15,7 @@ import (
 // ErrSnapshotFailed ends an audit whose snapshot could not be opened, or was lost on all replicas of a shard.
 var ErrSnapshotFailed = errors.New("the snapshot failed")
 
-// auditCall scans all rows of a snapshot, which the checker compares with the history. It then repeats a part
+// auditCall scans all rows and holds of a snapshot, which the checker compares with the history. It then repeats a part
 // of them with a scan of a prefix and a read of keys, which must agree.
 type auditCall struct {
 	client   *Client
@@ -25,6 +25,7 @@ type auditCall struct {
 	keys     []string
 	snapshot history.Snapshot
 	entries  []kv.Entry
+	holds    []kv.ActiveHold
 }
 
 // AuditSnapshot opens a snapshot, reads all its rows, and closes it.
@@ -76,7 +77,21 @@ func (a *auditCall) compareRead(result session.ReadResult, err error) {
 			a.client.scenario.Fail(fmt.Errorf("the snapshot's row %q is %+v in a read, and %+v in a scan", a.keys[index], row, expected))
 		}
 	}
-	a.closeSnapshot(err)
+	if err != nil {
+		a.closeSnapshot(err)
+		return
+	}
+	a.scanHolds("")
+}
+
+func (a *auditCall) scanHolds(startAfter string) {
+	a.client.session.ScanHolds(a.options, startAfter, func(page session.HoldPage, err error) {
+		if a.holds = append(a.holds, page.Holds...); err != nil || page.NextStartAfter == "" {
+			a.closeSnapshot(err)
+		} else {
+			a.scanHolds(page.NextStartAfter)
+		}
+	})
 }
 
 func (a *auditCall) closeSnapshot(err error) {
@@ -92,9 +107,19 @@ func (a *auditCall) endAudit(err error) {
 
 func (a *auditCall) recordRows() {
 	s, timestamp := a.client.scenario, a.call.Outcome.Timestamp
+	addAssets := func(key string, row kv.Row) {
+		if s.config.History.GetAssets != nil {
+			a.snapshot.Assets.Add(s.config.History.GetAssets(key, row), 1)
+		}
+	}
 	for _, entry := range a.entries {
-		if s.recorder.RecordBackupRow(timestamp, entry.Key, entry.Row); s.config.History.GetAssets != nil {
-			a.snapshot.Assets.Add(s.config.History.GetAssets(entry.Key, entry.Row), 1)
+		s.recorder.RecordBackupRow(timestamp, entry.Key, entry.Row)
+		addAssets(entry.Key, entry.Row)
+	}
+	for _, hold := range a.holds {
+		s.recorder.RecordSnapshotHold(timestamp, &hold)
+		for _, addition := range hold.Reversal {
+			addAssets(addition.Key, kv.Row{Kind: kv.RowCounter, Counter: addition.Number})
 		}
 	}
 	s.history.AddBackup(history.Backup{Timestamp: timestamp, Invoked: a.call.interval.Invoked, Snapshot: &a.snapshot})

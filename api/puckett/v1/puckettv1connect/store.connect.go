@@ -47,6 +47,8 @@ const (
 	// StoreServiceCloseSnapshotProcedure is the fully-qualified name of the StoreService's
 	// CloseSnapshot RPC.
 	StoreServiceCloseSnapshotProcedure = "/puckett.v1.StoreService/CloseSnapshot"
+	// StoreServiceScanHoldsProcedure is the fully-qualified name of the StoreService's ScanHolds RPC.
+	StoreServiceScanHoldsProcedure = "/puckett.v1.StoreService/ScanHolds"
 	// StoreServiceDeletePrefixProcedure is the fully-qualified name of the StoreService's DeletePrefix
 	// RPC.
 	StoreServiceDeletePrefixProcedure = "/puckett.v1.StoreService/DeletePrefix"
@@ -106,6 +108,8 @@ type StoreServiceClient interface {
 	OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error)
 	// CloseSnapshot ends a snapshot for all its readers. At most four are open at a time.
 	CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error)
+	// ScanHolds returns one page of the holds that are active in a snapshot. A reconciliation adds their reversals to the rows.
+	ScanHolds(context.Context, *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error)
 	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
 	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
@@ -198,6 +202,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StoreServiceCloseSnapshotProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("CloseSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		scanHolds: connect.NewClient[v1.ScanHoldsRequest, v1.ScanHoldsResponse](
+			httpClient,
+			baseURL+StoreServiceScanHoldsProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ScanHolds")),
 			connect.WithClientOptions(opts...),
 		),
 		deletePrefix: connect.NewClient[v1.DeletePrefixRequest, v1.DeletePrefixResponse](
@@ -313,6 +323,7 @@ type storeServiceClient struct {
 	scan            *connect.Client[v1.ScanRequest, v1.ScanResponse]
 	openSnapshot    *connect.Client[v1.OpenSnapshotRequest, v1.OpenSnapshotResponse]
 	closeSnapshot   *connect.Client[v1.CloseSnapshotRequest, v1.CloseSnapshotResponse]
+	scanHolds       *connect.Client[v1.ScanHoldsRequest, v1.ScanHoldsResponse]
 	deletePrefix    *connect.Client[v1.DeletePrefixRequest, v1.DeletePrefixResponse]
 	getOutcome      *connect.Client[v1.OutcomeRequest, v1.Outcome]
 	resolveOutcome  *connect.Client[v1.OutcomeRequest, v1.Outcome]
@@ -380,6 +391,15 @@ func (c *storeServiceClient) OpenSnapshot(ctx context.Context, req *v1.OpenSnaps
 // CloseSnapshot calls puckett.v1.StoreService.CloseSnapshot.
 func (c *storeServiceClient) CloseSnapshot(ctx context.Context, req *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error) {
 	response, err := c.closeSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ScanHolds calls puckett.v1.StoreService.ScanHolds.
+func (c *storeServiceClient) ScanHolds(ctx context.Context, req *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error) {
+	response, err := c.scanHolds.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -543,6 +563,8 @@ type StoreServiceHandler interface {
 	OpenSnapshot(context.Context, *v1.OpenSnapshotRequest) (*v1.OpenSnapshotResponse, error)
 	// CloseSnapshot ends a snapshot for all its readers. At most four are open at a time.
 	CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error)
+	// ScanHolds returns one page of the holds that are active in a snapshot. A reconciliation adds their reversals to the rows.
+	ScanHolds(context.Context, *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error)
 	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
 	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
@@ -631,6 +653,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		StoreServiceCloseSnapshotProcedure,
 		svc.CloseSnapshot,
 		connect.WithSchema(storeServiceMethods.ByName("CloseSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceScanHoldsHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceScanHoldsProcedure,
+		svc.ScanHolds,
+		connect.WithSchema(storeServiceMethods.ByName("ScanHolds")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceDeletePrefixHandler := connect.NewUnaryHandlerSimple(
@@ -749,6 +777,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceOpenSnapshotHandler.ServeHTTP(w, r)
 		case StoreServiceCloseSnapshotProcedure:
 			storeServiceCloseSnapshotHandler.ServeHTTP(w, r)
+		case StoreServiceScanHoldsProcedure:
+			storeServiceScanHoldsHandler.ServeHTTP(w, r)
 		case StoreServiceDeletePrefixProcedure:
 			storeServiceDeletePrefixHandler.ServeHTTP(w, r)
 		case StoreServiceGetOutcomeProcedure:
@@ -814,6 +844,10 @@ func (UnimplementedStoreServiceHandler) OpenSnapshot(context.Context, *v1.OpenSn
 
 func (UnimplementedStoreServiceHandler) CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.CloseSnapshot is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ScanHolds(context.Context, *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("puckett.v1.StoreService.ScanHolds is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error) {

@@ -29,10 +29,11 @@ from ._operations import (
     set_bounds,
 )
 from ._results import Bounds, FailedReversal, Failure, HoldStatus, Outcome, Refusal, Row, Status, Version
-from ._snapshot import Snapshot
+from ._snapshot import ActiveHold, Snapshot
 from ._transaction import AsyncTransaction
 
 __all__ = [
+    "ActiveHold",
     "AsyncClient",
     "AsyncTransaction",
     "Bounds",

@@ -14,7 +14,7 @@ from ._node_pool import NodePool
 from ._operations import Operation, encode_commit
 from ._results import Bounds, Outcome, Row, convert_bounds, convert_recorded_outcome, convert_row
 from ._scheduler import AsyncioScheduler, Scheduler
-from ._snapshot import Snapshot, get_optional_snapshot_id, get_snapshot_id
+from ._snapshot import ActiveHold, Snapshot, convert_active_hold, get_optional_snapshot_id, get_snapshot_id
 from ._transaction import AsyncTransactionFunction, run_transaction
 from ._validation import check_int64, check_keys, check_request_size, check_string, check_timeout, raise_invalid
 from .v1 import store_pb2 as api
@@ -154,6 +154,18 @@ class AsyncClient:
             api.OpenSnapshotResponse,
             lambda response: Snapshot(response.snapshot, response.timestamp),
         )
+
+    async def scan_holds(self, snapshot: Snapshot, *, timeout: float | None = None) -> AsyncGenerator[ActiveHold, None]:
+        """Yields the holds that are active in a snapshot. A reconciliation adds their reversals to the rows."""
+        request = api.ScanHoldsRequest(snapshot=get_snapshot_id(snapshot))
+        while True:
+            call = self._start_call(timeout)
+            page = await call.call_unary("ScanHolds", request, api.ScanHoldsResponse, lambda page: page)
+            for hold in page.holds:
+                yield convert_active_hold(hold)
+            if not page.next_page_token:
+                return
+            request.page_token = page.next_page_token
 
     async def close_snapshot(self, snapshot: Snapshot, *, timeout: float | None = None) -> None:
         """Closes a snapshot for all its readers."""

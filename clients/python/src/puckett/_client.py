@@ -9,7 +9,7 @@ from ._feed import FeedBatch, FeedStatus
 from ._operations import Operation
 from ._results import Bounds, Outcome, Row
 from ._scheduler import BlockingScheduler, run_blocking
-from ._snapshot import Snapshot
+from ._snapshot import ActiveHold, Snapshot
 from ._transaction import AsyncTransaction
 
 
@@ -114,6 +114,12 @@ class Client:
     def open_snapshot(self, *, timeout: float | None = None) -> Snapshot:
         """Opens a snapshot for `read` and `scan`. It expires a minute after its last use, or after an hour."""
         return run_blocking(self._client.open_snapshot(timeout=timeout))
+
+    def scan_holds(self, snapshot: Snapshot, *, timeout: float | None = None) -> Iterator[ActiveHold]:
+        """Yields the holds that are active in a snapshot."""
+        holds = self._client.scan_holds(snapshot, timeout=timeout)
+        while (hold := run_blocking(anext(holds, None))) is not None:
+            yield hold
 
     def close_snapshot(self, snapshot: Snapshot, *, timeout: float | None = None) -> None:
         """Closes a snapshot for all its readers."""

@@ -1,8 +1,10 @@
-"""The handle of a snapshot."""
+"""Snapshots and their holds."""
 
 from dataclasses import dataclass
+from datetime import UTC, datetime
 
 from ._validation import raise_invalid
+from .v1 import store_pb2 as api
 
 
 @dataclass(frozen=True, slots=True)
@@ -11,6 +13,20 @@ class Snapshot:
 
     id: str
     timestamp: int
+
+
+@dataclass(frozen=True, slots=True)
+class ActiveHold:
+    """A hold that has not ended in a snapshot. `reversal` is what a release or expiry would add to each key."""
+
+    transaction_id: str
+    deadline: datetime
+    reversal: dict[str, int]
+
+
+def convert_active_hold(message: api.ActiveHold) -> ActiveHold:
+    reversal = {addition.key: addition.delta for addition in message.reversal}
+    return ActiveHold(message.transaction_id, message.deadline.ToDatetime(UTC), reversal)
 
 
 def get_snapshot_id(snapshot: Snapshot) -> str:

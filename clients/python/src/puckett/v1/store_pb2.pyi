@@ -396,6 +396,32 @@ class CloseSnapshotResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class ScanHoldsRequest(_message.Message):
+    __slots__ = ("snapshot", "page_token")
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    snapshot: str
+    page_token: str
+    def __init__(self, snapshot: _Optional[str] = ..., page_token: _Optional[str] = ...) -> None: ...
+
+class ScanHoldsResponse(_message.Message):
+    __slots__ = ("holds", "next_page_token")
+    HOLDS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    holds: _containers.RepeatedCompositeFieldContainer[ActiveHold]
+    next_page_token: str
+    def __init__(self, holds: _Optional[_Iterable[_Union[ActiveHold, _Mapping]]] = ..., next_page_token: _Optional[str] = ...) -> None: ...
+
+class ActiveHold(_message.Message):
+    __slots__ = ("transaction_id", "deadline", "reversal")
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    DEADLINE_FIELD_NUMBER: _ClassVar[int]
+    REVERSAL_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    deadline: _timestamp_pb2.Timestamp
+    reversal: _containers.RepeatedCompositeFieldContainer[Add]
+    def __init__(self, transaction_id: _Optional[str] = ..., deadline: _Optional[_Union[_timestamp_pb2.Timestamp, _Mapping]] = ..., reversal: _Optional[_Iterable[_Union[Add, _Mapping]]] = ...) -> None: ...
+
 class DeletePrefixRequest(_message.Message):
     __slots__ = ("prefix", "page_token")
     PREFIX_FIELD_NUMBER: _ClassVar[int]

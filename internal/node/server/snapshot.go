@@ -1,0 +1,54 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
+	"github.com/puckett-rail/puckett/client"
+)
+
+func (s *storeService) OpenSnapshot(ctx context.Context, _ *puckettv1.OpenSnapshotRequest) (*puckettv1.OpenSnapshotResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.OpenSnapshotResponse, error) {
+		snapshot, err := store.OpenSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &puckettv1.OpenSnapshotResponse{Snapshot: snapshot.GetID(), Timestamp: snapshot.GetTimestamp()}, nil
+	})
+}
+
+func (s *storeService) CloseSnapshot(ctx context.Context, request *puckettv1.CloseSnapshotRequest) (*puckettv1.CloseSnapshotResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.CloseSnapshotResponse, error) {
+		snapshot, err := store.AttachSnapshot(request.Snapshot)
+		if err == nil {
+			snapshot.Close()
+		}
+		return &puckettv1.CloseSnapshotResponse{}, err
+	})
+}
+
+func (s *storeService) ScanHolds(ctx context.Context, request *puckettv1.ScanHoldsRequest) (*puckettv1.ScanHoldsResponse, error) {
+	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.ScanHoldsResponse, error) {
+		snapshot, err := store.AttachSnapshot(request.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		scan := scanIdentity{clusterID: store.GetClusterID(), snapshotID: request.Snapshot + "/holds"}
+		startAfter, err := scan.decodePageToken(request.PageToken)
+		if err != nil {
+			return nil, err
+		}
+		page, err := snapshot.ScanHolds(ctx, startAfter)
+		response := &puckettv1.ScanHoldsResponse{NextPageToken: scan.encodePageToken(page.NextStartAfter)}
+		for _, hold := range page.Holds {
+			message := &puckettv1.ActiveHold{TransactionId: hold.TransactionID, Deadline: timestamppb.New(hold.Deadline)}
+			for _, addition := range hold.Reversal {
+				message.Reversal = append(message.Reversal, &puckettv1.Add{Key: addition.Key, Delta: &addition.Number})
+			}
+			response.Holds = append(response.Holds, message)
+		}
+		return response, err
+	})
+}
