@@ -20,7 +20,7 @@ func TestClientCommands(t *testing.T) {
 	t.Setenv(clusterfile.PathVariable, clustertest.Start(t, 2).GetConfig().Path)
 	exportPath := filepath.Join(t.TempDir(), "rows.csv")
 	runSteps(t, []commandStep{
-		{"put s/1 2 --counter --max 10", "", `^committed id=\w+ timestamp=\d+\n$`},
+		{"put s/1 2 --counter --max 10", "", `^committed id=\S+ timestamp=\d+\n$`},
 		{"add w/a 50 --create --min -20", "", `^committed`},
 		{"commit --id buy add s/1 -2 add w/a -70 put order/{buy} paid", "", `^committed id=buy timestamp=\d+\n$`},
 		{"commit add s/1 -2 add w/a -70 put order/{buy} paid --id buy --json", "", `"status":"committed","duplicate":true`},

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -27,7 +26,7 @@ func newWriteCommand(use, summary string, checkArguments cobra.PositionalArgs, b
 			return err
 		}
 		if !command.Flags().Changed("id") {
-			transactionID = rand.Text()
+			transactionID = client.NewTransactionID()
 		}
 		outcome, err := c.Commit(command.Context(), transactionID, operations...)
 		if outcome.Status != 0 {

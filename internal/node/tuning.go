@@ -145,6 +145,9 @@ func (t *Tuning) validateValues() error {
 	if erasureTime := t.Txn.ErasureTime; erasureTime != 0 && erasureTime < minErasureTime {
 		return fmt.Errorf("erasure_time is %v, expected at least %v", erasureTime, minErasureTime)
 	}
+	if retention := t.Txn.OutcomeRetention; retention != 0 && retention < time.Second {
+		return fmt.Errorf("outcome_retention is %v, expected at least 1s", retention)
+	}
 	if size := t.Storage.MemoryBytes; size != 0 && (size < storage.MinMemoryBytes || size > storage.MaxMemoryBytes) {
 		return fmt.Errorf("memory_bytes is %d, expected %d to %d", size, storage.MinMemoryBytes, storage.MaxMemoryBytes)
 	}

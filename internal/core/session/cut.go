@@ -121,6 +121,8 @@ func (c *Cut) Close(done func()) {
 type CutPage struct {
 	Rows    []rowstore.Row
 	HasMore bool
+	// MinIDTime is the time in Unix milliseconds below which the cut may lack the outcome of a UUIDv7.
+	MinIDTime uint64
 }
 
 // ReadPage reads the next page of shard, of at most rowLimit rows. A shard that is not read for 30 s
@@ -138,7 +140,7 @@ func (c *Cut) ReadPage(options Options, shard keyspace.ShardID, rowLimit int, do
 			return
 		}
 		state.nextKey = response.NextKey
-		done(CutPage{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != ""}, nil)
+		done(CutPage{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != "", MinIDTime: response.Timestamp}, nil)
 	})
 }
 

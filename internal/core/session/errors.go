@@ -16,6 +16,10 @@ import (
 // its token does not permit the call.
 var ErrDenied = errors.New("access denied")
 
+// ErrIDExpired reports a transaction ID that is older than the cluster's outcome retention. It wraps kv.ErrInvalid.
+var ErrIDExpired = fmt.Errorf("%w: transaction ID expired: it is a UUIDv7 older than outcome_retention, so it can no longer commit, "+
+	"and whether it committed earlier is no longer recorded", kv.ErrInvalid)
+
 var errResultCount = errors.New("response does not have one result for each requested key")
 
 // ErrOverloaded is the refusal of a call that does not fit in a full queue.
@@ -62,6 +66,8 @@ func getError(response *wire.Response) error {
 		return new(newRefusedError(&response.Outcome))
 	case wire.CodeMismatch:
 		return &MismatchError{Outcome: response.Outcome}
+	case wire.CodeIDExpired:
+		return ErrIDExpired
 	case wire.CodeCutClosed:
 		return ErrSnapshotExpired
 	case wire.CodeDenied:

@@ -83,6 +83,10 @@ func (t *transaction) HandleVerdict(verdict lock.Verdict) {
 	}
 	switch verdict {
 	case lock.Granted, lock.Failed:
+		if !t.hasOwnVerdict && c.isExpiredOutcomeKey(t.locks.OutcomeKey) {
+			t.answerWithoutDecision(newExpiredIDResponse())
+			return
+		}
 		if !t.hasOwnVerdict {
 			t.hasOwnVerdict, t.holdsOutcomeRow = true, t.holdsOutcomeRow || t.outcomeShard == c.shard
 			if t.locks.HasFailed() && t.failure.Reason == kv.FailureNone {
@@ -199,6 +203,8 @@ func (t *transaction) countVote(p *voter, v *vote) {
 	case voteDuplicate:
 		t.coordinator.log.advanceClock(v.timestamp)
 		t.answerDuplicate(v.outcome)
+	case voteExpiredID:
+		t.answerWithoutDecision(newExpiredIDResponse())
 	case voteRefused:
 		t.refuseRequest(v.refusal)
 	case voteRedirect:

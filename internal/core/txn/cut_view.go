@@ -87,7 +87,7 @@ func (t *viewTable) handleScan(request *clientRequest, view *cutView) {
 		if page = view.rewindPage(selection, page); isReaderCut {
 			t.sendResponse(replyTo, newPageResponse(page))
 		} else {
-			t.sendResponse(replyTo, &wire.Response{StoredRows: page.Rows, NextKey: page.NextKey})
+			t.sendResponse(replyTo, &wire.Response{Timestamp: *t.minIDTime, StoredRows: page.Rows, NextKey: page.NextKey})
 		}
 	})
 }

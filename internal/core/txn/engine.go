@@ -70,6 +70,7 @@ func NewEngine(config Config, rows rowstore.Rows, sender Sender) *Engine {
 		self: config.Self, shard: config.Self.GetShard(), shards: config.Keyspace,
 		options: config.Options, getWallClock: config.GetWallClock, sender: sender, leaderReplica: wire.NoLeader,
 	}}
+	e.minIDTime = &e.state.minIDTime
 	e.peers = newPeerTable(&e.environment)
 	e.views = viewTable{environment: &e.environment, rows: rows, views: map[uint64]*cutView{}}
 	return e

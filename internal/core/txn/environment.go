@@ -26,6 +26,8 @@ type environment struct {
 	isServing     bool
 	// isHostSaturated is true while the host is short of CPU time.
 	isHostSaturated bool
+	// minIDTime points to the applied value in the engine's replicatedState.
+	minIDTime *uint64
 
 	counters      Counters
 	commitLatency histogram.Latency

@@ -40,6 +40,7 @@ type leader struct {
 	snapshots   snapshotTable
 	stager      valueStager
 	hints       hintLimiter
+	sweeper     outcomeSweeper
 	inbox       inbox
 
 	nextTick, nextWound, nextSweep, nextErasureBatch time.Duration
@@ -76,6 +77,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
 	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
 	l.snapshots = snapshotTable{environment: env, peers: peers, locks: locks, log: log, participant: &l.participant}
+	l.sweeper = outcomeSweeper{environment: env, rows: rows, log: log}
 	l.cuts.restoreOpenCuts(state.openCuts)
 	log.feeds = feedLog{log: log, coordinator: &l.coordinator, store: &state.feeds, feeds: slices.Clone(state.feeds.feeds)}
 	log.feeds.updateFlags()
@@ -223,6 +225,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.log.feeds.enforceRetention()
 	l.cuts.advanceCuts()
 	l.scheduleErasureBatch()
+	l.sweeper.advanceRetention()
 	l.snapshots.advanceSnapshots()
 	for l.admission.queuedCount > 0 && l.admission.admitNext() {
 		l.locks.DispatchEvents()
@@ -257,7 +260,7 @@ func (l *leader) getNextDeadline() time.Duration {
 	case l.locks.HasContention() || len(l.cuts.openCuts) > 0:
 		next = l.now + lock.DecayInterval
 	}
-	next = min(next, l.getErasureDeadline())
+	next = min(next, l.getErasureDeadline(), l.sweeper.getNextDeadline())
 	// A batch that is already due waits for the log, whose progress causes the next call.
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
 		next = min(next, dueTime)

@@ -54,6 +54,8 @@ const (
 	voteRedirect
 	// voteAbsent answers an inquiry about an attempt that is not prepared.
 	voteAbsent
+	// voteExpiredID says that the transaction ID has no outcome, and is below the minimum ID time.
+	voteExpiredID
 	// voteBlocked and voteLoading are not final: the prepare waits for a lock, or long for the disk.
 	voteBlocked
 	voteLoading

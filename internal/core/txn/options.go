@@ -47,6 +47,10 @@ type Options struct {
 	// counter are then narrower, but one leader limits its rate. Turn it on only if those bounds must
 	// be as narrow as possible (journal/escrow-blocks.md).
 	DisableEscrowBlocks bool `yaml:"disable_escrow_blocks"`
+	// OutcomeRetention, unless it is 0, is the age from which a transaction ID that is a UUIDv7 expires, and its
+	// outcome is deleted. It bounds the store's growth. It is off by default because a later retry cannot learn
+	// its outcome (journal/retention.md).
+	OutcomeRetention time.Duration `yaml:"outcome_retention"`
 	// ErasureTime, unless it is 0, is the time after which deleted data is in no file of a replica. It is off
 	// by default because each replica then rewrites all its rows six times in that time (journal/erasure.md).
 	ErasureTime time.Duration `yaml:"erasure_time"`

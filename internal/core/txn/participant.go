@@ -169,6 +169,12 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	}
 	switch verdict {
 	case lock.Granted:
+		if p.isExpiredOutcomeKey(b.locks.OutcomeKey) {
+			b.sendVote(&vote{kind: voteExpiredID})
+			p.locks.ReleaseRequest(&b.locks)
+			b.removeBranch()
+			return
+		}
 		b.voteTimestamp = p.log.takeTimestamp()
 		p.scratch = b.appendRequest(appendPrepareHeader(p.scratch[:0], b.id, b.voteTimestamp, &b.locks.Failure))
 		b.recordIndex = p.log.addRecord(recordPrepare, p.scratch)

@@ -300,6 +300,9 @@ func (r *reader) handleGetOutcome(request *clientRequest) {
 		}
 	} else if hasWriter {
 		outcome.Status = kv.StatusPending
+	} else if r.isExpiredID(request.TransactionID) {
+		r.log.respondAfterBatch(request.replyTo, newExpiredIDResponse())
+		return
 	} else if err := kv.ValidateUnusedTransactionID(request.TransactionID); err != nil {
 		r.log.respondAfterBatch(request.replyTo, newInvalidResponse(err))
 		return

@@ -94,6 +94,8 @@ type replicatedState struct {
 	records []record
 	// formatVersion is 0 until the first format record.
 	formatVersion format.Version
+	// minIDTime is 0 unless outcome retention has been enabled.
+	minIDTime uint64
 	// openCuts has the timestamps of the cuts that are opened and not closed.
 	openCuts   []uint64
 	feeds      feedStore
@@ -125,6 +127,8 @@ func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, seque
 			r.Fail()
 		case kind >= recordFeeds && kind <= recordFeedSegments:
 			s.feeds.applyRecord(kind, &r, views)
+		case kind == recordMinIDTime:
+			s.minIDTime = max(s.minIDTime, r.ReadUint())
 		case kind == recordValue || kind == recordIntent:
 			s.applyRecord(kind, &r)
 		case kind == recordPutStagedRow && views != nil:
@@ -189,6 +193,9 @@ func (s *replicatedState) encodeMetadata() []byte {
 	buffer := appendBatchHeader(nil, 0, 0, s.clock)
 	if s.formatVersion != 0 {
 		buffer = appendFormatRecord(buffer, s.formatVersion)
+	}
+	if s.minIDTime != 0 {
+		buffer = appendMinIDTime(buffer, s.minIDTime)
 	}
 	for _, timestamp := range s.openCuts {
 		buffer = appendCutOpen(buffer, timestamp, 0)

@@ -84,7 +84,11 @@ func validateRow(row *kv.Row) error {
 }
 
 // EncodeInitialMetadata returns the checkpoint metadata of a shard that has no transaction in
-// progress, and whose clock starts at clock.
-func EncodeInitialMetadata(clock uint64) []byte {
-	return (&replicatedState{clock: clock}).encodeMetadata()
+// progress, whose clock starts at clock, and which refuses the UUIDv7 below minIDTime.
+func EncodeInitialMetadata(clock, minIDTime uint64) []byte {
+	state := replicatedState{clock: clock, minIDTime: minIDTime}
+	if minIDTime != 0 {
+		state.formatVersion = format.Version2
+	}
+	return state.encodeMetadata()
 }

@@ -58,6 +58,7 @@ const (
 	MethodCutCapture
 	// MethodCutScan asks any replica for up to Limit StoredRows of an open cut from StartKey,
 	// outcome rows included, and NextKey. RefusalConflict means that this replica lacks the cut.
+	// Timestamp is the shard's minimum ID time, below which the cut may lack outcomes.
 	// For a reader's cut it returns the Entries with Prefix instead, which may also be keyspace.ActiveHoldPrefix.
 	MethodCutScan
 	// MethodCutRead asks any replica for the rows of Keys in an open cut, and returns them in Fetched.

@@ -40,6 +40,8 @@ const (
 	CodeLoading
 	// CodeCutClosed means that a reader's cut has been closed or has expired.
 	CodeCutClosed
+	// CodeIDExpired means that the transaction ID has no outcome on record, and can no longer get one.
+	CodeIDExpired
 )
 
 // Response answers the Request with the same ID. Fetched and Bounds follow the order of Request.Keys.

@@ -214,6 +214,32 @@ func writeFrames(log *testLog, first, end uint64) {
 	}
 }
 
+func TestOldSegmentsAreRemovedInsteadOfRecycled(t *testing.T) {
+	config := Config{Directory: t.TempDir()}
+	log := openTestLog(t, config)
+	writeFrames(log, 1, 41)
+	log.requireClose()
+	config.Options.MaxSegmentAge = time.Nanosecond
+	log = openTestLog(t, config)
+	oldPaths, _ := filepath.Glob(filepath.Join(config.Directory, "*.log"))
+	exists := func(path string) bool { _, err := os.Stat(path); return err == nil }
+	for index, deadline := uint64(41), time.Now().Add(time.Minute); slices.ContainsFunc(oldPaths, exists); index++ {
+		if time.Now().After(deadline) {
+			t.Fatalf("one of %q remains after %d frames", oldPaths, index)
+		}
+		writeFrames(log, index, index+1)
+		log.Truncate(index - 1)
+	}
+	log.syncAndWait()
+	expected := log.readContent()
+	log.requireClose()
+	log = openTestLog(t, config)
+	defer log.requireClose()
+	if actual := log.readContent(); len(oldPaths) < 2 || !actual.isEqual(expected) {
+		t.Errorf("recovered %d entries after removing %d segments, expected %d after at least 2", len(actual.entries), len(oldPaths), len(expected.entries))
+	}
+}
+
 func TestTruncatedSegmentsAreRecycled(t *testing.T) {
 	config := Config{Directory: t.TempDir()}
 	log := openTestLog(t, config)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,8 @@ type creation struct {
 	directory string
 	options   Options
 	manifest  Manifest
+	// minIDTimeMutex guards manifest.MinIDTime while the shards are read.
+	minIDTimeMutex sync.Mutex
 }
 
 // Create writes a backup of a running cluster to directory, which must be empty or absent. The
@@ -132,6 +135,7 @@ func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspa
 		if err != nil {
 			return err
 		}
+		c.raiseMinIDTime(page.MinIDTime)
 		if c.options.OnProgress != nil {
 			c.options.OnProgress(len(page.Rows))
 		}
@@ -142,6 +146,12 @@ func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspa
 			return err
 		}
 	}
+}
+
+func (c *creation) raiseMinIDTime(idTime uint64) {
+	c.minIDTimeMutex.Lock()
+	defer c.minIDTimeMutex.Unlock()
+	c.manifest.MinIDTime = max(c.manifest.MinIDTime, idTime)
 }
 
 // closeCut runs even after the caller's context has ended.

@@ -42,6 +42,8 @@ type Manifest struct {
 	SourceRestorePoint time.Time `json:"source_restore_point,omitzero"`
 	// Timestamp is the cut: the backup holds exactly the transactions at or below it.
 	Timestamp uint64 `json:"timestamp"`
+	// MinIDTime, in Unix milliseconds, is 0 unless the backup may lack the outcomes of the UUIDv7 below it.
+	MinIDTime uint64 `json:"min_id_time_ms,omitzero"`
 	// Shards has one element for each shard of the source cluster.
 	Shards []ShardSummary `json:"shards"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum.

@@ -89,7 +89,7 @@ func (r *restoration) restoreShard(ctx context.Context, shard keyspace.ShardID) 
 	if err := r.replay.VisitShard(ctx, shard, func(row wire.StoredRow) error { return builder.WriteRow(row.Key, row.Value) }); err != nil {
 		return err
 	}
-	return builder.Finish(ctx)
+	return builder.Finish(ctx, r.Manifest.MinIDTime)
 }
 
 // restrictToOwner sets the modes that Pebble leaves to the umask. The data directory has excluded

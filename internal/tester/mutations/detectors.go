@@ -44,6 +44,7 @@ var (
 	simulatorDetector = detector{"simulator", getSimulatorCommand, summarizeSimulation}
 	scenarioDetector  = detector{"scenarios", getScenarioCommand, summarizeTests}
 	oneRoundDetector  = detector{"one-round scenarios", getOneRoundCommand, summarizeTests}
+	retentionDetector = detector{"retention scenarios", getRetentionCommand, summarizeTests}
 	logDetector       = detector{"log tests", getLogTestCommand, summarizeTests}
 	rejoinDetector    = detector{"rejoin tests", getRejoinTestCommand, summarizeTests}
 	clockDetector     = detector{"wrong clocks", getClockCommand, summarizeViolations}
@@ -64,6 +65,11 @@ func getScenarioCommand(ctx context.Context, v *variant, _ *settings) ([]string,
 func getOneRoundCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
 	arguments, err := getScenarioCommand(ctx, v, s)
 	return append(arguments, "-test.run", "OneRound|Intent|Recovery|Withdrawal"), err
+}
+
+func getRetentionCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
+	arguments, err := getScenarioCommand(ctx, v, s)
+	return append(arguments, "-test.run", "TestRetention"), err
 }
 
 func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

@@ -81,6 +81,8 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 			t.detectors = []*detector{&simulatorDetector, &rejoinDetector}
 		case m.needsOneRoundTests:
 			t.detectors = []*detector{&simulatorDetector, &oneRoundDetector}
+		case m.needsRetentionTests:
+			t.detectors = []*detector{&retentionDetector}
 		case m.needsOnlySimulator:
 			t.detectors = []*detector{&simulatorDetector}
 		case m.needsWrongClocks:

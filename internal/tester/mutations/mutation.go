@@ -17,10 +17,12 @@ type mutation struct {
 	needsRejoinTests bool
 	// needsOneRoundTests is true if the scenarios of one-round commit show the defect, which saves the others.
 	needsOneRoundTests bool
+	// needsRetentionTests is true if only the scenarios of outcome retention enable the mutated code.
+	needsRetentionTests bool
 	// needsOnlySimulator is true if many seeds show the defect, which saves the scenarios.
 	needsOnlySimulator bool
 	// needsWrongClocks is true if only a cluster with TLS and skewed clocks shows the defect.
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, snapshotMutations, blockMutations, holdMutations, sessionMutations, feedMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, snapshotReadMutations, snapshotMutations, retentionMutations, blockMutations, holdMutations, sessionMutations, feedMutations)

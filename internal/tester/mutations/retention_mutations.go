@@ -1,0 +1,41 @@
+package main
+
+const retentionPath = "internal/core/txn/retention.go"
+
+var retentionMutations = []mutation{
+	{
+		name: "coordinator-accepts-expired-id", promise: 4, path: "internal/core/txn/attempt.go", needsRetentionTests: true,
+		original:    "c.isExpiredOutcomeKey(t.locks.OutcomeKey)",
+		replacement: "false",
+	},
+	{
+		name: "participant-accepts-expired-id", promise: 4, path: "internal/core/txn/participant.go", needsRetentionTests: true,
+		original:    "p.isExpiredOutcomeKey(b.locks.OutcomeKey)",
+		replacement: "false",
+	},
+	{
+		name: "expired-id-is-not-found", promise: 3, path: "internal/core/txn/read.go", needsRetentionTests: true,
+		original:    "r.isExpiredID(request.TransactionID)",
+		replacement: "false",
+	},
+	{
+		name: "checkpoint-omits-minimum-id-time", promise: 4, path: "internal/core/txn/state.go", needsRetentionTests: true,
+		original:    "buffer = appendMinIDTime(buffer, s.minIDTime)",
+		replacement: "",
+	},
+	{
+		name: "sweep-deletes-permanent-outcome", promise: 4, path: retentionPath, needsRetentionTests: true,
+		original:    "row.Key[len(prefix):]; s.isExpiredID(transactionID)",
+		replacement: "row.Key[len(prefix):]; true",
+	},
+	{
+		name: "sweep-deletes-outcome-of-active-hold", promise: 3, path: retentionPath, needsRetentionTests: true,
+		original:    "if !isHeld {",
+		replacement: "if true {",
+	},
+	{
+		name: "clock-jump-expires-recent-ids", promise: 3, path: retentionPath, needsRetentionTests: true,
+		original:    "if *s.minIDTime > 0 {",
+		replacement: "if false {",
+	},
+}
