@@ -61,3 +61,10 @@ first rerun take a snapshot lowered the purchases' p99 from 45 to 36 ms.
 - Holding by the clock of each answer instead of its batch would spare the decisions made before the advance.
 - Paced leaders and clients add about half of the hold. They could poll during it, at a cost in CPU time.
 - A read waits for the slowest writer that had voted, although most of those are decided above its timestamp.
+
+## A stale read from a deposed leader
+
+One simulation in about 43,000 found a read without an acknowledged delete. The snapshot was confirmed while the read waited for a prepared branch.
+The leader was then deposed, its successor applied the commit, and the coordinator forgot it. The old leader asked, was told to abort, and answered. Scans
+and cuts are safe because they wait for a batch after their writers. The read now does so too, but only while an abort's batch is not applied, since
+nearly every read of a hot row waits for a writer. `TestSnapshotReadAfterAnAbortWaitsForABatch` has the schedule.

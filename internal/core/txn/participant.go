@@ -34,7 +34,9 @@ type participant struct {
 	branches hashtable.Table[branch]
 	// restoredBranches have a record of an earlier term, and do not hold their locks yet.
 	restoredBranches []*branch
-	pool             pool.Pool[branch]
+	// lastAbortBatch forgets the prepare record of the last aborted branch.
+	lastAbortBatch uint64
+	pool           pool.Pool[branch]
 }
 
 func (p *participant) findBranch(id attemptID) *branch {
@@ -252,6 +254,7 @@ func (b *branch) declineAttempt(v *vote) {
 func (b *branch) abortBranch() {
 	if b.locks.IsHolding() {
 		b.participant.log.forgetRecord(b.recordIndex)
+		b.participant.lastAbortBatch = b.participant.log.open.sequence
 	}
 	b.participant.locks.ReleaseRequest(&b.locks)
 	b.removeBranch()

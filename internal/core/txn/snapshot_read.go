@@ -247,7 +247,16 @@ func (t *snapshotTable) sendRows(s *snapshot) {
 		return
 	}
 	t.counters.SnapshotReads++
-	t.sendResponse(s.replyTo, &response)
+	if t.log.isApplied(t.participant.lastAbortBatch) {
+		t.sendResponse(s.replyTo, &response)
+	} else {
+		// An abort is certain only once its batch is applied:
+		//  1. A branch is prepared here, and the snapshot is confirmed. This leader is then deposed.
+		//  2. The next leader applies the branch's commit, and the coordinator forgets it.
+		//  3. This leader asks, and is told to abort. Its rows lack the commit.
+		client, payload := s.replyTo.client, bytes.Clone(t.encodeResponse(s.replyTo, &response))
+		t.log.runAfterBatch(s.replyTo, func() { t.sender.Send(client, payload) })
+	}
 	t.releaseRows(s)
 }
 

@@ -82,3 +82,19 @@ func TestSnapshotRowsAreNotSentToStalledClient(t *testing.T) {
 		t.Errorf("the client has %d unsent bytes, expected %d and at most one more answer", byteCount, maxBacklogBytes)
 	}
 }
+
+// A coordinator forgets a commit once the participant's next leader has it, and then tells a deposed leader to abort.
+func TestSnapshotReadAfterAnAbortWaitsForABatch(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	h.dropDecisions()
+	h.expectStatus(h.sendPurchase("committed"), kv.StatusCommitted)
+	readID, engine := h.sendRequest(1, h.confirmSnapshot(stockKey)), h.engines[1]
+	h.runFor(2 * time.Millisecond)
+	prepared := engine.leader.participant.branches.Select(nil)[0]
+	engine.HandleMessage(h.now, prepared.coordinator, prepared.id.appendTo([]byte{byte(kindAbort)}))
+	engine.Advance(h.now)
+	engine.SetLeader(h.now, 2, 2, false)
+	if response := h.waitForResponse(readID); response.Code != wire.CodeNotLeader {
+		t.Errorf("the deposed leader answered with code %d and the rows %+v, expected code %d", response.Code, response.Fetched, wire.CodeNotLeader)
+	}
+}
