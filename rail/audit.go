@@ -22,14 +22,19 @@ func (s Service) ComputeTotals(ctx context.Context) (Totals, error) {
 	}
 	defer snapshot.Close()
 	var totalSeatCount, totalMoney atomic.Int64
-	addTotals := func(seatCount, money int64) error {
+	addTotals := func(seatCount, money int64) {
 		totalSeatCount.Add(seatCount)
 		totalMoney.Add(money)
-		return nil
 	}
-	err = snapshot.VisitRows(ctx, "", func(_ int, entries []kv.Entry) error { return addTotals(SumRowTotals(entries)) })
+	err = snapshot.VisitRows(ctx, "", func(_ int, entries []kv.Entry) error {
+		addTotals(SumRowTotals(entries))
+		return nil
+	})
 	if err == nil {
-		err = snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error { return addTotals(GetHoldTotals(hold)) })
+		err = snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error {
+			addTotals(getHoldTotals(hold))
+			return nil
+		})
 	}
 	if err != nil {
 		return Totals{}, err
@@ -46,8 +51,8 @@ func SumRowTotals(entries []kv.Entry) (seatCount, money int64) {
 	return seatCount, money
 }
 
-// GetHoldTotals returns the seats and money that an active hold has taken from the rows.
-func GetHoldTotals(hold *kv.ActiveHold) (seatCount, money int64) {
+// getHoldTotals returns the seats and money that an active hold has taken from the rows.
+func getHoldTotals(hold *kv.ActiveHold) (seatCount, money int64) {
 	for _, addition := range hold.Reversal {
 		rowSeatCount, rowMoney := GetRowTotals(addition.Key, kv.Row{Kind: kv.RowCounter, Counter: addition.Number})
 		seatCount, money = seatCount+rowSeatCount, money+rowMoney

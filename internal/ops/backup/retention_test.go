@@ -23,9 +23,10 @@ func TestExpiredIDCannotCommitAgainAfterRestore(t *testing.T) {
 	}
 	// On a slow machine an ID can expire before its first request arrives.
 	var transactionID string
-	for outcome, err := (kv.Outcome{}), error(nil); outcome.Status != kv.StatusCommitted; {
+	for isCommitted := false; !isCommitted; {
 		transactionID = client.NewTransactionID()
-		if outcome, err = c.Commit(t.Context(), transactionID, kv.Put("order", nil)); err != nil && !errors.Is(err, client.ErrIDExpired) {
+		outcome, err := c.Commit(t.Context(), transactionID, kv.Put("order", nil))
+		if isCommitted = outcome.Status == kv.StatusCommitted; err != nil && !errors.Is(err, client.ErrIDExpired) {
 			t.Fatal(err)
 		}
 	}

@@ -32,7 +32,8 @@ func (r *run) newAuditor(ctx context.Context) *auditor {
 	return &auditor{run: r, ctx: ctx, recorder: r.history.NewRecorder()}
 }
 
-// runAudit sums all rows and active holds of a snapshot, and records it for the checker. clients.timeout limits each of its calls.
+// runAudit sums all rows of a snapshot, and records it for the checker, to which held seats are a negative inflow.
+// clients.timeout limits each of its calls.
 func (a *auditor) runAudit(invoked time.Duration) (kv.Outcome, error) {
 	snapshot, err := a.bulkClient.WithOptions(client.CallOptions{Timeout: a.plan.Clients.Timeout}).OpenSnapshot(a.ctx)
 	if err != nil {
@@ -55,11 +56,9 @@ func (a *auditor) runAudit(invoked time.Duration) (kv.Outcome, error) {
 		return nil
 	})
 	var holds []kv.ActiveHold
-	if err == nil {
+	if err == nil && !record.OmitsRows {
 		err = snapshot.VisitHolds(a.ctx, func(hold *kv.ActiveHold) error {
 			if isRecorded(history.GetHoldKey(hold.TransactionID)) {
-				seatCount, money := rail.GetHoldTotals(hold)
-				record.Assets.Add(history.Assets{Seats: seatCount, Money: money}, 1)
 				holds = append(holds, *hold)
 			}
 			return nil

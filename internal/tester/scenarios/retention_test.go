@@ -75,9 +75,10 @@ func TestRetentionNeverLetsAnIDCommitTwice(t *testing.T) {
 				f.ScheduleAction(drawTime(), func() {
 					r := &transactions[index]
 					r.id, r.operations = f.newUUIDv7(index), []kv.Operation{kv.AddOrCreate(fmt.Sprint("count/", index), 1, 0, math.MaxInt64)}
-					if index%4 == 0 {
+					switch index % 4 {
+					case 0:
 						r.id = strings.Replace(r.id, "-7000-", "-4000-", 1)
-					} else if index%4 == 1 {
+					case 1:
 						// The shard of a large value coordinates, so the ID's shard is often a participant.
 						r.operations = append(r.operations, kv.Put(fmt.Sprint("large/", index), make([]byte, flow.BulkBytes)))
 					}

@@ -107,20 +107,13 @@ func (a *auditCall) endAudit(err error) {
 
 func (a *auditCall) recordRows() {
 	s, timestamp := a.client.scenario, a.call.Outcome.Timestamp
-	addAssets := func(key string, row kv.Row) {
-		if s.config.History.GetAssets != nil {
-			a.snapshot.Assets.Add(s.config.History.GetAssets(key, row), 1)
-		}
-	}
 	for _, entry := range a.entries {
-		s.recorder.RecordBackupRow(timestamp, entry.Key, entry.Row)
-		addAssets(entry.Key, entry.Row)
-	}
-	for _, hold := range a.holds {
-		s.recorder.RecordSnapshotHold(timestamp, &hold)
-		for _, addition := range hold.Reversal {
-			addAssets(addition.Key, kv.Row{Kind: kv.RowCounter, Counter: addition.Number})
+		if s.recorder.RecordBackupRow(timestamp, entry.Key, entry.Row); s.config.History.GetAssets != nil {
+			a.snapshot.Assets.Add(s.config.History.GetAssets(entry.Key, entry.Row), 1)
 		}
+	}
+	for index := range a.holds {
+		s.recorder.RecordSnapshotHold(timestamp, &a.holds[index])
 	}
 	s.history.AddBackup(history.Backup{Timestamp: timestamp, Invoked: a.call.interval.Invoked, Snapshot: &a.snapshot})
 }
