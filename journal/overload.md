@@ -142,7 +142,7 @@ The means met 80% of the peak, but single runs had 53% and 71%, and at 5M a seco
 window, its refusals by cause and the leaders' limits four times a second. A fixed loop, timed beside each run, gave the machine's speed.
 
 **Most of the spread is not the load.** Six equal surges of twice the peak on 8 cores, in six runs, had a lowest surge of 90, 60, 64, 67, 68 and 80% of
-their best, and five on 4 cores had 80, 85, 78, 77, 78 and 62%. There the loop took 2.6 to 6.0 ms, and goodput fell from 45,800 to 19,900 a second between those extremes. The limit follows a fixed latency,
+their best, and six on 4 cores had 80, 85, 78, 77, 78 and 62%. There the loop took 2.6 to 6.0 ms, and goodput fell from 45,800 to 19,900 a second between those extremes. The limit follows a fixed latency,
 so a slower machine also has smaller batches. The surge from second 45 was low on 4 cores whether it offered four or ten times the peak.
 
 | Evidence | Cause | Change |
