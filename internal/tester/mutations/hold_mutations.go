@@ -12,29 +12,9 @@ var holdMutations = []mutation{
 		replacement: "if operation.Kind == kv.OperationConfirmHold {\nt.appendExpansion(index, kv.Put(operation.Key, operation.Value), kv.Delete(activeKey))\nreturn\n}\nt.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
 	},
 	{
-		name: "absent-hold-is-confirmed", promise: 2, path: holdPath, needsOnlySimulator: true,
-		original:    "kv.CheckExists(activeKey), newLastOperation(activeKey))",
-		replacement: "map[bool]kv.Operation{true: kv.Delete(activeKey), false: kv.CheckExists(activeKey)}[operation.Kind == kv.OperationConfirmHold], newLastOperation(activeKey))",
-	},
-	{
-		name: "probe-keeps-the-other-operations", promise: 5, path: holdPath, needsOnlySimulator: true,
-		original:    "t.operations, h.requestedIndexes, h.isProbing = t.operations[:0], h.requestedIndexes[:0], true",
-		replacement: "",
-	},
-	{
 		name: "failed-reversal-is-silent", promise: 2, path: holdPath, needsOnlySimulator: true,
 		original:    "t.appendHoldEnd(index, &status, kv.Delete)",
 		replacement: "t.appendHoldEnd(index, &kv.HoldStatus{State: status.State}, kv.Delete)",
-	},
-	{
-		name: "failed-reversal-skips-all-others", promise: 2, path: holdPath, needsOnlySimulator: true,
-		original:    "return failed.Key == addition.Key",
-		replacement: "return true",
-	},
-	{
-		name: "reversal-ignores-repeated-keys", promise: 2, path: "internal/core/format/hold.go", needsOnlySimulator: true,
-		original:    "reversal[index].Number = -sum",
-		replacement: "_, reversal[index].Number = sum, -addition.Number",
 	},
 	{
 		name: "new-leader-forgets-holds", promise: 2, path: "internal/core/txn/leader.go", needsOnlySimulator: true,

@@ -36,9 +36,8 @@ type call struct {
 	worker  *worker
 	role    callRole
 	request workload.Request
-	// dueTime is the scheduled time of the submission, and delayNumber orders equal due times.
-	dueTime     time.Duration
-	delayNumber uint64
+	// dueTime is the scheduled time of the submission.
+	dueTime time.Duration
 	// holdArrival is the scheduled time of the hold, in the later calls of a checkout.
 	holdArrival time.Duration
 

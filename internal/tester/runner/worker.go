@@ -48,8 +48,8 @@ type worker struct {
 	freeCalls []*call
 	// liveCount counts the calls that are not free, and unansweredCount the scheduled requests among them.
 	liveCount, unansweredCount int
-	// delayedCalls holds duplicates and repeated resolutions until their dueTime.
-	delayedCalls *btree.BTreeG[*call]
+	// delayedCalls has duplicates, the ends of holds and repeated queries until their dueTime.
+	delayedCalls *btree.BTreeG[delayedCall]
 	delayCount   uint64
 	// unresolvedCalls wait until resolvingCount is below maxResolvingCount.
 	unresolvedCalls []*call
@@ -69,6 +69,13 @@ type worker struct {
 	spareCompletions []*call
 }
 
+// delayedCall has its own sort key, so that a search loads no call. number orders equal due times.
+type delayedCall struct {
+	dueTime time.Duration
+	number  uint64
+	call    *call
+}
+
 func newWorker(shared *load, partition workload.Partition, recorder *history.Recorder) *worker {
 	const treeDegree = 16
 	w := &worker{
@@ -79,8 +86,8 @@ func newWorker(shared *load, partition workload.Partition, recorder *history.Rec
 		recorder:    recorder,
 		random:      shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
 		statistics:  newStatistics(shared.plan),
-		delayedCalls: btree.NewG(treeDegree, func(a, b *call) bool {
-			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.delayNumber < b.delayNumber
+		delayedCalls: btree.NewG(treeDegree, func(a, b delayedCall) bool {
+			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.number < b.number
 		}),
 	}
 	recorder.GetHoldOperations = func(string) []kv.Operation { return w.holdBuilder.BuildHold(w.recordedRequest) }
@@ -185,8 +192,7 @@ func (w *worker) copyCall(c *call, role callRole, dueTime time.Duration) *call {
 
 func (w *worker) delayCall(c *call) {
 	w.delayCount++
-	c.delayNumber = w.delayCount
-	w.delayedCalls.ReplaceOrInsert(c)
+	w.delayedCalls.ReplaceOrInsert(delayedCall{c.dueTime, w.delayCount, c})
 }
 
 // submitDelayedCalls submits the delayed calls that are due at now and starts waiting resolutions.
@@ -201,15 +207,15 @@ func (w *worker) submitDelayedCalls(now time.Duration) time.Duration {
 		w.submitCall(w.unresolvedCalls[0])
 	}
 	for {
-		c, found := w.delayedCalls.Min()
+		delayed, found := w.delayedCalls.Min()
 		if !found {
 			return workload.Never
 		}
-		if c.dueTime > now {
-			return c.dueTime
+		if delayed.dueTime > now {
+			return delayed.dueTime
 		}
 		w.delayedCalls.DeleteMin()
-		w.submitCall(c)
+		w.submitCall(delayed.call)
 	}
 }
 

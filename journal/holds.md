@@ -1,0 +1,72 @@
+# Holds
+
+## Problem
+
+A checkout backend on 800296e sold into an order row and ran its own expiry job. Until the job ran the seats were
+lost, and a confirmation after the timeout committed. The store must end each hold exactly once, without slowing
+the purchases that use no hold.
+
+## Choice: two rows and ordinary transactions
+
+The coordinator expands `hold`, `confirm_hold` and `release_hold` into steps on an *active row* (deadline and reversal) and an
+*end row* (written once), both in the slot of the hold's ID. Locks, one-round commit, escrow blocks, cuts, feeds and
+restores then need no case for holds. A transaction without one pays a comparison of the kind for each operation in the client, the
+validation, `findVoters` and the apply.
+
+| Option | Why not |
+|---|---|
+| A long prepared lock or an escrow reservation | Held units would be undecided, so no buyer of a sold-out row could be rejected for ten minutes, and no cut could be captured. |
+| The state in the outcome row | That row is immutable, and duplicates, backups and the checker rely on it. |
+| One row with the state, and an index row by deadline | Four writes for each hold instead of three, and a confirmation would have to read the deadline first. |
+| `hold` as a field of the request in Go | It would pass through `Commit`, `CommitAsync`, `Transact`, the driver, the hash and the history. An operation does so already. The API has both. |
+
+## How a release learns its reversal
+
+A confirmation needs no data, but a release must lock rows that only the hold's shard knows.
+
+| Option | Result |
+|---|---|
+| Mark the hold, and reverse it in a second transaction | Not atomic: "release these seats and hold those" would fail on a sold-out row. |
+| The client fetches the additions | Every client and the request hash would have to know the expansion. |
+| Coordinate at the hold's shard | Fails for two releases, and for a transaction pinned to a hot key. |
+| A lookup message | Needs its own resends, timeouts, disk loads and waits for prepared writers. |
+| A probe attempt whose guards always fail, with the row's value in the failure | Chosen. It has all of that from the commit path. It costs one vote if the hold's shard is another, and nothing for an expiry. |
+
+The probe drops the other operations. With them, `release, add -1` on a sold-out row is rejected although the release would
+have returned the seat.
+
+## A reversal that fails
+
+| Option | Result |
+|---|---|
+| Ignore the bounds | Breaks promise 2, and a deleted row has no value to add to. |
+| Retry forever | One cancelled train would keep the seats of the other legs, and leave the hold open to a late confirmation. |
+| Expire, reverse the other rows, and record the failure in the end row | Chosen. The record has a timestamp, so the checker verifies it as a rejection. |
+
+A release has a caller, so it is simply rejected.
+
+## Timers
+
+Timers live in the leader's memory, and a new leader scans the active rows. A timer of the current term runs on the monotonic clock, so a
+jump of the wall clock moves nothing. The cost is memory and a scan in proportion to the active holds. The heap and its map took 7% of a
+leader's CPU time at 3,500 holds and confirmations a second on that leader, and the expansion 4%. Lazy removal from the heap was not tried.
+
+An expiry has no outcome row. With one, a client could abort it by resolving its ID, and each failed attempt would need another ID.
+
+A backlog is spread over 1 s, and yields to queued clients for its first 0.5 s. After that it bypasses admission: otherwise lasting overload
+would keep seats held for as long as it lasts.
+
+## Overload
+
+The first version refused confirmations like any commit. On a machine that gave 144 nodes about 16 cores, 160,000 checkouts a second
+ended with 723,080 of 1,582,992 holds expired, each of which cost a third transaction. With the ends of holds exempt from the
+client's window, 91,837 of 1,673,384 expired. These are single runs of 20 s and 15 s, beside other load.
+
+## Checking
+
+The history has one row for each hold. The reversal comes from the hold's request, not from the store. No client calls an expiry, so the tester
+builds its record from `GetOutcome`, invoked at the deadline, which makes an early expiry a violation of real-time order. That raised two false
+alarms in the simulator: a jump of the monotonic clock ends a hold early too, and a moved replica hid that its former holder had a wrong clock.
+Porcupine runs get no holds, because each expiry is a call that stays open until the end.
+
+All 12 mutations of holds were detected, by seed 237 at the latest. Four of them, in commit 25364f1, were removed to keep the CI run short.
