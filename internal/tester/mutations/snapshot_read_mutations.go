@@ -34,6 +34,11 @@ var snapshotReadMutations = []mutation{
 		replacement: "t.sendResponse(replyTo, &wire.Response{})",
 	},
 	{
+		name: "snapshot-read-trusts-an-abort", promise: 1, path: leaderSnapshotPath,
+		original:    "t.log.isApplied(t.participant.lastAbortBatch)",
+		replacement: "true",
+	},
+	{
 		name: "snapshot-read-ends-before-confirmation", promise: 1, path: sessionSnapshotPath,
 		original:    "if c.isConfirmed {",
 		replacement: "if true {",

@@ -99,6 +99,32 @@ func TestRuleDeposedLeaderConfirmsNoSnapshotRead(t *testing.T) {
 	})
 }
 
+// Rule: rows that depend on an abort are answered through the log.
+//
+// The leader confirms a snapshot, and is then deposed while the read waits for a committed addition. Its successor
+// acknowledges that decision, so the coordinator forgets it, and answers the deposed leader's query with an abort.
+func TestRuleDeposedLeaderAnswersNoSnapshotReadAfterAnAbort(t *testing.T) {
+	c := withSnapshotReads(newDualLeaderConfig(2))
+	c.Transaction.DisableInDoubtRefusal = true
+	runScenario(t, c, func(f *fixture) {
+		counter, reader, leader := f.createCounter("counter/", 0, 0), f.addSnapshotClient(), f.FindLeader(0)
+		f.DropMessages(simcluster.MatchName("decision"), simcluster.MatchTo(leader.Address))
+		f.commitOperations(1, kv.Add(counter, 1))
+		queries := f.HoldMessages(simcluster.MatchName("query"), simcluster.MatchFrom(leader.Address))
+		f.waitForMessage(queries)
+		confirmations := f.ObserveMessages(simcluster.MatchName("snapshot-confirm-response"), simcluster.MatchFrom(leader.Address))
+		read := reader.Read(counter)
+		f.waitForMessage(confirmations)
+		f.deposeLeader(0)
+		f.waitUntil("the decision is forgotten", func() bool { return simulator.GetEngineStatus(f.FindLeader(1)).DecisionCount == 0 })
+		f.requireTrue(!read.IsDone, "the read ended before the abort")
+		queries.Release()
+		f.RunFor(20 * time.Millisecond)
+		f.HealFaults()
+		f.requireCounters(read, 1)
+	})
+}
+
 // Rule: no write has the timestamp of a snapshot, so the timestamp of a read orders it among the writes.
 func TestRuleNoWriteTiesWithASnapshotRead(t *testing.T) {
 	runOnce(t, newConfig(1), func(f *fixture) {
