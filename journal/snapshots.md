@@ -42,3 +42,10 @@ The older snapshot reads (`snapshot-reads.md`) have no such budget: a reader tha
 
 A snapshot has no outcome rows, so the checker takes its timestamp as the claim of which commits it has. It then checks that claim
 as for a backup, adds that no commit began after the opening, and compares the rows and the totals. An audit of the full dataset records only its totals.
+
+## Cost
+
+One run of `workloads/audit.yaml` on 144 nodes, extended to 45 s with the audit at 20 s, on 32 cores that other work shared: the audit of the 38M rows and
+the orders took 28 s and balanced, beside 249,600 purchases a second. The median of the buyers' p99 in each second rose from 52 to 58 ms, and its mean from 51 to 66 ms.
+The second of the opening had 111 ms. That machine's noise is as large as the effect, so this does not establish a bound. `VisitRows` reads four shards at a time;
+fewer would trade the audit's duration for latency, and were not tried.
