@@ -6,7 +6,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -164,42 +163,31 @@ func (f *feedLog) readPage(replyTo replyAddress, request *wire.FeedRequest) {
 	sequence, _ := f.store.findPosition(request.Timestamp)
 	sequence = max(sequence, request.Sequence)
 	selector, clock, resolved := *feed, f.log.clock, f.appliedResolved
-	sendPage := func(page rowstore.Page) {
-		response := filterFeedPage(page, &selector, request.Timestamp)
-		if response.NextSequence = sequence + uint64(len(page.Rows)); !response.HasMore {
+	f.readingCount++
+	f.store.readBlocks(sequence, pageBytes, f.coordinator.loader.rows, func(blocks [][]byte, hasMore bool) {
+		f.readingCount--
+		response := f.filterBlocks(blocks, &selector, request.Timestamp)
+		if response.NextSequence, response.HasMore = sequence+uint64(len(blocks)), hasMore; !response.HasMore {
 			response.Timestamp = resolved
 		}
 		f.log.hold.sendOrHold(clock, replyTo.client, f.log.encodeResponse(replyTo, &wire.Response{Feed: &response}))
-	}
-	if sequence >= f.store.nextSequence {
-		sendPage(rowstore.Page{})
-		return
-	}
-	f.readingCount++
-	selection := rowstore.Range{StartKey: getFeedBlockKey(sequence), EndKey: getFeedBlockKey(f.store.nextSequence), RowLimit: kv.MaxScanRowCount, ByteLimit: pageBytes}
-	f.coordinator.loader.rows.BeginScan(selection, func(page rowstore.Page) {
-		f.readingCount--
-		sendPage(page)
 	})
 }
 
-// filterFeedPage returns the entries of feed above timestamp, and the resolved timestamp of the last block.
-func filterFeedPage(page rowstore.Page, feed *format.Feed, timestamp uint64) wire.FeedResponse {
-	byteCount := 0
-	for _, block := range page.Rows {
-		byteCount += len(block.Value)
-	}
-	response := wire.FeedResponse{Entries: make([]byte, 0, byteCount), HasMore: page.NextKey != ""}
-	for _, block := range page.Rows {
-		r := codec.NewReader(block.Value)
+// filterBlocks returns the entries of feed above timestamp in scratch, and the resolved timestamp of the last block.
+func (f *feedLog) filterBlocks(blocks [][]byte, feed *format.Feed, timestamp uint64) (response wire.FeedResponse) {
+	f.scratch = f.scratch[:0]
+	for _, block := range blocks {
+		r := codec.NewReader(block)
 		for response.Timestamp = r.ReadUint(); r.HasMore(); {
 			if entry := format.ReadFeedEntry(&r); entry.Timestamp > timestamp && feed.SelectsEntry(&entry) {
-				response.Entries = format.AppendFeedEntry(response.Entries, &entry)
+				f.scratch = format.AppendFeedEntry(f.scratch, &entry)
 			}
 		}
 		if err := r.Finish(); err != nil {
-			panic(fmt.Sprintf("feed block %x: %v", block.Key, err))
+			panic(fmt.Sprintf("feed block with resolved timestamp %d: %v", response.Timestamp, err))
 		}
 	}
+	response.Entries = f.scratch
 	return response
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -20,7 +21,7 @@ const (
 	recordFeedBlock
 	// recordFeedTrim has the sequence number below which the blocks are deleted.
 	recordFeedTrim
-	// recordFeedSegments occurs only in metadata. It has the sequence numbers and the segments.
+	// recordFeedSegments occurs only in metadata. It has the sequence numbers, the segments and the recent blocks.
 	recordFeedSegments
 )
 
@@ -32,11 +33,18 @@ func getFeedBlockKey(sequence uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(feedBlockPrefix), sequence))
 }
 
-// feedStore is the replicated state of a shard's feeds. They share one sequence of blocks, which are rows.
+// recentPageCount pages hold the blocks of several seconds at the highest rates.
+const recentPageCount = 16
+
+// feedStore is the replicated state of a shard's feeds. They share one sequence of blocks. A block becomes
+// a row only once it is not among the recent ones, so consumers that keep up cost the row store nothing.
 type feedStore struct {
 	feeds []format.Feed
 	// The blocks from firstSequence up to nextSequence exist.
 	firstSequence, nextSequence uint64
+	// recentBlocks are the last of them, and have recentBytes. The others are rows.
+	recentBlocks [][]byte
+	recentBytes  int
 	// segments divide those blocks. They find a timestamp without a read of the rows.
 	segments []feedSegment
 	// endOffset is the size of all blocks that have ever existed.
@@ -74,7 +82,7 @@ func (s *feedStore) applyRecord(kind recordKind, r *codec.Reader, views *viewTab
 			s.feeds = append(s.feeds, format.ReadFeed(r))
 		}
 	case kind == recordFeedBlock && views != nil:
-		s.applyBlock(r, views.rows)
+		s.applyBlock(r, views.rows, recentPageCount*views.options.getFeedPageBytes())
 	case kind == recordFeedTrim && views != nil:
 		s.deleteBlocks(min(r.ReadUint(), s.nextSequence), views.rows)
 	case kind == recordFeedSegments:
@@ -82,12 +90,15 @@ func (s *feedStore) applyRecord(kind recordKind, r *codec.Reader, views *viewTab
 		for range r.ReadCount() {
 			s.segments = append(s.segments, feedSegment{firstSequence: r.ReadUint(), offset: r.ReadUint(), highestTimestamp: r.ReadUint()})
 		}
+		for range r.ReadCount() {
+			s.addRecentBlock(r.ReadBytes())
+		}
 	default:
 		r.Fail()
 	}
 }
 
-func (s *feedStore) applyBlock(r *codec.Reader, rows rowstore.Rows) {
+func (s *feedStore) applyBlock(r *codec.Reader, rows rowstore.Rows, maxRecentBytes int) {
 	var startsSegment bool
 	r.ReadFlags(&startsSegment)
 	highestTimestamp, value := r.ReadUint(), r.ReadBytes()
@@ -98,13 +109,55 @@ func (s *feedStore) applyBlock(r *codec.Reader, rows rowstore.Rows) {
 		s.segments = append(s.segments, feedSegment{firstSequence: s.nextSequence, offset: s.endOffset})
 	}
 	s.segments[len(s.segments)-1].highestTimestamp = highestTimestamp
-	rows.Put(getFeedBlockKey(s.nextSequence), value)
 	s.nextSequence, s.endOffset = s.nextSequence+1, s.endOffset+uint64(len(value))
+	for s.addRecentBlock(value); s.recentBytes > maxRecentBytes; s.removeRecentBlock() {
+		rows.Put(getFeedBlockKey(s.getFirstRecentSequence()), s.recentBlocks[0])
+	}
+}
+
+func (s *feedStore) getFirstRecentSequence() uint64 {
+	return s.nextSequence - uint64(len(s.recentBlocks))
+}
+
+// addRecentBlock copies block, which would otherwise retain its whole batch.
+func (s *feedStore) addRecentBlock(block []byte) {
+	s.recentBlocks, s.recentBytes = append(s.recentBlocks, bytes.Clone(block)), s.recentBytes+len(block)
+}
+
+func (s *feedStore) removeRecentBlock() {
+	s.recentBytes -= len(s.recentBlocks[0])
+	s.recentBlocks[0], s.recentBlocks = nil, s.recentBlocks[1:]
+}
+
+// readBlocks passes done the blocks from sequence on, up to the one that reaches pageBytes, and whether more
+// follow. It reads the state as it is now, but calls done later if the blocks are rows.
+func (s *feedStore) readBlocks(sequence uint64, pageBytes int, rows rowstore.Scanner, done func(blocks [][]byte, hasMore bool)) {
+	firstRecent, hasRecent := s.getFirstRecentSequence(), len(s.recentBlocks) > 0
+	if sequence >= firstRecent {
+		blocks, count := s.recentBlocks[min(sequence, s.nextSequence)-firstRecent:], 0
+		for byteCount := 0; count < len(blocks) && byteCount < pageBytes; count++ {
+			byteCount += len(blocks[count])
+		}
+		done(blocks[:count], count < len(blocks))
+		return
+	}
+	selection := rowstore.Range{StartKey: getFeedBlockKey(sequence), EndKey: getFeedBlockKey(firstRecent), RowLimit: kv.MaxScanRowCount, ByteLimit: pageBytes}
+	rows.BeginScan(selection, func(page rowstore.Page) {
+		blocks := make([][]byte, len(page.Rows))
+		for index, row := range page.Rows {
+			blocks[index] = row.Value
+		}
+		done(blocks, page.NextKey != "" || hasRecent)
+	})
 }
 
 func (s *feedStore) deleteBlocks(endSequence uint64, rows rowstore.Rows) {
 	for ; s.firstSequence < endSequence; s.firstSequence++ {
-		rows.Delete(getFeedBlockKey(s.firstSequence))
+		if s.firstSequence < s.getFirstRecentSequence() {
+			rows.Delete(getFeedBlockKey(s.firstSequence))
+		} else {
+			s.removeRecentBlock()
+		}
 	}
 	if s.firstSequence == s.nextSequence {
 		s.segments = nil
@@ -125,7 +178,9 @@ func (s *feedStore) appendMetadata(buffer []byte) []byte {
 	}
 	buffer = append(appendFeedsRecord(buffer, s.feeds), byte(recordFeedSegments))
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, s.firstSequence), s.nextSequence), s.endOffset)
-	return codec.AppendList(buffer, s.segments, func(buffer []byte, segment *feedSegment) []byte {
+	buffer = codec.AppendList(buffer, s.segments, func(buffer []byte, segment *feedSegment) []byte {
 		return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, segment.firstSequence), segment.offset), segment.highestTimestamp)
 	})
+	buffer = slices.Grow(buffer, s.recentBytes+binary.MaxVarintLen32*(len(s.recentBlocks)+1))
+	return codec.AppendList(buffer, s.recentBlocks, func(buffer []byte, block *[]byte) []byte { return codec.AppendBytes(buffer, *block) })
 }

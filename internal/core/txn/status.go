@@ -102,7 +102,7 @@ type Status struct {
 	InDoubt           []InDoubtAttempt   `json:"in_doubt"`
 	UnreachableShards []keyspace.ShardID `json:"unreachable_shards"`
 	Feeds             []FeedStatus       `json:"feeds"`
-	// FeedBlockCount is the number of rows that hold the entries of Feeds.
+	// FeedBlockCount is the number of batches whose entries Feeds retain.
 	FeedBlockCount uint64 `json:"feed_block_count"`
 }
 

@@ -53,6 +53,11 @@ var feedMutations = []mutation{
 		replacement: "codec.AppendList(buffer, s.segments[:0],",
 	},
 	{
+		name: "feed-page-of-rows-ends-the-feed", promise: 1, path: feedStorePath, needsOnlySimulator: true,
+		original:    `page.NextKey != "" || hasRecent`,
+		replacement: `page.NextKey != "" || hasRecent && false`,
+	},
+	{
 		name: "feed-checkpoint-divides-timestamp", promise: 1, path: feedReaderPath, needsOnlySimulator: true,
 		original:    " && f.ready[count].Timestamp > f.ready[count-1].Timestamp",
 		replacement: "",

@@ -119,7 +119,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 		CrossCheck: random.IntN(6) == 0,
 	}
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
-	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 300)
+	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 40, 300)
 	return config
 }
 
