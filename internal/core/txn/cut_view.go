@@ -102,6 +102,10 @@ func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowst
 	endIndex := v.findPreserved(cmp.Or(page.NextKey, selection.EndKey))
 	current, preserved := page.Rows, v.preserved[min(v.findPreserved(selection.StartKey), endIndex):endIndex]
 	result := rowstore.Page{Rows: make([]rowstore.Row, 0, len(current)), NextKey: page.NextKey}
+	if keyspace.GetKeyClass(page.NextKey) == keyspace.SystemKey {
+		// A feed may retain a gigabyte of system rows.
+		result.NextKey = keyspace.OutcomePrefix
+	}
 	for byteCount := 0; len(current)+len(preserved) > 0; {
 		var row rowstore.Row
 		if len(preserved) == 0 || len(current) > 0 && current[0].Key < preserved[0].Key {
