@@ -20,7 +20,10 @@ A large transaction's entry is not staged in chunks, as its values are. While a 
 
 ## Where the records stay
 
-BLOCKS
+The entries of one batch are one block. Blocks were at first always rows (9f2bc22), deleted once acknowledged. That is the least code, but they passed through the write
+buffers of three replicas, and each read opened an iterator. On 6 shards a commit then took 49.8 + 24.3 us on leaders and followers, against 43.8 + 20.6 without a feed.
+
+Now the last 4 MiB stay in the replicated state, and only older blocks become rows. A consumer that keeps up touches no row. The price is up to 4 MiB in each checkpoint's metadata.
 
 ## Checkpoints
 
@@ -45,7 +48,18 @@ shard count, and fails if a guard does. Replaying them through a running cluster
 
 ## Measurements
 
-MEASUREMENTS
+250,000 purchases a second for 12 to 15 s on 144 nodes and 3.8M rows, with `--feed-consumers 1` or `--follow-backup`. Other jobs kept the load average at 70 to 96, so the p99 is mostly noise, and these runs do not show what a feed adds to it.
+
+| Run | Leaders + followers, us a commit | p99, ms | Longest lag, ms |
+|---|---|---|---|
+| No feed | 49.9 + 24.2, 54.5 + 26.2, 47.7 + 23.8 | 208, 168, 107 | |
+| Feed, all blocks as rows | 53.7 + 26.6, 52.2 + 26.3 | 264, 498 | 465, 605 |
+| Feed, recent blocks in memory | 50.0 + 23.8, 53.8 + 26.1 | 273, 236 | 341, 414 |
+| Continuous backup, all blocks as rows | 54.1 + 26.9 | 256 | 1,709 |
+
+One more run had both commands as processes, at a load average of 125, where the cluster committed only 182,000 a second with a p99 of 5 s. The backup's lag stayed at or below 1.3 s in samples about 2 s apart.
+It took 3 us of CPU time and 62 bytes for each transaction, and restoring its 5.5M transactions took 15 s. `feed read --follow --json` took 4 us, and left up to 5.5 MB unacknowledged on one shard, which is several seconds.
+A reader fetches, merges and prints in turn, so long round trips limit it. Fetching during the printing is the next step.
 
 ## What the tests found
 
