@@ -85,6 +85,6 @@ shrink, so the old nodes reopen their files before the others arrive.
 
 ## Separate machines
 
-[The manual](../docs/scale-out.md#growing-and-shrinking) has the two runs from 6 to 12 servers and back. The p99 is two to three times normal while replicas move, and I did not isolate why. The first run had
+The first two runs from 6 to 12 servers and back had a p99 of 111 and 170 ms; [the manual](../docs/scale-out.md#growing-and-shrinking) has later ones. The p99 is two to three times normal while replicas move, and I did not isolate why. The first run had
 109 leader transfers and 3,074 suspensions of a relay. My guess was that every move resets all routes, so the second run kept the state of the relays that remain. It had 4,599
 suspensions and a higher p99, on noisier machines, so I dropped that change. Fewer moves for each host, and a lower copy rate, were not tried.

@@ -27,6 +27,8 @@ Unacknowledged segments go out directly as soon as the connection to the relay b
 once, at the source, and runs from the last relay. At first it overlapped the waits in the relays of one
 host, which flattered relayed frames by up to its whole length: the figures below were measured that way.
 
+[Larger clusters](cluster-size.md) and [separate machines](scale-out.md#second-round) have since changed the intervals, the timeout and the fallback.
+
 ## Results
 
 Mesh benchmark, alternating runs of 1.5 s:

@@ -99,11 +99,68 @@ A leader that is elected in another zone still connects on first use.
 
 ## Machine faults
 
-Two runs on 6 machines at 40,000/s, with the faults listed in the manual page. The first (0fdb681, 135 s, 5.39M
+Two runs on 6 machines at 40,000/s, with these faults in turn: an isolated machine, its power loss, both for a zone, a one-way partition, and the power loss of all six. The first (0fdb681, 135 s, 5.39M
 purchases) passed. Its worst p99 of one second was 807 ms for the isolated machine, 885 ms for its power loss, 1,049 ms
 for the zone and 758 ms for the one-way partition. After the power loss of all six, commits resumed about 6 s after the
 restart, although leaders were first elected within 2 s. In between, leadership changed repeatedly; 52 transfers gave a slow
 log disk as the reason. The run had 187,504 refusals and 61,462 unknown outcomes, all of which were resolved.
 
-The second run (4dda4da) is the one in the manual page. It had 14 such transfers, and commits resumed after about 5 s.
+The second run (4dda4da) had worst seconds of 819, 909, 983 and 774 ms. It had 14 such transfers, and commits resumed after about 5 s.
 A slow disk is no reason to move a leader when all disks are slow; I did not change that rule.
+
+## Second round
+
+The target was 800,000, 1,300,000 and 2,000,000 purchases a second on 12, 24 and 48 servers. Each row is a single run of 8 to 30 s a step, seen by one generator, and rows of one block
+share their machines. Steal time moved among them by the minute, so only large differences count. A cell is p50 / p99 in ms, and * marks refusals.
+
+| 12 servers, 48 shards | 700 | 850 |
+|---|---|---|
+| Before, with three eager syncs and 3 entries in flight | 72 / * | 126 / * |
+| Followers spread over all hosts, with the same switches | 72 / 396 | 91 / 444 |
+| Followers spread, and default settings | 81 / 149 | 97 / 223 |
+| Followers spread, and 4 entries in flight | 60 / 107 | 72 / 264 |
+
+| 24 servers, 96 shards, `hot_zipf: 0` | 1,300 | Relays in use | A relay's writes/s |
+|---|---|--:|--:|
+| Segment timeout 50 ms | 121 / 298 | 71 | 4,500 |
+| 300 ms, and compressed entries | 99 / 299 * | 24 | 12,500 |
+| Relay interval 3 ms | 75 / 143 | 24 | 6,700 |
+| Relay interval 2 ms, pace 4 ms | 82 / 141 | 24 | 8,800 |
+
+| 48 servers | 2,000 |
+|---|---|
+| 192 shards, `hot_zipf: 0` | 86 / 163 |
+| The same with a pace of 4 ms | 93 / 285 |
+| 96 shards, `hot_zipf: 0` | 74 / 847 * |
+| 192 shards, the real skew, and escrow blocks | 80 / 158 |
+
+- **One path between two hosts.** The first round had ruled out bytes by the total of a server. But all four leaders of a host had their eager follower on the same other host, and that
+  path had a round trip of 20 to 26 ms. Such a leader made 11 to 26 entries a second instead of 100. `cluster init` and the resize planner now spread the followers.
+  The price: any two hosts of different zones soon share a shard, so two failures stop fewer shards, more often.
+- **Entries in flight.** A commit takes 10 ms or more, so a transaction waited for the previous one twice. Three eager syncs added nothing that I could see.
+- **Relay changes.** A slow host made its peers try all three of its relays, each with new handshakes. The longer timeout then delayed every restart of a relay's node by 300 ms, and growing under load had
+  a p99 of 212 and 347 ms. A relay now reports the loss of another.
+- **Packets.** A relay wrote to every host each millisecond. [Its interval](cluster-size.md) now follows the host count.
+- **The hottest leader** had 153,000 prepares a second at 850,000/s, 2.6 times the mean. With [escrow blocks](escrow-blocks.md) it has 37,000 at 2,000,000/s.
+
+### Without gain
+
+| Change, on 12 servers | p99 at 800 | at 1,000 |
+|---|---|---|
+| None, three runs | 1,554 *, 98, 139 | 222, 167, 199 |
+| No stretched pace on a host with 10% idle time, two runs; not committed | 143, 170 | 569, 967 * |
+| Relay interval 3 ms | 142 | 241 |
+| 72 shards | 210 | 537 * |
+| 72 shards, pace and relay interval 3 ms | 114 | Seconds of 117 to 258 |
+
+The last row deserves more runs.
+
+### What limits each size now
+
+No server is above 75% busy. The p99 belongs to the leaders of whichever server has the most steal time: at 1,000,000/s on 12 servers their loops are busy for 88 to 95% of the time,
+against a mean of 67%, while a quarter of that server is idle. Its stall is below the 35% at which leaders leave. A leader's profile is flat: 10% system calls, 9% copies, 8% prefetches.
+A server without leaders looks healthy, so they return after 10 s, and leave again.
+
+The checker needs 25 GiB and 3 minutes on 8 cores for 60M purchases, and a generator about 10 us for each. One that is more than 60% busy, or has steal time, adds its own tail.
+
+Growing and shrinking has unexplained phases in which every other second has a p99 of 300 to 600 ms. They also occur without moves, and only on some sets of machines.
