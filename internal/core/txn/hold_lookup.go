@@ -54,6 +54,8 @@ func (r *reader) answerHoldLookup(lookup holdLookup) (isAnswered bool) {
 		if err != nil {
 			panic(fmt.Sprintf("hold row %x of key %q: %v", row.Value, key, err))
 		}
+		// Like any exact read, this one has a timestamp of its own, below that of a later end.
+		r.log.takeTimestamp()
 		if lookup.outcome.Hold = status; hasWriter && status.State == kv.HoldActive {
 			status.State = kv.HoldEnding
 		}

@@ -147,6 +147,16 @@ func TestPreparedConfirmationOfHoldExcludesExpiry(t *testing.T) {
 	})
 }
 
+// The checker orders a lookup by the timestamp after the hold's, which no end that follows it may have.
+func TestLookupOfActiveHoldTakesATimestamp(t *testing.T) {
+	runOnce(t, newConfig(1), func(f *fixture) {
+		hold := f.requireStatus(f.client.Commit("hold", kv.Add(f.createCounter("seats/", 0, 1), -1), kv.Hold(holdTimeout)), kv.StatusCommitted)
+		f.requireStatus(f.client.GetOutcome("hold"), kv.StatusCommitted)
+		end := f.requireStatus(f.client.Commit("end", kv.ConfirmHold("hold")), kv.StatusCommitted)
+		f.requireTrue(end.Timestamp > hold.Timestamp+1, "the hold has timestamp %d and its end %d, expected one between them", hold.Timestamp, end.Timestamp)
+	})
+}
+
 func TestHoldExpiresOnceItsRowIsReachable(t *testing.T) {
 	runHoldScenario(t, func(f *holdFixture) {
 		for _, node := range f.GetGroup(2) {
