@@ -35,6 +35,10 @@ A confirmation needs no data, but a release must lock rows that only the hold's 
 The probe drops the other operations. With them, `release, add -1` on a sold-out row is rejected although the release would
 have returned the seat.
 
+A hold can end between the probe and the next attempt. The first version then reported whichever failure arrived first, often `above_maximum` of
+a second reversal instead of `hold_released`. The checker missed it, because that addition did fail. Now a failure on a key of a reversal counts only if it recurs
+after new probes. Waiting for the vote of the hold's shard instead is not enough: that shard may fail another guard while it still waits for the hold's rows.
+
 ## A reversal that fails
 
 | Option | Result |

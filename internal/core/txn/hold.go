@@ -28,6 +28,8 @@ type holdExpansion struct {
 	// probedHolds are the active rows of the first releases in requested, or that of an expiry.
 	probedHolds []format.ActiveHold
 	isProbing   bool
+	// recheckedFailures are the failures on keys of a reversal. The probes were repeated after each.
+	recheckedFailures []kv.Failure
 	// expiry is nil for the transaction of a client.
 	expiry          *holdTimer
 	failedReversals []kv.FailedReversal
@@ -141,6 +143,10 @@ func (t *transaction) handleHoldFailure() (isHandled bool) {
 	switch {
 	case isOnHoldRow && failure.Reason == kv.FailureRowExists:
 		h.probedHolds = append(h.probedHolds, mustDecodeActiveHold([]byte(failure.Key)))
+	case !t.isExpiry() && h.reversesKey(failure.Key) && !slices.Contains(h.recheckedFailures, *failure):
+		// The hold may have ended since its probe, and then this attempt has reversed it a second time.
+		// The failure is true only if later probes still find every hold active.
+		h.recheckedFailures, h.probedHolds = append(h.recheckedFailures, *failure), nil
 	case !t.isExpiry():
 		if failure.OperationIndex = h.requestedIndexes[failure.OperationIndex]; isOnHoldRow {
 			failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
@@ -164,6 +170,12 @@ func (t *transaction) handleHoldFailure() (isHandled bool) {
 	t.expandHolds()
 	t.beginAttempt()
 	return true
+}
+
+func (h *holdExpansion) reversesKey(key string) bool {
+	return slices.ContainsFunc(h.probedHolds, func(hold format.ActiveHold) bool {
+		return slices.ContainsFunc(hold.Reversal, func(addition kv.Operation) bool { return addition.Key == key })
+	})
 }
 
 func mustDecodeActiveHold(value []byte) format.ActiveHold {

@@ -1,0 +1,50 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The hold ends between the probe of a release and its next attempt, so a second reversal would cross the counter's maximum.
+func TestReleaseThatLosesARaceReportsTheEndOfItsHold(t *testing.T) {
+	for coordinator := range keyspace.ShardID(2) {
+		for _, hasReads := range []bool{false, true} {
+			t.Run(fmt.Sprintf("coordinator %d, reads %v", coordinator+1, hasReads), func(t *testing.T) {
+				runScenario(t, newConfig(3), func(f *fixture) {
+					holdID, key := f.NewTransactionID(0), f.NewKey("seats/", 1)
+					f.commitOperations(1, kv.PutCounter(key, 2, 0, 2))
+					f.requireStatus(f.client.Commit(holdID, kv.Add(key, -2), kv.Hold(time.Hour)), kv.StatusCommitted)
+
+					votes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(0))
+					transactionID, operations := f.NewTransactionID(coordinator+1), []kv.Operation{kv.ReleaseHold(holdID)}
+					var release *call
+					if hasReads {
+						release = f.client.Transact(transactionID, simulator.Transaction{
+							Rounds: [][]string{{f.NewKey("cart/", 2)}}, Decide: func([]kv.Row) []kv.Operation { return operations },
+						})
+					} else {
+						release = f.client.Commit(transactionID, operations...)
+					}
+					f.waitForMessage(votes)
+					if hasReads {
+						// A probe with reads locks the hold's rows until its abort.
+						votes.Release()
+						votes = f.HoldMessages(simcluster.MatchName("prepare"), matchFromShard(coordinator+1))
+						f.waitForMessage(votes)
+					}
+					f.commitOperations(0, kv.ReleaseHold(holdID))
+					f.requireCounter(key, 2)
+					votes.Release()
+					failure, expected := f.requireStatus(release, kv.StatusRejected).Failure, kv.Failure{Reason: kv.FailureHoldReleased, Key: holdID}
+					f.requireTrue(failure == expected, "failure is %+v, expected %+v", failure, expected)
+				})
+			})
+		}
+	}
+}
