@@ -74,3 +74,17 @@ alarms in the simulator: a jump of the monotonic clock ends a hold early too, an
 Porcupine runs get no holds, because each expiry is a call that stays open until the end.
 
 All 12 mutations of holds were detected, by seed 237 at the latest. Four of them, in commit 25364f1, were removed to keep the CI run short.
+
+## Measurements
+
+Single runs on 144 nodes and the full dataset, on a 32-core machine with other load. None shows the target of 160,000 checkouts a second at a p99 of 50 ms.
+
+| Run | Result |
+|---|---|
+| `checkout-crush --rate-scale 4 --duration 12s` | 158,815 holds a second, all confirmed. p50 48 ms and p99 294 ms, and 52 and 170 ms for the confirmations. 106 us of CPU time a commit. |
+| `crush --rate-scale 10 --duration 12s`, directly afterwards | 398,497 a second, p50 53 ms, p99 174 ms, 62 us a commit. |
+| `checkout` | 978,116 holds. The latest expiry began 665 ms after its deadline. |
+| `expiry-storm` | 249,851 expiries, of which the latest began after 1,045 ms. The purchases' p99 went from about 40 ms to 68 and 63 ms for two seconds. |
+| `checkout-chaos`, with its times scaled by 0.6 | Passes, with 381,325 holds and 27 faults. |
+
+In the overloaded runs above, the latest expiry began after 3.7 and 7.5 s: the 2 s need a host that has CPU time.
