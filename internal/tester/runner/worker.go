@@ -186,7 +186,7 @@ func (w *worker) scheduleDuplicate(c *call) {
 func (w *worker) copyCall(c *call, role callRole, dueTime time.Duration) *call {
 	copied := w.acquireCall(role, dueTime)
 	copied.request, copied.holdArrival = c.request, c.holdArrival
-	copied.request.Legs = append(copied.legs[:0], c.request.Legs...) //nolint:gocritic // The copy needs its own memory.
+	copied.request.Legs = append(copied.legs[:0], c.request.Legs...)
 	return copied
 }
 
