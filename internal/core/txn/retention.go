@@ -29,8 +29,12 @@ const (
 	sweepPageRowCount, sweepPagePause = 500, 20 * time.Millisecond
 )
 
-// sweptPrefixes are followed by a transaction ID in the keys that expire with that ID.
-var sweptPrefixes = [...]string{keyspace.EndedHoldPrefix, keyspace.OutcomePrefix}
+// sweptPrefixes are followed by a transaction ID. The row with prefix expires with that ID, but is kept while the
+// row with guardPrefix exists. So the state of a hold can be looked up while it is active, and as long as its outcome.
+var sweptPrefixes = [...]struct{ prefix, guardPrefix string }{
+	{keyspace.OutcomePrefix, keyspace.ActiveHoldPrefix},
+	{keyspace.EndedHoldPrefix, keyspace.OutcomePrefix},
+}
 
 func appendMinIDTime(buffer []byte, idTime uint64) []byte {
 	return codec.AppendUint(append(buffer, byte(recordMinIDTime)), idTime)
@@ -107,7 +111,7 @@ func (s *outcomeSweeper) raiseMinimum() {
 
 // beginPage may complete after a step-down. The deletions then go to a batch that is never proposed.
 func (s *outcomeSweeper) beginPage() {
-	prefix := sweptPrefixes[s.prefixIndex]
+	prefix, guardPrefix := sweptPrefixes[s.prefixIndex].prefix, sweptPrefixes[s.prefixIndex].guardPrefix
 	selection := rowstore.Range{
 		StartKey: max(prefix+format.FormatIDTime(0), s.nextKey), EndKey: prefix + format.FormatIDTime(*s.minIDTime),
 		RowLimit: sweepPageRowCount, ByteLimit: maxPageBytes,
@@ -116,7 +120,7 @@ func (s *outcomeSweeper) beginPage() {
 	s.rows.BeginScan(selection, func(page rowstore.Page) {
 		for _, row := range page.Rows {
 			if transactionID := row.Key[len(prefix):]; s.isExpiredID(transactionID) {
-				s.deleteUnlessHeld(row.Key, keyspace.ActiveHoldPrefix+transactionID)
+				s.deleteUnlessGuarded(row.Key, guardPrefix+transactionID)
 			}
 		}
 		s.log.sealIfFull()
@@ -129,16 +133,16 @@ func (s *outcomeSweeper) beginPage() {
 	})
 }
 
-// deleteUnlessHeld keeps the outcome of an active hold, so that its state can be looked up. The deletion
+// deleteUnlessGuarded deletes the row of key unless guardKey has an applied row. The deletion
 // bypasses the lock table: the row never changes, and a request may treat it as present for longer.
-func (s *outcomeSweeper) deleteUnlessHeld(key, activeHoldKey string) {
-	deleteRow := func(_ []byte, isHeld bool) {
-		if !isHeld {
+func (s *outcomeSweeper) deleteUnlessGuarded(key, guardKey string) {
+	deleteRow := func(_ []byte, isGuarded bool) {
+		if !isGuarded {
 			s.log.addStateRecord(codec.AppendBytes(append(s.scratch[:0], byte(recordDeleteRow)), key))
 		}
 	}
-	if _, presence := s.rows.GetCached(activeHoldKey); presence == rowstore.NotCached {
-		s.rows.BeginGet(activeHoldKey, deleteRow)
+	if _, presence := s.rows.GetCached(guardKey); presence == rowstore.NotCached {
+		s.rows.BeginGet(guardKey, deleteRow)
 	} else {
 		deleteRow(nil, presence == rowstore.Present)
 	}

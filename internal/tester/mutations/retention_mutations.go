@@ -30,7 +30,7 @@ var retentionMutations = []mutation{
 	},
 	{
 		name: "sweep-deletes-outcome-of-active-hold", promise: 3, path: retentionPath, needsRetentionTests: true,
-		original:    "if !isHeld {",
+		original:    "if !isGuarded {",
 		replacement: "if true {",
 	},
 	{

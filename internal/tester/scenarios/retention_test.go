@@ -143,3 +143,19 @@ func TestRetentionSurvivesAClockJumpAndKeepsActiveHolds(t *testing.T) {
 	f.RunFor(testRetention / 5)
 	f.requireStatus(f.client.Commit(f.newUUIDv7(1), kv.Add("seats", -1)), kv.StatusCommitted)
 }
+
+// An outcome without the state of its hold looks like a permanent commit.
+func TestRetentionKeepsTheStateOfAHoldAsLongAsItsOutcome(t *testing.T) {
+	f := newRetentionFixture(t, simcluster.Config{})
+	f.requireStatus(f.client.Commit("load", kv.PutCounter("seats", 5, 0, 5)), kv.StatusCommitted)
+	holdID := f.newUUIDv7(0)
+	f.requireStatus(f.client.Commit(holdID, kv.Add("seats", -2), kv.Hold(time.Millisecond)), kv.StatusCommitted)
+	for deadline := f.GetTime() + waitTimeout; ; {
+		lookup := f.client.GetOutcome(holdID)
+		if f.AwaitCalls(lookup); errors.Is(lookup.Err, session.ErrIDExpired) {
+			break
+		}
+		f.requireTrue(lookup.Outcome.Hold != nil && f.GetTime() < deadline, "outcome is %+v with error %v, expected a hold until its ID expires", lookup.Outcome, lookup.Err)
+	}
+	f.waitUntil("the ended hold is deleted", func() bool { return !f.hasStoredKey(keyspace.EndedHoldPrefix + holdID) })
+}
