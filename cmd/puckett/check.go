@@ -46,6 +46,9 @@ func checkHistoryFiles(paths []string) (*report.Report, error) {
 		}
 		parts = append(parts, part)
 	}
+	if err := history.ValidatePartitions(parts); err != nil {
+		return nil, err
+	}
 	merged, start := history.Merge(parts...), time.Now()
 	checked := checker.Check(merged, checker.Options{CrossCheck: true})
 	checkDuration := time.Since(start)

@@ -126,7 +126,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	status.AdmissionLimit, status.LoadingRowCount = l.admission.limit.GetLimit(), l.reader.loader.backlog.GetCount()
 	expirer := &l.coordinator.expirer
 	status.ActiveHoldCount, status.OverdueHoldCount = len(expirer.timers), len(expirer.timers)-len(expirer.waiting)
-	inDoubt := l.participant.branches.Select(func(b *branch) bool { return b.locks.GetDoubt() != kv.RefusalNone })
+	inDoubt := l.participant.listInDoubtBranches()
 	slices.SortStableFunc(inDoubt, func(a, b *branch) int { return cmp.Compare(a.startTime, b.startTime) })
 	status.InDoubtCount = len(inDoubt)
 	for _, b := range inDoubt[:min(len(inDoubt), statusListLimit)] {
@@ -135,6 +135,22 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 		})
 	}
 	return status
+}
+
+// ListInDoubtIDs returns the InDoubtAttempt.Attempt of all that Status.InDoubtCount counts, so that an
+// attempt which blocks several shards can be counted once.
+func (e *Engine) ListInDoubtIDs() (ids []string) {
+	if e.leader == nil {
+		return nil
+	}
+	for _, b := range e.leader.participant.listInDoubtBranches() {
+		ids = append(ids, b.id.String())
+	}
+	return ids
+}
+
+func (p *participant) listInDoubtBranches() []*branch {
+	return p.branches.Select(func(b *branch) bool { return b.locks.GetDoubt() != kv.RefusalNone })
 }
 
 func (b *branch) getKeys() []string {

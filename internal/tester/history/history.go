@@ -97,6 +97,7 @@ type Metadata struct {
 	ListPrefix    string        `json:"list_prefix"`
 	HasAssets     bool          `json:"has_assets"`
 	HasFinalState bool          `json:"has_final_state"`
+	Partition     Partition     `json:"partition,omitzero"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`
 	InitialRanges  []InitialRange `json:"initial_ranges"`

@@ -126,6 +126,7 @@ func (r *run) executePhases(ctx context.Context) (err error) {
 	defer r.bulkClient.Close()
 	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator}
 	r.history = history.New(history.Config{Name: r.plan.Name, Timeout: r.plan.Clients.Timeout, ListPrefix: workload.ListPrefix, GetAssets: getAssets})
+	r.history.Metadata.Partition = history.Partition(r.Generator)
 	r.nemesis = nemesis.New(nemesis.Config{Plan: r.plan, Supervisor: r.supervisor, History: r.history, Logger: r.logger})
 	if r.Generator.Index > 0 {
 		r.logger.Printf("generator %d of %d waits for generator 0 to load the dataset", r.Generator.Index, r.Generator.Count)

@@ -55,6 +55,18 @@ func TestGeneratorsShareClusterAfterEarlierRun(t *testing.T) {
 	if err := checker.Check(history.Merge(histories...), checker.Options{}).Err(); err != nil || offeredCount != 500 {
 		t.Errorf("%d purchases were offered, expected 500; merged history: %v", offeredCount, err)
 	}
+	if err := history.ValidatePartitions(histories); err != nil {
+		t.Errorf("all histories: %v", err)
+	}
+	for expected, incomplete := range map[string][]*history.History{
+		"generator 0/3 has 0 histories": histories[1:],
+		"generator 1/3 has 2 histories": {histories[0], histories[1], histories[1]},
+		"with 3 and 0 generators":       {histories[0], history.New(history.Config{})},
+	} {
+		if err := history.ValidatePartitions(incomplete); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
+		}
+	}
 	if checker.Check(history.Merge(histories[:2]...), checker.Options{}).Err() == nil {
 		t.Error("the check passed without the history of one generator")
 	}
