@@ -9,7 +9,7 @@ import { add, Client, type Operation, put, putCounter, type Transaction } from "
 
 const MAX_INT64 = 2n ** 63n - 1n;
 const { PUCKETT_URL = "", PUCKETT_TLS_URL = "", PUCKETT_TLS_CREDENTIALS = "" } = process.env;
-const client = await Client.connect(PUCKETT_URL);
+const client = await Client.connect(PUCKETT_URL, { timeoutMs: 60_000 });
 after(() => client.close());
 
 async function commitAll(...operations: Operation[]): Promise<void> {

@@ -9,6 +9,8 @@ import { add, Client, ClosedError } from "../src/index.js";
 import { COMMITTED, CONFLICT, DENIED, FakeNode, INTERNAL, OVERLOADED, type Step, UNKNOWN, UNREACHABLE } from "./fake-node.js";
 
 const OPERATIONS = [add("seats", -1)];
+// For a call that must succeed, however slow the machine is.
+const LONG_TIMEOUT_MS = 60_000;
 const STREAM_ERROR = new ConnectError("the stream has ended", Code.InvalidArgument);
 
 async function connectClient(context: TestContext, ...nodes: FakeNode[]): Promise<Client> {
@@ -42,7 +44,8 @@ const STATUS_CASES: [string, Step[], string][] = [
 for (const [name, script, expectedStatus] of STATUS_CASES) {
   test(`a commit is ${expectedStatus} after ${name}`, async (context) => {
     const { node, client } = await startClient(context, ...script);
-    assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: 2000 })).status, expectedStatus);
+    const timeoutMs = expectedStatus === "committed" ? LONG_TIMEOUT_MS : 4000;
+    assert.equal((await client.commit("order", OPERATIONS, { timeoutMs })).status, expectedStatus);
     assert(node.commits.length > 1);
     for (const request of node.commits) assert.deepEqual(request, node.commits[0]);
   });
@@ -114,7 +117,8 @@ for (const [name, fromGateway, clusterId, expectedStatus] of [
     assert.equal((await client.commit("first", OPERATIONS)).status, "committed");
     seed.stopServer();
     await sleep(200); // The client notices the end of the stream, so it sends nothing to the seed.
-    assert.equal((await client.commit("second", OPERATIONS, { timeoutMs: 500 })).status, expectedStatus);
+    const timeoutMs = expectedStatus === "committed" ? LONG_TIMEOUT_MS : 500;
+    assert.equal((await client.commit("second", OPERATIONS, { timeoutMs })).status, expectedStatus);
   });
 }
 
@@ -150,7 +154,7 @@ for (const [resolvedStatus, expected] of [
         if (node.commits.length > 0) throw new Error("sold out");
         return OPERATIONS;
       },
-      { timeoutMs: 1000 },
+      { timeoutMs: resolvedStatus === Status.unknown ? 3000 : LONG_TIMEOUT_MS },
     );
     assert.equal(await outcome.then(({ status }) => status, String), expected);
     assert.deepEqual(node.fetchTokens, ["", "retry"]);

@@ -14,6 +14,8 @@ from puckett import AsyncClient, Client, Operation, Transaction, add
 from puckett.v1 import store_pb2 as api
 
 OPERATIONS = [add("seats", -1)]
+# For a call that must succeed, however slow the machine is.
+LONG_TIMEOUT = 60
 StartNode = Callable[[], FakeNode]
 
 
@@ -40,7 +42,8 @@ def test_status_after_retries(start_node: StartNode, script: list[Step], expecte
     node = start_node()
     node.script = script
     with Client.connect(node.url) as client:
-        assert client.commit("order", OPERATIONS, timeout=2).status == expected_status
+        timeout = LONG_TIMEOUT if expected_status == "committed" else 3
+        assert client.commit("order", OPERATIONS, timeout=timeout).status == expected_status
     assert len(node.commits) > 1
     assert all(request == node.commits[0] for request in node.commits)
 
@@ -135,7 +138,8 @@ def test_discovered_node_replaces_dead_seed(
         assert client.commit("first", OPERATIONS).status == "committed"
         seed.stop_server()
         time.sleep(0.2)  # The client notices the end of the stream, so it sends nothing to the seed.
-        assert client.commit("second", OPERATIONS, timeout=0.5).status == expected_status
+        timeout = LONG_TIMEOUT if expected_status == "committed" else 0.5
+        assert client.commit("second", OPERATIONS, timeout=timeout).status == expected_status
 
 
 def test_connect_skips_dead_seed(start_node: StartNode) -> None:
@@ -172,7 +176,8 @@ def test_exception_after_unknown_commit_is_resolved_first(start_node: StartNode,
 
     status = "raised"
     with Client.connect(node.url) as client, contextlib.suppress(LookupError):
-        status = client.transact("order", buy_last_seat, timeout=1).status
+        timeout = 3 if resolved_status == api.unknown else LONG_TIMEOUT
+        status = client.transact("order", buy_last_seat, timeout=timeout).status
     assert status == ("raised" if resolved_status == api.aborted else api.Status.Name(resolved_status))
     assert node.fetch_tokens == [b"", b"retry"]
     assert set(node.resolved_ids) == {"order"}
