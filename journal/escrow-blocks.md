@@ -109,6 +109,15 @@ Workloads that often read or rewrite their hot rows stay in the backoff. These a
 | `abort-storm` | 1,482 | 1,433 |
 | `crush` at 200,000 a second with two exact reads of the hottest row: purchases, reads | 100, 157 | 91, 141 |
 
+Two later series, on a host that withheld 0.4 and 0.9 cores on average, leave `mixed-modes` undecided:
+
+| Workload | p99 without blocks, ms | With blocks |
+|---|--:|--:|
+| `browse`: purchases; exact reads | 28, 32; 71, 85 | 31, 25; 93, 70 |
+| `sell-out` | 81, 63 | 52, 73 |
+| `mixed-modes` | 75, 73 | 109, 71 |
+| `abort-storm` | 1,384 | 1,413 |
+
 ## What was wrong on the way
 
 - The first rule counted only holders. In an overloaded run with latencies of 400 ms, counters with a few hundred additions a second had enough of them.

@@ -140,3 +140,17 @@ These are single runs of 9 s at 40,000 a second, on a small dataset and an idle 
 
 Half the pace takes about 3 ms off the p99 for 3% more CPU time. A leader now uses it while it runs at most 24 transactions on average and its pauses end on time; `disable_half_pace`
 keeps the whole pace. Direct links take off another 1.3 to 2 ms for 29% more, so relays stay the default. Shorter paces lose, contrary to the simulator, which has no cost for a wake-up.
+
+### With the adaptive choice and the halved pause
+
+Three runs of 60 s at 40,000 a second on the full dataset had a p99 of 22.4, 23.3 and 24.1 ms (73a1fb3). These are single short runs, while the host withheld 0.75 cores on average:
+
+| Workload | Default, p99 ms | Otherwise |
+|---|--:|---|
+| `crush`, 40,000 a second | 25.3 | 26.9 with `disable_half_pace` |
+| `crush`, 160,000 | 24.7 | |
+| `crush`, 250,000 | 59.6 | 38.9 with two rounds |
+| `crush`, 400,000 | 92.5 | 88.8 with one round, 85.4 with two |
+| `distant-zones`, 40,000 | 38.8 | 45.7 with two rounds |
+
+The pair at 250,000 contradicts the crossover above. It may be the host's noise, or the limit of 128 may be too high. It has not been repeated.
