@@ -99,10 +99,12 @@ func (r FailureReason) IsHoldReason() bool {
 	return r >= FailureHoldNotFound && r <= FailureHoldExpired
 }
 
+func (k OperationKind) endsHold() bool { return k == OperationConfirmHold || k == OperationReleaseHold }
+
 // EndsHold reports whether operations confirm or release a hold.
 func EndsHold(operations []Operation) bool {
 	for index := range operations {
-		if kind := operations[index].Kind; kind == OperationConfirmHold || kind == OperationReleaseHold {
+		if operations[index].Kind.endsHold() {
 			return true
 		}
 	}
@@ -136,6 +138,20 @@ func validateHoldOperation(operations []Operation, index int) error {
 	}
 	if count := countOperations(operations, OperationAdd); count == 0 || count > MaxHoldAdditionCount {
 		return fmt.Errorf("%w: the hold has %d add operations, expected 1 to %d", ErrInvalid, count, MaxHoldAdditionCount)
+	}
+	return nil
+}
+
+// validateDistinctHoldEnds refuses a second end of one hold. Its rejection would name a state that the hold never had.
+func validateDistinctHoldEnds(operations []Operation) error {
+	isEnded := map[string]bool{}
+	for index := range operations {
+		if operation := &operations[index]; operation.Kind.endsHold() {
+			if isEnded[operation.Key] {
+				return fmt.Errorf("operations[%d]: %w: hold %q is ended twice", index, ErrInvalid, operation.Key)
+			}
+			isEnded[operation.Key] = true
+		}
 	}
 	return nil
 }

@@ -80,6 +80,7 @@ func TestValidateOperationsNamesTheCause(t *testing.T) {
 		"add has KeepsMin or KeepsMax":                 {{Kind: kv.OperationAdd, Key: "k", KeepsMax: true}},
 		"operation kind is invalid(0)":                 {{Key: "k"}},
 		"is reserved":                                  {kv.Put("k", nil), kv.CheckVersion("k", kv.Version{Timestamp: kv.UndecidedTimestamp})},
+		`operations[2]: invalid request: hold "a" is`:  {kv.ConfirmHold("a"), kv.ConfirmHold("b"), kv.ReleaseHold("a")},
 		"4097 operations":                              slices.Repeat([]kv.Operation{kv.Delete("k")}, kv.MaxOperationCount+1),
 		"the limit is 2097152":                         slices.Repeat([]kv.Operation{largest}, 8),
 	} {

@@ -80,16 +80,22 @@ func ValidateOperations(operations []Operation) error {
 	if len(operations) > MaxOperationCount {
 		return fmt.Errorf("%w: %d operations, the limit is %d", ErrInvalid, len(operations), MaxOperationCount)
 	}
-	byteCount := 0
+	byteCount, holdEndCount := 0, 0
 	for index := range operations {
 		operation := &operations[index]
 		if err := validateOperation(operations, index); err != nil {
 			return fmt.Errorf("operations[%d]: %w", index, err)
 		}
 		byteCount += len(operation.Key) + len(operation.Value)
+		if operation.Kind.endsHold() {
+			holdEndCount++
+		}
 	}
 	if byteCount > MaxTransactionBytes {
 		return fmt.Errorf("%w: keys and values have %d bytes, the limit is %d", ErrInvalid, byteCount, MaxTransactionBytes)
+	}
+	if holdEndCount > 1 {
+		return validateDistinctHoldEnds(operations)
 	}
 	return nil
 }

@@ -135,6 +135,7 @@ func (w *workload) endRecentHolds(client *Client) *Call {
 // released units, or be a hold itself.
 func (w *workload) endHolds(client *Client, holdIDs ...string) *Call {
 	var operations []kv.Operation
+	holdIDs = slices.Compact(holdIDs)
 	for _, holdID := range holdIDs {
 		operations = append(operations, simcluster.DrawOne(w.random, kv.ConfirmHold, kv.ReleaseHold)(holdID))
 	}
