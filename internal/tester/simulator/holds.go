@@ -50,11 +50,11 @@ func (s *Scenario) awaitHoldEnds() {
 		hold, isHold := s.holds[holdID]
 		for isHold && s.statuses[holdID] == kv.StatusCommitted {
 			call := client.GetOutcome(holdID)
-			// Another request may have committed with the ID.
-			if !s.expectAnswers(call) || call.Outcome.Hold == nil {
+			// Another request may have committed with the ID. Its shard answers pending until it hears the decision.
+			if !s.expectAnswers(call) || call.Outcome.Hold == nil && call.Outcome.Status != kv.StatusPending {
 				break
 			}
-			if call.Outcome.Hold.State.IsFinal() {
+			if call.Outcome.Hold != nil && call.Outcome.Hold.State.IsFinal() {
 				if !s.HasWrongClock() {
 					// A deadline is stored in microseconds.
 					hold.invoked += hold.timeout - time.Microsecond
@@ -63,7 +63,7 @@ func (s *Scenario) awaitHoldEnds() {
 				break
 			}
 			if s.RunFor(max(pollInterval, hold.timeout/4)); s.GetTime() > start+hold.timeout*5/4+recoveryTimeout {
-				s.Fail(fmt.Errorf("liveness: hold %s with timeout %v is %v at %v after healing", holdID, hold.timeout, call.Outcome.Hold.State, s.GetTime()-start))
+				s.Fail(fmt.Errorf("liveness: hold %s with timeout %v is %+v at %v after healing", holdID, hold.timeout, call.Outcome.Hold, s.GetTime()-start))
 			}
 		}
 	}
