@@ -102,3 +102,26 @@ func TestReusedPortIsNoRefusal(t *testing.T) {
 		t.Errorf("generation %d and refusal %v, expected generation 1 and no refusal", generation, client.GetRefusal(0))
 	}
 }
+
+func TestMoveResetsOnlyChangedRoutes(t *testing.T) {
+	const movedLeader, otherLeader wire.Address = 4, 8
+	r := newRelayTest(t, Config{}, "127.0.0.1", "127.0.0.1", "localhost")
+	// The members no longer poll, so only updateTopology changes a window.
+	moveNode := func(node wire.Address, host string) {
+		entry := r.source.config.Placement.GetSnapshot().GetEntry(node)
+		entry.Host, entry.Generation = host, 1
+		r.source.config.Placement.MergeEntries([]placement.Entry{entry})
+		r.source.router.updateTopology()
+	}
+	r.sendUntil("all links are relayed", r.isRelayed)
+	moveNode(movedLeader, "localhost")
+	for _, destination := range r.destinations {
+		if isUsable, expected := r.getWindow(destination).isUsable, destination != movedLeader; isUsable != expected {
+			t.Errorf("after the move of node %v, the route to %v has isUsable %t, expected %t", movedLeader, destination, isUsable, expected)
+		}
+	}
+	moveNode(getNode(r.getWindow(otherLeader).route.exit.address), "127.0.0.2")
+	if r.getWindow(otherLeader).isUsable {
+		t.Errorf("the route to %v is usable after the move of its exit relay", otherLeader)
+	}
+}

@@ -316,7 +316,7 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 
 func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
-	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval)
+	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval, nil)
 	host := table.getHost(4)
 	for _, step := range []struct{ delay, expected time.Duration }{
 		{time.Millisecond, minSegmentTimeout}, {minSegmentTimeout, 2 * minSegmentTimeout}, {time.Hour, maxSegmentTimeout},
@@ -335,7 +335,7 @@ func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 
 func TestSegmentTimeoutBetweenHostsOutlastsTCPRetransmission(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1", "127.0.0.2:1", "127.0.0.3:1"}, 48)
-	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval)
+	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval, nil)
 	if timeout := table.getHost(4).getTimeout(); timeout != minRemoteSegmentTimeout {
 		t.Errorf("timeout %v, expected %v", timeout, minRemoteSegmentTimeout)
 	}

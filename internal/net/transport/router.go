@@ -62,12 +62,19 @@ func newRouter(e *endpoint) *router {
 	return r
 }
 
+// updateTopology follows a change of the placement. Only the links whose route has changed fall back:
+// a fallback of all links doubles the cluster's packets, and a resize has several moves a second.
 func (r *router) updateTopology() {
 	e := r.endpoint
-	if !e.self.IsClient() && !e.config.Options.DisableRelays {
-		r.routes = newRouteTable(newTopology(e.config.Placement.GetSnapshot().Locations, e.self, e.config.Options.RelayCount), e.self, r.relayInterval)
-		r.fallBackIf(readClock(), func(linkRoute route) bool { return linkRoute != route{} })
+	if e.self.IsClient() || e.config.Options.DisableRelays {
+		return
 	}
+	now, layout := readClock(), newTopology(e.config.Placement.GetSnapshot().Locations, e.self, e.config.Options.RelayCount)
+	r.routes = newRouteTable(layout, e.self, r.relayInterval, r.routes.relays)
+	r.routes.chooseRoutes(now)
+	r.fallBackIf(now, func(l *link) bool {
+		return l.outbound.route != route{} && (len(r.routes.hosts) == 0 || l.outbound.route != r.routes.getHost(l.address).route)
+	})
 }
 
 func (r *router) getLink(node wire.Address) *link {
@@ -279,12 +286,12 @@ func (r *router) suspendRelay(now time.Duration, relay *relayState) {
 		relay.resumeTime = now + meshlessSuspensionInterval
 	}
 	r.routes.chooseRoutes(now)
-	r.fallBackIf(now, func(linkRoute route) bool { return linkRoute.entry == relay || linkRoute.exit == relay })
+	r.fallBackIf(now, func(l *link) bool { return l.outbound.route.entry == relay || l.outbound.route.exit == relay })
 }
 
-func (r *router) fallBackIf(now time.Duration, matches func(route) bool) {
+func (r *router) fallBackIf(now time.Duration, matches func(*link) bool) {
 	for _, l := range r.links {
-		if l != nil && matches(l.outbound.route) {
+		if l != nil && matches(l) {
 			r.fallBack(now, l)
 		}
 	}

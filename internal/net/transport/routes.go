@@ -79,7 +79,8 @@ type routeTable struct {
 	relays     map[wire.Address]*relayState
 }
 
-func newRouteTable(layout topology, self wire.Address, relayInterval time.Duration) routeTable {
+// newRouteTable reuses the states in knownRelays, so that an unchanged route equals that of the previous table.
+func newRouteTable(layout topology, self wire.Address, relayInterval time.Duration, knownRelays map[wire.Address]*relayState) routeTable {
 	table := routeTable{hostByNode: layout.hostByNode, localHost: layout.hostByNode[self], relays: map[wire.Address]*relayState{}}
 	minTimeout := segmentTimeoutIntervals * relayInterval
 	if len(layout.relaysByHost) > 1 {
@@ -88,12 +89,11 @@ func newRouteTable(layout topology, self wire.Address, relayInterval time.Durati
 	for _, addresses := range layout.relaysByHost {
 		host := hostState{minTimeout: minTimeout}
 		for _, address := range addresses {
-			table.relays[address] = &relayState{address: address}
+			table.relays[address] = cmp.Or(knownRelays[address], &relayState{address: address})
 			host.candidates = append(host.candidates, table.relays[address])
 		}
 		table.hosts = append(table.hosts, host)
 	}
-	table.chooseRoutes(0)
 	return table
 }
 
