@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -13,8 +14,12 @@ import (
 // the moves that the process may lack: all of them when it connects with another digest, and
 // afterwards each new one. So a move reaches every process that has a path of connections to its holder.
 
-// discoveryDialCount is the number of other nodes that discoverPlacement dials.
-const discoveryDialCount = 8
+const (
+	// discoveryDialCount is the number of other nodes that discoverPlacement dials.
+	discoveryDialCount = 8
+	// announcementInterval is the mean time between a node's announcements of one move to other shards.
+	announcementInterval = 20 * time.Millisecond
+)
 
 // followPlacement applies each change of Config.Placement after initial, until Close.
 func (t *Transport) followPlacement(initial *placement.Snapshot) {
@@ -40,10 +45,24 @@ func (e *endpoint) applyPlacement() {
 		case p.current == nil:
 		case !address.IsClient() && p.current.location != e.announced.Locations[getNode(address)]:
 			e.disconnectPeer(p)
+		case max(address, e.self) < relayFlag && address.GetShard() != e.self.GetShard():
+			e.scheduleAnnouncement(p, moved)
 		default:
 			e.announceEntries(p, moved)
 		}
 	}
+}
+
+// scheduleAnnouncement announces entries to p, a node of another shard, after a random delay. All leaders
+// learn of a move together, and would otherwise write to every connection of the mesh in one burst.
+func (e *endpoint) scheduleAnnouncement(p *peer, entries []placement.Entry) {
+	time.AfterFunc(rand.N(time.Duration(len(e.peers))*announcementInterval), func() {
+		e.postTask(func() {
+			if p.current != nil { // otherwise the next handshake compares the digests
+				e.announceEntries(p, entries)
+			}
+		})
+	})
 }
 
 // isOutdated reports whether the node at the other end of h has moved since the handshake.
