@@ -83,8 +83,34 @@ data directory would not help `cluster up`, which has to know which nodes to sta
 A node divides its host's memory at its start. After a shrink from 24 to 3 hosts, 6 old and 42 new nodes could have had 122% of it. A store cannot
 shrink, so the old nodes reopen their files before the others arrive.
 
-## Separate machines
+## Latency during a resize
 
-The first two runs from 6 to 12 servers and back had a p99 of 111 and 170 ms; [the manual](../docs/scale-out.md#growing-and-shrinking) has later ones. The p99 is two to three times normal while replicas move, and I did not isolate why. The first run had
-109 leader transfers and 3,074 suspensions of a relay. My guess was that every move resets all routes, so the second run kept the state of the relays that remain. It had 4,599
-suspensions and a higher p99, on noisier machines, so I dropped that change. Fewer moves for each host, and a lower copy rate, were not tried.
+All runs go from 6 to 12 servers and back at 100,000 purchases a second, and have the verdict `pass`. [The manual](../docs/scale-out.md#growing-and-shrinking) has the setup.
+
+The first two had a p99 of 111 and 170 ms. The first had 109 leader transfers and 3,074 suspensions of a relay. The second kept the state of the relays that remain. It had 4,599
+suspensions, on noisier machines, so I dropped that change. Four runs of commit 9a79fea then had 121, 245, 199 and 435 ms, and the last had 955 refusals. Other machines were copying
+and checking histories meanwhile, and in some phases every other second had a p99 of 300 to 600 ms, even without moves.
+
+The next series used one set of machines, and started from commit 8d4672e. An unrelated test held five other machines until early in run 8. No purchase failed. Runs 1 to 3 also sampled
+the nodes' counters and TCP's state each second. The p99 is in ms.
+
+| Run | Change | Seconds | p99 | Worst second | Notes |
+|--:|---|--:|--:|--:|---|
+| 1 | None | 130 | 134 | 432 | The shrink stopped after 50 moves: my script had not started one host's destinations. |
+| 2 | `--moves-per-host 1` | 60 | 129 | 223 | Growth only, in 35 s |
+| 3 | Unchanged routes are kept | 105 | 109 | 220 | |
+| 4 | The same | 130 | 81 | 200 | Not comparable: the generator started late, and the growth was nearly over. |
+| 5 | The same, without moves | 66 | 55 | 78 | See below |
+| 6, 7, 8 | Announcements are also spread | 110 | 135, 128, 140 | 253, 235, 356 | The most steal time of a server was 1.0 and 1.4 vCPUs in runs 6 and 7, and 0.7 in runs 1 and 3. |
+
+- **Every move reset every route.** Each leader sent its unacknowledged segments again, and used direct links until its probes returned. In run 1 that was 15,000 to 41,000 segments
+  a second at the height of the growth, and a server sent up to 115,000 TCP segments a second in place of 50,000. Now only the links whose route has changed fall back. Run 3 sent
+  at most 4,800 segments a second again, and a server still sent up to 104,000 TCP segments.
+- **Every leader announced each move to every other at once:** 2,256 packets for 48 shards. The slow seconds of run 3 had tail loss probes on all hosts, which suggested that burst.
+  These announcements are now spread over about a second. The runs show no gain from it, but their machines had more steal time.
+- **Not leader placement.** All 87 transfers of run 1 were for a move, or back to the preferred leader. A second with only the latter has a normal p99.
+- **Probably not the host's side of a move.** Run 5 had phases of 10 s in which every node reloaded the cluster file (4 ms of CPU time), and in which three hosts downloaded 8 MiB unpaced,
+  touched 300 MiB of new memory, or deleted 100 MiB, every other second.
+
+The phases of alternating seconds did not recur, so their cause is unknown. A second with seals still has two to three times the normal p99. I took no CPU profile, and did not try
+a lower copy rate. Moves run in ascending order of address, and a host's relay is its first follower, so the relay itself moves often: 16 times in the growth of run 3.

@@ -163,4 +163,4 @@ A server without leaders looks healthy, so they return after 10 s, and leave aga
 
 The checker needs 25 GiB and 3 minutes on 8 cores for 60M purchases, and a generator about 10 us for each. One that is more than 60% busy, or has steal time, adds its own tail.
 
-Growing and shrinking has unexplained phases in which every other second has a p99 of 300 to 600 ms. They also occur without moves, and only on some sets of machines.
+Growing and shrinking has [its own experiments](moving-replicas.md#latency-during-a-resize).
