@@ -65,3 +65,5 @@ A reader fetches, merges and prints in turn, so long round trips limit it. Fetch
 
 The first 30,000 simulations found no defect in the feed. Two weaknesses were in the tests. The mutation `feed-starts-below-earlier-intent` was at first detected only because it made a start of 0.
 And `feed-present-ignores-recovery` survived 3,000 seeds and its first scenario: the participants must answer a read before the recovery, and the coordinator after it.
+
+Without a feed, three alternating pairs of 15 s at 400,000 a second on an idle machine showed no cost: the nodes took 312, 312 and 305 CPU seconds at ce63038, and 309, 309 and 304 at 9f2bc22.
