@@ -88,3 +88,8 @@ Single runs on 144 nodes and the full dataset, on a 32-core machine with other l
 | `checkout-chaos`, with its times scaled by 0.6 | Passes, with 381,325 holds and 27 faults. |
 
 In the overloaded runs above, the latest expiry began after 3.7 and 7.5 s: the 2 s need a host that has CPU time.
+
+## A pause shortened a timeout
+
+Seed 98574, one of 100,000, expired a hold 100 ms before its deadline. The leader had paused within an iteration, so the hold's timer started from the time
+before the pause. A timer's delay now starts in the next `advanceExpiries`, whose time follows all inputs. That adds at most 10 ms to a timeout.

@@ -59,6 +59,9 @@ type expirer struct {
 type holdTimer struct {
 	holdID  string
 	dueTime time.Duration
+	// delay is not yet part of dueTime. The time of an input is that of its iteration's first input, which a pause
+	// of the process can precede by any duration. So only advanceExpiries starts the delay.
+	delay time.Duration
 	// heapIndex is -1 unless the timer is waiting.
 	heapIndex  int
 	isCanceled bool
@@ -108,7 +111,7 @@ func (e *expirer) observeStep(step *lock.Step) {
 
 func (e *expirer) addTimer(holdID string, delay time.Duration) {
 	if e.timers[holdID] == nil {
-		timer := &holdTimer{holdID: strings.Clone(holdID), dueTime: e.coordinator.now + delay}
+		timer := &holdTimer{holdID: strings.Clone(holdID), dueTime: e.coordinator.now, delay: delay}
 		e.timers[timer.holdID] = timer
 		heap.Push(&e.waiting, timer)
 	}
@@ -166,8 +169,13 @@ func (e *expirer) advanceExpiries() {
 		interval = min(c.now-e.groupTime, expiryWindow)
 	}
 	for len(e.waiting) > 0 && e.waiting[0].dueTime <= c.now {
-		e.due = append(e.due, e.waiting[0])
-		heap.Pop(&e.waiting)
+		if timer := e.waiting[0]; timer.delay > 0 {
+			timer.dueTime, timer.delay = c.now+timer.delay, 0
+			heap.Fix(&e.waiting, 0)
+		} else {
+			e.due = append(e.due, timer)
+			heap.Pop(&e.waiting)
+		}
 	}
 	e.groupTime, e.peakBacklog = c.now, max(e.peakBacklog, len(e.due))
 	for count := time.Duration(e.peakBacklog)*interval/expiryWindow + 1; count > 0 && len(e.due) > 0 && e.runningCount < maxRunningExpiryCount; count-- {
