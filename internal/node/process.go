@@ -22,6 +22,15 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+func describeHostCPU() admin.HostCPU {
+	times, err := readCPUTimes()
+	if err != nil {
+		return admin.HostCPU{}
+	}
+	toDuration := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+	return admin.HostCPU{CoreCount: times.coreCount, BusyTime: toDuration(times.total - times.idle - times.stolen), StealTime: toDuration(times.stolen)}
+}
+
 func (n *node) describeProcess() admin.Process {
 	usage := readResourceUsage()
 	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
@@ -44,5 +53,6 @@ func (n *node) describeProcess() admin.Process {
 		Corruptions:     n.corruptions.Load(),
 		IsDiskFull:      n.fs.isFull(),
 		ProcessorCount:  runtime.GOMAXPROCS(0),
+		HostCPU:         describeHostCPU(),
 	}
 }

@@ -2,23 +2,37 @@
 package histogram
 
 import (
-	"slices"
+	"math/bits"
 	"time"
 )
 
 // BucketCount is the number of buckets of a Latency. It is part of the format of wire.CallReport.
 const BucketCount = 38
 
+// boundUnit divides every upper bound.
+const boundUnit = 125 * time.Microsecond
+
 // upperBounds are 0.25, 0.375, 0.5, 0.75, 1, 1.5 ms and so on, up to 65 s. The last bucket has no bound.
 var upperBounds = func() (bounds [BucketCount - 1]time.Duration) {
 	for index := range bounds {
-		bounds[index] = time.Duration(2+index%2) * 125 * time.Microsecond << (index / 2)
+		bounds[index] = time.Duration(2+index%2) * boundUnit << (index / 2)
 	}
 	return bounds
 }()
 
 // GetUpperBound returns the inclusive upper bound of a bucket other than the last.
 func GetUpperBound(bucket int) time.Duration { return upperBounds[bucket] }
+
+// findBucket returns the first bucket whose upper bound is at least duration.
+func findBucket(duration time.Duration) int {
+	if duration <= upperBounds[0] {
+		return 0
+	}
+	// The two highest bits of the number of whole units below duration select the bucket.
+	unitCount := uint64((duration - 1) / boundUnit)
+	shift := bits.Len64(unitCount) - 2
+	return min(2*shift+int(unitCount>>shift)-1, BucketCount-1)
+}
 
 // Latency counts durations. The zero value is empty. It is not safe for concurrent use.
 type Latency struct {
@@ -31,8 +45,7 @@ func (l *Latency) RecordDuration(duration time.Duration) { l.RecordDurations(dur
 
 // RecordDurations counts duration count times.
 func (l *Latency) RecordDurations(duration time.Duration, count uint64) {
-	bucket, _ := slices.BinarySearch(upperBounds[:], duration)
-	l.Counts[bucket] += count
+	l.Counts[findBucket(duration)] += count
 	l.Sum += duration * time.Duration(count)
 }
 

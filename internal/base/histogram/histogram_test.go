@@ -36,3 +36,11 @@ func TestAddIncreaseCountsOnlyNewDurations(t *testing.T) {
 		t.Errorf("increase is %+v, expected %+v", actual, expected)
 	}
 }
+
+func TestBucketIncludesItsUpperBound(t *testing.T) {
+	for bucket, bound := range upperBounds {
+		if atBound, aboveBound := findBucket(bound), findBucket(bound+1); atBound != bucket || aboveBound != bucket+1 {
+			t.Errorf("buckets at and above %v are %d and %d, expected %d and %d", bound, atBound, aboveBound, bucket, bucket+1)
+		}
+	}
+}

@@ -31,6 +31,7 @@ type environment struct {
 
 	counters      Counters
 	commitLatency histogram.Latency
+	stages        StageLatencies
 
 	sender Sender
 	// scratch holds the message or record under construction. No call preserves it.

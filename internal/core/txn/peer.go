@@ -160,6 +160,7 @@ func (e *Engine) GetVoteDelay() time.Duration { return e.peers.voteDelay }
 
 func (t *peerTable) recordVoteDelay(shard keyspace.ShardID, delay, target time.Duration) {
 	t.peers[shard].voteLimit.RecordLatency(delay, target)
+	t.stages.OneVote.RecordDuration(delay)
 	t.voteDelayExpiry = t.now + 2*maxRoundTrip
 	t.voteDelay += (min(delay, maxRoundTrip) - t.voteDelay) / voteDelayWeight
 }

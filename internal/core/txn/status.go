@@ -74,8 +74,8 @@ type InDoubtAttempt struct {
 	Keys []string `json:"keys"`
 }
 
-// Status describes an engine. Only Counters, Clock, FormatVersion, CommitLatency, PreparedCount and DecisionCount
-// are set on a replica that does not serve.
+// Status describes an engine. Only Counters, Clock, FormatVersion, CommitLatency, Stages, PreparedCount and
+// DecisionCount are set on a replica that does not serve.
 type Status struct {
 	lock.Status
 	Counters      Counters       `json:"counters"`
@@ -83,6 +83,7 @@ type Status struct {
 	FormatVersion format.Version `json:"format_version"`
 	// CommitLatency is the time from the arrival of a transaction to its durable decision.
 	CommitLatency histogram.Latency `json:"commit_latency"`
+	Stages        StageLatencies    `json:"stages,omitzero"`
 	// PreparedCount and DecisionCount are the applied records that have not been forgotten. The first
 	// includes staged values, and the second intents.
 	PreparedCount int `json:"prepared_count"`
@@ -114,7 +115,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	status := Status{
 		Counters: e.counters, Clock: e.state.clock, FormatVersion: e.GetFormatVersion(), PreparedCount: e.state.countRecords(recordPrepare) + e.state.countRecords(recordValue),
 		DecisionCount: e.state.countRecords(recordDecision) + e.state.countRecords(recordIntent),
-		CommitLatency: e.commitLatency,
+		CommitLatency: e.commitLatency, Stages: e.stages,
 	}
 	l := e.leader
 	if l == nil {

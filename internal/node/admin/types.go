@@ -80,7 +80,15 @@ type Process struct {
 	// IsDiskFull is true while a write waits for free space.
 	IsDiskFull bool `json:"is_disk_full"`
 	// ProcessorCount is the current GOMAXPROCS.
-	ProcessorCount int `json:"processor_count"`
+	ProcessorCount int     `json:"processor_count"`
+	HostCPU        HostCPU `json:"host_cpu,omitzero"`
+}
+
+// HostCPU has the totals since boot of the cores that a node may use, over all processes. It is zero except on Linux.
+type HostCPU struct {
+	CoreCount int           `json:"core_count"`
+	BusyTime  time.Duration `json:"busy_time"`
+	StealTime time.Duration `json:"steal_time"`
 }
 
 // Faults is the complete set of injected faults of one node. The zero value is none. Faults do not

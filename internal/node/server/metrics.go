@@ -63,6 +63,8 @@ func (s metricSink) addReplicaMetrics(status *admin.Status) {
 	s.addFlag("peer_excluded", status.IsExclusionConfirmed, "1 if the replica has excluded a peer, so that the other can reboot.")
 	s.addGauge("host_spare_percent", uint64(status.HostLoad.SparePercent), "Idle share of the host's CPU time. It is 0 in a cluster on one host.")
 	s.addGauge("host_stall_percent", uint64(status.HostLoad.StallPercent), "Share of the time for which a hypervisor, a quota or a signal stopped the process.")
+	s.addValue("host_busy_seconds_total", prometheus.CounterValue, status.Process.HostCPU.BusyTime.Seconds(), "CPU time of all processes on the node's cores.")
+	s.addValue("host_steal_seconds_total", prometheus.CounterValue, status.Process.HostCPU.StealTime.Seconds(), "Time for which the hypervisor withheld those cores.")
 	s.addGauge("raft_term", status.Term, "Current Raft term.")
 	s.addGauge("raft_commit_index", status.CommitIndex, "Highest committed log index.")
 	s.addGauge("raft_applied_index", status.AppliedIndex, "Highest applied log index.")
@@ -98,6 +100,12 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addGauge("hot_keys", uint64(engine.HotKeyCount), "Keys in lock-queue mode.")
 	s.addGauge("unreachable_shards", uint64(len(engine.UnreachableShards)), "Shards that do not answer this leader.")
 	s.addHistogram("commit_duration_seconds", &engine.CommitLatency, "Time from arrival at the coordinator to the decision. Callers see puckett_client_transaction_duration_seconds.")
+	s.addCounter("transactions_committed_in_one_round", counters.OneRoundCommits, "Commits across shards that were answered before their decision was logged.")
+	for _, stage := range engine.Stages.ListStages() {
+		sink := metricSink{s.channel, prometheus.Labels{"node": s.labels["node"], "stage": stage.Name}}
+		sink.addHistogram("commit_stage_duration_seconds", stage.Latency,
+			"Time in one stage of a commit. admission, all_votes and decision add up to puckett_commit_duration_seconds. entry_wait and replication are parts of one_vote.")
+	}
 }
 
 // addFeedMetrics reports nothing on a replica that does not serve.

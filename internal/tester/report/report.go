@@ -60,6 +60,7 @@ type Report struct {
 	Holds *Holds `json:"holds,omitempty"`
 	// Costs is absent if nothing committed, or if a node restarted while the streams ran.
 	Costs *Costs `json:"costs,omitempty"`
+	Breakdown
 	// MaxGeneratorLagMS is the longest time from a scheduled arrival to its submission. It is part
 	// of that request's latency.
 	MaxGeneratorLagMS float64 `json:"max_generator_lag_ms"`

@@ -108,7 +108,7 @@ func (r *Report) getFigures() [][]string {
 
 // getDetails returns the label and value of the secondary figures.
 func (r *Report) getDetails() [][]string {
-	rows := r.Costs.getFigures()
+	rows := append(r.Costs.getFigures(), r.getBreakdownFigures()...)
 	if r.Holds != nil {
 		rows = append(rows, []string{"Holds", r.Holds.String()})
 	}

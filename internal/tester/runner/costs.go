@@ -46,8 +46,7 @@ func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []
 		}
 		peakMemoryBytes += last.Process.PeakMemoryBytes
 		nodeCommitCount += last.Txn.Counters.Committed - first.Txn.Counters.Committed
-		isContinuous = isContinuous && first.Process.PID != 0 && last.Process.PID == first.Process.PID &&
-			last.Process.Corruptions == first.Process.Corruptions
+		isContinuous = isContinuous && isSameEngine(first, last)
 	}
 	if r.ClusterFile == "" {
 		nodeCPUTime = after.supervisedCPUTime - before.supervisedCPUTime
@@ -55,6 +54,7 @@ func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []
 		r.report.PeakMemoryBytes = int64(peakMemoryBytes)
 	}
 	r.report.LeaderChanges = countNewTerms(before.statuses, after.statuses)
+	r.report.Breakdown = computeBreakdown(r.supervisor.GetConfig().Nodes, before.statuses, after.statuses)
 	generatorCPUTime := after.generatorCPUTime - before.generatorCPUTime
 	r.report.RunSeconds, r.report.CPUSeconds, r.report.GeneratorCPUSeconds = elapsed.Seconds(), nodeCPUTime.Seconds(), generatorCPUTime.Seconds()
 	if !isContinuous || nodeCommitCount == 0 {
