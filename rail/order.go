@@ -1,6 +1,7 @@
 package rail
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"strconv"
@@ -12,6 +13,9 @@ import (
 
 // MaxLegCount limits the legs of an order or a restock.
 const MaxLegCount = 1000
+
+// CommentSeparator ends the fields of an encoded order. Any text may follow it.
+const CommentSeparator = '\n'
 
 // noRoute encodes an empty RouteKey in an encoded order.
 const noRoute = "-"
@@ -141,6 +145,7 @@ func appendKeyAndNumber(buffer []byte, key string, number int64) []byte {
 // ParseOrder decodes the value of an order row.
 func ParseOrder(value []byte) (Order, error) {
 	const headerFieldCount = 3
+	value, _, _ = bytes.Cut(value, []byte{CommentSeparator})
 	fields := strings.Fields(string(value))
 	if len(fields) <= headerFieldCount || len(fields)%2 == 0 {
 		return Order{}, fmt.Errorf("parse order: %d fields, expected WALLET AMOUNT ROUTE and pairs of STOCK SEATS", len(fields))

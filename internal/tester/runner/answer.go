@@ -55,7 +55,7 @@ func (w *worker) processAnswer(c *call) error {
 	}
 	isNewOrder := c.outcome.Status == kv.StatusCommitted && c.request.CreatesOrder() && c.role != roleDuplicate
 	if isNewOrder && w.orders != nil {
-		w.orders.addPurchase(c.request.Number)
+		w.orders.addPurchase(c.request.RequestKey)
 	}
 	w.continueCall(c)
 	return nil

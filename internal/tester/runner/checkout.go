@@ -64,7 +64,7 @@ func (w *worker) submitHoldLookups(now time.Duration) error {
 	for w.liveCount == w.lookupCount && w.lookupCount < maxResolvingCount && w.unendedHolds.Len() > 0 {
 		hold := w.unendedHolds.PopFront()
 		c := w.acquireCall(roleHoldLookup, now)
-		if err := w.generator.GenerateRequest(hold.number, &c.request); err != nil {
+		if err := w.generator.GenerateRequest(w.clock.getRequestKey(hold.number, hold.arrival), &c.request); err != nil {
 			return err
 		}
 		w.lookupCount++

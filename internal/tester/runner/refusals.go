@@ -20,7 +20,7 @@ type pendingRetry struct {
 
 // refuseUnbuilt reports whether a request has expired or is refused, and so need not be built.
 func (w *worker) refuseUnbuilt(number workload.RequestNumber, arrival, now time.Duration) bool {
-	id, isKnown := w.generator.PredictCommitID(number)
+	id, isKnown := w.generator.PredictCommitID(w.clock.getRequestKey(number, arrival))
 	if !isKnown || !w.commitsThroughSDK {
 		return false
 	}

@@ -154,7 +154,7 @@ func (w *worker) submitRequest(number workload.RequestNumber, arrival, now time.
 	}
 	c := w.acquireCall(roleScheduled, arrival)
 	request := &c.request
-	if err := w.generator.GenerateRequest(number, request); err != nil {
+	if err := w.generator.GenerateRequest(w.clock.getRequestKey(number, arrival), request); err != nil {
 		return err
 	}
 	if request.Stream.Kind == workload.KindRefund {

@@ -41,8 +41,9 @@ func (r *Request) CreatesOrder() bool {
 // drawCheckout follows drawID, which selects the first variant because the stream has no constraint on shards.
 func (g *Generator) drawCheckout() {
 	checkout := &g.request.Checkout
-	checkout.HoldID, checkout.EndID = g.request.ID, newTransactionID(g.run, g.request.Number, 1)
 	checkout.PaymentDelay = time.Duration(g.random.Int64N(int64(g.stream.PaymentDelay) + 1))
+	endTime := g.request.ArrivalTime + UnixMilli(checkout.PaymentDelay.Milliseconds())
+	checkout.HoldID, checkout.EndID = g.request.ID, newTransactionID(endTime, g.run, g.request.Number, 1)
 	if g.random.Float64() < g.stream.ConfirmFraction {
 		checkout.End = EndByConfirmation
 	} else if g.random.IntN(2) == 0 {

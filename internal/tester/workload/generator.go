@@ -20,7 +20,7 @@ const (
 )
 
 // Generator computes the content of requests. A request depends only on the plan, the run number
-// and its own number, so any generator can compute it again. A Generator is not safe for concurrent
+// and its RequestKey, so any generator can compute it again. A Generator is not safe for concurrent
 // use, and allocates only for list_append.
 type Generator struct {
 	plan    *Plan
@@ -45,12 +45,12 @@ func (p *Plan) NewGenerator(run RunNumber) *Generator {
 
 // GenerateRequest overwrites request, reusing the capacity of its legs. A refund has only its ID until
 // AttachOrder. The error reports a `shards` value that the dataset cannot satisfy.
-func (g *Generator) GenerateRequest(number RequestNumber, request *Request) error {
-	g.source.Seed(g.plan.deriveSeeds(PurposeRequests, uint64(number)))
-	g.stream, g.request = &g.plan.streams[number.GetStreamIndex()], request
+func (g *Generator) GenerateRequest(key RequestKey, request *Request) error {
+	g.source.Seed(g.plan.deriveSeeds(PurposeRequests, uint64(key.Number)))
+	g.stream, g.request = &g.plan.streams[key.Number.GetStreamIndex()], request
 	isHot := g.random.Float64() < g.stream.HotFraction
 	for range maxRequestDraws {
-		*request = Request{Stream: g.stream.Stream, Number: number, Route: noRoute, Legs: request.Legs[:0]}
+		*request = Request{Stream: g.stream.Stream, RequestKey: key, Route: noRoute, Legs: request.Legs[:0]}
 		g.usedShards = g.usedShards[:0]
 		if g.drawContent(isHot) && (g.stream.Kind.IsRead() || g.drawID()) {
 			if g.stream.Kind == KindCheckout {
@@ -66,14 +66,14 @@ func (g *Generator) GenerateRequest(number RequestNumber, request *Request) erro
 
 // PredictCommitID returns the ID of a one-request transaction without generating it. It returns false
 // for other requests, and if the ID depends on the request's keys.
-func (g *Generator) PredictCommitID(number RequestNumber) (TransactionID, bool) {
-	stream := g.plan.streams[number.GetStreamIndex()].Stream
+func (g *Generator) PredictCommitID(key RequestKey) (TransactionID, bool) {
+	stream := g.plan.streams[key.Number.GetStreamIndex()].Stream
 	request := Request{Stream: stream}
-	return newTransactionID(g.run, number, 0), stream.ShardCount == 0 && stream.Kind != KindCheckout && !stream.Kind.IsRead() && !request.IsInteractive()
+	return newTransactionID(key.ArrivalTime, g.run, key.Number, 0), stream.ShardCount == 0 && stream.Kind != KindCheckout && !stream.Kind.IsRead() && !request.IsInteractive()
 }
 
-// AttachOrder makes refund reverse the purchase with the given number.
-func (g *Generator) AttachOrder(refund *Request, purchase RequestNumber) error {
+// AttachOrder makes refund reverse the purchase with the given key.
+func (g *Generator) AttachOrder(refund *Request, purchase RequestKey) error {
 	order := Request{Legs: refund.Legs}
 	err := g.GenerateRequest(purchase, &order)
 	if order.Stream.Kind == KindCheckout {
@@ -224,7 +224,7 @@ func (g *Generator) drawID() bool {
 		request.DuplicateDelay = time.Duration(g.random.Int64N(int64(clients.DuplicateDelay) + 1))
 	}
 	for variant := range uint64(1 << variantBits) {
-		request.ID = newTransactionID(g.run, request.Number, variant)
+		request.ID = newTransactionID(request.ArrivalTime, g.run, request.Number, variant)
 		g.builder.ids = g.builder.ids[:0]
 		if g.stream.ShardCount == 0 || g.claimShard(g.plan.Keyspace.GetTransactionShard(g.builder.formatID(request.ID))) {
 			return true

@@ -1,17 +1,23 @@
 package workload
 
 import (
+	"bytes"
 	"math"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
+	"github.com/puckett-rail/puckett/rail"
 )
 
-const testShardCount = 12
+const (
+	testShardCount  = 12
+	testArrivalTime = 1_800_000_000_000
+)
 
 // planStream returns a plan with one stream of 20,000 requests that has the given fields.
 func planStream(t *testing.T, fields string) *Plan {
@@ -29,7 +35,7 @@ func generateRequests(t *testing.T, plan *Plan) []Request {
 	generator := plan.NewGenerator(0)
 	for arrivals := plan.NewArrivals(0, Partition{Count: 1}); arrivals.Time != Never; arrivals.AdvanceToNext() {
 		var request Request
-		if err := generator.GenerateRequest(arrivals.Number, &request); err != nil {
+		if err := generator.GenerateRequest(RequestKey{arrivals.Number, testArrivalTime}, &request); err != nil {
 			t.Fatal(err)
 		}
 		requests = append(requests, request)
@@ -168,7 +174,7 @@ func TestRefundReversesItsPurchase(t *testing.T) {
 	plan := planStream(t, "kind: purchase, hot_fraction: 0.5")
 	purchase := generateRequests(t, plan)[7]
 	var refund Request
-	if err := plan.NewGenerator(0).AttachOrder(&refund, purchase.Number); err != nil {
+	if err := plan.NewGenerator(0).AttachOrder(&refund, purchase.RequestKey); err != nil {
 		t.Fatal(err)
 	}
 	expected := Request{OrderID: purchase.ID, Legs: purchase.Legs, Wallet: purchase.Wallet, Route: purchase.Route, Amount: purchase.Amount}
@@ -213,9 +219,12 @@ func TestTransactionIDsAreUniqueAndUnordered(t *testing.T) {
 	ascendingCount := 0
 	for index := range 20_000 {
 		run := RunNumber(index % 2 * MaxRunNumber)
-		id := newTransactionID(run, RequestNumber(index/2*maxStreamCount), 0)
+		id := newTransactionID(testArrivalTime, run, RequestNumber(index/2*maxStreamCount), 0)
 		if parsed, isValid := ParseTransactionID(id.String()); !isValid || parsed != id || id.GetRun() != run {
 			t.Fatalf("ID %v of run %d parses as %v, %t and has run %d", id, run, parsed, isValid, id.GetRun())
+		}
+		if idTime, isUUIDv7 := format.GetIDTime(string(id.Append(nil))); !isUUIDv7 || idTime != testArrivalTime {
+			t.Fatalf("ID %v is not a UUIDv7 with the time %d", id, testArrivalTime)
 		}
 		if texts = append(texts, id.String()); index >= 2 && texts[index] > texts[index-2] {
 			ascendingCount++
@@ -225,10 +234,28 @@ func TestTransactionIDsAreUniqueAndUnordered(t *testing.T) {
 	if distinctCount := len(slices.Compact(slices.Sorted(slices.Values(texts)))); distinctCount != len(texts) {
 		t.Errorf("%d distinct IDs among %d", distinctCount, len(texts))
 	}
-	for _, text := range []string{"", "0123456789abi", "000000000000z", "00000000000000"} {
+	for _, text := range []string{"", "0123456789abi", "01a3185c-5000-4000-8000-000000000000", "01a3185c-5000-7ff0-8000-000000000000"} {
 		if _, isValid := ParseTransactionID(text); isValid {
 			t.Errorf("%q parses as an ID", text)
 		}
+	}
+}
+
+func TestOrderPaddingIsRandomAndRepeatable(t *testing.T) {
+	plan := planStream(t, "kind: purchase, legs: {1: 1}")
+	var padding []byte
+	for _, request := range generateRequests(t, plan) {
+		_, operations := plan.NewBuilder().BuildTransaction(&request)
+		_, repeated := plan.NewBuilder().BuildTransaction(&request)
+		value := operations[2].Value
+		order, err := rail.ParseOrder(value)
+		if err != nil || order.Amount != request.Amount || len(value) != plan.Layout.OrderBytes || !reflect.DeepEqual(operations, repeated) {
+			t.Fatalf("order %q parses as %+v with error %v, and is rebuilt as %q", value, order, err, repeated[2].Value)
+		}
+		padding = append(padding, value[bytes.IndexByte(value, rail.CommentSeparator)+1:]...)
+	}
+	for _, character := range []byte(paddingAlphabet) {
+		checkFraction(t, "character "+string(character), bytes.Count(padding, []byte{character}), len(padding), 1/float64(len(paddingAlphabet)))
 	}
 }
 
@@ -237,7 +264,7 @@ func TestPurchaseDoesNotAllocate(t *testing.T) {
 	generator, builder, arrivals := plan.NewGenerator(0), plan.NewBuilder(), plan.NewArrivals(0, Partition{Count: 1})
 	var request Request
 	allocationCount := testing.AllocsPerRun(1000, func() {
-		if err := generator.GenerateRequest(arrivals.Number, &request); err != nil {
+		if err := generator.GenerateRequest(RequestKey{arrivals.Number, testArrivalTime}, &request); err != nil {
 			t.Fatal(err)
 		}
 		builder.BuildTransaction(&request)
@@ -257,7 +284,7 @@ func BenchmarkGeneratePurchase(b *testing.B) {
 	generator, builder, arrivals := plan.NewGenerator(0), plan.NewBuilder(), plan.NewArrivals(0, Partition{Count: 1})
 	var request Request
 	for b.Loop() {
-		if err := generator.GenerateRequest(arrivals.Number, &request); err != nil {
+		if err := generator.GenerateRequest(RequestKey{arrivals.Number, testArrivalTime}, &request); err != nil {
 			b.Fatal(err)
 		}
 		builder.BuildTransaction(&request)

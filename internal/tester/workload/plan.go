@@ -45,7 +45,7 @@ func NewPlan(workload *Workload, shardCount int) (*Plan, error) {
 	generator := plan.NewGenerator(0)
 	for index := range plan.streams {
 		for sequence := range feasibilityProbeCount {
-			if err := generator.GenerateRequest(RequestNumber(sequence*maxStreamCount+index), &Request{}); err != nil {
+			if err := generator.GenerateRequest(RequestKey{Number: RequestNumber(sequence*maxStreamCount + index)}, &Request{}); err != nil {
 				return nil, fmt.Errorf("streams[%d]: %w", index, err)
 			}
 		}

@@ -12,6 +12,7 @@ const (
 	PurposeRequests
 	PurposeRefunds
 	PurposeFaults
+	PurposePadding
 )
 
 // NewRandom returns the random sequence that the seed, purpose and index determine.

@@ -11,10 +11,17 @@ import (
 // noRoute is the Request.Route of a request without a route counter.
 const noRoute = -1
 
+// RequestKey determines a request of a run.
+type RequestKey struct {
+	Number RequestNumber
+	// ArrivalTime is the scheduled arrival. It affects only the transaction IDs.
+	ArrivalTime UnixMilli
+}
+
 // Request is the content of one request in numbers. The stream's kind determines which fields apply.
 type Request struct {
 	Stream *Stream
-	Number RequestNumber
+	RequestKey
 	// ID is set unless the request is a read. OrderID is the purchase that a refund reverses.
 	ID, OrderID TransactionID
 	// IsDuplicated is true if a second copy is to follow after DuplicateDelay.
@@ -67,15 +74,16 @@ func (r *Request) CountSeats() (seatCount int64) {
 // Builder converts requests to keys and operations in reused memory. Each call invalidates the
 // results of the previous one.
 type Builder struct {
-	layout *Layout
-	rail   rail.Builder
-	order  rail.Order
-	ids    []byte
-	keys   []string
+	workload *Workload
+	layout   *Layout
+	rail     rail.Builder
+	order    rail.Order
+	ids      []byte
+	keys     []string
 }
 
 // NewBuilder returns a builder for the requests of the plan.
-func (p *Plan) NewBuilder() *Builder { return &Builder{layout: p.Layout} }
+func (p *Plan) NewBuilder() *Builder { return &Builder{workload: p.Workload, layout: p.Layout} }
 
 // BuildTransaction returns the ID of a request that is not a read, and its operations in ModeDelta.
 // A list_append has none, because they depend on what it reads.
@@ -96,6 +104,9 @@ func (b *Builder) BuildTransaction(request *Request) (transactionID string, oper
 	case KindRestock:
 		operations = b.rail.BuildRestock(order.Legs)
 	case KindListAppend, KindAvailability, KindStrictRead, KindAudit:
+	}
+	if request.CreatesOrder() {
+		b.randomizePadding(operations, request.Number)
 	}
 	return transactionID, operations
 }

@@ -1,6 +1,11 @@
 package workload
 
-import "strings"
+import (
+	"encoding/binary"
+	"encoding/hex"
+
+	"github.com/google/uuid"
+)
 
 // RunNumber distinguishes the runs that use one cluster, so that their IDs and lists are disjoint.
 type RunNumber uint16
@@ -8,9 +13,15 @@ type RunNumber uint16
 // MaxRunNumber is the highest run number that an ID can hold.
 const MaxRunNumber = 1<<(64-serialBits) - 1
 
-// TransactionID is a run number and a serial number, scrambled by a bijection. IDs are therefore
-// unique, and like the random IDs of real clients they have no order that storage could exploit.
-type TransactionID uint64
+// UnixMilli is a wall-clock time in milliseconds, as a UUIDv7 stores it.
+type UnixMilli uint64
+
+// TransactionID is a UUIDv7. Its random bits are a run number and a serial number, scrambled by a
+// bijection. IDs are therefore unique, and those of one millisecond have no order.
+type TransactionID struct {
+	time       UnixMilli
+	randomBits uint64
+}
 
 const (
 	// A serial number is a request's number followed by one of 2^variantBits variants, so that a
@@ -18,16 +29,14 @@ const (
 	variantBits = 16
 	serialBits  = 54
 
-	idAlphabet = "0123456789abcdefghjkmnpqrstvwxyz"
-	idCharBits = 5
-	idLength   = 13
+	idLength = 36
 	// idMultiplier is odd, and idInverse is its inverse modulo 2^64.
 	idMultiplier = 0xd6e8feb86659fd93
 	idInverse    = 0xcfee444d8b59a89b
 )
 
-func newTransactionID(run RunNumber, number RequestNumber, variant uint64) TransactionID {
-	return TransactionID(scrambleBits(uint64(run)<<serialBits|uint64(number)<<variantBits|variant, idMultiplier))
+func newTransactionID(time UnixMilli, run RunNumber, number RequestNumber, variant uint64) TransactionID {
+	return TransactionID{time, scrambleBits(uint64(run)<<serialBits|uint64(number)<<variantBits|variant, idMultiplier)}
 }
 
 // scrambleBits is a bijection for an odd multiplier. The multiplier's inverse reverses it.
@@ -39,36 +48,38 @@ func scrambleBits(value, multiplier uint64) uint64 {
 
 // GetRun returns the run that generated the ID.
 func (id TransactionID) GetRun() RunNumber {
-	return RunNumber(scrambleBits(uint64(id), idInverse) >> serialBits)
+	return RunNumber(scrambleBits(id.randomBits, idInverse) >> serialBits)
 }
 
-// Append appends the 13 characters of the ID to buffer.
+// toUUID fills the 74 random bits of a UUIDv7 with id.randomBits and a 10-bit checksum of them.
+func (id TransactionID) toUUID() (encoded uuid.UUID) {
+	const version, variant = 7 << 12, 2 << 62
+	checksum := id.randomBits * idMultiplier >> 54
+	binary.BigEndian.PutUint64(encoded[:8], uint64(id.time)<<16|version|checksum<<2|id.randomBits>>62)
+	binary.BigEndian.PutUint64(encoded[8:], variant|id.randomBits<<2>>2)
+	return encoded
+}
+
+// Append appends the canonical form of the ID to buffer. Unlike uuid.UUID.String, it does not allocate.
 func (id TransactionID) Append(buffer []byte) []byte {
-	for range idLength {
-		buffer = append(buffer, idAlphabet[id%(1<<idCharBits)])
-		id >>= idCharBits
-	}
-	return buffer
+	encoded := id.toUUID()
+	text := [idLength]byte{8: '-', 13: '-', 18: '-', 23: '-'}
+	hex.Encode(text[:], encoded[:4])
+	hex.Encode(text[9:], encoded[4:6])
+	hex.Encode(text[14:], encoded[6:8])
+	hex.Encode(text[19:], encoded[8:10])
+	hex.Encode(text[24:], encoded[10:])
+	return append(buffer, text[:]...)
 }
 
 // String returns the ID as it is sent to the store.
-func (id TransactionID) String() string {
-	var buffer [idLength]byte
-	return string(id.Append(buffer[:0]))
-}
+func (id TransactionID) String() string { return id.toUUID().String() }
 
 // ParseTransactionID reverses TransactionID.String. It returns false for any other text.
 func ParseTransactionID(text string) (TransactionID, bool) {
-	if len(text) != idLength {
-		return 0, false
-	}
-	var id TransactionID
-	for index := idLength - 1; index >= 0; index-- {
-		digit := strings.IndexByte(idAlphabet, text[index])
-		if digit < 0 || id>>(64-idCharBits) != 0 {
-			return 0, false
-		}
-		id = id<<idCharBits | TransactionID(digit)
-	}
-	return id, true
+	encoded, err := uuid.Parse(text)
+	high, low := binary.BigEndian.Uint64(encoded[:8]), binary.BigEndian.Uint64(encoded[8:])
+	id := TransactionID{UnixMilli(high >> 16), high<<62 | low<<2>>2}
+	var canonical [idLength]byte
+	return id, err == nil && string(id.Append(canonical[:0])) == text
 }

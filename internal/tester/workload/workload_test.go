@@ -171,7 +171,7 @@ func FuzzParse(f *testing.F) {
 		plan.GetHottestShards()
 		for index := range plan.Streams {
 			var request Request
-			if plan.NewGenerator(0).GenerateRequest(plan.NewArrivals(index, Partition{Count: 1}).Number, &request) == nil {
+			if plan.NewGenerator(0).GenerateRequest(RequestKey{Number: plan.NewArrivals(index, Partition{Count: 1}).Number}, &request) == nil {
 				getRequestShards(t, plan, &request)
 			}
 		}
