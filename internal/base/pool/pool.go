@@ -15,15 +15,14 @@ func (p *Pool[T]) Get() *T {
 	if len(p.idle) == 0 {
 		return new(T)
 	}
-	object := p.idle[len(p.idle)-1]
-	p.idle = p.idle[:len(p.idle)-1]
+	object := TakeLast(&p.idle)
 	if len(p.idle) > 0 {
 		prefetch.LoadObject(p.idle[len(p.idle)-1])
 	}
 	return object
 }
 
-// Put makes object available to Get.
+// Put makes object available to Get. It must reference nothing large, also in the spare capacity of its slices.
 func (p *Pool[T]) Put(object *T) {
 	if len(p.idle) < maxIdleCount {
 		p.idle = append(p.idle, object)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -112,7 +113,9 @@ func (e *Entry) addHolder(c *claim) {
 		return
 	}
 	c.holderIndex = int32(len(e.holders))
-	e.holders = append(e.holders, c)
+	if e.holders = append(e.holders, c); len(e.holders) > len(e.firstHolder) {
+		e.firstHolder[0] = nil
+	}
 	e.reserveUnits(c, c.delta)
 }
 
@@ -125,7 +128,7 @@ func (e *Entry) removeHolder(c *claim) {
 	default:
 		last := e.getLastHolder()
 		e.holders[c.holderIndex], last.holderIndex = last, c.holderIndex
-		e.holders = e.holders[:len(e.holders)-1]
+		pool.TakeLast(&e.holders)
 		e.reserveUnits(c, -c.delta)
 	}
 }

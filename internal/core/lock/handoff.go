@@ -2,6 +2,8 @@ package lock
 
 import (
 	"slices"
+
+	"github.com/puckett-rail/puckett/internal/base/pool"
 )
 
 // Early hand-off lets the next read-then-write transaction on a row start from the result of the
@@ -61,8 +63,7 @@ func (t *Table) notifySuccessors(c *claim, hasCommitted bool) {
 
 func (t *Table) dispatchSuccessors() {
 	for len(t.successors) > 0 {
-		successor := t.successors[len(t.successors)-1]
-		t.successors = t.successors[:len(t.successors)-1]
+		successor := pool.TakeLast(&t.successors)
 		switch r := successor.request; {
 		case !successor.isInState(stateHolding):
 		case r.isInvalidated:

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -158,9 +159,7 @@ func (t *Table) finishLoad(entry *Entry, row kv.Row) {
 
 // dispatchLoaded continues the request that has waited longest since its rows arrived.
 func (t *Table) dispatchLoaded() {
-	loaded := t.loadedRequests[0]
-	t.loadedRequests = t.loadedRequests[1:]
-	if loaded.isInState(stateLoading) {
+	if loaded := pool.TakeFirst(&t.loadedRequests); loaded.isInState(stateLoading) {
 		loaded.request.state = stateIdle
 		loaded.request.Handler.HandleLoaded()
 	}

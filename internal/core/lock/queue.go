@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/pool"
 )
 
 const (
@@ -46,7 +48,7 @@ func (q *waitQueue) insertWaiter(c *claim) {
 
 func (q *waitQueue) removeWaiter(c *claim) {
 	if index := q.findWaiter(c); index == 0 {
-		q.waiters[c.mode] = q.waiters[c.mode][1:]
+		pool.TakeFirst(&q.waiters[c.mode])
 	} else {
 		q.waiters[c.mode] = slices.Delete(q.waiters[c.mode], index, index+1)
 	}
@@ -108,7 +110,7 @@ func (t *Table) dequeueRequest(r *Request) {
 		if queue.waiterCount == 0 {
 			last := t.queues[len(t.queues)-1]
 			t.queues[queue.tableIndex], last.tableIndex = last, queue.tableIndex
-			t.queues = t.queues[:len(t.queues)-1]
+			pool.TakeLast(&t.queues)
 			c.entry.queue = nil
 		}
 		t.markChanged(c.entry)
@@ -145,8 +147,7 @@ func (t *Table) DispatchEvents() {
 			t.dispatchLoaded()
 			continue
 		}
-		queue := t.changedQueues[len(t.changedQueues)-1]
-		t.changedQueues = t.changedQueues[:len(t.changedQueues)-1]
+		queue := pool.TakeLast(&t.changedQueues)
 		queue.isChanged = false
 		for mode := range queue.waiters {
 			t.dispatchWaiters(queue, Mode(mode), maxSkippedWaiterCount)
@@ -206,7 +207,6 @@ func (t *Table) HasWaiters() bool { return t.waiterCount > 0 }
 // WoundHolders wounds the younger holders that block the oldest waiter of each mode and key, and
 // any advisory holder that blocks it after its RevocationTime.
 func (t *Table) WoundHolders(now time.Duration) {
-	t.scratch = t.scratch[:0]
 	for _, queue := range t.queues {
 		t.advanceDrain(queue, now)
 		for _, waiters := range queue.waiters {
@@ -225,6 +225,7 @@ func (t *Table) WoundHolders(now time.Duration) {
 			victim.request.Handler.HandleWound()
 		}
 	}
+	t.scratch = pool.ResetSlice(t.scratch)
 }
 
 // getRevokeGrace is short for a rerun on several shards. It blocks the queues of its other keys while it

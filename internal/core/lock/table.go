@@ -103,9 +103,11 @@ func (t *Table) PinEntry(entry *Entry) { entry.referenceCount++ }
 func (t *Table) UnpinEntry(entry *Entry) {
 	if entry.referenceCount--; entry.referenceCount == 0 {
 		t.entries.Remove(entry.hash, entry)
-		if cap(entry.valueBuffer) <= maxPooledValueBytes {
-			t.pool.Put(entry)
+		if cap(entry.valueBuffer) > maxPooledValueBytes {
+			// Pooled requests and batches still point to the entry.
+			entry.valueBuffer, entry.row.Value = nil, nil
 		}
+		t.pool.Put(entry)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -40,7 +41,7 @@ type deferredRead struct {
 func (r *reader) listKeys(request *clientRequest) []string {
 	switch request.Method {
 	case wire.MethodValidate:
-		r.keyScratch = r.keyScratch[:0]
+		r.keyScratch = pool.ResetSlice(r.keyScratch)
 		for _, read := range request.Reads {
 			r.keyScratch = append(r.keyScratch, read.Key)
 		}

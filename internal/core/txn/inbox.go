@@ -1,7 +1,10 @@
 package txn
 
 import (
+	"slices"
+
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
@@ -42,7 +45,7 @@ func (l *leader) queueShardMessage(from wire.Address, payload []byte) {
 	}
 	r := codec.NewReader(payload)
 	if l.splitShardMessage(from, &r); r.Finish() != nil {
-		l.inbox.messages = l.inbox.messages[:count]
+		l.inbox.messages = slices.Delete(l.inbox.messages, count, len(l.inbox.messages))
 		l.counters.MalformedMessages++
 	}
 	if len(l.inbox.messages) >= maxInboxCount || l.inbox.byteCount >= maxInboxBytes {
@@ -105,7 +108,7 @@ func (l *leader) handleInbox() {
 		}
 		l.locks.DispatchEvents()
 	}
-	l.inbox = inbox{messages: l.inbox.messages[:0], payloads: l.inbox.payloads[:0]}
+	l.inbox = inbox{messages: pool.ResetSlice(l.inbox.messages), payloads: l.inbox.payloads[:0]}
 	if cap(l.inbox.payloads) > 4*maxInboxBytes {
 		l.inbox = inbox{}
 	}

@@ -268,7 +268,7 @@ func (b *branch) removeBranch() {
 	if b.staged != nil {
 		// The open batch refers to the memory of the request.
 		b.participant.stager.releaseRequest(b.staged)
-	} else if cap(b.request) <= maxPooledBytes {
+	} else if cap(b.request) <= maxPooledBytes && len(b.locks.Steps)+len(b.locks.Reads) <= maxPooledKeyCount {
 		b.participant.pool.Put(b)
 	}
 }

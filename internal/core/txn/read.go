@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -133,7 +134,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	}
 	r.counters.Reads++
 	response := &r.response
-	*response = wire.Response{Fetched: response.Fetched[:0], Bounds: response.Bounds[:0], Timestamp: r.log.clock}
+	*response = wire.Response{Fetched: pool.ResetSlice(response.Fetched), Bounds: response.Bounds[:0], Timestamp: r.log.clock}
 	byteCount, needsBatch := 0, f.isConfirmed
 	for _, key := range f.keys {
 		fetched, entry := r.locks.FetchRow(&f.locks, key)
@@ -194,7 +195,7 @@ func (f *fetch) removeFetch() {
 	r.locks.ReleaseRequest(&f.locks)
 	last := r.fetches[len(r.fetches)-1]
 	r.fetches[f.index], last.index = last, f.index
-	r.fetches[len(r.fetches)-1], r.fetches = nil, r.fetches[:len(r.fetches)-1]
+	pool.TakeLast(&r.fetches)
 	if remaining := slices.DeleteFunc(r.ownerFetches[owner], func(other *fetch) bool { return other == f }); len(remaining) > 0 {
 		r.ownerFetches[owner] = remaining
 	} else {
@@ -282,7 +283,7 @@ func (r *reader) handleValidate(request *clientRequest) {
 func (r *reader) handleBounds(request *clientRequest) {
 	r.counters.Reads++
 	response := &r.response
-	*response = wire.Response{Fetched: response.Fetched[:0], Bounds: response.Bounds[:0]}
+	*response = wire.Response{Fetched: pool.ResetSlice(response.Fetched), Bounds: response.Bounds[:0]}
 	for _, key := range request.Keys {
 		bounds := r.locks.GetBounds(key)
 		bounds.Timestamp = r.log.takeTimestamp()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -97,8 +98,7 @@ func (s *scanner) advancePages() {
 		return true
 	})
 	for len(s.confirmedPages) > 0 && s.readingCount < maxReadingPageCount {
-		page := s.confirmedPages[0]
-		switch s.confirmedPages = s.confirmedPages[1:]; {
+		switch page := pool.TakeFirst(&s.confirmedPages); {
 		case s.now >= page.deadline:
 			s.refusePage(page, kv.RefusalTimeout)
 		case !s.log.acceptsAnswer(page.replyTo.client, maxPageBytes):

@@ -12,8 +12,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// maxPooledBytes keeps the buffers of large requests out of the pools.
-const maxPooledBytes = 1024
+// These limits keep the buffers of large requests out of the pools. A short key takes far more memory than its encoding.
+const maxPooledBytes, maxPooledKeyCount = 1024, 32
 
 // transaction is a commit or resolve request at its coordinator, until it is decided or refused.
 type transaction struct {
@@ -146,8 +146,14 @@ func (t *transaction) returnToPool() {
 	if t.isExpiry() {
 		t.coordinator.expirer.finishExpiry(t.holds.expiry)
 	}
-	t.holds = nil
-	if cap(t.payload) <= maxPooledBytes {
+	if t.holds != nil {
+		// The operations of a release point into its probed holds, whose size the payload does not bound.
+		t.holds, t.failure = nil, kv.Failure{}
+		clear(t.operations[:cap(t.operations)])
+		clear(t.locks.Steps[:cap(t.locks.Steps)])
+		t.locks.Reset()
+	}
+	if cap(t.payload) <= maxPooledBytes && cap(t.operations)+cap(t.reads) <= maxPooledKeyCount {
 		t.coordinator.pool.Put(t)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -225,7 +226,7 @@ func (q *Request) Append(buffer []byte) []byte {
 
 // Decode overwrites the request with payload, reusing the capacity of its slices.
 func (q *Request) Decode(payload []byte) error {
-	*q = Request{Operations: q.Operations[:0], Reads: q.Reads[:0], Keys: q.Keys[:0]}
+	*q = Request{Operations: pool.ResetSlice(q.Operations), Reads: pool.ResetSlice(q.Reads), Keys: pool.ResetSlice(q.Keys)}
 	r := codec.NewReader(payload)
 	kind, method := Kind(r.ReadUint8()), Method(r.ReadUint8())
 	q.Method, q.ID = method, r.ReadUint()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -110,7 +111,7 @@ func (p *Response) Append(buffer []byte) []byte {
 
 // Decode overwrites the response with payload, reusing the capacity of its slices.
 func (p *Response) Decode(payload []byte) error {
-	*p = Response{Fetched: p.Fetched[:0], Bounds: p.Bounds[:0], Entries: p.Entries[:0], StoredRows: p.StoredRows[:0]}
+	*p = Response{Fetched: pool.ResetSlice(p.Fetched), Bounds: p.Bounds[:0], Entries: pool.ResetSlice(p.Entries), StoredRows: pool.ResetSlice(p.StoredRows)}
 	r := codec.NewReader(payload)
 	if Kind(r.ReadUint8()) != KindResponse {
 		r.Fail()
