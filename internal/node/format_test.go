@@ -66,7 +66,7 @@ func TestStoredClusterServes(t *testing.T) {
 	if *shouldWriteFixture {
 		writeStoredCluster(t)
 	}
-	f := startStoredCluster(t)
+	f := startStoredCluster(t, storedClusterDirectory)
 	page, err := f.client.Scan(f.ctx, client.ScanRequest{Limit: kv.MaxScanRowCount})
 	f.requireSuccess(err)
 	for index := range page.Entries {
@@ -77,11 +77,17 @@ func TestStoredClusterServes(t *testing.T) {
 	}
 	f.submitTransactions(checkpointedTransactions, true)
 	f.submitTransactions(loggedTransactions, true)
-	f.waitUntil("the replicas agree", func() bool { return f.hasEqualDigests(0) })
+	f.requireOwnFiles()
+}
+
+// requireOwnFiles checks that the replicas agree although none has copied the data of a peer.
+func (f *fixture) requireOwnFiles() {
+	f.t.Helper()
 	for _, node := range f.GetConfig().GetAllNodes() {
+		f.waitUntil("the replicas agree", func() bool { return f.hasEqualDigests(node.GetShard()) })
 		status := f.waitUntilReady(node)
 		if status.CheckpointIndex == 0 || status.Process.Corruptions > 0 || status.SnapshotInstallCount > 0 {
-			t.Errorf("node %v has checkpoint index %d, %d corruptions and %d installed snapshots, expected it to use its own files",
+			f.t.Errorf("node %v has checkpoint index %d, %d corruptions and %d installed snapshots, expected it to use its own files",
 				node, status.CheckpointIndex, status.Process.Corruptions, status.SnapshotInstallCount)
 		}
 	}
@@ -105,9 +111,9 @@ func (f *fixture) startAllNodes() {
 	f.requireSuccess(f.WaitUntilServing(f.ctx, f.GetConfig().GetAllNodes()...))
 }
 
-// startStoredCluster starts a copy of the stored cluster on free ports.
-func startStoredCluster(t *testing.T) *fixture {
-	stored, err := clusterfile.Load(storedClusterDirectory)
+// startStoredCluster starts a copy of the cluster in storedDirectory on free ports, without its tuning.
+func startStoredCluster(t *testing.T, storedDirectory string) *fixture {
+	stored, err := clusterfile.Load(storedDirectory)
 	if err != nil {
 		t.Fatal(err)
 	}

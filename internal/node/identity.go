@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -20,9 +21,13 @@ import (
 const hostFileName = "host"
 
 // formatIdentity returns the owner that the log and the store record, and name when they refuse a
-// node. It has all that decides which rows they hold. It differs from every identity of format 1,
-// so that release refuses a directory whose log may have records that it cannot read.
+// node. It has all that decides which rows they hold. It differs from every identity of an earlier
+// format, so that an earlier release refuses the directory and does not quarantine it as corrupt.
 func formatIdentity(cluster *clusterfile.Config, self wire.Address) string {
+	return formatFormat2Identity(cluster, self) + ", extended by format 3"
+}
+
+func formatFormat2Identity(cluster *clusterfile.Config, self wire.Address) string {
 	return fmt.Sprintf("%s, with shard_count %d in format 2", formatFormat1Identity(cluster, self), cluster.ShardCount)
 }
 
@@ -71,28 +76,30 @@ func checkWritable(path string) error {
 	return nil
 }
 
-// inspectDirectory fails if the data directory of self contradicts the cluster file. It reports
-// whether the directory may be of format 1, which does not record the shard count.
-func inspectDirectory(cluster *clusterfile.Config, self wire.Address) (needsMigration bool, err error) {
-	directory := cluster.Nodes[self].DataDirectory
+// inspectDirectory fails if the data directory of self contradicts the cluster file. It returns
+// the lowest format that the directory may have. Format 1 does not record the shard count.
+func inspectDirectory(cluster *clusterfile.Config, self wire.Address) (format.Version, error) {
+	directory, version := cluster.Nodes[self].DataDirectory, format.CurrentVersion
 	identity, _, err := wal.ReadIdentity(filepath.Join(directory, LogDirectoryName))
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return hasEntry(directory, StoreDirectoryName), nil
-	case errors.Is(err, wal.ErrCorrupt):
-		return false, nil // The start quarantines the files.
+	case errors.Is(err, fs.ErrNotExist) && hasEntry(directory, StoreDirectoryName):
+		return format.Version1, nil
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, wal.ErrCorrupt):
+		return version, nil // The start quarantines corrupt files, and creates missing ones.
 	case err != nil:
-		return false, err
+		return 0, err
 	case identity == formatFormat1Identity(cluster, self):
-		needsMigration = true
+		version = format.Version1
+	case identity == formatFormat2Identity(cluster, self):
+		version = format.Version2
 	case identity != formatIdentity(cluster, self):
-		return false, fmt.Errorf("data directory %s belongs to %s, but %s describes %s",
+		return 0, fmt.Errorf("data directory %s belongs to %s, but %s describes %s",
 			directory, identity, cluster.Path, formatIdentity(cluster, self))
 	}
-	if hasEntry(directory, hostFileName) || needsMigration && hasEntry(directory, StoreDirectoryName) {
-		return needsMigration, nil
+	if hasEntry(directory, hostFileName) || version == format.Version1 && hasEntry(directory, StoreDirectoryName) {
+		return version, nil
 	}
-	return needsMigration, checkHostsAreNotSwapped(cluster, self)
+	return version, checkHostsAreNotSwapped(cluster, self)
 }
 
 func hasEntry(directory, name string) bool {

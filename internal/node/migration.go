@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -36,16 +37,23 @@ const (
 	peerPollInterval     = 100 * time.Millisecond
 )
 
-// prepareDirectory checks the identity of the data directory, and migrates one of format 1.
+// prepareDirectory checks the identity of the data directory, and migrates one of an earlier format.
 func (n *node) prepareDirectory(ctx context.Context) error {
-	needsMigration, err := inspectDirectory(n.Cluster, n.Self)
+	version, err := inspectDirectory(n.Cluster, n.Self)
 	if err != nil {
 		return err
 	}
-	if err := n.recordHost(); err != nil || !needsMigration {
+	if err := n.recordHost(); err != nil || version == format.CurrentVersion {
 		return err
 	}
-	return n.migrateDirectory(ctx)
+	if version == format.Version1 {
+		return n.migrateDirectory(ctx)
+	}
+	return n.recordCurrentFormat()
+}
+
+func (n *node) recordCurrentFormat() error {
+	return wal.ReplaceIdentity(n.fs, n.directory.getPath(LogDirectoryName), formatIdentity(n.Cluster, n.Self))
 }
 
 // migrateDirectory records the shard count in a directory of format 1. The cluster file may have
@@ -72,7 +80,7 @@ func (n *node) migrateDirectory(ctx context.Context) error {
 				n.Cluster.Path, n.Cluster.ShardCount, err, ShardCountVariable, n.Cluster.ShardCount)
 		}
 	}
-	if err := wal.ReplaceIdentity(n.fs, n.directory.getPath(LogDirectoryName), formatIdentity(n.Cluster, n.Self)); err != nil {
+	if err := n.recordCurrentFormat(); err != nil {
 		return err
 	}
 	n.Logger.Info("migrated the data directory from format 1", "shard_count", n.Cluster.ShardCount, "verified_slot_count", len(slots))

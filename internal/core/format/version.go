@@ -14,13 +14,16 @@ const (
 	// Version2 adds the version record itself, cuts, escrow blocks, feeds, holds, operations that set or keep bounds, the
 	// fingerprints of outcomes, and the exclusion and progress in a replica's state record.
 	Version2
+	// Version3 adds the records and fields that docs/storage-format.md marks with format 3.
+	Version3
 )
 
 const (
 	// CurrentVersion is the highest version that this build reads and writes.
-	CurrentVersion = Version2
-	// MinPeerVersion is supported by every node that this build accepts as a peer.
-	MinPeerVersion = Version2
+	CurrentVersion = Version3
+	// MinPeerVersion is supported by every node that this build accepts as a peer. A leader raises its
+	// shard to this version before it handles a request.
+	MinPeerVersion = Version3
 )
 
 // GetOperationVersion returns the first version whose prepare records may hold operation.

@@ -22,8 +22,8 @@ type VersionRange struct {
 }
 
 // GetSupportedVersions returns the protocol versions of this build. A release that changes the
-// protocol raises Max and keeps the previous version, so that an upgrade can roll.
-func GetSupportedVersions() VersionRange { return VersionRange{Min: 2, Max: 2} }
+// protocol raises Max. If it keeps the previous version, the upgrade can roll.
+func GetSupportedVersions() VersionRange { return VersionRange{Min: 3, Max: 3} }
 
 // String returns "version 2" or "versions 2 to 3".
 func (r VersionRange) String() string {
@@ -40,7 +40,8 @@ func CheckPeerVersions(peerVersions VersionRange) error {
 		return fmt.Errorf("%w: the peer is the format 1 release (800296e) with protocol version %d, and this build supports %v; "+
 			"stop all nodes, and start them and all clients with one build", ErrWrongProtocol, firstReleaseVersion, supported)
 	case max(supported.Min, peerVersions.Min) > min(supported.Max, peerVersions.Max):
-		return fmt.Errorf("%w: the peer supports protocol %v, and this build supports %v", ErrWrongProtocol, peerVersions, supported)
+		return fmt.Errorf("%w: the peer supports protocol %v, and this build supports %v; "+
+			"stop all nodes, and start them and all Go clients with one build", ErrWrongProtocol, peerVersions, supported)
 	}
 	return nil
 }

@@ -79,9 +79,9 @@ func TestBackup(t *testing.T) {
 	t.Run("restore with another shard count", func(t *testing.T) { testRestore(t, opened) })
 	t.Run("failed restore leaves nothing", func(t *testing.T) { testFailedRestore(t, opened) })
 	t.Run("damage is refused", func(t *testing.T) { testDamage(t, directory) })
-	// The release of format 1 would report an outcome with a fingerprint as damage.
-	if version := opened.Manifest.FormatVersion; version != 2 {
-		t.Errorf("format_version is %d, expected 2", version)
+	// An earlier release would report a newer encoding as damage.
+	if version := opened.Manifest.FormatVersion; version != 3 {
+		t.Errorf("format_version is %d, expected 3", version)
 	}
 }
 

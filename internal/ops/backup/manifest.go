@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// Version 2 adds the fingerprints of outcomes, and Manifest.SourceRestorePoint.
-	minFormatVersion, formatVersion = 1, 2
+	// Version 2 adds the fingerprints of outcomes, and Manifest.SourceRestorePoint. Version 3 has the encodings of format.Version3.
+	minFormatVersion, formatVersion = 1, 3
 	manifestName                    = "manifest.json"
 	// A backup holds balances, so only its owner can read it.
 	directoryMode = 0o700

@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// format2Directory is the cluster that testdata/write-format-2.sh describes.
+const format2Directory = "testdata/format-2"
+
+func TestFormat2ClusterFileIsValid(t *testing.T) {
+	stored, err := clusterfile.Load(format2Directory)
+	if err == nil {
+		err = node.CheckStart(stored, stored.GetAllNodes())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFormat2ClusterServes(t *testing.T) {
+	f := startStoredCluster(t, format2Directory)
+	clienttest.RequireFormat2Content(t, f.client)
+	if outcome, err := f.client.ResolveOutcome(f.ctx, "in-doubt"); err != nil || outcome.Status != kv.StatusCommitted {
+		t.Errorf("the transaction with an intent has outcome %+v and error %v, expected committed", outcome, err)
+	}
+	for number := range 8 {
+		clienttest.RequireCounter(t, f.client, fmt.Sprint("in-doubt/", number), 1000)
+	}
+
+	expectedIDs := []string{"in-doubt"}
+	for _, name := range append(strings.Fields("load buy active confirmed confirm released release expired bounds"), kv.GetExpiryID("expired")) {
+		expectedIDs = append(expectedIDs, name+"-1", name+"-2")
+	}
+	// The active holds have ended in this test, by a release or an expiry.
+	actualIDs := slices.DeleteFunc(f.readFeedIDs("mail"), func(id string) bool { return strings.Index(id, "active") > 0 })
+	slices.Sort(expectedIDs)
+	if slices.Sort(actualIDs); !slices.Equal(actualIDs, expectedIDs) {
+		t.Errorf("the feed has %q, expected %q", actualIDs, expectedIDs)
+	}
+
+	f.requireOwnFiles()
+	// The release of format 2 would quarantine a directory that still had its identity.
+	if identity, _, err := wal.ReadIdentity(filepath.Join(f.getDataDirectory(0), "log")); err != nil || strings.HasSuffix(identity, "format 2") {
+		t.Errorf("the log has identity %q and error %v, expected that of a later format", identity, err)
+	}
+}
+
+func (f *fixture) readFeedIDs(name string) (transactionIDs []string) {
+	f.t.Helper()
+	subscription, err := f.client.Subscribe(f.ctx, client.FeedPosition{Name: name})
+	f.requireSuccess(err)
+	for !subscription.HasReachedPresent() {
+		batch, err := subscription.Next(f.ctx)
+		f.requireSuccess(err)
+		for _, transaction := range batch.Transactions {
+			transactionIDs = append(transactionIDs, transaction.TransactionID)
+		}
+	}
+	return transactionIDs
+}
