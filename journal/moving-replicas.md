@@ -59,6 +59,15 @@ After the seal the destination needs no command. If the source then disappears, 
 the replica's exclusion, which is exactly the statement that each has every commit. A timeout with ready peers would not do: a follower is ready
 by the commit index that it knows. `replace-host` adds 2 to the generation, so that it also supersedes a seal that nobody has seen.
 
+**Two destinations had one generation.** A plan after `cancel-moves` reuses the cancelled generation, and a destination that had only *asked* for the seal was allowed to
+start empty. A test on real processes showed the cancelled destination running as generation 1 while the source was sealed for the next. Never reusing a number
+would need the cancelled one in every copy of the cluster file, and would break the step of 2. So the seal grants the generation: a destination starts without its source only
+if it has recorded the source's answer. If the source dies between the seal and that record, the operator replaces the host, as for a death before the seal.
+
+**`replace-host` took any log for data.** A replica that had lost its disk, caught up partly and rebooted passed the check, and the shard restarted from its short log. Its
+unreached floor was in the state record all along. The check now uses that, the initialization flag, and a new durable flag for a rollback that a peer, the
+marker or an older store has revealed. Refusing every peer that waits for its handshake would be simpler, but would demand `--accept-data-loss` after each power loss of two machines.
+
 ## Finding the new holder
 
 | Option | Verdict |

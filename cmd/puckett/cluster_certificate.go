@@ -3,12 +3,12 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
@@ -58,7 +58,7 @@ func newCertificateIssueCommand() *cobra.Command {
 	var names []string
 	command := newCredentialsCommand("issue DIR OUTPUT_DIR", "Write or renew gateway.pem and gateway-key.pem, which give no access to the nodes; needs ca-key.pem",
 		func(command *cobra.Command, config *clusterfile.Config, arguments []string) error {
-			if err := os.MkdirAll(arguments[0], 0o700); err != nil {
+			if err := fileutil.MakeDirectory(arguments[0], 0o700); err != nil {
 				return err
 			}
 			certificatePath, keyPath := filepath.Join(arguments[0], "gateway.pem"), filepath.Join(arguments[0], "gateway-key.pem")

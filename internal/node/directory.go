@@ -61,6 +61,7 @@ func InitializeUnusedDirectory(cluster *clusterfile.Config, self wire.Address, l
 type dataDirectory struct{ file *os.File }
 
 // lockDirectory creates path if it is missing, and locks it until close or the end of the process.
+// It syncs the files, because the node will acknowledge commits that depend on them, and they may be a copy.
 func lockDirectory(path string) (dataDirectory, error) {
 	if err := os.MkdirAll(path, directoryMode); err != nil {
 		return dataDirectory{}, fmt.Errorf("create data directory: %w", err)
@@ -72,7 +73,7 @@ func lockDirectory(path string) (dataDirectory, error) {
 	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 		err = errors.New("another process is using it")
 	}
-	if err = errors.Join(err, fileutil.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err = errors.Join(err, new(fileutil.Syncer).SyncTrees(path)); err != nil {
 		return dataDirectory{}, errors.Join(fmt.Errorf("lock data directory %s: %w", path, err), file.Close())
 	}
 	return dataDirectory{file}, nil

@@ -55,6 +55,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 		}
 		defer runtime.KeepAlive(hostmemory.AllocateBallast(min(ballastBytesPerCore*runtime.GOMAXPROCS(0), int(hostBytes)/gatewayBallastDivisor)))
 	}
+	syncConfiguration(ctx, config.Cluster, config.Logger, config.CertificatePath, config.KeyPath)
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("open the port of the gateway: %w", err)

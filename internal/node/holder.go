@@ -75,7 +75,7 @@ func (n *node) runHolder(ctx context.Context) (err error) {
 // checkIsLatestHolder fails with ErrMoved if n.locations has a holder that supersedes this one.
 func (n *node) checkIsLatestHolder() error {
 	own, latest := n.getHolder(), n.locations.GetSnapshot().Locations[n.Self]
-	if latest.Generation > own.Generation || n.getMove().Phase.IsDestination() && latest.Generation == own.Generation && latest.Host != own.Host {
+	if latest.Generation > own.Generation || n.getMove().Phase.IsDestination() && latest.Generation == own.Generation && latest != own.Location {
 		return fmt.Errorf("%w: node %v has moved to %s", ErrMoved, n.Self, latest.Host)
 	}
 	return nil

@@ -126,6 +126,11 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	confirmed := d.getMove()
+	confirmed.IsSealConfirmed = true
+	if err := d.saveMove(confirmed); err != nil {
+		return err
+	}
 	byteCount, err := d.copyFiles(ctx, files, 0)
 	if err != nil {
 		return err
@@ -178,8 +183,11 @@ func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, 
 }
 
 // attemptWithoutSource handles a source that does not answer, with sourceErr, or that has no files
-// for this destination. If it may have been sealed, nothing else will run the replica. The destination
+// for this destination. If it was sealed for this one, nothing else will run the replica. The destination
 // then starts empty, but only once both peers have confirmed its exclusion, and so have every commit.
+//
+// A request for the seal is not enough. The move may have been cancelled before it arrived, and the
+// source then sealed for the destination of the next plan, which has the same generation.
 func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr error) error {
 	d.refreshLocations(ctx, d.observer)
 	if err := d.checkIsLatestHolder(); err != nil {
@@ -190,7 +198,7 @@ func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr er
 	case isHolder:
 	case sourceErr == nil:
 		return errors.Join(errMoveNotStarted, d.saveMovePhase(admin.MoveCopying))
-	case d.getMove().Phase == admin.MoveCopying:
+	case !d.getMove().IsSealConfirmed:
 		return fmt.Errorf("the source on %s does not answer: %w", source, sourceErr)
 	}
 	if err := d.checkPeers(ctx, d.checkPeerHasEveryCommit); err != nil {

@@ -97,7 +97,7 @@ func (n *node) hasCompletedMove() bool {
 
 func (n *node) saveMovePhase(phase admin.MovePhase) error {
 	move := n.getMove()
-	move.Phase = phase
+	move.Phase, move.IsSealConfirmed = phase, move.IsSealConfirmed && phase == admin.MoveFinishing
 	return n.saveMove(move)
 }
 

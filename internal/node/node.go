@@ -102,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	syncConfiguration(ctx, config.Cluster, config.Logger)
 	listener, err := n.openListener("HTTP", n.getHolder().HTTPListenAddress)
 	if err != nil {
 		return errors.Join(err, n.close())

@@ -57,7 +57,7 @@ const lockFileName = "INCOMPLETE"
 // absent or empty.
 func FillDirectory(path string, mode fs.FileMode, fill func() error) error {
 	_, statErr := os.Lstat(path)
-	if err := os.MkdirAll(path, mode); err != nil {
+	if err := MakeDirectory(path, mode); err != nil {
 		return err
 	}
 	lockPath := filepath.Join(path, lockFileName)
@@ -87,10 +87,7 @@ func fillLockedDirectory(path string, fill func() error) error {
 	if len(names) > 0 {
 		return fmt.Errorf("directory %s is not empty: it contains %q", path, names[0])
 	}
-	if err = SyncDirectory(filepath.Join(path, "..")); err == nil {
-		err = fill()
-	}
-	if err != nil {
+	if err := fill(); err != nil {
 		return errors.Join(err, removeEntries(path))
 	}
 	return nil

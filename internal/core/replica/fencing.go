@@ -57,6 +57,7 @@ func (r *Replica) checkProgress(from int, kind wire.Kind, header *header) bool {
 // distrustDisk starts a handshake, because peer knows of an acknowledgement that the disk lacks.
 func (r *Replica) distrustDisk(peer int) {
 	r.logger.Warn("a peer reports a later write than this disk has; the disk was rolled back", "peer", peer)
+	r.state.hasLostWrites = true
 	r.drainRaft()
 	r.stopRaft()
 	r.rejoin.startHandshake()

@@ -51,6 +51,7 @@ func (r *rejoin) verifyDisk(marker restartMarker, appliedIndex uint64) (isTruste
 	last := r.log.getLastPosition()
 	// A commit index beyond the log means that the store is older than the log.
 	hasOlderStore := r.state.commit > last.index
+	r.state.hasLostWrites = r.state.hasLostWrites || hasOlderStore || marker.isAheadOf(r.state, r.self)
 	// A new holder needs a handshake even with the latest disk, so that the peers ignore the former one.
 	diskGeneration := r.state.incarnations[r.self].getGeneration()
 	isTrusted = marker.isSatisfiedBy(r.state, r.self) && !hasOlderStore && diskGeneration == r.generation
@@ -282,6 +283,7 @@ func (r *rejoin) isGroupInitialized() bool {
 
 func (r *rejoin) completeHandshake() {
 	r.state.incarnations[r.self] = r.handshake.proposal
+	r.state.hasLostWrites = false
 	r.state.exclusion = r.recoverExclusion()
 	r.state.raiseTerm(r.state.term, r.self)
 	for peer, reply := range r.handshake.replies {
@@ -328,6 +330,12 @@ func (r *rejoin) clearReachedFloors() {
 // hasRejoined reports whether the replica has synced all that it may ever have acknowledged.
 func (r *rejoin) hasRejoined() bool {
 	return r.handshake == nil && r.hasReachedFloors() && r.writer.hasSyncedJoin() && r.writer.syncedSequence >= r.writer.floorSequence
+}
+
+// isMissingData reports whether the disk is known to be empty, rolled back or still catching up. All
+// the evidence is in the state record, so a reboot does not conceal it.
+func (r *rejoin) isMissingData() bool {
+	return !r.state.isInitialized || r.state.hasLostWrites || !r.hasReachedFloors()
 }
 
 // overrideWait drops the floors, and completes a handshake with the replies received so far.

@@ -92,3 +92,50 @@ func TestMessageWithOutdatedProgressGetsOnlyNotice(t *testing.T) {
 	}
 	g.expectConvergence()
 }
+
+// The leader is dead, so no handshake completes. 'cluster replace-host' then relies on IsMissingData.
+func TestMissingDataIsReportedAcrossReboots(t *testing.T) {
+	for name, injectFault := range map[string]func(g *group, node *simcluster.Node, old simcluster.Disk, restoreMachine func()){
+		"none":       nil,
+		"empty disk": func(_ *group, node *simcluster.Node, _ simcluster.Disk, _ func()) { node.WipeDisk() },
+		"older store": func(_ *group, node *simcluster.Node, old simcluster.Disk, _ func()) {
+			node.RestoreStore(old)
+			node.LosePower()
+		},
+		"rolled back": func(_ *group, _ *simcluster.Node, _ simcluster.Disk, restoreMachine func()) { restoreMachine() },
+		"older than the marker": func(_ *group, node *simcluster.Node, old simcluster.Disk, _ func()) {
+			node.RestoreDisk(old)
+		},
+		"partly caught up": func(g *group, node *simcluster.Node, old simcluster.Disk, _ func()) {
+			oldIndex := node.GetStatus().LastIndex - 50
+			node.RestoreDisk(old)
+			node.Start()
+			g.waitUntil("the follower has part of the log", 5*time.Second, func() bool { return node.GetStatus().LastIndex > oldIndex+5 })
+			node.LosePower()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config := simcluster.Config{Options: replica.Options{MessageBytes: 40}}
+			if name == "older store" {
+				config.CheckpointWriteCount, config.Options.RetainedLogBytes = 5, 1
+			}
+			g := startGroup(t, config)
+			node := g.nodes[1]
+			disk, image := node.CopyDisk(), node.CopyMachine()
+			g.commitKeys(50)
+			g.expectConvergence()
+			if injectFault != nil {
+				injectFault(g, node, disk, func() { node.RestoreMachine(image) })
+			}
+			g.nodes[0].LosePower()
+			for rebootCount := range 3 {
+				node.Start()
+				g.RunFor(3 * time.Second)
+				if status := node.GetStatus(); status.IsMissingData != (injectFault != nil) {
+					t.Fatalf("IsMissingData is %t after %d reboots, with the reason %q", status.IsMissingData, rebootCount, status.Reason)
+				}
+				node.LosePower()
+			}
+		})
+	}
+}

@@ -50,6 +50,8 @@ type durableState struct {
 	term, vote, commit uint64
 	// isInitialized is true once the replica has held the shard's data.
 	isInitialized bool
+	// hasLostWrites is true from evidence that the disk lacks synced writes until the next handshake sets the floors.
+	hasLostWrites bool
 	// incarnations has the highest known of each peer, and the replica's last completed one.
 	incarnations [keyspace.ReplicaCount]incarnation
 	// floors has those that the log has not reached. The others are zero.
@@ -67,7 +69,7 @@ func (s *durableState) appendTo(buffer []byte) []byte {
 	for _, value := range [...]uint64{s.sequence, s.term, s.vote, s.commit} {
 		buffer = codec.AppendUint(buffer, value)
 	}
-	buffer = codec.AppendFlags(buffer, s.isInitialized)
+	buffer = codec.AppendFlags(buffer, s.isInitialized, s.hasLostWrites)
 	for replica := range keyspace.ReplicaCount {
 		buffer = s.incarnations[replica].appendTo(buffer)
 		buffer = codec.AppendUint(buffer, s.floors[replica].incarnationNumber)
@@ -88,7 +90,7 @@ func decodeState(data []byte) (durableState, error) {
 	state := durableState{
 		sequence: reader.ReadUint(), term: reader.ReadUint(), vote: reader.ReadUint(), commit: reader.ReadUint(),
 	}
-	reader.ReadFlags(&state.isInitialized)
+	reader.ReadFlags(&state.isInitialized, &state.hasLostWrites)
 	for replica := range keyspace.ReplicaCount {
 		state.incarnations[replica] = readIncarnation(&reader)
 		state.floors[replica] = floor{incarnationNumber: reader.ReadUint(), position: readPosition(&reader)}
@@ -129,6 +131,11 @@ type restartMarker struct {
 // isSatisfiedBy reports whether a log with the given state record holds the marker's write.
 func (m restartMarker) isSatisfiedBy(state *durableState, self int) bool {
 	return m.incarnation.number > 0 && m.incarnation == state.incarnations[self] && m.sequence <= state.sequence
+}
+
+// isAheadOf reports whether a log with the given state record lacks the marker's write.
+func (m restartMarker) isAheadOf(state *durableState, self int) bool {
+	return m.incarnation.number >= max(state.incarnations[self].number, 1) && !m.isSatisfiedBy(state, self)
 }
 
 func (m restartMarker) appendTo(buffer []byte) []byte {

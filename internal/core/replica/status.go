@@ -55,6 +55,9 @@ type Status struct {
 	Reason  string `json:"reason,omitempty"`
 	// HasRejoined is true once the replica has synced all that it may ever have acknowledged.
 	HasRejoined bool `json:"has_rejoined"`
+	// IsMissingData is true while the disk is known to be empty, rolled back or still catching up. If this and
+	// HasRejoined are both false, the replica only waits for its peers to confirm that its disk is current.
+	IsMissingData bool `json:"is_missing_data"`
 	// IsRetired is true once a later holder of the replica is known. It then takes no part in its group.
 	IsRetired bool `json:"is_retired"`
 	// IsExcluded is true while a peer reports that it has excluded this replica.
@@ -84,7 +87,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	reason := r.explainWait()
 	return Status{
 		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing,
-		IsReady: reason == "", Reason: reason,
+		IsReady: reason == "", Reason: reason, IsMissingData: r.rejoin.isMissingData(),
 		HasRejoined: r.rejoin.hasRejoined(), IsRetired: r.rejoin.isRetired, IsExcluded: r.exclusion.isExcluded(),
 		ExcludedPeer: r.formatExcludedPeer(), IsExclusionConfirmed: r.state.exclusion.getPhase() == phaseConfirmed,
 		Incarnation: r.state.incarnations[r.self].number,

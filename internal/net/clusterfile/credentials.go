@@ -95,6 +95,18 @@ func (c *Config) GetTokenDirectory() tokens.Directory {
 	return tokens.Directory{Path: c.CredentialsDirectory, ClusterID: c.ClusterID.String()}
 }
 
+// ListConfigurationFiles returns the paths of the cluster file and of the files in the credentials directory.
+func (c *Config) ListConfigurationFiles() []string {
+	paths := []string{c.Path}
+	entries, _ := os.ReadDir(c.CredentialsDirectory) // Loading the credentials reports the error.
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			paths = append(paths, c.getCredentialPath(entry.Name()))
+		}
+	}
+	return paths
+}
+
 // getServerName returns the name by which nodes and the SDK verify every node, whatever its address.
 func (c *Config) getServerName() string {
 	return "cluster-" + c.ClusterID.String() + ".puckett.internal"

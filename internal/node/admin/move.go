@@ -57,6 +57,8 @@ type Move struct {
 	Phase       MovePhase          `json:"phase"`
 	Source      placement.Location `json:"source"`
 	Destination placement.Location `json:"destination"`
+	// IsSealConfirmed is true once the destination knows that the source is sealed for it.
+	IsSealConfirmed bool `json:"is_seal_confirmed,omitempty"`
 }
 
 // CopyOptions configure the copy that precedes the seal.

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -23,6 +24,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/transport"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/kv"
@@ -317,6 +320,37 @@ func TestReplaceHostAcceptsPeerThatWaitsForTheDeadHost(t *testing.T) {
 	})
 	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
 	openInstallation(t, i.directory).requireCommand("up")
+}
+
+func TestReplaceHostRefusesPeerThatRebootedWhileCatchingUp(t *testing.T) {
+	t.Parallel()
+	const complete, incomplete, excluded wire.Address = 0, 1, 2
+	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1s,message_bytes=4096")
+	i.requireCommand("up", "--enable-fault-injection")
+	ctx := newContext(t)
+	waitForStatus := func(node wire.Address, isExpected func(admin.Status) bool) {
+		waitUntil(ctx, t, func() bool {
+			status, err := i.processes.GetStatus(ctx, node)
+			return err == nil && status.HasOpenedFiles && isExpected(status)
+		})
+	}
+	requireNoError(t, i.processes.Kill(excluded))
+	waitForStatus(complete, func(status admin.Status) bool { return status.IsExclusionConfirmed })
+	store, value, random := openClient(t, i.config), make([]byte, 12<<10), rand.NewChaCha8([32]byte{})
+	for index := range 200 {
+		_, _ = random.Read(value) // It never fails.
+		_, err := store.Commit(ctx, strconv.Itoa(index), kv.Put("key", value))
+		requireNoError(t, err)
+	}
+	requireNoError(t, errors.Join(i.processes.Kill(incomplete), i.processes.RemoveMarkers(incomplete), os.RemoveAll(i.config.Nodes[incomplete].DataDirectory)))
+	requireNoError(t, i.processes.GetClient(complete).SetFaults(ctx, admin.Faults{Network: transport.Faults{Delay: 50 * time.Millisecond}}))
+	requireNoError(t, i.processes.Start(incomplete))
+	hasEntries := func(status admin.Status) bool { return status.LastIndex > 0 }
+	waitForStatus(incomplete, func(status admin.Status) bool { return status.LastIndex > 30 })
+	requireNoError(t, errors.Join(i.processes.Kill(complete, incomplete), i.processes.RemoveMarkers(incomplete), i.processes.Start(incomplete, excluded)))
+	waitForStatus(incomplete, hasEntries)
+	waitForStatus(excluded, hasEntries)
+	i.expectFailure("peer 0.1 on 127.0.0.2 has not caught up", "replace-host", "127.0.0.1", "127.0.0.4")
 }
 
 // The wrapper leaves the PID file as a command does that is killed directly after it has started the process.

@@ -94,7 +94,7 @@ func (s *Supervisor) checkPeersHaveData(ctx context.Context, node wire.Address) 
 	}
 	for _, status := range statuses {
 		// A replica that has restarted on its own data may be waiting for the replacement itself.
-		isWaitingWithData := status.Role == replica.RoleJoining && status.HasData && (status.LastIndex > 0 || !isShardWritten)
+		isWaitingWithData := status.Role == replica.RoleJoining && status.HasOpenedFiles && !status.IsMissingData && (status.LastIndex > 0 || !isShardWritten)
 		if !status.HasRejoined && !isWaitingWithData {
 			return fmt.Errorf("its peer %v on %s has not caught up (%s)", status.Address, s.GetConfig().Nodes[status.Address].Host, status.Reason)
 		}

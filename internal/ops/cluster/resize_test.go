@@ -324,12 +324,52 @@ func TestSealedMoveFinishesWithoutTheCommand(t *testing.T) {
 	m.verifyKeys()
 }
 
+// writeFinishingRecord leaves the directory of a destination that crashed after its request for the seal.
+func (m *pendingMove) writeFinishingRecord(isSealConfirmed bool) {
+	record, err := json.Marshal(admin.Move{
+		Phase: admin.MoveFinishing, Source: m.config.Nodes[m.destination.Address].Location, Destination: m.destination.Location, IsSealConfirmed: isSealConfirmed,
+	})
+	requireNoError(m.t, errors.Join(err, os.MkdirAll(m.destination.DataDirectory, 0o700), os.WriteFile(filepath.Join(m.destination.DataDirectory, "move"), record, 0o600)))
+}
+
+// The plan after a cancellation has the same generation, so only the seal may grant it.
+func TestCancelledDestinationDoesNotTakeTheGenerationOfTheNext(t *testing.T) {
+	t.Parallel()
+	m := startPendingMove(t)
+	cancelled := &pendingMove{installation: m.copyInstallation()}
+	cancelled.destination, cancelled.destinations = cancelled.config.Incoming[0], cancelled.newDestinationSupervisor()
+	cancelled.writeFinishingRecord(false)
+	m.expectOutput("Cancelled 1 moves", "cancel-moves")
+	m.requireCommand("add-hosts", "--hosts", "127.0.0.5", "--plan-only")
+	m.destination, m.destinations = m.loadConfig().Incoming[0], m.newDestinationSupervisor()
+	m.sealSource()
+	m.writeFinishingRecord(true)
+	requireNoError(t, m.processes.Kill(m.destination.Address))
+	for _, peer := range m.destination.Address.ListPeers() {
+		waitUntil(newContext(t), t, func() bool {
+			status, err := m.processes.GetStatus(t.Context(), peer)
+			return err == nil && status.IsExclusionConfirmed
+		})
+	}
+
+	cancelled.requireCommand("up", "--host", "127.0.0.4")
+	waitUntil(newContext(t), t, func() bool {
+		status, err := cancelled.destinations.GetStatus(t.Context(), m.destination.Address)
+		if err == nil && status.Move.Phase == "" {
+			t.Fatalf("the cancelled destination runs the replica as generation %d", status.Generation)
+		}
+		return strings.Contains(status.Reason, "does not answer")
+	})
+	m.requireCommand("up", "--host", "127.0.0.5")
+	m.waitForTakeover()
+	waitUntil(newContext(t), t, func() bool { return !cancelled.destinations.IsRunning(m.destination.Address) })
+	m.verifyKeys()
+}
+
 func TestDestinationRecoversFromPeersIfSealedSourceIsLost(t *testing.T) {
 	m := startPendingMove(t)
-	// This is the record of a destination that crashed after its request for the seal.
 	m.sealSource()
-	record, err := json.Marshal(admin.Move{Phase: admin.MoveFinishing, Source: m.config.Nodes[m.destination.Address].Location, Destination: m.destination.Location})
-	requireNoError(t, errors.Join(err, os.MkdirAll(m.destination.DataDirectory, 0o700), os.WriteFile(filepath.Join(m.destination.DataDirectory, "move"), record, 0o600)))
+	m.writeFinishingRecord(true)
 	requireNoError(t, errors.Join(m.processes.Kill(m.destination.Address), os.RemoveAll(m.getSourceDirectory())))
 	m.requireCommand("up", "--host", "127.0.0.4")
 	if status := m.waitForTakeover(); !status.Process.StartedEmpty {

@@ -13,6 +13,11 @@ var moveMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "partial-catch-up-counts-as-data", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
+		original:    "r.state.hasLostWrites || !r.hasReachedFloors()",
+		replacement: "r.state.hasLostWrites",
+	},
+	{
 		name: "holder-ignores-later-disk", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
 		original:    "r.isRetired = diskGeneration > r.generation",
 		replacement: "r.isRetired = diskGeneration > MaxGeneration",
