@@ -33,6 +33,9 @@ func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
 func (counterRows) Put(string, []byte) {}
 func (counterRows) PrefetchRow(string) {}
 
+// BeginScan never completes, so the leader's search for active holds stays pending.
+func (counterRows) BeginScan(rowstore.Range, func(rowstore.Page)) {}
+
 // benchmarkLeader is an engine with its queued input, and the batch that it has proposed.
 type benchmarkLeader struct {
 	*Engine
