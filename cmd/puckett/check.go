@@ -2,11 +2,9 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/puckett-rail/puckett/internal/tester/checker"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/report"
 	"github.com/puckett-rail/puckett/internal/tester/runner"
@@ -46,13 +44,5 @@ func checkHistoryFiles(paths []string) (*report.Report, error) {
 		}
 		parts = append(parts, part)
 	}
-	if err := history.ValidatePartitions(parts); err != nil {
-		return nil, err
-	}
-	merged, start := history.Merge(parts...), time.Now()
-	checked := checker.Check(merged, checker.Options{CrossCheck: true})
-	checkDuration := time.Since(start)
-	result := &report.Report{Workload: merged.Metadata.Name, Streams: runner.MeasureHistory(merged)}
-	result.SetCheckResult(merged, checked, checkDuration)
-	return result, nil
+	return runner.CheckHistories(parts)
 }

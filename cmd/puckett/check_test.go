@@ -1,13 +1,10 @@
 package main
 
 import (
-	"cmp"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
@@ -39,33 +36,6 @@ func TestCheckSucceedsOnlyForAPass(t *testing.T) {
 		}
 		if page, err := os.ReadFile(htmlPath); err != nil || !strings.Contains(string(page), ": "+verdict) {
 			t.Errorf("the HTML report lacks verdict %s; error %v", verdict, err)
-		}
-	}
-}
-
-func TestCheckReportsTheRequestsUnderFaults(t *testing.T) {
-	recorded := history.New(history.Config{Timeout: 5 * time.Second})
-	recorder := recorded.NewRecorder()
-	for second, status := range []kv.Status{kv.StatusCommitted, kv.StatusRefused, kv.StatusCommitted, kv.StatusCommitted} {
-		invoked := time.Duration(second) * time.Second
-		recorder.RecordCommit(&history.Commit{
-			Interval: history.Interval{Invoked: invoked, Completed: invoked + time.Millisecond}, TransactionID: fmt.Sprint(second),
-			Operations: []kv.Operation{kv.Delete("k")}, Outcome: kv.Outcome{Status: status, Timestamp: uint64(second + 1)},
-		})
-	}
-	recorded.AddFault(history.Fault{Kind: "kill", Target: "leader:0", Start: time.Second, End: 2500 * time.Millisecond})
-	historyPath, htmlPath := filepath.Join(t.TempDir(), "history"), filepath.Join(t.TempDir(), "report.html")
-	if err := recorded.Save(historyPath); err != nil {
-		t.Fatal(err)
-	}
-	result, err := checkHistoryFiles([]string{historyPath})
-	if err = cmp.Or(err, result.SaveHTML(htmlPath)); err != nil {
-		t.Fatal(err)
-	}
-	page, err := os.ReadFile(htmlPath)
-	for _, expected := range []string{"<h2>Timeline</h2>", "<title>kill leader:0", "2 requests arrived and 1 committed", "<td>5000.0</td>"} {
-		if !strings.Contains(string(page), expected) {
-			t.Errorf("the HTML report lacks %q; error %v", expected, err)
 		}
 	}
 }

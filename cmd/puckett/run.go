@@ -48,8 +48,8 @@ func newRunCommand() *cobra.Command {
 		Use:   "run WORKLOAD.yaml",
 		Short: "Run a workload with its faults on a fresh cluster, and check the history",
 		Long: "Start a cluster, load it, run the workload's streams and faults, check the recorded history, and clean up.\n" +
-			"The exit status is 0 only for the verdict pass. A name without a directory or extension, such as crush,\n" +
-			"selects a built-in workload.",
+			"The exit status is 0 only for the verdict pass, or for one of several generators that has run its share.\n" +
+			"A name without a directory or extension, such as crush, selects a built-in workload.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return f.executeRun(command, arguments[0]) },
 	}
@@ -151,7 +151,8 @@ func loadWorkload(path string) (*workload.Workload, error) {
 	return specification, nil
 }
 
-// runWorkload runs specification, prints and saves the results, and fails unless the verdict is pass.
+// runWorkload runs specification, prints and saves the results, and fails unless the verdict is pass
+// or is left to `puckett check`.
 func runWorkload(command *cobra.Command, specification *workload.Workload, options runner.Options, outputs runOutputs) error {
 	if err := outputs.checkDirectories(); err != nil {
 		return err
@@ -166,7 +167,7 @@ func runWorkload(command *cobra.Command, specification *workload.Workload, optio
 	}
 	// The report includes err.
 	fmt.Fprint(command.OutOrStdout(), "\n"+result.Report.FormatText())
-	if err := outputs.saveFiles(command, result); err != nil {
+	if err := outputs.saveFiles(command, result); err != nil || result.IsCompleteShare {
 		return err
 	}
 	return result.Report.Err()

@@ -8,6 +8,7 @@
 package history
 
 import (
+	"encoding/json"
 	"slices"
 	"sync"
 	"time"
@@ -31,8 +32,6 @@ func (a *Assets) Add(other Assets, multiplier int64) {
 type Config struct {
 	// Name identifies the run in reports.
 	Name string
-	// Timeout is that of the clients. Reports count it as the latency of a call without an answer.
-	Timeout time.Duration
 	// ListPrefix, if not empty, starts the keys of append-only lists: each write to one follows a
 	// read of it in the same Transact, and stores a value that the key never had before.
 	ListPrefix string
@@ -92,12 +91,11 @@ type Snapshot struct {
 
 // Metadata is the part of a history that is not in chunks.
 type Metadata struct {
-	Name          string        `json:"name"`
-	Timeout       time.Duration `json:"timeout_ns"`
-	ListPrefix    string        `json:"list_prefix"`
-	HasAssets     bool          `json:"has_assets"`
-	HasFinalState bool          `json:"has_final_state"`
-	Partition     Partition     `json:"partition,omitzero"`
+	Name          string    `json:"name"`
+	ListPrefix    string    `json:"list_prefix"`
+	HasAssets     bool      `json:"has_assets"`
+	HasFinalState bool      `json:"has_final_state"`
+	Partition     Partition `json:"partition,omitzero"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`
 	InitialRanges  []InitialRange `json:"initial_ranges"`
@@ -105,6 +103,8 @@ type Metadata struct {
 	Audits         []Audit        `json:"audits"`
 	Backups        []Backup       `json:"backups"`
 	Feeds          []Feed         `json:"feeds,omitempty"`
+	// Measurements has the latencies and counts of each generator, as package runner encodes them.
+	Measurements []json.RawMessage `json:"measurements,omitempty"`
 }
 
 // History is the record of one run. NewRecorder and the Add and Mark methods are safe for concurrent
@@ -122,7 +122,6 @@ func New(config Config) *History {
 	return &History{
 		Metadata: Metadata{
 			Name:           config.Name,
-			Timeout:        config.Timeout,
 			ListPrefix:     config.ListPrefix,
 			HasAssets:      config.GetAssets != nil,
 			GeneratorCount: 1,
@@ -178,12 +177,13 @@ func Merge(histories ...*History) *History {
 
 func (m *Metadata) mergePart(part *Metadata) {
 	if m.GeneratorCount == 0 {
-		m.Name, m.Timeout, m.ListPrefix, m.HasAssets = part.Name, part.Timeout, part.ListPrefix, part.HasAssets
+		m.Name, m.ListPrefix, m.HasAssets = part.Name, part.ListPrefix, part.HasAssets
 	}
 	m.HasFinalState = m.HasFinalState || part.HasFinalState
 	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)
 	m.Faults = slices.Concat(m.Faults, part.Faults)
 	m.Audits = slices.Concat(m.Audits, part.Audits)
+	m.Measurements = slices.Concat(m.Measurements, part.Measurements)
 	for _, backup := range part.Backups {
 		backup.Generator += m.GeneratorCount
 		m.Backups = append(m.Backups, backup)

@@ -9,8 +9,8 @@ type Holds struct {
 	Expired         int64 `json:"expired"`
 	FailedReversals int64 `json:"failed_reversals"`
 	// MaxExpiryDelayMS is the longest time from a hold's deadline to the start of the attempt that
-	// returned its seats. It is 0 if the nodes' clocks may differ.
-	MaxExpiryDelayMS float64 `json:"max_expiry_delay_ms"`
+	// returned its seats. It is nil if no hold expired, or if the nodes' clocks may differ.
+	MaxExpiryDelayMS *float64 `json:"max_expiry_delay_ms"`
 }
 
 // Add merges other into h.
@@ -19,14 +19,25 @@ func (h *Holds) Add(other Holds) {
 	h.Released += other.Released
 	h.Expired += other.Expired
 	h.FailedReversals += other.FailedReversals
-	h.MaxExpiryDelayMS = max(h.MaxExpiryDelayMS, other.MaxExpiryDelayMS)
+	if other.MaxExpiryDelayMS != nil {
+		h.AddExpiryDelay(*other.MaxExpiryDelayMS)
+	}
+}
+
+// AddExpiryDelay includes a measured delay in MaxExpiryDelayMS.
+func (h *Holds) AddExpiryDelay(delayMS float64) {
+	if h.MaxExpiryDelayMS == nil || delayMS > *h.MaxExpiryDelayMS {
+		h.MaxExpiryDelayMS = new(delayMS)
+	}
 }
 
 // String returns the figures in one line.
 func (h *Holds) String() string {
 	text := fmt.Sprintf("%d confirmed, %d released, %d expired, %d failed reversals", h.Confirmed, h.Released, h.Expired, h.FailedReversals)
-	if h.MaxExpiryDelayMS > 0 {
-		text += fmt.Sprintf("; the latest expiry began %.0f ms after its deadline", h.MaxExpiryDelayMS)
+	if h.MaxExpiryDelayMS != nil {
+		text += fmt.Sprintf("; the latest expiry began %.0f ms after its deadline", *h.MaxExpiryDelayMS)
+	} else if h.Expired > 0 {
+		text += "; the expiry delay was not measured, because the nodes' clocks may differ"
 	}
 	return text
 }

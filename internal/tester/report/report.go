@@ -138,11 +138,11 @@ func (r *Report) SetNodeExits(exits ...checker.Violation) {
 	}
 }
 
-// MarkInconclusive adds a reason against a pass that the history does not show. Call it after
+// MarkInconclusive adds reasons against a pass that the history does not show. Call it after
 // SetCheckResult.
-func (r *Report) MarkInconclusive(reason string) {
-	r.InconclusiveReasons = append(r.InconclusiveReasons, reason)
-	if r.Verdict != checker.VerdictFail {
+func (r *Report) MarkInconclusive(reasons ...string) {
+	r.InconclusiveReasons = append(r.InconclusiveReasons, reasons...)
+	if len(reasons) > 0 && r.Verdict != checker.VerdictFail {
 		r.Verdict = checker.VerdictInconclusive
 	}
 }

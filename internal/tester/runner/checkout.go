@@ -106,7 +106,7 @@ func (w *worker) recordHoldEnd(c *call) {
 		totals.Expired++
 		totals.FailedReversals += int64(len(hold.FailedReversals))
 		if w.hasExactClocks {
-			totals.MaxExpiryDelayMS = max(totals.MaxExpiryDelayMS, report.ToMilliseconds(hold.ExpiryTime.Sub(hold.Deadline)))
+			totals.AddExpiryDelay(report.ToMilliseconds(hold.ExpiryTime.Sub(hold.Deadline)))
 		}
 	}
 }

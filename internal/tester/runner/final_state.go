@@ -27,6 +27,8 @@ const (
 	readyTimeout     = 3 * time.Minute
 	idleTimeout      = 15 * time.Second
 	idlePollInterval = 50 * time.Millisecond
+	// unreachableTimeout replaces readyTimeout for a node that does not answer and that the run does not restart.
+	unreachableTimeout = 15 * time.Second
 	// finalReadTimeout limits one page, bounds read or digest with all its retries.
 	finalReadTimeout = time.Minute
 	// coldBoundsCount is the number of loaded rows, besides the hot ones, whose idle bounds are read.
@@ -39,10 +41,7 @@ const (
 // recordFinalState waits until the cluster is idle, and records its bounds, rows and replica audits.
 func (r *run) recordFinalState(ctx context.Context) error {
 	start := time.Now()
-	statuses, err := r.waitUntilIdle(ctx)
-	if err != nil {
-		return err
-	}
+	statuses := r.waitUntilIdle(ctx)
 	if err := r.recordIdleBounds(ctx); err != nil {
 		return fmt.Errorf("read the final bounds: %w", err)
 	}
@@ -55,27 +54,34 @@ func (r *run) recordFinalState(ctx context.Context) error {
 	start = time.Now()
 	var group errgroup.Group
 	for replicas := range slices.Chunk(statuses, keyspace.ReplicaCount) {
-		group.Go(func() error { return r.auditShard(ctx, replicas) })
+		ready := slices.DeleteFunc(replicas, func(status admin.Status) bool { return !status.IsReady })
+		group.Go(func() error { return r.auditShard(ctx, ready) })
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("read the replica digests: %w", err)
 	}
-	r.logger.Printf("read %d replica digests in %.1f s", len(statuses), time.Since(start).Seconds())
+	r.logger.Printf("read the replica digests in %.1f s", time.Since(start).Seconds())
 	return nil
 }
 
 // waitUntilIdle returns the status of every node once all are ready, and either none holds
-// transaction state or idleTimeout has passed.
-func (r *run) waitUntilIdle(ctx context.Context) (statuses []admin.Status, err error) {
-	readyContext, cancel := context.WithTimeout(ctx, readyTimeout)
-	defer cancel()
+// transaction state or idleTimeout has passed. A node that misses its timeout is returned as not
+// ready. It gets no audit, so the verdict is at best inconclusive, but all other checks run.
+func (r *run) waitUntilIdle(ctx context.Context) (statuses []admin.Status) {
+	start := time.Now()
 	var readyTime time.Time
-	err = retry.RunUntilSuccess(readyContext, idlePollInterval, func() error {
-		if statuses, err = r.readStatuses(readyContext); err != nil {
-			return err
+	var readinessErr error
+	// It fails only with ctx, and then so do the reads that follow.
+	_ = retry.RunUntilSuccess(ctx, idlePollInterval, func() error {
+		statuses, readinessErr = r.readStatuses(ctx)
+		timeout := readyTimeout
+		if index := slices.IndexFunc(statuses, func(status admin.Status) bool { return status.Process.PID != 0 && !status.IsReady }); index >= 0 {
+			readinessErr = fmt.Errorf("node %v is not ready: %s", statuses[index].Address, statuses[index].Reason)
+		} else if r.ClusterFile != "" && len(r.plan.Faults) == 0 {
+			timeout = unreachableTimeout
 		}
-		if index := slices.IndexFunc(statuses, func(status admin.Status) bool { return !status.IsReady }); index >= 0 {
-			return fmt.Errorf("node %v is not ready: %s", statuses[index].Address, statuses[index].Reason)
+		if readinessErr != nil && time.Since(start) < timeout {
+			return readinessErr
 		}
 		if readyTime.IsZero() {
 			readyTime = time.Now()
@@ -85,10 +91,10 @@ func (r *run) waitUntilIdle(ctx context.Context) (statuses []admin.Status, err e
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, fmt.Errorf("wait for the cluster to become idle: %w", err)
+	if readinessErr != nil {
+		r.addNote("the final state is read without some replicas: " + readinessErr.Error())
 	}
-	return statuses, nil
+	return statuses
 }
 
 func getLockCount(status *admin.Status) int {
@@ -187,10 +193,10 @@ func (r *run) auditShard(ctx context.Context, statuses []admin.Status) error {
 			r.supervisor.RefreshPlacement(ctx)
 		}
 		// An entry may have changed no row, so only differing digests need equal indexes.
-		isComparable := func(digest admin.Digest) bool {
-			return digest.Hash == digests[0].Hash || digest.AppliedIndex == digests[0].AppliedIndex
+		isIncomparable := func(digest admin.Digest) bool {
+			return digest.Hash != digests[0].Hash && digest.AppliedIndex != digests[0].AppliedIndex
 		}
-		if err == nil && (!isComparable(digests[1]) || !isComparable(digests[2])) {
+		if err == nil && slices.ContainsFunc(digests, isIncomparable) {
 			return fmt.Errorf("nodes %v have different applied indexes: %+v", nodes, digests)
 		}
 		return err

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -44,4 +45,34 @@ func (h *latencyHistogram) getPercentile(percentile float64) time.Duration {
 		return 0
 	}
 	return time.Duration(h.counts.ValueAtPercentile(percentile)) * time.Microsecond
+}
+
+// encodedHistogram maps the highest latency of each non-empty bucket, in microseconds, to its count.
+type encodedHistogram struct {
+	DigitCount int             `json:"digit_count"`
+	Counts     map[int64]int64 `json:"counts"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (h latencyHistogram) MarshalJSON() ([]byte, error) {
+	encoded := encodedHistogram{Counts: map[int64]int64{}}
+	if h.counts != nil {
+		encoded.DigitCount = int(h.counts.SignificantFigures())
+		for _, bucket := range h.counts.Distribution() {
+			if bucket.Count > 0 {
+				encoded.Counts[bucket.To] = bucket.Count
+			}
+		}
+	}
+	return json.Marshal(encoded)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (h *latencyHistogram) UnmarshalJSON(data []byte) error {
+	var encoded encodedHistogram
+	err := json.Unmarshal(data, &encoded)
+	for microseconds, count := range encoded.Counts {
+		h.addLatencies(time.Duration(microseconds)*time.Microsecond, count, min(encoded.DigitCount, totalDigitCount))
+	}
+	return err
 }

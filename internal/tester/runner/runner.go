@@ -6,6 +6,7 @@ package runner
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -67,6 +68,9 @@ type Options struct {
 type Result struct {
 	Report  *report.Report
 	History *history.History
+	// IsCompleteShare is true for one of several generators that has run its share without an error.
+	// Only the merged histories have a verdict.
+	IsCompleteShare bool
 }
 
 // run is the state of one call of Run.
@@ -82,6 +86,7 @@ type run struct {
 	history            *history.History
 	nemesis            *nemesis.Nemesis
 	clock              clock
+	measured           measurements
 }
 
 // Run executes the workload and checks its history. If it returns an error, the result is nil unless
@@ -97,7 +102,7 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 		return nil, err
 	}
 	r.report = &report.Report{
-		Workload: specification.Name, Seed: uint64(specification.Seed),
+		Workload:  specification.Name,
 		NodeCount: len(r.supervisor.GetConfig().Nodes), RowCount: specification.Dataset.GetRowCount(),
 	}
 	r.noteMemoryFileSystem()
@@ -110,7 +115,10 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 		return nil, err
 	}
 	r.checkHistory(err)
-	return &Result{Report: r.report, History: r.history}, err
+	encoded, encodingErr := json.Marshal(r.measured)
+	r.history.Metadata.Measurements = []json.RawMessage{encoded}
+	isCompleteShare := r.Generator.Count > 1 && len(r.measured.InconclusiveReasons) == 0
+	return &Result{Report: r.report, History: r.history, IsCompleteShare: isCompleteShare}, errors.Join(err, encodingErr)
 }
 
 // executePhases performs all phases that need the cluster.
@@ -125,7 +133,7 @@ func (r *run) executePhases(ctx context.Context) (err error) {
 	}
 	defer r.bulkClient.Close()
 	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator}
-	r.history = history.New(history.Config{Name: r.plan.Name, Timeout: r.plan.Clients.Timeout, ListPrefix: workload.ListPrefix, GetAssets: getAssets})
+	r.history = history.New(history.Config{Name: r.plan.Name, ListPrefix: workload.ListPrefix, GetAssets: getAssets})
 	r.history.Metadata.Partition = history.Partition(r.Generator)
 	r.nemesis = nemesis.New(nemesis.Config{Plan: r.plan, Supervisor: r.supervisor, History: r.history, Logger: r.logger})
 	if r.Generator.Index > 0 {
@@ -170,12 +178,18 @@ func (r *run) checkHistory(runErr error) {
 	if errors.Is(runErr, nemesis.ErrNodeExited) {
 		r.reportExit(runErr)
 	} else if runErr != nil {
-		r.report.MarkInconclusive("the run ended early: " + runErr.Error())
+		r.markInconclusive("the run ended early: " + runErr.Error())
 	}
 	// The requests that the generator submitted that late say more about it than about the store.
 	if lagMS := r.report.MaxGeneratorLagMS; lagMS > report.ToMilliseconds(r.plan.Clients.Timeout/2) {
-		r.report.MarkInconclusive(fmt.Sprintf("the generator fell %.0f ms behind its schedule, more than half of clients.timeout; it lacked CPU time or workers", lagMS))
+		r.markInconclusive(fmt.Sprintf("the generator fell %.0f ms behind its schedule, more than half of clients.timeout; it lacked CPU time or workers", lagMS))
 	}
+}
+
+// markInconclusive adds a reason against a pass to the report, and to that of a later check of the history.
+func (r *run) markInconclusive(reason string) {
+	r.report.MarkInconclusive(reason)
+	r.measured.InconclusiveReasons = append(r.measured.InconclusiveReasons, fmt.Sprintf("generator %d: %s", r.Generator.Index, reason))
 }
 
 // addNote reports a deviation from the workload, at once and in the report.

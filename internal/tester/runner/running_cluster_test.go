@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +25,7 @@ clients: {timeout: 30s}
 streams:
   - {name: buyers, kind: purchase, duration: 1s, count: 500, hot_fraction: 0.5}
   - {name: refunds, kind: refund, duration: 1s, count: 100}
+  - {name: carts, kind: checkout, duration: 1s, count: 60, hold_timeout: 1s, payment_delay: 100ms, confirm_fraction: 0.3}
   - {name: lists, kind: list_append, duration: 1s, count: 30, keys: 10}
 `
 
@@ -48,10 +51,11 @@ func TestGeneratorsShareClusterAfterEarlierRun(t *testing.T) {
 	var offeredCount int64
 	for index, result := range results {
 		histories, offeredCount = append(histories, result.History), offeredCount+result.Report.Streams["buyers"].Offered
-		if result.Report.Verdict != checker.VerdictInconclusive {
-			t.Errorf("generator %d alone has the verdict %s", index, result.Report.Verdict)
+		if result.Report.Verdict != checker.VerdictInconclusive || !result.IsCompleteShare {
+			t.Errorf("generator %d alone has the verdict %s, and IsCompleteShare is %t", index, result.Report.Verdict, result.IsCompleteShare)
 		}
 	}
+	checkMergedMeasurements(t, results)
 	if err := checker.Check(history.Merge(histories...), checker.Options{}).Err(); err != nil || offeredCount != 500 {
 		t.Errorf("%d purchases were offered, expected 500; merged history: %v", offeredCount, err)
 	}
@@ -69,6 +73,57 @@ func TestGeneratorsShareClusterAfterEarlierRun(t *testing.T) {
 	}
 	if checker.Check(history.Merge(histories[:2]...), checker.Options{}).Err() == nil {
 		t.Error("the check passed without the history of one generator")
+	}
+}
+
+// checkMergedMeasurements compares the report of the saved histories with those of their generators.
+func checkMergedMeasurements(t *testing.T, results []*Result) {
+	t.Helper()
+	var histories []*history.History
+	for _, result := range results {
+		path := filepath.Join(t.TempDir(), "history")
+		saveErr := result.History.Save(path)
+		loaded, err := history.Load(path)
+		if err := errors.Join(saveErr, err); err != nil {
+			t.Fatal(err)
+		}
+		histories = append(histories, loaded)
+	}
+	merged, err := CheckHistories(histories)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range results[0].Report.Streams {
+		var offeredCount, firstSecondCount int64
+		var maxMS float64
+		var medians []float64
+		for _, result := range results {
+			stream := result.Report.Streams[name]
+			offeredCount, firstSecondCount = offeredCount+stream.Offered, firstSecondCount+stream.Timeline[0].Offered
+			maxMS, medians = max(maxMS, stream.MaxMS), append(medians, stream.P50MS)
+		}
+		stream := merged.Streams[name]
+		if stream.Offered != offeredCount || stream.Timeline[0].Offered != firstSecondCount || stream.MaxMS != maxMS ||
+			stream.P50MS < slices.Min(medians)/2 || stream.P50MS > 2*slices.Max(medians) {
+			t.Errorf("stream %s is %+v, expected %d offered, %d in the first second, a maximum of %v ms and a median near %v",
+				name, stream, offeredCount, firstSecondCount, maxMS, medians)
+		}
+	}
+	if holds := merged.Holds; holds.Expired == 0 || holds.MaxExpiryDelayMS != nil {
+		t.Errorf("holds are %v, expected expiries without a measured delay", holds)
+	}
+}
+
+func TestUnreachableReplicaLeavesTheOthersChecked(t *testing.T) {
+	t.Parallel()
+	supervisor := clustertest.Start(t, 1)
+	if err := supervisor.Kill(1); err != nil {
+		t.Fatal(err)
+	}
+	result := runToVerdict(t, "streams: [{name: buyers, kind: purchase, duration: 1s, count: 100}]",
+		Options{ClusterFile: supervisor.GetConfig().Path, HasExternalFaults: true}, checker.VerdictInconclusive)
+	if reasons := result.Report.InconclusiveReasons; len(reasons) != 1 || !strings.Contains(reasons[0], "only 2 of the 3 replicas") || result.Report.CheckedRows == 0 {
+		t.Errorf("expected checked rows, and the missing audit as the only reason:\n%s", result.Report.FormatText())
 	}
 }
 

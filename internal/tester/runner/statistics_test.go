@@ -41,7 +41,7 @@ func TestLatencyCountsFromScheduledArrival(t *testing.T) {
 	addTestAnswer(second, stream, 1000, 1002, kv.StatusRejected, true)
 	addTestAnswer(second, stream, 1500, 1502, kv.StatusRefused, false)
 	first.mergeStatistics(second)
-	actual := first.streams[0].buildStreamReport(stream)
+	actual := first.streams[0].buildStreamReport(stream.Start, stream.Duration)
 	isNear := func(actual, expected float64) bool { return actual >= expected && actual <= 1.01*expected }
 	if !isNear(actual.P50MS, 200) || !isNear(actual.ReachableP99MS, 200) || actual.MaxMS != 5000 {
 		t.Errorf("latencies are %+v", actual)

@@ -160,7 +160,7 @@ func (w *worker) submitRequest(number workload.RequestNumber, arrival, now time.
 	if request.Stream.Kind == workload.KindRefund {
 		purchase, found := w.orders.drawPurchase(w.random)
 		if !found {
-			w.statistics.streams[request.Number.GetStreamIndex()].skippedCount++
+			w.statistics.streams[request.Number.GetStreamIndex()].SkippedCount++
 			w.releaseCall(c)
 			return nil
 		}
