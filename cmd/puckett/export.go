@@ -1,11 +1,15 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +17,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/ops/bulk"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // exportFileMode lets only the owner read an export, because it holds balances.
@@ -23,6 +28,7 @@ type exportFlags struct {
 	formatName    string
 	delimiter     string
 	prefix        string
+	holdsPath     string
 	overwrites    bool
 	skipsSnapshot bool
 }
@@ -35,16 +41,26 @@ func (f *exportFlags) newWriter(path string) (rowfile.Writer, error) {
 	return rowfile.NewWriter(format, f.delimiter)
 }
 
+// exportResult is the JSON output of an export to a file.
+type exportResult struct {
+	RowCount int `json:"rows"`
+	// ActiveHoldCount counts the holds on the exported keys. It is nil without a snapshot.
+	ActiveHoldCount *int `json:"active_holds,omitempty"`
+}
+
 // exportRows opens a snapshot unless a flag selects other rows.
-func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, output io.Writer, options bulk.ExportOptions) (rowCount int, err error) {
+func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, output io.Writer, options bulk.ExportOptions) (result exportResult, err error) {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	var snapshot *client.Snapshot
 	switch flag := command.Flags().Lookup(snapshotFlag); {
 	case f.skipsSnapshot && flag.Changed:
-		return 0, errors.New("--no-snapshot excludes --snapshot")
+		return result, errors.New("--no-snapshot excludes --snapshot")
+	case f.skipsSnapshot && f.holdsPath != "":
+		return result, errors.New("--no-snapshot excludes --holds, because only a snapshot lists the active holds")
 	case f.skipsSnapshot:
-		return bulk.Export(ctx, c, output, options)
+		result.RowCount, err = bulk.Export(ctx, c, output, options)
+		return result, err
 	case flag.Changed:
 		snapshot, err = c.AttachSnapshot(flag.Value.String())
 	default:
@@ -53,10 +69,56 @@ func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, outpu
 		}
 	}
 	if err != nil {
-		return 0, err
+		return result, err
 	}
 	go renewSnapshot(ctx, snapshot)
-	return bulk.Export(ctx, snapshot, output, options)
+	holdCount, err := f.exportHolds(ctx, snapshot)
+	if result.ActiveHoldCount = &holdCount; err == nil {
+		result.RowCount, err = bulk.Export(ctx, snapshot, output, options)
+	}
+	return result, err
+}
+
+// exportHolds counts the active holds on keys with the prefix, and writes them to holdsPath unless that is empty.
+func (f *exportFlags) exportHolds(ctx context.Context, snapshot *client.Snapshot) (holdCount int, err error) {
+	writeHolds := func(output io.Writer) error {
+		buffered := bufio.NewWriter(output)
+		err := snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error {
+			hold.Reversal = slices.DeleteFunc(hold.Reversal, func(addition kv.Operation) bool { return !strings.HasPrefix(addition.Key, f.prefix) })
+			if len(hold.Reversal) > 0 {
+				holdCount++
+			}
+			return printActiveHold(buffered, hold, true)
+		})
+		return errors.Join(err, buffered.Flush())
+	}
+	if f.holdsPath == "" {
+		err = writeHolds(io.Discard)
+	} else if err = f.checkOutputPath(f.holdsPath); err == nil {
+		err = fileutil.ReplaceFile(f.holdsPath, exportFileMode, writeHolds)
+	}
+	return holdCount, err
+}
+
+func (f *exportFlags) reportHolds(output io.Writer, holdCount *int) {
+	const text = "Active holds on the exported counters: %d. The values exclude the held units, and no expiry returns those to an imported counter. %s\n"
+	switch {
+	case holdCount == nil:
+		fmt.Fprintln(output, "Active holds are not counted with --no-snapshot. The exported values exclude any held units.")
+	case *holdCount > 0 && f.holdsPath == "":
+		fmt.Fprintf(output, text, *holdCount, "Pass --holds FILE to list them.")
+	case *holdCount > 0:
+		fmt.Fprintf(output, text, *holdCount, quoteIfNeeded(f.holdsPath)+" lists them.")
+	}
+}
+
+func (f *exportFlags) checkOutputPath(path string) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file: redirect standard output instead", quoteIfNeeded(path))
+	} else if err == nil && !f.overwrites {
+		return fmt.Errorf("%s exists: pass --overwrite to replace it", quoteIfNeeded(path))
+	}
+	return nil
 }
 
 func newExportCommand() *cobra.Command {
@@ -67,8 +129,12 @@ func newExportCommand() *cobra.Command {
 				return exportToFile(command, c, arguments[0], &flags)
 			}
 			writer, err := flags.newWriter("." + string(rowfile.FormatJSONLines))
+			if err != nil {
+				return err
+			}
+			result, err := flags.exportRows(command, c, command.OutOrStdout(), bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
 			if err == nil {
-				_, err = flags.exportRows(command, c, command.OutOrStdout(), bulk.ExportOptions{Writer: writer, Prefix: flags.prefix})
+				flags.reportHolds(command.ErrOrStderr(), result.ActiveHoldCount)
 			}
 			return err
 		})
@@ -76,6 +142,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension, and jsonl for standard output)")
 	command.Flags().StringVar(&flags.delimiter, "delimiter", "", "',' (default) or ';', which a spreadsheet expects where the decimal separator is a comma")
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "export only the keys with this prefix")
+	command.Flags().StringVar(&flags.holdsPath, "holds", "", "write the active holds on the exported keys to this `FILE`, as JSON Lines")
 	command.Flags().BoolVar(&flags.overwrites, "overwrite", false, "replace FILE if it exists")
 	command.Flags().BoolVar(&flags.skipsSnapshot, "no-snapshot", false, "read the current rows, which takes any time but may split transactions")
 	addSnapshotFlag(command)
@@ -87,15 +154,16 @@ func exportToFile(command *cobra.Command, c *client.Client, path string, flags *
 	if err != nil {
 		return err
 	}
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file: redirect standard output instead", quoteIfNeeded(path))
-	} else if err == nil && !flags.overwrites {
-		return fmt.Errorf("%s exists: pass --overwrite to replace it", quoteIfNeeded(path))
+	if filepath.Clean(flags.holdsPath) == filepath.Clean(path) {
+		return fmt.Errorf("--holds names the export's own file %s", quoteIfNeeded(path))
+	}
+	if err := flags.checkOutputPath(path); err != nil {
+		return err
 	}
 	reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Exporting", -1)
-	var rowCount int
+	var result exportResult
 	err = fileutil.ReplaceFile(path, exportFileMode, func(output io.Writer) (err error) {
-		rowCount, err = flags.exportRows(command, c, output, bulk.ExportOptions{Writer: writer, Prefix: flags.prefix, OnProgress: reportProgress})
+		result, err = flags.exportRows(command, c, output, bulk.ExportOptions{Writer: writer, Prefix: flags.prefix, OnProgress: reportProgress})
 		return err
 	})
 	stopProgress()
@@ -103,8 +171,9 @@ func exportToFile(command *cobra.Command, c *client.Client, path string, flags *
 	case err != nil:
 		return err
 	case flags.isJSON:
-		return printJSON(command.OutOrStdout(), map[string]int{"rows": rowCount})
+		return printJSON(command.OutOrStdout(), result)
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Exported %d rows to %s.\n", rowCount, quoteIfNeeded(path))
+	fmt.Fprintf(command.OutOrStdout(), "Exported %d rows to %s.\n", result.RowCount, quoteIfNeeded(path))
+	flags.reportHolds(command.ErrOrStderr(), result.ActiveHoldCount)
 	return nil
 }

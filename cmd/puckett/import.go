@@ -57,7 +57,7 @@ a header. The whole file is checked before anything is written.
 The same rows are imported at most once: the same command resumes an interrupted import, and writes
 nothing after a completed one. To import them again, pass an --id that is new.`
 	command.Flags().StringVar(&flags.formatName, "format", "", "csv or jsonl (default: from the extension)")
-	command.Flags().StringToStringVar(&flags.fileOptions.Columns, "column", nil, "NAME=FIELD reads a CSV column as a field, and NAME=ignore skips it")
+	command.Flags().StringToStringVar(&flags.fileOptions.Columns, "column", nil, "NAME=FIELD reads a column as a field, and NAME=ignore skips it; NUMBER=ignore skips one without a name")
 	command.Flags().StringVar(&flags.fileOptions.KeyTemplate, "key", "", "build the key from CSV columns, as in 's/${Train}/${Date}'")
 	command.Flags().StringVar(&flags.fileOptions.Encoding, "encoding", "", "such as windows-1252 (default: UTF-8, or UTF-16 with a byte order mark)")
 	numbers := &flags.fileOptions.Numbers

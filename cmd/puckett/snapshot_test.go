@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,6 +24,7 @@ func TestSnapshotCommands(t *testing.T) {
 		t.Fatal(err)
 	}
 	flag := " --snapshot " + snapshot.GetID()
+	holdsPath := filepath.Join(t.TempDir(), "holds")
 	runSteps(t, []commandStep{
 		{"delete-prefix u/", "", `^Deleted 3 rows.\n$`},
 		{"delete-prefix ", "", `^error: .*prefix is empty`},
@@ -28,8 +32,11 @@ func TestSnapshotCommands(t *testing.T) {
 		{"scan u/" + flag, "", "^u/1\t\"a\"\nu/2\t\"b\"\nu/held\t-2"},
 		{"snapshot holds " + snapshot.GetID(), "", `^\w+\tu/held\t2\t\S+Z\n$`},
 		{"export --prefix u/2" + flag, "", `^{"key":"u/2","value":"b"}\n$`},
-		{"export", "", `^{"key":"v","value":"c"}\n$`},
-		{"export --no-snapshot", "", `^{"key":"v","value":"c"}\n$`},
+		{"export --prefix u/h" + flag, "", `^{"key":"u/held","counter":-2.*\nActive holds on the exported counters: 1\. .*--holds`},
+		{"export --json " + holdsPath + ".csv --holds " + holdsPath + flag, "", `^{"rows":4,"active_holds":1}\n$`},
+		{"export --holds " + holdsPath, "", `^error: .* exists`},
+		{"export --prefix v", "", `^{"key":"v","value":"c"}\n$`},
+		{"export --no-snapshot", "", `^{"key":"v","value":"c"}\nActive holds are not counted`},
 		{"export --no-snapshot" + flag, "", `^error: --no-snapshot excludes`},
 		{"get u/1 --bounds" + flag, "", `^error: --bounds excludes`},
 		{"scan --snapshot=", "", `^error: .*snapshot "" is malformed`},
@@ -38,4 +45,7 @@ func TestSnapshotCommands(t *testing.T) {
 		{"snapshot open", "", `^[0-9a-f]{32}\n$`},
 		{"snapshot open --json", "", `^{"snapshot":"[0-9a-f]{32}","timestamp":\d+}\n$`},
 	})
+	if content, err := os.ReadFile(holdsPath); err != nil || !strings.Contains(string(content), `"key":"u/held","reversal":2`) {
+		t.Errorf("the file of holds has %q with error %v, expected the hold on u/held", content, err)
+	}
 }

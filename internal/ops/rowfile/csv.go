@@ -7,6 +7,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -14,7 +15,7 @@ import (
 const IgnoredColumn = "ignore"
 
 const (
-	// columnIgnored is skipped, and columnUnnamed must be empty.
+	// columnIgnored is skipped, and columnUnnamed must be empty unless Options.Columns ignores its number.
 	columnIgnored field = -1
 	columnUnnamed field = -2
 	delimiters          = ",;\t|"
@@ -33,6 +34,8 @@ type csvHeader struct {
 	// keyIndexes has the key column, or the column of each placeholder of template.
 	keyIndexes []int
 	template   *keyTemplate
+	// renames is Options.Columns with normalized names.
+	renames map[string]string
 }
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
@@ -52,7 +55,7 @@ func parseCSVHeader(line []byte, lineNumber int, renames map[string]string, temp
 				targets[index] = target
 			}
 		}
-		header := &csvHeader{delimiter: delimiter, names: names, line: lineNumber, template: template}
+		header := &csvHeader{delimiter: delimiter, names: names, line: lineNumber, template: template, renames: renames}
 		if template != nil {
 			header.keyIndexes = template.findColumns(names)
 		} else if keyIndex := slices.Index(targets, fieldNames[fieldKey]); keyIndex >= 0 {
@@ -80,8 +83,8 @@ func (h *csvHeader) assignColumns(targets []string) error {
 		case target == IgnoredColumn, isKeyPart && (column < 0 || column == fieldKey):
 			column = columnIgnored
 		case column < 0:
-			err = fmt.Errorf("column %q is not one of %s: rename it with --column NAME=FIELD, or skip it with --column NAME=%s",
-				h.names[index], strings.Join(fieldNames[:], ", "), IgnoredColumn)
+			err = fmt.Errorf("column %q is not one of %s: rename it with --column NAME=FIELD, or skip it with --column %q",
+				h.names[index], strings.Join(fieldNames[:], ", "), strings.TrimSpace(h.names[index])+"="+IgnoredColumn)
 		case slices.Contains(h.columns, column):
 			err = fmt.Errorf("column %q appears twice", target)
 		case h.template != nil && (column == fieldKey || column == fieldKeyBase64):
@@ -140,8 +143,9 @@ func (h *csvHeader) fillRecord(r *recordText, cells []string, reader *cellReader
 	for index, cell := range cells {
 		switch cell, _ = parseTextFormula(cell); {
 		case index >= len(h.columns) || h.columns[index] == columnUnnamed:
-			if hasText(cell) {
-				return fmt.Errorf("cell %d (%.40q) has no column name; quote a cell that contains %q", index+1, cell, h.delimiter)
+			if hasText(cell) && h.renames[strconv.Itoa(index+1)] != IgnoredColumn {
+				return fmt.Errorf("cell %d (%.40q) has no column name; quote a cell that contains %q, or skip the column with --column %[1]d=%[4]s",
+					index+1, cell, h.delimiter, IgnoredColumn)
 			}
 		case h.columns[index] == fieldValue:
 			r.fields[fieldValue] = cell

@@ -2,6 +2,7 @@ package rowfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -27,7 +28,7 @@ type jsonRecord struct {
 	Version string `json:"version"`
 }
 
-func parseJSONLines(chunk Chunk, visit recordVisitor) error {
+func parseJSONLines(chunk Chunk, renames map[string]string, visit recordVisitor) error {
 	var lineErrors ErrorList
 	line := chunk.firstLine - 1
 	for text := range bytes.Lines(chunk.data) {
@@ -35,7 +36,7 @@ func parseJSONLines(chunk Chunk, visit recordVisitor) error {
 		if len(bytes.TrimSpace(text)) == 0 {
 			continue
 		}
-		r, err := parseJSONRecord(text)
+		r, err := parseJSONRecord(text, renames)
 		if err == nil {
 			err = visit(line, &r)
 		}
@@ -44,12 +45,35 @@ func parseJSONLines(chunk Chunk, visit recordVisitor) error {
 	return lineErrors.GetError()
 }
 
-func parseJSONRecord(text []byte) (recordText, error) {
+// renameMembers returns text unchanged unless it is a JSON object, so that its decoding reports the error.
+func renameMembers(text []byte, renames map[string]string) ([]byte, error) {
+	var members map[string]json.RawMessage
+	if isObject := len(renames) > 0 && json.Unmarshal(text, &members) == nil; !isObject {
+		return text, nil
+	}
+	renamed := map[string]json.RawMessage{}
+	for name, value := range members {
+		target := cmp.Or(renames[normalizeName(name)], normalizeName(name))
+		if renamed[target] != nil {
+			return nil, fmt.Errorf("field %q appears twice", target)
+		}
+		if target != IgnoredColumn {
+			renamed[target] = value
+		}
+	}
+	return json.Marshal(renamed)
+}
+
+func parseJSONRecord(text []byte, renames map[string]string) (recordText, error) {
+	text, err := renameMembers(text, renames)
+	if err != nil {
+		return recordText{}, err
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	var parsed jsonRecord
 	if err := decoder.Decode(&parsed); err != nil {
-		return recordText{}, fmt.Errorf("expected one JSON object per line, with key and either counter or a string value: %w", err)
+		return recordText{}, fmt.Errorf("expected one JSON object per line, with key and either counter or a string value (--column NAME=ignore skips another field): %w", err)
 	}
 	if len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0 {
 		return recordText{}, errors.New("text follows the JSON object; expected one object per line")

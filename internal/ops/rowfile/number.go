@@ -14,7 +14,7 @@ import (
 const maxDecimals = 18
 
 // NumberFormat describes the counter, min and max cells of a CSV file. The zero value accepts only
-// digits and a sign: 1.000 and 12.50 mean different amounts in different locales and units.
+// integers, also with a fraction of zeros: 1.000 and 12.50 mean different amounts in different locales and units.
 type NumberFormat struct {
 	// Each separator is one character, or empty. A space also stands for the no-break spaces.
 	DecimalSeparator, ThousandsSeparator string
@@ -55,6 +55,10 @@ func newNumberParser(format NumberFormat) (numberParser, error) {
 	return numberParser{format, regexp.MustCompile(`^([+-]?(?:` + integer + `))` + fraction + `$`)}, nil
 }
 
+// zeroFractionPattern matches an integer that was written as a float. Three zeros may be a group of
+// thousands, and a float may have rounded more than 15 digits.
+var zeroFractionPattern = regexp.MustCompile(`^([+-]?\d{1,15})[.,](?:00?|0{4,})$`)
+
 // parseNumber's error completes a sentence that starts with text.
 func (p *numberParser) parseNumber(text string) (int64, error) {
 	if p.pattern != nil {
@@ -67,6 +71,8 @@ func (p *numberParser) parseNumber(text string) (int64, error) {
 			return 0, fmt.Errorf("has %d decimals, and --decimals is %d: counters are integers, and nothing is rounded", len(fraction), p.Decimals)
 		}
 		text = strings.Map(keepSignOrDigit, match[1]) + fraction + strings.Repeat("0", p.Decimals-len(fraction))
+	} else if strings.ContainsAny(text, ".,") {
+		text = zeroFractionPattern.ReplaceAllString(text, "$1")
 	}
 	number, err := strconv.ParseInt(text, 10, 64)
 	switch {

@@ -32,6 +32,27 @@ func TestOptionsReadAGermanSpreadsheet(t *testing.T) {
 	}
 }
 
+func TestRemarksAreSkippedOnlyOnRequest(t *testing.T) {
+	expected := []kv.Operation{kv.PutCounter("w/a", 1250, 0, math.MaxInt64)}
+	for _, c := range []struct {
+		format                      Format
+		text, column, expectedError string
+	}{
+		{FormatCSV, "key,counter,My notes\nw/a,1250.0,checked\n", "my notes", `--column "My notes=ignore"`},
+		{FormatCSV, "key,counter\nw/a,1250,checked\n", "3", "--column 3=ignore"},
+		{FormatCSV, ",key,counter\n0,w/a,1250\n", "1", "--column 1=ignore"},
+		{FormatJSONLines, `{"key":"w/a","counter":1250.0,"Note":{"by":"x"}}`, "note", `unknown field "Note"`},
+	} {
+		expectParseError(t, c.text, Options{Format: c.format}, c.expectedError)
+		actual, err := parseAll(c.text, Options{Format: c.format, Columns: map[string]string{c.column: IgnoredColumn}})
+		if err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q: rows %v with error %v, expected %v", c.text, actual, err, expected)
+		}
+	}
+	renaming := Options{Format: FormatJSONLines, Columns: map[string]string{"balance": "counter"}}
+	expectParseError(t, `{"key":"w/a","counter":1,"balance":2}`, renaming, `field "counter" appears twice`)
+}
+
 func TestEncodingIsNeitherDetectedNorRepaired(t *testing.T) {
 	for _, policy := range []unicode.BOMPolicy{unicode.UseBOM, unicode.IgnoreBOM} {
 		text, _ := unicode.UTF16(unicode.BigEndian, policy).NewEncoder().String("key,value\né,ü\n")
@@ -70,6 +91,8 @@ func TestNumbersAreExactOrRefused(t *testing.T) {
 		{english, "1.005", "has 3 decimals"}, {english, "12,50", "is not a number"}, {english, "0,125", "is not a number"},
 		{english, "1.234,50", "is not a number"}, {english, "1e3", "is not a number"}, {english, "$5", "is not a number"},
 		{french, "1\u202f234\u00a0567,00", "1234567"}, {french, "12,5", "has 1 decimals"},
+		{NumberFormat{}, "1250.0", "1250"}, {NumberFormat{}, "-7,00", "-7"}, {NumberFormat{}, "3.000000", "3"}, {NumberFormat{}, "1,000", "is not a plain"},
+		{NumberFormat{}, "12.50", "is not a plain"}, {NumberFormat{}, "1,000.0", "is not a plain"}, {NumberFormat{}, "9007199254740992.0", "is not a plain"},
 		{NumberFormat{Decimals: 2}, "1.50", "is not a number"},
 		{NumberFormat{".", ".", 0}, "1", "the decimal and the thousands separator are both"},
 		{NumberFormat{"1", "", 0}, "1", "the decimal separator is"}, {NumberFormat{Decimals: 19}, "1", "the number of decimals is 19"},

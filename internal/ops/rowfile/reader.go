@@ -27,7 +27,8 @@ const (
 // Options configures a Reader.
 type Options struct {
 	Format Format
-	// Columns maps the names in a CSV header to field names or IgnoredColumn.
+	// Columns maps the names in a CSV header or JSON object to field names or IgnoredColumn. A CSV column
+	// without a name is ignored by its number, from 1.
 	Columns map[string]string
 	// ChunkBytes is the minimum size of every chunk but the last. The default is 2 MiB.
 	ChunkBytes int
@@ -55,6 +56,8 @@ type Reader struct {
 	encoding   string
 	numbers    numberParser
 	chunkBytes int
+	// renames is Options.Columns with normalized names.
+	renames map[string]string
 	// header is nil for JSON Lines.
 	header     *csvHeader
 	lineCount  int
@@ -73,11 +76,14 @@ func NewReader(input io.Reader, options Options) (*Reader, error) {
 	}
 	r := &Reader{
 		input: bufio.NewReaderSize(transform.NewReader(input, decoder), maxRecordBytes), encoding: options.Encoding,
-		numbers: numbers, chunkBytes: cmp.Or(options.ChunkBytes, defaultChunkBytes),
+		numbers: numbers, chunkBytes: cmp.Or(options.ChunkBytes, defaultChunkBytes), renames: map[string]string{},
+	}
+	for name, target := range options.Columns {
+		r.renames[normalizeName(name)] = normalizeName(target)
 	}
 	switch {
 	case options.Format == FormatCSV:
-		return r, r.readHeader(options.Columns, template)
+		return r, r.readHeader(template)
 	case template != nil || options.Numbers != NumberFormat{}:
 		return nil, fmt.Errorf("a key template and a number format apply only to CSV, and the format is %s", options.Format)
 	}
@@ -95,11 +101,7 @@ func newDecoder(name string) (transform.Transformer, error) {
 	return encoding.NewDecoder(), nil
 }
 
-func (r *Reader) readHeader(columns map[string]string, template *keyTemplate) error {
-	renames := map[string]string{}
-	for name, target := range columns {
-		renames[normalizeName(name)] = normalizeName(target)
-	}
+func (r *Reader) readHeader(template *keyTemplate) error {
 	for r.header == nil {
 		line, err := r.readLine()
 		switch isLast := len(line) == 0 || r.lineCount > maxTitleLineCount; {
@@ -110,7 +112,7 @@ func (r *Reader) readHeader(columns map[string]string, template *keyTemplate) er
 		case isLast:
 			return fmt.Errorf("no header with a column named key in the first %d lines: start the file with a line such as key,counter or key,value, or pass --column NAME=key or --key TEMPLATE", maxTitleLineCount)
 		}
-		if r.header, err = parseCSVHeader(line, r.lineCount, renames, template); err != nil {
+		if r.header, err = parseCSVHeader(line, r.lineCount, r.renames, template); err != nil {
 			return err
 		}
 	}
@@ -177,7 +179,7 @@ func (r *Reader) ParseChunk(chunk Chunk, visit func(*Record) error) error {
 		return visit(&record)
 	}
 	if r.header == nil {
-		return parseJSONLines(chunk, visitOperation)
+		return parseJSONLines(chunk, r.renames, visitOperation)
 	}
 	return r.header.parseChunk(chunk, visitOperation)
 }
