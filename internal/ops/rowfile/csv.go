@@ -21,6 +21,9 @@ const (
 	delimiters          = ",;\t|"
 )
 
+// remarkColumnPattern matches the names that are skipped by default. Any other unknown name may be a misspelled field.
+var remarkColumnPattern = regexp.MustCompile(`^(remark|note|comment)s?$`)
+
 // csvHeader is the layout of a CSV file.
 type csvHeader struct {
 	delimiter rune
@@ -80,7 +83,7 @@ func (h *csvHeader) assignColumns(targets []string) error {
 		switch {
 		case target == "":
 			column = columnUnnamed
-		case target == IgnoredColumn, isKeyPart && (column < 0 || column == fieldKey):
+		case target == IgnoredColumn, remarkColumnPattern.MatchString(target), isKeyPart && (column < 0 || column == fieldKey):
 			column = columnIgnored
 		case column < 0:
 			err = fmt.Errorf("column %q is not one of %s: rename it with --column NAME=FIELD, or skip it with --column %q",

@@ -32,13 +32,13 @@ func TestOptionsReadAGermanSpreadsheet(t *testing.T) {
 	}
 }
 
-func TestRemarksAreSkippedOnlyOnRequest(t *testing.T) {
+func TestRemarksAreSkipped(t *testing.T) {
 	expected := []kv.Operation{kv.PutCounter("w/a", 1250, 0, math.MaxInt64)}
 	for _, c := range []struct {
 		format                      Format
 		text, column, expectedError string
 	}{
-		{FormatCSV, "key,counter,My notes\nw/a,1250.0,checked\n", "my notes", `--column "My notes=ignore"`},
+		{FormatCSV, "key,counter,My notes,Remarks\nw/a,1250.0,checked,twice\n", "my notes", `--column "My notes=ignore"`},
 		{FormatCSV, "key,counter\nw/a,1250,checked\n", "3", "--column 3=ignore"},
 		{FormatCSV, ",key,counter\n0,w/a,1250\n", "1", "--column 1=ignore"},
 		{FormatJSONLines, `{"key":"w/a","counter":1250.0,"Note":{"by":"x"}}`, "note", `unknown field "Note"`},
