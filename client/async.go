@@ -42,13 +42,8 @@ func (c *Client) CommitAsync(options CallOptions, transactionID string, operatio
 			loop.CountRefusal(shard, options.Timeout)
 		}
 	}
-	if err == nil {
-		return
-	}
-	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
-		done(session.NewRefusedOutcome(*refused, options.WasUnknown), nil)
-	} else {
-		done(kv.Outcome{}, err)
+	if err != nil {
+		done(session.GetFailedOutcome(err, options.WasUnknown))
 	}
 }
 
@@ -97,6 +92,7 @@ func (c *Client) ReadAsync(options CallOptions, keys []string, done func(ReadRes
 
 // GetOutcomeAsync is GetOutcome with a callback.
 func (c *Client) GetOutcomeAsync(options CallOptions, transactionID string, done func(kv.Outcome, error)) {
+	options.WasUnknown = false // A failed lookup is always an error.
 	c.postTransactionCall(options, transactionID, done, func(s *session.Session, options CallOptions) { s.GetOutcome(options, transactionID, done) })
 }
 
@@ -115,7 +111,11 @@ func (c *Client) postTransactionCall(options CallOptions, transactionID string, 
 	if err == nil {
 		err = c.getTransactionLoop(transactionID).PostCall(c.applyDefaults(options), start)
 	}
-	if err != nil {
+	switch {
+	case err == nil:
+	case options.WasUnknown:
+		done(session.GetFailedOutcome(err, true))
+	default:
 		done(kv.Outcome{}, err)
 	}
 }

@@ -38,8 +38,8 @@ func markCanceled(outcome kv.Outcome, err error) (kv.Outcome, error) {
 	return outcome, err
 }
 
-// GetOutcome returns the recorded outcome of transactionID, or the non-final kv.StatusNotFound or
-// kv.StatusPending. It has no side effect. Without a response, the error wraps a *RefusedError.
+// GetOutcome returns the recorded outcome of transactionID, or the non-final kv.StatusNotFound. It waits for the
+// decision of an attempt in progress, and has no side effect. Without an answer, the error wraps a *RefusedError.
 func (c *Client) GetOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
 	return driver.Await(ctx, func(done func(kv.Outcome, error)) { c.GetOutcomeAsync(c.getOptions(ctx), transactionID, done) })
 }

@@ -19,7 +19,7 @@ const (
 	StatusUnknown
 	// StatusNotFound is GetOutcome's non-final answer for an ID without a recorded outcome.
 	StatusNotFound
-	// StatusPending is GetOutcome's non-final answer for an ID with an undecided attempt.
+	// StatusPending is a shard's answer for an ID whose decision it has not heard. No call returns it: GetOutcome waits.
 	StatusPending
 )
 

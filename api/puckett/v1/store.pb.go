@@ -39,7 +39,7 @@ const (
 	Status_unknown Status = 5
 	// GetOutcome only, not final: the ID has no recorded outcome.
 	Status_not_found Status = 6
-	// GetOutcome only, not final: an attempt with the ID is undecided.
+	// Never returned: GetOutcome waits for the decision instead.
 	Status_pending Status = 7
 )
 

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Connection, UnaryInvocation } from "./connection.js";
-import { AttemptError, MismatchError, PuckettError, UnavailableError } from "./errors.js";
+import { AttemptError, IdExpiredError, MismatchError, PuckettError, UnavailableError } from "./errors.js";
 import type { CommitRequest } from "./generated/puckett/v1/store_pb.js";
 import type { NodePool } from "./node-pool.js";
 import type { Sized } from "./operations.js";
@@ -19,6 +19,8 @@ export class Call {
   readonly deadline: number;
   readonly #requestTimeoutMs: number;
   #backoffMs = FIRST_BACKOFF_MS;
+  /** A request of this call, and not only an earlier one, may have had an effect. */
+  #hasUnknownRequest = false;
 
   constructor(
     private readonly pool: NodePool,
@@ -45,7 +47,7 @@ export class Call {
         return await this.pool.runRequest(connection, () => request(connection, timeoutMs));
       } catch (error) {
         if (!(error instanceof AttemptError)) throw error;
-        if (isWrite && error.details.refusal === undefined) this.wasUnknown = true;
+        if (isWrite && error.details.refusal === undefined) this.wasUnknown = this.#hasUnknownRequest = true;
         await this.#waitBeforeRetry(error);
         if (error.details.retryToken) throw error;
       }
@@ -71,6 +73,8 @@ export class Call {
   /** Returns the outcome of a write that error ended, or throws error if the write certainly had no effect. */
   convertToOutcome(error: unknown): Outcome {
     if (!(error instanceof PuckettError) || error instanceof MismatchError) throw error;
+    // A caller that repeats an unknown call must learn that no retry can succeed.
+    if (error instanceof IdExpiredError && !this.#hasUnknownRequest) throw error;
     const retryAfterMs = error instanceof UnavailableError ? error.retryAfterMs : 0;
     if (this.wasUnknown) return { status: "unknown", retryAfterMs, detail: error.message };
     if (error instanceof UnavailableError)

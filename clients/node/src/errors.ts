@@ -1,6 +1,6 @@
 import type { FinalOutcome, Refusal } from "./results.js";
 
-/** The base class of this package's errors. A write that throws one had no effect. */
+/** The base class of this package's errors. A write that throws one had no effect, but an earlier one with its ID may have. */
 export class PuckettError extends Error {
   override name = this.constructor.name;
 }
@@ -13,6 +13,9 @@ export class DeniedError extends PuckettError {}
 
 /** The snapshot was closed or has expired. Open a new one, and repeat all its reads. */
 export class SnapshotExpiredError extends PuckettError {}
+
+/** The transaction ID is older than the cluster's outcome retention. It may have committed, and can never commit again. */
+export class IdExpiredError extends PuckettError {}
 
 /** The client is closed. */
 export class ClosedError extends PuckettError {}
@@ -68,6 +71,7 @@ export function convertError(code: string, message: string, retryAfterMs: number
   if (code === "invalid_argument") return new InvalidRequestError(message);
   if (code === "unauthenticated" || code === "permission_denied") return new DeniedError(message);
   if (code === "failed_precondition" && message.includes("snapshot expired")) return new SnapshotExpiredError(message);
+  if (code === "failed_precondition" && message.includes("transaction ID expired")) return new IdExpiredError(message);
   if (code === "not_found") return new FeedNotFoundError(message);
   if (code === "out_of_range") return new FeedExpiredError(message);
   if (code === "already_exists" && recorded) return new MismatchError(message, recorded);

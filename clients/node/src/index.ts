@@ -10,4 +10,5 @@ export { FeedExpiredError, FeedNotFoundError } from "./errors.js";
 export type { FeedBatch, FeedOperation, FeedOptions, FeedStatus, FeedTransaction } from "./feed.js";
 export type { Transaction, TransactionFunction } from "./transaction.js";
 export type { ActiveHold, ReadOptions, Snapshot } from "./client.js";
-export { SnapshotExpiredError } from "./errors.js";
+export { IdExpiredError, SnapshotExpiredError } from "./errors.js";
+export { deriveTransactionId, newTransactionId } from "./transaction-id.js";

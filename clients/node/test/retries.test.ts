@@ -5,7 +5,7 @@ import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Status } from "../src/generated/puckett/v1/store_pb.js";
-import { add, Client, ClosedError } from "../src/index.js";
+import { add, Client, ClosedError, IdExpiredError } from "../src/index.js";
 import { COMMITTED, CONFLICT, DENIED, FakeNode, INTERNAL, OVERLOADED, type Step, UNKNOWN, UNREACHABLE } from "./fake-node.js";
 
 const OPERATIONS = [add("seats", -1)];
@@ -54,6 +54,18 @@ for (const [name, script, expectedStatus] of STATUS_CASES) {
 test("wasUnknown prevents refused", async (context) => {
   const { client } = await startClient(context, UNREACHABLE);
   assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: 200, wasUnknown: true })).status, "unknown");
+});
+
+test("an expired ID has its own error, unless a request of the call is unknown", async (context) => {
+  const expired: Step = { error: { code: "failed_precondition", message: "transaction ID expired" } };
+  const { node, client } = await startClient(context, UNKNOWN, expired);
+  assert.equal((await client.commit("order", OPERATIONS)).status, "unknown");
+  await assert.rejects(client.commit("order", OPERATIONS, { wasUnknown: true }), IdExpiredError);
+  await assert.rejects(
+    client.transact("order", () => OPERATIONS),
+    IdExpiredError,
+  );
+  assert.equal(node.commits.length, 4);
 });
 
 test("the retry delay is honored", async (context) => {

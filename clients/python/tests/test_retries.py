@@ -55,6 +55,19 @@ def test_was_unknown_prevents_refused(start_node: StartNode) -> None:
         assert client.commit("order", OPERATIONS, timeout=0.2, was_unknown=True).status == "unknown"
 
 
+def test_expired_id_has_its_own_error_unless_a_request_of_the_call_is_unknown(start_node: StartNode) -> None:
+    node = start_node()
+    expired = api.CommitResult(error=api.Error(code="failed_precondition", message="transaction ID expired"))
+    node.script = [UNKNOWN, expired]
+    with Client.connect(node.url) as client:
+        assert client.commit("order", OPERATIONS).status == "unknown"
+        with pytest.raises(puckett.IdExpiredError):
+            client.commit("order", OPERATIONS, was_unknown=True)
+        with pytest.raises(puckett.IdExpiredError):
+            client.transact("order", lambda _: OPERATIONS)
+    assert len(node.commits) == 4
+
+
 def test_retry_delay_is_honored(start_node: StartNode) -> None:
     node = start_node()
     node.script = [OVERLOADED, COMMITTED, OVERLOADED]

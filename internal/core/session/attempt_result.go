@@ -17,7 +17,7 @@ type attemptResult struct {
 
 // newFailedResult returns the result of an attempt that a failed round ended.
 func newFailedResult(roundErr error, reads *ReadSet) attemptResult {
-	outcome, err := getFailedOutcome(roundErr, reads.wasUnknown)
+	outcome, err := GetFailedOutcome(roundErr, reads.wasUnknown)
 	return attemptResult{outcome: outcome, err: err, isConflict: isConflict(roundErr)}
 }
 
@@ -63,7 +63,8 @@ func (s *Session) commitAttempt(scope callScope, reads *ReadSet, transactionID s
 			if !isConflict {
 				s.Release(reads)
 			}
-			reads.wasUnknown = wasUnknown
+			// The retry token of an expired ID must lead to that error, and not to kv.StatusUnknown forever.
+			reads.wasUnknown = wasUnknown && response.Code != wire.CodeIDExpired
 			reads.restartAttempt()
 		}
 		done(attemptResult{outcome: outcome, err: err, isConflict: isConflict})
@@ -87,7 +88,7 @@ func (s *Session) validateAttempt(scope callScope, reads *ReadSet, transactionID
 			return
 		}
 		// The look-up follows the validation, so it finds every commit that the reads have observed.
-		d := exchangeConfig{callScope: scope, shard: s.shardMap.GetTransactionShard(transactionID), isContinuation: true, awaitsDecision: true}
+		d := exchangeConfig{callScope: scope, shard: s.shardMap.GetTransactionShard(transactionID), isContinuation: true}
 		d.handler = handlerFunc(func(_ int, response *wire.Response, _ bool) {
 			c := getLookupResult(response, reads, timestamp)
 			reads.restartAttempt()

@@ -2,13 +2,14 @@ package session
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 // OutcomeCallback receives the result of a call that returns a kv.Outcome. Refusal and an unknown
-// result are statuses. An error is ErrDenied or a *MismatchError, or wraps kv.ErrInvalid.
+// result are statuses. An error is a *MismatchError, or wraps ErrDenied, ErrIDExpired or kv.ErrInvalid. See GetFailedOutcome.
 type OutcomeCallback func(kv.Outcome, error)
 
 func (done OutcomeCallback) handleResponse(_ int, response *wire.Response, wasUnknown bool) {
@@ -24,7 +25,7 @@ func getOutcome(response *wire.Response, wasUnknown bool) (outcome kv.Outcome, e
 	case wire.CodeMismatch:
 		return kv.Outcome{}, getError(response)
 	default:
-		outcome, err = getFailedOutcome(getError(response), wasUnknown)
+		outcome, err = GetFailedOutcome(getError(response), wasUnknown)
 	}
 	outcome.AttemptCount = max(response.Outcome.AttemptCount, 1)
 	return outcome, err
@@ -39,15 +40,19 @@ func getCommitStatus(response *wire.Response, wasUnknown bool) kv.Status {
 	return outcome.Status
 }
 
-// getFailedOutcome returns the result of a call that ended with err before it learned an outcome.
-func getFailedOutcome(err error, wasUnknown bool) (kv.Outcome, error) {
+// GetFailedOutcome returns the result of a call that ended with err before it learned an outcome. With
+// wasUnknown the status is kv.StatusUnknown, and the error never wraps kv.ErrInvalid, which means "no effect".
+func GetFailedOutcome(err error, wasUnknown bool) (kv.Outcome, error) {
 	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused && refused.Reason != kv.RefusalNone {
 		return NewRefusedOutcome(*refused, wasUnknown), nil
 	}
-	if wasUnknown {
-		return kv.Outcome{Status: kv.StatusUnknown}, err
+	if !wasUnknown {
+		return kv.Outcome{}, err
 	}
-	return kv.Outcome{}, err
+	if errors.Is(err, kv.ErrInvalid) {
+		err = errors.New(err.Error())
+	}
+	return kv.Outcome{Status: kv.StatusUnknown}, fmt.Errorf("an earlier request may have committed, and its retry failed: %w", err)
 }
 
 // Commit applies operations atomically, at most once for transactionID. It copies its arguments.
@@ -56,8 +61,8 @@ func (s *Session) Commit(options Options, transactionID string, operations []kv.
 	s.callTransactionShard(options, &request, done)
 }
 
-// GetOutcome returns the recorded outcome of transactionID, kv.StatusNotFound or kv.StatusPending.
-// Without a response, done receives kv.StatusUnknown and an error that wraps a *RefusedError.
+// GetOutcome returns the recorded outcome of transactionID, or kv.StatusNotFound. It waits for the decision of
+// an attempt in progress. Without an answer, done receives kv.StatusUnknown and an error that wraps a *RefusedError.
 func (s *Session) GetOutcome(options Options, transactionID string, done OutcomeCallback) {
 	s.callTransactionShard(options, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID}, lookupCallback(done))
 }

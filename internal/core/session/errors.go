@@ -16,9 +16,9 @@ import (
 // its token does not permit the call.
 var ErrDenied = errors.New("access denied")
 
-// ErrIDExpired reports a transaction ID that is older than the cluster's outcome retention. It wraps kv.ErrInvalid.
-var ErrIDExpired = fmt.Errorf("%w: transaction ID expired: it is a UUIDv7 older than outcome_retention, so it can no longer commit, "+
-	"and whether it committed earlier is no longer recorded", kv.ErrInvalid)
+// ErrIDExpired reports a transaction ID that is older than the cluster's outcome retention.
+var ErrIDExpired = errors.New("transaction ID expired: it may have committed earlier, and can never commit again; " +
+	"the outcome of a UUIDv7 older than outcome_retention is not recorded")
 
 var errResultCount = errors.New("response does not have one result for each requested key")
 

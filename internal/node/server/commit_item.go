@@ -65,7 +65,7 @@ type commitScratch struct {
 func buildCommitMessage(result *itemResult, scratch *commitScratch) (_ proto.Message, label string) {
 	message := &scratch.message
 	*message = puckettv1.CommitResult{Index: result.index, TransactionId: result.transactionID}
-	if result.err == nil {
+	if selectWriteError(&result.outcome, result.err) == nil {
 		message.Outcome = &scratch.outcome
 		fillOutcome(message.Outcome, &result.outcome, result.retryToken)
 		return message, result.outcome.Status.String()

@@ -1,13 +1,17 @@
 package server_test
 
 import (
+	"encoding/base64"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 func TestRestorePointAccompaniesNotFoundAndAborted(t *testing.T) {
@@ -90,4 +94,33 @@ func TestRerunIsDuplicateAndReuseIsError(t *testing.T) {
 	expectCommit("explicit", fetchToken(`"keys":["f"],"fingerprint":"2 seats"`), "f", 200, `"status":"committed","duplicate":true`)
 	expectCommit("explicit", fetchToken(`"keys":["e"],"fingerprint":"3 seats"`), "e", 409, `"already_exists"`)
 	e.expectCall("Read", `{"keys":["a","b","c"]}`, 200, `"value":"1"`, `{"key":"b","exists":false},{"key":"c","exists":false}`)
+}
+
+func TestExpiredIDHasItsOwnErrorAndUnknownTakesPrecedence(t *testing.T) {
+	const expiredID, operation = "00000000-0001-7000-8000-000000000000", `{"delete":{"key":"a"}}`
+	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"outcome_retention": "1s"}}).GetConfig()
+	e, query := newEndpoint(t, config), `{"transaction_id":"`+expiredID+`"}`
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if code, _ := e.sendRequest(http.MethodPost, servicePath+"GetOutcome", query); code == http.StatusBadRequest {
+			break
+		}
+	}
+	expectedError := []string{`"code":"failed_precondition"`, "transaction ID expired: it may have committed"}
+	e.expectCall("GetOutcome", query, 400, expectedError...)
+	e.expectCall("ResolveOutcome", query, 400, expectedError...)
+	e.expectCommit(expiredID, operation, 400, expectedError...)
+	e.expectCall("CommitBatch", `{"requests":[{"transaction_id":"`+expiredID+`","operations":[`+operation+`]}]}`, 200, expectedError...)
+
+	// The retry token of this commit says that one of its requests was unknown.
+	c := clienttest.Open(t, config.Path).WithOptions(client.CallOptions{WasUnknown: true, Timeout: -1})
+	_, retryToken, err := c.CommitFetched(t.Context(), nil, expiredID, kv.Delete("a"))
+	requireNoError(t, err)
+	buildRetry := func(encodedToken string) string {
+		token := extractField(t, e.expectCall("Fetch", `{"keys":["a"],"token":`+encodedToken+`}`, 200), "token")
+		return `{"transaction_id":"` + expiredID + `","token":` + token + `,"operations":[` + operation + `]}`
+	}
+	retry := buildRetry(`"` + base64.StdEncoding.EncodeToString(retryToken) + `"`)
+	e.expectCall("CommitBatch", `{"requests":[`+retry+`]}`, 200, `"status":"unknown"`)
+	response := e.expectCall("Commit", retry, 200, `"status":"unknown"`)
+	e.expectCall("Commit", buildRetry(extractField(t, response, "retry_token")), 400, expectedError...)
 }

@@ -112,7 +112,7 @@ func convertError(err error) *connect.Error {
 	switch {
 	case errors.Is(err, kv.ErrInvalid):
 		return connect.NewError(connect.CodeInvalidArgument, err)
-	case errors.Is(err, client.ErrSnapshotExpired):
+	case errors.Is(err, client.ErrSnapshotExpired), errors.Is(err, client.ErrIDExpired):
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, kv.ErrFeedNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
@@ -133,6 +133,15 @@ func convertError(err error) *connect.Error {
 	}
 }
 
+// selectWriteError returns the error that the API reports for a write. A response has a status or an error, and
+// most errors mean "no effect", so the status unknown takes precedence. A retry then gets the error.
+func selectWriteError(outcome *kv.Outcome, err error) error {
+	if outcome.Status == kv.StatusUnknown {
+		return nil
+	}
+	return err
+}
+
 func newDetailedError(code connect.Code, err error, message proto.Message) *connect.Error {
 	converted := connect.NewError(code, err)
 	if detail, err := connect.NewErrorDetail(message); err == nil {
@@ -150,10 +159,10 @@ func (s *storeService) Commit(ctx context.Context, encoded *apiwire.Encoded[*puc
 	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.Outcome, error) {
 		if len(request.Token) == 0 {
 			outcome, err := store.Commit(ctx, request.TransactionID, request.Operations...)
-			return encodeOutcome(&outcome, nil), err
+			return encodeOutcome(&outcome, nil), selectWriteError(&outcome, err)
 		}
 		outcome, retryToken, err := store.CommitFetched(ctx, request.Token, request.TransactionID, request.Operations...)
-		return encodeOutcome(&outcome, retryToken), err
+		return encodeOutcome(&outcome, retryToken), selectWriteError(&outcome, err)
 	})
 }
 
@@ -221,7 +230,7 @@ func (s *storeService) GetOutcome(ctx context.Context, request *puckettv1.Outcom
 func (s *storeService) ResolveOutcome(ctx context.Context, request *puckettv1.OutcomeRequest) (*puckettv1.Outcome, error) {
 	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.Outcome, error) {
 		outcome, err := store.ResolveOutcome(ctx, request.TransactionId)
-		return encodeOutcome(&outcome, nil), err
+		return encodeOutcome(&outcome, nil), selectWriteError(&outcome, err)
 	})
 }
 
@@ -254,7 +263,7 @@ func (s *storeService) Validate(ctx context.Context, request *puckettv1.Validate
 		if outcome.Status == kv.StatusNotFound {
 			return &puckettv1.ValidateResponse{Valid: true}, err
 		}
-		return &puckettv1.ValidateResponse{Outcome: encodeOutcome(&outcome, retryToken)}, err
+		return &puckettv1.ValidateResponse{Outcome: encodeOutcome(&outcome, retryToken)}, selectWriteError(&outcome, err)
 	})
 }
 

@@ -320,6 +320,10 @@ var outcomeAnomalies = []anomaly{
 		b.addTransfer()
 		b.addQuery(30, 40, false, kv.Outcome{Status: kv.StatusNotFound})
 	}},
+	{"pending after a commit", []Property{PropertyFinalOutcomes}, "pending", func(b *builder) {
+		b.addTransfer()
+		b.addQuery(30, 40, false, kv.Outcome{Status: kv.StatusPending})
+	}},
 	{"abort without a resolution", []Property{PropertyFinalOutcomes}, "never called", func(b *builder) {
 		b.addCommit(10, 20, "t", kv.Outcome{Status: kv.StatusAborted, Timestamp: 5}, transfer...)
 	}},

@@ -130,7 +130,7 @@ func (t *transactionCalls) checkAnswersAgree() {
 		}
 		hasChanged = hasChanged || call.Outcome.Status.IsFinal() && !isSameOutcome(&call.Outcome, &t.final.Outcome)
 		isLater := call.Generator == t.final.Generator && call.Invoked > t.final.Completed
-		isForgotten = isForgotten || isLater && call.Outcome.Status == kv.StatusNotFound
+		isForgotten = isForgotten || isLater && (call.Outcome.Status == kv.StatusNotFound || call.Outcome.Status == kv.StatusPending)
 	}
 	switch {
 	case executionCount > 1:
@@ -138,7 +138,7 @@ func (t *transactionCalls) checkAnswersAgree() {
 	case hasChanged:
 		t.reportCalls(PropertyFinalOutcomes, "has final answers that disagree")
 	case isForgotten:
-		t.reportCalls(PropertyFinalOutcomes, "was not found after its outcome was final")
+		t.reportCalls(PropertyFinalOutcomes, "was not found or pending after its outcome was final")
 	}
 }
 

@@ -4,6 +4,11 @@ const retentionPath = "internal/core/txn/retention.go"
 
 var retentionMutations = []mutation{
 	{
+		name: "lookup-returns-pending", promise: 3, path: "internal/core/session/exchange.go",
+		original:    "isPending := response.Outcome.Status == kv.StatusPending",
+		replacement: "isPending := e.isContinuation && response.Outcome.Status == kv.StatusPending",
+	},
+	{
 		name: "coordinator-accepts-expired-id", promise: 4, path: "internal/core/txn/attempt.go", needsRetentionTests: true,
 		original:    "c.isExpiredOutcomeKey(t.locks.OutcomeKey)",
 		replacement: "false",

@@ -92,7 +92,7 @@ func (c *Client) endCall(call *Call, err error) {
 		s.Fail(fmt.Errorf("%s ended twice", call.name))
 		return
 	}
-	if errors.Is(err, kv.ErrInvalid) && !errors.Is(err, session.ErrIDExpired) {
+	if errors.Is(err, kv.ErrInvalid) {
 		s.Fail(fmt.Errorf("%s: %w", call.name, err))
 	}
 	call.IsDone, call.Err, call.interval.Completed = true, err, s.takeHistoryTime()

@@ -112,8 +112,8 @@ type StoreServiceClient interface {
 	ScanHolds(context.Context, *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error)
 	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
 	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
-	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
-	// If the ID's shard does not respond, it fails with the error code unavailable.
+	// GetOutcome returns the recorded outcome of an ID, or not_found. It has no side effect. It waits for the decision
+	// of an attempt in progress. If that does not arrive or the ID's shard does not respond, it fails with the error code unavailable.
 	GetOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
 	// ResolveOutcome returns the final outcome of an ID. An ID that has not committed by then never will.
 	// If the ID's shard does not respond, the status is unknown.
@@ -567,8 +567,8 @@ type StoreServiceHandler interface {
 	ScanHolds(context.Context, *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error)
 	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
 	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
-	// GetOutcome returns the recorded outcome of an ID, or not_found or pending. It has no side effect.
-	// If the ID's shard does not respond, it fails with the error code unavailable.
+	// GetOutcome returns the recorded outcome of an ID, or not_found. It has no side effect. It waits for the decision
+	// of an attempt in progress. If that does not arrive or the ID's shard does not respond, it fails with the error code unavailable.
 	GetOutcome(context.Context, *v1.OutcomeRequest) (*v1.Outcome, error)
 	// ResolveOutcome returns the final outcome of an ID. An ID that has not committed by then never will.
 	// If the ID's shard does not respond, the status is unknown.

@@ -7,6 +7,7 @@ from ._errors import (
     DeniedError,
     FeedExpiredError,
     FeedNotFoundError,
+    IdExpiredError,
     InvalidRequestError,
     MismatchError,
     PuckettError,
@@ -31,6 +32,7 @@ from ._operations import (
 from ._results import Bounds, FailedReversal, Failure, HoldStatus, Outcome, Refusal, Row, Status, Version
 from ._snapshot import ActiveHold, Snapshot
 from ._transaction import AsyncTransaction
+from ._transaction_id import derive_transaction_id, new_transaction_id
 
 __all__ = [
     "ActiveHold",
@@ -49,6 +51,7 @@ __all__ = [
     "FeedStatus",
     "FeedTransaction",
     "HoldStatus",
+    "IdExpiredError",
     "InvalidRequestError",
     "MismatchError",
     "Operation",
@@ -68,7 +71,9 @@ __all__ = [
     "check_version",
     "confirm_hold",
     "delete_row",
+    "derive_transaction_id",
     "hold",
+    "new_transaction_id",
     "put",
     "put_counter",
     "release_hold",

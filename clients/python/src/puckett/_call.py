@@ -8,7 +8,7 @@ from typing import TypeVar
 from google.protobuf.message import Message
 
 from ._connection import Connection, Response
-from ._errors import AttemptError, MismatchError, PuckettError, UnavailableError
+from ._errors import AttemptError, IdExpiredError, MismatchError, PuckettError, UnavailableError
 from ._node_pool import NodePool
 from ._results import Outcome, convert_final_outcome
 from .v1 import store_pb2 as api
@@ -26,13 +26,15 @@ _MIN_REQUEST_TIMEOUT = 1.0
 class Call:
     """The deadline and retry state of one call of a client method."""
 
-    __slots__ = ("_backoff", "_deadline", "_pool", "_request_timeout", "was_unknown")
+    __slots__ = ("_backoff", "_deadline", "_has_unknown_request", "_pool", "_request_timeout", "was_unknown")
 
     def __init__(self, pool: NodePool, timeout: float, was_unknown: bool) -> None:
         self._pool = pool
         self._deadline = time.monotonic() + timeout
         self._request_timeout = max(timeout / 3, _MIN_REQUEST_TIMEOUT)
         self._backoff = _FIRST_BACKOFF
+        self._has_unknown_request = False
+        """A request of this call, and not only an earlier one, may have had an effect."""
         self.was_unknown = was_unknown
         """A request with the call's transaction ID may have had an effect, or may still have one."""
 
@@ -55,7 +57,7 @@ class Call:
                     pool.release_connection(connection, self)
             except AttemptError as error:
                 if is_write and error.refusal is None:
-                    self.was_unknown = True
+                    self.was_unknown = self._has_unknown_request = True
                 await self._wait_before_retry(error)
                 if error.retry_token:
                     raise
@@ -88,6 +90,9 @@ class Call:
 
     def convert_to_outcome(self, error: PuckettError) -> Outcome:
         """Returns the outcome of a write that `error` ended, or raises it if the write certainly had no effect."""
+        if isinstance(error, IdExpiredError) and not self._has_unknown_request:
+            # A caller that repeats an unknown call must learn that no retry can succeed.
+            raise error
         retry_after = error.retry_after if isinstance(error, UnavailableError) else 0
         if self.was_unknown and not isinstance(error, MismatchError):
             return Outcome("unknown", retry_after=retry_after, detail=str(error))

@@ -9,7 +9,7 @@ if TYPE_CHECKING:
 
 
 class PuckettError(Exception):
-    """The base class of this package's exceptions. A write that raises one had no effect."""
+    """The base class of the exceptions. A write that raises one had no effect; an earlier one with its ID may have."""
 
 
 class InvalidRequestError(PuckettError, ValueError):
@@ -22,6 +22,10 @@ class DeniedError(PuckettError):
 
 class SnapshotExpiredError(PuckettError):
     """The snapshot was closed or has expired. Open a new one, and repeat all its reads."""
+
+
+class IdExpiredError(PuckettError):
+    """The transaction ID is older than the outcome retention. It may have committed, and can never commit again."""
 
 
 class ClosedError(PuckettError):
@@ -86,6 +90,8 @@ def convert_error(code: str, message: str, retry_after: float, recorded: Outcome
         return DeniedError(message)
     if code == "failed_precondition" and "snapshot expired" in message:
         return SnapshotExpiredError(message)
+    if code == "failed_precondition" and "transaction ID expired" in message:
+        return IdExpiredError(message)
     if code == "not_found":
         return FeedNotFoundError(message)
     if code == "out_of_range":
