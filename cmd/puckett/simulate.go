@@ -86,8 +86,8 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 		totals.CallCount, totals.FaultCount, totals.EventCount, totals.SimulatedTime.Round(time.Second))
 	fmt.Fprintf(&summary, "%d commits, %d of them in one round, and %d recoveries\n", totals.CommitCount, totals.OneRoundCount, totals.RecoveryCount)
 	blocks := totals.Blocks
-	fmt.Fprintf(&summary, "escrow blocks: %d grants, %d additions, %d recalls, %d late prepares, %d failovers\n",
-		blocks.GrantCount, blocks.AdditionCount, blocks.RecallCount, blocks.LatePrepareCount, blocks.FailoverCount)
+	fmt.Fprintf(&summary, "escrow blocks: %d grants, %d additions, %d recalls, %d recovered additions, %d failovers\n",
+		blocks.GrantCount, blocks.AdditionCount, blocks.RecallCount, blocks.RecoveredAdditionCount, blocks.FailoverCount)
 	holds := totals.Holds
 	fmt.Fprintf(&summary, "holds: %d confirmed, %d released, %d expired, %d failed reversals\n",
 		holds.ConfirmedCount, holds.ReleasedCount, holds.ExpiredCount, holds.FailedReversalCount)

@@ -140,7 +140,7 @@ func (t *Tuning) validateValues() error {
 		return fmt.Errorf("concurrency is %q, expected one of %v", mode, modes)
 	}
 	if roundCount := t.Txn.CommitRounds; roundCount > 2 {
-		return fmt.Errorf("commit_rounds is %d, expected 1, 2, or 0 for the adaptive choice", roundCount)
+		return fmt.Errorf("commit_rounds is %d, expected 1 or 2", roundCount)
 	}
 	if erasureTime := t.Txn.ErasureTime; erasureTime != 0 && erasureTime < minErasureTime {
 		return fmt.Errorf("erasure_time is %v, expected at least %v", erasureTime, minErasureTime)

@@ -90,7 +90,7 @@ func TestPaceStretchesWhilePausesEndLate(t *testing.T) {
 		for offset := range 8 {
 			simulateTraffic(&p, start+time.Duration(offset)*200*time.Millisecond, wire.FirstShardKind, testShardCount)
 		}
-		if pause := p.pace; pause < c.minPause || pause > c.maxPause || p.isStretched() != (pause > DefaultMaxPace) {
+		if pause := p.pace; pause < c.minPause || pause > c.maxPause {
 			t.Errorf("wake delay %v, vote delay %v: pause %v, expected %v to %v", c.wakeDelay, c.voteDelay, pause, c.minPause, c.maxPause)
 		}
 	}

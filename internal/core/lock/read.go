@@ -150,6 +150,11 @@ func (e *Entry) ListWriters() iter.Seq[*Request] {
 	}
 }
 
+// GetLastOperation returns the last step of the request on the row.
+func (w Write) GetLastOperation() *kv.Operation {
+	return &w.claim.request.Steps[w.claim.lastStep].Operation
+}
+
 // GetDelta returns the sum and number of the additions of a write under a delta lock, and otherwise 0, 0.
 func (w Write) GetDelta() (sum int64, count uint64) {
 	if w.usage != nil {

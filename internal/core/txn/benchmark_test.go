@@ -2,9 +2,9 @@ package txn
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +41,7 @@ type benchmarkLeader struct {
 	*Engine
 	network         []*benchmarkLeader
 	input, proposal []byte
+	loggedBytes     int
 }
 
 func (*benchmarkLeader) GetUnsentBytes(wire.Address) int { return 0 }
@@ -65,17 +66,21 @@ func (l *benchmarkLeader) runIteration(now time.Duration, mayPropose bool) {
 	}
 	if l.Advance(now); mayPropose && l.HasBatch() {
 		l.proposal = bytes.Clone(l.TakeBatch())
+		l.loggedBytes += len(l.proposal)
 	}
 }
 
 // encodePurchases returns commit requests with one or two stock rows, a wallet, an order and a route.
 func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordinators []keyspace.ShardID) {
 	random := rand.New(rand.NewPCG(1, 2))
-	trains, order := rand.NewZipf(random, 1.01, 1, 300), []byte(strings.Repeat("x", 96))
+	trains, order := rand.NewZipf(random, 1.01, 1, 300), make([]byte, 96)
 	for index := range count {
-		id := strconv.FormatUint(random.Uint64(), 32)
+		id := fmt.Sprintf("019b9d2a-%04x-7%03x-%04x-%012x", index/500, random.IntN(1<<12), 1<<15|random.IntN(1<<14), random.Int64N(1<<48))
+		for offset := len(order) / 3; offset < len(order); offset++ {
+			order[offset] = byte('0' + random.IntN(64))
+		}
 		request := wire.Request{Method: wire.MethodCommit, ID: uint64(index), Timeout: time.Minute, TransactionID: id}
-		request.Owner = lock.Owner{Priority: int64(index), Nonce: uint64(index)}
+		request.Owner = lock.Owner{Priority: 1<<50 + 2*int64(index), Nonce: 1<<27 + uint64(index)}
 		for range 1 + index%2 {
 			request.Operations = append(request.Operations, kv.Add("s/"+strconv.FormatUint(trains.Uint64(), 10)+"/"+strconv.Itoa(random.IntN(4)), -1))
 		}
@@ -87,7 +92,7 @@ func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordin
 }
 
 // BenchmarkPurchase measures the CPU time that all leaders together spend on one purchase, without
-// network, log or store. The leaders take turns on one core, with the batch sizes and two rounds of 500,000 a second.
+// network, log or store. The leaders take turns on one core, with the batch sizes of 500,000 a second.
 func BenchmarkPurchase(b *testing.B) {
 	const pace, pacesPerProposal, purchasesPerPace = 2 * time.Millisecond, 3, 1000
 	shards := keyspace.Map{ShardCount: 48}
@@ -97,7 +102,7 @@ func BenchmarkPurchase(b *testing.B) {
 		shard := keyspace.ShardID(index)
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 		leaders[index] = &benchmarkLeader{network: leaders}
-		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards, Options: Options{CommitRounds: 2}}, rows, leaders[index])
+		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards}, rows, leaders[index])
 		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
 	}
 	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards)
@@ -113,9 +118,12 @@ func BenchmarkPurchase(b *testing.B) {
 		}
 	}
 	var committedCount, prepareCount uint64
+	var loggedBytes int
 	for _, l := range leaders {
+		loggedBytes += l.loggedBytes
 		committedCount, prepareCount = committedCount+l.counters.Committed, prepareCount+l.counters.Prepares
 	}
 	b.ReportMetric(float64(committedCount)/float64(b.N), "commits/op")
 	b.ReportMetric(float64(prepareCount)/float64(b.N), "prepares/op")
+	b.ReportMetric(float64(loggedBytes)/float64(b.N), "logged-B/op")
 }

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -22,16 +21,15 @@ import (
 // in the batch of its own decision. Closing the block delivers the record, as the next leader does too.
 // An unspent block has no record, and is presumed aborted.
 //
-// A transaction spends only at its decision, and prepares late if the block is gone by then. So a block
-// can be closed at any moment, and is in no deadlock.
+// An attempt reserves its units in place of a prepare, and its intent names them. So a block closes only
+// after those attempts have ended, under this leader or in the recovery of a later one. A recall wounds
+// them, as it would if they had prepared, so a block is in no lasting deadlock.
 type blockTable struct {
 	coordinator *coordinator
 	policy      blockPolicy
 	// shardBlocks has the blocks from each shard, and count is their total.
-	shardBlocks [][]*block
-	count       int
-	// charges is the result of findCharges.
-	charges      []blockCharge
+	shardBlocks  [][]*block
+	count        int
 	usageScratch []byte
 }
 
@@ -47,8 +45,8 @@ const (
 	blockOpen
 	// blockRenewing has a requested successor.
 	blockRenewing
-	// blockRetiring serves only the attempts that have already omitted their prepare.
-	blockRetiring
+	// blockClosing accepts no charge, and waits for those that it has.
+	blockClosing
 	blockClosed
 )
 
@@ -57,10 +55,12 @@ type block struct {
 	isDecrease bool
 	state      blockState
 	shard      keyspace.ShardID
-	// units and spentUnits are magnitudes. Invariant: spentUnits <= units.
-	units, spentUnits uint64
-	additionCount     uint64
-	id                attemptID
+	// units and takenUnits, which are spent or reserved, are magnitudes. Invariant, except in a
+	// block of an earlier term: takenUnits <= units.
+	units, takenUnits uint64
+	// additionCount counts all charges, and chargeCount those that are not settled.
+	additionCount, chargeCount int
+	id                         attemptID
 	// usages has one element for each interval of wire.SnapshotAlignment timestamps, so that no cut or
 	// snapshot divides one. The block has a decision record at recordIndex unless usages is empty.
 	usages      []lock.BlockUsage
@@ -68,18 +68,14 @@ type block struct {
 	// deadline ends the state.
 	grantTime, deadline time.Duration
 	predecessor         *block
+	// doubt is the highest of the recoveries that have a charge in the block.
+	doubt kv.RefusalReason
 }
 
-// blockCharge is an addition and the block that has units for it.
-type blockCharge struct {
-	block *block
-	delta int64
-}
-
-// findBlock returns a block for the addition, in a state from first to last, or nil.
-func (table *blockTable) findBlock(shard keyspace.ShardID, addition *kv.Operation, first, last blockState) *block {
+// findBlock returns a block for the addition, in a state from first to blockRenewing, or nil.
+func (table *blockTable) findBlock(shard keyspace.ShardID, addition *kv.Operation, first blockState) *block {
 	for _, b := range table.shardBlocks[shard] {
-		if b.key == addition.Key && b.isDecrease == (addition.Number < 0) && first <= b.state && b.state <= last {
+		if b.key == addition.Key && b.isDecrease == (addition.Number < 0) && first <= b.state && b.state <= blockRenewing {
 			return b
 		}
 	}
@@ -93,95 +89,17 @@ func (table *blockTable) findAttempt(shard keyspace.ShardID, id attemptID) *bloc
 	return nil
 }
 
-// findCharges appends to charges and returns true if all that t needs of shard is additions to distinct
-// keys, which fit in granted blocks up to lastState.
-func (table *blockTable) findCharges(t *transaction, shard keyspace.ShardID, lastState blockState) bool {
-	if shard == t.outcomeShard || t.hasReadsOn(shard) {
-		return false
-	}
-	start := len(table.charges)
-	for index := range t.operations {
-		operation := &t.operations[index]
-		if t.keyShards[index] != shard {
-			continue
-		}
-		b := table.findBlock(shard, operation, blockOpen, lastState)
-		if b == nil || operation.Kind != kv.OperationAdd || !b.hasUnits(operation.Number) ||
-			slices.ContainsFunc(table.charges[start:], func(other blockCharge) bool { return other.block.key == b.key }) {
-			return false
-		}
-		table.charges = append(table.charges, blockCharge{b, operation.Number})
-	}
-	return true
-}
-
-func (b *block) hasUnits(delta int64) bool {
-	return lock.GetMagnitude(delta) <= b.units-b.spentUnits && len(b.usages) < maxUsageCount
-}
-
-// omitPrepare reports whether blocks can probably replace the vote of p, which then stays idle.
-func (t *transaction) omitPrepare(p *voter) bool {
-	table := &t.coordinator.blocks
-	if table.count == 0 || len(table.shardBlocks[p.shard]) == 0 {
-		return false
-	}
-	table.charges = table.charges[:0]
-	isOmitted := table.findCharges(t, p.shard, blockRenewing)
-	t.usesBlocks = t.usesBlocks || isOmitted
-	return isOmitted
-}
-
-// canOmitPrepare reports whether omitPrepare is true for any voter. The attempt then needs two rounds,
-// because only its decision spends the blocks.
-func (t *transaction) canOmitPrepare() bool {
-	return slices.ContainsFunc(t.voters, func(p voter) bool { return t.omitPrepare(&p) })
-}
-
-// confirmBlocks reports whether an attempt with all its votes can be decided. If it will commit, it leaves
-// the argument of spendCharges in the table. Otherwise it sends the omitted prepares that blocks no longer replace.
-func (t *transaction) confirmBlocks() bool {
-	if !t.usesBlocks || t.failure.Reason != kv.FailureNone {
-		return true
-	}
-	table := &t.coordinator.blocks
-	table.charges = table.charges[:0]
-	for index := range t.voters {
-		if p := &t.voters[index]; p.state == voterIdle && !table.findCharges(t, p.shard, blockRetiring) {
-			t.coordinator.counters.LatePrepares++
-			t.setState(p, voterAsked)
-			t.sendPrepare(p)
-		}
-	}
-	return t.pendingVoteCount == 0
-}
-
-// spendCharges logs the additions of the transaction that has just passed confirmBlocks, and commits at timestamp.
-func (table *blockTable) spendCharges(timestamp uint64) {
-	c := table.coordinator
-	for _, charge := range table.charges {
-		b, isFirst := charge.block, len(charge.block.usages) == 0
-		if isFirst || b.usages[len(b.usages)-1].Timestamp/wire.SnapshotAlignment != timestamp/wire.SnapshotAlignment {
-			b.usages = append(b.usages, lock.BlockUsage{})
-		}
-		usage := &b.usages[len(b.usages)-1]
-		usage.Timestamp, usage.Count, usage.Delta = timestamp, usage.Count+1, usage.Delta+charge.delta
-		b.spentUnits, b.additionCount = b.spentUnits+lock.GetMagnitude(charge.delta), b.additionCount+1
-		c.counters.BlockAdditions++
-		if c.scratch = codec.AppendUint(table.appendResult(b.id.appendTo(c.scratch[:0]), b), uint64(b.shard)); isFirst {
-			b.recordIndex = c.log.addRecord(recordDecision, c.scratch)
-		} else {
-			c.log.replaceRecord(recordDecision, b.recordIndex, c.scratch)
-		}
-		if b.state == blockOpen && 2*b.spentUnits >= b.units {
-			table.renewBlock(b)
-		}
-	}
+func (table *blockTable) addBlock(b *block) {
+	table.shardBlocks[b.shard], table.count = append(table.shardBlocks[b.shard], b), table.count+1
 }
 
 // appendResult appends the decisionResult of a block that has usages.
 func (table *blockTable) appendResult(buffer []byte, b *block) []byte {
 	table.usageScratch = appendBlockUsages(table.usageScratch[:0], b.usages)
-	result := decisionResult{timestamp: b.usages[len(b.usages)-1].Timestamp, isCommitted: true, outcome: table.usageScratch}
+	result := decisionResult{isCommitted: true, outcome: table.usageScratch}
+	for _, usage := range b.usages {
+		result.timestamp = max(result.timestamp, usage.Timestamp)
+	}
 	return result.appendTo(buffer)
 }
 
@@ -193,25 +111,25 @@ func (table *blockTable) handleOffer(shard keyspace.ShardID, id attemptID) {
 	}
 	for index := range t.operations {
 		addition := &t.operations[index]
-		if t.keyShards[index] == shard && len(table.shardBlocks[shard]) < maxBlockCount && table.findBlock(shard, addition, blockRequested, blockRenewing) == nil {
+		if t.keyShards[index] == shard && len(table.shardBlocks[shard]) < maxBlockCount && table.findBlock(shard, addition, blockRequested) == nil {
 			units := min(lock.GetMagnitude(addition.Number), maxBlockUnits) * table.policy.initialAdditionCount
 			table.requestBlock(&block{key: strings.Clone(addition.Key), isDecrease: addition.Number < 0, shard: shard}, units)
 		}
 	}
 }
 
-// requestBlock sends the prepare of a new block, once. Its owner is younger than any client's, so every waiter wounds it.
+// requestBlock sends the prepare of a new block, once. Every waiter wounds it.
 func (table *blockTable) requestBlock(b *block, units uint64) {
 	c := table.coordinator
 	c.lastSequence++
 	b.id, b.units = newAttemptID(c.shard, c.term, c.lastSequence), min(max(units, 1), maxBlockUnits)
 	b.deadline = c.now + resendInterval + c.peers.getAllowance(c.peers.getPeer(b.shard))
-	table.shardBlocks[b.shard], table.count = append(table.shardBlocks[b.shard], b), table.count+1
+	table.addBlock(b)
 	addition := kv.Add(b.key, int64(b.units))
 	if b.isDecrease {
 		addition.Number = -addition.Number
 	}
-	message := format.AppendOwner(c.beginPrepare(b.id, b.deadline), lock.Owner{Priority: math.MaxInt64})
+	message := format.AppendOwner(c.beginPrepare(b.id, b.deadline), youngestOwner)
 	message = append(appendStep(codec.AppendFlags(message), 0, &addition), elementBlock)
 	c.sendMessage(c.peers.getPeer(b.shard).leader, message)
 }
@@ -234,35 +152,35 @@ func (table *blockTable) handleVote(shard keyspace.ShardID, id attemptID, v *vot
 	return b != nil
 }
 
-// renewBlock requests the successor of an open block, or retires it.
+// renewBlock requests the successor of an open block, or closes it.
 func (table *blockTable) renewBlock(b *block) {
 	age := min(max(table.coordinator.now-b.grantTime, time.Millisecond), blockLifetime)
 	// This assumes that all coordinators have the same rate.
-	if rate := float32(b.additionCount) * float32(len(table.shardBlocks)) / float32(age.Seconds()); rate <= table.getMinRate()/2 {
-		table.retireBlock(b)
+	if rate := float32(b.additionCount) * float32(len(table.shardBlocks)) / float32(age.Seconds()); rate <= table.policy.minRate/2 {
+		table.closeBlock(b)
 		return
 	}
 	b.state, b.deadline = blockRenewing, never
 	successor := &block{key: b.key, isDecrease: b.isDecrease, shard: b.shard, predecessor: b}
 	period := max(blockLifetime, table.coordinator.peers.voteDelay)
-	table.requestBlock(successor, b.spentUnits*uint64(blockSizeFactor*period/max(age, blockLifetime/maxBlockGrowth)))
+	table.requestBlock(successor, b.takenUnits*uint64(blockSizeFactor*period/max(age, blockLifetime/maxBlockGrowth)))
 }
 
-func (table *blockTable) retireBlock(b *block) {
-	c := table.coordinator
-	b.state, b.deadline = blockRetiring, c.now+min(2*c.peers.voteDelay, blockLifetime)
-}
-
-// closeBlock ends a block in any state. The counter's shard learns its usages once the open batch is applied.
+// closeBlock ends a block in any state, once it has no charges. The counter's shard learns its usages when
+// the batch that is open then is applied.
 func (table *blockTable) closeBlock(b *block) {
 	if b.state == blockClosed {
+		return
+	}
+	if b.chargeCount > 0 {
+		b.state, b.deadline = blockClosing, never
 		return
 	}
 	c := table.coordinator
 	b.state, table.count = blockClosed, table.count-1
 	table.shardBlocks[b.shard] = slices.DeleteFunc(table.shardBlocks[b.shard], func(other *block) bool { return other == b })
 	if b.predecessor != nil && b.predecessor.state == blockRenewing {
-		table.retireBlock(b.predecessor)
+		b.predecessor.deadline = c.now
 	}
 	if len(b.usages) == 0 {
 		c.sendMessage(c.peers.getPeer(b.shard).leader, c.beginMessage(kindAbort, b.id))
@@ -275,10 +193,16 @@ func (table *blockTable) closeBlock(b *block) {
 }
 
 // handleQuery reports whether id is that of a block which is not closed, and closes it for a wound.
-func (table *blockTable) handleQuery(shard keyspace.ShardID, id attemptID, isWound bool) bool {
-	b := table.findAttempt(shard, id)
-	if b != nil && isWound {
-		table.closeBlock(b)
+func (table *blockTable) handleQuery(from wire.Address, id attemptID, isWound bool) bool {
+	b := table.findAttempt(from.GetShard(), id)
+	switch {
+	case b == nil:
+	case id.getTerm() < table.coordinator.term:
+		table.coordinator.recoveries.sendDoubt(from, b)
+	case isWound:
+		if table.closeBlock(b); b.state == blockClosing {
+			table.woundChargers(b)
+		}
 	}
 	return b != nil
 }

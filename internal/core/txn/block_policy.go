@@ -3,7 +3,7 @@ package txn
 import "time"
 
 const (
-	// blockLifetime is the age at which a block is replaced or retired.
+	// blockLifetime is the age at which a block is replaced or closed.
 	blockLifetime = 200 * time.Millisecond
 	// A successor has blockSizeFactor times the units that its predecessor's rate needs in one lifetime, or in one
 	// vote delay if that is longer. That rate counts as at most maxBlockGrowth times its spent units in a lifetime.
@@ -12,7 +12,7 @@ const (
 	maxBlockUnits = 1 << 48
 	// maxBlockCount limits the blocks that a coordinator has from one shard, and so the cost of a lookup.
 	maxBlockCount = 32
-	// maxUsageCount limits the size of a block's decision record.
+	// A block with maxUsageCount usages accepts no charge, which limits the size of its decision record.
 	maxUsageCount = 32
 )
 
@@ -22,8 +22,7 @@ type blockPolicy struct {
 	// Every shard then usually has one, so blocks leave few more rows in doubt during a partition.
 	minHolderCount int
 	// minRate is the additions a second that an offer needs too. Blocks get successors down to half of it.
-	// Under light load a block costs its transactions their one-round commit, so lightLoadRate applies.
-	minRate, lightLoadRate float32
+	minRate float32
 	// backoffCount is the argument of lock.Table.SetBlockBackoff. It amortizes the cost of a recall.
 	backoffCount int32
 	// headroomFactor is the number of blocks of the requested size that must fit before the counter's bound.
@@ -36,17 +35,9 @@ func newBlockPolicy(options *Options, shardCount int) blockPolicy {
 	if count := options.BlockHolderCount; count > 0 {
 		return blockPolicy{minHolderCount: count, backoffCount: int32(count - 1), headroomFactor: 1, initialAdditionCount: 4}
 	}
-	// At minRate a block serves 16 additions. lightLoadRate is about a quarter of what one leader can take.
-	minRate := 80 * float32(shardCount)
 	return blockPolicy{
-		minHolderCount: max(2*shardCount, 64), minRate: minRate, lightLoadRate: max(minRate, 30_000),
+		// At minRate a block serves 16 additions.
+		minHolderCount: max(2*shardCount, 64), minRate: 80 * float32(shardCount),
 		backoffCount: 1 << 15, headroomFactor: 4 * uint64(shardCount), initialAdditionCount: 128,
 	}
-}
-
-func (table *blockTable) getMinRate() float32 {
-	if c := table.coordinator; c.isLightLoad() && c.options.CommitRounds != 2 {
-		return table.policy.lightLoadRate
-	}
-	return table.policy.minRate
 }

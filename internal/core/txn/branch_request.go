@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"math"
+
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -20,10 +22,14 @@ const (
 	elementBlock
 )
 
+// youngestOwner is wounded by every waiter. It is the owner in every record, which then compresses better: the
+// age of a holder decides only whether it is wounded, and a wound is always safe.
+var youngestOwner = lock.Owner{Priority: math.MaxInt64}
+
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
 // the end of the message. readBranchRequest decodes it.
-func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID) []byte {
-	buffer = codec.AppendFlags(format.AppendOwner(buffer, t.owner), t.hasReads(), t.isPinned)
+func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID, owner lock.Owner) []byte {
+	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned)
 	if shard == t.outcomeShard {
 		buffer = codec.AppendBytes(append(buffer, elementOutcomeRow), t.outcomeKey)
 	}
@@ -45,11 +51,13 @@ func appendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 
 // appendRequest appends the branch request for a prepare record, which refers to the staged values.
 func (b *branch) appendRequest(buffer []byte) []byte {
-	if b.staged == nil {
-		return append(buffer, b.request...)
+	if buffer = format.AppendOwner(buffer, youngestOwner); b.staged == nil {
+		r := codec.NewReader(b.request)
+		format.ReadOwner(&r)
+		return append(buffer, r.ReadRest()...)
 	}
 	locks, values := &b.locks, b.staged.values
-	buffer = codec.AppendFlags(format.AppendOwner(buffer, locks.Owner), locks.HoldsOnFailure, b.locks.IsPinnedElsewhere)
+	buffer = codec.AppendFlags(buffer, locks.HoldsOnFailure, b.locks.IsPinnedElsewhere)
 	if locks.OutcomeKey != "" {
 		buffer = codec.AppendBytes(append(buffer, elementOutcomeRow), locks.OutcomeKey)
 	}

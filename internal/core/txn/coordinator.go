@@ -32,7 +32,7 @@ type coordinator struct {
 	// in at most one of transactions and decisions.
 	transactions hashtable.Table[transaction]
 	decisions    decisionTable
-	intents      intentTable
+	suspensions  []suspension
 	recoveries   recoveryTable
 	blocks       blockTable
 	expirer      expirer
@@ -41,8 +41,8 @@ type coordinator struct {
 	// nextExpiry is no later than the expiry of any active transaction.
 	nextExpiry time.Duration
 
-	pool           pool.Pool[transaction]
-	outcomeScratch []byte
+	pool                          pool.Pool[transaction]
+	outcomeScratch, branchScratch []byte
 }
 
 func (c *coordinator) findTransaction(id attemptID) *transaction {
@@ -68,9 +68,6 @@ func (c *coordinator) handleVote(from wire.Address, id attemptID, r *codec.Reade
 		}
 		return
 	}
-	if v.kind != votePrepared && v.kind.isFinal() {
-		c.intents.backoffEnd = c.now + withdrawalBackoff
-	}
 	if p := t.getVoter(from.GetShard()); p != nil && p.isPending() {
 		t.countVote(p, &v)
 	}
@@ -93,7 +90,7 @@ func (c *coordinator) handleQuery(from wire.Address, id attemptID, isWound bool)
 	case attempt != nil:
 		// A new leader of the participant has yet to hear of any doubt.
 		c.recoveries.sendInquiry(from, attempt)
-	case c.blocks.handleQuery(from.GetShard(), id, isWound):
+	case c.blocks.handleQuery(from, id, isWound):
 	case d == nil:
 		c.sendMessage(from, c.beginMessage(kindAbort, id))
 	case c.log.isApplied(d.group.batch):

@@ -145,6 +145,19 @@ func (table *decisionTable) addDecision(id attemptID, voters []voter, outcomeSha
 	group.recordIndexes, table.scratch = append(group.recordIndexes, table.log.addRecord(recordDecision, record)), record
 }
 
+// commitIntent is addDecision for a commit whose intent record becomes the decision record.
+func (table *decisionTable) commitIntent(id attemptID, voters []voter, index recordIndex, timestamp uint64) {
+	group, result := table.getOpenGroup(), decisionResult{timestamp: timestamp, isCommitted: true}
+	table.scratch = result.appendTo(table.scratch[:0])
+	for _, p := range voters {
+		if p.state == voterPrepared {
+			table.queueResult(group, p.shard, id, table.scratch)
+		}
+	}
+	group.recordIndexes = append(group.recordIndexes, index)
+	table.log.commitRecord(index, timestamp)
+}
+
 // restoreDecision leaves the sending to sweepDecisions.
 func (table *decisionTable) restoreDecision(index recordIndex, body []byte) {
 	if table.restoredGroup == nil {

@@ -24,8 +24,6 @@ type environment struct {
 	// leaderReplica is the leader of this shard, or wire.NoLeader.
 	leaderReplica int
 	isServing     bool
-	// isHostSaturated is true while the host is short of CPU time.
-	isHostSaturated bool
 	// minIDTime points to the applied value in the engine's replicatedState.
 	minIDTime *uint64
 

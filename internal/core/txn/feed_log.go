@@ -7,7 +7,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 const (
@@ -18,8 +17,6 @@ const (
 	maxShortSegmentCount = 64
 	// maxTrimBlockCount bounds the time for which one batch's deletions hold the event loop.
 	maxTrimBlockCount = 1024
-	// intentOperationsMarker is no shard number. In an intent record it precedes the transaction's operations.
-	intentOperationsMarker = keyspace.SlotCount
 )
 
 // feedLog records this leader's decisions for the shard's change feeds. Each entry is in the batch of

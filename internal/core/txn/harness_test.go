@@ -35,8 +35,8 @@ type harness struct {
 	loadingIDs []uint64
 	lastID     uint64
 	// client sends the requests. The messages for stalledClient stay in inFlight.
-	client, stalledClient wire.Address
-	largestBatchBytes     int
+	client, stalledClient          wire.Address
+	largestBatchBytes, loggedBytes int
 	// isDropped selects the messages between shards that are lost.
 	isDropped func(envelope) bool
 }
@@ -113,6 +113,7 @@ func (h *harness) runFor(duration time.Duration) {
 			for engine.Advance(h.now); engine.HasBatch(); {
 				data := bytes.Clone(engine.TakeBatch())
 				h.largestBatchBytes = max(h.largestBatchBytes, len(data))
+				h.loggedBytes += len(data)
 				engine.Apply(h.now, data)
 			}
 			if err := engine.CheckInvariants(); err != nil {

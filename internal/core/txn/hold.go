@@ -68,6 +68,9 @@ func (t *transaction) needsTwoRounds() bool {
 	return t.holds != nil && (t.holds.isProbing || t.isExpiry())
 }
 
+// mayRetryFailure reports whether handleHoldFailure could return true for an attempt with an intent.
+func (t *transaction) mayRetryFailure() bool { return t.holds != nil && len(t.holds.probedHolds) > 0 }
+
 // expandHolds sets the operations and voters of the next attempt.
 func (t *transaction) expandHolds() {
 	if t.holds == nil {

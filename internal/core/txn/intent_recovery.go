@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -29,7 +30,9 @@ type recoveryTable struct {
 	log         *batchLog
 	participant *participant
 	decisions   *decisionTable
+	blocks      *blockTable
 
+	// recoveries are in the order of compareID.
 	recoveries []*recovery
 }
 
@@ -40,6 +43,7 @@ type recovery struct {
 	outcome     kv.Outcome
 	highestVote uint64
 	voters      []voter
+	charges     []blockCharge
 	// operations is the result of format.AppendOperations, or nil if the shard recorded no feed.
 	operations []byte
 	// doubt is the refusal that the attempt's locks cause on all shards, while a participant is silent.
@@ -51,26 +55,36 @@ type recovery struct {
 
 // restoreIntent leaves the inquiries to sweepRecoveries.
 func (table *recoveryTable) restoreIntent(index recordIndex, body []byte) {
-	r := codec.NewReader(body)
-	attempt := &recovery{id: readAttemptID(&r), intentIndex: index}
-	format.ReadOutcome(&r, &attempt.outcome)
-	for attempt.highestVote = attempt.outcome.Timestamp; r.HasMore(); {
-		shard := keyspace.ShardID(r.ReadBounded(intentOperationsMarker))
-		if shard == intentOperationsMarker {
-			attempt.operations = r.ReadRest()
-			break
-		}
+	r, logged := codec.NewReader(body), intentRecord{}
+	logged.readFrom(&r)
+	attempt := &recovery{id: logged.id, intentIndex: index, outcome: logged.outcome, highestVote: logged.outcome.Timestamp, operations: logged.operations}
+	for _, shard := range logged.participants {
 		attempt.voters = append(attempt.voters, voter{shard: shard, state: voterAsked})
 		table.peers.getPeer(shard).beginWork(table.now)
 	}
+	for _, charge := range logged.charges {
+		attempt.charges = append(attempt.charges, table.blocks.restoreCharge(charge))
+	}
+	if logged.branchRequest != nil {
+		if own, err := table.participant.newBranch(attempt.id, logged.branchRequest, nil); err != nil {
+			r.Fail()
+		} else {
+			table.participant.addRestoredBranch(own, index, attempt.outcome.Timestamp)
+		}
+	}
 	mustFinishRecord(&r, "intent", attempt.id)
-	table.recoveries = append(table.recoveries, attempt)
+	position, _ := slices.BinarySearchFunc(table.recoveries, attempt.id, (*recovery).compareID)
+	table.recoveries = slices.Insert(table.recoveries, position, attempt)
+}
+
+func (attempt *recovery) compareID(id attemptID) int {
+	return cmp.Or(cmp.Compare(attempt.id.origin, id.origin), cmp.Compare(attempt.id.sequence, id.sequence))
 }
 
 func (table *recoveryTable) isRecovering() bool { return len(table.recoveries) > 0 }
 
 func (table *recoveryTable) findRecovery(id attemptID) *recovery {
-	if index := slices.IndexFunc(table.recoveries, func(attempt *recovery) bool { return attempt.id == id }); index >= 0 {
+	if index, found := slices.BinarySearchFunc(table.recoveries, id, (*recovery).compareID); found {
 		return table.recoveries[index]
 	}
 	return nil
@@ -79,6 +93,29 @@ func (table *recoveryTable) findRecovery(id attemptID) *recovery {
 func (table *recoveryTable) sendInquiry(to wire.Address, attempt *recovery) {
 	message := codec.AppendUint(table.beginMessage(kindInquiry, attempt.id), attempt.outcome.Timestamp+maxVoteDistance)
 	table.sendMessage(to, append(message, byte(attempt.doubt)))
+}
+
+// sendDoubt sends an inquiry without a fence about a block that waits for recoveries.
+func (table *recoveryTable) sendDoubt(to wire.Address, b *block) {
+	table.sendMessage(to, append(codec.AppendUint(table.beginMessage(kindInquiry, b.id), 0), byte(b.doubt)))
+}
+
+// updateBlockDoubts tells a counter's shard when the doubt of its block changes.
+func (table *recoveryTable) updateBlockDoubts() {
+	doubts := map[*block]kv.RefusalReason{}
+	for _, attempt := range table.recoveries {
+		for _, charge := range attempt.charges {
+			doubts[charge.block] = max(doubts[charge.block], attempt.doubt)
+		}
+	}
+	for _, attempt := range table.recoveries {
+		for _, charge := range attempt.charges {
+			if b := charge.block; b.doubt != doubts[b] {
+				b.doubt = doubts[b]
+				table.sendDoubt(table.peers.getPeer(b.shard).leader, b)
+			}
+		}
+	}
 }
 
 // sweepRecoveries repeats overdue inquiries, and tells all participants when the doubt changes.
@@ -103,6 +140,7 @@ func (table *recoveryTable) sweepRecoveries() {
 			}
 		}
 	}
+	table.updateBlockDoubts()
 }
 
 // handleInquiry answers after a batch, which makes the fence and any earlier vote durable.
@@ -143,13 +181,24 @@ func (table *recoveryTable) finishVoter(p *voter, state voterState) {
 	p.state = state
 }
 
+// takeOwnBranch returns the coordinator's branch, whose end removes the last record of the attempt.
+func (table *recoveryTable) takeOwnBranch(attempt *recovery) *branch {
+	own := table.participant.findBranch(attempt.id)
+	if own.recordIndex != attempt.intentIndex {
+		// An intent of format.Version2 has a separate prepare record.
+		table.log.forgetRecord(attempt.intentIndex)
+	}
+	return own
+}
+
 func (table *recoveryTable) commitAttempt(attempt *recovery, timestamp uint64) {
 	table.counters.RecoveredCommits++
 	attempt.outcome.Timestamp = timestamp
 	result := decisionResult{timestamp: timestamp, isCommitted: true, outcome: format.AppendOutcome(nil, &attempt.outcome)}
-	table.log.forgetRecord(attempt.intentIndex)
+	table.counters.RecoveredAdditions += uint64(len(attempt.charges))
+	table.blocks.settleCharges(&attempt.charges, &result)
 	table.decisions.addDecision(attempt.id, attempt.voters, table.shard, &result)
-	own := table.participant.findBranch(attempt.id)
+	own := table.takeOwnBranch(attempt)
 	if attempt.operations != nil {
 		table.log.feeds.addEntry(own.locks.OutcomeKey[len(keyspace.OutcomePrefix):], attempt.operations, &result)
 	}
@@ -160,8 +209,7 @@ func (table *recoveryTable) commitAttempt(attempt *recovery, timestamp uint64) {
 
 func (table *recoveryTable) abortAttempt(attempt *recovery) {
 	table.counters.RecoveredAborts++
-	table.log.forgetRecord(attempt.intentIndex)
-	table.participant.findBranch(attempt.id).abortBranch()
+	table.takeOwnBranch(attempt).abortBranch()
 	attempt.abortBatch = table.log.open.sequence
 	for index := range attempt.voters {
 		p := &attempt.voters[index]
@@ -173,5 +221,10 @@ func (table *recoveryTable) abortAttempt(attempt *recovery) {
 
 // removeAborted ends the recoveries whose abort is in a batch that has just been applied.
 func (table *recoveryTable) removeAborted(batch uint64) {
-	table.recoveries = slices.DeleteFunc(table.recoveries, func(attempt *recovery) bool { return attempt.abortBatch == batch })
+	table.recoveries = slices.DeleteFunc(table.recoveries, func(attempt *recovery) bool {
+		if attempt.abortBatch == batch {
+			table.blocks.settleCharges(&attempt.charges, &decisionResult{})
+		}
+		return attempt.abortBatch == batch
+	})
 }

@@ -1,11 +1,18 @@
 package txn
 
 import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -28,21 +35,16 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 	}{
 		"idle":                             {expectedCount: 1},
 		"two rounds forced":                {commitRounds: 2},
-		"large":                            {valueBytes: maxPooledBytes},
-		"large, one round forced":          {valueBytes: maxPooledBytes, commitRounds: 1, expectedCount: 1},
-		"saturated host":                   {prepare: func(h *harness) { h.engines[0].SetHostSaturated(true) }},
-		"format 1":                         {prepare: func(h *harness) { h.startWithFormat1(0) }, commitRounds: 1},
-		"just after a failed vote":         {prepare: rejectRemotely},
-		"long after a failed vote":         {prepare: func(h *harness) { rejectRemotely(h); h.runFor(withdrawalBackoff) }, expectedCount: 1},
+		"large":                            {valueBytes: maxPooledBytes, expectedCount: 1},
+		"bulk":                             {valueBytes: flow.BulkBytes},
+		"after a failed vote":              {prepare: rejectRemotely, expectedCount: 1},
 		"participant's clock is far ahead": {prepare: func(h *harness) { h.engines[1].leader.log.advanceClock(2 * maxVoteDistance) }},
-		"another shard is silent": {prepare: func(h *harness) {
+		"another shard is silent": {expectedCount: 1, prepare: func(h *harness) {
 			h.isDropped = func(message envelope) bool { return message.to.GetShard() == 2 }
 			h.expectStatus(h.sendCommit(getKey("refused", 0), kv.Delete(getKey("row", 2))), kv.StatusRefused)
 		}},
-		"busy": {expectedCount: maxOneRoundCount, prepare: func(h *harness) {
-			// The last put starts at once only if the limit of its participant has room.
-			h.engines[0].peers.getPeer(1).voteLimit = flow.Limit{}
-			for range maxOneRoundCount {
+		"busy": {expectedCount: 2000, prepare: func(h *harness) {
+			for range 1999 {
 				h.sendRemotePut(nil)
 			}
 		}},
@@ -60,6 +62,93 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestHoldsAndTheirEndsTakeOneRound(t *testing.T) {
+	h, stock := newHarness(t), getKey("stock", 1)
+	for _, engine := range h.engines {
+		engine.getWallClock = func() time.Time { return time.Unix(0, int64(h.now)) }
+	}
+	h.expectStatus(h.sendCommit(getKey("load", 1), kv.PutCounter(stock, 5, 0, 5)), kv.StatusCommitted)
+	for name, newEnd := range map[string]func(holdID string) kv.Operation{"confirmation": kv.ConfirmHold, "release": kv.ReleaseHold} {
+		holdID := getKey("hold-"+name, 0)
+		h.expectStatus(h.sendCommit(holdID, kv.Add(stock, -1), kv.Hold(time.Minute)), kv.StatusCommitted)
+		h.expectStatus(h.sendCommit(getKey(name, 2), newEnd(holdID)), kv.StatusCommitted)
+	}
+	h.expectCounter(stock, 4)
+	if holdCount, endCount := h.engines[0].counters.OneRoundCommits, h.engines[2].counters.OneRoundCommits; holdCount != 2 || endCount != 2 {
+		t.Errorf("%d holds and %d ends took one round, expected 2 and 2", holdCount, endCount)
+	}
+}
+
+func TestRejectionWaitsForOneEntryAfterTheIntent(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(time.Second)
+	counters, batchCount := &h.engines[0].counters, h.engines[0].counters.Batches
+	h.expectStatus(h.sendCommit(getKey("rejected", 0), kv.CheckExists(getKey("absent", 1))), kv.StatusRejected)
+	if batchCount = counters.Batches - batchCount; batchCount != 2 || counters.Withdrawals != 1 {
+		t.Errorf("the rejection took %d batches and %d withdrawals, expected 2 and 1", batchCount, counters.Withdrawals)
+	}
+	h.expectIdle()
+}
+
+func TestValueIsLoggedOnce(t *testing.T) {
+	value := make([]byte, 4096)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	h, keys := newHarness(t), []string{getKey("own", 0), getKey("remote", 1)}
+	h.expectStatus(h.sendCommit(getKey("put", 0), kv.Put(keys[0], value), kv.Put(keys[1], value)), kv.StatusCommitted)
+	if h.expectIdle(); h.loggedBytes > len(keys)*len(value)+1024 {
+		t.Errorf("%d bytes were logged for %d values of %d bytes", h.loggedBytes, len(keys), len(value))
+	}
+	for shard, key := range keys {
+		response := h.waitForResponse(h.sendRequest(keyspace.ShardID(shard), wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true}))
+		if !bytes.Equal(response.Fetched[0].Row.Value, value) {
+			t.Errorf("row %q has %d other bytes", key, len(response.Fetched[0].Row.Value))
+		}
+	}
+}
+
+// Format 2 has the coordinator's branch in a prepare record of its own.
+func TestFormat2IntentIsRecovered(t *testing.T) {
+	for _, isPrepared := range []bool{true, false} {
+		h, id, counter := newHarness(t), newAttemptID(0, 1, 1000), getKey("counter", 0)
+		h.expectStatus(h.sendCommit(getKey("load", 0), kv.PutCounter(counter, 5, 0, 5)), kv.StatusCommitted)
+		addition, header := kv.Add(counter, -1), codec.AppendFlags(format.AppendOwner(appendPrepareHeader(nil, id, 1, &kv.Failure{}), lock.Owner{}))
+		own := codec.AppendBytes(append(slices.Clone(header), elementOutcomeRow), keyspace.OutcomePrefix+getKey("debit", 0))
+		h.engines[0].leader.log.addRecord(recordPrepare, appendStep(own, 0, &addition))
+		h.engines[0].leader.log.addRecord(recordIntent, append(format.AppendOutcome(id.appendTo(nil), &kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1}), 1))
+		expected := int64(5)
+		if isPrepared {
+			h.engines[1].leader.log.addRecord(recordPrepare, header)
+			expected--
+		}
+		h.runFor(time.Second)
+		for _, engine := range h.engines {
+			engine.SetLeader(h.now, 2, engine.self.GetReplica(), true)
+		}
+		h.expectCounter(counter, expected)
+		h.expectIdle()
+	}
+}
+
+func FuzzCommitRecord(f *testing.F) {
+	put := kv.Put("key", []byte("value"))
+	branch := appendStep(codec.AppendFlags(format.AppendOwner(nil, youngestOwner)), 0, &put)
+	f.Add(false, append(appendPrepareHeader(nil, attemptID{}, 1, &kv.Failure{}), branch...))
+	f.Add(true, codec.AppendBytes(codec.AppendUint(format.AppendOutcome(attemptID{}.appendTo(nil), &kv.Outcome{}), intentBranchMarker), branch))
+	f.Fuzz(func(t *testing.T, isIntent bool, body []byte) {
+		state, r := replicatedState{records: []record{{kind: recordPrepare, body: body}}}, codec.NewReader([]byte{0, 2})
+		if isIntent {
+			state.records[0].kind = recordIntent
+		}
+		state.applyCommit(&r, counterRows{})
+		if kind := state.records[0].kind; r.Finish() == nil && kind != recordForget && kind != recordDecision {
+			t.Errorf("record has kind %d after its commit", kind)
+		}
+		if _, err := decodeReplicatedState(state.encodeMetadata()); r.Finish() == nil && err != nil {
+			t.Errorf("decode the metadata: %v", err)
+		}
+	})
 }
 
 func TestCutIsNotArmedDuringARecovery(t *testing.T) {

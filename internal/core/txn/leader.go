@@ -66,7 +66,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.coordinator = coordinator{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, admission: admission, stager: &l.stager,
 		decisions:  decisionTable{environment: env, peers: peers, log: log, unacknowledged: make([][]*delivery, env.shards.ShardCount)},
-		recoveries: recoveryTable{environment: env, peers: peers, log: log, participant: &l.participant, decisions: &l.coordinator.decisions},
+		recoveries: recoveryTable{environment: env, peers: peers, log: log, participant: &l.participant, decisions: &l.coordinator.decisions, blocks: &l.coordinator.blocks},
 	}
 	l.coordinator.blocks = newBlockTable(&l.coordinator)
 	l.coordinator.expirer = expirer{coordinator: &l.coordinator, timers: map[string]*holdTimer{}, scanKey: keyspace.ActiveHoldPrefix}
@@ -88,15 +88,21 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 
 // restoreRecords restores the prepared locks, the intents and the unacknowledged decisions of earlier terms.
 func (l *leader) restoreRecords(records []record) {
+	// The intents say which decision records belong to blocks that are not closed yet.
+	for index, content := range records {
+		if content.kind == recordIntent {
+			l.coordinator.recoveries.restoreIntent(recordIndex(index), content.body)
+		}
+	}
 	for index, content := range slices.Backward(records) {
 		switch content.kind {
 		case recordPrepare:
 			l.participant.restoreBranch(recordIndex(index), records)
 		case recordDecision:
-			l.coordinator.decisions.restoreDecision(recordIndex(index), content.body)
-		case recordIntent:
-			l.coordinator.recoveries.restoreIntent(recordIndex(index), content.body)
-		case recordValue:
+			if body := content.getBody(); !l.coordinator.blocks.restoreUsages(recordIndex(index), body) {
+				l.coordinator.decisions.restoreDecision(recordIndex(index), body)
+			}
+		case recordIntent, recordValue:
 		default:
 			l.log.freeIndexes = append(l.log.freeIndexes, recordIndex(index))
 		}

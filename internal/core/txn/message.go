@@ -108,6 +108,8 @@ type decisionResult struct {
 	// outcome is the value of the outcome row. It is empty if the coordinator has that row. An escrow block
 	// has its usages here.
 	outcome []byte
+	// hasCommitRecord is true if this shard has logged a recordCommit for the decision. It is not encoded.
+	hasCommitRecord bool
 }
 
 func (d *decisionResult) appendTo(buffer []byte) []byte {

@@ -38,10 +38,9 @@ type Options struct {
 	// to every shard for each snapshot, but each group stops the deltas for a whole commit. Turn it on
 	// only if clients cannot reach all shards quickly (journal/snapshot-reads.md).
 	DisableSnapshotReads bool `yaml:"disable_snapshot_reads"`
-	// CommitRounds is 0 if a coordinator chooses the number of durable rounds for each attempt. 1 selects
-	// one round wherever it is possible, whatever the load. 2 never does, which adds a sync and a round
-	// trip to a commit, but lets a new leader abort it while a participant is unreachable
-	// (journal/one-round-commit.md).
+	// CommitRounds is 2 if no attempt logs an intent, and otherwise 0 or 1. Two rounds add a sync and a round trip
+	// to a commit. Select them only if a new leader must be able to abort it while a participant is
+	// unreachable (journal/one-round-commit.md).
 	CommitRounds int `yaml:"commit_rounds"`
 	// DisableEscrowBlocks makes every addition wait for the vote of its counter's shard. The bounds of a hot
 	// counter are then narrower, but one leader limits its rate. Turn it on only if those bounds must

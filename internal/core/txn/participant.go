@@ -202,6 +202,10 @@ func appendPrepareHeader(buffer []byte, id attemptID, voteTimestamp uint64, fail
 	return format.AppendFailure(codec.AppendUint(id.appendTo(buffer), voteTimestamp), failure)
 }
 
+func readPrepareHeader(r *codec.Reader) (id attemptID, voteTimestamp uint64, failure kv.Failure) {
+	return readAttemptID(r), r.ReadUint(), format.ReadFailure(r)
+}
+
 // HandleWound asks the coordinator to abort the attempt.
 func (b *branch) HandleWound() {
 	if b.locks.IsBlock {
@@ -275,7 +279,7 @@ func (b *branch) removeBranch() {
 
 func (p *participant) restoreBranch(index recordIndex, records []record) {
 	r := codec.NewReader(records[index].body)
-	id, voteTimestamp, failure := readAttemptID(&r), r.ReadUint(), format.ReadFailure(&r)
+	id, voteTimestamp, failure := readPrepareHeader(&r)
 	var staged stagedRequest
 	b, err := p.newBranch(id, r.ReadRest(), &staged)
 	if err != nil {
@@ -286,8 +290,12 @@ func (p *participant) restoreBranch(index recordIndex, records []record) {
 		b.staged = &staged
 		staged.attachValues(b.locks.Steps, records)
 	}
-	b.voteTimestamp, b.locks.Failure = voteTimestamp, failure
-	b.recordIndex, b.queryTime, b.isRestored = index, p.now-resendInterval, true
+	b.locks.Failure = failure
+	p.addRestoredBranch(b, index, voteTimestamp)
+}
+
+func (p *participant) addRestoredBranch(b *branch, index recordIndex, voteTimestamp uint64) {
+	b.recordIndex, b.voteTimestamp, b.queryTime, b.isRestored = index, voteTimestamp, p.now-resendInterval, true
 	p.addBranch(b)
 	if !p.locks.LoadCachedRows(&b.locks) {
 		p.locks.BeginLoads(&b.locks)
@@ -334,9 +342,26 @@ func (b *branch) finishBranch(result *decisionResult) {
 	if b.isRestored && result.isCommitted {
 		b.participant.writer.expirer.restoreBranchTimers(b.locks.Steps)
 	}
-	b.participant.log.forgetRecord(b.recordIndex)
+	log := b.participant.log
+	if result.hasCommitRecord = result.isCommitted && b.prefersCommitRecord(); result.hasCommitRecord {
+		log.freeIndex(b.recordIndex)
+		log.commitRecord(b.recordIndex, result.timestamp)
+	} else {
+		log.forgetRecord(b.recordIndex)
+	}
 	b.participant.writer.applyDecision(&b.locks, result, false)
 	b.removeBranch()
+}
+
+// prefersCommitRecord reports whether the branch has a prepare record with a value, and no outcome row, which a
+// replica could not derive.
+func (b *branch) prefersCommitRecord() bool {
+	for index := range b.locks.Steps {
+		if isValueStep(&b.locks.Steps[index].Operation) {
+			return b.staged == nil && b.locks.OutcomeKey == "" && b.participant.log.formatVersion >= format.Version3
+		}
+	}
+	return false
 }
 
 // acknowledgeDelivery waits for a batch even if all attempts of the delivery were unknown: this leader

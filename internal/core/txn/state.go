@@ -40,9 +40,11 @@ const (
 	recordValue
 	// recordPutStagedRow has a key, the timestamp of its version, and the recordIndex of its value.
 	recordPutStagedRow
-	// recordIntent has a recordIndex and a body with an attemptID, the outcome at the timestamp of the
-	// coordinator's vote, and the participants. The same batch has that vote's prepare record.
+	// recordIntent has a recordIndex and an intentRecord.
 	recordIntent
+	// recordCommit has the recordIndex of an intent or prepare, and the timestamp at which that commits.
+	// It needs format.Version3.
+	recordCommit
 )
 
 // recordIndex is an index into replicatedState.records, at most one above the highest used before.
@@ -85,6 +87,8 @@ func appendCutClose(buffer []byte, timestamp uint64) []byte {
 type record struct {
 	kind recordKind
 	body []byte
+	// commitTimestamp is 0, except in a decision whose body is still that of its intent. getBody converts it.
+	commitTimestamp uint64
 }
 
 // replicatedState is what the applied log holds besides rows.
@@ -97,9 +101,10 @@ type replicatedState struct {
 	// minIDTime is 0 unless outcome retention has been enabled.
 	minIDTime uint64
 	// openCuts has the timestamps of the cuts that are opened and not closed.
-	openCuts   []uint64
-	feeds      feedStore
-	rowScratch []byte
+	openCuts      []uint64
+	feeds         feedStore
+	rowScratch    []byte
+	commitScratch commitScratch
 }
 
 func (s *replicatedState) getFormatVersion() format.Version {
@@ -119,6 +124,8 @@ func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, seque
 			views.rows.Delete(r.ReadString())
 		case kind == recordPrepare || kind == recordDecision || kind == recordForget:
 			s.applyRecord(kind, &r)
+		case kind == recordCommit && views != nil && s.formatVersion >= format.Version3:
+			s.applyCommit(&r, views.rows)
 		case kind == recordFormat:
 			if s.formatVersion = max(s.formatVersion, format.Version(r.ReadUint8())); s.formatVersion > format.CurrentVersion {
 				return term, sequence, fmt.Errorf("the shard has format version %d, and this build supports up to %d", s.formatVersion, format.CurrentVersion)
@@ -146,7 +153,11 @@ func (s *replicatedState) applyStagedRow(r *codec.Reader, rows rowstore.Rows) {
 		r.Fail()
 		return
 	}
-	s.rowScratch = format.AppendRow(s.rowScratch[:0], &kv.Row{Kind: kv.RowBytes, Version: kv.Version{Timestamp: timestamp}, Value: s.records[index].body})
+	s.putValue(rows, key, s.records[index].body, timestamp)
+}
+
+func (s *replicatedState) putValue(rows rowstore.Rows, key string, value []byte, timestamp uint64) {
+	s.rowScratch = format.AppendRow(s.rowScratch[:0], &kv.Row{Kind: kv.RowBytes, Version: kv.Version{Timestamp: timestamp}, Value: value})
 	rows.Put(key, s.rowScratch)
 }
 
@@ -201,7 +212,7 @@ func (s *replicatedState) encodeMetadata() []byte {
 		buffer = appendCutOpen(buffer, timestamp, 0)
 	}
 	for index, content := range s.records {
-		buffer = appendRecord(buffer, content.kind, recordIndex(index), content.body)
+		buffer = appendRecord(buffer, content.kind, recordIndex(index), content.getBody())
 	}
 	return s.feeds.appendMetadata(buffer)
 }

@@ -42,6 +42,8 @@ type transaction struct {
 	staged *stagedRequest
 	// holds is nil until the first attempt of a transaction with hasHoldOperations.
 	holds *holdExpansion
+	// charges are the reservations of the current attempt in escrow blocks.
+	charges []blockCharge
 
 	locks lock.Request
 }
@@ -55,6 +57,8 @@ type voteState struct {
 	voters       []voter
 	// voterBuffer is the memory of voters until they need more.
 	voterBuffer [5]voter
+	// intentBuffer is the memory of attempt.intent.
+	intentBuffer intent
 }
 
 // attempt is the state of a transaction's current execution.
@@ -66,8 +70,6 @@ type attempt struct {
 	hasOwnVerdict   bool
 	hasSentPrepares bool
 	isWounded       bool
-	// usesBlocks is true if escrow blocks replace the votes of the idle voters.
-	usesBlocks bool
 	// holdsOutcomeRow is true once the absent outcome row is locked, here or by a participant.
 	holdsOutcomeRow bool
 	// pendingVoteCount is the number of participants without a final vote.
@@ -84,7 +86,7 @@ const (
 	voterAsked
 	voterBlocked
 	voterPrepared
-	// voterFinished has voted and holds nothing.
+	// voterFinished holds nothing for the attempt: it has declined, or escrow blocks replace its vote.
 	voterFinished
 )
 

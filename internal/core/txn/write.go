@@ -26,47 +26,53 @@ type rowWriter struct {
 func (w *rowWriter) applyDecision(request *lock.Request, result *decisionResult, isOwnDecision bool) {
 	w.log.advanceClock(result.timestamp)
 	if request.OutcomeKey != "" {
-		w.writeRow(request.GetOutcomeEntry(), kv.Row{Kind: kv.RowBytes, Value: result.outcome}, result.timestamp)
+		w.writeOutcome(request, result)
 	}
 	switch {
 	case request.IsBlock:
 		w.settleBlock(request, result)
 	case result.isCommitted:
-		w.commitSteps(request, result.timestamp, isOwnDecision)
+		w.commitSteps(request, result, isOwnDecision)
 	default:
 		w.locks.ReleaseRequest(request)
 	}
 }
 
-func (w *rowWriter) commitSteps(request *lock.Request, timestamp uint64, isOwnDecision bool) {
+func (w *rowWriter) commitSteps(request *lock.Request, result *decisionResult, isOwnDecision bool) {
 	for index := range request.Steps {
 		step := &request.Steps[index]
 		if w.log.open.rowBytes += len(step.Value); step.Kind.IsHoldKind() {
 			w.expirer.observeStep(step)
 		}
 	}
-	w.locks.CommitWrites(request, timestamp, func(write lock.Write, timestamp uint64) {
+	w.locks.CommitWrites(request, result.timestamp, func(write lock.Write, timestamp uint64) {
 		entry := write.GetEntry()
-		w.recordWrite(entry, write, timestamp)
+		w.recordWrite(entry, write, timestamp, result.hasCommitRecord && isValueStep(write.GetLastOperation()))
 		if isOwnDecision {
 			entry.DecisionBatch = w.log.open.sequence
 		}
 	})
 }
 
-// writeRow replaces a row outside a transaction's steps.
-func (w *rowWriter) writeRow(entry *lock.Entry, row kv.Row, timestamp uint64) {
-	w.recordWrite(entry, lock.Write{}, timestamp)
-	w.locks.SetRow(entry, row)
-	w.log.open.rowBytes += len(row.Value)
+// writeOutcome writes the outcome row that request holds.
+func (w *rowWriter) writeOutcome(request *lock.Request, result *decisionResult) {
+	entry := request.GetOutcomeEntry()
+	w.recordWrite(entry, lock.Write{}, result.timestamp, result.hasCommitRecord)
+	w.locks.SetRow(entry, kv.Row{Kind: kv.RowBytes, Value: result.outcome})
+	w.log.open.rowBytes += len(result.outcome)
 }
 
-func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp uint64) {
+// recordWrite logs no row if isDerived, which says that a recordCommit has the write.
+func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp uint64, isDerived bool) {
 	if w.observer != nil {
 		w.observer.observeWrite(entry, write, timestamp)
 	}
 	if entry.SnapshotCount > 0 {
 		w.snapshots.observeWrite(entry, write, timestamp)
 	}
-	w.log.addRow(entry)
+	if isDerived {
+		w.log.addDerivedRow(entry)
+	} else {
+		w.log.addRow(entry)
+	}
 }

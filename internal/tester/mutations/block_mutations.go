@@ -1,17 +1,17 @@
 package main
 
-const blockPath = "internal/core/txn/block.go"
+const blockPath, blockChargePath = "internal/core/txn/block.go", "internal/core/txn/block_charge.go"
 
 var blockMutations = []mutation{
 	{
-		name: "block-is-overspent", promise: 2, path: blockPath, needsOnlySimulator: true,
-		original:    "lock.GetMagnitude(delta) <= b.units-b.spentUnits && ",
+		name: "block-is-overspent", promise: 2, path: blockChargePath, needsOnlySimulator: true,
+		original:    "lock.GetMagnitude(delta) <= b.units-b.takenUnits && ",
 		replacement: "",
 	},
 	{
-		name: "block-is-spent-before-its-vote", promise: 2, path: blockPath, needsOnlySimulator: true,
-		original:    "table.findBlock(shard, operation, blockOpen, lastState)",
-		replacement: "table.findBlock(shard, operation, blockRequested, lastState)",
+		name: "block-is-spent-before-its-vote", promise: 2, path: blockChargePath, needsOnlySimulator: true,
+		original:    "table.findBlock(shard, operation, blockOpen)",
+		replacement: "table.findBlock(shard, operation, blockRequested)",
 	},
 	{
 		name: "block-serves-both-directions", promise: 2, path: blockPath, needsOnlySimulator: true,
@@ -19,29 +19,49 @@ var blockMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "block-serves-any-operation", promise: 1, path: blockPath, needsOnlySimulator: true,
+		name: "block-serves-any-operation", promise: 1, path: blockChargePath, needsOnlySimulator: true,
 		original:    "operation.Kind != kv.OperationAdd || ",
 		replacement: "",
 	},
 	{
-		name: "block-replaces-validation", promise: 1, path: blockPath, needsOnlySimulator: true,
+		name: "block-replaces-validation", promise: 1, path: blockChargePath, needsOnlySimulator: true,
 		original:    " || t.hasReadsOn(shard)",
 		replacement: "",
 	},
 	{
-		name: "closed-block-needs-no-late-prepare", promise: 2, path: blockPath, needsOnlySimulator: true,
-		original:    "return t.pendingVoteCount == 0",
-		replacement: "return true",
+		name: "block-closes-with-reservations", promise: 2, path: blockPath, needsOnlySimulator: true,
+		original:    "if b.chargeCount > 0 {",
+		replacement: "if false {",
 	},
 	{
-		name: "block-logs-only-its-first-addition", promise: 2, path: blockPath, needsOnlySimulator: true,
+		name: "recovery-spends-no-block", promise: 2, path: recoveryPath, needsOneRoundTests: true,
+		original:    "table.blocks.settleCharges(&attempt.charges, &result)",
+		replacement: "table.blocks.settleCharges(&attempt.charges, &decisionResult{})",
+	},
+	{
+		name: "recovery-delivers-reserved-block", promise: 2, path: "internal/core/txn/leader.go", needsOneRoundTests: true,
+		original:    "!l.coordinator.blocks.restoreUsages(recordIndex(index), body)",
+		replacement: "true",
+	},
+	{
+		name: "recall-wounds-no-reservation", promise: 6, path: blockPath, needsOneRoundTests: true,
+		original:    "table.woundChargers(b)",
+		replacement: "",
+	},
+	{
+		name: "block-in-recovery-is-never-in-doubt", promise: 6, path: recoveryPath, needsOneRoundTests: true,
+		original:    "\ttable.updateBlockDoubts()\n",
+		replacement: "",
+	},
+	{
+		name: "block-logs-only-its-first-addition", promise: 2, path: blockChargePath, needsOnlySimulator: true,
 		original:    "c.log.replaceRecord(recordDecision, b.recordIndex, c.scratch)",
 		replacement: "",
 	},
 	{
 		name: "open-block-is-presumed-aborted", promise: 2, path: "internal/core/txn/coordinator.go", needsOnlySimulator: true,
-		original:    "case c.blocks.handleQuery(from.GetShard(), id, isWound):",
-		replacement: "case isWound && c.blocks.handleQuery(from.GetShard(), id, isWound):",
+		original:    "case c.blocks.handleQuery(from, id, isWound):",
+		replacement: "case isWound && c.blocks.handleQuery(from, id, isWound):",
 	},
 	{
 		name: "block-vote-does-not-advance-clock", promise: 1, path: blockPath, needsOnlySimulator: true,
@@ -49,14 +69,14 @@ var blockMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "block-usage-spans-a-snapshot", promise: 1, path: blockPath, needsOnlySimulator: true,
-		original:    "!= timestamp/wire.SnapshotAlignment",
-		replacement: "> timestamp",
+		name: "block-usage-spans-a-snapshot", promise: 1, path: blockChargePath, needsOnlySimulator: true,
+		original:    "== timestamp/wire.SnapshotAlignment",
+		replacement: "<= timestamp",
 	},
 	{
-		name: "block-is-used-in-one-round", promise: 2, path: "internal/core/txn/intent.go", needsOnlySimulator: true,
-		original:    " && !t.canOmitPrepare()",
-		replacement: "",
+		name: "intent-omits-reservations", promise: 2, path: "internal/core/txn/intent_record.go", needsOneRoundTests: true,
+		original:    "range t.charges {",
+		replacement: "range t.charges[:0] {",
 	},
 	{
 		name: "block-never-expires", promise: 3, path: "internal/core/txn/leader.go", needsOnlySimulator: true,

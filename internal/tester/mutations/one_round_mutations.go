@@ -2,15 +2,37 @@ package main
 
 const intentPath, recoveryPath = "internal/core/txn/intent.go", "internal/core/txn/intent_recovery.go"
 
+const commitRecordPath = "internal/core/txn/commit_record.go"
+
 var oneRoundMutations = []mutation{
 	{
 		name: "answer-before-intent-is-durable", promise: 1, path: intentPath, needsOneRoundTests: true,
-		original:    "if !c.log.isApplied(t.intent.batch) {\n\t\tt.suspendAttempt",
-		replacement: "if false {\n\t\tt.suspendAttempt",
+		original:    "if !c.log.isApplied(t.intent.batch) {\n\t\tc.suspendAttempt",
+		replacement: "if false {\n\t\tc.suspendAttempt",
 	},
 	{
 		name: "abort-before-withdrawal-is-durable", promise: 2, path: intentPath, needsOneRoundTests: true,
-		original:    "\tt.intent.batch = c.log.open.sequence\n",
+		original:    "batch: c.log.open.sequence, resume: resume",
+		replacement: "batch: t.intent.batch, resume: resume",
+	},
+	{
+		name: "intent-rejection-is-not-recorded", promise: 4, path: intentPath, needsOnlySimulator: true,
+		original:    "c.writer.writeOutcome(&t.locks, &result)",
+		replacement: "_ = result",
+	},
+	{
+		name: "commit-record-keeps-vote-timestamp", promise: 1, path: commitRecordPath, needsOnlySimulator: true,
+		original:    "\t\tintent.outcome.Timestamp = timestamp\n",
+		replacement: "",
+	},
+	{
+		name: "commit-record-leaves-no-decision", promise: 2, path: commitRecordPath, needsOnlySimulator: true,
+		original:    "= recordDecision, timestamp",
+		replacement: "= recordForget, 0",
+	},
+	{
+		name: "commit-record-replaces-every-row", promise: 1, path: "internal/core/txn/write.go", needsOnlySimulator: true,
+		original:    " && isValueStep(write.GetLastOperation())",
 		replacement: "",
 	},
 	{

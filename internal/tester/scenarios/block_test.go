@@ -58,13 +58,13 @@ func (f *fixture) startHotAdditions(value int64) (counter string, additions *loa
 }
 
 // runHotAdditions runs a script that calls startHotAdditions.
-func runHotAdditions(t *testing.T, commitRounds int, script func(f *fixture)) {
+func runHotAdditions(t *testing.T, script func(f *fixture)) {
 	if testing.Short() {
 		t.Skip("simulates up to 70,000 transactions")
 	}
 	t.Parallel()
 	c := newConfig(3)
-	c.Cluster.SyncLatency, c.Transaction.CommitRounds = 5*time.Millisecond, commitRounds
+	c.Cluster.SyncLatency = 5 * time.Millisecond
 	runOnce(t, c, script)
 }
 
@@ -76,7 +76,7 @@ func (f *fixture) measureBlockShare(additions *load, duration time.Duration) flo
 }
 
 func TestHotCounterUsesBlocksUnlessItIsRead(t *testing.T) {
-	runHotAdditions(t, 2, func(f *fixture) {
+	runHotAdditions(t, func(f *fixture) {
 		counter, additions := f.startHotAdditions(1_000_000)
 		f.RunFor(300 * time.Millisecond)
 		share := f.measureBlockShare(additions, time.Second)
@@ -96,21 +96,9 @@ func TestHotCounterUsesBlocksUnlessItIsRead(t *testing.T) {
 	})
 }
 
-// The counter's leader is lightly loaded, and has far fewer additions than it can take.
-func TestLightLoadUsesNoBlocks(t *testing.T) {
-	runHotAdditions(t, 0, func(f *fixture) {
-		_, additions := f.startHotAdditions(1_000_000)
-		share := f.measureBlockShare(additions, time.Second)
-		f.requireTrue(share == 0, "blocks served %.3f of the additions", share)
-		additions.stopCalls()
-	})
-}
-
 // A stalled participant makes many additions overlap, but the counter's rate is too low to pay for blocks.
 func TestSlowAdditionsGetNoBlocks(t *testing.T) {
-	c := newConfig(4)
-	c.Transaction.CommitRounds = 2
-	runOnce(t, c, func(f *fixture) {
+	runOnce(t, newConfig(4), func(f *fixture) {
 		counter, votes := f.createCounter("counter/", 0, 1_000_000), f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(3))
 		var calls []*call
 		for index := range keyspace.ShardID(100) {
@@ -125,7 +113,7 @@ func TestSlowAdditionsGetNoBlocks(t *testing.T) {
 
 func TestBlocksEndBeforeTheCounterSellsOut(t *testing.T) {
 	const value = 70_000
-	runHotAdditions(t, 2, func(f *fixture) {
+	runHotAdditions(t, func(f *fixture) {
 		counter, additions := f.startHotAdditions(value)
 		f.RunFor(7100 * time.Millisecond)
 		additions.stopCalls()
@@ -179,17 +167,99 @@ func TestRuleExactAccessRecallsBlocks(t *testing.T) {
 	}
 }
 
-// Rule: an attempt that omitted a prepare sends it after all, if its block has been closed meanwhile.
-func TestRuleClosedBlockIsNotSpent(t *testing.T) {
+// startChargedIntent has shard 1 take a unit from the block of openBlock, and write on shard 2. It returns once
+// the intent is applied.
+func (f *fixture) startChargedIntent(client *simulator.Client, counter string) *call {
+	countRecords := func() int { return simulator.GetEngineStatus(f.FindLeader(1)).DecisionCount }
+	// The earlier decisions are forgotten meanwhile.
+	f.RunFor(60 * time.Millisecond)
+	expectedCount := countRecords() + 1
+	addition := client.Commit(f.NewTransactionID(1), kv.Add(counter, -1), kv.Put(f.NewKey("note", 2), nil))
+	f.waitUntil("the intent is applied", func() bool { return countRecords() == expectedCount })
+	return addition
+}
+
+// Rule: a recalled block stays open for the attempts that have reserved units in it. They commit in one round.
+func TestRuleRecallWaitsForReservations(t *testing.T) {
 	runScenario(t, newBlockConfig(3), func(f *fixture) {
 		counter := f.openBlock()
 		votes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(2))
-		addition := f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1), kv.Put(f.NewKey("note", 2), nil))
-		f.waitForMessage(votes)
-		f.commitOperations(0, kv.Delete(counter))
+		addition := f.startChargedIntent(f.client, counter)
+		read := f.AddClient(0).Read(counter)
+		f.RunFor(30 * time.Millisecond)
 		votes.Release()
-		f.requireStatus(addition, kv.StatusRejected)
-		f.requireTrue(f.GetBlockTotals().LatePrepareCount == 1, "block totals are %+v, expected one late prepare", f.GetBlockTotals())
+		f.requireStatus(addition, kv.StatusCommitted)
+		f.requireCounters(read, blockedValue-1)
+		counters := simulator.GetEngineStatus(f.FindLeader(1)).Counters
+		f.requireTrue(counters.BlockAdditions == 1 && counters.OneRoundCommits == counters.Committed, "counters are %+v, expected one round with a block", counters)
+	})
+}
+
+// Rule: a recall wounds an attempt that keeps the block open while it waits for a lock.
+//
+// The older transaction holds the note and waits for the block. The addition has a reservation and waits for the note.
+func TestRuleRecallWoundsBlockedIntent(t *testing.T) {
+	runScenario(t, newBlockConfig(3), func(f *fixture) {
+		counter, note := f.openBlock(), f.NewKey("note", 2)
+		prepares := f.HoldMessages(simcluster.MatchName("prepare"), matchFromShard(2))
+		older := f.client.Commit(f.NewTransactionID(2), kv.Put(note, nil), kv.SetCounter(counter, 50))
+		f.waitForMessage(prepares)
+		addition := f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1), kv.Put(note, nil))
+		f.RunFor(10 * time.Millisecond)
+		prepares.Release()
+		f.requireRecall(older)
+		f.requireStatus(addition, kv.StatusCommitted)
+		f.requireCounter(counter, 49)
+	})
+}
+
+// Rule: a block outlives its leader until the intents that name it are recovered. The deposed leader may have
+// told their clients that they have committed.
+func TestRuleRecoverySettlesReservations(t *testing.T) {
+	for _, spentCount := range []int64{0, 1} {
+		for heldMessage, commitCount := range map[string]uint64{"vote": 1, "prepare": 0} {
+			t.Run(fmt.Sprint(spentCount, " spent, late ", heldMessage), func(t *testing.T) {
+				runScenario(t, newBlockConfig(3), func(f *fixture) {
+					counter := f.openBlock()
+					if spentCount > 0 {
+						f.spendBlock(counter)
+					}
+					lost := f.DropMessages(simcluster.MatchName(heldMessage))
+					f.startChargedIntent(f.addClientOf(f.FindLeader(1)), counter)
+					f.RunFor(20 * time.Millisecond)
+					f.DropMessages(simcluster.MatchName("commit-request"))
+					inquiries := f.HoldMessages(simcluster.MatchName("inquiry"), matchToShard(2))
+					successor := f.crashLeader(1)
+					lost.Remove()
+					f.RunFor(time.Second)
+					inquiries.Release()
+					f.waitForRecovery(successor, commitCount, 1-commitCount)
+					f.requireCounter(counter, blockedValue-spentCount-int64(commitCount))
+				})
+			})
+		}
+	}
+}
+
+// A block whose reservation is in doubt is in doubt too, although its coordinator answers. A read is
+// therefore refused, and does not stop the additions behind it.
+func TestBlockOfAnInDoubtRecoveryStopsNoOtherAddition(t *testing.T) {
+	runScenario(t, newBlockConfig(3), func(f *fixture) {
+		counter := f.openBlock()
+		votes := f.DropMessages(simcluster.MatchName("vote"))
+		f.startChargedIntent(f.client, counter)
+		f.RunFor(20 * time.Millisecond)
+		partition := f.IsolateNodes(getAddresses(f.GetGroup(2)...)...)
+		successor := f.crashLeader(1)
+		votes.Remove()
+		f.RunFor(3 * time.Second)
+		read := f.client.Read(counter)
+		f.requireTrue(f.RunUntil(100*time.Millisecond, func() bool { return read.IsDone }) && read.Err != nil, "the read has error %v, expected a prompt refusal", read.Err)
+		f.commitOperations(0, kv.Add(counter, -(blockedValue-blockUnits)))
+		partition.Remove()
+		f.waitForRecovery(successor, 1, 0)
+		f.RunFor(time.Second)
+		f.requireCounter(counter, blockUnits-1)
 	})
 }
 

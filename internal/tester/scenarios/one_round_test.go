@@ -18,7 +18,6 @@ type intentFixture struct {
 }
 
 func runIntentScenario(t *testing.T, c config, script func(f *intentFixture)) {
-	c.Transaction.CommitRounds = 1
 	runScenario(t, c, func(base *fixture) {
 		f := &intentFixture{fixture: base, transactionID: base.NewTransactionID(0)}
 		for shard := range keyspace.ShardID(3) {
@@ -31,7 +30,7 @@ func runIntentScenario(t *testing.T, c config, script func(f *intentFixture)) {
 // startDebit returns once the coordinator has applied its intent.
 func (f *intentFixture) startDebit(client *simulator.Client) *call {
 	debit := client.Commit(f.transactionID, kv.Add(f.keys[0], -1), kv.Add(f.keys[1], -1), kv.Add(f.keys[2], -1))
-	f.waitUntil("the intent is applied", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).PreparedCount == 1 })
+	f.waitUntil("the intent is applied", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 1 })
 	return debit
 }
 

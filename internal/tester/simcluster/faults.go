@@ -40,12 +40,25 @@ type faultInjector struct {
 // RunWithFaults runs for duration with about one random fault per meanInterval, heals the
 // cluster, and returns the number of faults. Each seed enables another subset of the kinds.
 func (c *Cluster) RunWithFaults(duration, meanInterval time.Duration) (faultCount int) {
+	return c.runWithFaults(duration, meanInterval, nil)
+}
+
+// RunWithCoordinatorFault is RunWithFaults with a first fault that deposes the coordinator of the next commit.
+func (c *Cluster) RunWithCoordinatorFault(duration, meanInterval time.Duration) (faultCount int) {
+	return c.runWithFaults(duration, meanInterval, (*faultInjector).deposeCoordinator)
+}
+
+func (c *Cluster) runWithFaults(duration, meanInterval time.Duration, firstKind faultKind) (faultCount int) {
 	injector := &faultInjector{
 		Cluster: c, random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), endTime: c.now + duration,
 		diskCopies: map[wire.Address][]Disk{},
 	}
 	for _, index := range injector.random.Perm(len(faultKinds))[:1+injector.random.IntN(len(faultKinds))] {
 		injector.kinds = append(injector.kinds, faultKinds[index])
+	}
+	if firstKind != nil {
+		injector.faultCount++
+		injector.scheduleUndo(firstKind(injector))
 	}
 	for c.err == nil && c.now < injector.endTime {
 		c.RunFor(min(time.Duration(injector.random.ExpFloat64()*float64(meanInterval)), injector.endTime-c.now))

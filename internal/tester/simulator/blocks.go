@@ -1,18 +1,20 @@
 package simulator
 
 import (
+	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 // BlockTotals say how often runs reached each step of an escrow block. See txn.Counters.
 type BlockTotals struct {
-	GrantCount       uint64 `json:"grant_count"`
-	RecallCount      uint64 `json:"recall_count"`
-	AdditionCount    uint64 `json:"addition_count"`
-	LatePrepareCount uint64 `json:"late_prepare_count"`
+	GrantCount             uint64 `json:"grant_count"`
+	RecallCount            uint64 `json:"recall_count"`
+	AdditionCount          uint64 `json:"addition_count"`
+	RecoveredAdditionCount uint64 `json:"recovered_addition_count"`
 	// FailoverCount counts the blocks that outlived the leader of their counter or of their coordinator.
 	FailoverCount uint64 `json:"failover_count"`
 }
@@ -21,7 +23,7 @@ func (t *BlockTotals) addTotals(other BlockTotals) {
 	t.GrantCount += other.GrantCount
 	t.RecallCount += other.RecallCount
 	t.AdditionCount += other.AdditionCount
-	t.LatePrepareCount += other.LatePrepareCount
+	t.RecoveredAdditionCount += other.RecoveredAdditionCount
 	t.FailoverCount += other.FailoverCount
 }
 
@@ -29,7 +31,7 @@ func (t *BlockTotals) addTotals(other BlockTotals) {
 func (s *Scenario) GetBlockTotals() (totals BlockTotals) {
 	for _, engine := range s.StartedEngines {
 		c := engine.GetCounters()
-		totals.addTotals(BlockTotals{c.BlockGrants, c.BlockRecalls, c.BlockAdditions, c.LatePrepares, c.BlockFailovers})
+		totals.addTotals(BlockTotals{c.BlockGrants, c.BlockRecalls, c.BlockAdditions, c.RecoveredAdditions, c.BlockFailovers})
 	}
 	return totals
 }
@@ -53,7 +55,12 @@ func (r *run) startAdditions() {
 	}
 	commitAlone := func(w *workload, client *Client) *Call { return w.startCommit(client, drawAddition()) }
 	commitWithInsert := func(w *workload, client *Client) *Call {
-		return w.startCommit(client, drawAddition(), kv.Put("order/"+w.getNextTransactionID(), w.newValue()))
+		// A row on a third shard gives the transaction an intent that names its block.
+		orderKey := "order/" + w.getNextTransactionID()
+		for r.shards.ShardCount > 2 && slices.Contains([]keyspace.ShardID{r.shards.GetShard(key), r.shards.GetTransactionShard(w.getNextTransactionID())}, r.shards.GetShard(orderKey)) {
+			orderKey += "+"
+		}
+		return w.startCommit(client, drawAddition(), kv.Put(orderKey, w.newValue()))
 	}
 	commitWithOthers := func(w *workload, client *Client) *Call {
 		return w.startCommit(client, append(w.drawMixedOperations(), drawAddition())...)

@@ -112,7 +112,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableSnapshotReads:  random.IntN(8) == 0,
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
-			CommitRounds:          simcluster.DrawOne(random, 0, 1, 1, 2),
+			CommitRounds:          simcluster.DrawOne(random, 1, 1, 1, 2),
 			BlockHolderCount:      simcluster.DrawOne(random, 0, 0, 0, 1, 1, 2),
 		},
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
@@ -146,7 +146,12 @@ func (r *run) executePhases() error {
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenRead)
 	}
 	r.scheduleFeeds(duration)
-	r.totals.FaultCount = r.RunWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))
+	runWithFaults := r.RunWithFaults
+	if r.GetBlockTotals().AdditionCount > 0 && r.shards.ShardCount > 2 && r.random.IntN(3) > 0 {
+		// Blocks seldom last long, so a random fault would seldom meet an intent with a reservation.
+		runWithFaults = r.RunWithCoordinatorFault
+	}
+	r.totals.FaultCount = runWithFaults(duration, duration/time.Duration(1+r.random.IntN(16)))
 	r.RunFor(maxBurstSpread)
 	r.isHealing = true
 	r.recoverFromFaults()

@@ -26,7 +26,7 @@ func TestSeedsPass(t *testing.T) {
 	if h := totals.Holds; min(h.ConfirmedCount, h.ReleasedCount, h.ExpiredCount, h.FailedReversalCount) < runCount/20 {
 		t.Errorf("hold totals are %+v, expected %d runs to reach each end often", h, runCount)
 	}
-	if b := totals.Blocks; min(b.GrantCount, b.RecallCount, b.AdditionCount) < runCount || min(b.LatePrepareCount, b.FailoverCount) < runCount/50 {
+	if b := totals.Blocks; min(b.GrantCount, b.RecallCount, b.AdditionCount) < runCount || min(b.RecoveredAdditionCount, b.FailoverCount) < runCount/50 {
 		t.Errorf("block totals are %+v, expected %d runs to reach each step often", b, runCount)
 	}
 }
