@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -15,12 +16,25 @@ import (
 type requestQueue struct {
 	receivers []wire.Address
 	responses []wire.Response
+	payload   []byte
 }
 
 func (q *requestQueue) Send(to wire.Address, payload []byte) {
 	r := codec.NewReader(payload[1:])
 	q.receivers = append(q.receivers, to)
 	q.responses = append(q.responses, wire.Response{Method: wire.Method(r.ReadUint8()), ID: r.ReadUint()})
+}
+
+// answerRequests empties the queue. The answer to a probe adds the shard's parked requests to it.
+func (q *requestQueue) answerRequests(s *Session) (requestCount int) {
+	bounds := make([]kv.Bounds, 1)
+	for ; requestCount < len(q.responses); requestCount++ {
+		q.responses[requestCount].Bounds = bounds
+		q.payload = q.responses[requestCount].Append(q.payload[:0])
+		s.HandleMessage(q.receivers[requestCount], q.payload)
+	}
+	q.receivers, q.responses = q.receivers[:0], q.responses[:0]
+	return requestCount
 }
 
 // BenchmarkCommit measures a purchase and its response, with up to 4,096 calls in flight.
@@ -33,20 +47,36 @@ func BenchmarkCommit(b *testing.B) {
 	for index := range transactionIDs {
 		transactionIDs[index] = fmt.Sprint("id-", index)
 	}
-	var payload []byte
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index = (index + 1) % len(transactionIDs) {
 		s.Commit(Options{}, transactionIDs[index], operations, func(kv.Outcome, error) {})
 		if index > 0 {
 			continue
 		}
-		// The answer to a probe adds the shard's parked requests to the queue.
-		for position := 0; position < len(queue.responses); position++ { //nolint:intrange // The queue grows.
-			payload = queue.responses[position].Append(payload[:0])
-			s.HandleMessage(queue.receivers[position], payload)
-		}
-		queue.receivers, queue.responses = queue.receivers[:0], queue.responses[:0]
+		queue.answerRequests(s)
 		now += 16 * time.Millisecond
 		s.Advance()
 	}
+}
+
+// BenchmarkGetBounds measures a read of one of 3,000 counters with a Zipf distribution, in iterations of 800 calls.
+func BenchmarkGetBounds(b *testing.B) {
+	var queue requestQueue
+	var now time.Duration
+	s := New(Config{Keyspace: keyspace.Map{ShardCount: 48}, Sender: &queue, Clock: func() time.Duration { return now }})
+	keys, zipf := make([]string, 1<<16), rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.01, 2, 3000)
+	for index := range keys {
+		keys[index] = fmt.Sprint("s/12345/", zipf.Uint64())
+	}
+	requestCount := 0
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index++ {
+		s.GetBounds(Options{}, keys[index%len(keys):][:1], func([]kv.Bounds, error) {})
+		if index%800 == 0 {
+			s.Advance()
+			requestCount += queue.answerRequests(s)
+			now += 2 * time.Millisecond
+		}
+	}
+	b.ReportMetric(float64(requestCount)/float64(b.N), "requests/op")
 }

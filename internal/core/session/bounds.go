@@ -32,6 +32,10 @@ func (s *Session) GetBounds(options Options, keys []string, done BoundsCallback)
 	call.bounds, call.done = codec.Resize(call.bounds, len(keys)), done
 	scope := s.newScope(options)
 	for groupIndex, group := range call.groups {
+		if len(group.indexes) == 1 {
+			s.shareBoundsRequest(&scope, group.shard, keys[group.indexes[0]], boundsWaiter{call, groupIndex})
+			continue
+		}
 		call.groupKeys = appendSelected(call.groupKeys[:0], keys, group.indexes)
 		request := wire.Request{Method: wire.MethodBounds, Keys: call.groupKeys}
 		s.startExchange(exchangeConfig{callScope: scope, shard: group.shard, handler: call, groupIndex: int32(groupIndex)}, &request)

@@ -100,6 +100,7 @@ type Session struct {
 	retryBudget            int
 	lockQueueEnd           time.Duration
 
+	boundsSharer   boundsSharer
 	boundsCallPool pool.Pool[boundsCall]
 	request        wire.Request
 	response       wire.Response
@@ -176,12 +177,14 @@ func (s *Session) Advance() (next time.Duration) {
 	if now >= s.routesDueTime {
 		s.advanceRoutes(now)
 	}
+	s.sendSharedBoundsRequests()
 	return min(s.exchanges.sweepTime, s.routesDueTime, s.snapshots.dueTime)
 }
 
 // Close ends every unfinished call as refused or unknown. Later calls are refused.
 func (s *Session) Close() {
 	s.isClosed = true
+	s.sendSharedBoundsRequests()
 	s.exchanges.visitAll(func(e *exchange) { s.failExchange(e, kv.RefusalUnavailable) })
 	s.snapshots.startDueSnapshots(Never)
 }
