@@ -58,13 +58,12 @@ func (c *claim) isBehindUnitWaiter() bool {
 }
 
 // GetBounds returns the range of key over all outcomes of its undecided writers. It does not set
-// the timestamp.
-func (t *Table) GetBounds(key string) kv.Bounds {
-	var bounds kv.Bounds
+// the timestamp. It also returns the Entry.DecisionBatch of key, or 0.
+func (t *Table) GetBounds(key string) (bounds kv.Bounds, decisionBatch uint64) {
 	entry, _ := t.findEntry(key)
 	if entry == nil {
 		includeRow(&bounds, t.rows.GetRow(key))
-		return bounds
+		return bounds, 0
 	}
 	row := *t.GetRow(entry)
 	includeRow(&bounds, row)
@@ -78,7 +77,7 @@ func (t *Table) GetBounds(key string) kv.Bounds {
 			}
 		}
 	}
-	return bounds
+	return bounds, entry.DecisionBatch
 }
 
 func includeRow(bounds *kv.Bounds, row kv.Row) {

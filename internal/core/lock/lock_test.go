@@ -168,7 +168,7 @@ func TestPendingPutPreventsARejectionAndWidensBounds(t *testing.T) {
 	f := newFixture(0, math.MaxInt64)
 	put, buyer := f.prepareRequest(1, kv.PutCounter("a", 9, 0, 9)), f.prepareRequest(2, kv.Add("a", -1))
 	expectVerdict(t, Waiting, buyer)
-	if bounds := f.GetBounds("a"); bounds != (kv.Bounds{MayBeCounter: true, Highest: 9}) {
+	if bounds, _ := f.GetBounds("a"); bounds != (kv.Bounds{MayBeCounter: true, Highest: 9}) {
 		t.Errorf("bounds %+v, expected 0 to 9", bounds)
 	}
 	f.commitRequest(put)
@@ -341,7 +341,7 @@ func (m *modelTest) checkState(t *rapid.T) {
 	for key := range m.rows {
 		var expected kv.Bounds
 		m.visitOutcomes(t, key, func(row kv.Row) { includeRow(&expected, row) })
-		if actual := m.GetBounds(key); actual != expected {
+		if actual, _ := m.GetBounds(key); actual != expected {
 			t.Fatalf("bounds of %q are %+v, expected %+v", key, actual, expected)
 		}
 	}

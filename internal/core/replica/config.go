@@ -22,6 +22,9 @@ type Engine interface {
 	Advance(now time.Duration) (next time.Duration)
 	HasBatch() bool
 	TakeBatch() []byte
+	NeedsLeadershipCheck() bool
+	BeginLeadershipCheck() (sequence uint64)
+	ConfirmLeadership(sequence uint64)
 	GetUnreachableShards() []keyspace.ShardID
 	SetSupportedFormat(version format.Version)
 }

@@ -57,6 +57,9 @@ func (e *keyEngine) Restore(metadata []byte) error {
 
 func (e *keyEngine) EncodeMetadata() []byte                          { return e.metadata }
 func (*keyEngine) HandleMessage(time.Duration, wire.Address, []byte) {}
+func (*keyEngine) NeedsLeadershipCheck() bool                        { return false }
+func (*keyEngine) BeginLeadershipCheck() uint64                      { return 0 }
+func (*keyEngine) ConfirmLeadership(uint64)                          {}
 func (*keyEngine) HandleDisconnect(time.Duration, wire.Address)      {}
 func (*keyEngine) Advance(time.Duration) time.Duration               { return math.MaxInt64 }
 func (*keyEngine) CheckInvariants() error                            { return nil }

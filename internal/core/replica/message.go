@@ -29,6 +29,8 @@ const (
 	// kindProgressNotice is only a header. It answers a message whose sender may have been rolled back,
 	// or reports the end of a follower's apply backlog.
 	kindProgressNotice
+	kindLeadershipCheck
+	kindLeadershipConfirmation
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.

@@ -9,7 +9,8 @@ import (
 type MessageInfo struct {
 	// Name is the type of a Raft message, such as "MsgApp", or one of "ping", "pong",
 	// "handshake-request", "handshake-reply", "handshake-notice", "step-down", "snapshot-chunk",
-	// "snapshot-ack", "probe-request", "probe-success", "exclusion-report", "progress-notice" and "malformed".
+	// "snapshot-ack", "probe-request", "probe-success", "exclusion-report", "progress-notice", "leadership-check",
+	// "leadership-confirmation" and "malformed".
 	Name string
 	// The remaining fields belong to Raft messages.
 	Term, Index uint64
@@ -47,6 +48,7 @@ var kindNames = map[wire.Kind]string{
 	kindSnapshotChunk: "snapshot-chunk", kindSnapshotAck: "snapshot-ack",
 	kindProbeRequest: "probe-request", kindProbeSuccess: "probe-success",
 	kindExclusionReport: "exclusion-report", kindProgressNotice: "progress-notice",
+	kindLeadershipCheck: "leadership-check", kindLeadershipConfirmation: "leadership-confirmation",
 }
 
 func (m *handshakeMessage) getName() string {

@@ -111,7 +111,7 @@ func (r *reader) evaluateRead(request *clientRequest) {
 	case wire.MethodValidate:
 		r.handleValidate(request)
 	case wire.MethodBounds:
-		r.handleBounds(request)
+		r.bounds.handleRequest(request)
 	case wire.MethodSnapshotArm:
 		r.snapshots.handleArm(request)
 	default:

@@ -116,6 +116,9 @@ func (h *harness) runFor(duration time.Duration) {
 				h.loggedBytes += len(data)
 				engine.Apply(h.now, data)
 			}
+			if engine.NeedsLeadershipCheck() {
+				engine.ConfirmLeadership(engine.BeginLeadershipCheck())
+			}
 			if err := engine.CheckInvariants(); err != nil {
 				h.t.Fatal(err)
 			}

@@ -54,12 +54,13 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.admission.environment, l.admission.peers, l.admission.log = env, peers, log
 	l.admission.peerQueues = make([]transactionQueue, env.shards.ShardCount)
 	l.log = batchLog{
-		environment: env, locks: locks, clock: state.clock, formatVersion: state.getFormatVersion(),
+		environment: env, locks: locks, clock: state.getReservedClock(), formatVersion: state.getFormatVersion(),
 		indexCount: recordIndex(len(state.records)), hold: newAnswerHold(env),
 		voteListIndexes: make([]int, env.shards.ShardCount),
 	}
 	l.writer = rowWriter{locks: locks, log: log, snapshots: &l.snapshots, expirer: &l.coordinator.expirer}
 	l.reader = reader{environment: env, peers: peers, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
+	l.reader.bounds = boundsReader{environment: env, locks: locks, log: log, state: state}
 	l.reader.largeReads = newReadPacer(log, &admission.bulkPacer)
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
 	l.stager = valueStager{environment: env, log: log, pacer: &admission.bulkPacer}

@@ -21,7 +21,7 @@ const (
 
 // reader answers fetches, validations, bounds and outcome queries, and holds the advisory locks.
 //
-// It evaluates first and answers after the open batch. The other order, confirming leadership and
+// It evaluates first and answers after the open batch or a leadership check. The other order, confirming leadership and
 // then reading, can return a stale row, because a deposed leader still hears decisions. Only a
 // provisional fetch is answered at once, since its caller validates it later.
 type reader struct {
@@ -39,6 +39,7 @@ type reader struct {
 	holdLookups   []holdLookup
 	largeReads    readPacer
 	grouper       readGrouper
+	bounds        boundsReader
 	leases        leaseTracker
 	// awaitedCount is the number of fetches with isAwaited.
 	awaitedCount int
@@ -134,7 +135,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	}
 	r.counters.Reads++
 	response := &r.response
-	*response = wire.Response{Fetched: pool.ResetSlice(response.Fetched), Bounds: response.Bounds[:0], Timestamp: r.log.clock}
+	*response = wire.Response{Fetched: pool.ResetSlice(response.Fetched), Timestamp: r.log.clock}
 	byteCount, needsBatch := 0, f.isConfirmed
 	for _, key := range f.keys {
 		fetched, entry := r.locks.FetchRow(&f.locks, key)
@@ -280,18 +281,6 @@ func (r *reader) handleValidate(request *clientRequest) {
 	r.releaseAdvisoryLocks(request.Owner)
 }
 
-func (r *reader) handleBounds(request *clientRequest) {
-	r.counters.Reads++
-	response := &r.response
-	*response = wire.Response{Fetched: pool.ResetSlice(response.Fetched), Bounds: response.Bounds[:0]}
-	for _, key := range request.Keys {
-		bounds := r.locks.GetBounds(key)
-		bounds.Timestamp = r.log.takeTimestamp()
-		response.Bounds = append(response.Bounds, bounds)
-	}
-	r.log.respondAfterBatch(request.replyTo, response)
-}
-
 func (r *reader) handleGetOutcome(request *clientRequest) {
 	outcome := kv.Outcome{Status: kv.StatusNotFound}
 	if row, hasWriter := r.locks.PeekRow(keyspace.OutcomePrefix + request.TransactionID); row.Exists() {
@@ -314,6 +303,7 @@ func (r *reader) handleGetOutcome(request *clientRequest) {
 // stepDown sends the clients of unanswered fetches to the next leader.
 func (r *reader) stepDown() {
 	r.largeReads.stepDown()
+	r.bounds.stepDown()
 	for index := range r.holdLookups {
 		r.sendNotLeader(r.holdLookups[index].replyTo)
 	}
