@@ -20,8 +20,8 @@ var blockMutations = []mutation{
 	},
 	{
 		name: "block-serves-any-operation", promise: 1, path: blockChargePath, needsOnlySimulator: true,
-		original:    "operation.Kind != kv.OperationAdd || ",
-		replacement: "",
+		original:    "operation.Kind != kv.OperationAdd",
+		replacement: "operation.Kind != kv.OperationAdd && false",
 	},
 	{
 		name: "block-replaces-validation", promise: 1, path: blockChargePath, needsOnlySimulator: true,
