@@ -8,12 +8,20 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// feedBatchBytes is the size at which a batch ends with the next timestamp.
+// feedBatchBytes limits a batch of several transactions. Its protobuf message is then below gRPC's default limit of 4 MiB.
 const feedBatchBytes = 512 << 10
 
-// FeedPosition names a feed by Name, and a Partition of it, which counts from 1 and may be 0 if there is
-// only one. Cursor is that of the last processed batch. If it is empty, the acknowledged one is used.
-type FeedPosition = session.FeedPosition
+// FeedPosition selects what a subscription reads. Without Cursor and Snapshot, it starts at the acknowledged cursor.
+type FeedPosition struct {
+	Name string
+	// Partition counts from 1. It may be 0 if the feed has one partition, or Cursor is set.
+	Partition int
+	// Cursor is that of the last processed batch.
+	Cursor string
+	// Snapshot applies while Cursor is empty. It is the ID of a snapshot, open or not, from after the feed's
+	// creation. The subscription has exactly the transactions that the snapshot lacks.
+	Snapshot string
+}
 
 // CreateFeed creates a change feed, which has every transaction that is invoked after the call returns nil.
 // A repeated call completes an interrupted creation, and leaves a complete feed unchanged.
@@ -25,8 +33,13 @@ func (c *Client) CreateFeed(ctx context.Context, feed kv.Feed) error {
 
 // DeleteFeed deletes a feed and the transactions that it retains. Deleting an absent feed succeeds.
 func (c *Client) DeleteFeed(ctx context.Context, name string) error {
+	return c.DeleteFeedWithID(ctx, name, 0)
+}
+
+// DeleteFeedWithID is DeleteFeed, but keeps a feed that was created after the one whose kv.FeedStatus had feedID.
+func (c *Client) DeleteFeedWithID(ctx context.Context, name string, feedID uint64) error {
 	return driver.Run(ctx, c.getKeyLoop(name), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(error)) {
-		s.DeleteFeed(options, name, done)
+		s.DeleteFeed(options, name, feedID, done)
 	})
 }
 
@@ -39,7 +52,7 @@ func (c *Client) ListFeeds(ctx context.Context) ([]kv.FeedStatus, error) {
 // cluster then discards them, and a subscription without a cursor starts there.
 func (c *Client) AcknowledgeFeed(ctx context.Context, cursor string) error {
 	return driver.Run(ctx, c.pool.GetLoop(0), c.getOptions(ctx), func(s *session.Session, options CallOptions, done func(error)) {
-		s.AcknowledgeFeed(options, cursor, done)
+		s.AcknowledgeFeed(options, cursor, false, done)
 	})
 }
 
@@ -52,9 +65,18 @@ type Subscription struct {
 
 // Subscribe returns a subscription. ctx applies only to this call.
 func (c *Client) Subscribe(ctx context.Context, position FeedPosition) (*Subscription, error) {
-	stream, err := driver.OpenFeed(ctx, c.getKeyLoop(position.Name), c.getOptions(ctx), position)
+	stream, err := driver.OpenFeed(ctx, c.getKeyLoop(position.Name), c.getOptions(ctx), session.FeedPosition{Name: position.Name, Partition: position.Partition, Cursor: position.Cursor})
 	if err != nil {
 		return nil, err
+	}
+	if position.Cursor == "" && position.Snapshot != "" {
+		snapshot, err := c.AttachSnapshot(position.Snapshot)
+		if err != nil {
+			return nil, err
+		}
+		if err := stream.SkipTo(snapshot.GetTimestamp()); err != nil {
+			return nil, err
+		}
 	}
 	return &Subscription{stream: stream, options: CallOptions{Timeout: c.defaultTimeout}}, nil
 }

@@ -21,6 +21,8 @@ var (
 	// ErrFeedExpired reports that transactions after the cursor have been discarded: the feed has
 	// exceeded Feed.MaxBytes, or a later cursor has been acknowledged.
 	ErrFeedExpired = errors.New("feed position has expired")
+	// ErrBackupFeed reports a read or acknowledgement of the feed of a continuous backup.
+	ErrBackupFeed = errors.New("only 'backup --follow' may read or acknowledge its feed")
 )
 
 // Feed defines a change feed, which retains committed transactions until they are acknowledged.
@@ -81,6 +83,8 @@ func (s FeedState) String() string {
 // FeedStatus describes an existing feed.
 type FeedStatus struct {
 	Feed
+	// ID tells the feed from every later one with the same name.
+	ID    uint64
 	State FeedState
 	// UnacknowledgedBytes is the highest among the shards, so it compares with MaxBytes.
 	UnacknowledgedBytes int64
@@ -99,6 +103,7 @@ type FeedBatch struct {
 	Transactions []FeedTransaction
 	// Cursor resumes the feed after this batch.
 	Cursor string
-	// Timestamp is the checkpoint: no transaction of this batch is above it, and every later one is.
+	// Timestamp is the highest whose transactions have all been delivered. Those of this batch are at or below it, unless
+	// the next timestamp has too many bytes for one batch, and this is a part of them.
 	Timestamp uint64
 }

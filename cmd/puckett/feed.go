@@ -121,6 +121,7 @@ func newFeedReadCommand() *cobra.Command {
 	flags.BoolVar(&read.follows, "follow", false, "continue with new transactions until interrupted")
 	flags.IntVar(&read.position.Partition, "partition", 0, "partition to read, from 1; required if the feed has several")
 	flags.StringVar(&read.position.Cursor, "cursor", "", "start after this checkpoint instead of the acknowledged one")
+	flags.StringVar(&read.position.Snapshot, "snapshot", "", "without --cursor: start with the transactions that the snapshot with this `ID` lacks")
 	flags.BoolVar(&read.printsCursor, "checkpoints", false, "print a line with the cursor after each batch")
 	flags.BoolVar(&read.acknowledges, "acknowledge", false, "acknowledge what has been printed, so that the cluster discards it")
 	return command

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
@@ -30,6 +31,15 @@ func findFilesWith(directory, text string) (paths []string) {
 	return paths
 }
 
+func waitForFiles(t *testing.T, config *clusterfile.Config, text, description string, isExpected func(paths []string) bool) {
+	t.Helper()
+	for deadline := time.Now().Add(conditionTimeout); !isExpected(findFilesWith(config.GetDirectory(), text)); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%q is in %q, expected %s", text, findFilesWith(config.GetDirectory(), text), description)
+		}
+	}
+}
+
 func TestDeletedDataLeavesAllFilesOfAnIdleCluster(t *testing.T) {
 	t.Parallel()
 	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"erasure_time": "3s"}}).GetConfig()
@@ -37,23 +47,31 @@ func TestDeletedDataLeavesAllFilesOfAnIdleCluster(t *testing.T) {
 	// Compression leaves random text as it is. The lowest key is also in the manifest.
 	deletedKey, deletedValue, replacedValue, keptValue := "!"+rand.Text(), rand.Text(), rand.Text(), rand.Text()
 	clienttest.Commit(t, c, kv.Put(deletedKey, []byte(deletedValue)), kv.Put("replaced", []byte(replacedValue)), kv.Put("kept", []byte(keptValue)))
-	waitForFiles := func(text, description string, isExpected func(paths []string) bool) {
-		t.Helper()
-		for deadline := time.Now().Add(conditionTimeout); !isExpected(findFilesWith(config.GetDirectory(), text)); time.Sleep(100 * time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("%q is in %q, expected %s", text, findFilesWith(config.GetDirectory(), text), description)
-			}
-		}
-	}
 	isInTable := func(paths []string) bool {
 		return slices.ContainsFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".sst") })
 	}
-	waitForFiles(deletedValue, "a table", isInTable)
+	waitForFiles(t, config, deletedValue, "a table", isInTable)
 	clienttest.Commit(t, c, kv.Delete(deletedKey), kv.Put("replaced", nil))
 	startTime := time.Now()
 	for _, text := range []string{deletedKey, deletedValue, replacedValue} {
-		waitForFiles(text, "no file", func(paths []string) bool { return len(paths) == 0 })
+		waitForFiles(t, config, text, "no file", func(paths []string) bool { return len(paths) == 0 })
 	}
 	t.Logf("the data was erased after %v", time.Since(startTime))
-	waitForFiles(keptValue, "a table", isInTable)
+	waitForFiles(t, config, keptValue, "a table", isInTable)
+}
+
+func TestAcknowledgedFeedDataIsErasedBeforeALaterTransactionIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"erasure_time": "3s"}}).GetConfig()
+	c, deletedValue := clienttest.Open(t, config.Path), rand.Text()
+	requireSuccess(t, c.CreateFeed(t.Context(), kv.Feed{Name: "f"}))
+	clienttest.Commit(t, c, kv.Put("deleted", []byte(deletedValue)))
+	clienttest.Commit(t, c, kv.Delete("deleted"))
+	_, cursor := clienttest.ReadFeed(t, c, client.FeedPosition{Name: "f"})
+	clienttest.Commit(t, c, kv.Put("later", nil))
+	requireSuccess(t, c.AcknowledgeFeed(t.Context(), cursor))
+	waitForFiles(t, config, deletedValue, "no file", func(paths []string) bool { return len(paths) == 0 })
+	if transactionIDs, _ := clienttest.ReadFeed(t, c, client.FeedPosition{Name: "f"}); len(transactionIDs) != 1 {
+		t.Errorf("the feed has the transactions %q, expected the unacknowledged one", transactionIDs)
+	}
 }

@@ -1429,8 +1429,9 @@ type Outcome struct {
 	// Set for a read-then-write transaction without a final status. Pass it to the first Fetch of the
 	// retry, which then keeps its priority and queues for the contended rows.
 	RetryToken []byte `protobuf:"bytes,8,opt,name=retry_token,json=retryToken,proto3,oneof" json:"retry_token,omitempty"`
-	// Set for not_found and aborted in a cluster that was restored from a backup. The source cluster
-	// may have committed the ID after this time.
+	// Set in a cluster that was restored from a backup: for not_found and aborted, for a hold that is
+	// not confirmed, and for a rejection by such a hold. The source cluster may have committed the ID,
+	// or confirmed the hold, after this time.
 	RestorePoint *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=restore_point,json=restorePoint,proto3" json:"restore_point,omitempty"`
 	// The outcome is a duplicate from an attempt with other reads or operations than this request.
 	// The operations of this request were not applied.
@@ -3499,9 +3500,11 @@ type ListNodesResponse struct {
 	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The server is a gateway. Its client should keep to the gateways that it was configured with,
 	// since it may have no route to the nodes.
-	FromGateway   bool `protobuf:"varint,3,opt,name=from_gateway,json=fromGateway,proto3" json:"from_gateway,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromGateway bool `protobuf:"varint,3,opt,name=from_gateway,json=fromGateway,proto3" json:"from_gateway,omitempty"`
+	// The clusters from whose backups this one descends. A client of one of them may continue here.
+	SourceClusterIds []uint64 `protobuf:"fixed64,8,rep,packed,name=source_cluster_ids,json=sourceClusterIds,proto3" json:"source_cluster_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListNodesResponse) Reset() {
@@ -3553,6 +3556,13 @@ func (x *ListNodesResponse) GetFromGateway() bool {
 		return x.FromGateway
 	}
 	return false
+}
+
+func (x *ListNodesResponse) GetSourceClusterIds() []uint64 {
+	if x != nil {
+		return x.SourceClusterIds
+	}
+	return nil
 }
 
 // Node is one replica.
@@ -3821,8 +3831,10 @@ type FeedStatus struct {
 	State FeedState              `protobuf:"varint,2,opt,name=state,proto3,enum=puckett.v1.FeedState" json:"state,omitempty"`
 	// The highest among the shards.
 	UnacknowledgedBytes int64 `protobuf:"varint,3,opt,name=unacknowledged_bytes,json=unacknowledgedBytes,proto3" json:"unacknowledged_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Tells this feed from every later one with the same name.
+	Id            uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeedStatus) Reset() {
@@ -3876,9 +3888,19 @@ func (x *FeedStatus) GetUnacknowledgedBytes() int64 {
 	return 0
 }
 
+func (x *FeedStatus) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type DeleteFeedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// That of the feed's FeedStatus. With it, a late or repeated request cannot delete a later feed of
+	// this name. The default is the feed that exists when the server receives the request.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3918,6 +3940,13 @@ func (x *DeleteFeedRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *DeleteFeedRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type DeleteFeedResponse struct {
@@ -3965,6 +3994,9 @@ type SubscribeRequest struct {
 	Cursor string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Ends the stream with the first batch that has reached_present.
 	StopAtPresent bool `protobuf:"varint,4,opt,name=stop_at_present,json=stopAtPresent,proto3" json:"stop_at_present,omitempty"`
+	// Without a cursor, starts with exactly the transactions that this snapshot lacks. The snapshot must
+	// have been opened after the feed was created, and may be closed.
+	Snapshot      string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4027,6 +4059,13 @@ func (x *SubscribeRequest) GetStopAtPresent() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 type ReadFeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These are as in SubscribeRequest.
@@ -4034,7 +4073,9 @@ type ReadFeedRequest struct {
 	Partition uint32 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Cursor    string `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// That of the batch with this cursor. It is optional, and saves the server from finding the position again.
-	Continuation  string `protobuf:"bytes,4,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	Continuation string `protobuf:"bytes,4,opt,name=continuation,proto3" json:"continuation,omitempty"`
+	// As in SubscribeRequest.
+	Snapshot      string `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4097,8 +4138,15 @@ func (x *ReadFeedRequest) GetContinuation() string {
 	return ""
 }
 
+func (x *ReadFeedRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
 // FeedBatch has exactly the transactions of one partition between two checkpoints, in timestamp
-// order. It may have none. It ends with the timestamp at which it reaches 512 KiB.
+// order. It may have none. It has about 512 KiB at most, or one larger transaction, and never 4 MiB.
 type FeedBatch struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Transactions []*FeedTransaction     `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
@@ -4551,12 +4599,13 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\x06bounds\x18\x02 \x03(\v2\x12.puckett.v1.BoundsR\x06bounds\x12'\n" +
 	"\x05error\x18\x03 \x01(\v2\x11.puckett.v1.ErrorR\x05error\"\x12\n" +
-	"\x10ListNodesRequest\"}\n" +
+	"\x10ListNodesRequest\"\xab\x01\n" +
 	"\x11ListNodesResponse\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.puckett.v1.NodeR\x05nodes\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x12!\n" +
-	"\ffrom_gateway\x18\x03 \x01(\bR\vfromGateway\"{\n" +
+	"\ffrom_gateway\x18\x03 \x01(\bR\vfromGateway\x12,\n" +
+	"\x12source_cluster_ids\x18\b \x03(\x06R\x10sourceClusterIds\"{\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x18\n" +
@@ -4570,25 +4619,29 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x12CreateFeedResponse\"\x12\n" +
 	"\x10ListFeedsRequest\"A\n" +
 	"\x11ListFeedsResponse\x12,\n" +
-	"\x05feeds\x18\x01 \x03(\v2\x16.puckett.v1.FeedStatusR\x05feeds\"\x92\x01\n" +
+	"\x05feeds\x18\x01 \x03(\v2\x16.puckett.v1.FeedStatusR\x05feeds\"\xa2\x01\n" +
 	"\n" +
 	"FeedStatus\x12$\n" +
 	"\x04feed\x18\x01 \x01(\v2\x10.puckett.v1.FeedR\x04feed\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.puckett.v1.FeedStateR\x05state\x121\n" +
-	"\x14unacknowledged_bytes\x18\x03 \x01(\x03R\x13unacknowledgedBytes\"'\n" +
+	"\x14unacknowledged_bytes\x18\x03 \x01(\x03R\x13unacknowledgedBytes\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\"7\n" +
 	"\x11DeleteFeedRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12DeleteFeedResponse\"\x84\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\x14\n" +
+	"\x12DeleteFeedResponse\"\xa0\x01\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12&\n" +
-	"\x0fstop_at_present\x18\x04 \x01(\bR\rstopAtPresent\"\x7f\n" +
+	"\x0fstop_at_present\x18\x04 \x01(\bR\rstopAtPresent\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\"\x9b\x01\n" +
 	"\x0fReadFeedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\"\n" +
-	"\fcontinuation\x18\x04 \x01(\tR\fcontinuation\"\xb1\x01\n" +
+	"\fcontinuation\x18\x04 \x01(\tR\fcontinuation\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\tR\bsnapshot\"\xb1\x01\n" +
 	"\tFeedBatch\x12?\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1b.puckett.v1.FeedTransactionR\ftransactions\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12'\n" +

@@ -77,6 +77,8 @@ export interface SubscribeOptions extends CallOptions {
   readonly partition?: number | undefined;
   /** That of the last processed batch. The default is the acknowledged cursor. */
   readonly cursor?: string | undefined;
+  /** Without `cursor`, starts with exactly the transactions that this snapshot lacks. It must be younger than the feed. */
+  readonly snapshot?: Snapshot | undefined;
   /** Ends once every earlier commit has been delivered, instead of waiting for more. */
   readonly stopAtPresent?: boolean | undefined;
 }
@@ -277,8 +279,13 @@ export class Client {
 
   /** Deletes a feed, if it exists, and the transactions that it retains. */
   async deleteFeed(name: string, options: CallOptions = {}): Promise<void> {
-    const request = { name: checkString("name", name) };
-    await this.#startCall(options).callUnary((service, callOptions) => service.deleteFeed(request, callOptions));
+    checkString("name", name);
+    const call = this.#startCall(options);
+    const { feeds } = await call.callUnary((service, callOptions) => service.listFeeds({}, callOptions));
+    // With the ID, an attempt that arrives late cannot delete a later feed.
+    for (const { feed, id } of feeds) {
+      if (feed?.name === name) await call.callUnary((service, callOptions) => service.deleteFeed({ name, id }, callOptions));
+    }
   }
 
   /** Returns the feeds in order of their names. */
@@ -293,10 +300,11 @@ export class Client {
       name: checkString("name", name),
       partition: options.partition === undefined ? 0 : checkPositive("partition", options.partition),
       cursor: checkString("cursor", options.cursor ?? ""),
+      snapshot: getOptionalSnapshotId(options),
       continuation: "",
     };
     for (let isLast = false; !isLast;) {
-      const call = this.#startCall(options, ["timeoutMs", "partition", "cursor", "stopAtPresent"]);
+      const call = this.#startCall(options, ["timeoutMs", "partition", "cursor", "snapshot", "stopAtPresent"]);
       const batch = await call.callUnary((service, callOptions) => service.readFeed(request, callOptions));
       if (batch.cursor !== request.cursor) yield convertFeedBatch(batch);
       Object.assign(request, { cursor: batch.cursor, continuation: batch.continuation });

@@ -41,7 +41,7 @@ export interface HoldStatus {
   readonly failedReversals: readonly FailedReversal[];
 }
 
-interface Recorded {
+interface Recorded extends Restorable {
   /** An earlier request with the ID recorded the outcome. That can be a retried request of the same call. */
   readonly duplicate: boolean;
   /** The outcome is that of an earlier run of a transaction function, whose operations may have differed. */
@@ -49,8 +49,8 @@ interface Recorded {
 }
 
 interface Restorable {
-  /** Set in a restored cluster. The source cluster may have committed the ID after this time. */
-  readonly restorePoint: Date | undefined;
+  /** Set in a restored cluster whose source may have committed the ID, or confirmed the hold, after this time. */
+  readonly restorePoint?: Date | undefined;
 }
 
 /** An outcome that never changes. */
@@ -161,9 +161,9 @@ export function convertFinalOutcome(message: api.Outcome | undefined): FinalOutc
   if (message?.status === api.Status.rejected && message.failure) {
     const { key, reason, operationIndex } = message.failure;
     const failure = { key, reason: api.FailureReason[reason] as Failure["reason"], operationIndex };
-    return { status: "rejected", duplicate: message.duplicate, rerun: message.rerun, failure };
+    return { status: "rejected", duplicate: message.duplicate, rerun: message.rerun, failure, ...convertRestorePoint(message) };
   }
-  if (message?.status === api.Status.aborted) return { status: "aborted", restorePoint: convertRestorePoint(message) };
+  if (message?.status === api.Status.aborted) return { status: "aborted", ...convertRestorePoint(message) };
   if (message?.status === api.Status.refused && message.refusal)
     throw convertRefusal(message.refusal, message.retryAfter, message.retryToken);
   throw new AttemptError("the node could not determine the outcome", { retryAfterMs: convertDelay(message?.retryAfter) });
@@ -177,9 +177,10 @@ export function convertRecordedOutcome(message: api.Outcome): RecordedOutcome {
       duplicate: message.duplicate,
       rerun: false,
       hold: convertHold(message.holdState, message.hold),
+      ...convertRestorePoint(message),
     };
   if (message.status !== api.Status.not_found && message.status !== api.Status.pending) return convertFinalOutcome(message);
-  return { status: message.status === api.Status.pending ? "pending" : "not_found", restorePoint: convertRestorePoint(message) };
+  return { status: message.status === api.Status.pending ? "pending" : "not_found", ...convertRestorePoint(message) };
 }
 
 function convertHold(state: api.Hold_State, details: api.HoldDetails | undefined): HoldStatus {
@@ -194,6 +195,6 @@ function convertHold(state: api.Hold_State, details: api.HoldDetails | undefined
   };
 }
 
-function convertRestorePoint({ restorePoint }: api.Outcome): Date | undefined {
-  return restorePoint && timestampDate(restorePoint);
+function convertRestorePoint({ restorePoint }: api.Outcome): Restorable {
+  return restorePoint ? { restorePoint: timestampDate(restorePoint) } : {};
 }

@@ -37,12 +37,15 @@ test("a feed delivers whole transactions, and resumes from a cursor", async () =
     ],
   );
 
+  const snapshot = await client.openSnapshot();
+  await client.closeSnapshot(snapshot);
   await client.commit(`${name}-2`, [puckett.deleteRow(text)]);
   const second = await readFeed(name, { cursor: first.cursor });
   assert.deepEqual(
     second.transactions.map(({ transactionId }) => transactionId),
     [`${name}-2`],
   );
+  assert.deepEqual((await readFeed(name, { snapshot })).transactions, second.transactions);
   await client.acknowledgeFeed(second.cursor);
   assert.deepEqual((await readFeed(name)).transactions, []);
   await assert.rejects(readFeed(name, { cursor: first.cursor }), puckett.FeedExpiredError);

@@ -31,9 +31,13 @@ def test_feed_delivers_whole_transactions_and_resumes(client: Client, prefix: st
     ]
     assert [(item.transaction_id, item.operations) for item in first.transactions] == [(prefix + "1", expected)]
 
+    snapshot = client.open_snapshot()
+    client.close_snapshot(snapshot)
     client.commit(prefix + "2", [puckett.delete_row(binary)])
     second = read_feed(client, name, first.cursor)
     assert [item.transaction_id for item in second.transactions] == [prefix + "2"]
+    batches = client.subscribe(name, snapshot=snapshot, stop_at_present=True)
+    assert [item for batch in batches for item in batch.transactions] == second.transactions
     client.acknowledge_feed(second.cursor)
     assert read_feed(client, name).transactions == []
     with pytest.raises(puckett.FeedExpiredError):

@@ -18,13 +18,19 @@ type Feed struct {
 	// HasOutcomes marks the feed of a continuous backup, which has every decision and its outcome row.
 	HasOutcomes bool
 	IsExpired   bool
-	// RecordingStart is the timestamp above which this shard has recorded every transaction of the feed.
+	// RecordingStart is the timestamp above which this shard has recorded every transaction of the feed. A
+	// deletion advances the clock to it, so it is higher in every later feed with the same name.
 	RecordingStart uint64
 	// Start is the highest RecordingStart of all shards, or 0 until the creation is complete. It tells the
 	// feed from an earlier one with the same name.
 	Start uint64
-	// Acknowledged is the timestamp up to which the feed no longer needs this shard's entries.
-	Acknowledged uint64
+	// Acknowledged is the checkpoint up to which the feed no longer needs this shard's entries.
+	Acknowledged FeedCheckpoint
+}
+
+// NeedsEntry reports whether a consumer of the feed may still read entry.
+func (f *Feed) NeedsEntry(entry *FeedEntry) bool {
+	return !f.IsExpired && !f.Acknowledged.CoversEntry(entry) && f.SelectsEntry(entry)
 }
 
 // HasSameDefinition reports whether both feeds result from the same arguments.
@@ -49,9 +55,14 @@ func (f *Feed) SelectsEntry(entry *FeedEntry) bool {
 
 // AppendFeed appends feed.
 func AppendFeed(buffer []byte, feed *Feed) []byte {
+	hasTransactionID := feed.Acknowledged.TransactionID != ""
 	buffer = codec.AppendList(codec.AppendBytes(buffer, feed.Name), feed.Prefixes, func(buffer []byte, prefix *string) []byte { return codec.AppendBytes(buffer, *prefix) })
-	buffer = codec.AppendFlags(codec.AppendInt(codec.AppendCount(buffer, feed.PartitionCount), feed.MaxBytes), feed.HasOutcomes, feed.IsExpired)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, feed.RecordingStart), feed.Start), feed.Acknowledged)
+	buffer = codec.AppendFlags(codec.AppendInt(codec.AppendCount(buffer, feed.PartitionCount), feed.MaxBytes), feed.HasOutcomes, feed.IsExpired, hasTransactionID)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, feed.RecordingStart), feed.Start), feed.Acknowledged.Timestamp)
+	if hasTransactionID {
+		buffer = codec.AppendBytes(buffer, feed.Acknowledged.TransactionID)
+	}
+	return buffer
 }
 
 // ReadFeed reads what AppendFeed wrote. The result does not share the input.
@@ -61,16 +72,22 @@ func ReadFeed(r *codec.Reader) (feed Feed) {
 		feed.Prefixes = append(feed.Prefixes, strings.Clone(r.ReadString()))
 	}
 	feed.PartitionCount, feed.MaxBytes = r.ReadBounded(math.MaxInt32), r.ReadInt()
-	r.ReadFlags(&feed.HasOutcomes, &feed.IsExpired)
-	feed.RecordingStart, feed.Start, feed.Acknowledged = r.ReadUint(), r.ReadUint(), r.ReadUint()
+	var hasTransactionID bool
+	r.ReadFlags(&feed.HasOutcomes, &feed.IsExpired, &hasTransactionID)
+	feed.RecordingStart, feed.Start, feed.Acknowledged.Timestamp = r.ReadUint(), r.ReadUint(), r.ReadUint()
+	if hasTransactionID {
+		feed.Acknowledged.TransactionID = strings.Clone(r.ReadString())
+	}
 	return feed
 }
 
 // FeedEntry is the record of one decision, on the shard that took it.
 type FeedEntry struct {
 	// Timestamp is that at which the decision writes its rows.
-	Timestamp     uint64
-	IsCommitted   bool
+	Timestamp   uint64
+	IsCommitted bool
+	// Shard is not encoded. A reader sets it to the shard that has the entry.
+	Shard         keyspace.ShardID
 	TransactionID string
 	// Outcome is the value of the outcome row. It is empty unless a feed has HasOutcomes.
 	Outcome []byte

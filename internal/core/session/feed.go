@@ -2,8 +2,8 @@ package session
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -12,6 +12,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
+
+// errCreationSuperseded restarts the creation of a feed.
+var errCreationSuperseded = errors.New("a feed was deleted, or a leader changed, during the creation")
 
 // feedRound is one request of a feed method for each of several shards.
 type feedRound struct {
@@ -61,6 +64,10 @@ func getFeedError(name string, response *wire.FeedResponse) error {
 		return fmt.Errorf("%w: the unacknowledged records of feed %q exceeded its max bytes; delete the feed and create it again", kv.ErrFeedExpired, name)
 	case wire.FeedFailureAcknowledged:
 		return fmt.Errorf("%w: a later cursor of feed %q has been acknowledged", kv.ErrFeedExpired, name)
+	case wire.FeedFailureBackup:
+		return fmt.Errorf("%w: %q", kv.ErrBackupFeed, name)
+	case wire.FeedFailureSuperseded:
+		return errCreationSuperseded
 	case wire.FeedFailureNone:
 	}
 	return nil
@@ -88,93 +95,76 @@ func (s *Session) CreateFeed(options Options, definition kv.Feed, hasOutcomes bo
 	}
 	definition.Prefixes = slices.Compact(slices.Sorted(slices.Values(definition.Prefixes)))
 	definition.PartitionCount, definition.MaxBytes = max(definition.PartitionCount, 1), cmp.Or(definition.MaxBytes, kv.DefaultFeedMaxBytes)
-	scope, request := s.newScope(options), wire.FeedRequest{Feed: format.Feed{Feed: definition, HasOutcomes: hasOutcomes}}
-	creation := s.newFeedRound(wire.MethodFeedCreate, request)
-	creation.visit = func(_ keyspace.ShardID, response *wire.FeedResponse) {
-		request.Start = max(request.Start, response.Timestamp)
+	s.runFeedCreation(s.newScope(options), format.Feed{Feed: definition, HasOutcomes: hasOutcomes}, done)
+}
+
+// runFeedCreation takes three rounds. Each request names the state that its shard reported in the previous
+// round, so a copy that arrives after a deletion has no effect.
+func (s *Session) runFeedCreation(scope callScope, feed format.Feed, done func(error)) {
+	requests := slices.Repeat([]wire.FeedRequest{{Feed: feed}}, len(s.routes))
+	list, creation, start := s.newFeedRound(wire.MethodFeedList, wire.FeedRequest{}), s.newFeedRound(wire.MethodFeedCreate, wire.FeedRequest{}), s.newFeedRound(wire.MethodFeedStart, wire.FeedRequest{})
+	list.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) { requests[shard].Epoch = response.Epoch }
+	creation.getRequest = func(shard keyspace.ShardID) wire.FeedRequest { return requests[shard] }
+	creation.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
+		requests[shard].RecordingStart, start.minTimestamp = response.Timestamp, max(start.minTimestamp, response.Timestamp)
 	}
-	s.runFeedRound(scope, creation, func(err error) {
-		if err != nil {
+	start.getRequest = func(shard keyspace.ShardID) wire.FeedRequest {
+		requests[shard].Start = start.minTimestamp
+		return requests[shard]
+	}
+	s.runFeedRounds(scope, []*feedRound{&list, &creation, &start}, func(err error) {
+		if errors.Is(err, errCreationSuperseded) {
+			s.runFeedCreation(scope, feed, done)
+		} else {
 			done(err)
-			return
 		}
-		start := s.newFeedRound(wire.MethodFeedStart, request)
-		start.minTimestamp = request.Start
-		s.runFeedRound(scope, start, done)
 	})
 }
 
-// DeleteFeed deletes a feed and its records. Deleting an absent feed succeeds.
-func (s *Session) DeleteFeed(options Options, name string, done func(error)) {
+// runFeedRounds runs rounds in order, up to the first that fails.
+func (s *Session) runFeedRounds(scope callScope, rounds []*feedRound, done func(error)) {
+	s.runFeedRound(scope, *rounds[0], func(err error) {
+		if err != nil || len(rounds) == 1 {
+			done(err)
+		} else {
+			s.runFeedRounds(scope, rounds[1:], done)
+		}
+	})
+}
+
+// DeleteFeed deletes a feed and its records, but no feed that was created after the one with feedID. A
+// feedID of 0 is that of the existing feed. Deleting an absent feed succeeds.
+func (s *Session) DeleteFeed(options Options, name string, feedID uint64, done func(error)) {
 	if err := kv.ValidateFeedName(name); err != nil {
 		done(err)
 		return
 	}
-	s.runFeedRound(s.newScope(options), s.newFeedRound(wire.MethodFeedDelete, wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: name}}}), done)
-}
-
-// feedSummary combines the states of one feed on all shards.
-type feedSummary struct {
-	kv.FeedStatus
-	start uint64
-	// acknowledged has an element for each shard, and startedCount is the number of shards with start.
-	acknowledged []uint64
-	startedCount int
-}
-
-// summarizeFeeds passes done the feeds by name, and a timestamp above which no acknowledged commit is.
-func (s *Session) summarizeFeeds(options Options, done func(map[string]*feedSummary, uint64, error)) {
-	summaries, present := map[string]*feedSummary{}, uint64(0)
-	round := s.newFeedRound(wire.MethodFeedList, wire.FeedRequest{})
-	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
-		present = max(present, response.Timestamp)
-		for _, feed := range response.Feeds {
-			summary := summaries[feed.Name]
-			if summary == nil {
-				summary = &feedSummary{FeedStatus: kv.FeedStatus{Feed: feed.Feed.Feed, State: kv.FeedIncomplete}, start: feed.Start, acknowledged: make([]uint64, len(s.routes))}
-				summaries[feed.Name] = summary
-			}
-			summary.addShard(shard, &feed)
-		}
-	}
-	s.runFeedRound(s.newScope(options), round, func(err error) { done(summaries, present, err) })
-}
-
-func (f *feedSummary) addShard(shard keyspace.ShardID, feed *wire.FeedStatus) {
-	f.acknowledged[shard], f.UnacknowledgedBytes = feed.Acknowledged, max(f.UnacknowledgedBytes, feed.UnacknowledgedBytes)
-	if feed.Start == f.start && f.start != 0 {
-		f.startedCount++
-	}
-	if feed.IsExpired {
-		f.State = kv.FeedExpired
-	} else if f.State == kv.FeedIncomplete && f.startedCount == len(f.acknowledged) {
-		f.State = kv.FeedActive
-	}
-}
-
-// ListFeeds returns the feeds in order of their names.
-func (s *Session) ListFeeds(options Options, done func([]kv.FeedStatus, error)) {
-	s.summarizeFeeds(options, func(summaries map[string]*feedSummary, _ uint64, err error) {
+	scope := s.newScope(options)
+	s.describeFeeds(scope, func(catalog FeedCatalog, err error) {
 		if err != nil {
-			done(nil, err)
+			done(err)
 			return
 		}
-		var statuses []kv.FeedStatus
-		for _, name := range slices.Sorted(maps.Keys(summaries)) {
-			statuses = append(statuses, summaries[name].FeedStatus)
+		request := wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: name}}}
+		if summary := catalog.findFeed(name); summary != nil {
+			request.Start = min(summary.ID, cmp.Or(feedID, summary.ID))
 		}
-		done(statuses, nil)
+		// A later feed then starts above the ID in every earlier deletion, also one that reached only some shards.
+		round := s.newFeedRound(wire.MethodFeedDelete, request)
+		round.minTimestamp = max(request.Start, catalog.present)
+		s.runFeedRound(scope, round, done)
 	})
 }
 
 // AcknowledgeFeed lets the shards discard the transactions of the cursor's partition up to the cursor.
-func (s *Session) AcknowledgeFeed(options Options, cursorText string, done func(error)) {
-	cursor, err := parseFeedCursor(cursorText, s.config.ClusterID, len(s.routes))
+// hasOutcomes is that of CreateFeed.
+func (s *Session) AcknowledgeFeed(options Options, cursorText string, hasOutcomes bool, done func(error)) {
+	cursor, err := s.parseOwnCursor(cursorText)
 	if err != nil {
 		done(err)
 		return
 	}
-	round := s.newFeedRound(wire.MethodFeedAcknowledge, cursor.getRequest())
+	round := s.newFeedRound(wire.MethodFeedAcknowledge, cursor.getRequest(hasOutcomes))
 	round.shards = s.listPartitionShards(cursor.partition, cursor.partitionCount)
 	s.runFeedRound(s.newScope(options), round, done)
 }

@@ -24,6 +24,8 @@ type FeedPosition struct {
 	Partition int
 	// Cursor is that of the last processed batch. If it is empty, the acknowledged cursor is used.
 	Cursor string
+	// HasOutcomes is that of CreateFeed.
+	HasOutcomes bool
 }
 
 // FeedReader merges the entries that the shards of one partition have decided into timestamp order. Each
@@ -33,13 +35,14 @@ type FeedPosition struct {
 type FeedReader struct {
 	session *Session
 	// cursor is that of the last batch.
-	cursor feedCursor
+	cursor      feedCursor
+	hasOutcomes bool
 	// shards has an element for each shard of the cluster, and shardIDs names those of the partition.
 	shards   []feedShard
 	shardIDs []keyspace.ShardID
-	// ready has the entries from cursor up to readyTimestamp, in order.
-	ready          []format.FeedEntry
-	readyTimestamp uint64
+	// ready has the entries from cursor up to readyCheckpoint, in order.
+	ready           []format.FeedEntry
+	readyCheckpoint format.FeedCheckpoint
 	// highestTimestamp is the highest that any shard has reported. Each read advances its shard's clock
 	// to it, so that an idle shard does not delay the entries of the others.
 	highestTimestamp uint64
@@ -49,7 +52,7 @@ type FeedReader struct {
 type feedShard struct {
 	nextSequence, resolved uint64
 	hasMore                bool
-	// entries are above readyTimestamp, and have byteCount bytes.
+	// entries are after readyCheckpoint, and have byteCount bytes.
 	entries   []format.FeedEntry
 	byteCount int
 }
@@ -60,30 +63,43 @@ func (s *Session) OpenFeed(options Options, position FeedPosition, done func(*Fe
 		done(nil, err)
 		return
 	}
-	s.summarizeFeeds(options, func(summaries map[string]*feedSummary, present uint64, err error) {
+	s.DescribeFeeds(options, func(catalog FeedCatalog, err error) {
 		var cursor feedCursor
 		if err == nil {
-			cursor, err = s.findCursor(position, summaries[position.Name])
+			cursor, err = s.findCursor(position, catalog.findFeed(position.Name))
 		}
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(&FeedReader{
-			session: s, cursor: cursor, shards: make([]feedShard, len(s.routes)), shardIDs: s.listPartitionShards(cursor.partition, cursor.partitionCount),
-			readyTimestamp: cursor.timestamp, highestTimestamp: max(present, cursor.timestamp), present: present,
-		}, nil)
+		done(s.newFeedReader(cursor, position.HasOutcomes, catalog.present), nil)
 	})
 }
 
-func (s *Session) findCursor(position FeedPosition, summary *feedSummary) (cursor feedCursor, err error) {
+// OpenFeedBacklog returns a reader of the entries that any feed but a backup's has not acknowledged when the
+// reader reaches them. Its present is timestamp, which the cluster has returned. It needs the admin role.
+func (s *Session) OpenFeedBacklog(timestamp uint64) *FeedReader {
+	return s.newFeedReader(feedCursor{partition: 1, partitionCount: 1}, true, timestamp)
+}
+
+func (s *Session) newFeedReader(cursor feedCursor, hasOutcomes bool, present uint64) *FeedReader {
+	return &FeedReader{
+		session: s, cursor: cursor, hasOutcomes: hasOutcomes,
+		shards: make([]feedShard, len(s.routes)), shardIDs: s.listPartitionShards(cursor.partition, cursor.partitionCount),
+		readyCheckpoint: cursor.checkpoint, highestTimestamp: max(present, cursor.checkpoint.Timestamp), present: present,
+	}
+}
+
+func (s *Session) findCursor(position FeedPosition, summary *FeedSummary) (cursor feedCursor, err error) {
 	switch {
 	case summary == nil:
 		return cursor, getFeedError(position.Name, &wire.FeedResponse{Failure: wire.FeedFailureNotFound})
+	case summary.HasOutcomes && !position.HasOutcomes:
+		return cursor, getFeedError(position.Name, &wire.FeedResponse{Failure: wire.FeedFailureBackup})
 	case summary.State == kv.FeedIncomplete:
 		return cursor, fmt.Errorf("%w: %q is on only some shards; repeat its creation or deletion", kv.ErrFeedNotFound, position.Name)
 	case position.Cursor != "":
-		cursor, err = parseFeedCursor(position.Cursor, s.config.ClusterID, len(s.routes))
+		cursor, err = s.parseOwnCursor(position.Cursor)
 		if err == nil && (cursor.name != position.Name || position.Partition != 0 && cursor.partition != position.Partition) {
 			err = fmt.Errorf("%w: the cursor belongs to partition %d of feed %q, not to the requested one", kv.ErrInvalid, cursor.partition, cursor.name)
 		}
@@ -91,32 +107,40 @@ func (s *Session) findCursor(position FeedPosition, summary *feedSummary) (curso
 	case position.Partition < 0 || position.Partition > summary.PartitionCount || position.Partition == 0 && summary.PartitionCount > 1:
 		return cursor, fmt.Errorf("%w: partition is %d, expected 1 to %d for feed %q", kv.ErrInvalid, position.Partition, summary.PartitionCount, position.Name)
 	}
-	cursor = feedCursor{name: position.Name, partition: max(position.Partition, 1), partitionCount: summary.PartitionCount, start: summary.start}
-	// An acknowledgement covers the whole partition, even if it has reached only one of its shards.
-	for _, shard := range s.listPartitionShards(cursor.partition, cursor.partitionCount) {
-		cursor.timestamp = max(cursor.timestamp, summary.acknowledged[shard])
-	}
-	return cursor, nil
+	partition := max(position.Partition, 1)
+	return feedCursor{name: position.Name, partition: partition, partitionCount: summary.PartitionCount, start: summary.start, checkpoint: summary.Acknowledged[partition-1]}, nil
 }
 
-// GetTimestamp returns the checkpoint of the last batch, or that of the initial cursor.
-func (f *FeedReader) GetTimestamp() uint64 { return f.cursor.timestamp }
+// GetCheckpoint returns the checkpoint of the last batch, or that of the initial cursor.
+func (f *FeedReader) GetCheckpoint() format.FeedCheckpoint { return f.cursor.checkpoint }
 
-// GetCursor returns the cursor at GetTimestamp.
+// GetTimestamp returns the timestamp of GetCheckpoint.
+func (f *FeedReader) GetTimestamp() uint64 { return f.cursor.checkpoint.Timestamp }
+
+// GetCursor returns the cursor at GetCheckpoint.
 func (f *FeedReader) GetCursor() string { return f.cursor.encode(f.session.config.ClusterID) }
 
 // HasReachedPresent reports whether the batches have included every commit acknowledged before OpenFeed.
-func (f *FeedReader) HasReachedPresent() bool { return f.cursor.timestamp >= f.present }
+func (f *FeedReader) HasReachedPresent() bool { return f.GetTimestamp() >= f.present }
 
 // IsBehind reports whether the last Fetch left entries on a shard.
 func (f *FeedReader) IsBehind() bool {
 	return slices.ContainsFunc(f.shards, func(shard feedShard) bool { return shard.hasMore })
 }
 
-// SkipTo discards the entries up to timestamp, which the cluster has returned. It must precede the first Fetch.
-func (f *FeedReader) SkipTo(timestamp uint64) {
-	f.cursor.timestamp = max(f.cursor.timestamp, timestamp)
-	f.readyTimestamp, f.highestTimestamp = f.cursor.timestamp, max(f.highestTimestamp, timestamp)
+// SkipTo makes the reader continue the snapshot or cut at timestamp, and fails if that would leave a gap. It must precede the first Fetch.
+func (f *FeedReader) SkipTo(timestamp uint64) error {
+	checkpoint := format.FeedCheckpoint{Timestamp: timestamp}
+	switch {
+	case timestamp > f.present:
+		return fmt.Errorf("%w: timestamp %d is above the clock of every shard, expected at most %d", kv.ErrInvalid, timestamp, f.present)
+	case timestamp < f.cursor.start:
+		return fmt.Errorf("%w: feed %q starts at timestamp %d, after the snapshot at %d; open a snapshot after the feed is created", kv.ErrInvalid, f.cursor.name, f.cursor.start, timestamp)
+	case checkpoint.IsBefore(f.cursor.checkpoint):
+		return getFeedError(f.cursor.name, &wire.FeedResponse{Failure: wire.FeedFailureAcknowledged})
+	}
+	f.cursor.checkpoint, f.readyCheckpoint = checkpoint, checkpoint
+	return nil
 }
 
 // Fetch reads one page from each shard. After a *RefusedError it may be called again.
@@ -130,8 +154,8 @@ func (f *FeedReader) Fetch(options Options, done func(error)) {
 		}
 	}
 	round.getRequest = func(id keyspace.ShardID) wire.FeedRequest {
-		request := f.cursor.getRequest()
-		request.Timestamp, request.Sequence = f.readyTimestamp, f.shards[id].nextSequence
+		request := f.cursor.getRequest(f.hasOutcomes)
+		request.Checkpoint, request.Sequence = f.readyCheckpoint, f.shards[id].nextSequence
 		return request
 	}
 	round.visit = func(id keyspace.ShardID, response *wire.FeedResponse) {
@@ -144,6 +168,7 @@ func (f *FeedReader) addPage(id keyspace.ShardID, response *wire.FeedResponse) e
 	shard, r := &f.shards[id], codec.NewReader(response.Entries)
 	for r.HasMore() {
 		entry := format.ReadFeedEntry(&r)
+		entry.Shard = id
 		shard.entries, shard.byteCount = append(shard.entries, entry), shard.byteCount+entry.CountBytes()
 		f.highestTimestamp = max(f.highestTimestamp, entry.Timestamp)
 	}
@@ -165,7 +190,7 @@ func (f *FeedReader) getLowestResolved() uint64 {
 
 // mergeEntries moves the entries up to the next checkpoint to ready, which must be empty.
 func (f *FeedReader) mergeEntries() {
-	f.readyTimestamp = max(f.readyTimestamp, f.getLowestResolved())
+	f.readyCheckpoint.AdvanceTo(format.FeedCheckpoint{Timestamp: f.getLowestResolved()})
 	entryCount := 0
 	for _, id := range f.shardIDs {
 		entryCount += len(f.shards[id].entries)
@@ -174,10 +199,10 @@ func (f *FeedReader) mergeEntries() {
 	for _, id := range f.shardIDs {
 		shard := &f.shards[id]
 		shard.entries = slices.DeleteFunc(shard.entries, func(entry format.FeedEntry) bool {
-			if entry.Timestamp <= f.readyTimestamp {
+			if entry.Timestamp <= f.readyCheckpoint.Timestamp {
 				f.ready, shard.byteCount = append(f.ready, entry), shard.byteCount-entry.CountBytes()
 			}
-			return entry.Timestamp <= f.readyTimestamp
+			return entry.Timestamp <= f.readyCheckpoint.Timestamp
 		})
 	}
 	slices.SortFunc(f.ready, func(a, b format.FeedEntry) int {
@@ -188,30 +213,41 @@ func (f *FeedReader) mergeEntries() {
 	})
 }
 
-// TakeEntries advances the cursor to a later checkpoint, and returns the entries up to it. It exceeds
-// byteLimit only to complete a timestamp. If hasAdvanced is false, the next checkpoint needs a Fetch.
+// TakeEntries advances the cursor to a later checkpoint, and returns the entries up to it. Only a single
+// entry exceeds byteLimit. If hasAdvanced is false, the next checkpoint needs a Fetch.
 func (f *FeedReader) TakeEntries(byteLimit int) (entries []format.FeedEntry, hasAdvanced bool) {
 	if len(f.ready) == 0 {
 		f.mergeEntries()
 	}
-	count, checkpoint := 0, f.readyTimestamp
-	for byteCount := 0; count < len(f.ready); count++ {
-		if count > 0 && byteCount >= byteLimit && f.ready[count].Timestamp > f.ready[count-1].Timestamp {
-			checkpoint = f.ready[count-1].Timestamp
-			break
-		}
-		byteCount += f.ready[count].CountBytes()
-	}
+	count, checkpoint := f.findBatchEnd(byteLimit)
 	entries, f.ready = f.ready[:count], f.ready[count:]
-	hasAdvanced, f.cursor.timestamp = checkpoint > f.cursor.timestamp, checkpoint
-	return entries, hasAdvanced
+	return entries, f.cursor.checkpoint.AdvanceTo(checkpoint)
+}
+
+// findBatchEnd divides the entries of a timestamp only if they alone exceed byteLimit.
+func (f *FeedReader) findBatchEnd(byteLimit int) (count int, _ format.FeedCheckpoint) {
+	// completeCount entries end with the last one of a timestamp.
+	completeCount := 0
+	for byteCount := 0; count < len(f.ready); count++ {
+		if count > 0 && f.ready[count].Timestamp > f.ready[count-1].Timestamp {
+			completeCount = count
+		}
+		switch byteCount += f.ready[count].CountBytes(); {
+		case count == 0 || byteCount <= byteLimit:
+		case completeCount > 0:
+			return completeCount, format.FeedCheckpoint{Timestamp: f.ready[completeCount-1].Timestamp}
+		default:
+			return count, format.FeedCheckpoint{Timestamp: f.ready[0].Timestamp - 1, TransactionID: f.ready[count-1].TransactionID}
+		}
+	}
+	return count, f.readyCheckpoint
 }
 
 // DecodeBatch converts the last result of TakeEntries.
 func (f *FeedReader) DecodeBatch(entries []format.FeedEntry) (_ kv.FeedBatch, err error) {
 	// A purchase has about five operations.
 	operations := make([]kv.Operation, 0, 6*len(entries))
-	batch := kv.FeedBatch{Transactions: make([]kv.FeedTransaction, 0, len(entries)), Cursor: f.GetCursor(), Timestamp: f.cursor.timestamp}
+	batch := kv.FeedBatch{Transactions: make([]kv.FeedTransaction, 0, len(entries)), Cursor: f.GetCursor(), Timestamp: f.GetTimestamp()}
 	for index := range entries {
 		entry, start := &entries[index], len(operations)
 		if !entry.IsCommitted {

@@ -41,7 +41,9 @@ type Config struct {
 	Keyspace  keyspace.Map
 	// RestorePoint is zero unless the cluster was restored from a backup. See kv.Outcome.RestorePoint.
 	RestorePoint time.Time
-	Sender       wire.Sender
+	// Sources are the clusters whose feed cursors a restored cluster accepts.
+	Sources []SourceCluster
+	Sender  wire.Sender
 	// Clock returns the monotonic time.
 	Clock func() time.Duration
 	// WallClockOrigin is the wall clock at Clock time 0, in Unix microseconds. It affects only fairness.

@@ -9,6 +9,7 @@ const erasureBatchCount = 64
 func (l *leader) scheduleErasureBatch() {
 	if l.options.ErasureTime > 0 && l.now >= l.nextErasureBatch {
 		l.nextErasureBatch = l.now + l.options.ErasureTime/erasureBatchCount
+		l.log.feeds.eraseEntries()
 		l.log.scheduleBatch(0)
 	}
 }

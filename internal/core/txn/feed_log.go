@@ -46,6 +46,10 @@ type feedLog struct {
 	segmentBytes int
 	// trimBatch has the last trim record.
 	trimBatch uint64
+	// deletionCount is the number of deletion requests in this term.
+	deletionCount uint64
+	// isErasing is true while eraseEntries has a page in the store's queue.
+	isErasing bool
 	// readingCount is the number of pages in the store's queue.
 	readingCount int
 	scratch      []byte
@@ -134,22 +138,28 @@ func (f *feedLog) enforceRetention() {
 	if len(f.store.segments) == 0 {
 		return
 	}
-	acknowledged := uint64(math.MaxUint64)
 	for index := range f.feeds {
-		switch feed := &f.feeds[index]; {
-		case feed.IsExpired:
-		case f.store.countBytesAfter(feed.Acknowledged) > feed.MaxBytes:
+		if feed := &f.feeds[index]; f.store.countUnacknowledgedBytes(feed) > feed.MaxBytes {
 			feed.IsExpired = true
 			f.logFeeds()
-		default:
-			acknowledged = min(acknowledged, feed.Acknowledged)
 		}
 	}
-	if end, _ := f.store.findPosition(acknowledged); end > f.store.firstSequence && f.log.isApplied(f.trimBatch) {
+	if end, _ := f.store.findPosition(getLowestAcknowledged(f.feeds)); end > f.store.firstSequence && f.log.isApplied(f.trimBatch) {
 		f.scratch = codec.AppendUint(append(f.scratch[:0], byte(recordFeedTrim)), min(end, f.store.firstSequence+maxTrimBlockCount))
 		f.log.addStateRecord(f.scratch)
 		f.trimBatch = f.log.open.sequence
 	}
+}
+
+// getLowestAcknowledged returns a timestamp up to which none of feeds needs an entry.
+func getLowestAcknowledged(feeds []format.Feed) uint64 {
+	acknowledged := uint64(math.MaxUint64)
+	for index := range feeds {
+		if feed := &feeds[index]; !feed.IsExpired {
+			acknowledged = min(acknowledged, feed.Acknowledged.Timestamp)
+		}
+	}
+	return acknowledged
 }
 
 // FeedStatus describes a feed on one shard.
@@ -172,5 +182,5 @@ func (s *feedStore) countUnacknowledgedBytes(feed *format.Feed) int64 {
 	if feed.IsExpired {
 		return 0
 	}
-	return s.countBytesAfter(feed.Acknowledged)
+	return s.countBytesAfter(feed.Acknowledged.Timestamp)
 }

@@ -37,14 +37,15 @@ func (f *feedLog) findFeed(name string) *format.Feed {
 	return nil
 }
 
-// checkFeed returns the feed of request, or answers with a failure and returns nil. A feed whose
-// creation is incomplete matches any start only if acceptsUnstarted.
-func (f *feedLog) checkFeed(replyTo replyAddress, request *wire.FeedRequest, acceptsUnstarted bool) *format.Feed {
+// checkFeed returns the started feed of request, or answers with a failure and returns nil.
+func (f *feedLog) checkFeed(replyTo replyAddress, request *wire.FeedRequest) *format.Feed {
 	var response wire.FeedResponse
 	switch feed := f.findFeed(request.Name); {
 	case feed == nil:
 		response.Failure = wire.FeedFailureNotFound
-	case feed.Start == 0 && !acceptsUnstarted, feed.Start != 0 && feed.Start != request.Start:
+	case feed.HasOutcomes && !request.HasOutcomes:
+		response.Failure = wire.FeedFailureBackup
+	case feed.Start == 0 || feed.Start != request.Start:
 		response.Failure = wire.FeedFailureOtherStart
 	case feed.IsExpired:
 		response.Failure = wire.FeedFailureExpired
@@ -62,8 +63,13 @@ func (f *feedLog) respondAfterBatch(replyTo replyAddress, response wire.FeedResp
 // getIntentLimit returns a timestamp above which no attempt commits through an intent that it has already logged.
 func (f *feedLog) getIntentLimit() uint64 { return getNextTimestamp(f.log.clock + maxVoteDistance) }
 
+func (f *feedLog) getEpoch() wire.FeedEpoch {
+	return wire.FeedEpoch{Term: f.log.term, DeletionCount: f.deletionCount}
+}
+
 func (f *feedLog) handleList(request *clientRequest) {
-	response := wire.FeedResponse{Timestamp: f.log.clock}
+	response := wire.FeedResponse{Timestamp: f.log.clock, Epoch: f.getEpoch()}
+	response.Retention = wire.Retention{MinIDTime: *f.log.minIDTime, OutcomeRetention: f.log.options.OutcomeRetention, ErasureTime: f.log.options.ErasureTime}
 	if f.coordinator.recoveries.isRecovering() {
 		// The previous leader may have told a client of a commit above this clock.
 		response.Timestamp = f.getIntentLimit()
@@ -79,6 +85,9 @@ func (f *feedLog) handleCreate(request *clientRequest) {
 	feed := f.findFeed(definition.Name)
 	switch {
 	case err != nil:
+	case request.Feed.Epoch != f.getEpoch():
+		f.respondAfterBatch(request.replyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
+		return
 	case f.log.formatVersion < format.Version2:
 		err = f.log.newFormatError("a feed", format.Version2)
 	case feed != nil && !feed.HasSameDefinition(&definition):
@@ -88,7 +97,7 @@ func (f *feedLog) handleCreate(request *clientRequest) {
 	case feed == nil:
 		// The intents that are already logged lack their operations.
 		start := f.getIntentLimit()
-		f.feeds = append(f.feeds, format.Feed{Feed: definition.Feed, HasOutcomes: definition.HasOutcomes, RecordingStart: start, Acknowledged: start})
+		f.feeds = append(f.feeds, format.Feed{Feed: definition.Feed, HasOutcomes: definition.HasOutcomes, RecordingStart: start, Acknowledged: format.FeedCheckpoint{Timestamp: start}})
 		feed = &f.feeds[len(f.feeds)-1]
 		f.logFeeds()
 	}
@@ -101,15 +110,25 @@ func (f *feedLog) handleCreate(request *clientRequest) {
 
 // handleStart completes a creation. MinTimestamp has advanced the clock, so every later decision is above the start.
 func (f *feedLog) handleStart(request *clientRequest) {
-	if feed := f.checkFeed(request.replyTo, request.Feed, true); feed != nil && f.checkTimestamp(request.replyTo, request.Feed.Start) {
+	feed := f.findFeed(request.Feed.Name)
+	if feed == nil || feed.RecordingStart != request.Feed.RecordingStart {
+		f.respondAfterBatch(request.replyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
+		return
+	}
+	if !f.checkTimestamp(request.replyTo, request.Feed.Start) {
+		return
+	}
+	if feed.Start == 0 {
 		feed.Start = request.Feed.Start
-		f.acknowledgeTimestamp(request.replyTo, feed, feed.Start)
+	}
+	if f.checkFeed(request.replyTo, request.Feed) != nil {
+		f.acknowledgeCheckpoint(request.replyTo, feed, format.FeedCheckpoint{Timestamp: feed.Start})
 	}
 }
 
 func (f *feedLog) handleAcknowledge(request *clientRequest) {
-	if feed := f.checkFeed(request.replyTo, request.Feed, false); feed != nil && f.checkTimestamp(request.replyTo, request.Feed.Timestamp) {
-		f.acknowledgeTimestamp(request.replyTo, feed, request.Feed.Timestamp)
+	if feed := f.checkFeed(request.replyTo, request.Feed); feed != nil && f.checkTimestamp(request.replyTo, request.Feed.Checkpoint.Timestamp) {
+		f.acknowledgeCheckpoint(request.replyTo, feed, request.Feed.Checkpoint)
 	}
 }
 
@@ -121,8 +140,8 @@ func (f *feedLog) checkTimestamp(replyTo replyAddress, timestamp uint64) bool {
 	return timestamp <= f.log.clock
 }
 
-func (f *feedLog) acknowledgeTimestamp(replyTo replyAddress, feed *format.Feed, timestamp uint64) {
-	if feed.Acknowledged = max(feed.Acknowledged, timestamp); len(f.store.segments) < maxShortSegmentCount {
+func (f *feedLog) acknowledgeCheckpoint(replyTo replyAddress, feed *format.Feed, checkpoint format.FeedCheckpoint) {
+	if feed.Acknowledged.AdvanceTo(checkpoint); len(f.store.segments) < maxShortSegmentCount {
 		f.segmentBytes = 0
 	}
 	f.logFeeds()
@@ -130,7 +149,8 @@ func (f *feedLog) acknowledgeTimestamp(replyTo replyAddress, feed *format.Feed, 
 }
 
 func (f *feedLog) handleDelete(request *clientRequest) {
-	if feed := f.findFeed(request.Feed.Name); feed != nil {
+	f.deletionCount++
+	if feed := f.findFeed(request.Feed.Name); feed != nil && feed.RecordingStart <= request.Feed.Start {
 		f.feeds = slices.DeleteFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == request.Feed.Name })
 		f.logFeeds()
 	}
@@ -140,54 +160,83 @@ func (f *feedLog) handleDelete(request *clientRequest) {
 // handleRead answers from the applied blocks, which is correct even if this leader has been deposed. It
 // needs a batch only to resolve a timestamp, so the consumer of an idle cluster causes no log write.
 func (f *feedLog) handleRead(request *clientRequest) {
-	replyTo, arguments := request.replyTo, request.Feed
-	if request.MinTimestamp <= f.appliedResolved {
-		f.readPage(replyTo, arguments)
+	replyTo, arguments, minTimestamp := request.replyTo, request.Feed, request.MinTimestamp
+	if minTimestamp <= f.appliedResolved {
+		f.readPage(replyTo, arguments, minTimestamp)
 	} else {
-		f.log.runAfterBatch(replyTo, func() { f.readPage(replyTo, arguments) })
+		f.log.runAfterBatch(replyTo, func() { f.readPage(replyTo, arguments, minTimestamp) })
 	}
 }
 
-func (f *feedLog) readPage(replyTo replyAddress, request *wire.FeedRequest) {
-	feed, pageBytes := f.checkFeed(replyTo, request, false), f.log.options.getFeedPageBytes()
-	switch {
+// selectReadFeeds returns copies of the feeds whose entries request reads, or answers it and returns none.
+func (f *feedLog) selectReadFeeds(replyTo replyAddress, request *wire.FeedRequest, minTimestamp uint64) []format.Feed {
+	if request.IsBacklogRead() {
+		// An acknowledgement or deletion that is not applied may be lost, and then its entries are needed.
+		feeds := slices.DeleteFunc(slices.Clone(f.store.feeds), func(feed format.Feed) bool { return feed.HasOutcomes || feed.IsExpired })
+		if len(feeds) == 0 {
+			f.respondAfterBatch(replyTo, wire.FeedResponse{Timestamp: minTimestamp})
+		}
+		return feeds
+	}
+	switch feed := f.checkFeed(replyTo, request); {
 	case feed == nil:
-		return
-	case request.Timestamp < feed.Acknowledged:
+	case request.Checkpoint.IsBefore(feed.Acknowledged):
 		f.respondAfterBatch(replyTo, wire.FeedResponse{Failure: wire.FeedFailureAcknowledged})
+	default:
+		return []format.Feed{*feed}
+	}
+	return nil
+}
+
+func (f *feedLog) readPage(replyTo replyAddress, request *wire.FeedRequest, minTimestamp uint64) {
+	feeds, pageBytes := f.selectReadFeeds(replyTo, request, minTimestamp), f.log.options.getFeedPageBytes()
+	if len(feeds) == 0 {
 		return
-	case f.readingCount >= maxReadingFeedPageCount || !f.log.acceptsAnswer(replyTo.client, pageBytes):
+	}
+	if f.readingCount >= maxReadingFeedPageCount || !f.log.acceptsAnswer(replyTo.client, pageBytes) {
 		f.log.sendRefusal(replyTo, kv.RefusalUnavailable, 0)
 		return
 	}
-	sequence, _ := f.store.findPosition(request.Timestamp)
+	for index := range feeds {
+		feeds[index].Acknowledged.AdvanceTo(request.Checkpoint)
+	}
+	sequence, _ := f.store.findPosition(getLowestAcknowledged(feeds))
 	sequence = max(sequence, request.Sequence)
-	selector, clock, resolved := *feed, f.log.clock, f.appliedResolved
+	clock, resolved := f.log.clock, f.appliedResolved
 	f.readingCount++
 	f.store.readBlocks(sequence, pageBytes, f.coordinator.loader.rows, func(blocks [][]byte, hasMore bool) {
 		f.readingCount--
-		response := f.filterBlocks(blocks, &selector, request.Timestamp)
+		response := wire.FeedResponse{Entries: f.scratch[:0]}
+		for _, block := range blocks {
+			response.Entries, response.Timestamp = appendNeededEntries(response.Entries, block, feeds)
+		}
 		if response.NextSequence, response.HasMore = sequence+uint64(len(blocks)), hasMore; !response.HasMore {
 			response.Timestamp = resolved
 		}
+		f.scratch = response.Entries
 		f.log.hold.sendOrHold(clock, replyTo.client, f.log.encodeResponse(replyTo, &wire.Response{Feed: &response}))
 	})
 }
 
-// filterBlocks returns the entries of feed above timestamp in scratch, and the resolved timestamp of the last block.
-func (f *feedLog) filterBlocks(blocks [][]byte, feed *format.Feed, timestamp uint64) (response wire.FeedResponse) {
-	f.scratch = f.scratch[:0]
-	for _, block := range blocks {
-		r := codec.NewReader(block)
-		for response.Timestamp = r.ReadUint(); r.HasMore(); {
-			if entry := format.ReadFeedEntry(&r); entry.Timestamp > timestamp && feed.SelectsEntry(&entry) {
-				f.scratch = format.AppendFeedEntry(f.scratch, &entry)
-			}
-		}
-		if err := r.Finish(); err != nil {
-			panic(fmt.Sprintf("feed block with resolved timestamp %d: %v", response.Timestamp, err))
+// appendNeededEntries appends the entries of block that one of feeds needs, and returns the block's resolved timestamp.
+func appendNeededEntries(buffer, block []byte, feeds []format.Feed) (_ []byte, resolved uint64) {
+	r := codec.NewReader(block)
+	for resolved = r.ReadUint(); r.HasMore(); {
+		if entry := format.ReadFeedEntry(&r); isEntryNeeded(&entry, feeds) {
+			buffer = format.AppendFeedEntry(buffer, &entry)
 		}
 	}
-	response.Entries = f.scratch
-	return response
+	if err := r.Finish(); err != nil {
+		panic(fmt.Sprintf("feed block with resolved timestamp %d: %v", resolved, err))
+	}
+	return buffer, resolved
+}
+
+func isEntryNeeded(entry *format.FeedEntry, feeds []format.Feed) bool {
+	for index := range feeds {
+		if feeds[index].NeedsEntry(entry) {
+			return true
+		}
+	}
+	return false
 }

@@ -15,8 +15,10 @@ import (
 
 // The records of change feeds need format.Version2.
 const (
+	// recordFeedRewrite, from format.Version3, has a sequence number and a shorter value for that block, if it still exists.
+	recordFeedRewrite recordKind = iota + 23
 	// recordFeeds has all feeds of the shard.
-	recordFeeds recordKind = iota + 24
+	recordFeeds
 	// recordFeedBlock has a flag that starts a segment, the highest timestamp of a block's entries, and its stored value.
 	recordFeedBlock
 	// recordFeedTrim has the sequence number below which the blocks are deleted.
@@ -85,6 +87,8 @@ func (s *feedStore) applyRecord(kind recordKind, r *codec.Reader, views *viewTab
 		s.applyBlock(r, views.rows, recentPageCount*views.options.getFeedPageBytes())
 	case kind == recordFeedTrim && views != nil:
 		s.deleteBlocks(min(r.ReadUint(), s.nextSequence), views.rows)
+	case kind == recordFeedRewrite && views != nil:
+		s.replaceBlock(r.ReadUint(), r.ReadBytes(), views.rows)
 	case kind == recordFeedSegments:
 		s.firstSequence, s.nextSequence, s.endOffset = r.ReadUint(), r.ReadUint(), r.ReadUint()
 		for range r.ReadCount() {
@@ -112,6 +116,17 @@ func (s *feedStore) applyBlock(r *codec.Reader, rows rowstore.Rows, maxRecentByt
 	s.nextSequence, s.endOffset = s.nextSequence+1, s.endOffset+uint64(len(value))
 	for s.addRecentBlock(value); s.recentBytes > maxRecentBytes; s.removeRecentBlock() {
 		rows.Put(getFeedBlockKey(s.getFirstRecentSequence()), s.recentBlocks[0])
+	}
+}
+
+func (s *feedStore) replaceBlock(sequence uint64, value []byte, rows rowstore.Rows) {
+	switch firstRecent := s.getFirstRecentSequence(); {
+	case sequence < s.firstSequence || sequence >= s.nextSequence:
+	case sequence < firstRecent:
+		rows.Put(getFeedBlockKey(sequence), value)
+	default:
+		block := &s.recentBlocks[sequence-firstRecent]
+		s.recentBytes, *block = s.recentBytes+len(value)-len(*block), bytes.Clone(value)
 	}
 }
 

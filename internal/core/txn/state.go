@@ -132,7 +132,7 @@ func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, seque
 			}
 		case s.formatVersion < format.Version2:
 			r.Fail()
-		case kind >= recordFeeds && kind <= recordFeedSegments:
+		case kind >= recordFeedRewrite && kind <= recordFeedSegments:
 			s.feeds.applyRecord(kind, &r, views)
 		case kind == recordMinIDTime:
 			s.minIDTime = max(s.minIDTime, r.ReadUint())

@@ -15,5 +15,11 @@ func (q *Request) GetRequiredRole() Role {
 	if q.Method.IsCut() && IsReaderCut(q.CutTimestamp) || q.Method == MethodCutArm && q.CutTimestamp == 0 {
 		return RoleRead
 	}
+	if q.Method == MethodFeedRead && !q.Feed.HasOutcomes {
+		return RoleRead
+	}
+	if q.Method == MethodFeedAcknowledge && !q.Feed.HasOutcomes {
+		return RoleWrite
+	}
 	return q.Method.GetRequiredRole()
 }

@@ -81,18 +81,18 @@ const (
 	MethodSnapshotRead
 	// MethodSnapshotConfirm releases the held answers, and confirms that none was sent earlier.
 	MethodSnapshotConfirm
-	// MethodFeedList returns the shard's Feeds, and a Timestamp above which it has answered no commit.
+	// MethodFeedList returns the shard's Feeds, Epoch and Retention, and a Timestamp above which it has answered no commit.
 	MethodFeedList
-	// MethodFeedRead returns a page of the Entries above Timestamp from Sequence on. Every entry from
+	// MethodFeedRead returns a page of the Entries after Checkpoint from Sequence on. Every entry from
 	// NextSequence on is above the returned Timestamp, which reaches MinTimestamp once the shard has decided up to that.
 	MethodFeedRead
-	// MethodFeedAcknowledge lets the shard discard the feed's entries up to Timestamp.
+	// MethodFeedAcknowledge lets the shard discard the feed's entries up to Checkpoint.
 	MethodFeedAcknowledge
 	// MethodFeedCreate makes the shard record a feed, and returns its RecordingStart in Timestamp.
 	MethodFeedCreate
-	// MethodFeedStart completes the creation with Start, the highest of those, which is also its MinTimestamp.
+	// MethodFeedStart gives the feed with that RecordingStart its Start, the highest of all shards, which is also MinTimestamp.
 	MethodFeedStart
-	// MethodFeedDelete removes a feed.
+	// MethodFeedDelete removes a feed unless its RecordingStart is above Start. MinTimestamp is at least Start.
 	MethodFeedDelete
 )
 
@@ -103,18 +103,16 @@ const SnapshotAlignment = 1 << 14
 // LastMethod is the highest method.
 const LastMethod = MethodFeedDelete
 
-// GetRequiredRole returns the lowest role that may call the method.
+// GetRequiredRole returns the lowest role that may call the method with any arguments.
 func (m Method) GetRequiredRole() Role {
 	//exhaustive:enforce
 	switch m {
 	case MethodProbe, MethodFetch, MethodValidate, MethodRelease, MethodBounds, MethodScan, MethodGetOutcome,
 		MethodSnapshotArm, MethodSnapshotAdvance, MethodSnapshotRead, MethodSnapshotConfirm:
 		return RoleRead
-	case MethodFeedList, MethodFeedRead:
+	case MethodFeedList:
 		return RoleRead
-	case MethodFeedAcknowledge:
-		return RoleWrite
-	case MethodFeedCreate, MethodFeedStart, MethodFeedDelete:
+	case MethodFeedRead, MethodFeedAcknowledge, MethodFeedCreate, MethodFeedStart, MethodFeedDelete:
 	case MethodCommit, MethodResolve:
 		return RoleWrite
 	case MethodCutArm, MethodCutAdvance, MethodCutCapture, MethodCutScan, MethodCutRead, MethodCutRenew, MethodCutClose:

@@ -14,7 +14,7 @@ import (
 
 var sampleFeed = format.Feed{
 	Feed:        kv.Feed{Name: "f", Prefixes: []string{"p", "q"}, PartitionCount: 2, MaxBytes: 3},
-	HasOutcomes: true, IsExpired: true, RecordingStart: 4, Start: 5, Acknowledged: 6,
+	HasOutcomes: true, IsExpired: true, RecordingStart: 4, Start: 5, Acknowledged: format.FeedCheckpoint{Timestamp: 6, TransactionID: "id"},
 }
 
 func getSampleRequests() []Request {
@@ -31,7 +31,7 @@ func getSampleRequests() []Request {
 		},
 		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShard: true},
 		{Method: MethodBounds, Keys: []string{"a"}},
-		{Method: MethodFeedRead, MinTimestamp: 3, Feed: &FeedRequest{Feed: sampleFeed, Timestamp: 1, Sequence: 2}},
+		{Method: MethodFeedRead, MinTimestamp: 3, Feed: &FeedRequest{Feed: sampleFeed, Checkpoint: sampleFeed.Acknowledged, Epoch: FeedEpoch{3, 4}, Sequence: 2}},
 		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, CutTimestamp: 1 << 40, HoldTimeout: time.Second},
 	}
 }
@@ -44,7 +44,8 @@ func getSampleResponses() []Response {
 	}
 	return []Response{
 		{Method: MethodCommit, ID: 1, Outcome: rejection},
-		{Method: MethodFeedRead, Feed: &FeedResponse{Failure: FeedFailureExpired, Timestamp: 1, Feeds: []FeedStatus{{sampleFeed, 7}}, Entries: []byte{1}, NextSequence: 2, HasMore: true}},
+		{Method: MethodFeedRead, Feed: &FeedResponse{Failure: FeedFailureExpired, Timestamp: 1, Entries: []byte{1}, NextSequence: 2, HasMore: true}},
+		{Method: MethodFeedList, Feed: &FeedResponse{Feeds: []FeedStatus{{sampleFeed, 7}}, Epoch: FeedEpoch{1, 2}, Retention: Retention{3, 4, 5}, Entries: []byte{1}}},
 		{Method: MethodFetch, Code: CodeRefused, Outcome: kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalInDoubt}},
 		{Method: MethodCommit, Code: CodeNotLeader, Leader: NoLeader, Term: 4},
 		{Method: MethodSnapshotArm, Timestamp: 1 << 40, HoldTimeout: time.Second},

@@ -34,6 +34,13 @@ func OpenFeed(ctx context.Context, loop *Loop, options session.Options, position
 	return &FeedStream{FeedReader: reader, loop: loop}, nil
 }
 
+// OpenFeedBacklog is session.Session.OpenFeedBacklog.
+func OpenFeedBacklog(ctx context.Context, loop *Loop, timestamp uint64) (*FeedStream, error) {
+	return Call(ctx, loop, func(s *session.Session, done func(*FeedStream, error)) {
+		done(&FeedStream{FeedReader: s.OpenFeedBacklog(timestamp), loop: loop}, nil)
+	})
+}
+
 // Poll is TakeEntries, after one fetch if that is needed. After an error it may be called again.
 func (f *FeedStream) Poll(ctx context.Context, options session.Options, byteLimit int) (entries []format.FeedEntry, hasAdvanced bool, _ error) {
 	if f.fetchResult == nil {

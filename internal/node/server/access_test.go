@@ -19,11 +19,17 @@ type route struct {
 	role         wire.Role
 }
 
-var feedRoles = map[string]wire.Role{
-	"ListFeeds": wire.RoleRead, "Subscribe": wire.RoleRead, "ReadFeed": wire.RoleRead, "CreateFeed": wire.RoleAdmin, "DeleteFeed": wire.RoleAdmin,
+// methodsByRole has each method of the API under the lowest role that may call it.
+var methodsByRole = [...][]string{
+	wire.RoleRead: {
+		"Read", "GetBounds", "GetBoundsBatch", "GetBoundsStream", "Scan", "OpenSnapshot", "CloseSnapshot", "ScanHolds", "GetOutcome", "ListNodes",
+		"ListFeeds", "Subscribe", "ReadFeed",
+	},
+	wire.RoleWrite: {"Commit", "CommitBatch", "CommitStream", "DeletePrefix", "ResolveOutcome", "Fetch", "Validate", "Release", "AcknowledgeFeed"},
+	wire.RoleAdmin: {"CreateFeed", "DeleteFeed"},
 }
 
-func listRoutes() []route {
+func listRoutes(t *testing.T) []route {
 	routes := []route{
 		{"GET", "/", wire.RoleRead},
 		{"GET", "/dashboard/main.js", wire.RoleRead},
@@ -33,6 +39,7 @@ func listRoutes() []route {
 		{"GET", "/readyz", wire.RoleNone},
 		{"GET", "/admin/credentials", wire.RoleRead},
 		{"GET", "/admin/status", wire.RoleRead},
+		{"GET", "/admin/placement", wire.RoleRead},
 		{"POST", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", wire.RoleRead},
 		{"GET", "/admin/digest", wire.RoleAdmin},
 		{"GET", "/admin/debug/pprof/goroutine", wire.RoleAdmin},
@@ -41,14 +48,12 @@ func listRoutes() []route {
 	}
 	methods := puckettv1.File_puckett_v1_store_proto.Services().Get(0).Methods()
 	for index := range methods.Len() {
-		name, role := string(methods.Get(index).Name()), wire.RoleWrite
-		if name == "Read" || strings.HasPrefix(name, "Scan") || strings.HasSuffix(name, "Snapshot") || name == "ListNodes" || strings.HasPrefix(name, "Get") {
-			role = wire.RoleRead
+		name := string(methods.Get(index).Name())
+		role := slices.IndexFunc(methodsByRole[:], func(names []string) bool { return slices.Contains(names, name) })
+		if role < 0 {
+			t.Fatalf("method %s is missing from methodsByRole", name)
 		}
-		if feedRole, found := feedRoles[name]; found {
-			role = feedRole
-		}
-		routes = append(routes, route{"POST", servicePath + name, role})
+		routes = append(routes, route{"POST", servicePath + name, wire.Role(role)})
 	}
 	return routes
 }
@@ -56,9 +61,9 @@ func listRoutes() []route {
 func TestEveryRouteRequiresItsRole(t *testing.T) {
 	testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true})
 	config := testCluster.GetConfig()
-	expectRoles(t, config, newEndpoint(t, config), listRoutes())
+	expectRoles(t, config, newEndpoint(t, config), listRoutes(t))
 	_, gateway := startGateway(t, testCluster)
-	expectRoles(t, config, gateway, slices.DeleteFunc(listRoutes(), func(r route) bool {
+	expectRoles(t, config, gateway, slices.DeleteFunc(listRoutes(t), func(r route) bool {
 		isAdministrative := strings.HasPrefix(r.path, "/admin/") && !strings.Contains(r.path, "pprof") && r.path != "/admin/credentials"
 		return isAdministrative || r.path == "/" || strings.HasPrefix(r.path, "/dashboard/")
 	}))
@@ -76,7 +81,8 @@ func expectRoles(t *testing.T, config *clusterfile.Config, e endpoint, routes []
 	}
 	for authorization, role := range roles {
 		for _, route := range routes {
-			code, body := e.sendRequest(route.method, route.path, "{}", "Authorization: "+authorization)
+			// The timeout ends the calls of OpenSnapshot that wait for an earlier snapshot to close.
+			code, body := e.sendRequest(route.method, route.path, "{}", "Authorization: "+authorization, "Connect-Timeout-Ms: 200")
 			if (code == 401) != (role == wire.RoleNone && role < route.role) || (code == 403) != (role != wire.RoleNone && role < route.role) || code == 404 {
 				t.Errorf("%+v with role %d: %d %.200s", route, role, code, body)
 			}
@@ -122,7 +128,7 @@ func TestLoopbackClusterRefusesForeignWebPages(t *testing.T) {
 		{"Sec-Fetch-Site: cross-site"},
 		{"Sec-Fetch-Site: same-site"},
 	} {
-		for _, route := range listRoutes() {
+		for _, route := range listRoutes(t) {
 			isDashboardLink := route.path == "/" && strings.HasPrefix(headers[0], "Sec-Fetch-Site")
 			if code, body := e.sendRequest(route.method, route.path, "{}", headers...); (code == 403) == isDashboardLink {
 				t.Errorf("%+v with %q: %d %.200s", route, headers, code, body)

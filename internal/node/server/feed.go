@@ -52,7 +52,7 @@ func (s *storeService) CreateFeed(ctx context.Context, feed *puckettv1.Feed) (*p
 
 func (s *storeService) DeleteFeed(ctx context.Context, request *puckettv1.DeleteFeedRequest) (*puckettv1.DeleteFeedResponse, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.DeleteFeedResponse, error) {
-		return &puckettv1.DeleteFeedResponse{}, store.DeleteFeed(ctx, request.Name)
+		return &puckettv1.DeleteFeedResponse{}, store.DeleteFeedWithID(ctx, request.Name, request.Id)
 	})
 }
 
@@ -68,7 +68,7 @@ func (s *storeService) ListFeeds(ctx context.Context, _ *puckettv1.ListFeedsRequ
 		response := &puckettv1.ListFeedsResponse{}
 		for _, status := range statuses {
 			feed := &puckettv1.Feed{Name: status.Name, Prefixes: status.Prefixes, PartitionCount: uint32(status.PartitionCount), MaxBytes: status.MaxBytes}
-			response.Feeds = append(response.Feeds, &puckettv1.FeedStatus{Feed: feed, State: puckettv1.FeedState(status.State), UnacknowledgedBytes: status.UnacknowledgedBytes})
+			response.Feeds = append(response.Feeds, &puckettv1.FeedStatus{Feed: feed, Id: status.ID, State: puckettv1.FeedState(status.State), UnacknowledgedBytes: status.UnacknowledgedBytes})
 		}
 		return response, err
 	})
@@ -76,7 +76,7 @@ func (s *storeService) ListFeeds(ctx context.Context, _ *puckettv1.ListFeedsRequ
 
 func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeedRequest) (*puckettv1.FeedBatch, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.FeedBatch, error) {
-		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor}
+		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
 		subscription, err := s.subscriptions.acquireSubscription(ctx, store, position, request.Continuation)
 		if err != nil {
 			return nil, err
@@ -97,7 +97,8 @@ func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.Subscri
 	// The server's ReadTimeout would end the stream. The deadlines fail only for a closed connection.
 	_ = caller.controller.SetReadDeadline(time.Time{})
 	subscription, err := forwardCall(ctx, s, 0, func(store *client.Client) (*client.Subscription, error) {
-		return s.subscriptions.acquireSubscription(ctx, store, client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor}, "")
+		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
+		return s.subscriptions.acquireSubscription(ctx, store, position, "")
 	})
 	if err != nil {
 		return err

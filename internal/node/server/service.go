@@ -116,6 +116,8 @@ func convertError(err error) *connect.Error {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	case errors.Is(err, kv.ErrFeedNotFound):
 		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, kv.ErrBackupFeed):
+		return connect.NewError(connect.CodePermissionDenied, err)
 	case errors.Is(err, kv.ErrFeedExpired):
 		return connect.NewError(connect.CodeOutOfRange, err)
 	case isRefused && refused.RetryAfter > 0:
@@ -200,10 +202,12 @@ func (s *storeService) Scan(ctx context.Context, request *puckettv1.ScanRequest)
 			return nil, err
 		}
 		page, err := reader.Scan(ctx, client.ScanRequest{Prefix: request.Prefix, StartAfter: startAfter, Limit: int(request.Limit)})
-		response := &puckettv1.ScanResponse{Rows: make([]*puckettv1.Row, len(page.Entries)), NextPageToken: scan.encodePageToken(page.NextStartAfter)}
+		response := &puckettv1.ScanResponse{Rows: make([]*puckettv1.Row, len(page.Entries))}
 		for index := range page.Entries {
 			response.Rows[index] = encodeRow(page.Entries[index].Key, &page.Entries[index].Row)
 		}
+		response.Rows, startAfter = truncatePage(response.Rows, page.NextStartAfter, (*puckettv1.Row).GetKey)
+		response.NextPageToken = scan.encodePageToken(startAfter)
 		return response, err
 	})
 }

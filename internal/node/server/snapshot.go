@@ -41,7 +41,7 @@ func (s *storeService) ScanHolds(ctx context.Context, request *puckettv1.ScanHol
 			return nil, err
 		}
 		page, err := snapshot.ScanHolds(ctx, startAfter)
-		response := &puckettv1.ScanHoldsResponse{NextPageToken: scan.encodePageToken(page.NextStartAfter)}
+		response := &puckettv1.ScanHoldsResponse{}
 		for _, hold := range page.Holds {
 			message := &puckettv1.ActiveHold{TransactionId: hold.TransactionID, Deadline: timestamppb.New(hold.Deadline)}
 			for _, addition := range hold.Reversal {
@@ -49,6 +49,8 @@ func (s *storeService) ScanHolds(ctx context.Context, request *puckettv1.ScanHol
 			}
 			response.Holds = append(response.Holds, message)
 		}
+		response.Holds, startAfter = truncatePage(response.Holds, page.NextStartAfter, (*puckettv1.ActiveHold).GetTransactionId)
+		response.NextPageToken = scan.encodePageToken(startAfter)
 		return response, err
 	})
 }

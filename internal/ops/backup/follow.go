@@ -154,24 +154,23 @@ func (f *follower) openStream(ctx context.Context, cluster *clusterfile.Config) 
 		return nil, err
 	}
 	err = driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
-		stream, err = driver.OpenFeed(ctx, f.feedLoop, followOptions, session.FeedPosition{Name: f.head.FeedName, Cursor: f.head.Cursor})
+		stream, err = driver.OpenFeed(ctx, f.feedLoop, followOptions, session.FeedPosition{Name: f.head.FeedName, Cursor: f.head.Cursor, HasOutcomes: true})
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if f.head.Cursor == "" && stream.GetTimestamp() > manifest.Timestamp {
-		return nil, fmt.Errorf("%w: feed %q continues after timestamp %d, and the full copy ends at %d", kv.ErrFeedExpired, f.head.FeedName, stream.GetTimestamp(), manifest.Timestamp)
+	if f.head.Cursor == "" {
+		err = stream.SkipTo(manifest.Timestamp)
 	}
-	stream.SkipTo(manifest.Timestamp)
-	return stream, nil
+	return stream, err
 }
 
 // createFullCopy creates the feed first, so that the feed has everything after the copy's cut.
 func (f *follower) createFullCopy(ctx context.Context, cluster *clusterfile.Config) error {
 	// The feed of an interrupted copy may have expired.
 	err := f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
-		s.DeleteFeed(options, f.head.FeedName, done)
+		s.DeleteFeed(options, f.head.FeedName, 0, done)
 	})
 	if err != nil {
 		return err
@@ -230,7 +229,7 @@ func (f *follower) acknowledgeCursors(ctx context.Context) error {
 			return context.Cause(ctx)
 		case cursor := <-f.durableCursors:
 			if err := f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
-				s.AcknowledgeFeed(options, cursor, done)
+				s.AcknowledgeFeed(options, cursor, true, done)
 			}); err != nil {
 				return err
 			}

@@ -38,11 +38,14 @@ func (h *History) AddFeed(feed Feed) {
 
 // RecordFeedBatch records the batch that follows previousCheckpoint in one partition of a feed.
 func (r *Recorder) RecordFeedBatch(name string, previousCheckpoint uint64, batch *kv.FeedBatch) {
-	minTimestamp := previousCheckpoint + 1
+	minTimestamp, maxTimestamp := previousCheckpoint+1, batch.Timestamp
+	if len(batch.Transactions) > 0 && batch.Transactions[0].Timestamp > maxTimestamp {
+		maxTimestamp++ // The batch has only a part of the next timestamp.
+	}
 	for _, transaction := range batch.Transactions {
 		buffer := codec.AppendBytes(codec.AppendBytes(r.beginRecord(KindFeedTransaction), name), transaction.TransactionID)
 		buffer = codec.AppendUint(buffer, transaction.Timestamp)
-		buffer = codec.AppendInt(codec.AppendInt(buffer, int64(transaction.Timestamp-minTimestamp)), int64(batch.Timestamp-transaction.Timestamp))
+		buffer = codec.AppendInt(codec.AppendInt(buffer, int64(transaction.Timestamp-minTimestamp)), int64(maxTimestamp-transaction.Timestamp))
 		r.storeRecord(codec.AppendList(buffer, transaction.Operations, func(buffer []byte, operation *kv.Operation) []byte {
 			return appendRequestedOperation(buffer, transaction.TransactionID, operation)
 		}))

@@ -34,8 +34,8 @@ var feedMutations = []mutation{
 	},
 	{
 		name: "feed-trims-to-fastest-consumer", promise: 1, path: feedLogPath, needsOnlySimulator: true,
-		original:    "acknowledged = min(acknowledged, feed.Acknowledged)",
-		replacement: "acknowledged = feed.Acknowledged",
+		original:    "acknowledged = min(acknowledged, feed.Acknowledged.Timestamp)",
+		replacement: "acknowledged = feed.Acknowledged.Timestamp",
 	},
 	{
 		name: "expired-feed-has-gap", promise: 1, path: feedRequestPath, needsOnlySimulator: true,
@@ -46,6 +46,36 @@ var feedMutations = []mutation{
 		name: "feed-page-resolves-later-pages", promise: 1, path: feedRequestPath, needsOnlySimulator: true,
 		original:    "; !response.HasMore {",
 		replacement: "; true {",
+	},
+	{
+		name: "feed-deletion-ignores-identity", promise: 1, path: feedRequestPath, needsOnlySimulator: true,
+		original:    " && feed.RecordingStart <= request.Feed.Start",
+		replacement: "",
+	},
+	{
+		name: "feed-deletion-keeps-clocks", promise: 1, path: feedSessionPath, needsOnlySimulator: true,
+		original:    "round.minTimestamp = max(request.Start, catalog.present)",
+		replacement: "",
+	},
+	{
+		name: "feed-start-ignores-identity", promise: 1, path: feedRequestPath, needsOnlySimulator: true,
+		original:    " || feed.RecordingStart != request.Feed.RecordingStart",
+		replacement: "",
+	},
+	{
+		name: "feed-creation-ignores-deletion", promise: 1, path: feedRequestPath, needsOnlySimulator: true,
+		original:    "f.deletionCount++",
+		replacement: "",
+	},
+	{
+		name: "feed-cursor-omits-transaction-id", promise: 1, path: "internal/core/session/feed_cursor.go", needsOnlySimulator: true,
+		original:    `if c.checkpoint.TransactionID != "" {`,
+		replacement: "if false {",
+	},
+	{
+		name: "feed-erasure-ignores-other-feeds", promise: 1, path: "internal/core/txn/feed_erasure.go", needsOnlySimulator: true,
+		original:    "appendNeededEntries(nil, block, f.feeds)",
+		replacement: "appendNeededEntries(nil, block, f.feeds[:min(len(f.feeds), 1)])",
 	},
 	{
 		name: "checkpoint-omits-feed-segments", promise: 1, path: feedStorePath, needsOnlySimulator: true,

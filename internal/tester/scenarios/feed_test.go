@@ -10,8 +10,8 @@ import (
 )
 
 // createFeed returns a complete feed of all transactions. The end of the scenario checks it.
-func (f *fixture) createFeed(partitionCount int) *simulator.Feed {
-	feed := f.CreateFeed(kv.Feed{Name: "all", PartitionCount: partitionCount}, false, nil)
+func (f *fixture) createFeed() *simulator.Feed {
+	feed := f.CreateFeed(kv.Feed{Name: "all"}, false, nil)
 	f.waitUntil("the feed is created", func() bool { return feed.Consumers != nil })
 	return feed
 }
@@ -22,7 +22,7 @@ func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
 		prepares := f.HoldMessages(simcluster.MatchName("prepare"))
 		f.DropMessages(simcluster.MatchName("vote"), simcluster.MatchTo(f.FindLeader(0).Address))
 		f.startDebit(f.client)
-		f.createFeed(1)
+		f.createFeed()
 		prepares.Release()
 		f.waitUntil("both participants have prepared", func() bool {
 			return simulator.GetEngineStatus(f.FindLeader(1)).PreparedCount+simulator.GetEngineStatus(f.FindLeader(2)).PreparedCount == 2
@@ -34,7 +34,7 @@ func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
 // Rule: a read up to the present includes a commit that was answered in one round, and is still in recovery.
 func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
-		consumer := f.createFeed(1).Consumers[0]
+		consumer := f.createFeed().Consumers[0]
 		// The commit's timestamp is then above every clock.
 		f.client.MinTimestamp = 1<<20 + 1000
 		f.AwaitCalls(f.client.GetBounds(f.keys[1]))
@@ -62,13 +62,13 @@ func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
 				f.AwaitStep(consumer.Poll)
 			}
 		}
-		f.requireTrue(consumer.HasReachedPresent() && consumer.Checkpoint >= answered.Timestamp, "the consumer is at %d, expected at least %d", consumer.Checkpoint, answered.Timestamp)
+		f.requireTrue(consumer.HasReachedPresent() && consumer.Checkpoint.Timestamp >= answered.Timestamp, "the consumer is at %d, expected at least %d", consumer.Checkpoint.Timestamp, answered.Timestamp)
 	})
 }
 
 func TestFeedOfAnIdleClusterCausesNoLogWrite(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
-		consumer := f.createFeed(1).Consumers[0]
+		consumer := f.createFeed().Consumers[0]
 		f.createCounter("counter/", 0, 5)
 		pollRepeatedly := func() (batchCount uint64) {
 			for range 5 {

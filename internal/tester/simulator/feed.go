@@ -39,7 +39,7 @@ type Consumer struct {
 	// BatchBytes is the argument of session.FeedReader.TakeEntries.
 	BatchBytes int
 	// Checkpoint is that of the last processed batch.
-	Checkpoint uint64
+	Checkpoint format.FeedCheckpoint
 	// Err is the result of the last step.
 	Err error
 
@@ -56,28 +56,38 @@ type Consumer struct {
 // CreateFeed repeats the creation of a feed until it succeeds, and then calls onCreated, which may be nil.
 // With hasOutcomes it has one partition, and must be complete before the first transaction.
 func (s *Scenario) CreateFeed(definition kv.Feed, hasOutcomes bool, onCreated func(*Feed)) *Feed {
-	feed, client := &Feed{scenario: s, definition: definition, hasOutcomes: hasOutcomes}, s.AddClient(0)
+	feed := s.addFeed(definition, hasOutcomes)
+	feed.startCreation(onCreated)
+	return feed
+}
+
+func (s *Scenario) addFeed(definition kv.Feed, hasOutcomes bool) *Feed {
+	feed := &Feed{scenario: s, definition: definition, hasOutcomes: hasOutcomes}
 	s.feeds = append(s.feeds, feed)
+	return feed
+}
+
+func (f *Feed) startCreation(onCreated func(*Feed)) {
+	s, client := f.scenario, f.scenario.AddClient(0)
 	var create func()
 	create = func() {
-		client.session.CreateFeed(session.Options{Timeout: time.Second}, definition, hasOutcomes, func(err error) {
-			if feed.checkError(err); err != nil && !feed.IsExpired {
+		client.session.CreateFeed(session.Options{Timeout: time.Second}, f.definition, f.hasOutcomes, func(err error) {
+			if f.checkError(err); err != nil && !f.IsExpired {
 				s.ScheduleAction(feedRetryDelay, create)
 				return
 			}
-			feed.recorded = history.Feed{Name: definition.Name, Prefixes: definition.Prefixes, Created: s.takeHistoryTime(), FirstTimestamp: math.MaxUint64}
-			for partition := range max(definition.PartitionCount, 1) {
-				position := session.FeedPosition{Name: definition.Name, Partition: partition + 1}
-				feed.Consumers = append(feed.Consumers, &Consumer{BatchBytes: math.MaxInt, feed: feed, client: s.AddClient(0), position: position})
+			f.recorded = history.Feed{Name: f.definition.Name, Prefixes: f.definition.Prefixes, Created: s.takeHistoryTime(), FirstTimestamp: math.MaxUint64}
+			for partition := range max(f.definition.PartitionCount, 1) {
+				position := session.FeedPosition{Name: f.definition.Name, Partition: partition + 1, HasOutcomes: f.hasOutcomes}
+				f.Consumers = append(f.Consumers, &Consumer{BatchBytes: math.MaxInt, feed: f, client: s.AddClient(0), position: position})
 			}
 			if onCreated != nil {
-				onCreated(feed)
+				onCreated(f)
 			}
 		})
 		client.Wake()
 	}
 	create()
-	return feed
 }
 
 // checkError accepts a refusal, and the expiry of a feed with a size limit.
@@ -119,7 +129,7 @@ func (c *Consumer) Poll(done func()) {
 	}
 	c.client.session.OpenFeed(options, c.position, func(reader *session.FeedReader, err error) {
 		if c.reader = reader; err == nil && c.cursor == "" {
-			c.cursor, c.Checkpoint, c.feed.recorded.FirstTimestamp = reader.GetCursor(), reader.GetTimestamp(), reader.GetTimestamp()
+			c.cursor, c.Checkpoint, c.feed.recorded.FirstTimestamp = reader.GetCursor(), reader.GetCheckpoint(), reader.GetTimestamp()
 		}
 		c.endStep(err, done)
 	})
@@ -128,16 +138,16 @@ func (c *Consumer) Poll(done func()) {
 func (c *Consumer) processBatches() {
 	for entries, hasAdvanced := c.reader.TakeEntries(c.BatchBytes); hasAdvanced; entries, hasAdvanced = c.reader.TakeEntries(c.BatchBytes) {
 		if c.isRepeating {
-			entries = slices.DeleteFunc(entries, func(entry format.FeedEntry) bool { return entry.Timestamp <= c.Checkpoint })
+			entries = slices.DeleteFunc(entries, func(entry format.FeedEntry) bool { return c.Checkpoint.CoversEntry(&entry) })
 		}
 		batch, err := c.reader.DecodeBatch(entries)
 		c.feed.checkError(err)
-		c.feed.scenario.recorder.RecordFeedBatch(c.position.Name, c.Checkpoint, &batch)
+		c.feed.scenario.recorder.RecordFeedBatch(c.position.Name, c.Checkpoint.Timestamp, &batch)
 		if c.feed.hasOutcomes {
 			c.feed.entries = append(c.feed.entries, entries...)
 		}
-		if c.isRepeating = c.isRepeating && batch.Timestamp < c.Checkpoint; !c.isRepeating {
-			c.cursor, c.Checkpoint = batch.Cursor, batch.Timestamp
+		if c.isRepeating = c.isRepeating && c.reader.GetCheckpoint().IsBefore(c.Checkpoint); !c.isRepeating {
+			c.cursor, c.Checkpoint = batch.Cursor, c.reader.GetCheckpoint()
 		}
 	}
 }
@@ -148,7 +158,7 @@ func (c *Consumer) Acknowledge(done func()) {
 		done()
 		return
 	}
-	c.client.session.AcknowledgeFeed(session.Options{Timeout: time.Second}, c.cursor, func(err error) {
+	c.client.session.AcknowledgeFeed(session.Options{Timeout: time.Second}, c.cursor, c.feed.hasOutcomes, func(err error) {
 		c.hasUnansweredAcknowledgement = err != nil
 		c.endStep(err, done)
 	})
@@ -182,7 +192,7 @@ func (f *Feed) Drain() {
 		// With one block on a page, a long feed takes longer than recoveryTimeout, so that limits each checkpoint.
 		checkpoint, progressTime := c.Checkpoint, s.GetTime()
 		for c.Restart(true); !f.IsExpired && s.Err() == nil && !c.HasReachedPresent(); s.AwaitStep(c.Poll) {
-			if c.Checkpoint > checkpoint {
+			if checkpoint.IsBefore(c.Checkpoint) {
 				checkpoint, progressTime = c.Checkpoint, s.GetTime()
 			} else if s.GetTime()-progressTime >= recoveryTimeout {
 				s.Fail(fmt.Errorf("liveness: without faults, feed %s had no checkpoint for %v, with the last error %q", f.definition.Name, recoveryTimeout, fmt.Sprint(c.Err)))
@@ -204,7 +214,7 @@ func (s *Scenario) finishFeeds() {
 		f.recorded.LastTimestamp = math.MaxUint64
 		for _, c := range f.Consumers {
 			s.AwaitStep(c.Acknowledge)
-			f.recorded.LastTimestamp = min(f.recorded.LastTimestamp, c.Checkpoint)
+			f.recorded.LastTimestamp = min(f.recorded.LastTimestamp, c.Checkpoint.Timestamp)
 		}
 		if f.IsExpired {
 			s.deleteFeed(f.definition.Name)
@@ -221,7 +231,7 @@ func (s *Scenario) finishFeeds() {
 func (s *Scenario) deleteFeed(name string) {
 	client := s.AddClient(0)
 	s.AwaitStep(func(done func()) {
-		client.session.DeleteFeed(session.Options{}, name, func(err error) {
+		client.session.DeleteFeed(session.Options{}, name, 0, func(err error) {
 			if done(); err != nil {
 				s.Fail(fmt.Errorf("liveness: delete feed %s: %w", name, err))
 			}

@@ -24,7 +24,13 @@ func (r *run) scheduleFeeds(duration time.Duration) {
 			Name: fmt.Sprint("feed", index), Prefixes: simcluster.DrawOne(r.random, nil, nil, []string{stockPrefix}, []string{walletPrefix, listPrefix}),
 			PartitionCount: 1 + r.random.IntN(r.shards.ShardCount), MaxBytes: simcluster.DrawOne[int64](r.random, 0, 0, 0, 500),
 		}
-		r.ScheduleAction(r.drawDuration(duration/2), func() { r.CreateFeed(definition, false, r.startConsumers) })
+		r.ScheduleAction(r.drawDuration(duration/2), func() {
+			if feed := r.addFeed(definition, false); r.random.IntN(2) == 0 {
+				feed.startCreation(r.startConsumers)
+			} else {
+				r.recreateFeed(feed, simcluster.DrawOne(r.random, 30*time.Millisecond, duration/4))
+			}
+		})
 	}
 	for remainingCount := 3; r.backupFeed != nil && remainingCount > 0; remainingCount-- {
 		r.ScheduleAction(r.drawDuration(duration), func() {

@@ -225,7 +225,12 @@ class AsyncClient:
     async def delete_feed(self, name: str, *, timeout: float | None = None) -> None:
         """Deletes a feed, if it exists, and the transactions that it retains."""
         request = api.DeleteFeedRequest(name=check_string("name", name))
-        await self._start_call(timeout).call_unary("DeleteFeed", request, api.DeleteFeedResponse, lambda _: None)
+        call = self._start_call(timeout)
+        feeds = await call.call_unary("ListFeeds", api.ListFeedsRequest(), api.ListFeedsResponse, lambda it: it.feeds)
+        # With the ID, an attempt that arrives late cannot delete a later feed.
+        request.id = next((status.id for status in feeds if status.feed.name == name), 0)
+        if request.id:
+            await call.call_unary("DeleteFeed", request, api.DeleteFeedResponse, lambda _: None)
 
     async def list_feeds(self, *, timeout: float | None = None) -> list[FeedStatus]:
         """Returns the feeds in order of their names."""
@@ -239,15 +244,18 @@ class AsyncClient:
         *,
         partition: int | None = None,
         cursor: str = "",
+        snapshot: Snapshot | None = None,
         stop_at_present: bool = False,
         timeout: float | None = None,
     ) -> AsyncGenerator[FeedBatch, None]:
         """Yields the batches of a feed after `cursor`, or after the acknowledged one, and continues through failures.
 
         `partition` counts from 1, and is required if the feed has several. With `stop_at_present` it ends
-        once every earlier commit has been delivered. `timeout` applies to each request.
+        once every earlier commit has been delivered. `timeout` applies to each request. Without `cursor`,
+        `snapshot` starts with exactly the transactions that it lacks. It must be younger than the feed.
         """
         request = api.ReadFeedRequest(name=check_string("name", name), cursor=check_string("cursor", cursor))
+        request.snapshot = get_optional_snapshot_id(snapshot)
         if partition is not None:
             request.partition = _check_partition("partition", partition)
         while True:

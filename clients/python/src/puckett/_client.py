@@ -167,12 +167,18 @@ class Client:
         *,
         partition: int | None = None,
         cursor: str = "",
+        snapshot: Snapshot | None = None,
         stop_at_present: bool = False,
         timeout: float | None = None,
     ) -> Iterator[FeedBatch]:
         """Yields the batches of one partition of a feed after `cursor`, or after the acknowledged one."""
         batches = self._client.subscribe(
-            name, partition=partition, cursor=cursor, stop_at_present=stop_at_present, timeout=timeout
+            name,
+            partition=partition,
+            cursor=cursor,
+            snapshot=snapshot,
+            stop_at_present=stop_at_present,
+            timeout=timeout,
         )
         while (batch := run_blocking(anext(batches, None))) is not None:
             yield batch

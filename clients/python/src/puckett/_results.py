@@ -72,7 +72,7 @@ class Outcome:
     failure: Failure | None = None
     """Set for rejected."""
     restore_point: datetime | None = None
-    """Set for not_found and aborted in a restored cluster. The source may have committed the ID after this time."""
+    """Set in a restored cluster whose source may have committed the ID, or confirmed the hold, after this time."""
     refusal: Refusal | None = None
     """Set for refused."""
     retry_after: float = 0
@@ -179,7 +179,7 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
     if status == api.rejected:
         reason = cast("FailureReason", api.FailureReason.Name(message.failure.reason))
         failure = Failure(message.failure.key, reason, message.failure.operation_index)
-        return Outcome("rejected", message.duplicate, message.rerun, failure)
+        return Outcome("rejected", message.duplicate, message.rerun, failure, _convert_restore_point(message))
     if status == api.aborted:
         return Outcome("aborted", restore_point=_convert_restore_point(message))
     if status == api.refused:
@@ -189,7 +189,7 @@ def convert_final_outcome(message: api.Outcome) -> Outcome:
 
 def convert_recorded_outcome(message: api.Outcome) -> Outcome:
     if message.HasField("hold_state"):
-        return Outcome("committed", hold=_convert_hold(message))
+        return Outcome("committed", hold=_convert_hold(message), restore_point=_convert_restore_point(message))
     if message.status not in (api.not_found, api.pending):
         return convert_final_outcome(message)
     return Outcome(

@@ -559,14 +559,16 @@ class ListNodesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListNodesResponse(_message.Message):
-    __slots__ = ("nodes", "cluster_id", "from_gateway")
+    __slots__ = ("nodes", "cluster_id", "from_gateway", "source_cluster_ids")
     NODES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     FROM_GATEWAY_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_CLUSTER_IDS_FIELD_NUMBER: _ClassVar[int]
     nodes: _containers.RepeatedCompositeFieldContainer[Node]
     cluster_id: int
     from_gateway: bool
-    def __init__(self, nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., from_gateway: bool = ...) -> None: ...
+    source_cluster_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, nodes: _Optional[_Iterable[_Union[Node, _Mapping]]] = ..., cluster_id: _Optional[int] = ..., from_gateway: bool = ..., source_cluster_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Node(_message.Message):
     __slots__ = ("shard", "replica", "address", "preferred_leader")
@@ -607,48 +609,56 @@ class ListFeedsResponse(_message.Message):
     def __init__(self, feeds: _Optional[_Iterable[_Union[FeedStatus, _Mapping]]] = ...) -> None: ...
 
 class FeedStatus(_message.Message):
-    __slots__ = ("feed", "state", "unacknowledged_bytes")
+    __slots__ = ("feed", "state", "unacknowledged_bytes", "id")
     FEED_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
     UNACKNOWLEDGED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
     feed: Feed
     state: FeedState
     unacknowledged_bytes: int
-    def __init__(self, feed: _Optional[_Union[Feed, _Mapping]] = ..., state: _Optional[_Union[FeedState, str]] = ..., unacknowledged_bytes: _Optional[int] = ...) -> None: ...
+    id: int
+    def __init__(self, feed: _Optional[_Union[Feed, _Mapping]] = ..., state: _Optional[_Union[FeedState, str]] = ..., unacknowledged_bytes: _Optional[int] = ..., id: _Optional[int] = ...) -> None: ...
 
 class DeleteFeedRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "id")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    id: int
+    def __init__(self, name: _Optional[str] = ..., id: _Optional[int] = ...) -> None: ...
 
 class DeleteFeedResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("name", "partition", "cursor", "stop_at_present")
+    __slots__ = ("name", "partition", "cursor", "stop_at_present", "snapshot")
     NAME_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     STOP_AT_PRESENT_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     name: str
     partition: int
     cursor: str
     stop_at_present: bool
-    def __init__(self, name: _Optional[str] = ..., partition: _Optional[int] = ..., cursor: _Optional[str] = ..., stop_at_present: bool = ...) -> None: ...
+    snapshot: str
+    def __init__(self, name: _Optional[str] = ..., partition: _Optional[int] = ..., cursor: _Optional[str] = ..., stop_at_present: bool = ..., snapshot: _Optional[str] = ...) -> None: ...
 
 class ReadFeedRequest(_message.Message):
-    __slots__ = ("name", "partition", "cursor", "continuation")
+    __slots__ = ("name", "partition", "cursor", "continuation", "snapshot")
     NAME_FIELD_NUMBER: _ClassVar[int]
     PARTITION_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     CONTINUATION_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     name: str
     partition: int
     cursor: str
     continuation: str
-    def __init__(self, name: _Optional[str] = ..., partition: _Optional[int] = ..., cursor: _Optional[str] = ..., continuation: _Optional[str] = ...) -> None: ...
+    snapshot: str
+    def __init__(self, name: _Optional[str] = ..., partition: _Optional[int] = ..., cursor: _Optional[str] = ..., continuation: _Optional[str] = ..., snapshot: _Optional[str] = ...) -> None: ...
 
 class FeedBatch(_message.Message):
     __slots__ = ("transactions", "cursor", "reached_present", "continuation")

@@ -1,0 +1,106 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/tokens"
+	"github.com/puckett-rail/puckett/internal/net/transport"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// requiredRoles are the lowest roles for a request that names a user's snapshot or feed, and a backup's cut or feed.
+type requiredRoles struct{ user, backup wire.Role }
+
+var methodRoles = map[wire.Method]requiredRoles{
+	wire.MethodProbe:           {wire.RoleRead, wire.RoleRead},
+	wire.MethodFetch:           {wire.RoleRead, wire.RoleRead},
+	wire.MethodValidate:        {wire.RoleRead, wire.RoleRead},
+	wire.MethodRelease:         {wire.RoleRead, wire.RoleRead},
+	wire.MethodBounds:          {wire.RoleRead, wire.RoleRead},
+	wire.MethodScan:            {wire.RoleRead, wire.RoleRead},
+	wire.MethodGetOutcome:      {wire.RoleRead, wire.RoleRead},
+	wire.MethodCommit:          {wire.RoleWrite, wire.RoleWrite},
+	wire.MethodResolve:         {wire.RoleWrite, wire.RoleWrite},
+	wire.MethodCutArm:          {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodCutAdvance:      {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodCutCapture:      {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodCutScan:         {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodCutRead:         {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodCutRenew:        {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodCutClose:        {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodSnapshotArm:     {wire.RoleRead, wire.RoleRead},
+	wire.MethodSnapshotAdvance: {wire.RoleRead, wire.RoleRead},
+	wire.MethodSnapshotRead:    {wire.RoleRead, wire.RoleRead},
+	wire.MethodSnapshotConfirm: {wire.RoleRead, wire.RoleRead},
+	wire.MethodFeedList:        {wire.RoleRead, wire.RoleRead},
+	wire.MethodFeedRead:        {wire.RoleRead, wire.RoleAdmin},
+	wire.MethodFeedAcknowledge: {wire.RoleWrite, wire.RoleAdmin},
+	wire.MethodFeedCreate:      {wire.RoleAdmin, wire.RoleAdmin},
+	wire.MethodFeedStart:       {wire.RoleAdmin, wire.RoleAdmin},
+	wire.MethodFeedDelete:      {wire.RoleAdmin, wire.RoleAdmin},
+}
+
+// responseCollector records the code of each response by its ID.
+type responseCollector map[uint64]wire.Code
+
+func (c responseCollector) HandleMessage(_ wire.Address, payload []byte) {
+	var response wire.Response
+	if response.Decode(payload) == nil {
+		c[response.ID] = response.Code
+	}
+}
+
+func (responseCollector) HandleDisconnect(wire.Address) {}
+
+// sendRequests returns the codes by the index of their requests, up to the answer to a final probe. A denial is never later than that.
+func sendRequests(t *testing.T, config *clusterfile.Config, role wire.Role, requests []wire.Request) responseCollector {
+	credentials, err := config.LoadClientCredentialsWithOptions(clusterfile.ClientOptions{TokenPath: config.GetTokenDirectory().GetRolePath(role)})
+	requireSuccess(t, err)
+	connection, err := transport.New(transport.Config{
+		ClusterID: config.ClusterID.String(), Placement: config.NewPlacementTable(), DialTLS: credentials.DialTLS, GetToken: credentials.ReadToken,
+	})
+	requireSuccess(t, err)
+	defer connection.Close()
+	for index, request := range append(requests, wire.Request{Method: wire.MethodProbe}) {
+		request.ID, request.Timeout = uint64(index), conditionTimeout
+		connection.Send(0, request.Append(nil))
+	}
+	codes := responseCollector{}
+	for deadline := time.Now().Add(conditionTimeout); time.Now().Before(deadline); connection.Poll(pollInterval, codes) {
+		if _, isAnswered := codes[uint64(len(requests))]; isAnswered {
+			return codes
+		}
+		connection.Flush()
+	}
+	t.Fatalf("the final probe has no answer after %v", conditionTimeout)
+	return nil
+}
+
+func TestEveryBinaryMethodRequiresItsRole(t *testing.T) {
+	config := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, ForceTLS: true}).GetConfig()
+	var requests []wire.Request
+	var expectedRoles []wire.Role
+	for method := wire.MethodProbe; method <= wire.LastMethod; method++ {
+		roles, found := methodRoles[method]
+		if !found {
+			t.Fatalf("method %d is missing from methodRoles", method)
+		}
+		expectedRoles = append(expectedRoles, roles.user, roles.backup)
+		requests = append(requests,
+			wire.Request{Method: method, CutTimestamp: 1<<32 | wire.ReaderCutFlag, Feed: &wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: "f"}}}},
+			wire.Request{Method: method, CutTimestamp: 1 << 32, Feed: &wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: "f"}, HasOutcomes: true}}})
+	}
+	for role := wire.RoleRead; role <= wire.RoleAdmin; role++ {
+		codes := sendRequests(t, config, role, requests)
+		for index, request := range requests {
+			if code, expectsDenial := codes[uint64(index)], role < expectedRoles[index]; (code == wire.CodeDenied) != expectsDenial {
+				t.Errorf("%s token, method %d, for a backup: %v: code %d, expected denial: %v", tokens.RoleNames[role], request.Method, request.Feed.HasOutcomes, code, expectsDenial)
+			}
+		}
+	}
+}
