@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/blackbox/verify"
+)
+
+// scope reports whether a fault that targets the node drawn also affects node.
+type scope func(drawn, node nodeNumber) bool
+
+func isSameNode(drawn, node nodeNumber) bool  { return node == drawn }
+func isSameZone(drawn, node nodeNumber) bool  { return node.getZone() == drawn.getZone() }
+func isSameShard(drawn, node nodeNumber) bool { return node.getShard() == drawn.getShard() }
+func isInFirstZone(_, node nodeNumber) bool   { return node.getZone() == 0 }
+func isAnyNode(_, _ nodeNumber) bool          { return true }
+
+type faultKind struct {
+	verify.Fault
+	scope scope
+	// inject returns once the fault has ended, except that nodes may still need a start.
+	inject func(*injector, context.Context, []nodeNumber) error
+}
+
+// faultKinds has only faults that docs/guarantees.md lists as tolerated.
+var faultKinds = []faultKind{
+	{verify.Fault{Name: "kill-leader"}, isSameNode, (*injector).killNodes},
+	{verify.Fault{Name: "kill-zone"}, isSameZone, (*injector).killNodes},
+	{verify.Fault{Name: "kill-shard"}, isSameShard, (*injector).killNodes},
+	{verify.Fault{Name: "power-loss"}, isAnyNode, (*injector).cutPower},
+	{verify.Fault{Name: "pause-zone"}, isSameZone, (*injector).pauseNodes},
+	{verify.Fault{Name: "pause-shard"}, isSameShard, (*injector).pauseNodes},
+	{verify.Fault{Name: "partition-zone"}, isSameZone, (*injector).isolateNodes},
+	{verify.Fault{Name: "partition-shard", IsolatesOneShard: true}, isSameShard, (*injector).isolateNodesFromClients},
+	{verify.Fault{Name: "partition-one-way"}, isSameNode, (*injector).dropInbound},
+	{verify.Fault{Name: "empty-disk"}, isSameZone, (*injector).wipeDisks},
+	{verify.Fault{Name: "old-disk"}, isSameNode, (*injector).rollBackDisk},
+	{verify.Fault{Name: "slow-disk"}, isSameNode, (*injector).delaySyncs},
+	{verify.Fault{Name: "clock-skew", MayChangeClocks: true}, isSameZone, (*injector).skewClocks},
+	{verify.Fault{Name: "rolling-restart"}, isAnyNode, (*injector).restartNodes},
+	{verify.Fault{Name: "move"}, isInFirstZone, (*injector).moveZone},
+}
+
+// runFaults injects one fault at a time, until each selected kind has occurred and settings.duration has passed.
+func (i *injector) runFaults(ctx context.Context) error {
+	pattern, err := regexp.Compile(i.settings.faults)
+	if err != nil {
+		return fmt.Errorf("-faults: %w", err)
+	}
+	kinds := slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !pattern.MatchString(kind.Name) })
+	if len(kinds) == 0 {
+		return fmt.Errorf("-faults is %q, which matches no fault of docs/tester.md", i.settings.faults)
+	}
+	i.random = rand.New(rand.NewPCG(i.settings.seed, 1))
+	i.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
+	for index := 0; sleepFor(ctx, 2*time.Second) && (index < len(kinds) || i.recorder.getElapsed() < i.settings.duration); index++ {
+		kind := kinds[index%len(kinds)]
+		if err := i.runFault(ctx, kind); err != nil {
+			return fmt.Errorf("fault %s: %w", kind.Name, err)
+		}
+	}
+	return ctx.Err()
+}
+
+// runFault returns once all nodes are ready again, so that no two replicas of a shard lack data at once.
+func (i *injector) runFault(ctx context.Context, kind faultKind) error {
+	shard := i.random.IntN(i.settings.shardCount)
+	preferredLeader := nodeNumber(shard*replicaCount + shard%replicaCount)
+	targets := i.selectNodes(func(node nodeNumber) bool { return kind.scope(preferredLeader, node) })
+	start := i.recorder.getElapsed()
+	log.Printf("%.1fs: %s of %v", start.Seconds(), kind.Name, targets)
+	err := kind.inject(i, ctx, targets)
+	kind.Interval = i.recorder.getIntervalSince(start)
+	i.recorder.record.Faults = append(i.recorder.record.Faults, kind.Fault)
+	if err := errors.Join(err, i.startNodes(ctx)); err != nil {
+		return err
+	}
+	allNodes := i.selectNodes(func(nodeNumber) bool { return true })
+	return retryStep(ctx, func() error { return i.sendAdminRequests(ctx, allNodes, http.MethodGet, "/readyz", "") })
+}

@@ -1,0 +1,167 @@
+// Package verify checks a record of API calls against the promises of the user documentation.
+//
+// Every transaction of a record adds to counters, and stores one order row that names its ID. The final
+// order rows therefore show which transactions took effect, whatever the store answered. An absent
+// counter counts as 0, and no counter may be negative.
+package verify
+
+import (
+	"fmt"
+	"time"
+)
+
+// Interval is a period on the recording process's monotonic clock.
+type Interval struct{ Start, End time.Duration }
+
+func (i Interval) overlapsInterval(other Interval) bool {
+	return i.Start <= other.End && other.Start <= i.End
+}
+
+func (i Interval) formatPeriod() string {
+	return fmt.Sprintf("%.6fs to %.6fs", i.Start.Seconds(), i.End.Seconds())
+}
+
+// Record is what the clients of one run sent and received.
+type Record struct {
+	Transactions []*Transaction
+	// Observations has exactly one of KindFinal.
+	Observations []*Observation
+	// FeedPartitions has the deliveries of each partition, in the order of their receipt.
+	FeedPartitions [][]Delivery
+	// Faults are in the order of time, and do not overlap.
+	Faults []Fault
+	// MalformedAnswers describes answers that do not fit their request.
+	MalformedAnswers []string
+}
+
+// Transaction is one transaction ID with all calls that used it.
+type Transaction struct {
+	ID string
+	// Deltas is the effect on counters if it commits. That of a release includes the reversal.
+	Deltas map[string]int64
+	// UniqueKey is a key of Deltas that the transaction requires to be absent.
+	UniqueKey string `json:",omitempty"`
+	// VersionTimestamp is the timestamp of the read whose version the transaction checks.
+	VersionTimestamp uint64        `json:",omitempty"`
+	HoldTimeout      time.Duration `json:",omitempty"`
+	// EndedHoldID names a hold that gets EndState if the transaction commits.
+	EndedHoldID string    `json:",omitempty"`
+	EndState    HoldState `json:",omitempty"`
+	Calls       []Call
+}
+
+// Method is the purpose of a Call.
+type Method string
+
+// The methods. MethodReuse is a Commit of other operations under an ID that has an outcome.
+const (
+	MethodCommit  Method = "commit"
+	MethodReuse   Method = "reuse"
+	MethodGet     Method = "get"
+	MethodResolve Method = "resolve"
+)
+
+// Status is a status of the API. StatusUnknown also stands for any error.
+type Status string
+
+// The statuses.
+const (
+	StatusCommitted Status = "committed"
+	StatusRejected  Status = "rejected"
+	StatusAborted   Status = "aborted"
+	StatusRefused   Status = "refused"
+	StatusUnknown   Status = "unknown"
+	StatusNotFound  Status = "not_found"
+	StatusPending   Status = "pending"
+)
+
+// IsFinal reports whether the status of an ID can no longer change.
+func (s Status) IsFinal() bool {
+	return s == StatusCommitted || s == StatusRejected || s == StatusAborted
+}
+
+// HoldState is a hold_state of the API.
+type HoldState string
+
+// The states that the checks distinguish.
+const (
+	HoldActive    HoldState = "active"
+	HoldConfirmed HoldState = "confirmed"
+	HoldReleased  HoldState = "released"
+	HoldExpired   HoldState = "expired"
+)
+
+// IsFinal reports whether the hold has ended.
+func (s HoldState) IsFinal() bool { return s == HoldConfirmed || s == HoldReleased || s == HoldExpired }
+
+// Call is one request with a transaction ID, and its answer.
+type Call struct {
+	Interval
+	Method Method
+	// Digest identifies the operations of a MethodCommit, as a feed must deliver them.
+	Digest        uint64 `json:",omitempty"`
+	Status        Status
+	IsDuplicate   bool      `json:",omitempty"`
+	Timestamp     uint64    `json:",omitempty"`
+	FailureKey    string    `json:",omitempty"`
+	FailureReason string    `json:",omitempty"`
+	HoldState     HoldState `json:",omitempty"`
+}
+
+// Kind is the source of an Observation.
+type Kind string
+
+// The kinds. KindFinal is a snapshot of all rows, taken after every transaction and hold has ended.
+const (
+	KindRead     Kind = "read"
+	KindBounds   Kind = "bounds"
+	KindScan     Kind = "scan"
+	KindSnapshot Kind = "snapshot"
+	KindRestore  Kind = "restore"
+	KindFinal    Kind = "final"
+)
+
+// Range is an inclusive range of counter values.
+type Range struct{ Lowest, Highest int64 }
+
+// Observation is the result of a successful read. The interval of a snapshot is that of OpenSnapshot. That of
+// a restore runs from its restore point to the time after which no transaction of the backup may have begun.
+type Observation struct {
+	Interval
+	Kind      Kind
+	Timestamp uint64           `json:",omitempty"`
+	Counters  map[string]int64 `json:",omitempty"`
+	Bounds    map[string]Range `json:",omitempty"`
+	// Orders, unless it is nil, has the IDs of all order rows whose ID ends with OrderSuffix.
+	Orders      map[string]bool `json:",omitzero"`
+	OrderSuffix string          `json:",omitempty"`
+	// ActiveHolds, unless it is nil, maps the ID of each active hold to its reversal.
+	ActiveHolds map[string]map[string]int64 `json:",omitzero"`
+	// Outcomes has the answers of a restored cluster to GetOutcome.
+	Outcomes map[string]Status `json:",omitempty"`
+}
+
+func (o *Observation) String() string {
+	return fmt.Sprintf("%s from %s at timestamp %d", o.Kind, o.formatPeriod(), o.Timestamp)
+}
+
+// ExpiryPrefix precedes the ID of a hold in the ID of its expiry.
+const ExpiryPrefix = " expiry:"
+
+// Delivery is one transaction of a feed.
+type Delivery struct {
+	ID                string
+	Timestamp, Digest uint64
+	// Deltas has the additions of an expiry.
+	Deltas map[string]int64 `json:",omitempty"`
+}
+
+// Fault lasts from before its injection until its removal.
+type Fault struct {
+	Interval
+	Name string
+	// MayChangeClocks suspends the check for early expiries.
+	MayChangeClocks bool
+	// IsolatesOneShard is true if all other shards stay connected.
+	IsolatesOneShard bool
+}
