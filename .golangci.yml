@@ -120,6 +120,16 @@ linters:
           files: ["${base-path}/internal/ops/**", "!$test"]
           deny:
             - {pkg: github.com/puckett-rail/puckett/internal/tester/, desc: tester is above ops}
+        blackbox:
+          list-mode: lax
+          files: ["${base-path}/internal/tester/blackbox/**"]
+          deny:
+            - {pkg: github.com/puckett-rail/puckett/, desc: the black-box check shares no logic with the store or the other checker}
+          allow:
+            - github.com/puckett-rail/puckett/api/
+            - github.com/puckett-rail/puckett/internal/base/retry$
+            - github.com/puckett-rail/puckett/internal/ops/cluster$ # For ReservePorts.
+            - github.com/puckett-rail/puckett/internal/tester/blackbox/
     errcheck:
       exclude-functions:
         - fmt.Fprint

@@ -25,28 +25,30 @@ func isAnyNode(_, _ nodeNumber) bool          { return true }
 
 type faultKind struct {
 	verify.Fault
-	scope scope
+	scope       scope
+	minDuration time.Duration
 	// inject returns once the fault has ended, except that nodes may still need a start.
 	inject func(*injector, context.Context, []nodeNumber) error
 }
 
 // faultKinds has only faults that docs/guarantees.md lists as tolerated.
 var faultKinds = []faultKind{
-	{verify.Fault{Name: "kill-leader"}, isSameNode, (*injector).killNodes},
-	{verify.Fault{Name: "kill-zone"}, isSameZone, (*injector).killNodes},
-	{verify.Fault{Name: "kill-shard"}, isSameShard, (*injector).killNodes},
-	{verify.Fault{Name: "power-loss"}, isAnyNode, (*injector).cutPower},
-	{verify.Fault{Name: "pause-zone"}, isSameZone, (*injector).pauseNodes},
-	{verify.Fault{Name: "pause-shard"}, isSameShard, (*injector).pauseNodes},
-	{verify.Fault{Name: "partition-zone"}, isSameZone, (*injector).isolateNodes},
-	{verify.Fault{Name: "partition-shard", IsolatesOneShard: true}, isSameShard, (*injector).isolateNodesFromClients},
-	{verify.Fault{Name: "partition-one-way"}, isSameNode, (*injector).dropInbound},
-	{verify.Fault{Name: "empty-disk"}, isSameZone, (*injector).wipeDisks},
-	{verify.Fault{Name: "old-disk"}, isSameNode, (*injector).rollBackDisk},
-	{verify.Fault{Name: "slow-disk"}, isSameNode, (*injector).delaySyncs},
-	{verify.Fault{Name: "clock-skew", MayChangeClocks: true}, isSameZone, (*injector).skewClocks},
-	{verify.Fault{Name: "rolling-restart"}, isAnyNode, (*injector).restartNodes},
-	{verify.Fault{Name: "move"}, isInFirstZone, (*injector).moveZone},
+	{verify.Fault{Name: "kill-leader"}, isSameNode, time.Second, (*injector).killNodes},
+	{verify.Fault{Name: "kill-zone"}, isSameZone, time.Second, (*injector).killNodes},
+	{verify.Fault{Name: "kill-shard"}, isSameShard, time.Second, (*injector).killNodes},
+	{verify.Fault{Name: "power-loss"}, isAnyNode, time.Second, (*injector).cutPower},
+	{verify.Fault{Name: "exclusion"}, isSameZone, 10 * time.Second, (*injector).excludeNodes},
+	{verify.Fault{Name: "pause-zone"}, isSameZone, time.Second, (*injector).pauseNodes},
+	{verify.Fault{Name: "pause-shard"}, isSameShard, time.Second, (*injector).pauseNodes},
+	{verify.Fault{Name: "partition-zone"}, isSameZone, time.Second, (*injector).isolateNodes},
+	{verify.Fault{Name: "partition-shard", IsolatesOneShard: true}, isSameShard, 4 * time.Second, (*injector).isolateNodesFromClients},
+	{verify.Fault{Name: "partition-one-way"}, isSameNode, time.Second, (*injector).dropInbound},
+	{verify.Fault{Name: "empty-disk"}, isSameZone, time.Second, (*injector).wipeDisks},
+	{verify.Fault{Name: "old-disk"}, isSameNode, time.Second, (*injector).rollBackDisk},
+	{verify.Fault{Name: "slow-disk"}, isSameNode, time.Second, (*injector).delaySyncs},
+	{verify.Fault{Name: "clock-skew", MayChangeClocks: true}, isSameZone, time.Second, (*injector).skewClocks},
+	{verify.Fault{Name: "rolling-restart"}, isAnyNode, time.Second, (*injector).restartNodes},
+	{verify.Fault{Name: "move"}, isInFirstZone, time.Second, (*injector).moveZone},
 }
 
 // runFaults injects one fault at a time, until each selected kind has occurred and settings.duration has passed.
@@ -75,6 +77,7 @@ func (i *injector) runFault(ctx context.Context, kind faultKind) error {
 	shard := i.random.IntN(i.settings.shardCount)
 	preferredLeader := nodeNumber(shard*replicaCount + shard%replicaCount)
 	targets := i.selectNodes(func(node nodeNumber) bool { return kind.scope(preferredLeader, node) })
+	i.faultDuration = kind.minDuration + time.Duration(i.random.IntN(2500))*time.Millisecond
 	start := i.recorder.getElapsed()
 	log.Printf("%.1fs: %s of %v", start.Seconds(), kind.Name, targets)
 	err := kind.inject(i, ctx, targets)

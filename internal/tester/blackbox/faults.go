@@ -26,6 +26,8 @@ type injector struct {
 	settings  *settings
 	random    *rand.Rand
 	moveCount int
+	// faultDuration is that of the current fault.
+	faultDuration time.Duration
 }
 
 func (i *injector) selectNodes(isSelected func(nodeNumber) bool) (nodes []nodeNumber) {
@@ -35,11 +37,6 @@ func (i *injector) selectNodes(isSelected func(nodeNumber) bool) (nodes []nodeNu
 		}
 	}
 	return nodes
-}
-
-// waitDuringFault lasts at least as long as an election.
-func (i *injector) waitDuringFault(ctx context.Context) {
-	sleepFor(ctx, time.Duration(1000+i.random.IntN(3000))*time.Millisecond)
 }
 
 func (i *injector) sendAdminRequests(ctx context.Context, nodes []nodeNumber, method, path, body string) error {
@@ -74,13 +71,17 @@ func (i *injector) sendAdminRequests(ctx context.Context, nodes []nodeNumber, me
 
 func (i *injector) applyAdminFault(ctx context.Context, nodes []nodeNumber, body string) error {
 	err := i.sendAdminRequests(ctx, nodes, http.MethodPut, "/admin/faults", body)
-	i.waitDuringFault(ctx)
+	sleepFor(ctx, i.faultDuration)
 	return errors.Join(err, i.sendAdminRequests(ctx, nodes, http.MethodPut, "/admin/faults", "{}"))
+}
+
+func (i *injector) listOtherNodes(nodes []nodeNumber) []nodeNumber {
+	return i.selectNodes(func(node nodeNumber) bool { return !slices.Contains(nodes, node) })
 }
 
 // encodeOtherNodes returns a JSON array of the nodes that are not in nodes.
 func (i *injector) encodeOtherNodes(nodes []nodeNumber) []byte {
-	encoded, _ := json.Marshal(i.selectNodes(func(node nodeNumber) bool { return !slices.Contains(nodes, node) })) // Integers cannot fail.
+	encoded, _ := json.Marshal(i.listOtherNodes(nodes)) // Integers cannot fail.
 	return encoded
 }
 
@@ -108,12 +109,12 @@ func (i *injector) skewClocks(ctx context.Context, nodes []nodeNumber) error {
 
 func (i *injector) pauseNodes(ctx context.Context, nodes []nodeNumber) error {
 	err := i.signalNodes(syscall.SIGSTOP, nodes)
-	i.waitDuringFault(ctx)
+	sleepFor(ctx, i.faultDuration)
 	return errors.Join(err, i.signalNodes(syscall.SIGCONT, nodes))
 }
 
 func (i *injector) killNodes(ctx context.Context, nodes []nodeNumber) error {
-	defer i.waitDuringFault(ctx)
+	defer sleepFor(ctx, i.faultDuration)
 	return i.signalNodes(syscall.SIGKILL, nodes)
 }
 
@@ -130,6 +131,13 @@ func (i *injector) cutPower(ctx context.Context, nodes []nodeNumber) error {
 		}
 	}
 	return err
+}
+
+// excludeNodes kills nodes for long enough that their peers exclude them, and then cuts the power of those peers.
+func (i *injector) excludeNodes(ctx context.Context, nodes []nodeNumber) error {
+	err := i.killNodes(ctx, nodes)
+	i.faultDuration = time.Second
+	return errors.Join(err, i.cutPower(ctx, i.listOtherNodes(nodes)))
 }
 
 func (i *injector) wipeDisks(ctx context.Context, nodes []nodeNumber) error {
@@ -151,7 +159,7 @@ func (i *injector) rollBackDisk(ctx context.Context, nodes []nodeNumber) error {
 	if err := errors.Join(i.killNodes(ctx, nodes), os.CopyFS(copyPath, os.DirFS(path)), i.startNodes(ctx)); err != nil {
 		return err
 	}
-	i.waitDuringFault(ctx)
+	sleepFor(ctx, i.faultDuration)
 	return errors.Join(i.wipeDisks(ctx, nodes), os.Rename(copyPath, path))
 }
 
