@@ -21,6 +21,8 @@ func (r *Row) Apply(operation *Operation, timestamp uint64) FailureReason {
 		*r = Row{}
 	case OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
 		return r.applyHoldOperation(operation, timestamp)
+	case OperationExtendHold:
+		return r.extendHold(operation)
 	case OperationCheckAbsent:
 		if r.Kind != RowAbsent {
 			return FailureRowExists
@@ -44,6 +46,9 @@ func (r *Row) storeCounter(operation *Operation, value int64, timestamp uint64) 
 	}
 	if operation.KeepsMax && r.Kind == RowCounter {
 		counter.Max = r.Max
+	}
+	if (operation.IsUpdate || operation.Kind == OperationSetBounds) && r.Kind == RowCounter {
+		counter.CreationTimestamp = r.getCreationTimestamp()
 	}
 	_, reason := AddWithinBounds(0, value, counter.Min, counter.Max)
 	if reason == FailureNone {
@@ -71,6 +76,9 @@ func (r *Row) addDelta(operation *Operation, timestamp uint64) FailureReason {
 	}
 	if reason := r.checkCounter(); reason != FailureNone {
 		return reason
+	}
+	if operation.IsReversal() && r.getCreationTimestamp() > operation.Version.Timestamp {
+		return FailureCounterReplaced
 	}
 	sum, reason := AddWithinBounds(r.Counter, operation.Number, r.Min, r.Max)
 	if reason == FailureNone {

@@ -1,7 +1,9 @@
 package kv
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 )
@@ -12,6 +14,8 @@ const (
 	MaxHoldTimeout = 30 * 24 * time.Hour
 	// MaxHoldAdditionCount limits the add operations of a transaction that is a hold.
 	MaxHoldAdditionCount = 256
+	// MaxHoldKeyBytes limits the sum of the key sizes of those operations.
+	MaxHoldKeyBytes = 64 << 10
 	// MaxReleaseCount limits the holds that one transaction releases.
 	MaxReleaseCount = 16
 )
@@ -20,6 +24,12 @@ const (
 // operations after timeout, unless ConfirmHold or ReleaseHold comes first. Its other operations are permanent.
 func Hold(timeout time.Duration) Operation {
 	return Operation{Kind: OperationHold, Number: int64(timeout)}
+}
+
+// ExtendHold restarts the timeout of the hold with this transaction ID: it then expires after timeout, counted
+// from this commit. The transaction is rejected unless the hold is active.
+func ExtendHold(transactionID string, timeout time.Duration) Operation {
+	return Operation{Kind: OperationExtendHold, Key: transactionID, Number: int64(timeout)}
 }
 
 // ConfirmHold makes the additions of the hold with this transaction ID permanent. The transaction is
@@ -54,7 +64,7 @@ const (
 	HoldConfirmed
 	HoldReleased
 	HoldExpired
-	// HoldEnding is not stored. It means that a confirmation, release or expiry is undecided, so that the
+	// HoldEnding is not stored. It means that an extension, confirmation, release or expiry is undecided, so that the
 	// hold may be active or not.
 	HoldEnding
 )
@@ -67,10 +77,15 @@ func (s HoldState) String() string {
 // IsFinal reports whether the hold has ended.
 func (s HoldState) IsFinal() bool { return s >= HoldConfirmed && s <= HoldExpired }
 
+// GetFailureReason returns the rejection of an operation on a hold in this state, which must be final.
+func (s HoldState) GetFailureReason() FailureReason {
+	return FailureHoldConfirmed + FailureReason(s-HoldConfirmed)
+}
+
 // HoldStatus describes a committed hold.
 type HoldStatus struct {
 	State HoldState
-	// Deadline is the end of the timeout, on the wall clock of the node that committed the hold. It is
+	// Deadline is the end of the timeout, on the wall clock of the node that committed or extended the hold. It is
 	// zero for a hold that is confirmed or released.
 	Deadline time.Time
 	// ExpiryTime is set for HoldExpired.
@@ -91,20 +106,23 @@ type FailedReversal struct {
 	Timestamp uint64
 }
 
-// IsHoldKind reports whether an operation of this kind creates or ends a hold. Its Key is not that of a row.
-func (k OperationKind) IsHoldKind() bool { return k >= OperationHold && k <= OperationExpireHold }
+// IsHoldKind reports whether an operation of this kind creates, extends or ends a hold. Its Key is not that of a row.
+func (k OperationKind) IsHoldKind() bool { return k >= OperationHold && k <= OperationExtendHold }
+
+// HasTimeout reports whether the Number of an operation of this kind is the timeout of a hold.
+func (k OperationKind) HasTimeout() bool { return k == OperationHold || k == OperationExtendHold }
 
 // IsHoldReason reports whether the Key of a failure with this reason is the ID of a hold.
 func (r FailureReason) IsHoldReason() bool {
 	return r >= FailureHoldNotFound && r <= FailureHoldExpired
 }
 
-func (k OperationKind) endsHold() bool { return k == OperationConfirmHold || k == OperationReleaseHold }
+func (k OperationKind) namesHold() bool { return k != OperationHold && k.IsHoldKind() }
 
-// EndsHold reports whether operations confirm or release a hold.
+// EndsHold reports whether operations confirm or release a hold, or set the time of its end with ExtendHold.
 func EndsHold(operations []Operation) bool {
 	for index := range operations {
-		if operations[index].Kind.endsHold() {
+		if operations[index].Kind.namesHold() {
 			return true
 		}
 	}
@@ -115,10 +133,29 @@ func EndsHold(operations []Operation) bool {
 // A hold's end row is written once.
 func (r *Row) applyHoldOperation(operation *Operation, timestamp uint64) FailureReason {
 	if operation.Kind != OperationHold && len(r.Value) > 0 {
-		return FailureHoldConfirmed + FailureReason(HoldState(r.Value[0])-HoldConfirmed)
+		return HoldState(r.Value[0]).GetFailureReason()
 	}
 	*r = Row{Kind: RowBytes, Value: operation.Value, Version: Version{Timestamp: timestamp}}
 	return FailureNone
+}
+
+// extendHold replaces the deadline and the timeout in the row of an active hold with those in operation.Value.
+func (r *Row) extendHold(operation *Operation) FailureReason {
+	if len(r.Value) == 0 || len(operation.Value) == 0 {
+		return FailureHoldNotFound
+	}
+	r.Value = slices.Concat(r.Value[:1], operation.Value[1:findReversalOffset(operation.Value)], r.Value[findReversalOffset(r.Value):])
+	return FailureNone
+}
+
+// findReversalOffset skips the state, deadline and timeout of an encoded active hold.
+func findReversalOffset(value []byte) int {
+	offset := 1
+	for range 2 {
+		_, byteCount := binary.Uvarint(value[offset:])
+		offset += max(byteCount, 0)
+	}
+	return offset
 }
 
 // validateHoldOperation checks operations[index], which is of a hold kind.
@@ -129,28 +166,37 @@ func validateHoldOperation(operations []Operation, index int) error {
 		return fmt.Errorf("%w: only the store sends expire_hold, or a hold operation with a value", ErrInvalid)
 	case operation.Kind == OperationReleaseHold && countOperations(operations[:index], OperationReleaseHold) == MaxReleaseCount:
 		return fmt.Errorf("%w: the limit is %d release_hold operations", ErrInvalid, MaxReleaseCount)
+	case operation.Kind.HasTimeout() && (timeout < MinHoldTimeout || timeout > MaxHoldTimeout):
+		return fmt.Errorf("%w: %v timeout is %v, expected %v to %v", ErrInvalid, operation.Kind, timeout, MinHoldTimeout, MaxHoldTimeout)
 	case operation.Kind != OperationHold:
 		return ValidateTransactionID(operation.Key)
-	case timeout < MinHoldTimeout || timeout > MaxHoldTimeout:
-		return fmt.Errorf("%w: hold timeout is %v, expected %v to %v", ErrInvalid, timeout, MinHoldTimeout, MaxHoldTimeout)
 	case operation.Key != "" || countOperations(operations, OperationHold) > 1:
 		return fmt.Errorf("%w: a transaction has at most one hold operation, which has no key", ErrInvalid)
 	}
 	if count := countOperations(operations, OperationAdd); count == 0 || count > MaxHoldAdditionCount {
 		return fmt.Errorf("%w: the hold has %d add operations, expected 1 to %d", ErrInvalid, count, MaxHoldAdditionCount)
 	}
+	keyBytes := 0
+	for index := range operations {
+		if operations[index].Kind == OperationAdd {
+			keyBytes += len(operations[index].Key)
+		}
+	}
+	if keyBytes > MaxHoldKeyBytes {
+		return fmt.Errorf("%w: the keys of the hold's add operations have %d bytes, the limit is %d", ErrInvalid, keyBytes, MaxHoldKeyBytes)
+	}
 	return nil
 }
 
-// validateDistinctHoldEnds refuses a second end of one hold. Its rejection would name a state that the hold never had.
-func validateDistinctHoldEnds(operations []Operation) error {
-	isEnded := map[string]bool{}
+// validateDistinctHolds refuses a second operation on one hold. Its rejection would name a state that the hold never had.
+func validateDistinctHolds(operations []Operation) error {
+	isNamed := map[string]bool{}
 	for index := range operations {
-		if operation := &operations[index]; operation.Kind.endsHold() {
-			if isEnded[operation.Key] {
-				return fmt.Errorf("operations[%d]: %w: hold %q is ended twice", index, ErrInvalid, operation.Key)
+		if operation := &operations[index]; operation.Kind.namesHold() {
+			if isNamed[operation.Key] {
+				return fmt.Errorf("operations[%d]: %w: hold %q is extended or ended twice", index, ErrInvalid, operation.Key)
 			}
-			isEnded[operation.Key] = true
+			isNamed[operation.Key] = true
 		}
 	}
 	return nil

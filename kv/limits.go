@@ -80,22 +80,22 @@ func ValidateOperations(operations []Operation) error {
 	if len(operations) > MaxOperationCount {
 		return fmt.Errorf("%w: %d operations, the limit is %d", ErrInvalid, len(operations), MaxOperationCount)
 	}
-	byteCount, holdEndCount := 0, 0
+	byteCount, namedHoldCount := 0, 0
 	for index := range operations {
 		operation := &operations[index]
 		if err := validateOperation(operations, index); err != nil {
 			return fmt.Errorf("operations[%d]: %w", index, err)
 		}
 		byteCount += len(operation.Key) + len(operation.Value)
-		if operation.Kind.endsHold() {
-			holdEndCount++
+		if operation.Kind.namesHold() {
+			namedHoldCount++
 		}
 	}
 	if byteCount > MaxTransactionBytes {
 		return fmt.Errorf("%w: keys and values have %d bytes, the limit is %d", ErrInvalid, byteCount, MaxTransactionBytes)
 	}
-	if holdEndCount > 1 {
-		return validateDistinctHoldEnds(operations)
+	if namedHoldCount > 1 {
+		return validateDistinctHolds(operations)
 	}
 	return nil
 }
@@ -110,6 +110,8 @@ func validateOperation(operations []Operation, index int) error {
 		return fmt.Errorf("%w: value has %d bytes, the limit is %d", ErrInvalid, len(operation.Value), MaxValueBytes)
 	case operation.Version.Timestamp == UndecidedTimestamp:
 		return fmt.Errorf("%w: version timestamp %d is reserved", ErrInvalid, operation.Version.Timestamp)
+	case operation.IsUpdate || operation.IsReversal():
+		return fmt.Errorf("%w: only the store sets IsUpdate, or the Version of an addition", ErrInvalid)
 	case keepsBound && operation.Kind != OperationPutCounter && operation.Kind != OperationSetBounds:
 		return fmt.Errorf("%w: %v has KeepsMin or KeepsMax, which apply only to put_counter and set_bounds", ErrInvalid, operation.Kind)
 	case operation.Kind == OperationSetBounds && operation.KeepsMin && operation.KeepsMax:

@@ -24,12 +24,13 @@ const (
 	OperationReleaseHold
 	// OperationExpireHold occurs only in change feeds.
 	OperationExpireHold
+	OperationExtendHold
 )
 
 // String returns the name of the kind in the API.
 func (k OperationKind) String() string {
 	return getEnumName(uint8(k), "", "put", "put_counter", "add", "delete", "check_exists", "check_absent", "check_version", "set_bounds",
-		"hold", "confirm_hold", "release_hold", "expire_hold")
+		"hold", "confirm_hold", "release_hold", "expire_hold", "extend_hold")
 }
 
 // IsWrite reports whether an operation of this kind can change its row.
@@ -37,7 +38,7 @@ func (k OperationKind) IsWrite() bool {
 	//exhaustive:enforce
 	switch k {
 	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds,
-		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
+		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold, OperationExtendHold:
 		return true
 	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
 	}
@@ -52,13 +53,13 @@ func (k OperationKind) isCheck() bool {
 	case OperationCheckExists, OperationCheckAbsent, OperationCheckVersion:
 		return true
 	case OperationPut, OperationPutCounter, OperationAdd, OperationDelete, OperationSetBounds,
-		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
+		OperationHold, OperationConfirmHold, OperationReleaseHold, OperationExpireHold, OperationExtendHold:
 	}
 	return false
 }
 
 // Operation is one step of a transaction. Build it with Put, PutCounter, SetCounter, SetBounds,
-// SetMin, SetMax, Add, AddOrCreate, Delete, CheckExists, CheckAbsent, CheckVersion, Hold, ConfirmHold or ReleaseHold.
+// SetMin, SetMax, Add, AddOrCreate, Delete, CheckExists, CheckAbsent, CheckVersion, Hold, ExtendHold, ConfirmHold or ReleaseHold.
 type Operation struct {
 	Kind OperationKind
 	// Create makes an addition to an absent row start from a counter of 0 bounded by Min and Max.
@@ -66,14 +67,21 @@ type Operation struct {
 	// KeepsMin and KeepsMax make a put_counter or set_bounds keep that bound of an existing counter,
 	// instead of setting it to Min or Max.
 	KeepsMin, KeepsMax bool
-	// Key is the transaction ID of the hold for an operation that ends one.
+	// IsUpdate marks a put_counter whose transaction has read the row or checked its version. It continues the
+	// counter, whereas any other put replaces it. Only the store sets it.
+	IsUpdate bool
+	// Key is the transaction ID of the hold for an operation that extends or ends one.
 	Key   string
 	Value []byte
 	// Number is the value of a put_counter, the delta of an addition, or the timeout of a hold in nanoseconds.
 	Number   int64
 	Min, Max int64
-	Version  Version
+	// Version is that of a check_version. In a reversal, which only the store builds, it has the hold's timestamp.
+	Version Version
 }
+
+// IsReversal reports whether the operation is an addition that fails if its counter is newer than its hold.
+func (o *Operation) IsReversal() bool { return o.Kind == OperationAdd && o.Version.Timestamp != 0 }
 
 // IsBlind reports whether the result of the operation is independent of the existing row.
 func (o *Operation) IsBlind() bool {
@@ -82,9 +90,9 @@ func (o *Operation) IsBlind() bool {
 	case OperationPut, OperationDelete, OperationHold:
 		return true
 	case OperationPutCounter:
-		return !o.KeepsMin && !o.KeepsMax
+		return !o.KeepsMin && !o.KeepsMax && !o.IsUpdate
 	case OperationAdd, OperationSetBounds, OperationCheckExists, OperationCheckAbsent, OperationCheckVersion,
-		OperationConfirmHold, OperationReleaseHold, OperationExpireHold:
+		OperationConfirmHold, OperationReleaseHold, OperationExpireHold, OperationExtendHold:
 	}
 	return false
 }
@@ -95,7 +103,8 @@ func Put(key string, value []byte) Operation {
 }
 
 // PutCounter stores a counter, replacing any existing row. The transaction is rejected if value
-// is outside [minimum, maximum]. Pass math.MaxInt64 for a counter without an upper bound.
+// is outside [minimum, maximum]. Pass math.MaxInt64 for a counter without an upper bound. Earlier holds
+// return nothing to the counter, unless the transaction has read the row or checked its version.
 func PutCounter(key string, value, minimum, maximum int64) Operation {
 	return Operation{Kind: OperationPutCounter, Key: key, Number: value, Min: minimum, Max: maximum}
 }

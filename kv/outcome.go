@@ -56,12 +56,14 @@ const (
 	FailureHoldConfirmed
 	FailureHoldReleased
 	FailureHoldExpired
+	// FailureCounterReplaced means that the counter of a reversal has been created or overwritten since the hold.
+	FailureCounterReplaced
 )
 
 // String returns the name of the reason in the API.
 func (r FailureReason) String() string {
 	return getEnumName(uint8(r), "none", "below_minimum", "above_maximum", "row_absent", "row_exists", "version_mismatch", "not_counter",
-		"hold_not_found", "hold_confirmed", "hold_released", "hold_expired")
+		"hold_not_found", "hold_confirmed", "hold_released", "hold_expired", "counter_replaced")
 }
 
 // Failure names an operation whose guard failed. If several would fail, it names one of them.

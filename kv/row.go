@@ -1,6 +1,9 @@
 package kv
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // UndecidedTimestamp is the version timestamp of a write that has not committed. No stored row has it.
 const UndecidedTimestamp = math.MaxUint64
@@ -37,7 +40,12 @@ type Row struct {
 	// Min and Max are the inclusive bounds of Counter.
 	Min, Max int64
 	Version  Version
+	// CreationTimestamp is the commit timestamp of the write that created or last replaced a counter, if set_bounds
+	// or an update has changed Version.Timestamp since. Otherwise it is 0.
+	CreationTimestamp uint64
 }
+
+func (r Row) getCreationTimestamp() uint64 { return cmp.Or(r.CreationTimestamp, r.Version.Timestamp) }
 
 // Exists reports whether the row is present.
 func (r Row) Exists() bool { return r.Kind != RowAbsent }

@@ -49,6 +49,10 @@ func getOperationSyntaxes() []operationSyntax {
 			timeout, err := time.ParseDuration(text)
 			return kv.Hold(timeout), err
 		}},
+		{"extend_hold HOLD_ID TIMEOUT", func(holdID string, arguments []string) (kv.Operation, error) {
+			timeout, err := time.ParseDuration(arguments[0])
+			return kv.ExtendHold(holdID, timeout), err
+		}},
 		{"confirm_hold HOLD_ID", newKeyBuilder(kv.ConfirmHold)},
 		{"release_hold HOLD_ID", newKeyBuilder(kv.ReleaseHold)},
 	}
@@ -91,7 +95,7 @@ func newCommitCommand() *cobra.Command {
 		func(_ *cobra.Command, _ *client.Client, tokens []string) ([]kv.Operation, error) {
 			return parseOperations(tokens)
 		})
-	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. hold reverses the transaction's additions after TIMEOUT, such as 10m,\nunless another one confirms or releases it by its ID. The operations are:\n"}
+	lines := []string{command.Short + ".\n\nput and put_counter replace a row whole; set_counter keeps a counter's bounds.\nMAX may be 'none'. hold reverses the transaction's additions after TIMEOUT, such as 10m,\nunless another one extends, confirms or releases it by its ID. The operations are:\n"}
 	for _, syntax := range getOperationSyntaxes() {
 		lines = append(lines, "  "+syntax.usage)
 	}

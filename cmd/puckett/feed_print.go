@@ -42,6 +42,8 @@ func appendTransactionText(buffer []byte, transaction *kv.FeedTransaction) []byt
 		switch operation.Kind {
 		case kv.OperationPut:
 			buffer = strconv.AppendQuote(append(buffer, ' '), string(operation.Value))
+		case kv.OperationExtendHold:
+			buffer = fmt.Appendf(buffer, " %v", time.Duration(operation.Number))
 		case kv.OperationPutCounter, kv.OperationAdd:
 			buffer = strconv.AppendInt(append(buffer, ' '), operation.Number, 10)
 		default:
@@ -80,7 +82,7 @@ func appendOperationJSON(buffer []byte, operation *kv.Operation) []byte {
 		}
 	case kv.OperationSetBounds:
 		buffer = appendBoundsJSON(buffer, operation)
-	case kv.OperationHold:
+	case kv.OperationHold, kv.OperationExtendHold:
 		buffer = fmt.Appendf(buffer, `,"timeout_ms":%d`, time.Duration(operation.Number).Milliseconds())
 	case kv.OperationCheckVersion:
 		buffer = fmt.Appendf(buffer, `,"version":%q`, formatVersion(operation.Version))

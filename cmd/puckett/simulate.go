@@ -89,8 +89,8 @@ func runSimulations(command *cobra.Command, batch simulator.Batch) error {
 	fmt.Fprintf(&summary, "escrow blocks: %d grants, %d additions, %d recalls, %d recovered additions, %d failovers\n",
 		blocks.GrantCount, blocks.AdditionCount, blocks.RecallCount, blocks.RecoveredAdditionCount, blocks.FailoverCount)
 	holds := totals.Holds
-	fmt.Fprintf(&summary, "holds: %d confirmed, %d released, %d expired, %d failed reversals\n",
-		holds.ConfirmedCount, holds.ReleasedCount, holds.ExpiredCount, holds.FailedReversalCount)
+	fmt.Fprintf(&summary, "holds: %d extended, %d confirmed, %d released, %d expired, %d failed reversals\n",
+		holds.ExtendedCount, holds.ConfirmedCount, holds.ReleasedCount, holds.ExpiredCount, holds.FailedReversalCount)
 	verdict, err := "pass", error(nil)
 	if len(failures) > 0 {
 		verdict, err = "fail", fmt.Errorf("%d of %d simulation runs failed", len(failures), totals.RunCount)

@@ -110,6 +110,8 @@ const (
 	FailureReason_hold_confirmed FailureReason = 8
 	FailureReason_hold_released  FailureReason = 9
 	FailureReason_hold_expired   FailureReason = 10
+	// The counter of a reversal has been created or overwritten since the hold.
+	FailureReason_counter_replaced FailureReason = 11
 )
 
 // Enum value maps for FailureReason.
@@ -126,6 +128,7 @@ var (
 		8:  "hold_confirmed",
 		9:  "hold_released",
 		10: "hold_expired",
+		11: "counter_replaced",
 	}
 	FailureReason_value = map[string]int32{
 		"failure_unspecified": 0,
@@ -139,6 +142,7 @@ var (
 		"hold_confirmed":      8,
 		"hold_released":       9,
 		"hold_expired":        10,
+		"counter_replaced":    11,
 	}
 )
 
@@ -299,7 +303,7 @@ const (
 	Hold_confirmed Hold_State = 2
 	Hold_released  Hold_State = 3
 	Hold_expired   Hold_State = 4
-	// A confirmation, release or expiry has been undecided for a while. The hold may be active or not.
+	// An extension, confirmation, release or expiry has been undecided for a while. The hold may be active or not.
 	Hold_ending Hold_State = 5
 )
 
@@ -446,6 +450,7 @@ type Operation struct {
 	//	*Operation_ReleaseHold
 	//	*Operation_Hold
 	//	*Operation_ExpireHold
+	//	*Operation_ExtendHold
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -578,6 +583,15 @@ func (x *Operation) GetExpireHold() *HoldEnd {
 	return nil
 }
 
+func (x *Operation) GetExtendHold() *HoldExtension {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ExtendHold); ok {
+			return x.ExtendHold
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -625,6 +639,10 @@ type Operation_ExpireHold struct {
 	ExpireHold *HoldEnd `protobuf:"bytes,10,opt,name=expire_hold,json=expireHold,proto3,oneof"`
 }
 
+type Operation_ExtendHold struct {
+	ExtendHold *HoldExtension `protobuf:"bytes,11,opt,name=extend_hold,json=extendHold,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_PutCounter) isOperation_Kind() {}
@@ -644,6 +662,8 @@ func (*Operation_ReleaseHold) isOperation_Kind() {}
 func (*Operation_Hold) isOperation_Kind() {}
 
 func (*Operation_ExpireHold) isOperation_Kind() {}
+
+func (*Operation_ExtendHold) isOperation_Kind() {}
 
 // Hold makes the store reverse the transaction's add operations after a timeout, unless confirm_hold or
 // release_hold comes first. The other operations are permanent.
@@ -738,10 +758,65 @@ func (x *HoldEnd) GetTransactionId() string {
 	return ""
 }
 
+// HoldExtension restarts the timeout of a hold, which keeps its ID. The transaction is rejected unless the hold is active.
+type HoldExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the transaction that is the hold.
+	TransactionId string `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
+	// From 1 ms to 30 days, counted from this commit.
+	Timeout       *durationpb.Duration `protobuf:"bytes,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldExtension) Reset() {
+	*x = HoldExtension{}
+	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldExtension) ProtoMessage() {}
+
+func (x *HoldExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldExtension.ProtoReflect.Descriptor instead.
+func (*HoldExtension) Descriptor() ([]byte, []int) {
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HoldExtension) GetTransactionId() string {
+	if x != nil {
+		return x.TransactionId
+	}
+	return ""
+}
+
+func (x *HoldExtension) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
 // HoldDetails describes a hold that is neither confirmed nor released.
 type HoldDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The end of the timeout, on the clock of the node that committed the hold.
+	// The end of the timeout, on the clock of the node that committed or extended the hold.
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Set for expired.
 	ExpiryTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
@@ -753,7 +828,7 @@ type HoldDetails struct {
 
 func (x *HoldDetails) Reset() {
 	*x = HoldDetails{}
-	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	mi := &file_puckett_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +840,7 @@ func (x *HoldDetails) String() string {
 func (*HoldDetails) ProtoMessage() {}
 
 func (x *HoldDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[4]
+	mi := &file_puckett_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +853,7 @@ func (x *HoldDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDetails.ProtoReflect.Descriptor instead.
 func (*HoldDetails) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HoldDetails) GetDeadline() *timestamppb.Timestamp {
@@ -815,7 +890,7 @@ type FailedReversal struct {
 
 func (x *FailedReversal) Reset() {
 	*x = FailedReversal{}
-	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	mi := &file_puckett_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +902,7 @@ func (x *FailedReversal) String() string {
 func (*FailedReversal) ProtoMessage() {}
 
 func (x *FailedReversal) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[5]
+	mi := &file_puckett_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +915,7 @@ func (x *FailedReversal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedReversal.ProtoReflect.Descriptor instead.
 func (*FailedReversal) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FailedReversal) GetKey() string {
@@ -879,7 +954,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_puckett_v1_store_proto_msgTypes[6]
+	mi := &file_puckett_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +966,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[6]
+	mi := &file_puckett_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +979,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Put) GetKey() string {
@@ -975,7 +1050,7 @@ type PutCounter struct {
 
 func (x *PutCounter) Reset() {
 	*x = PutCounter{}
-	mi := &file_puckett_v1_store_proto_msgTypes[7]
+	mi := &file_puckett_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1062,7 @@ func (x *PutCounter) String() string {
 func (*PutCounter) ProtoMessage() {}
 
 func (x *PutCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[7]
+	mi := &file_puckett_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1075,7 @@ func (x *PutCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCounter.ProtoReflect.Descriptor instead.
 func (*PutCounter) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutCounter) GetKey() string {
@@ -1060,7 +1135,7 @@ type SetBounds struct {
 
 func (x *SetBounds) Reset() {
 	*x = SetBounds{}
-	mi := &file_puckett_v1_store_proto_msgTypes[8]
+	mi := &file_puckett_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1147,7 @@ func (x *SetBounds) String() string {
 func (*SetBounds) ProtoMessage() {}
 
 func (x *SetBounds) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[8]
+	mi := &file_puckett_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1160,7 @@ func (x *SetBounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBounds.ProtoReflect.Descriptor instead.
 func (*SetBounds) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetBounds) GetKey() string {
@@ -1127,7 +1202,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_puckett_v1_store_proto_msgTypes[9]
+	mi := &file_puckett_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1214,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[9]
+	mi := &file_puckett_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1227,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Add) GetKey() string {
@@ -1200,7 +1275,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_puckett_v1_store_proto_msgTypes[10]
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1287,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[10]
+	mi := &file_puckett_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1300,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Delete) GetKey() string {
@@ -1251,7 +1326,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1338,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[11]
+	mi := &file_puckett_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1351,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Check) GetKey() string {
@@ -1360,7 +1435,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1447,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[12]
+	mi := &file_puckett_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1460,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Version) GetTimestamp() uint64 {
@@ -1448,7 +1523,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1535,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[13]
+	mi := &file_puckett_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1548,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetStatus() Status {
@@ -1580,7 +1655,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1667,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[14]
+	mi := &file_puckett_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1680,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Failure) GetKey() string {
@@ -1650,7 +1725,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1737,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[15]
+	mi := &file_puckett_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1750,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Row) GetKey() string {
@@ -1769,7 +1844,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1856,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[16]
+	mi := &file_puckett_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1869,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Counter) GetValue() int64 {
@@ -1831,7 +1906,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1918,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[17]
+	mi := &file_puckett_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1931,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRequest) GetKeys() []string {
@@ -1892,7 +1967,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1979,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[18]
+	mi := &file_puckett_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1992,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadResponse) GetRows() []*Row {
@@ -1945,7 +2020,7 @@ type GetBoundsRequest struct {
 
 func (x *GetBoundsRequest) Reset() {
 	*x = GetBoundsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2032,7 @@ func (x *GetBoundsRequest) String() string {
 func (*GetBoundsRequest) ProtoMessage() {}
 
 func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[19]
+	mi := &file_puckett_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2045,7 @@ func (x *GetBoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetBoundsRequest) GetKeys() []string {
@@ -1997,7 +2072,7 @@ type GetBoundsResponse struct {
 
 func (x *GetBoundsResponse) Reset() {
 	*x = GetBoundsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2084,7 @@ func (x *GetBoundsResponse) String() string {
 func (*GetBoundsResponse) ProtoMessage() {}
 
 func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[20]
+	mi := &file_puckett_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2097,7 @@ func (x *GetBoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetBoundsResponse) GetBounds() []*Bounds {
@@ -2049,7 +2124,7 @@ type Bounds struct {
 
 func (x *Bounds) Reset() {
 	*x = Bounds{}
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2136,7 @@ func (x *Bounds) String() string {
 func (*Bounds) ProtoMessage() {}
 
 func (x *Bounds) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[21]
+	mi := &file_puckett_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2149,7 @@ func (x *Bounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bounds.ProtoReflect.Descriptor instead.
 func (*Bounds) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Bounds) GetKey() string {
@@ -2127,7 +2202,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2214,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[22]
+	mi := &file_puckett_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2227,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanRequest) GetPrefix() string {
@@ -2195,7 +2270,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2282,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[23]
+	mi := &file_puckett_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2295,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -2245,7 +2320,7 @@ type OpenSnapshotRequest struct {
 
 func (x *OpenSnapshotRequest) Reset() {
 	*x = OpenSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2332,7 @@ func (x *OpenSnapshotRequest) String() string {
 func (*OpenSnapshotRequest) ProtoMessage() {}
 
 func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[24]
+	mi := &file_puckett_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2345,7 @@ func (x *OpenSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 type OpenSnapshotResponse struct {
@@ -2284,7 +2359,7 @@ type OpenSnapshotResponse struct {
 
 func (x *OpenSnapshotResponse) Reset() {
 	*x = OpenSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2371,7 @@ func (x *OpenSnapshotResponse) String() string {
 func (*OpenSnapshotResponse) ProtoMessage() {}
 
 func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[25]
+	mi := &file_puckett_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2384,7 @@ func (x *OpenSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*OpenSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OpenSnapshotResponse) GetSnapshot() string {
@@ -2335,7 +2410,7 @@ type CloseSnapshotRequest struct {
 
 func (x *CloseSnapshotRequest) Reset() {
 	*x = CloseSnapshotRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2347,7 +2422,7 @@ func (x *CloseSnapshotRequest) String() string {
 func (*CloseSnapshotRequest) ProtoMessage() {}
 
 func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[26]
+	mi := &file_puckett_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2360,7 +2435,7 @@ func (x *CloseSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CloseSnapshotRequest) GetSnapshot() string {
@@ -2378,7 +2453,7 @@ type CloseSnapshotResponse struct {
 
 func (x *CloseSnapshotResponse) Reset() {
 	*x = CloseSnapshotResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2465,7 @@ func (x *CloseSnapshotResponse) String() string {
 func (*CloseSnapshotResponse) ProtoMessage() {}
 
 func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[27]
+	mi := &file_puckett_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2478,7 @@ func (x *CloseSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*CloseSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 type ScanHoldsRequest struct {
@@ -2418,7 +2493,7 @@ type ScanHoldsRequest struct {
 
 func (x *ScanHoldsRequest) Reset() {
 	*x = ScanHoldsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2505,7 @@ func (x *ScanHoldsRequest) String() string {
 func (*ScanHoldsRequest) ProtoMessage() {}
 
 func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[28]
+	mi := &file_puckett_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2518,7 @@ func (x *ScanHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ScanHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ScanHoldsRequest) GetSnapshot() string {
@@ -2472,7 +2547,7 @@ type ScanHoldsResponse struct {
 
 func (x *ScanHoldsResponse) Reset() {
 	*x = ScanHoldsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2559,7 @@ func (x *ScanHoldsResponse) String() string {
 func (*ScanHoldsResponse) ProtoMessage() {}
 
 func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[29]
+	mi := &file_puckett_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2572,7 @@ func (x *ScanHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ScanHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ScanHoldsResponse) GetHolds() []*ActiveHold {
@@ -2526,7 +2601,7 @@ type ActiveHold struct {
 
 func (x *ActiveHold) Reset() {
 	*x = ActiveHold{}
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2613,7 @@ func (x *ActiveHold) String() string {
 func (*ActiveHold) ProtoMessage() {}
 
 func (x *ActiveHold) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[30]
+	mi := &file_puckett_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2626,7 @@ func (x *ActiveHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActiveHold.ProtoReflect.Descriptor instead.
 func (*ActiveHold) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ActiveHold) GetTransactionId() string {
@@ -2587,7 +2662,7 @@ type DeletePrefixRequest struct {
 
 func (x *DeletePrefixRequest) Reset() {
 	*x = DeletePrefixRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2674,7 @@ func (x *DeletePrefixRequest) String() string {
 func (*DeletePrefixRequest) ProtoMessage() {}
 
 func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[31]
+	mi := &file_puckett_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2687,7 @@ func (x *DeletePrefixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixRequest.ProtoReflect.Descriptor instead.
 func (*DeletePrefixRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeletePrefixRequest) GetPrefix() string {
@@ -2641,7 +2716,7 @@ type DeletePrefixResponse struct {
 
 func (x *DeletePrefixResponse) Reset() {
 	*x = DeletePrefixResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2653,7 +2728,7 @@ func (x *DeletePrefixResponse) String() string {
 func (*DeletePrefixResponse) ProtoMessage() {}
 
 func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[32]
+	mi := &file_puckett_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2741,7 @@ func (x *DeletePrefixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefixResponse.ProtoReflect.Descriptor instead.
 func (*DeletePrefixResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeletePrefixResponse) GetDeletedCount() uint32 {
@@ -2694,7 +2769,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2781,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[33]
+	mi := &file_puckett_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2794,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OutcomeRequest) GetTransactionId() string {
@@ -2751,7 +2826,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2838,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[34]
+	mi := &file_puckett_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2851,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FetchRequest) GetKeys() []string {
@@ -2815,7 +2890,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2902,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[35]
+	mi := &file_puckett_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2915,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FetchResponse) GetRows() []*Row {
@@ -2881,7 +2956,7 @@ type ValidateRequest struct {
 
 func (x *ValidateRequest) Reset() {
 	*x = ValidateRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +2968,7 @@ func (x *ValidateRequest) String() string {
 func (*ValidateRequest) ProtoMessage() {}
 
 func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[36]
+	mi := &file_puckett_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +2981,7 @@ func (x *ValidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateRequest.ProtoReflect.Descriptor instead.
 func (*ValidateRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ValidateRequest) GetTransactionId() string {
@@ -2935,7 +3010,7 @@ type ValidateResponse struct {
 
 func (x *ValidateResponse) Reset() {
 	*x = ValidateResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3022,7 @@ func (x *ValidateResponse) String() string {
 func (*ValidateResponse) ProtoMessage() {}
 
 func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[37]
+	mi := &file_puckett_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3035,7 @@ func (x *ValidateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidateResponse.ProtoReflect.Descriptor instead.
 func (*ValidateResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{37}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ValidateResponse) GetValid() bool {
@@ -2986,7 +3061,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3073,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[38]
+	mi := &file_puckett_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3086,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{38}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReleaseRequest) GetToken() []byte {
@@ -3029,7 +3104,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3116,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[39]
+	mi := &file_puckett_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3129,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{39}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 type CommitBatchRequest struct {
@@ -3070,7 +3145,7 @@ type CommitBatchRequest struct {
 
 func (x *CommitBatchRequest) Reset() {
 	*x = CommitBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3157,7 @@ func (x *CommitBatchRequest) String() string {
 func (*CommitBatchRequest) ProtoMessage() {}
 
 func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[40]
+	mi := &file_puckett_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3170,7 @@ func (x *CommitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchRequest.ProtoReflect.Descriptor instead.
 func (*CommitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{40}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitBatchRequest) GetRequests() []*CommitRequest {
@@ -3122,7 +3197,7 @@ type CommitBatchResponse struct {
 
 func (x *CommitBatchResponse) Reset() {
 	*x = CommitBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3209,7 @@ func (x *CommitBatchResponse) String() string {
 func (*CommitBatchResponse) ProtoMessage() {}
 
 func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[41]
+	mi := &file_puckett_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3222,7 @@ func (x *CommitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatchResponse.ProtoReflect.Descriptor instead.
 func (*CommitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{41}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitBatchResponse) GetResults() []*CommitResult {
@@ -3174,7 +3249,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3261,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[42]
+	mi := &file_puckett_v1_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3274,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{42}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommitResult) GetIndex() uint64 {
@@ -3244,7 +3319,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3331,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[43]
+	mi := &file_puckett_v1_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3344,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{43}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Error) GetCode() string {
@@ -3305,7 +3380,7 @@ type GetBoundsBatchRequest struct {
 
 func (x *GetBoundsBatchRequest) Reset() {
 	*x = GetBoundsBatchRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3392,7 @@ func (x *GetBoundsBatchRequest) String() string {
 func (*GetBoundsBatchRequest) ProtoMessage() {}
 
 func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[44]
+	mi := &file_puckett_v1_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3405,7 @@ func (x *GetBoundsBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchRequest.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{44}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetBoundsBatchRequest) GetRequests() []*GetBoundsRequest {
@@ -3357,7 +3432,7 @@ type GetBoundsBatchResponse struct {
 
 func (x *GetBoundsBatchResponse) Reset() {
 	*x = GetBoundsBatchResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3444,7 @@ func (x *GetBoundsBatchResponse) String() string {
 func (*GetBoundsBatchResponse) ProtoMessage() {}
 
 func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[45]
+	mi := &file_puckett_v1_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3457,7 @@ func (x *GetBoundsBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsBatchResponse.ProtoReflect.Descriptor instead.
 func (*GetBoundsBatchResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{45}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetBoundsBatchResponse) GetResults() []*GetBoundsResult {
@@ -3407,7 +3482,7 @@ type GetBoundsResult struct {
 
 func (x *GetBoundsResult) Reset() {
 	*x = GetBoundsResult{}
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3494,7 @@ func (x *GetBoundsResult) String() string {
 func (*GetBoundsResult) ProtoMessage() {}
 
 func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[46]
+	mi := &file_puckett_v1_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3507,7 @@ func (x *GetBoundsResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBoundsResult.ProtoReflect.Descriptor instead.
 func (*GetBoundsResult) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{46}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetBoundsResult) GetIndex() uint64 {
@@ -3464,7 +3539,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3551,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[47]
+	mi := &file_puckett_v1_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3564,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{47}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
 }
 
 type ListNodesResponse struct {
@@ -3509,7 +3584,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3596,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[48]
+	mi := &file_puckett_v1_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3609,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{48}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -3580,7 +3655,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3667,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[49]
+	mi := &file_puckett_v1_store_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3680,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{49}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Node) GetShard() uint32 {
@@ -3653,7 +3728,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3740,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[50]
+	mi := &file_puckett_v1_store_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3753,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{50}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Feed) GetName() string {
@@ -3717,7 +3792,7 @@ type CreateFeedResponse struct {
 
 func (x *CreateFeedResponse) Reset() {
 	*x = CreateFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3804,7 @@ func (x *CreateFeedResponse) String() string {
 func (*CreateFeedResponse) ProtoMessage() {}
 
 func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[51]
+	mi := &file_puckett_v1_store_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3817,7 @@ func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
 func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{51}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
 }
 
 type ListFeedsRequest struct {
@@ -3753,7 +3828,7 @@ type ListFeedsRequest struct {
 
 func (x *ListFeedsRequest) Reset() {
 	*x = ListFeedsRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3840,7 @@ func (x *ListFeedsRequest) String() string {
 func (*ListFeedsRequest) ProtoMessage() {}
 
 func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[52]
+	mi := &file_puckett_v1_store_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3853,7 @@ func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{52}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
 }
 
 type ListFeedsResponse struct {
@@ -3790,7 +3865,7 @@ type ListFeedsResponse struct {
 
 func (x *ListFeedsResponse) Reset() {
 	*x = ListFeedsResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3877,7 @@ func (x *ListFeedsResponse) String() string {
 func (*ListFeedsResponse) ProtoMessage() {}
 
 func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[53]
+	mi := &file_puckett_v1_store_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3890,7 @@ func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{53}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListFeedsResponse) GetFeeds() []*FeedStatus {
@@ -3839,7 +3914,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3851,7 +3926,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[54]
+	mi := &file_puckett_v1_store_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3864,7 +3939,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{54}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *FeedStatus) GetFeed() *Feed {
@@ -3907,7 +3982,7 @@ type DeleteFeedRequest struct {
 
 func (x *DeleteFeedRequest) Reset() {
 	*x = DeleteFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +3994,7 @@ func (x *DeleteFeedRequest) String() string {
 func (*DeleteFeedRequest) ProtoMessage() {}
 
 func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[55]
+	mi := &file_puckett_v1_store_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4007,7 @@ func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
 func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{55}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DeleteFeedRequest) GetName() string {
@@ -3957,7 +4032,7 @@ type DeleteFeedResponse struct {
 
 func (x *DeleteFeedResponse) Reset() {
 	*x = DeleteFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4044,7 @@ func (x *DeleteFeedResponse) String() string {
 func (*DeleteFeedResponse) ProtoMessage() {}
 
 func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[56]
+	mi := &file_puckett_v1_store_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4057,7 @@ func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
 func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{56}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
 }
 
 type SubscribeRequest struct {
@@ -4003,7 +4078,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4090,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[57]
+	mi := &file_puckett_v1_store_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4103,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{57}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SubscribeRequest) GetName() string {
@@ -4082,7 +4157,7 @@ type ReadFeedRequest struct {
 
 func (x *ReadFeedRequest) Reset() {
 	*x = ReadFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4169,7 @@ func (x *ReadFeedRequest) String() string {
 func (*ReadFeedRequest) ProtoMessage() {}
 
 func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[58]
+	mi := &file_puckett_v1_store_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4182,7 @@ func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
 func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{58}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadFeedRequest) GetName() string {
@@ -4163,7 +4238,7 @@ type FeedBatch struct {
 
 func (x *FeedBatch) Reset() {
 	*x = FeedBatch{}
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4250,7 @@ func (x *FeedBatch) String() string {
 func (*FeedBatch) ProtoMessage() {}
 
 func (x *FeedBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[59]
+	mi := &file_puckett_v1_store_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4263,7 @@ func (x *FeedBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedBatch.ProtoReflect.Descriptor instead.
 func (*FeedBatch) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{59}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FeedBatch) GetTransactions() []*FeedTransaction {
@@ -4232,7 +4307,7 @@ type FeedTransaction struct {
 
 func (x *FeedTransaction) Reset() {
 	*x = FeedTransaction{}
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4319,7 @@ func (x *FeedTransaction) String() string {
 func (*FeedTransaction) ProtoMessage() {}
 
 func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[60]
+	mi := &file_puckett_v1_store_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4332,7 @@ func (x *FeedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedTransaction.ProtoReflect.Descriptor instead.
 func (*FeedTransaction) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{60}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *FeedTransaction) GetTransactionId() string {
@@ -4290,7 +4365,7 @@ type AcknowledgeFeedRequest struct {
 
 func (x *AcknowledgeFeedRequest) Reset() {
 	*x = AcknowledgeFeedRequest{}
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4302,7 +4377,7 @@ func (x *AcknowledgeFeedRequest) String() string {
 func (*AcknowledgeFeedRequest) ProtoMessage() {}
 
 func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[61]
+	mi := &file_puckett_v1_store_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4315,7 +4390,7 @@ func (x *AcknowledgeFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedRequest) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{61}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AcknowledgeFeedRequest) GetCursor() string {
@@ -4333,7 +4408,7 @@ type AcknowledgeFeedResponse struct {
 
 func (x *AcknowledgeFeedResponse) Reset() {
 	*x = AcknowledgeFeedResponse{}
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4420,7 @@ func (x *AcknowledgeFeedResponse) String() string {
 func (*AcknowledgeFeedResponse) ProtoMessage() {}
 
 func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_puckett_v1_store_proto_msgTypes[62]
+	mi := &file_puckett_v1_store_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4433,7 @@ func (x *AcknowledgeFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeFeedResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeFeedResponse) Descriptor() ([]byte, []int) {
-	return file_puckett_v1_store_proto_rawDescGZIP(), []int{62}
+	return file_puckett_v1_store_proto_rawDescGZIP(), []int{63}
 }
 
 var File_puckett_v1_store_proto protoreflect.FileDescriptor
@@ -4374,7 +4449,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"operations\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\fR\x05token\x12#\n" +
 	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\x12$\n" +
-	"\x04hold\x18\x05 \x01(\v2\x10.puckett.v1.HoldR\x04hold\"\xfd\x03\n" +
+	"\x04hold\x18\x05 \x01(\v2\x10.puckett.v1.HoldR\x04hold\"\xbb\x04\n" +
 	"\tOperation\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.puckett.v1.PutH\x00R\x03put\x129\n" +
 	"\vput_counter\x18\x02 \x01(\v2\x16.puckett.v1.PutCounterH\x00R\n" +
@@ -4389,7 +4464,9 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x04hold\x18\t \x01(\v2\x10.puckett.v1.HoldH\x00R\x04hold\x126\n" +
 	"\vexpire_hold\x18\n" +
 	" \x01(\v2\x13.puckett.v1.HoldEndH\x00R\n" +
-	"expireHoldB\x06\n" +
+	"expireHold\x12<\n" +
+	"\vextend_hold\x18\v \x01(\v2\x19.puckett.v1.HoldExtensionH\x00R\n" +
+	"extendHoldB\x06\n" +
 	"\x04kind\"\x9d\x01\n" +
 	"\x04Hold\x123\n" +
 	"\atimeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"`\n" +
@@ -4403,7 +4480,10 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x06ending\x10\x05\"0\n" +
 	"\aHoldEnd\x12%\n" +
-	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"\xc9\x01\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"k\n" +
+	"\rHoldExtension\x12%\n" +
+	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\x123\n" +
+	"\atimeout\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xc9\x01\n" +
 	"\vHoldDetails\x126\n" +
 	"\bdeadline\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12;\n" +
 	"\vexpiry_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -4664,7 +4744,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\arefused\x10\x04\x12\v\n" +
 	"\aunknown\x10\x05\x12\r\n" +
 	"\tnot_found\x10\x06\x12\v\n" +
-	"\apending\x10\a*\xe2\x01\n" +
+	"\apending\x10\a*\xf8\x01\n" +
 	"\rFailureReason\x12\x17\n" +
 	"\x13failure_unspecified\x10\x00\x12\x11\n" +
 	"\rbelow_minimum\x10\x01\x12\x11\n" +
@@ -4679,7 +4759,8 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\x0ehold_confirmed\x10\b\x12\x11\n" +
 	"\rhold_released\x10\t\x12\x10\n" +
 	"\fhold_expired\x10\n" +
-	"*\x83\x01\n" +
+	"\x12\x14\n" +
+	"\x10counter_replaced\x10\v*\x83\x01\n" +
 	"\rRefusalReason\x12\x17\n" +
 	"\x13refusal_unspecified\x10\x00\x12\f\n" +
 	"\bconflict\x10\x01\x12\x0e\n" +
@@ -4736,7 +4817,7 @@ func file_puckett_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_puckett_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_puckett_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_puckett_v1_store_proto_goTypes = []any{
 	(Status)(0),                     // 0: puckett.v1.Status
 	(FailureReason)(0),              // 1: puckett.v1.FailureReason
@@ -4747,177 +4828,180 @@ var file_puckett_v1_store_proto_goTypes = []any{
 	(*Operation)(nil),               // 6: puckett.v1.Operation
 	(*Hold)(nil),                    // 7: puckett.v1.Hold
 	(*HoldEnd)(nil),                 // 8: puckett.v1.HoldEnd
-	(*HoldDetails)(nil),             // 9: puckett.v1.HoldDetails
-	(*FailedReversal)(nil),          // 10: puckett.v1.FailedReversal
-	(*Put)(nil),                     // 11: puckett.v1.Put
-	(*PutCounter)(nil),              // 12: puckett.v1.PutCounter
-	(*SetBounds)(nil),               // 13: puckett.v1.SetBounds
-	(*Add)(nil),                     // 14: puckett.v1.Add
-	(*Delete)(nil),                  // 15: puckett.v1.Delete
-	(*Check)(nil),                   // 16: puckett.v1.Check
-	(*Version)(nil),                 // 17: puckett.v1.Version
-	(*Outcome)(nil),                 // 18: puckett.v1.Outcome
-	(*Failure)(nil),                 // 19: puckett.v1.Failure
-	(*Row)(nil),                     // 20: puckett.v1.Row
-	(*Counter)(nil),                 // 21: puckett.v1.Counter
-	(*ReadRequest)(nil),             // 22: puckett.v1.ReadRequest
-	(*ReadResponse)(nil),            // 23: puckett.v1.ReadResponse
-	(*GetBoundsRequest)(nil),        // 24: puckett.v1.GetBoundsRequest
-	(*GetBoundsResponse)(nil),       // 25: puckett.v1.GetBoundsResponse
-	(*Bounds)(nil),                  // 26: puckett.v1.Bounds
-	(*ScanRequest)(nil),             // 27: puckett.v1.ScanRequest
-	(*ScanResponse)(nil),            // 28: puckett.v1.ScanResponse
-	(*OpenSnapshotRequest)(nil),     // 29: puckett.v1.OpenSnapshotRequest
-	(*OpenSnapshotResponse)(nil),    // 30: puckett.v1.OpenSnapshotResponse
-	(*CloseSnapshotRequest)(nil),    // 31: puckett.v1.CloseSnapshotRequest
-	(*CloseSnapshotResponse)(nil),   // 32: puckett.v1.CloseSnapshotResponse
-	(*ScanHoldsRequest)(nil),        // 33: puckett.v1.ScanHoldsRequest
-	(*ScanHoldsResponse)(nil),       // 34: puckett.v1.ScanHoldsResponse
-	(*ActiveHold)(nil),              // 35: puckett.v1.ActiveHold
-	(*DeletePrefixRequest)(nil),     // 36: puckett.v1.DeletePrefixRequest
-	(*DeletePrefixResponse)(nil),    // 37: puckett.v1.DeletePrefixResponse
-	(*OutcomeRequest)(nil),          // 38: puckett.v1.OutcomeRequest
-	(*FetchRequest)(nil),            // 39: puckett.v1.FetchRequest
-	(*FetchResponse)(nil),           // 40: puckett.v1.FetchResponse
-	(*ValidateRequest)(nil),         // 41: puckett.v1.ValidateRequest
-	(*ValidateResponse)(nil),        // 42: puckett.v1.ValidateResponse
-	(*ReleaseRequest)(nil),          // 43: puckett.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),         // 44: puckett.v1.ReleaseResponse
-	(*CommitBatchRequest)(nil),      // 45: puckett.v1.CommitBatchRequest
-	(*CommitBatchResponse)(nil),     // 46: puckett.v1.CommitBatchResponse
-	(*CommitResult)(nil),            // 47: puckett.v1.CommitResult
-	(*Error)(nil),                   // 48: puckett.v1.Error
-	(*GetBoundsBatchRequest)(nil),   // 49: puckett.v1.GetBoundsBatchRequest
-	(*GetBoundsBatchResponse)(nil),  // 50: puckett.v1.GetBoundsBatchResponse
-	(*GetBoundsResult)(nil),         // 51: puckett.v1.GetBoundsResult
-	(*ListNodesRequest)(nil),        // 52: puckett.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 53: puckett.v1.ListNodesResponse
-	(*Node)(nil),                    // 54: puckett.v1.Node
-	(*Feed)(nil),                    // 55: puckett.v1.Feed
-	(*CreateFeedResponse)(nil),      // 56: puckett.v1.CreateFeedResponse
-	(*ListFeedsRequest)(nil),        // 57: puckett.v1.ListFeedsRequest
-	(*ListFeedsResponse)(nil),       // 58: puckett.v1.ListFeedsResponse
-	(*FeedStatus)(nil),              // 59: puckett.v1.FeedStatus
-	(*DeleteFeedRequest)(nil),       // 60: puckett.v1.DeleteFeedRequest
-	(*DeleteFeedResponse)(nil),      // 61: puckett.v1.DeleteFeedResponse
-	(*SubscribeRequest)(nil),        // 62: puckett.v1.SubscribeRequest
-	(*ReadFeedRequest)(nil),         // 63: puckett.v1.ReadFeedRequest
-	(*FeedBatch)(nil),               // 64: puckett.v1.FeedBatch
-	(*FeedTransaction)(nil),         // 65: puckett.v1.FeedTransaction
-	(*AcknowledgeFeedRequest)(nil),  // 66: puckett.v1.AcknowledgeFeedRequest
-	(*AcknowledgeFeedResponse)(nil), // 67: puckett.v1.AcknowledgeFeedResponse
-	(*durationpb.Duration)(nil),     // 68: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),   // 69: google.protobuf.Timestamp
+	(*HoldExtension)(nil),           // 9: puckett.v1.HoldExtension
+	(*HoldDetails)(nil),             // 10: puckett.v1.HoldDetails
+	(*FailedReversal)(nil),          // 11: puckett.v1.FailedReversal
+	(*Put)(nil),                     // 12: puckett.v1.Put
+	(*PutCounter)(nil),              // 13: puckett.v1.PutCounter
+	(*SetBounds)(nil),               // 14: puckett.v1.SetBounds
+	(*Add)(nil),                     // 15: puckett.v1.Add
+	(*Delete)(nil),                  // 16: puckett.v1.Delete
+	(*Check)(nil),                   // 17: puckett.v1.Check
+	(*Version)(nil),                 // 18: puckett.v1.Version
+	(*Outcome)(nil),                 // 19: puckett.v1.Outcome
+	(*Failure)(nil),                 // 20: puckett.v1.Failure
+	(*Row)(nil),                     // 21: puckett.v1.Row
+	(*Counter)(nil),                 // 22: puckett.v1.Counter
+	(*ReadRequest)(nil),             // 23: puckett.v1.ReadRequest
+	(*ReadResponse)(nil),            // 24: puckett.v1.ReadResponse
+	(*GetBoundsRequest)(nil),        // 25: puckett.v1.GetBoundsRequest
+	(*GetBoundsResponse)(nil),       // 26: puckett.v1.GetBoundsResponse
+	(*Bounds)(nil),                  // 27: puckett.v1.Bounds
+	(*ScanRequest)(nil),             // 28: puckett.v1.ScanRequest
+	(*ScanResponse)(nil),            // 29: puckett.v1.ScanResponse
+	(*OpenSnapshotRequest)(nil),     // 30: puckett.v1.OpenSnapshotRequest
+	(*OpenSnapshotResponse)(nil),    // 31: puckett.v1.OpenSnapshotResponse
+	(*CloseSnapshotRequest)(nil),    // 32: puckett.v1.CloseSnapshotRequest
+	(*CloseSnapshotResponse)(nil),   // 33: puckett.v1.CloseSnapshotResponse
+	(*ScanHoldsRequest)(nil),        // 34: puckett.v1.ScanHoldsRequest
+	(*ScanHoldsResponse)(nil),       // 35: puckett.v1.ScanHoldsResponse
+	(*ActiveHold)(nil),              // 36: puckett.v1.ActiveHold
+	(*DeletePrefixRequest)(nil),     // 37: puckett.v1.DeletePrefixRequest
+	(*DeletePrefixResponse)(nil),    // 38: puckett.v1.DeletePrefixResponse
+	(*OutcomeRequest)(nil),          // 39: puckett.v1.OutcomeRequest
+	(*FetchRequest)(nil),            // 40: puckett.v1.FetchRequest
+	(*FetchResponse)(nil),           // 41: puckett.v1.FetchResponse
+	(*ValidateRequest)(nil),         // 42: puckett.v1.ValidateRequest
+	(*ValidateResponse)(nil),        // 43: puckett.v1.ValidateResponse
+	(*ReleaseRequest)(nil),          // 44: puckett.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),         // 45: puckett.v1.ReleaseResponse
+	(*CommitBatchRequest)(nil),      // 46: puckett.v1.CommitBatchRequest
+	(*CommitBatchResponse)(nil),     // 47: puckett.v1.CommitBatchResponse
+	(*CommitResult)(nil),            // 48: puckett.v1.CommitResult
+	(*Error)(nil),                   // 49: puckett.v1.Error
+	(*GetBoundsBatchRequest)(nil),   // 50: puckett.v1.GetBoundsBatchRequest
+	(*GetBoundsBatchResponse)(nil),  // 51: puckett.v1.GetBoundsBatchResponse
+	(*GetBoundsResult)(nil),         // 52: puckett.v1.GetBoundsResult
+	(*ListNodesRequest)(nil),        // 53: puckett.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 54: puckett.v1.ListNodesResponse
+	(*Node)(nil),                    // 55: puckett.v1.Node
+	(*Feed)(nil),                    // 56: puckett.v1.Feed
+	(*CreateFeedResponse)(nil),      // 57: puckett.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),        // 58: puckett.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),       // 59: puckett.v1.ListFeedsResponse
+	(*FeedStatus)(nil),              // 60: puckett.v1.FeedStatus
+	(*DeleteFeedRequest)(nil),       // 61: puckett.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),      // 62: puckett.v1.DeleteFeedResponse
+	(*SubscribeRequest)(nil),        // 63: puckett.v1.SubscribeRequest
+	(*ReadFeedRequest)(nil),         // 64: puckett.v1.ReadFeedRequest
+	(*FeedBatch)(nil),               // 65: puckett.v1.FeedBatch
+	(*FeedTransaction)(nil),         // 66: puckett.v1.FeedTransaction
+	(*AcknowledgeFeedRequest)(nil),  // 67: puckett.v1.AcknowledgeFeedRequest
+	(*AcknowledgeFeedResponse)(nil), // 68: puckett.v1.AcknowledgeFeedResponse
+	(*durationpb.Duration)(nil),     // 69: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),   // 70: google.protobuf.Timestamp
 }
 var file_puckett_v1_store_proto_depIdxs = []int32{
 	6,  // 0: puckett.v1.CommitRequest.operations:type_name -> puckett.v1.Operation
 	7,  // 1: puckett.v1.CommitRequest.hold:type_name -> puckett.v1.Hold
-	11, // 2: puckett.v1.Operation.put:type_name -> puckett.v1.Put
-	12, // 3: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
-	14, // 4: puckett.v1.Operation.add:type_name -> puckett.v1.Add
-	15, // 5: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
-	16, // 6: puckett.v1.Operation.check:type_name -> puckett.v1.Check
-	13, // 7: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
+	12, // 2: puckett.v1.Operation.put:type_name -> puckett.v1.Put
+	13, // 3: puckett.v1.Operation.put_counter:type_name -> puckett.v1.PutCounter
+	15, // 4: puckett.v1.Operation.add:type_name -> puckett.v1.Add
+	16, // 5: puckett.v1.Operation.delete:type_name -> puckett.v1.Delete
+	17, // 6: puckett.v1.Operation.check:type_name -> puckett.v1.Check
+	14, // 7: puckett.v1.Operation.set_bounds:type_name -> puckett.v1.SetBounds
 	8,  // 8: puckett.v1.Operation.confirm_hold:type_name -> puckett.v1.HoldEnd
 	8,  // 9: puckett.v1.Operation.release_hold:type_name -> puckett.v1.HoldEnd
 	7,  // 10: puckett.v1.Operation.hold:type_name -> puckett.v1.Hold
 	8,  // 11: puckett.v1.Operation.expire_hold:type_name -> puckett.v1.HoldEnd
-	68, // 12: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
-	69, // 13: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
-	69, // 14: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
-	10, // 15: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
-	1,  // 16: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
-	17, // 17: puckett.v1.Check.version:type_name -> puckett.v1.Version
-	0,  // 18: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
-	19, // 19: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
-	2,  // 20: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
-	69, // 21: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
-	68, // 22: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
-	4,  // 23: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
-	9,  // 24: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
-	1,  // 25: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
-	21, // 26: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
-	17, // 27: puckett.v1.Row.version:type_name -> puckett.v1.Version
-	20, // 28: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
-	26, // 29: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
-	20, // 30: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
-	35, // 31: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
-	69, // 32: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
-	14, // 33: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
-	20, // 34: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
-	2,  // 35: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
-	68, // 36: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
-	18, // 37: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
-	5,  // 38: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
-	68, // 39: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
-	47, // 40: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
-	18, // 41: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
-	48, // 42: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
-	68, // 43: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
-	24, // 44: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
-	68, // 45: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
-	51, // 46: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
-	26, // 47: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
-	48, // 48: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
-	54, // 49: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
-	59, // 50: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
-	55, // 51: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
-	3,  // 52: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
-	65, // 53: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
-	6,  // 54: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
-	5,  // 55: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
-	22, // 56: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
-	24, // 57: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
-	27, // 58: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
-	29, // 59: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
-	31, // 60: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
-	33, // 61: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
-	36, // 62: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
-	38, // 63: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
-	38, // 64: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
-	39, // 65: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
-	41, // 66: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
-	43, // 67: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
-	45, // 68: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
-	45, // 69: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
-	49, // 70: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
-	49, // 71: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
-	55, // 72: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
-	57, // 73: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
-	60, // 74: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
-	62, // 75: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
-	63, // 76: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
-	66, // 77: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
-	52, // 78: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
-	18, // 79: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
-	23, // 80: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
-	25, // 81: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
-	28, // 82: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
-	30, // 83: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
-	32, // 84: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
-	34, // 85: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
-	37, // 86: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
-	18, // 87: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
-	18, // 88: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
-	40, // 89: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
-	42, // 90: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
-	44, // 91: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
-	46, // 92: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
-	46, // 93: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
-	50, // 94: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
-	50, // 95: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
-	56, // 96: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
-	58, // 97: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
-	61, // 98: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
-	64, // 99: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
-	64, // 100: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
-	67, // 101: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
-	53, // 102: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
-	79, // [79:103] is the sub-list for method output_type
-	55, // [55:79] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	9,  // 12: puckett.v1.Operation.extend_hold:type_name -> puckett.v1.HoldExtension
+	69, // 13: puckett.v1.Hold.timeout:type_name -> google.protobuf.Duration
+	69, // 14: puckett.v1.HoldExtension.timeout:type_name -> google.protobuf.Duration
+	70, // 15: puckett.v1.HoldDetails.deadline:type_name -> google.protobuf.Timestamp
+	70, // 16: puckett.v1.HoldDetails.expiry_time:type_name -> google.protobuf.Timestamp
+	11, // 17: puckett.v1.HoldDetails.failed_reversals:type_name -> puckett.v1.FailedReversal
+	1,  // 18: puckett.v1.FailedReversal.reason:type_name -> puckett.v1.FailureReason
+	18, // 19: puckett.v1.Check.version:type_name -> puckett.v1.Version
+	0,  // 20: puckett.v1.Outcome.status:type_name -> puckett.v1.Status
+	20, // 21: puckett.v1.Outcome.failure:type_name -> puckett.v1.Failure
+	2,  // 22: puckett.v1.Outcome.refusal:type_name -> puckett.v1.RefusalReason
+	70, // 23: puckett.v1.Outcome.restore_point:type_name -> google.protobuf.Timestamp
+	69, // 24: puckett.v1.Outcome.retry_after:type_name -> google.protobuf.Duration
+	4,  // 25: puckett.v1.Outcome.hold_state:type_name -> puckett.v1.Hold.State
+	10, // 26: puckett.v1.Outcome.hold:type_name -> puckett.v1.HoldDetails
+	1,  // 27: puckett.v1.Failure.reason:type_name -> puckett.v1.FailureReason
+	22, // 28: puckett.v1.Row.counter:type_name -> puckett.v1.Counter
+	18, // 29: puckett.v1.Row.version:type_name -> puckett.v1.Version
+	21, // 30: puckett.v1.ReadResponse.rows:type_name -> puckett.v1.Row
+	27, // 31: puckett.v1.GetBoundsResponse.bounds:type_name -> puckett.v1.Bounds
+	21, // 32: puckett.v1.ScanResponse.rows:type_name -> puckett.v1.Row
+	36, // 33: puckett.v1.ScanHoldsResponse.holds:type_name -> puckett.v1.ActiveHold
+	70, // 34: puckett.v1.ActiveHold.deadline:type_name -> google.protobuf.Timestamp
+	15, // 35: puckett.v1.ActiveHold.reversal:type_name -> puckett.v1.Add
+	21, // 36: puckett.v1.FetchResponse.rows:type_name -> puckett.v1.Row
+	2,  // 37: puckett.v1.FetchResponse.refusal:type_name -> puckett.v1.RefusalReason
+	69, // 38: puckett.v1.FetchResponse.retry_after:type_name -> google.protobuf.Duration
+	19, // 39: puckett.v1.ValidateResponse.outcome:type_name -> puckett.v1.Outcome
+	5,  // 40: puckett.v1.CommitBatchRequest.requests:type_name -> puckett.v1.CommitRequest
+	69, // 41: puckett.v1.CommitBatchRequest.timeout:type_name -> google.protobuf.Duration
+	48, // 42: puckett.v1.CommitBatchResponse.results:type_name -> puckett.v1.CommitResult
+	19, // 43: puckett.v1.CommitResult.outcome:type_name -> puckett.v1.Outcome
+	49, // 44: puckett.v1.CommitResult.error:type_name -> puckett.v1.Error
+	69, // 45: puckett.v1.Error.retry_after:type_name -> google.protobuf.Duration
+	25, // 46: puckett.v1.GetBoundsBatchRequest.requests:type_name -> puckett.v1.GetBoundsRequest
+	69, // 47: puckett.v1.GetBoundsBatchRequest.timeout:type_name -> google.protobuf.Duration
+	52, // 48: puckett.v1.GetBoundsBatchResponse.results:type_name -> puckett.v1.GetBoundsResult
+	27, // 49: puckett.v1.GetBoundsResult.bounds:type_name -> puckett.v1.Bounds
+	49, // 50: puckett.v1.GetBoundsResult.error:type_name -> puckett.v1.Error
+	55, // 51: puckett.v1.ListNodesResponse.nodes:type_name -> puckett.v1.Node
+	60, // 52: puckett.v1.ListFeedsResponse.feeds:type_name -> puckett.v1.FeedStatus
+	56, // 53: puckett.v1.FeedStatus.feed:type_name -> puckett.v1.Feed
+	3,  // 54: puckett.v1.FeedStatus.state:type_name -> puckett.v1.FeedState
+	66, // 55: puckett.v1.FeedBatch.transactions:type_name -> puckett.v1.FeedTransaction
+	6,  // 56: puckett.v1.FeedTransaction.operations:type_name -> puckett.v1.Operation
+	5,  // 57: puckett.v1.StoreService.Commit:input_type -> puckett.v1.CommitRequest
+	23, // 58: puckett.v1.StoreService.Read:input_type -> puckett.v1.ReadRequest
+	25, // 59: puckett.v1.StoreService.GetBounds:input_type -> puckett.v1.GetBoundsRequest
+	28, // 60: puckett.v1.StoreService.Scan:input_type -> puckett.v1.ScanRequest
+	30, // 61: puckett.v1.StoreService.OpenSnapshot:input_type -> puckett.v1.OpenSnapshotRequest
+	32, // 62: puckett.v1.StoreService.CloseSnapshot:input_type -> puckett.v1.CloseSnapshotRequest
+	34, // 63: puckett.v1.StoreService.ScanHolds:input_type -> puckett.v1.ScanHoldsRequest
+	37, // 64: puckett.v1.StoreService.DeletePrefix:input_type -> puckett.v1.DeletePrefixRequest
+	39, // 65: puckett.v1.StoreService.GetOutcome:input_type -> puckett.v1.OutcomeRequest
+	39, // 66: puckett.v1.StoreService.ResolveOutcome:input_type -> puckett.v1.OutcomeRequest
+	40, // 67: puckett.v1.StoreService.Fetch:input_type -> puckett.v1.FetchRequest
+	42, // 68: puckett.v1.StoreService.Validate:input_type -> puckett.v1.ValidateRequest
+	44, // 69: puckett.v1.StoreService.Release:input_type -> puckett.v1.ReleaseRequest
+	46, // 70: puckett.v1.StoreService.CommitBatch:input_type -> puckett.v1.CommitBatchRequest
+	46, // 71: puckett.v1.StoreService.CommitStream:input_type -> puckett.v1.CommitBatchRequest
+	50, // 72: puckett.v1.StoreService.GetBoundsBatch:input_type -> puckett.v1.GetBoundsBatchRequest
+	50, // 73: puckett.v1.StoreService.GetBoundsStream:input_type -> puckett.v1.GetBoundsBatchRequest
+	56, // 74: puckett.v1.StoreService.CreateFeed:input_type -> puckett.v1.Feed
+	58, // 75: puckett.v1.StoreService.ListFeeds:input_type -> puckett.v1.ListFeedsRequest
+	61, // 76: puckett.v1.StoreService.DeleteFeed:input_type -> puckett.v1.DeleteFeedRequest
+	63, // 77: puckett.v1.StoreService.Subscribe:input_type -> puckett.v1.SubscribeRequest
+	64, // 78: puckett.v1.StoreService.ReadFeed:input_type -> puckett.v1.ReadFeedRequest
+	67, // 79: puckett.v1.StoreService.AcknowledgeFeed:input_type -> puckett.v1.AcknowledgeFeedRequest
+	53, // 80: puckett.v1.StoreService.ListNodes:input_type -> puckett.v1.ListNodesRequest
+	19, // 81: puckett.v1.StoreService.Commit:output_type -> puckett.v1.Outcome
+	24, // 82: puckett.v1.StoreService.Read:output_type -> puckett.v1.ReadResponse
+	26, // 83: puckett.v1.StoreService.GetBounds:output_type -> puckett.v1.GetBoundsResponse
+	29, // 84: puckett.v1.StoreService.Scan:output_type -> puckett.v1.ScanResponse
+	31, // 85: puckett.v1.StoreService.OpenSnapshot:output_type -> puckett.v1.OpenSnapshotResponse
+	33, // 86: puckett.v1.StoreService.CloseSnapshot:output_type -> puckett.v1.CloseSnapshotResponse
+	35, // 87: puckett.v1.StoreService.ScanHolds:output_type -> puckett.v1.ScanHoldsResponse
+	38, // 88: puckett.v1.StoreService.DeletePrefix:output_type -> puckett.v1.DeletePrefixResponse
+	19, // 89: puckett.v1.StoreService.GetOutcome:output_type -> puckett.v1.Outcome
+	19, // 90: puckett.v1.StoreService.ResolveOutcome:output_type -> puckett.v1.Outcome
+	41, // 91: puckett.v1.StoreService.Fetch:output_type -> puckett.v1.FetchResponse
+	43, // 92: puckett.v1.StoreService.Validate:output_type -> puckett.v1.ValidateResponse
+	45, // 93: puckett.v1.StoreService.Release:output_type -> puckett.v1.ReleaseResponse
+	47, // 94: puckett.v1.StoreService.CommitBatch:output_type -> puckett.v1.CommitBatchResponse
+	47, // 95: puckett.v1.StoreService.CommitStream:output_type -> puckett.v1.CommitBatchResponse
+	51, // 96: puckett.v1.StoreService.GetBoundsBatch:output_type -> puckett.v1.GetBoundsBatchResponse
+	51, // 97: puckett.v1.StoreService.GetBoundsStream:output_type -> puckett.v1.GetBoundsBatchResponse
+	57, // 98: puckett.v1.StoreService.CreateFeed:output_type -> puckett.v1.CreateFeedResponse
+	59, // 99: puckett.v1.StoreService.ListFeeds:output_type -> puckett.v1.ListFeedsResponse
+	62, // 100: puckett.v1.StoreService.DeleteFeed:output_type -> puckett.v1.DeleteFeedResponse
+	65, // 101: puckett.v1.StoreService.Subscribe:output_type -> puckett.v1.FeedBatch
+	65, // 102: puckett.v1.StoreService.ReadFeed:output_type -> puckett.v1.FeedBatch
+	68, // 103: puckett.v1.StoreService.AcknowledgeFeed:output_type -> puckett.v1.AcknowledgeFeedResponse
+	54, // 104: puckett.v1.StoreService.ListNodes:output_type -> puckett.v1.ListNodesResponse
+	81, // [81:105] is the sub-list for method output_type
+	57, // [57:81] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_puckett_v1_store_proto_init() }
@@ -4936,35 +5020,36 @@ func file_puckett_v1_store_proto_init() {
 		(*Operation_ReleaseHold)(nil),
 		(*Operation_Hold)(nil),
 		(*Operation_ExpireHold)(nil),
+		(*Operation_ExtendHold)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[6].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[7].OneofWrappers = []any{
 		(*Put_Value)(nil),
 		(*Put_BinaryValue)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[7].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[8].OneofWrappers = []any{}
 	file_puckett_v1_store_proto_msgTypes[9].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[11].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[10].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[12].OneofWrappers = []any{
 		(*Check_Exists)(nil),
 		(*Check_Absent)(nil),
 		(*Check_Version)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[13].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[15].OneofWrappers = []any{
+	file_puckett_v1_store_proto_msgTypes[14].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[16].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_BinaryValue)(nil),
 		(*Row_Counter)(nil),
 	}
-	file_puckett_v1_store_proto_msgTypes[16].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[21].OneofWrappers = []any{}
-	file_puckett_v1_store_proto_msgTypes[35].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[17].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[22].OneofWrappers = []any{}
+	file_puckett_v1_store_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_puckett_v1_store_proto_rawDesc), len(file_puckett_v1_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,8 +35,8 @@ export type FeedOperation = { readonly key: string } & (
   | (FeedBounds & { readonly kind: "add"; readonly delta: bigint; readonly create: boolean })
   | (FeedBounds & { readonly kind: "set_bounds" })
   | { readonly kind: "delete" | "check_exists" | "check_absent" }
-  // The key of a hold is empty. That of its end is the hold's ID, and a reversal follows as additions.
-  | { readonly kind: "hold"; readonly timeoutMs: number }
+  // The key of a hold is empty. That of its extension or end is the hold's ID, and a reversal follows as additions.
+  | { readonly kind: "hold" | "extend_hold"; readonly timeoutMs: number }
   | { readonly kind: "confirm_hold" | "release_hold" | "expire_hold" }
   | { readonly kind: "check_version"; readonly version: Version }
 );
@@ -93,6 +93,8 @@ function convertOperation({ kind }: api.Operation): FeedOperation {
       return convertCheck(kind.value);
     case "hold":
       return { kind: "hold", key: "", timeoutMs: convertDelay(kind.value.timeout) };
+    case "extendHold":
+      return { kind: "extend_hold", key: kind.value.transactionId, timeoutMs: convertDelay(kind.value.timeout) };
     case "confirmHold":
       return { kind: "confirm_hold", key: kind.value.transactionId };
     case "releaseHold":

@@ -1,7 +1,7 @@
 export { type CallOptions, Client, type ClientOptions, type ScanOptions, type WriteOptions } from "./client.js";
 export { ClosedError, DeniedError, InvalidRequestError, MismatchError, PuckettError, UnavailableError } from "./errors.js";
 export { add, checkAbsent, checkExists, checkVersion, deleteRow, put, putCounter, setBounds } from "./operations.js";
-export { confirmHold, hold, releaseHold } from "./operations.js";
+export { confirmHold, extendHold, hold, releaseHold } from "./operations.js";
 export type { FailedReversal, FailureReason, HoldStatus } from "./results.js";
 export type { CounterBounds, Integer, Operation } from "./operations.js";
 export type { Bounds, Failure, FinalOutcome, Outcome, RecordedOutcome, Refusal, Row, Rows, Version } from "./results.js";

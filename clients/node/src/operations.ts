@@ -1,7 +1,7 @@
 // The steps of a transaction. Each function validates and copies its arguments. The messages are
 // literals, because protobuf's create() would take longer than their encoding.
 
-import { durationFromMs } from "@bufbuild/protobuf/wkt";
+import { type Duration, durationFromMs } from "@bufbuild/protobuf/wkt";
 import type * as api from "./generated/puckett/v1/store_pb.js";
 import type { Version } from "./results.js";
 import { checkInt64, checkList, checkOptions, checkRequestSize, checkString, checkUint64, throwInvalid } from "./validation.js";
@@ -115,9 +115,13 @@ export function checkVersion(key: string, version: Version): Operation {
 
 /** Makes the transaction a hold: its additions are reversed after the timeout, unless it is confirmed or released. */
 export function hold(options: { timeoutMs: number }): Operation {
-  const { timeoutMs } = checkOptions(options, ["timeoutMs"]);
-  if (!Number.isSafeInteger(timeoutMs)) throwInvalid("timeoutMs", timeoutMs, "an integer");
-  return new Operation({ case: "hold", value: { $typeName: "puckett.v1.Hold", timeout: durationFromMs(timeoutMs) } }, "");
+  return new Operation({ case: "hold", value: { $typeName: "puckett.v1.Hold", timeout: buildHoldTimeout(options) } }, "");
+}
+
+/** Restarts the timeout of the hold with this transaction ID. Rejects the transaction unless the hold is active. */
+export function extendHold(holdId: string, options: { timeoutMs: number }): Operation {
+  const [transactionId, timeout] = [checkString("holdId", holdId), buildHoldTimeout(options)];
+  return new Operation({ case: "extendHold", value: { $typeName: "puckett.v1.HoldExtension", transactionId, timeout } }, holdId);
 }
 
 /** Makes the additions of the hold with this transaction ID permanent. Rejects the transaction unless the hold is active. */
@@ -128,6 +132,12 @@ export function confirmHold(holdId: string): Operation {
 /** Reverses the additions of the hold with this transaction ID. Rejects the transaction unless the hold is active. */
 export function releaseHold(holdId: string): Operation {
   return new Operation({ case: "releaseHold", value: buildHoldEnd(holdId) }, holdId);
+}
+
+function buildHoldTimeout(options: { timeoutMs: number }): Duration {
+  const { timeoutMs } = checkOptions(options, ["timeoutMs"]);
+  if (!Number.isSafeInteger(timeoutMs)) throwInvalid("timeoutMs", timeoutMs, "an integer");
+  return durationFromMs(timeoutMs);
 }
 
 function buildHoldEnd(holdId: string): api.HoldEnd {

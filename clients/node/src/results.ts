@@ -16,7 +16,8 @@ export type FailureReason =
   | "hold_not_found"
   | "hold_confirmed"
   | "hold_released"
-  | "hold_expired";
+  | "hold_expired"
+  | "counter_replaced";
 
 /** The operation whose bound or check failed. */
 export interface Failure {

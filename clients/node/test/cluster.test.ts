@@ -260,7 +260,8 @@ test("a hold is confirmed, released or expired", async () => {
   };
   await commitAll(putCounter(key, 3), putCounter(deletedKey, 1));
   for (const holdId of [paid, returned]) await client.commit(holdId, [add(key, -1), puckett.hold({ timeoutMs: 600_000 })]);
-  assert(((await getHold(paid)).deadline?.getTime() ?? 0) > Date.now());
+  await commitAll(puckett.extendHold(paid, { timeoutMs: 3_600_000 }));
+  assert(((await getHold(paid)).deadline?.getTime() ?? 0) > Date.now() + 600_000);
   await commitAll(puckett.confirmHold(paid), puckett.releaseHold(returned));
   assert.deepEqual([(await getHold(paid)).state, (await getHold(returned)).state], ["confirmed", "released"]);
 

@@ -289,7 +289,12 @@ def test_hold_is_confirmed_released_or_expired(client: Client, prefix: str) -> N
     for hold_id in (paid, returned):
         commit_all(client, hold_id, add(key, -1), puckett.hold(600))
     assert get_hold(paid).state == "active"
-    assert get_hold(paid).deadline
+    first_deadline = get_hold(paid).deadline
+    commit_all(client, prefix + "extension", puckett.extend_hold(paid, 3600))
+    second_deadline = get_hold(paid).deadline
+    assert first_deadline
+    assert second_deadline
+    assert (second_deadline - first_deadline).total_seconds() > 2900
     commit_all(client, prefix + "end", puckett.confirm_hold(paid), puckett.release_hold(returned))
     assert (get_hold(paid).state, get_hold(returned).state) == ("confirmed", "released")
 

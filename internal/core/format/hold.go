@@ -21,15 +21,30 @@ type ActiveHold struct {
 	Timeout  time.Duration
 	// Reversal has one addition for each key that the hold changed.
 	Reversal []kv.Operation
+	// IsUnguarded is true for a hold of Version2, whose counters cannot tell set_bounds from a replacement.
+	IsUnguarded bool
 }
+
+// guardedFlag, in the state of an active hold, is the inverse of IsUnguarded.
+const guardedFlag = 0x80
 
 // BuildReversal returns the additions that undo those among operations, one for each key with a nonzero sum.
 func BuildReversal(operations []kv.Operation) (reversal []kv.Operation, err error) {
-	for _, addition := range operations {
+	var deletedKeys []string
+	for operationIndex := range operations {
+		addition := &operations[operationIndex]
+		index := slices.IndexFunc(reversal, func(other kv.Operation) bool { return other.Key == addition.Key })
+		switch kind := addition.Kind; {
+		case index < 0:
+		case kind == kv.OperationDelete:
+			deletedKeys = append(deletedKeys, addition.Key)
+		case kind == kv.OperationPutCounter, kind == kv.OperationAdd && slices.Contains(deletedKeys, addition.Key):
+			return nil, fmt.Errorf("operations[%d]: %w: the hold replaces counter %q after an addition, whose reversal would change the new counter",
+				operationIndex, kv.ErrInvalid, addition.Key)
+		}
 		if addition.Kind != kv.OperationAdd {
 			continue
 		}
-		index := slices.IndexFunc(reversal, func(other kv.Operation) bool { return other.Key == addition.Key })
 		if index < 0 {
 			index, reversal = len(reversal), append(reversal, kv.Add(addition.Key, 0))
 		}
@@ -48,9 +63,10 @@ func appendTime(buffer []byte, moment time.Time) []byte {
 
 func readTime(r *codec.Reader) time.Time { return time.UnixMicro(r.ReadInt()).UTC() }
 
-// AppendActiveHold appends the value of the row with keyspace.ActiveHoldPrefix.
+// AppendActiveHold appends the value of the row with keyspace.ActiveHoldPrefix. Without a reversal it is the
+// value of an extension, from which kv.Row.Apply copies the deadline and the timeout.
 func AppendActiveHold(buffer []byte, hold *ActiveHold) []byte {
-	buffer = codec.AppendInt(appendTime(append(buffer, byte(kv.HoldActive)), hold.Deadline), int64(hold.Timeout))
+	buffer = codec.AppendInt(appendTime(append(buffer, byte(kv.HoldActive)|encodeFlag(guardedFlag, !hold.IsUnguarded)), hold.Deadline), int64(hold.Timeout))
 	return codec.AppendList(buffer, hold.Reversal, AppendOperation)
 }
 
@@ -58,7 +74,7 @@ func AppendActiveHold(buffer []byte, hold *ActiveHold) []byte {
 func DecodeActiveHold(value []byte) (ActiveHold, error) {
 	r := codec.NewReader(value)
 	state, hold := kv.HoldState(r.ReadUint8()), ActiveHold{Deadline: readTime(&r), Timeout: time.Duration(r.ReadInt())}
-	if state != kv.HoldActive || hold.Timeout < kv.MinHoldTimeout || hold.Timeout > kv.MaxHoldTimeout {
+	if hold.IsUnguarded = state&guardedFlag == 0; state&^guardedFlag != kv.HoldActive || hold.Timeout < kv.MinHoldTimeout || hold.Timeout > kv.MaxHoldTimeout {
 		r.Fail()
 	}
 	hold.Reversal = make([]kv.Operation, r.ReadBounded(kv.MaxHoldAdditionCount))
@@ -123,10 +139,13 @@ func DecodeHoldRow(key string, row *kv.Row) (*kv.HoldStatus, error) {
 // package kv documents. It removes those that only maintain the rows of a hold.
 func ConvertToClientOperations(operations []kv.Operation) []kv.Operation {
 	for index := range operations {
-		if operation := &operations[index]; operation.Kind == kv.OperationHold {
+		switch operation := &operations[index]; {
+		case operation.Kind == kv.OperationHold:
 			*operation = kv.Hold(time.Duration(operation.Number))
-		} else if operation.Kind.IsHoldKind() {
-			*operation = kv.Operation{Kind: operation.Kind, Key: keyspace.GetHoldID(operation.Key)}
+		case operation.Kind.IsHoldKind():
+			*operation = kv.Operation{Kind: operation.Kind, Key: keyspace.GetHoldID(operation.Key), Number: operation.Number}
+		case operation.IsUpdate || operation.IsReversal():
+			operation.IsUpdate, operation.Version = false, kv.Version{}
 		}
 	}
 	return slices.DeleteFunc(operations, func(operation kv.Operation) bool { return keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey })

@@ -18,6 +18,11 @@ const (
 	createFlag   = 0x80
 	keepsMinFlag = 0x40
 	keepsMaxFlag = 0x20
+	// updateFlag is that of a put_counter, and reversalFlag that of an addition. They need Version3.
+	updateFlag, reversalFlag = createFlag, keepsMinFlag
+
+	// creationFlag, in the kind of a counter, says that its creation timestamp follows. It needs Version3.
+	creationFlag = 0x80
 
 	interactiveFlag = 0x80
 	fingerprintFlag = 0x40
@@ -53,12 +58,15 @@ func ReadVersion(r *codec.Reader) kv.Version {
 // AppendOperation appends the fields that the kind of operation uses.
 func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 	flags := encodeFlag(createFlag, operation.Create) | encodeFlag(keepsMinFlag, operation.KeepsMin) | encodeFlag(keepsMaxFlag, operation.KeepsMax)
+	flags |= encodeFlag(updateFlag, operation.IsUpdate) | encodeFlag(reversalFlag, operation.IsReversal())
 	buffer = codec.AppendBytes(append(buffer, uint8(operation.Kind)|flags), operation.Key)
 	switch operation.Kind {
 	case kv.OperationPut:
 		return codec.AppendBytes(buffer, operation.Value)
 	case kv.OperationPutCounter, kv.OperationAdd:
-		buffer = codec.AppendInt(buffer, operation.Number)
+		if buffer = codec.AppendInt(buffer, operation.Number); operation.IsReversal() {
+			buffer = codec.AppendUint(buffer, operation.Version.Timestamp)
+		}
 		if operation.Kind == kv.OperationPutCounter || operation.Create {
 			return AppendLimits(buffer, operation.Min, operation.Max)
 		}
@@ -66,7 +74,7 @@ func AppendOperation(buffer []byte, operation *kv.Operation) []byte {
 		return AppendLimits(buffer, operation.Min, operation.Max)
 	case kv.OperationCheckVersion:
 		return AppendVersion(buffer, operation.Version)
-	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
+	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold, kv.OperationExtendHold:
 		return codec.AppendBytes(codec.AppendInt(buffer, operation.Number), operation.Value)
 	default:
 	}
@@ -81,16 +89,21 @@ func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 	switch operation.Kind {
 	case kv.OperationPut:
 		operation.Value = r.ReadBytes()
-	case kv.OperationPutCounter, kv.OperationAdd:
-		operation.Number = r.ReadInt()
-		if operation.Kind == kv.OperationPutCounter || operation.Create {
+	case kv.OperationPutCounter:
+		operation.Number, operation.Create, operation.IsUpdate = r.ReadInt(), false, tag&updateFlag != 0
+		operation.Min, operation.Max = ReadLimits(r)
+	case kv.OperationAdd:
+		if operation.Number = r.ReadInt(); tag&reversalFlag != 0 {
+			operation.KeepsMin, operation.Version.Timestamp = false, r.ReadUint()
+		}
+		if operation.Create {
 			operation.Min, operation.Max = ReadLimits(r)
 		}
 	case kv.OperationSetBounds:
 		operation.Min, operation.Max = ReadLimits(r)
 	case kv.OperationCheckVersion:
 		operation.Version = ReadVersion(r)
-	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
+	case kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold, kv.OperationExtendHold:
 		operation.Number, operation.Value = r.ReadInt(), r.ReadBytes()
 	default:
 	}
@@ -98,11 +111,14 @@ func ReadOperation(r *codec.Reader, operation *kv.Operation) {
 
 // AppendRow appends row.
 func AppendRow(buffer []byte, row *kv.Row) []byte {
-	buffer = append(buffer, byte(row.Kind))
+	buffer = append(buffer, byte(row.Kind)|encodeFlag(creationFlag, row.CreationTimestamp != 0))
 	switch row.Kind {
 	case kv.RowBytes:
 		return codec.AppendBytes(codec.AppendUint(buffer, row.Version.Timestamp), row.Value)
 	case kv.RowCounter:
+		if row.CreationTimestamp != 0 {
+			buffer = codec.AppendUint(buffer, row.CreationTimestamp)
+		}
 		return AppendLimits(codec.AppendInt(AppendVersion(buffer, row.Version), row.Counter), row.Min, row.Max)
 	default:
 		return buffer
@@ -116,6 +132,9 @@ func ReadRow(r *codec.Reader, row *kv.Row) {
 	case kv.RowAbsent:
 	case kv.RowBytes:
 		row.Version.Timestamp, row.Value = r.ReadUint(), r.ReadBytes()
+	case kv.RowCounter | creationFlag:
+		row.Kind, row.CreationTimestamp = kv.RowCounter, r.ReadUint()
+		fallthrough
 	case kv.RowCounter:
 		row.Version, row.Counter = ReadVersion(r), r.ReadInt()
 		row.Min, row.Max = ReadLimits(r)

@@ -28,6 +28,9 @@ const (
 
 // GetOperationVersion returns the first version whose prepare records may hold operation.
 func GetOperationVersion(operation *kv.Operation) Version {
+	if operation.IsUpdate || operation.IsReversal() {
+		return Version3
+	}
 	if operation.KeepsMin || operation.KeepsMax {
 		return Version2
 	}
@@ -38,6 +41,8 @@ func GetOperationVersion(operation *kv.Operation) Version {
 		return Version1
 	case kv.OperationSetBounds, kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
 		return Version2
+	case kv.OperationExtendHold:
+		return Version3
 	}
 	return CurrentVersion
 }

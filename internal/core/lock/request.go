@@ -2,6 +2,7 @@ package lock
 
 import (
 	"cmp"
+	"encoding/binary"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
@@ -241,8 +242,8 @@ func (c *claim) applySteps(row *kv.Row, timestamp uint64) kv.Failure {
 		step := &c.request.Steps[index]
 		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
 			if reason == kv.FailureRowExists && keyspace.GetKeyClass(step.Key) == keyspace.HoldKey {
-				// This is the probe of a coordinator that needs the hold's reversal.
-				return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: string(row.Value)}
+				// This is the probe of a coordinator that needs the hold's timestamp and its reversal or state.
+				return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: string(binary.AppendUvarint(nil, row.Version.Timestamp)) + string(row.Value)}
 			}
 			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: step.Key}
 		}

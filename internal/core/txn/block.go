@@ -111,7 +111,7 @@ func (table *blockTable) handleOffer(shard keyspace.ShardID, id attemptID) {
 	}
 	for index := range t.operations {
 		addition := &t.operations[index]
-		if t.keyShards[index] == shard && len(table.shardBlocks[shard]) < maxBlockCount && table.findBlock(shard, addition, blockRequested) == nil {
+		if t.keyShards[index] == shard && !addition.IsReversal() && len(table.shardBlocks[shard]) < maxBlockCount && table.findBlock(shard, addition, blockRequested) == nil {
 			units := min(lock.GetMagnitude(addition.Number), maxBlockUnits) * table.policy.initialAdditionCount
 			table.requestBlock(&block{key: strings.Clone(addition.Key), isDecrease: addition.Number < 0, shard: shard}, units)
 		}

@@ -20,7 +20,7 @@ type blockCharge struct {
 
 // reserveBlocks replaces the vote of shard with charges and returns true, if all that t needs of shard is
 // additions to distinct keys, which fit in open blocks. A recall wounds regardless of age, so only a first
-// attempt uses blocks.
+// attempt uses blocks. A reversal has a guard that only the counter's shard can evaluate.
 func (t *transaction) reserveBlocks(shard keyspace.ShardID) bool {
 	table := &t.coordinator.blocks
 	if table.count == 0 || len(table.shardBlocks[shard]) == 0 || t.attemptCount > 1 || shard == t.outcomeShard || t.hasReadsOn(shard) {
@@ -33,7 +33,7 @@ func (t *transaction) reserveBlocks(shard keyspace.ShardID) bool {
 			continue
 		}
 		b := table.findBlock(shard, operation, blockOpen)
-		if b == nil || operation.Kind != kv.OperationAdd || !b.hasUnits(operation.Number) ||
+		if b == nil || operation.Kind != kv.OperationAdd || operation.IsReversal() || !b.hasUnits(operation.Number) ||
 			slices.ContainsFunc(t.charges[start:], func(other blockCharge) bool { return other.block.key == b.key }) {
 			t.charges = t.charges[:start]
 			return false

@@ -15,7 +15,7 @@ import (
 
 // isValueStep reports whether a successful operation leaves a bytes row with operation.Value.
 func isValueStep(operation *kv.Operation) bool {
-	return operation.Kind == kv.OperationPut || operation.Kind.IsHoldKind()
+	return operation.Kind == kv.OperationPut || operation.Kind.IsHoldKind() && operation.Kind != kv.OperationExtendHold
 }
 
 // commitRecord logs a recordCommit for the intent or prepare record at index.

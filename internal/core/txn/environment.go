@@ -30,6 +30,8 @@ type environment struct {
 	counters      Counters
 	commitLatency histogram.Latency
 	stages        StageLatencies
+	// pendingHoldCounters are those of the batches that this replica has opened and not applied.
+	pendingHoldCounters []batchHoldCounters
 
 	sender Sender
 	// scratch holds the message or record under construction. No call preserves it.

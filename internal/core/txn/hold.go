@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
@@ -14,12 +15,12 @@ import (
 // holdExpansion replaces the hold operations of a transaction with operations on rows, so that the rest of
 // the commit path needs no knowledge of holds. See journal/holds.md.
 //
-// A hold writes an active row, which has its reversal and never changes. A confirmation, release or expiry
+// A hold writes an active row, which has its timestamp and reversal. An extension changes only its deadline and timeout. A confirmation, release or expiry
 // writes the hold's end row, which must be absent, and deletes the active row, which must exist. So at most
 // one of them commits.
 //
 // The coordinator learns a reversal from a probe: an attempt whose only operations always fail, with the
-// value of the active row if there is one. Any other failure of a probe is the transaction's rejection.
+// timestamp and value of the active row if there is one. Any other failure of a probe is the transaction's rejection.
 type holdExpansion struct {
 	// requested are the operations as the client sent them.
 	requested []kv.Operation
@@ -28,11 +29,19 @@ type holdExpansion struct {
 	// probedHolds are the active rows of the first releases in requested, or that of an expiry.
 	probedHolds []format.ActiveHold
 	isProbing   bool
-	// recheckedFailures are the failures on keys of a reversal. The probes were repeated after each.
-	recheckedFailures []kv.Failure
+	// recheck is nil unless the probes are being repeated.
+	recheck *failureRecheck
 	// expiry is nil for the transaction of a client.
 	expiry          *holdTimer
 	failedReversals []kv.FailedReversal
+}
+
+// failureRecheck is a failure on a key of a reversal. The hold may have ended since its probe, and then the
+// attempt has reversed it a second time. The failure was true if later probes still find all holdCount holds active.
+type failureRecheck struct {
+	failure   kv.Failure
+	timestamp uint64
+	holdCount int
 }
 
 // validateHold checks what kv.ValidateOperations cannot.
@@ -42,7 +51,7 @@ func validateHold(transactionID string, operations []kv.Operation) (err error) {
 		case operation.Kind == kv.OperationHold:
 			_, err = format.BuildReversal(operations)
 		case operation.Kind.IsHoldKind() && operation.Key == transactionID:
-			err = fmt.Errorf("operations[%d]: %w: %v names its own transaction_id %q; the request that ends a hold needs another ID than the hold",
+			err = fmt.Errorf("operations[%d]: %w: %v names its own transaction_id %q; the request that extends or ends a hold needs another ID than the hold",
 				index, kv.ErrInvalid, operation.Kind, transactionID)
 		}
 	}
@@ -79,12 +88,22 @@ func (t *transaction) expandHolds() {
 	}
 	h, probedCount := t.holds, 0
 	t.operations, h.requestedIndexes, h.isProbing = slices.Grow(t.operations[:0], len(h.requested)+2), h.requestedIndexes[:0], false
+	for index := 0; index < len(h.requested) && t.hasReads(); index++ {
+		// The lowest of all failures rejects such a transaction, so an ended hold precedes its second reversal.
+		if operation := &h.requested[index]; operation.Kind == kv.OperationReleaseHold {
+			t.appendExpansion(index, kv.CheckAbsent(keyspace.EndedHoldPrefix+operation.Key))
+		}
+	}
 	for index := 0; index < len(h.requested) && !h.isProbing; index++ {
 		switch operation := &h.requested[index]; {
 		case !operation.Kind.IsHoldKind():
 			t.appendExpansion(index, *operation)
 		case operation.Kind == kv.OperationHold:
-			t.appendHold(index)
+			reversal, _ := format.BuildReversal(h.requested) // validateHold has returned its error.
+			t.appendActiveRow(index, t.getTransactionID(), reversal)
+		case operation.Kind == kv.OperationExtendHold:
+			t.appendExpansion(index, kv.CheckAbsent(keyspace.EndedHoldPrefix+operation.Key))
+			t.appendActiveRow(index, operation.Key, nil)
 		case operation.Kind == kv.OperationConfirmHold:
 			t.appendHoldEnd(index, &kv.HoldStatus{State: kv.HoldConfirmed}, kv.Delete)
 		case probedCount < len(h.probedHolds):
@@ -106,13 +125,12 @@ func (t *transaction) appendExpansion(requestedIndex int, operations ...kv.Opera
 	}
 }
 
-func (t *transaction) appendHold(index int) {
+func (t *transaction) appendActiveRow(index int, holdID string, reversal []kv.Operation) {
 	c, operation := t.coordinator, t.holds.requested[index]
-	hold := format.ActiveHold{Timeout: time.Duration(operation.Number)}
+	hold := format.ActiveHold{Timeout: time.Duration(operation.Number), Reversal: reversal}
 	hold.Deadline = c.getWallClock().Add(hold.Timeout)
-	hold.Reversal, _ = format.BuildReversal(t.holds.requested) // validateHold has returned its error.
 	c.scratch = format.AppendActiveHold(c.scratch[:0], &hold)
-	operation.Key, operation.Value = keyspace.ActiveHoldPrefix+t.getTransactionID(), slices.Clone(c.scratch)
+	operation.Key, operation.Value = keyspace.ActiveHoldPrefix+holdID, slices.Clone(c.scratch)
 	t.appendExpansion(index, operation)
 }
 
@@ -137,34 +155,46 @@ func (t *transaction) appendReversal(index int, hold *format.ActiveHold) {
 	}
 }
 
-// handleHoldFailure precedes the rejection of an expanded transaction. It returns true if it has begun another
-// attempt or ended the transaction instead. Otherwise it has restated the failure for the requested operations.
-func (t *transaction) handleHoldFailure() (isHandled bool) {
+// reviewHoldAttempt precedes the decision of an expanded transaction. It returns true if it has begun another
+// attempt or ended the transaction instead. Otherwise it has restated any failure for the requested operations.
+func (t *transaction) reviewHoldAttempt() (isHandled bool) {
 	h, failure := t.holds, &t.failure
+	if t.isExpiry() && h.expiry.isCanceled {
+		// An extension has replaced the timer. None can commit from here on, because the expiry has locked the active row.
+		t.abandonExpiry()
+		return true
+	}
+	if failure.Reason == kv.FailureNone {
+		return false
+	}
 	operation := &t.operations[failure.OperationIndex]
 	isOnHoldRow := keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey
-	switch {
-	case isOnHoldRow && failure.Reason == kv.FailureRowExists:
-		h.probedHolds = append(h.probedHolds, mustDecodeActiveHold([]byte(failure.Key)))
-	case !t.isExpiry() && h.reversesKey(failure.Key) && !slices.Contains(h.recheckedFailures, *failure):
-		// The hold may have ended since its probe, and then this attempt has reversed it a second time.
-		// The failure is true only if later probes still find every hold active.
-		h.recheckedFailures, h.probedHolds = append(h.recheckedFailures, *failure), nil
-	case !t.isExpiry():
-		if failure.OperationIndex = h.requestedIndexes[failure.OperationIndex]; isOnHoldRow {
-			failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
+	switch failure.OperationIndex = h.requestedIndexes[failure.OperationIndex]; {
+	case failure.Reason == kv.FailureRowExists && strings.HasPrefix(operation.Key, keyspace.ActiveHoldPrefix):
+		if h.addProbedHold(failure.Key); h.recheck != nil && len(h.probedHolds) == h.recheck.holdCount {
+			t.failure, t.failureTimestamp = h.recheck.failure, h.recheck.timestamp
+			return false
 		}
-		return false
-	case isOnHoldRow:
+	case isOnHoldRow && t.isExpiry():
 		t.coordinator.expirer.cancelTimer(h.expiry.holdID)
-		t.abortAttempt(true)
-		t.finishRequest()
+		t.abandonExpiry()
 		return true
-	default:
+	case isOnHoldRow:
+		if failure.Reason == kv.FailureRowExists {
+			_, endRow := decodeProbedRow(failure.Key)
+			failure.Reason = kv.HoldState(endRow[0]).GetFailureReason()
+		}
+		failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
+		return false
+	case t.isExpiry():
 		// The expiry returns the other units, and the end row records these.
 		h.failedReversals = append(h.failedReversals, kv.FailedReversal{
 			Key: strings.Clone(failure.Key), Delta: operation.Number, Reason: failure.Reason, Timestamp: t.failureTimestamp,
 		})
+	case !t.hasReads() && h.reversesKey(failure.Key):
+		h.recheck, h.probedHolds = &failureRecheck{*failure, t.failureTimestamp, len(h.probedHolds)}, nil
+	default:
+		return false
 	}
 	t.abortAttempt(false)
 	if h.isProbing {
@@ -173,6 +203,26 @@ func (t *transaction) handleHoldFailure() (isHandled bool) {
 	t.expandHolds()
 	t.beginAttempt()
 	return true
+}
+
+func (t *transaction) abandonExpiry() {
+	t.abortAttempt(true)
+	t.finishRequest()
+}
+
+// decodeProbedRow decodes the key of the failure of a check_absent on a hold's row.
+func decodeProbedRow(failureKey string) (timestamp uint64, value []byte) {
+	r := codec.NewReader([]byte(failureKey))
+	return r.ReadUint(), r.ReadRest()
+}
+
+func (h *holdExpansion) addProbedHold(failureKey string) {
+	timestamp, value := decodeProbedRow(failureKey)
+	hold := mustDecodeActiveHold(value)
+	for index := 0; index < len(hold.Reversal) && !hold.IsUnguarded; index++ {
+		hold.Reversal[index].Version.Timestamp = timestamp
+	}
+	h.probedHolds = append(h.probedHolds, hold)
 }
 
 func (h *holdExpansion) reversesKey(key string) bool {

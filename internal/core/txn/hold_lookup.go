@@ -15,7 +15,7 @@ import (
 // maxHoldLookupDelay limits the wait of a lookup for the decision that may end its hold.
 const maxHoldLookupDelay = time.Second
 
-// holdLookup is an outcome query for a committed hold. A client may have heard of an end that this shard
+// holdLookup is an outcome query for a committed hold. A client may have heard of an end or extension that this shard
 // has only prepared, so it waits for that decision.
 type holdLookup struct {
 	replyTo  replyAddress
@@ -41,13 +41,12 @@ func (r *reader) lookUpHold(request *clientRequest, outcome *kv.Outcome) {
 
 // answerHoldLookup returns false if the lookup must wait.
 func (r *reader) answerHoldLookup(lookup holdLookup) (isAnswered bool) {
-	key := lookup.ended.Key
+	key := lookup.active.Key
 	row, hasWriter := r.locks.PeekRow(key)
-	if activeRow := r.locks.GetRow(lookup.active); activeRow.Exists() {
-		key, row = lookup.active.Key, *activeRow
-		if hasWriter && r.now < lookup.deadline {
-			return false
-		}
+	if !row.Exists() {
+		key, row = lookup.ended.Key, *r.locks.GetRow(lookup.ended)
+	} else if hasWriter && r.now < lookup.deadline {
+		return false
 	}
 	if row.Exists() {
 		status, err := format.DecodeHoldRow(key, &row)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -70,7 +69,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 		recoveries: recoveryTable{environment: env, peers: peers, log: log, participant: &l.participant, decisions: &l.coordinator.decisions, blocks: &l.coordinator.blocks},
 	}
 	l.coordinator.blocks = newBlockTable(&l.coordinator)
-	l.coordinator.expirer = expirer{coordinator: &l.coordinator, timers: map[string]*holdTimer{}, scanKey: keyspace.ActiveHoldPrefix}
+	l.coordinator.expirer = newExpirer(&l.coordinator)
 	locks.SetBlockBackoff(l.coordinator.blocks.policy.backoffCount)
 	l.participant = participant{
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, stager: &l.stager, coordinator: &l.coordinator,

@@ -339,9 +339,6 @@ func (p *participant) handleDecision(from wire.Address, id attemptID, r *codec.R
 
 // finishBranch applies a decision that every leader of the coordinator's shard would take.
 func (b *branch) finishBranch(result *decisionResult) {
-	if b.isRestored && result.isCommitted {
-		b.participant.writer.expirer.restoreBranchTimers(b.locks.Steps)
-	}
 	log := b.participant.log
 	if result.hasCommitRecord = result.isCommitted && b.prefersCommitRecord(); result.hasCommitRecord {
 		log.freeIndex(b.recordIndex)
@@ -350,6 +347,9 @@ func (b *branch) finishBranch(result *decisionResult) {
 		log.forgetRecord(b.recordIndex)
 	}
 	b.participant.writer.applyDecision(&b.locks, result, false)
+	if b.isRestored && result.isCommitted {
+		b.participant.writer.expirer.restoreBranchTimers(b.locks.Steps)
+	}
 	b.removeBranch()
 }
 

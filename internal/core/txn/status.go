@@ -52,13 +52,7 @@ type Counters struct {
 	RecoveredAdditions uint64 `json:"recovered_additions"`
 	// BlockFailovers counts the blocks that this shard settled after it or their coordinator had changed its leader.
 	BlockFailovers uint64 `json:"block_failovers"`
-	// Holds and the next three count the holds with an ID of this shard. FailedReversals counts the additions
-	// that their expiries could not reverse.
-	Holds           uint64 `json:"holds"`
-	ConfirmedHolds  uint64 `json:"confirmed_holds"`
-	ReleasedHolds   uint64 `json:"released_holds"`
-	ExpiredHolds    uint64 `json:"expired_holds"`
-	FailedReversals uint64 `json:"failed_reversals"`
+	HoldCounters
 	// Resends counts repeated prepares and decisions.
 	Resends           uint64 `json:"resends"`
 	MalformedMessages uint64 `json:"malformed_messages"`
@@ -126,7 +120,7 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	status.Feeds, status.FeedBlockCount = e.state.feeds.listStatuses(), e.state.feeds.nextSequence-e.state.feeds.firstSequence
 	status.AdmissionLimit, status.LoadingRowCount = l.admission.limit.GetLimit(), l.reader.loader.backlog.GetCount()
 	expirer := &l.coordinator.expirer
-	status.ActiveHoldCount, status.OverdueHoldCount = len(expirer.timers), len(expirer.timers)-len(expirer.waiting)
+	status.ActiveHoldCount, status.OverdueHoldCount = len(expirer.timers), expirer.dueCount+expirer.runningCount
 	inDoubt := l.participant.listInDoubtBranches()
 	slices.SortStableFunc(inDoubt, func(a, b *branch) int { return cmp.Compare(a.startTime, b.startTime) })
 	status.InDoubtCount = len(inDoubt)

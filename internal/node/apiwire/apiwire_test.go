@@ -32,6 +32,7 @@ var operationCases = map[string]kv.Operation{
 	`{"add":{"key":"k","delta":-5,"create":true}}`:                                     kv.AddOrCreate("k", -5, 0, unbounded),
 	`{"add":{"key":"k","delta":1,"create":true,"min":-3,"max":4}}`:                     kv.AddOrCreate("k", 1, -3, 4),
 	`{"hold":{"timeout":"600.5s"}}`:                                                    kv.Hold(600500 * time.Millisecond),
+	`{"extend_hold":{"transaction_id":"h","timeout":"60s"}}`:                           kv.ExtendHold("h", time.Minute),
 	`{"confirm_hold":{"transaction_id":"h"}}`:                                          kv.ConfirmHold("h"),
 	`{"release_hold":{"transaction_id":"h"}}`:                                          kv.ReleaseHold("h"),
 	`{"delete":{"key":"k"}}`:                                                           kv.Delete("k"),
@@ -77,9 +78,9 @@ func TestCommitRequestMatchesGeneratedCode(t *testing.T) {
 // A new field of these messages would be skipped as unknown until this package decodes it.
 func TestSchemaHasNoUndecodedField(t *testing.T) {
 	for message, expectedCount := range map[proto.Message]int{
-		&puckettv1.CommitRequest{}: 5, &puckettv1.Operation{}: 10, &puckettv1.Put{}: 3, &puckettv1.PutCounter{}: 6, &puckettv1.SetBounds{}: 3,
+		&puckettv1.CommitRequest{}: 5, &puckettv1.Operation{}: 11, &puckettv1.Put{}: 3, &puckettv1.PutCounter{}: 6, &puckettv1.SetBounds{}: 3,
 		&puckettv1.Add{}: 5, &puckettv1.Delete{}: 1, &puckettv1.Check{}: 4, &puckettv1.Version{}: 3, &puckettv1.GetBoundsRequest{}: 2,
-		&puckettv1.CommitBatchRequest{}: 2, &puckettv1.GetBoundsBatchRequest{}: 2, &puckettv1.Hold{}: 1, &puckettv1.HoldEnd{}: 1,
+		&puckettv1.CommitBatchRequest{}: 2, &puckettv1.GetBoundsBatchRequest{}: 2, &puckettv1.Hold{}: 1, &puckettv1.HoldEnd{}: 1, &puckettv1.HoldExtension{}: 2,
 	} {
 		if descriptor := message.ProtoReflect().Descriptor(); descriptor.Fields().Len() != expectedCount {
 			t.Errorf("%s has %d fields, but package apiwire decodes %d", descriptor.Name(), descriptor.Fields().Len(), expectedCount)

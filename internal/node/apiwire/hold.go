@@ -11,7 +11,10 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-const tagHoldTimeout = 1*numberUnit + typeBytes
+const (
+	tagHoldTimeout      = 1*numberUnit + typeBytes
+	tagExtensionTimeout = 2*numberUnit + typeBytes
+)
 
 // holdFields holds the fields of a Hold while it is decoded.
 type holdFields struct {
@@ -35,6 +38,13 @@ func (f *holdFields) buildHold() (kv.Operation, error) {
 		return kv.Operation{}, errors.New("hold requires timeout")
 	}
 	return kv.Hold(f.timeout.AsDuration()), nil
+}
+
+func (f *holdFields) buildExtension(holdID string) (kv.Operation, error) {
+	if f.timeout == nil {
+		return kv.Operation{}, errors.New("extend_hold requires timeout")
+	}
+	return kv.ExtendHold(holdID, f.timeout.AsDuration()), nil
 }
 
 // mergeTimeout merges an encoded Duration into timeout, which may be nil.

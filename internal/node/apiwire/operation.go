@@ -23,8 +23,9 @@ const (
 	tagReleaseHold = 8*numberUnit + typeBytes
 	tagHold        = 9*numberUnit + typeBytes
 	tagExpireHold  = 10*numberUnit + typeBytes
+	tagExtendHold  = 11*numberUnit + typeBytes
 
-	// tagKey is also that of the ID in a HoldEnd.
+	// tagKey is also that of the ID in a HoldEnd or HoldExtension.
 	tagKey = 1*numberUnit + typeBytes
 
 	tagPutText   = 2*numberUnit + typeBytes
@@ -71,7 +72,7 @@ func decodeOperation(data []byte) (kv.Operation, error) {
 	reader := fieldReader{data: data}
 	for reader.readField() {
 		switch reader.tag {
-		case tagPut, tagPutCounter, tagAdd, tagDelete, tagCheck, tagSetBounds, tagConfirmHold, tagReleaseHold, tagHold, tagExpireHold:
+		case tagPut, tagPutCounter, tagAdd, tagDelete, tagCheck, tagSetBounds, tagConfirmHold, tagReleaseHold, tagHold, tagExpireHold, tagExtendHold:
 			if reader.tag != fields.kindTag {
 				fields = operationFields{kindTag: reader.tag}
 			}
@@ -100,6 +101,8 @@ func (f *operationFields) mergeKind(data []byte) error {
 			f.key = reader.getString()
 		case f.kindTag == tagPut && (tag == tagPutText || tag == tagPutBinary):
 			f.caseTag, f.value = tag, reader.content
+		case f.kindTag == tagExtendHold && tag == tagExtensionTimeout:
+			f.hold.timeout, reader.err = mergeTimeout(f.hold.timeout, reader.content)
 		case f.kindTag == tagCheck && tag == tagCheckVersion:
 			f.caseTag, reader.err = tag, mergeVersion(&f.version, reader.content)
 		case tag%numberUnit == typeVarint && tag/numberUnit < uint64(len(f.integers)):
@@ -159,12 +162,14 @@ func (f *operationFields) buildOperation() (operation kv.Operation, err error) {
 		return f.buildCheck()
 	case tagHold:
 		return f.hold.buildHold()
+	case tagExtendHold:
+		return f.hold.buildExtension(f.key)
 	case tagConfirmHold:
 		operation = kv.ConfirmHold(f.key)
 	case tagReleaseHold:
 		operation = kv.ReleaseHold(f.key)
 	default:
-		err = errors.New("expected one of put, put_counter, set_bounds, add, delete, check, hold, confirm_hold and release_hold")
+		err = errors.New("expected one of put, put_counter, set_bounds, add, delete, check, hold, extend_hold, confirm_hold and release_hold")
 	}
 	return operation, err
 }
@@ -211,6 +216,7 @@ var kindTags = [...]uint64{
 	kv.OperationPut: tagPut, kv.OperationPutCounter: tagPutCounter, kv.OperationAdd: tagAdd, kv.OperationDelete: tagDelete,
 	kv.OperationCheckExists: tagCheck, kv.OperationCheckAbsent: tagCheck, kv.OperationCheckVersion: tagCheck, kv.OperationSetBounds: tagSetBounds,
 	kv.OperationHold: tagHold, kv.OperationConfirmHold: tagConfirmHold, kv.OperationReleaseHold: tagReleaseHold, kv.OperationExpireHold: tagExpireHold,
+	kv.OperationExtendHold: tagExtendHold,
 }
 
 // AppendOperation appends the fields of an Operation message. The kind of operation must be valid.
@@ -240,6 +246,8 @@ func AppendOperation(output []byte, operation *kv.Operation) []byte {
 		}
 	case kv.OperationHold:
 		output = appendDuration(output, tagHoldTimeout, time.Duration(operation.Number))
+	case kv.OperationExtendHold:
+		output = appendDuration(output, tagExtensionTimeout, time.Duration(operation.Number))
 	case kv.OperationDelete, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
 	case kv.OperationCheckExists:
 		output = appendFlag(output, tagCheckExists, true)

@@ -56,6 +56,8 @@ func encodeOperation(operation *kv.Operation) *puckettv1.Operation {
 		message.Kind = &puckettv1.Operation_Check{Check: &puckettv1.Check{Key: key, Condition: &puckettv1.Check_Version{Version: encodeVersion(operation.Version)}}}
 	case kv.OperationHold:
 		message.Kind = &puckettv1.Operation_Hold{Hold: &puckettv1.Hold{Timeout: durationpb.New(time.Duration(operation.Number))}}
+	case kv.OperationExtendHold:
+		message.Kind = &puckettv1.Operation_ExtendHold{ExtendHold: &puckettv1.HoldExtension{TransactionId: key, Timeout: durationpb.New(time.Duration(operation.Number))}}
 	case kv.OperationConfirmHold:
 		message.Kind = &puckettv1.Operation_ConfirmHold{ConfirmHold: &puckettv1.HoldEnd{TransactionId: key}}
 	case kv.OperationReleaseHold:

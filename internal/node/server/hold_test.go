@@ -25,6 +25,7 @@ func TestHoldsThroughCommitAndBatch(t *testing.T) {
 	e.expectCall("GetOutcome", `{"transaction_id":"paid"}`, 200, `"hold_state":"active"`, `"deadline"`)
 	e.expectCall("CommitBatch", `{"requests":[`+formatHold("returned", "600s")+","+formatHold("forgotten", "0.001s")+`]}`, 200, `"committed"`)
 
+	e.expectCommit("extend", `{"extend_hold":{"transaction_id":"paid","timeout":"900s"}}`, 200, `"committed"`)
 	e.expectCommit("pay", `{"confirm_hold":{"transaction_id":"paid"}}`, 200, `"committed"`)
 	e.expectCall("GetOutcome", `{"transaction_id":"paid"}`, 200, `"hold_state":"confirmed"`)
 	e.expectCommit("return", `{"release_hold":{"transaction_id":"returned"}}`, 200, `"committed"`)
@@ -37,7 +38,7 @@ func TestHoldsThroughCommitAndBatch(t *testing.T) {
 	e.expectCall("Read", `{"keys":["seats"]}`, 200, `"value":"2"`)
 
 	var delivered []string
-	for batch := (&puckettv1.FeedBatch{}); len(delivered) < 6; {
+	for batch := (&puckettv1.FeedBatch{}); len(delivered) < 7; {
 		batch = readTransactions(e, batch)
 		for _, transaction := range batch.Transactions {
 			transaction.Timestamp = 0
@@ -47,6 +48,7 @@ func TestHoldsThroughCommitAndBatch(t *testing.T) {
 	const reversal = `{"add":{"key":"seats","delta":"1"}}`
 	for _, expected := range []string{
 		`{"hold":{"timeout":"600s"}}]`, `"pay","operations":[{"confirm_hold":{"transaction_id":"paid"}}]`,
+		`[{"extend_hold":{"transaction_id":"paid","timeout":"900s"}}]`,
 		`[{"release_hold":{"transaction_id":"returned"}},` + reversal + "]",
 		`expiry:forgotten","operations":[{"expire_hold":{"transaction_id":"forgotten"}},` + reversal + "]",
 	} {
@@ -62,6 +64,9 @@ func TestHoldsThroughCommitAndBatch(t *testing.T) {
 		addition + `,{"hold":{"timeout":"2592001s"}}`:                                "expected 1ms to 720h",
 		addition + "," + hold + "," + hold:                                           "at most one hold",
 		`{"delete":{"key":"seats"}},` + hold:                                         "0 add operations",
+		`{"extend_hold":{"transaction_id":"paid"}}`:                                  "extend_hold requires timeout",
+		`{"extend_hold":{"transaction_id":"paid","timeout":"0s"}}`:                   "extend_hold timeout is 0s",
+		addition + `,{"put_counter":{"key":"seats"}},` + hold:                        "replaces counter",
 		`{"confirm_hold":{}}`:                                                        "transaction_id is empty",
 		`{"confirm_hold":{"transaction_id":"invalid"}}`:                              "its own transaction_id",
 		`{"expire_hold":{"transaction_id":"paid"}}`:                                  "expected one of",

@@ -85,6 +85,7 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addCounter("block_additions", counters.BlockAdditions, "Additions taken from escrow blocks, without a vote.")
 	s.addCounter("block_recalls", counters.BlockRecalls, "Escrow blocks recalled for an exact read or another request.")
 	s.addCounter("holds_created", counters.Holds, "Holds committed with an ID of this shard.")
+	s.addCounter("holds_extended", counters.ExtendedHolds, "Extensions of holds.")
 	s.addCounter("holds_confirmed", counters.ConfirmedHolds, "Holds confirmed.")
 	s.addCounter("holds_released", counters.ReleasedHolds, "Holds released.")
 	s.addCounter("holds_expired", counters.ExpiredHolds, "Holds expired.")

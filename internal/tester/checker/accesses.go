@@ -221,6 +221,8 @@ func (a *access) setTransaction(s step, key string, before, after *history.Row) 
 	switch {
 	case isDelta && isCommitted:
 		a.setDelta(&summary, before, after)
+	case isDelta && s.Outcome.Failure.Reason == kv.FailureCounterReplaced:
+		a.kind = accessRejectedDelta
 	case isDelta:
 		a.setRejectedDelta(&summary, before)
 	case isCommitted && summary.isWrite:
@@ -270,6 +272,10 @@ func summarizeOperations(operations []history.Operation, key string) operationSu
 			continue
 		}
 		kind := operation.Kind
+		if kind == kv.OperationExtendHold {
+			// The row that stands for a hold has no deadline.
+			kind = kv.OperationCheckExists
+		}
 		if isFirst {
 			isReplacement := kind == kv.OperationPut || kind == kv.OperationPutCounter || kind == kv.OperationDelete
 			summary.isBlind, isFirst = isReplacement && !operation.KeepsMin && !operation.KeepsMax, false

@@ -45,6 +45,7 @@ type check struct {
 	// inferredSteps has the transactions that took effect without being told so.
 	inferredSteps map[history.Position]inferredStep
 	answers       []answer
+	holdIndex     holdIndex
 
 	nodes           []node
 	firstBackupNode nodeIndex
@@ -69,6 +70,7 @@ type worker struct {
 	callBuffer       []history.Record
 	newInferredSteps []inferredStep
 	newAnswers       []answer
+	committedHolds   []committedHold
 	// partialBackups are check.backups with the cuts of the IDs that this worker has visited.
 	partialBackups   []backup
 	prefetchChecksum byte

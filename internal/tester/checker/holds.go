@@ -1,12 +1,17 @@
 package checker
 
 import (
+	"iter"
+	"sync"
+
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 var (
-	repeatedHoldEnd = &discrepancy{PropertyHolds, "a transaction ended a hold that is not active in the serial order"}
+	repeatedHoldEnd = &discrepancy{PropertyHolds, "a transaction extended or ended a hold that is not active in the serial order"}
+	secondReversal  = &discrepancy{PropertyTrueRejections, "a transaction was rejected on the reversal of a hold that is not active in the serial order"}
+	foreignReversal = &discrepancy{PropertyHolds, "a reversal changed a counter that was created or replaced after the hold"}
 	unendedHold     = &discrepancy{PropertyHolds, "the hold was never confirmed, released or expired"}
 	wrongHoldEnd    = &discrepancy{PropertyHolds, "the hold's last state differs from the result of the committed transactions"}
 )
@@ -36,7 +41,9 @@ func applyHoldOperation(row *history.Row, kind kv.OperationKind, version kv.Vers
 			state = end.state
 		}
 	}
-	*row = history.Row{Kind: kv.RowBytes, Value: history.GetHoldValue(state), Version: version}
+	if kind != kv.OperationExtendHold {
+		*row = history.Row{Kind: kv.RowBytes, Value: history.GetHoldValue(state), Version: version}
+	}
 	return kv.FailureNone
 }
 
@@ -71,4 +78,62 @@ func findFailedOperation(failure *kv.Failure, request *history.Request) int {
 		}
 	}
 	return -1
+}
+
+// listReversingOperations yields the index of each release or expiry whose reversal of the failed key is not after
+// the operation at failedIndex. The failure is true only while their holds are active.
+func listReversingOperations(operations []history.Operation, failedIndex int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		endIndex := 0
+		for index := range operations[:failedIndex+1] {
+			if !operations[index].IsReversal {
+				endIndex = index
+			} else if operations[index].Key == operations[failedIndex].Key && !yield(endIndex) {
+				return
+			}
+		}
+	}
+}
+
+// committedHold has the key of the row that stands for a hold.
+type committedHold struct {
+	key       string
+	timestamp uint64
+}
+
+func (w *worker) recordCommittedHold(request *history.Request, timestamp uint64) {
+	for index := range request.Operations {
+		if operation := &request.Operations[index]; operation.Kind == kv.OperationHold {
+			w.committedHolds = append(w.committedHolds, committedHold{operation.Key, timestamp})
+		}
+	}
+}
+
+// holdIndex has the timestamp of each committed hold. It is built only for a history with a reversal.
+type holdIndex struct {
+	once       sync.Once
+	timestamps map[string]uint64
+}
+
+// setHoldTimestamps gives each reversal in request the timestamp of its hold. It must follow checkOutcomes.
+func (c *check) setHoldTimestamps(request *history.Request) {
+	var holdKey string
+	for index := range request.Operations {
+		operation := &request.Operations[index]
+		if !operation.IsReversal {
+			holdKey = operation.Key
+			continue
+		}
+		c.holdIndex.once.Do(c.buildHoldIndex)
+		operation.Version.Timestamp = c.holdIndex.timestamps[holdKey]
+	}
+}
+
+func (c *check) buildHoldIndex() {
+	c.holdIndex.timestamps = map[string]uint64{}
+	for _, w := range c.workers {
+		for _, hold := range w.committedHolds {
+			c.holdIndex.timestamps[hold.key] = hold.timestamp
+		}
+	}
 }

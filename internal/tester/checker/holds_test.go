@@ -36,6 +36,24 @@ var holdAnomalies = []anomaly{
 		b.addHold()
 		b.addCommit(30, 40, "r", newCommitted(20), kv.ReleaseHold("t"))
 	}},
+	{"release is rejected on its second reversal", []Property{PropertyTrueRejections, PropertyCrossCheck}, "reversal of a hold that is not active", func(b *builder) {
+		b.addHold()
+		b.addCommit(30, 40, "c", newCommitted(20), kv.ConfirmHold("t"), kv.Add("wallet/1", -130), kv.Add("wallet/0", 130))
+		b.addCommit(45, 50, "r", newRejected(30, kv.FailureBelowMinimum, 0, "wallet/1"), kv.ReleaseHold("t"))
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(200, 0, 2)}, kv.Entry{Key: "wallet/1", Row: newCounter(0, 0, 2)})
+	}},
+	{"reversal credits a replaced counter", []Property{PropertyHolds, PropertyCrossCheck}, "replaced after the hold", func(b *builder) {
+		b.addHold()
+		b.addCommit(30, 40, "p", newCommitted(15), kv.SetCounter("wallet/0", 70))
+		b.addExpiry()
+		b.setFinalRows(kv.Entry{Key: "wallet/0", Row: newCounter(100, 15, 1)}, reversedWallets[1])
+	}},
+	{"extension after the expiry", []Property{PropertyHolds, PropertyCrossCheck}, "not active", func(b *builder) {
+		b.addHold()
+		b.addExpiry()
+		b.addCommit(110, 120, "e", newCommitted(30), kv.ExtendHold("t", time.Second))
+		b.setFinalRows(reversedWallets...)
+	}},
 	{"early expiry", []Property{PropertyRealTimeOrder, PropertyCrossCheck}, "hold_expired", func(b *builder) {
 		b.addHold()
 		b.addExpiry()

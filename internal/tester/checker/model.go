@@ -45,15 +45,18 @@ func (s step) applyToKey(key string, item int, row *history.Row) *discrepancy {
 		return checkBounds(row, &s.Bounds[item].Bounds, s.IsIdle)
 	default:
 	}
+	isRead := false
 	for index := range s.request.Reads {
-		if read := &s.request.Reads[index]; read.Key == key && !matchRead(row, read.Row, true) {
-			return wrongRead
+		if read := &s.request.Reads[index]; read.Key == key {
+			if isRead = true; !matchRead(row, read.Row, true) {
+				return wrongRead
+			}
 		}
 	}
 	if s.Outcome.Status == kv.StatusRejected {
-		return s.checkRejection(key, *row)
+		return s.checkRejection(key, *row, isRead)
 	}
-	_, reason := applyOperations(row, key, s.request.Operations, s.Outcome.Timestamp, true)
+	_, reason := s.applyOperations(row, key, s.request.Operations, isRead)
 	switch reason {
 	case kv.FailureNone:
 		return nil
@@ -61,6 +64,8 @@ func (s step) applyToKey(key string, item int, row *history.Row) *discrepancy {
 		return exceededBound
 	case kv.FailureHoldNotFound, kv.FailureHoldConfirmed, kv.FailureHoldReleased, kv.FailureHoldExpired:
 		return repeatedHoldEnd
+	case kv.FailureCounterReplaced:
+		return foreignReversal
 	default:
 		return ignoredGuard
 	}
@@ -68,13 +73,18 @@ func (s step) applyToKey(key string, item int, row *history.Row) *discrepancy {
 
 // checkRejection requires that the named operation fails for the named reason, or that an earlier one
 // on its key fails: escrow can prove a failure without knowing which of them is the first.
-func (s step) checkRejection(key string, row history.Row) *discrepancy {
+func (s step) checkRejection(key string, row history.Row, isRead bool) *discrepancy {
 	failure := &s.Outcome.Failure
 	failedIndex := findFailedOperation(failure, s.request)
+	for index := range listReversingOperations(s.request.Operations, failedIndex) {
+		if s.request.Operations[index].Key == key && row.Value != history.GetHoldValue(kv.HoldActive) {
+			return secondReversal
+		}
+	}
 	if failedIndex < 0 || failure.Key != key {
 		return nil
 	}
-	index, reason := applyOperations(&row, key, s.request.Operations[:failedIndex+1], s.Outcome.Timestamp, false)
+	index, reason := s.applyOperations(&row, key, s.request.Operations[:failedIndex+1], isRead)
 	switch {
 	case reason == kv.FailureNone:
 		return falseRejection
@@ -88,10 +98,10 @@ func isValidFailure(failure *kv.Failure, request *history.Request) bool {
 	return findFailedOperation(failure, request) >= 0
 }
 
-// applyOperations executes those operations that name key, up to the first that fails. isCommitted
-// says that a version check is evidence for the unknown version of an initial row.
-func applyOperations(row *history.Row, key string, operations []history.Operation, timestamp uint64, isCommitted bool) (int, kv.FailureReason) {
-	isWritten := false
+// applyOperations executes those operations that name key, up to the first that fails. isObserved says that the
+// transaction has read the row. The version check of a commit is evidence for the unknown version of an initial row.
+func (s step) applyOperations(row *history.Row, key string, operations []history.Operation, isObserved bool) (int, kv.FailureReason) {
+	isWritten, isCommitted := false, s.Outcome.Status == kv.StatusCommitted
 	for index := range operations {
 		operation := &operations[index]
 		if operation.Key != key {
@@ -101,11 +111,11 @@ func applyOperations(row *history.Row, key string, operations []history.Operatio
 			if isCommitted && row.Version.Timestamp == 0 {
 				row.Version.Timestamp = operation.Version.Timestamp
 			}
-			if isWritten || row.Version != operation.Version {
+			if isObserved = true; isWritten || row.Version != operation.Version {
 				return index, kv.FailureVersionMismatch
 			}
 		}
-		if reason := applyOperation(row, operation, timestamp); reason != kv.FailureNone {
+		if reason := applyOperation(row, operation, s.Outcome.Timestamp, isObserved); reason != kv.FailureNone {
 			return index, reason
 		}
 		isWritten = isWritten || operation.Kind.IsWrite()
@@ -113,7 +123,7 @@ func applyOperations(row *history.Row, key string, operations []history.Operatio
 	return len(operations), kv.FailureNone
 }
 
-func applyOperation(row *history.Row, operation *history.Operation, timestamp uint64) kv.FailureReason {
+func applyOperation(row *history.Row, operation *history.Operation, timestamp uint64, isObserved bool) kv.FailureReason {
 	exists, created := row.Kind != kv.RowAbsent, kv.Version{Timestamp: timestamp}
 	switch kind := operation.Kind; {
 	case kind.IsHoldKind():
@@ -123,7 +133,7 @@ func applyOperation(row *history.Row, operation *history.Operation, timestamp ui
 	case kind == kv.OperationDelete:
 		*row = history.Row{}
 	case kind == kv.OperationPutCounter, operation.Create && !exists:
-		return replaceCounter(row, operation, operation.Number, created)
+		return replaceCounter(row, operation, operation.Number, created, isObserved)
 	case kind == kv.OperationCheckAbsent:
 		if exists {
 			return kv.FailureRowExists
@@ -132,17 +142,23 @@ func applyOperation(row *history.Row, operation *history.Operation, timestamp ui
 		return kv.FailureRowAbsent
 	case (kind == kv.OperationAdd || kind == kv.OperationSetBounds) && row.Kind != kv.RowCounter:
 		return kv.FailureNotCounter
+	case operation.IsReversal && row.CreationTimestamp > operation.Version.Timestamp:
+		return kv.FailureCounterReplaced
 	case kind == kv.OperationAdd:
 		return addDelta(row, operation.Number)
 	case kind == kv.OperationSetBounds:
-		return replaceCounter(row, operation, row.Counter, created)
+		return replaceCounter(row, operation, row.Counter, created, true)
 	}
 	return kv.FailureNone
 }
 
 // replaceCounter stores value with the bounds that operation sets, or keeps from an existing counter.
-func replaceCounter(row *history.Row, operation *history.Operation, value int64, version kv.Version) kv.FailureReason {
-	counter := history.Row{Kind: kv.RowCounter, Counter: value, Min: operation.Min, Max: operation.Max, Version: version}
+// With isUpdate, the result is the same counter to earlier holds.
+func replaceCounter(row *history.Row, operation *history.Operation, value int64, version kv.Version, isUpdate bool) kv.FailureReason {
+	counter := history.Row{Kind: kv.RowCounter, Counter: value, Min: operation.Min, Max: operation.Max, Version: version, CreationTimestamp: version.Timestamp}
+	if row.Kind == kv.RowCounter && isUpdate {
+		counter.CreationTimestamp = row.CreationTimestamp
+	}
 	if row.Kind == kv.RowCounter && operation.KeepsMin {
 		counter.Min = row.Min
 	}
@@ -182,7 +198,7 @@ func matchRow(row *history.Row, observed history.Row) bool {
 	if expected.Version.Timestamp == 0 {
 		expected.Version.Timestamp = observed.Version.Timestamp
 	}
-	if expected != observed {
+	if observed.CreationTimestamp = expected.CreationTimestamp; expected != observed {
 		return false
 	}
 	*row = expected

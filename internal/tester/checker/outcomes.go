@@ -159,6 +159,7 @@ func (t *transactionCalls) checkDecision() {
 		t.reportCalls(PropertyAtMostOnce, "was decided by a request that this call never sent")
 	case outcome.Status == kv.StatusCommitted:
 		t.committedCount++
+		t.recordCommittedHold(request, outcome.Timestamp)
 		t.inflowAssets.Add(decider.Assets, 1)
 		t.addSnapshotInflow(decider.Assets, t.final.Outcome.Timestamp)
 	case isValidFailure(&outcome.Failure, request):

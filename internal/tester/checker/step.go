@@ -65,6 +65,9 @@ func (c *check) getStep(record *history.Record) (s step, isStep bool) {
 		record.Interval, record.Outcome, record.IsMismatch = inferred.interval, inferred.outcome, false
 	}
 	request := findRequest(record, record.Outcome.RequestHash)
+	if request != nil {
+		c.setHoldTimestamps(request)
+	}
 	return step{Record: record, request: request}, request != nil
 }
 
@@ -94,6 +97,9 @@ func (s step) visitItems(visit emitter) {
 	failedIndex := -1
 	if s.Outcome.Status != kv.StatusCommitted {
 		failedIndex = findFailedOperation(&s.Outcome.Failure, s.request)
+	}
+	for index := range listReversingOperations(s.request.Operations, failedIndex) {
+		visit(s.request.Operations[index].Key, s.Outcome.Timestamp, len(s.request.Reads)+index)
 	}
 	for index := range s.request.Operations {
 		if s.Outcome.Status == kv.StatusCommitted || index == failedIndex {

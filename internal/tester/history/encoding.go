@@ -157,7 +157,7 @@ func appendOperation(buffer []byte, operation *kv.Operation, flags byte) []byte 
 		return format.AppendLimits(codec.AppendInt(buffer, operation.Number), operation.Min, operation.Max)
 	case operation.Kind == kv.OperationSetBounds:
 		return format.AppendLimits(buffer, operation.Min, operation.Max)
-	case operation.Kind == kv.OperationAdd || operation.Kind == kv.OperationHold:
+	case operation.Kind == kv.OperationAdd || operation.Kind.HasTimeout():
 		return codec.AppendInt(buffer, operation.Number)
 	case operation.Kind == kv.OperationCheckVersion:
 		return format.AppendVersion(buffer, operation.Version)
@@ -179,7 +179,7 @@ func readOperation(r *codec.Reader, operation *Operation) {
 		operation.Min, operation.Max = format.ReadLimits(r)
 	case operation.Kind == kv.OperationSetBounds:
 		operation.Min, operation.Max = format.ReadLimits(r)
-	case operation.Kind == kv.OperationAdd || operation.Kind == kv.OperationHold:
+	case operation.Kind == kv.OperationAdd || operation.Kind.HasTimeout():
 		operation.Number = r.ReadInt()
 	case operation.Kind == kv.OperationCheckVersion:
 		operation.Version = format.ReadVersion(r)

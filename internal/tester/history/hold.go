@@ -59,7 +59,9 @@ func (r *Recorder) appendOperations(buffer []byte, transactionID string, operati
 	}
 	buffer = codec.AppendCount(buffer, count)
 	for index := range operations {
-		if buffer = appendRequestedOperation(buffer, transactionID, &operations[index]); operations[index].Kind == kv.OperationReleaseHold {
+		if index > 0 && operations[0].Kind == kv.OperationExpireHold {
+			buffer = appendOperation(buffer, &operations[index], reversalFlag)
+		} else if buffer = appendRequestedOperation(buffer, transactionID, &operations[index]); operations[index].Kind == kv.OperationReleaseHold {
 			for _, addition := range r.listReversal(operations[index].Key) {
 				buffer = appendOperation(buffer, &addition, reversalFlag)
 			}
@@ -100,7 +102,7 @@ func (r *Recorder) RecordHoldEnd(call *OutcomeQuery, earliestExpiry time.Duratio
 		}
 		failed := &hold.FailedReversals[index]
 		r.RecordCommit(&Commit{
-			Interval: expiry.Interval, TransactionID: fmt.Sprint(expiry.TransactionID, " reversal ", index), Operations: []kv.Operation{addition},
+			Interval: expiry.Interval, TransactionID: fmt.Sprint(expiry.TransactionID, " reversal ", index), Operations: []kv.Operation{expiry.Operations[0], addition},
 			Outcome: kv.Outcome{Status: kv.StatusRejected, Timestamp: failed.Timestamp, Failure: kv.Failure{Reason: failed.Reason, Key: failed.Key}},
 		})
 	}

@@ -72,6 +72,9 @@ type Row struct {
 	Min     int64      `json:"min"`
 	Max     int64      `json:"max"`
 	Version kv.Version `json:"-"`
+	// CreationTimestamp is not recorded. In the checker's model it is the timestamp of the transaction that
+	// created or last replaced a counter, and 0 for an initial one.
+	CreationTimestamp uint64 `json:"-"`
 }
 
 // Entry is a Row with its key.
@@ -85,7 +88,8 @@ type Operation struct {
 	Kind               kv.OperationKind
 	Create             bool
 	KeepsMin, KeepsMax bool
-	// IsReversal marks an addition that the preceding release_hold implies.
+	// IsReversal marks an addition that the preceding release_hold or expire_hold implies. The checker sets its
+	// Version to the timestamp of the hold.
 	IsReversal       bool
 	Key              string
 	Value            Value

@@ -17,7 +17,7 @@ var holdMutations = []mutation{
 		replacement: "t.appendHoldEnd(index, &kv.HoldStatus{State: status.State}, kv.Delete)",
 	},
 	{
-		name: "new-leader-forgets-holds", promise: 2, path: "internal/core/txn/leader.go", needsOnlySimulator: true,
+		name: "new-leader-forgets-holds", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
 		original:    ", scanKey: keyspace.ActiveHoldPrefix",
 		replacement: ", scanKey: keyspace.EndedHoldPrefix[:0]",
 	},
@@ -39,7 +39,32 @@ var holdMutations = []mutation{
 	{
 		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold_lookup.go", needsOnlySimulator: true,
 		original:    "row, hasWriter := r.locks.PeekRow(key)",
-		replacement: "row, hasWriter := *r.locks.GetRow(lookup.ended), false",
+		replacement: "row, hasWriter := *r.locks.GetRow(lookup.active), false",
+	},
+	{
+		name: "reversal-credits-replaced-counter", promise: 2, path: holdPath, needsOnlySimulator: true,
+		original:    "index < len(hold.Reversal) && !hold.IsUnguarded",
+		replacement: "index < len(hold.Reversal) && hold.IsUnguarded",
+	},
+	{
+		name: "update-replaces-counter", promise: 2, path: "internal/core/txn/counter_update.go", needsOnlySimulator: true,
+		original:    "operation.IsUpdate = isObserved[operation.Key]",
+		replacement: "operation.IsUpdate = false",
+	},
+	{
+		name: "release-reports-second-reversal", promise: 1, path: holdPath,
+		original:    "case !t.hasReads() && h.reversesKey(failure.Key):",
+		replacement: "case false:",
+	},
+	{
+		name: "extension-keeps-timer", promise: 1, path: holdExpiryPath, needsOnlySimulator: true,
+		original:    "if step.Kind != kv.OperationHold {",
+		replacement: "if !step.Kind.HasTimeout() {",
+	},
+	{
+		name: "started-expiry-ignores-extension", promise: 1, path: holdPath, needsOnlySimulator: true,
+		original:    "t.isExpiry() && h.expiry.isCanceled",
+		replacement: "false",
 	},
 	{
 		name: "backup-omits-holds", promise: 1, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
@@ -176,7 +175,7 @@ func TestLargestHoldIsReleased(t *testing.T) {
 	runOnce(t, newConfig(3), func(f *fixture) {
 		var operations []kv.Operation
 		for index := range kv.MaxHoldAdditionCount {
-			operations = append(operations, kv.AddOrCreate(fmt.Sprint(strings.Repeat("k", 1000), index), 1, 0, math.MaxInt64))
+			operations = append(operations, kv.AddOrCreate(fmt.Sprint(strings.Repeat("k", kv.MaxHoldKeyBytes/kv.MaxHoldAdditionCount-3), index), 1, 0, math.MaxInt64))
 		}
 		f.requireStatus(f.client.Commit("hold", append(operations, kv.Hold(time.Hour))...), kv.StatusCommitted)
 		f.RunFor(time.Second)
@@ -185,29 +184,36 @@ func TestLargestHoldIsReleased(t *testing.T) {
 	})
 }
 
-// A new leader finds that all its holds are overdue. That is one shard's part of 250,000 holds on 48 shards.
-func TestBurstOfHoldExpiriesIsPaced(t *testing.T) {
-	const holdCount = 5200
-	runOnce(t, newConfig(2), func(f *fixture) {
-		key := f.createCounter("seats/", 1, holdCount)
-		for range holdCount / 100 {
-			var holds []*call
-			for range 100 {
-				holds = append(holds, f.client.Commit(f.NewTransactionID(0), kv.Add(key, -1), kv.Hold(holdTimeout)))
-			}
-			f.requireTrue(f.countStatus(holds, kv.StatusCommitted) == len(holds), "a hold did not commit")
-		}
-		for _, node := range f.GetGroup(0) {
-			node.Crash()
-		}
-		f.RunFor(holdTimeout)
-		f.HealFaults()
-		const shard keyspace.ShardID = 0
-		f.waitUntil("shard 0 has a leader", func() bool { return f.FindLeader(shard) != nil })
-		f.RunFor(250 * time.Millisecond)
-		count := simulator.GetEngineStatus(f.FindLeader(shard)).Counters.ExpiredHolds
-		f.requireTrue(count > 0 && count < holdCount/3, "%d of %d holds expired in a quarter of the window", count, holdCount)
-		f.RunFor(maxExpiryDelay - 500*time.Millisecond)
-		f.requireCounter(key, holdCount)
+// The leader handles a message, pauses before the end of that iteration, and then receives the hold in it.
+func TestPauseOfTheLeaderDoesNotShortenAHold(t *testing.T) {
+	runScenario(t, newConfig(1), func(base *fixture) {
+		f := &holdFixture{fixture: base, holdID: "hold", keys: []string{base.createCounter("seats/", 0, 2)}}
+		leader, requests := f.FindLeader(0), f.HoldMessages(simcluster.MatchName("bounds-request"))
+		f.client.GetBounds(f.keys...)
+		request := f.waitForMessage(requests)
+		requests.Release()
+		f.RunFor(10 * time.Millisecond)
+		leader.PauseAfterMessage(request)
+		f.RunFor(300 * time.Millisecond)
+		f.deadline = f.GetTime() + holdTimeout
+		hold := f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Hold(holdTimeout))
+		f.RunFor(10 * time.Millisecond)
+		leader.Resume()
+		f.requireStatus(hold, kv.StatusCommitted)
+		f.requirePunctualExpiry()
+	})
+}
+
+// The shard of its large value coordinates the hold, and the hold's own shard has yet to hear the decision.
+func TestLookupOfAPreparedHoldWaitsForItsDecision(t *testing.T) {
+	runScenario(t, newConfig(2), func(base *fixture) {
+		f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 1, 2)}}
+		decisions := f.HoldMessages(simcluster.MatchName("decision"))
+		f.deadline = f.GetTime() + holdTimeout
+		f.requireStatus(f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Put(f.NewKey("cart/", 1), make([]byte, 32<<10)), kv.Hold(holdTimeout)), kv.StatusCommitted)
+		f.waitForMessage(decisions)
+		f.ScheduleAction(100*time.Millisecond, decisions.Release)
+		f.requireState(kv.HoldActive)
+		f.requirePunctualExpiry()
 	})
 }

@@ -92,6 +92,12 @@ func (p *process) Pause() {
 	p.isPaused = p.IsRunning()
 }
 
+// PauseAfterMessage delivers message at once, and pauses within the step that handles it.
+func (p *process) PauseAfterMessage(message *Message) {
+	p.receiveMessage(message)
+	p.Pause()
+}
+
 // Resume ends a pause.
 func (p *process) Resume() {
 	if !p.isPaused {

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 // HoldTotals sums the counters of holds.
 type HoldTotals struct {
+	ExtendedCount       uint64 `json:"extended_count"`
 	ConfirmedCount      uint64 `json:"confirmed_count"`
 	ReleasedCount       uint64 `json:"released_count"`
 	ExpiredCount        uint64 `json:"expired_count"`
@@ -19,6 +21,7 @@ type HoldTotals struct {
 }
 
 func (t *HoldTotals) addTotals(other HoldTotals) {
+	t.ExtendedCount += other.ExtendedCount
 	t.ConfirmedCount += other.ConfirmedCount
 	t.ReleasedCount += other.ReleasedCount
 	t.ExpiredCount += other.ExpiredCount
@@ -32,8 +35,43 @@ type requestedHold struct {
 	timeout    time.Duration
 }
 
-// registerHold does nothing unless operations make a hold.
+// requestedExtension is a request with an extend_hold operation.
+type requestedExtension struct {
+	transactionID string
+	// deadline is the earliest expiry after the request has committed.
+	deadline time.Duration
+}
+
+// findDeadline returns the earliest time at which an ended hold may have expired.
+func (s *Scenario) findDeadline(client *Client, holdID string) time.Duration {
+	deadline, lastTimestamp := s.holds[holdID].invoked+s.holds[holdID].timeout, uint64(0)
+	uncertainDeadline := time.Duration(math.MaxInt64)
+	for _, extension := range s.extensions[holdID] {
+		if s.statuses[extension.transactionID] != kv.StatusCommitted {
+			continue
+		}
+		if call := client.GetOutcome(extension.transactionID); !s.expectAnswers(call) || call.Err != nil || s.hasOtherRequest[extension.transactionID] {
+			uncertainDeadline = min(uncertainDeadline, extension.deadline)
+		} else if call.Outcome.Timestamp > lastTimestamp {
+			deadline, lastTimestamp = extension.deadline, call.Outcome.Timestamp
+		}
+	}
+	// A deadline is stored in microseconds.
+	return min(deadline, uncertainDeadline) - time.Microsecond
+}
+
+// registerHold records the hold and the extensions among operations.
 func (s *Scenario) registerHold(transactionID string, operations []kv.Operation) {
+	hasExtension := false
+	for _, operation := range operations {
+		if operation.Kind == kv.OperationExtendHold {
+			extension := requestedExtension{transactionID, s.GetTime() + time.Duration(operation.Number)}
+			s.extensions[operation.Key], hasExtension = append(s.extensions[operation.Key], extension), true
+		}
+	}
+	if !hasExtension {
+		s.hasOtherRequest[transactionID] = true
+	}
 	index := slices.IndexFunc(operations, func(operation kv.Operation) bool { return operation.Kind == kv.OperationHold })
 	if _, isKnown := s.holds[transactionID]; index >= 0 && !isKnown {
 		s.holds[transactionID] = requestedHold{operations, s.GetTime(), time.Duration(operations[index].Number)}
@@ -50,14 +88,13 @@ func (s *Scenario) awaitHoldEnds() {
 		hold, isHold := s.holds[holdID]
 		for isHold && s.statuses[holdID] == kv.StatusCommitted {
 			call := client.GetOutcome(holdID)
-			// Another request may have committed with the ID. Its shard answers pending until it hears the decision.
-			if !s.expectAnswers(call) || call.Outcome.Hold == nil && call.Outcome.Status != kv.StatusPending {
+			// Another request may have committed with the ID.
+			if !s.expectAnswers(call) || call.Outcome.Hold == nil {
 				break
 			}
-			if call.Outcome.Hold != nil && call.Outcome.Hold.State.IsFinal() {
+			if call.Outcome.Hold.State.IsFinal() {
 				if !s.HasWrongClock() {
-					// A deadline is stored in microseconds.
-					hold.invoked += hold.timeout - time.Microsecond
+					hold.invoked = s.findDeadline(client, holdID)
 				}
 				s.recorder.RecordHoldEnd(&history.OutcomeQuery{Interval: call.interval, TransactionID: holdID, Outcome: call.Outcome}, hold.invoked, history.Assets{})
 				break
@@ -93,6 +130,7 @@ func (r *run) enableHolds() {
 
 // startWithOperations commits operations, sometimes together with reads.
 func (w *workload) startWithOperations(client *Client, operations []kv.Operation) *Call {
+	w.scenario.registerHold(w.getNextTransactionID(), operations)
 	if w.random.IntN(5) > 0 {
 		return w.startCommit(client, operations...)
 	}
@@ -108,11 +146,13 @@ func (w *workload) drawHold() (operations []kv.Operation) {
 	if w.random.IntN(3) == 0 {
 		operations = append(operations, kv.Put(w.drawKey(mixedPrefix), w.newMixedValue()))
 	}
-	timeout := simcluster.DrawOne(w.random, time.Millisecond, 20*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond, 2*time.Second)
-	operations = slices.Insert(operations, w.random.IntN(len(operations)+1), kv.Hold(timeout))
+	operations = slices.Insert(operations, w.random.IntN(len(operations)+1), kv.Hold(w.drawHoldTimeout()))
 	w.holdIDs = append(w.holdIDs, w.getNextTransactionID())
-	w.scenario.registerHold(w.getNextTransactionID(), operations)
 	return operations
+}
+
+func (w *workload) drawHoldTimeout() time.Duration {
+	return simcluster.DrawOne(w.random, time.Millisecond, 20*time.Millisecond, 100*time.Millisecond, 400*time.Millisecond, 2*time.Second)
 }
 
 func (w *workload) startHold(client *Client) *Call {
@@ -131,13 +171,13 @@ func (w *workload) endRecentHolds(client *Client) *Call {
 	return w.endHolds(client, []string{w.drawHoldID(client), w.drawHoldID(client)}[w.random.IntN(2):]...)
 }
 
-// endHolds confirms or releases holds, and then looks up the first. The transaction may also take the
+// endHolds confirms, releases or extends holds, and then looks up the first. The transaction may also take the
 // released units, or be a hold itself.
 func (w *workload) endHolds(client *Client, holdIDs ...string) *Call {
 	var operations []kv.Operation
 	holdIDs = slices.Compact(holdIDs)
 	for _, holdID := range holdIDs {
-		operations = append(operations, simcluster.DrawOne(w.random, kv.ConfirmHold, kv.ReleaseHold)(holdID))
+		operations = append(operations, simcluster.DrawOne(w.random, kv.ConfirmHold(holdID), kv.ReleaseHold(holdID), kv.ExtendHold(holdID, w.drawHoldTimeout())))
 	}
 	switch w.random.IntN(4) {
 	case 0:

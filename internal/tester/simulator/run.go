@@ -93,7 +93,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
-		r.totals.Holds.addTotals(HoldTotals{c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
+		r.totals.Holds.addTotals(HoldTotals{c.ExtendedHolds, c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
 	r.totals.Blocks = r.GetBlockTotals()
 	result.Totals, result.TraceHash = r.totals, r.GetTraceHash()

@@ -39,9 +39,13 @@ type Scenario struct {
 	feeds    []*Feed
 	// transactionIDs has the IDs in order of first use, and statuses the final answer of each, or
 	// else kv.StatusUnknown if any call ended so.
-	transactionIDs  []string
-	statuses        map[string]kv.Status
-	holds           map[string]requestedHold
+	transactionIDs []string
+	statuses       map[string]kv.Status
+	holds          map[string]requestedHold
+	// extensions has the requests that would extend each hold.
+	extensions map[string][]requestedExtension
+	// hasOtherRequest is true for an ID that was sent without an extension.
+	hasOtherRequest map[string]bool
 	lastHistoryTime time.Duration
 	nameCount       int
 }
@@ -55,6 +59,7 @@ func NewScenario(config Config) *Scenario {
 	s := &Scenario{
 		Cluster: simcluster.New(config.Cluster), config: config, shards: keyspace.Map{ShardCount: config.Cluster.ShardCount},
 		history: recorded, recorder: recorded.NewRecorder(), statuses: map[string]kv.Status{}, holds: map[string]requestedHold{},
+		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{},
 	}
 	s.recorder.GetHoldOperations = func(holdID string) []kv.Operation { return s.holds[holdID].operations }
 	return s

@@ -23,7 +23,7 @@ func TestSeedsPass(t *testing.T) {
 	if min(totals.OneRoundCount, totals.CommitCount-totals.OneRoundCount) < totals.CommitCount/10 || totals.RecoveryCount < runCount/10 {
 		t.Errorf("totals are %+v, expected a tenth of the commits on each path, and a recovery in every tenth run", totals)
 	}
-	if h := totals.Holds; min(h.ConfirmedCount, h.ReleasedCount, h.ExpiredCount, h.FailedReversalCount) < runCount/20 {
+	if h := totals.Holds; min(h.ExtendedCount, h.ConfirmedCount, h.ReleasedCount, h.ExpiredCount, h.FailedReversalCount) < runCount/20 {
 		t.Errorf("hold totals are %+v, expected %d runs to reach each end often", h, runCount)
 	}
 	if b := totals.Blocks; min(b.GrantCount, b.RecallCount, b.AdditionCount) < runCount || min(b.RecoveredAdditionCount, b.FailoverCount) < runCount/50 {

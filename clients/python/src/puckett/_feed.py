@@ -17,6 +17,7 @@ OperationKind = Literal[
     "check_absent",
     "check_version",
     "hold",
+    "extend_hold",
     "confirm_hold",
     "release_hold",
     "expire_hold",
@@ -40,7 +41,7 @@ class FeedOperation:
 
     kind: OperationKind
     key: str
-    """Empty for a hold. For its end this is the hold's ID, and a reversal follows as additions."""
+    """Empty for a hold. For its extension or end this is the hold's ID, and a reversal follows as additions."""
     value: str | bytes | int | None = None
     delta: int = 0
     create: bool = False
@@ -91,6 +92,9 @@ def _convert_operation(message: api.Operation) -> FeedOperation:
         return _convert_check(message.check)
     if kind == "hold":
         return FeedOperation(kind, "", timeout=convert_delay(message.hold.timeout))
+    if kind == "extend_hold":
+        extension = message.extend_hold
+        return FeedOperation(kind, extension.transaction_id, timeout=convert_delay(extension.timeout))
     if kind.endswith("_hold"):
         return FeedOperation(kind, getattr(message, kind).transaction_id)
     arguments = {field.name.removeprefix("binary_"): value for field, value in getattr(message, kind).ListFields()}

@@ -84,11 +84,16 @@ def check_version(key: str, version: Version) -> Operation:
 
 def hold(timeout: float) -> Operation:
     """Makes the transaction a hold: its additions are reversed after `timeout` seconds, unless it ends earlier."""
-    if isinstance(timeout, bool) or not isinstance(timeout, int | float) or not 0 < timeout < 2**32:
-        raise_invalid("timeout", timeout, "a positive number of seconds")
     message = api.Operation()
-    message.hold.timeout.FromMicroseconds(round(timeout * 1e6))
+    _assign_timeout(message.hold, timeout)
     return Operation(message)
+
+
+def extend_hold(hold_id: str, timeout: float) -> Operation:
+    """Makes the hold with this transaction ID expire `timeout` seconds after this commit. The hold must be active."""
+    extension = api.HoldExtension(transaction_id=check_string("hold_id", hold_id))
+    _assign_timeout(extension, timeout)
+    return Operation(api.Operation(extend_hold=extension))
 
 
 def confirm_hold(hold_id: str) -> Operation:
@@ -99,6 +104,12 @@ def confirm_hold(hold_id: str) -> Operation:
 def release_hold(hold_id: str) -> Operation:
     """Reverses the additions of the hold with this transaction ID. The hold must be active."""
     return Operation(api.Operation(release_hold=api.HoldEnd(transaction_id=check_string("hold_id", hold_id))))
+
+
+def _assign_timeout(message: api.Hold | api.HoldExtension, timeout: float) -> None:
+    if isinstance(timeout, bool) or not isinstance(timeout, int | float) or not 0 < timeout < 2**32:
+        raise_invalid("timeout", timeout, "a positive number of seconds")
+    message.timeout.FromMicroseconds(round(timeout * 1e6))
 
 
 def _assign_bounds(message: api.PutCounter | api.SetBounds | api.Add, min: int | None, max: int | None) -> None:

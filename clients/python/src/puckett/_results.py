@@ -22,6 +22,7 @@ FailureReason = Literal[
     "hold_confirmed",
     "hold_released",
     "hold_expired",
+    "counter_replaced",
 ]
 HoldState = Literal["active", "confirmed", "released", "expired", "ending"]
 

@@ -11,6 +11,7 @@ const FAILURE_DESCRIPTIONS = {
   row_exists: "already existed",
   version_mismatch: "had changed since it was read",
   not_counter: "was not a counter",
+  counter_replaced: "had been created or overwritten since the hold",
   hold_not_found: "did not exist",
   hold_confirmed: "had already been confirmed",
   hold_released: "had been released",

@@ -32,6 +32,7 @@ class FailureReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     hold_confirmed: _ClassVar[FailureReason]
     hold_released: _ClassVar[FailureReason]
     hold_expired: _ClassVar[FailureReason]
+    counter_replaced: _ClassVar[FailureReason]
 
 class RefusalReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -68,6 +69,7 @@ hold_not_found: FailureReason
 hold_confirmed: FailureReason
 hold_released: FailureReason
 hold_expired: FailureReason
+counter_replaced: FailureReason
 refusal_unspecified: RefusalReason
 conflict: RefusalReason
 overloaded: RefusalReason
@@ -95,7 +97,7 @@ class CommitRequest(_message.Message):
     def __init__(self, transaction_id: _Optional[str] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., token: _Optional[bytes] = ..., min_timestamp: _Optional[int] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds", "confirm_hold", "release_hold", "hold", "expire_hold")
+    __slots__ = ("put", "put_counter", "add", "delete", "check", "set_bounds", "confirm_hold", "release_hold", "hold", "expire_hold", "extend_hold")
     PUT_FIELD_NUMBER: _ClassVar[int]
     PUT_COUNTER_FIELD_NUMBER: _ClassVar[int]
     ADD_FIELD_NUMBER: _ClassVar[int]
@@ -106,6 +108,7 @@ class Operation(_message.Message):
     RELEASE_HOLD_FIELD_NUMBER: _ClassVar[int]
     HOLD_FIELD_NUMBER: _ClassVar[int]
     EXPIRE_HOLD_FIELD_NUMBER: _ClassVar[int]
+    EXTEND_HOLD_FIELD_NUMBER: _ClassVar[int]
     put: Put
     put_counter: PutCounter
     add: Add
@@ -116,7 +119,8 @@ class Operation(_message.Message):
     release_hold: HoldEnd
     hold: Hold
     expire_hold: HoldEnd
-    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., put_counter: _Optional[_Union[PutCounter, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., set_bounds: _Optional[_Union[SetBounds, _Mapping]] = ..., confirm_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., release_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ..., expire_hold: _Optional[_Union[HoldEnd, _Mapping]] = ...) -> None: ...
+    extend_hold: HoldExtension
+    def __init__(self, put: _Optional[_Union[Put, _Mapping]] = ..., put_counter: _Optional[_Union[PutCounter, _Mapping]] = ..., add: _Optional[_Union[Add, _Mapping]] = ..., delete: _Optional[_Union[Delete, _Mapping]] = ..., check: _Optional[_Union[Check, _Mapping]] = ..., set_bounds: _Optional[_Union[SetBounds, _Mapping]] = ..., confirm_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., release_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., hold: _Optional[_Union[Hold, _Mapping]] = ..., expire_hold: _Optional[_Union[HoldEnd, _Mapping]] = ..., extend_hold: _Optional[_Union[HoldExtension, _Mapping]] = ...) -> None: ...
 
 class Hold(_message.Message):
     __slots__ = ("timeout",)
@@ -143,6 +147,14 @@ class HoldEnd(_message.Message):
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     transaction_id: str
     def __init__(self, transaction_id: _Optional[str] = ...) -> None: ...
+
+class HoldExtension(_message.Message):
+    __slots__ = ("transaction_id", "timeout")
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_FIELD_NUMBER: _ClassVar[int]
+    transaction_id: str
+    timeout: _duration_pb2.Duration
+    def __init__(self, transaction_id: _Optional[str] = ..., timeout: _Optional[_Union[_duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class HoldDetails(_message.Message):
     __slots__ = ("deadline", "expiry_time", "failed_reversals")

@@ -1,0 +1,59 @@
+package scenarios
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// commitHolds commits holds of one unit with IDs of shard 0, and returns at their common deadline.
+func (f *fixture) commitHolds(key string, holdCount int) {
+	const groupSize = 200
+	deadline := f.GetTime() + 20*time.Second
+	for range holdCount / groupSize {
+		var holds []*call
+		for range groupSize {
+			holds = append(holds, f.client.Commit(f.NewTransactionID(0), kv.Add(key, -1), kv.Hold(deadline-f.GetTime())))
+		}
+		f.requireTrue(f.countStatus(holds, kv.StatusCommitted) == len(holds), "a hold did not commit")
+	}
+	f.RunFor(deadline - f.GetTime())
+}
+
+// The count is one shard's part of a million holds on 48 shards.
+func TestBacklogOfHoldExpiriesIsPacedAndDelaysNoShortHold(t *testing.T) {
+	const holdCount, shortTimeout = 21_000, 200 * time.Millisecond
+	runOnce(t, newConfig(2), func(f *fixture) {
+		key, otherKey := f.createCounter("seats/", 1, holdCount), f.createCounter("seats/", 1, 1)
+		f.commitHolds(key, holdCount)
+		f.commitOperations(0, kv.Add(otherKey, -1), kv.Hold(shortTimeout))
+		f.RunFor(shortTimeout + 50*time.Millisecond)
+		f.requireBounds(otherKey, 1, 1)
+		status := simulator.GetEngineStatus(f.FindLeader(0))
+		f.requireTrue(status.OverdueHoldCount > holdCount*3/4, "%d of %d holds are overdue, expected most of them", status.OverdueHoldCount, holdCount)
+		f.RunFor(maxExpiryDelay)
+		f.requireCounter(key, holdCount)
+	})
+}
+
+// The isolated leader decides expiries that never commit, and its successor repeats them.
+func TestHoldExpiriesCountOnceThroughALeaderChange(t *testing.T) {
+	const holdCount = 1000
+	runOnce(t, newConfig(1), func(f *fixture) {
+		key := f.createCounter("seats/", 0, holdCount)
+		f.commitHolds(key, holdCount)
+		f.RunFor(100 * time.Millisecond)
+		isolation := f.IsolateNodes(f.FindLeader(0).Address)
+		f.RunFor(5 * time.Second)
+		isolation.Remove()
+		f.RunFor(maxExpiryDelay)
+		f.requireCounter(key, holdCount)
+		var expiredCount uint64
+		for _, node := range f.GetGroup(0) {
+			expiredCount += simulator.GetEngineStatus(node).Counters.ExpiredHolds
+		}
+		f.requireTrue(expiredCount == holdCount, "the replicas count %d expiries, expected %d", expiredCount, holdCount)
+	})
+}
