@@ -47,7 +47,45 @@ puckett get w/alice s/12/3 'limit/{alice}/12'
 # => w/alice 2500 s/12/3 97 max=500 limit/{alice}/12 3 max=9
 `
 
-func TestRecipesWithAbsentRejectedAndRepeatedOrders(t *testing.T) {
+// raceScenario runs each recipe concurrently with itself, under equal and under different IDs.
+const raceScenario = `
+race() { # COMMAND, in which $n is 1, 1, 2, 2, 3 and 3
+  { for n in 1 1 2 2 3 3; do eval "$1" 2>/dev/null & done; wait; } | cut -d' ' -f1 | sort | uniq -c
+}
+expire_cart() { # RIDER
+  cart=$(puckett id)
+  take_seat "$cart" "$1" hold 1ms
+  until puckett outcome "$cart" | grep hold_state=expired; do sleep 0.1; done
+}
+puckett commit put_counter s/40/0 100 0 100 put_counter w/alice 50000 0 none put_counter 'limit/{alice}/12' 0 0 4
+expire_cart ann
+race 'pay card-$n $cart ann'
+# => 2 capture 4 void
+for timeout in 1ms 20ms 1h; do
+  cart=$(puckett id)
+  take_seat "$cart" ann hold $timeout
+  race 'pay card-$n $cart ann'
+done
+# => 2 capture 4 void ... 2 capture 4 void ... 2 capture 4 void
+expire_cart max
+for _ in 1 2 3 4; do take_seat "$(puckett id)" max; done
+race 'pay card-$n $cart max'
+# => 6 void
+puckett get s/40/0 'limit/{ann}/40' 'limit/{max}/40'
+# => s/40/0 92 max=100 limit/{ann}/40 4 max=4 limit/{max}/40 4 max=4
+
+race 'buy raced-$n 6'
+# => 2 committed 4 rejected
+order=$(puckett scan 'history/{alice}/6/' | grep -o 'raced-.')
+race 'refund raced-refund-$n $order 4500'
+# => 2 committed 4 rejected
+race 'cancel raced-cancel-$n $order 3000'
+# => 2 committed 4 rejected
+puckett get w/alice s/12/3 'limit/{alice}/12'
+# => w/alice 50000 s/12/3 97 max=500 limit/{alice}/12 0 max=4
+`
+
+func TestRecipesWithAbsentRejectedRepeatedAndRacingOrders(t *testing.T) {
 	const lastCommand = "puckett cluster down demo\n"
 	page, err := os.ReadFile("modelling.md")
 	if err != nil {
@@ -56,5 +94,5 @@ func TestRecipesWithAbsentRejectedAndRepeatedOrders(t *testing.T) {
 	if count := strings.Count(string(page), lastCommand); count != 1 {
 		t.Fatalf("the page has %q %d times, expected once", lastCommand, count)
 	}
-	runPage(t, strings.Replace(string(page), lastCommand, recipeScenario+lastCommand, 1), t.TempDir())
+	runPage(t, strings.Replace(string(page), lastCommand, recipeScenario+raceScenario+lastCommand, 1), t.TempDir())
 }

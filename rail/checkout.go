@@ -49,6 +49,11 @@ func (s Service) Confirm(ctx context.Context, transactionID, holdID string) (kv.
 	return s.Client.Commit(ctx, transactionID, new(Builder).BuildConfirmation(transactionID, holdID, &order, s.OrderBytes)...)
 }
 
+// Extend makes a hold expire after timeout from now, under the same ID. It is rejected if the hold has ended.
+func (s Service) Extend(ctx context.Context, transactionID, holdID string, timeout time.Duration) (kv.Outcome, error) {
+	return s.Client.Commit(ctx, transactionID, kv.ExtendHold(holdID, timeout))
+}
+
 // Release returns the seats of a hold before its timeout. It is rejected if the hold has ended.
 func (s Service) Release(ctx context.Context, transactionID, holdID string) (kv.Outcome, error) {
 	return s.Client.Commit(ctx, transactionID, new(Builder).BuildRelease(holdID)...)

@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newSnapshotCommand(),
 		newCommitCommand(),
 		newOutcomeCommand(),
+		newIDCommand(),
 		newImportCommand(),
 		newExportCommand(),
 		newFeedCommand(),

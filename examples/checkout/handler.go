@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,23 +52,37 @@ type checkout struct {
 func newHandler(tickets rail.Service, holdTimeout time.Duration) http.Handler {
 	c := checkout{tickets: tickets, holdTimeout: holdTimeout}
 	mux := http.NewServeMux()
-	// The caller chooses the order ID, which is also the transaction ID. A repeated PUT therefore
+	// The caller chooses the order ID, from which the transaction ID is derived. A repeated PUT therefore
 	// returns the first result, and never charges twice.
-	mux.HandleFunc("PUT /orders/{id}", c.purchaseOrder)
-	mux.HandleFunc("GET /orders/{id}", c.getOrder)
-	mux.HandleFunc("DELETE /orders/{id}", c.refundOrder)
+	mux.HandleFunc("PUT /orders/{id}", validateIDs(c.purchaseOrder))
+	mux.HandleFunc("GET /orders/{id}", validateIDs(c.getOrder))
+	mux.HandleFunc("DELETE /orders/{id}", validateIDs(c.refundOrder))
 	// A cart holds seats while the rider pays. Each payment attempt has its own order ID.
-	mux.HandleFunc("PUT /carts/{cart}", c.holdSeats)
-	mux.HandleFunc("DELETE /carts/{cart}", c.releaseSeats)
-	mux.HandleFunc("PUT /carts/{cart}/orders/{id}", c.confirmSeats)
+	mux.HandleFunc("PUT /carts/{cart}", validateIDs(c.holdSeats))
+	mux.HandleFunc("PUT /carts/{cart}/extension", validateIDs(c.extendHold))
+	mux.HandleFunc("DELETE /carts/{cart}", validateIDs(c.releaseSeats))
+	mux.HandleFunc("PUT /carts/{cart}/orders/{id}", validateIDs(c.confirmSeats))
 	mux.HandleFunc("GET /seats/{train}/{row}", c.getSeats)
 	return mux
 }
 
-// getOrderID prefixes the ID from the URL, so that a caller cannot record an outcome under the ID of a refund.
-func getOrderID(r *http.Request) string { return "buy-" + r.PathValue("id") }
+// validateIDs refuses an ID with whitespace at either end, which is usually a miscopied one.
+func validateIDs(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := cmp.Or(kv.ValidateUnusedTransactionID(r.PathValue("id")), kv.ValidateUnusedTransactionID(r.PathValue("cart"))); err != nil {
+			writeError(w, err)
+			return
+		}
+		next(w, r)
+	}
+}
 
-func getHoldID(r *http.Request) string { return "cart-" + r.PathValue("cart") }
+// getOrderID keeps the IDs of orders and carts apart. If the caller sends a UUIDv7, the outcome can expire.
+func getOrderID(r *http.Request) string { return client.DeriveTransactionID(r.PathValue("id"), "buy") }
+
+func getHoldID(r *http.Request) string {
+	return client.DeriveTransactionID(r.PathValue("cart"), "hold")
+}
 
 // readOrder answers an invalid request, and returns false.
 func readOrder(w http.ResponseWriter, r *http.Request) (order rail.Order, isValid bool) {
@@ -99,15 +114,28 @@ func (c checkout) purchaseOrder(w http.ResponseWriter, r *http.Request) {
 func (c checkout) holdSeats(w http.ResponseWriter, r *http.Request) {
 	if order, isValid := readOrder(w, r); isValid {
 		outcome, err := c.tickets.Hold(r.Context(), getHoldID(r), order, c.holdTimeout)
-		if outcome.Status == kv.StatusCommitted && outcome.IsDuplicate {
-			// The hold may have ended since the first request.
-			outcome, err = c.tickets.Client.GetOutcome(r.Context(), getHoldID(r))
-		}
-		if outcome.Hold != nil && outcome.Hold.State.IsFinal() {
-			writeStatus(w, http.StatusGone, "hold_"+outcome.Hold.State.String())
-			return
-		}
+		c.writeHold(w, r, outcome, err)
+	}
+}
+
+// extendHold commits at most once for each cart, so that no rider keeps seats indefinitely.
+func (c checkout) extendHold(w http.ResponseWriter, r *http.Request) {
+	outcome, err := c.tickets.Extend(r.Context(), client.DeriveTransactionID(r.PathValue("cart"), "extend"), getHoldID(r), c.holdTimeout)
+	c.writeHold(w, r, outcome, err)
+}
+
+// writeHold answers a repeated request with the present state of the hold, which may have ended since the first.
+func (c checkout) writeHold(w http.ResponseWriter, r *http.Request, outcome kv.Outcome, err error) {
+	if outcome.Status == kv.StatusCommitted && outcome.IsDuplicate {
+		outcome, err = c.tickets.Client.GetOutcome(r.Context(), getHoldID(r))
+	}
+	switch hold := outcome.Hold; {
+	case hold == nil || hold.State == kv.HoldActive:
 		writeSale(w, outcome, err, "held")
+	case hold.State.IsFinal():
+		writeStatus(w, http.StatusGone, "hold_"+hold.State.String())
+	default:
+		writeOutcome(w, kv.Outcome{Status: kv.StatusUnknown}, nil, "")
 	}
 }
 
@@ -119,8 +147,12 @@ func (c checkout) confirmSeats(w http.ResponseWriter, r *http.Request) {
 func (c checkout) releaseSeats(w http.ResponseWriter, r *http.Request) {
 	// Without this, a hold that is still in flight could commit after the answer "no such cart".
 	outcome, err := c.tickets.Client.ResolveOutcome(r.Context(), getHoldID(r))
-	if err == nil && outcome.Status.IsFinal() {
-		outcome, err = c.tickets.Release(r.Context(), "release-"+r.PathValue("cart"), getHoldID(r))
+	if outcome.Status.IsFinal() || errors.Is(err, client.ErrIDExpired) {
+		// A hold ends once, so each request can have a new ID.
+		outcome, err = c.tickets.Release(r.Context(), client.NewTransactionID(), getHoldID(r))
+	}
+	if outcome.Failure.Reason == kv.FailureHoldReleased {
+		outcome.Status = kv.StatusCommitted
 	}
 	writeSale(w, outcome, err, "released")
 }
@@ -134,6 +166,8 @@ func writeSale(w http.ResponseWriter, outcome kv.Outcome, err error, committedTe
 		writeError(w, rail.ErrHoldNotFound)
 	case failure.Reason.IsHoldReason():
 		writeStatus(w, http.StatusGone, failure.Reason.String())
+	case failure.Reason == kv.FailureCounterReplaced, failure.Reason == kv.FailureAboveMaximum:
+		writeStatus(w, http.StatusConflict, "the stock has changed since the hold, which will expire")
 	case failure.Reason != kv.FailureBelowMinimum:
 		writeStatus(w, http.StatusNotFound, "no such wallet or train")
 	case strings.HasPrefix(failure.Key, rail.WalletPrefix):
@@ -146,11 +180,15 @@ func writeSale(w http.ResponseWriter, outcome kv.Outcome, err error, committedTe
 func (c checkout) refundOrder(w http.ResponseWriter, r *http.Request) {
 	// Without this, a purchase that is still in flight could commit after the answer "no such order".
 	purchase, err := c.tickets.Client.ResolveOutcome(r.Context(), getOrderID(r))
-	if err != nil || !purchase.Status.IsFinal() {
+	if !purchase.Status.IsFinal() && !errors.Is(err, client.ErrIDExpired) {
 		writeOutcome(w, purchase, err, "")
 		return
 	}
-	outcome, err := c.tickets.Refund(r.Context(), "refund-"+r.PathValue("id"), getOrderID(r))
+	// The order's ID may have expired, so a refund has a new one. Its guard rejects a second cancellation.
+	outcome, err := c.tickets.Refund(r.Context(), client.NewTransactionID(), getOrderID(r))
+	if outcome.Failure.Reason == kv.FailureRowExists {
+		outcome.Status = kv.StatusCommitted
+	}
 	writeOutcome(w, outcome, err, "refunded")
 }
 
@@ -199,6 +237,8 @@ func writeError(w http.ResponseWriter, err error) {
 		writeStatus(w, http.StatusServiceUnavailable, "repeat the same request")
 	case isMismatch:
 		writeStatus(w, http.StatusUnprocessableEntity, "the ID belongs to another purchase")
+	case errors.Is(err, client.ErrIDExpired):
+		writeStatus(w, http.StatusGone, "the ID has expired, and may have been charged earlier; GET the order")
 	case errors.Is(err, rail.ErrOrderNotFound):
 		writeStatus(w, http.StatusNotFound, "no such order")
 	case errors.Is(err, rail.ErrHoldNotFound):

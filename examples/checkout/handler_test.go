@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -41,6 +42,7 @@ func TestCheckout(t *testing.T) {
 		{"DELETE", "/orders/5", "", http.StatusNotFound, "no such order"},
 		{"PUT", "/orders/5", `{"wallet":"alice","train":12,"row":1,"seats":2}`, http.StatusConflict, "aborted"},
 		{"PUT", "/orders/1%20", twoSeats, http.StatusBadRequest, "whitespace"},
+		{"PUT", "/orders/%201", twoSeats, http.StatusBadRequest, "whitespace"},
 		{"GET", "/orders/1%20", "", http.StatusBadRequest, "whitespace"},
 		{"DELETE", "/orders/1%20", "", http.StatusBadRequest, "whitespace"},
 		{"DELETE", "/orders/2", "", http.StatusNotFound, "no such order"},
@@ -54,11 +56,17 @@ func TestCheckout(t *testing.T) {
 		{"PUT", "/carts/b/orders/6", "", http.StatusNotFound, "no such cart"},
 		{"PUT", "/carts/a/orders/6", "", http.StatusPaymentRequired, "insufficient funds"},
 		{"DELETE", "/carts/a", "", http.StatusOK, "released"},
-		{"PUT", "/carts/a/orders/7", "", http.StatusGone, "hold_released"},
+		{"DELETE", "/carts/a", "", http.StatusOK, "released"},
+		{"PUT", "/carts/a/extension", "", http.StatusGone, "hold_released"},
+		{"PUT", "/carts/e", twoSeats, http.StatusOK, "held"},
+		{"DELETE", "/carts/e", "", http.StatusOK, "released"},
+		{"PUT", "/carts/e/orders/7", "", http.StatusGone, "hold_released"},
 		{"PUT", "/carts/c", twoSeats, http.StatusOK, "held"},
 		{"PUT", "/carts/c", twoSeats, http.StatusOK, "held"},
+		{"PUT", "/carts/c/extension", "", http.StatusOK, "held"},
 		{"PUT", "/carts/c/orders/8", "", http.StatusOK, "purchased"},
 		{"PUT", "/carts/c/orders/8", "", http.StatusOK, "purchased"},
+		{"PUT", "/carts/c/extension", "", http.StatusGone, "hold_confirmed"},
 		{"PUT", "/carts/c/orders/9", "", http.StatusGone, "hold_confirmed"},
 		{"PUT", "/carts/c", twoSeats, http.StatusGone, "hold_confirmed"},
 		{"GET", "/seats/12/0", "", http.StatusOK, `"at_most":"0"`},
@@ -67,11 +75,18 @@ func TestCheckout(t *testing.T) {
 		{"PUT", "/carts/d", twoSeats, http.StatusConflict, "aborted"},
 	}
 	for index, step := range steps {
-		recorder := httptest.NewRecorder()
-		handler.ServeHTTP(recorder, httptest.NewRequest(step.method, step.path, strings.NewReader(step.body)))
-		if recorder.Code != step.expectedCode || !strings.Contains(recorder.Body.String(), step.expectedText) {
-			t.Errorf("step %d, %s %s: %d %s, expected %d with %q", index, step.method, step.path, recorder.Code, recorder.Body, step.expectedCode, step.expectedText)
+		// Concurrent copies of a request must all get its answer, and have its effect once.
+		var requests sync.WaitGroup
+		for range 4 {
+			requests.Go(func() {
+				recorder := httptest.NewRecorder()
+				handler.ServeHTTP(recorder, httptest.NewRequest(step.method, step.path, strings.NewReader(step.body)))
+				if recorder.Code != step.expectedCode || !strings.Contains(recorder.Body.String(), step.expectedText) {
+					t.Errorf("step %d, %s %s: %d %s, expected %d with %q", index, step.method, step.path, recorder.Code, recorder.Body, step.expectedCode, step.expectedText)
+				}
+			})
 		}
+		requests.Wait()
 	}
 	clienttest.RequireCounter(t, store, "w/alice", 100000)
 	clienttest.RequireCounter(t, store, "s/12/1", 500)

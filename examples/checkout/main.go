@@ -9,8 +9,8 @@
 //	curl localhost:8080/seats/12/0
 //	curl -X DELETE localhost:8080/orders/1
 //
-// The first PUT holds the seats, and the second pays. DELETE /carts/a releases them, and PUT /orders/2 with the
-// same body buys without a hold.
+// The first PUT holds the seats, and the second pays. PUT /carts/a/extension restarts the timeout once, DELETE /carts/a
+// releases the seats, and PUT /orders/2 with the same body buys without a hold.
 package main
 
 import (

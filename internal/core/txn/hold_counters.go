@@ -33,7 +33,7 @@ type batchHoldCounters struct {
 func (log *batchLog) getHoldCounters() *HoldCounters {
 	pending := log.pendingHoldCounters
 	if last := len(pending) - 1; last < 0 || pending[last].term != log.term || pending[last].sequence != log.open.sequence {
-		log.pendingHoldCounters = append(pending, batchHoldCounters{term: log.term, sequence: log.open.sequence})
+		log.pendingHoldCounters = append(log.pendingHoldCounters, batchHoldCounters{term: log.term, sequence: log.open.sequence})
 	}
 	return &log.pendingHoldCounters[len(log.pendingHoldCounters)-1].HoldCounters
 }

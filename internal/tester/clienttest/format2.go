@@ -20,7 +20,7 @@ func RequireFormat2Content(tb testing.TB, c *client.Client) {
 		requireFormat2Outcomes(tb, c, suffix)
 		result, err := c.Read(tb.Context(), "seats"+suffix, "wallet"+suffix, "note"+suffix, "deleted"+suffix)
 		for index := range result.Rows {
-			result.Rows[index].Version = kv.Version{}
+			result.Rows[index].Version, result.Rows[index].CreationTimestamp = kv.Version{}, 0
 		}
 		expected := []kv.Row{
 			{Kind: kv.RowCounter, Counter: 95, Max: 200},
