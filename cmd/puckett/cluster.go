@@ -174,7 +174,7 @@ func startHolders(ctx context.Context, output io.Writer, supervisor *cluster.Sup
 		fmt.Fprintf(output, "%d nodes are serving.\n", len(nodes))
 	}
 	config := supervisor.GetConfig()
-	fmt.Fprintf(output, "API and dashboard: %s\n", config.GetURL(nodes[0]))
+	fmt.Fprintf(output, "API and dashboard: %s\n", config.FormatURL(config.FindSeed(config.Nodes[nodes[0]].Host).HTTPAddress))
 	fmt.Fprintf(output, "For client commands: export %s=%s\n", clusterfile.PathVariable, config.Path)
 	return nil
 }

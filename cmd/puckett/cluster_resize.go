@@ -65,8 +65,7 @@ func newResizeCommand(name, summary string, resize *clusterfile.Resize) *cobra.C
 			if options.IsPlanOnly {
 				fmt.Fprintln(output, "Then repeat this command without --plan-only.")
 			} else {
-				fmt.Fprintf(output, "The cluster has %d hosts. Running nodes and clients have followed; give new ones %s.\n",
-					len(supervisor.GetConfig().GetHosts()), supervisor.GetConfig().Path)
+				printHosts(output, supervisor.GetConfig())
 			}
 			return nil
 		},
@@ -80,6 +79,15 @@ func newResizeCommand(name, summary string, resize *clusterfile.Resize) *cobra.C
 	flags.Int64Var(&options.Copy.BytesPerSecond, "bytes-per-second", 24<<20, "rate of each copy; 0 is unlimited")
 	flags.DurationVar(&options.Timeout, "timeout", time.Hour, "longest time for one move")
 	return command
+}
+
+func printHosts(output io.Writer, config *clusterfile.Config) {
+	fmt.Fprintf(output, "The cluster has %d hosts. Running nodes and clients have followed; give new ones %s, or some of these URLs:\n", len(config.GetHosts()), config.Path)
+	for _, host := range config.GetHosts() {
+		if seed := config.FindSeed(host); seed != nil {
+			fmt.Fprintf(output, "  %s\n", config.FormatURL(seed.HTTPAddress))
+		}
+	}
 }
 
 func printPlan(output io.Writer, planned *clusterfile.Config, directory string) {

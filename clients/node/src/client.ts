@@ -1,7 +1,7 @@
-import { readFile } from "node:fs/promises";
 import { timestampDate } from "@bufbuild/protobuf/wkt";
 import { Call } from "./call.js";
-import { AttemptError, InvalidRequestError, UnavailableError } from "./errors.js";
+import { type CredentialOptions, CredentialSource } from "./credentials.js";
+import { AttemptError, UnavailableError } from "./errors.js";
 import { convertFeedBatch, convertFeedStatus, type FeedBatch, type FeedOptions, type FeedStatus } from "./feed.js";
 import { NodePool } from "./node-pool.js";
 import { buildCommit, type Operation } from "./operations.js";
@@ -35,12 +35,7 @@ export interface CallOptions {
   readonly timeoutMs?: number | undefined;
 }
 
-export interface ClientOptions extends CallOptions {
-  /** The default is the environment variable PUCKETT_TOKEN. */
-  readonly token?: string | undefined;
-  /** The path of the cluster's ca.pem, for https URLs. */
-  readonly caFile?: string | undefined;
-}
+export interface ClientOptions extends CallOptions, CredentialOptions {}
 
 export interface WriteOptions extends CallOptions {
   /** An earlier call with the ID was `unknown`, or its result was lost. This call then never ends as `refused`. */
@@ -96,19 +91,10 @@ export class Client {
 
   /** Connects to one of the seed URLs, which are nodes or gateways, and discovers the other nodes. */
   static async connect(seeds: string | readonly string[], options: ClientOptions = {}): Promise<Client> {
-    const {
-      timeoutMs = DEFAULT_TIMEOUT_MS,
-      token = process.env.PUCKETT_TOKEN,
-      caFile,
-    } = checkOptions(options, ["timeoutMs", "token", "caFile"]);
+    const { timeoutMs = DEFAULT_TIMEOUT_MS, caFile } = checkOptions(options, ["timeoutMs", "token", "tokenFile", "caFile"]);
     const urls = [seeds].flat().map((seed) => parseSeed(seed, caFile !== undefined));
     if (urls.length === 0) throwInvalid("seeds", seeds, "at least one URL");
-    if (token !== undefined && !/^[!-~]*$/.test(token.trim()))
-      throw new InvalidRequestError("token has whitespace or a character that is not ASCII");
-    const pool = new NodePool(urls, {
-      token: token?.trim(),
-      ca: caFile === undefined ? undefined : await readCertificate(caFile),
-    });
+    const pool = new NodePool(urls, new CredentialSource(options));
     const client = new Client(pool, checkPositive("timeoutMs", timeoutMs));
     try {
       await pool.connect();
@@ -332,11 +318,6 @@ function getSnapshotId(snapshot: Snapshot | null): string {
 
 function getOptionalSnapshotId({ snapshot }: ReadOptions): string {
   return snapshot === undefined ? "" : getSnapshotId(snapshot);
-}
-
-async function readCertificate(caFile: string): Promise<Buffer> {
-  const content = await readFile(caFile);
-  return content.includes("BEGIN CERTIFICATE") ? content : throwInvalid("caFile", caFile, "the path of a PEM certificate");
 }
 
 function parseSeed(seed: string, hasCaFile: boolean): string {

@@ -3,16 +3,11 @@ import { type Client, ConnectError, createClient } from "@connectrpc/connect";
 import { codeToString } from "@connectrpc/connect/protocol-connect";
 import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
 import { BatchStream } from "./batch-stream.js";
+import type { Credentials } from "./credentials.js";
 import { convertError } from "./errors.js";
 import * as api from "./generated/puckett/v1/store_pb.js";
 import type { Sized } from "./operations.js";
 import { convertDelay, convertFinalOutcome, type FinalOutcome } from "./results.js";
-
-export interface Credentials {
-  readonly token: string | undefined;
-  /** The CA certificate in PEM. */
-  readonly ca: Buffer | undefined;
-}
 
 type Service = Client<typeof api.StoreService>;
 
@@ -37,8 +32,9 @@ export class Connection {
 
   constructor(
     readonly url: string,
-    { token, ca }: Credentials,
+    readonly credentials: Credentials,
   ) {
+    const { token, ca } = credentials;
     this.#session = new Http2SessionManager(url, {}, { ca });
     this.#service = createClient(
       api.StoreService,

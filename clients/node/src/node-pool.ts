@@ -1,4 +1,5 @@
-import { Connection, type Credentials } from "./connection.js";
+import { Connection } from "./connection.js";
+import type { CredentialSource } from "./credentials.js";
 import { AttemptError, ClosedError, DeniedError } from "./errors.js";
 
 const HANDSHAKE_TIMEOUT_MS = 3000;
@@ -6,6 +7,8 @@ const HANDSHAKE_TIMEOUT_MS = 3000;
 const CONCURRENT_DIAL_COUNT = 3;
 /** Limits the switching between responsive nodes while a shard is unreachable from all of them. */
 const MIN_CONNECTION_AGE_MS = 1000;
+/** Far less than it takes to add hosts and to remove all the former ones. */
+const REFRESH_INTERVAL_MS = 1000;
 
 /**
  * Discovers the nodes and keeps one connection, so that all commits share batches. A node gets
@@ -17,21 +20,24 @@ export class NodePool {
   #replacement: Promise<Connection> | undefined;
   #nodes: { url: string; isLeader: boolean }[] = [];
   #clusterId: bigint | undefined;
+  #refreshTimer: NodeJS.Timeout | undefined;
   #isClosed = false;
 
   constructor(
     private readonly seedUrls: readonly string[],
-    private readonly credentials: Credentials,
+    private readonly credentialSource: CredentialSource,
   ) {}
 
   /** Connects to a seed, and then moves to a follower in the background, which spreads the clients. */
   async connect(): Promise<void> {
     await this.#replaceConnection();
     if (this.#nodes.length > 0) void this.#replaceConnection();
+    this.#refreshTimer = setTimeout(() => void this.#refreshNodes(), REFRESH_INTERVAL_MS).unref();
   }
 
   close(): void {
     this.#isClosed = true;
+    clearTimeout(this.#refreshTimer);
     this.#current = undefined;
     for (const connection of this.#connections) connection.close();
   }
@@ -63,11 +69,31 @@ export class NodePool {
       return await request();
     } catch (error) {
       if (error instanceof AttemptError) this.#handleFailure(connection, error);
+      if (error instanceof DeniedError && this.#hasOutdatedCredentials(connection)) {
+        connection.isLost = true;
+        throw new AttemptError(error.message, { refusal: "unavailable" });
+      }
       throw error;
     } finally {
       connection.requestCount--;
       this.#closeIfUnused(connection);
     }
+  }
+
+  #hasOutdatedCredentials(connection: Connection): boolean {
+    return connection.credentials !== this.credentialSource.reloadCredentials();
+  }
+
+  /** Follows moves and the credentials' files even without calls. Once all known nodes have moved, none could be asked. */
+  async #refreshNodes(): Promise<void> {
+    const connection = this.getConnection();
+    try {
+      if (connection === undefined || this.#hasOutdatedCredentials(connection)) void this.#replaceConnection();
+      else if (this.#nodes.length > 0) await this.#performHandshake(connection);
+    } catch {
+      if (connection === this.#current) void this.#replaceConnection();
+    }
+    if (!this.#isClosed) this.#refreshTimer?.refresh();
   }
 
   #handleFailure(connection: Connection, { details }: AttemptError): void {
@@ -93,9 +119,10 @@ export class NodePool {
 
   async #dialCandidates(): Promise<Connection> {
     const errors: Error[] = [];
+    const credentials = this.credentialSource.reloadCredentials();
     for (const urls of this.#listCandidateGroups()) {
       this.#checkOpen();
-      const dialed = urls.map((url) => new Connection(url, this.credentials));
+      const dialed = urls.map((url) => new Connection(url, credentials));
       for (const connection of dialed) this.#connections.add(connection);
       const previous = this.#current;
       try {

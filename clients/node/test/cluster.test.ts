@@ -219,6 +219,7 @@ const INVALID_CALLS: [() => unknown, RegExp][] = [
   [() => Client.connect("127.0.0.1:7400"), /http:\/\/HOST:PORT/],
   [() => Client.connect([]), /at least one URL/],
   [() => Client.connect(PUCKETT_URL, { token: "a\nb" }), /token has whitespace/],
+  [() => Client.connect(PUCKETT_URL, { tokenFile: "/dev/null" }), /a file with a token/],
   [() => Client.connect(PUCKETT_URL, { caFile: "ca.pem" }), /because caFile is set/],
 ];
 

@@ -235,6 +235,7 @@ INVALID_CALLS: list[tuple[Callable[[Client], object], str]] = [
     (lambda _: Client.connect(os.environ["PUCKETT_TLS_URL"], ca_file=__file__), "PEM certificate"),
     (lambda _: Client.connect([]), "at least one URL"),
     (lambda _: Client.connect(os.environ["PUCKETT_URL"], token="a\nb"), "token has whitespace"),
+    (lambda _: Client.connect(os.environ["PUCKETT_URL"], token_file=os.devnull), "a file with a token"),
     (lambda _: Client.connect(os.environ["PUCKETT_URL"], ca_file="ca.pem"), "because ca_file is set"),
 ]
 

@@ -104,16 +104,33 @@ func (c *Config) findLowestPort() int {
 	return port
 }
 
+// FindSeed returns the node of host with the lowest HTTP port, or nil if the host has no node. It moves only
+// when its host is removed, so clients, load balancers and bookmarks can rely on its address.
+func (c *Config) FindSeed(host string) (seed *Node) {
+	for index := range c.Nodes {
+		if node := &c.Nodes[index]; node.Host == host && (seed == nil || node.HTTPPort < seed.HTTPPort) {
+			seed = node
+		}
+	}
+	return seed
+}
+
 // hostAssignment has the nodes that a host will hold.
 type hostAssignment struct {
 	host               *hostEntry
 	hostIndex          int
 	leaders, followers []wire.Address
+	// seed is the result of Config.FindSeed. It does not move.
+	seed *Node
 }
 
 func (a *hostAssignment) countLeaders() int { return len(a.leaders) }
 
 func (a *hostAssignment) countNodes() int { return len(a.leaders) + len(a.followers) }
+
+func (a *hostAssignment) isSeed(node wire.Address) bool {
+	return a.seed != nil && a.seed.Address == node
+}
 
 // assignZone returns the assignment of each host of zone that remains.
 func (c *Config) assignZone(source *document, zone int, spread *followerSpread) ([]*hostAssignment, error) {
@@ -126,7 +143,7 @@ func (c *Config) assignZone(source *document, zone int, spread *followerSpread) 
 		}
 		assignment := &displaced
 		if !slices.Contains(source.Resize.RemovedHosts, host.Address) {
-			assignment = &hostAssignment{host: host, hostIndex: index}
+			assignment = &hostAssignment{host: host, hostIndex: index, seed: c.FindSeed(host.Address)}
 			remaining = append(remaining, assignment)
 		}
 		for _, node := range c.Nodes {
@@ -155,18 +172,24 @@ func (s *followerSpread) balanceNodes(assignments []*hostAssignment, displaced [
 	}
 	for {
 		lowest, highest := slices.MinFunc(assignments, compareCounts), slices.MaxFunc(assignments, compareCounts)
-		from := &displaced
+		from, to := &displaced, getList(lowest)
 		if len(displaced) == 0 {
 			if getCount(highest)-getCount(lowest) <= 1 {
 				return
 			}
-			from = getList(highest)
+			if from = getList(highest); len(*from) == 1 && highest.isSeed((*from)[0]) {
+				// The seed is the only follower, so the host also has more leaders than the lowest.
+				from, to = &highest.leaders, &lowest.leaders
+			}
 		}
 		index := findMinIndex(*from, func(node wire.Address) int {
+			if highest.isSeed(node) {
+				return math.MaxInt
+			}
 			return s.countFollowers(node, lowest.hostIndex) - s.countFollowers(node, s.hostIndexes[node])
 		})
 		node := (*from)[index]
-		*getList(lowest), *from = append(*getList(lowest), node), slices.Delete(*from, index, index+1)
+		*to, *from = append(*to, node), slices.Delete(*from, index, index+1)
 		s.assignNode(node, lowest.hostIndex)
 	}
 }

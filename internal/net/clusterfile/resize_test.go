@@ -46,6 +46,14 @@ func checkBalance(config *Config) error {
 	return nil
 }
 
+func expectSeedsStay(t *testing.T, planned *Config) {
+	for _, destination := range planned.Incoming {
+		if source := planned.Nodes[destination.Address]; source.HTTPPort == DefaultBasePort && !slices.Contains(planned.GetResize().RemovedHosts, source.Host) {
+			t.Fatalf("'%v' closes the seed address %s", planned.GetResize(), source.HTTPAddress)
+		}
+	}
+}
+
 func drawResize(random *rand.Rand, hosts []string) (resize Resize) {
 	if random.IntN(2) == 0 {
 		random.Shuffle(len(hosts), func(a, b int) { hosts[a], hosts[b] = hosts[b], hosts[a] })
@@ -71,7 +79,8 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 			if err != nil && (strings.Contains(err.Error(), "would have") || strings.Contains(err.Error(), "no hosts")) {
 				continue
 			}
-			config = requireValue(requireValue(requireValue(planned, err).CompleteMoves()).ClearResize())
+			expectSeedsStay(t, requireValue(planned, err))
+			config = requireValue(requireValue(planned.CompleteMoves()).ClearResize())
 			history = append(history, planned, config)
 			if err := checkBalance(config); err != nil {
 				t.Fatalf("seed %d, after %v: %v", seed, resize, err)

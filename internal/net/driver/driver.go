@@ -27,7 +27,7 @@ type Config struct {
 // Pool is a set of loops for one cluster.
 type Pool struct{ loops []*Loop }
 
-// Open starts the loops. It connects to nothing until the first call.
+// Open starts the loops. Until the first call it connects to at most one node, to follow moves.
 func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	if config.LoopCount < 0 || config.MaxQueuedBytes < 0 {
 		return nil, fmt.Errorf("LoopCount %d and MaxQueuedBytes %d must not be negative", config.LoopCount, config.MaxQueuedBytes)
@@ -52,6 +52,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 		maxQueuedBytes := max(cmp.Or(config.MaxQueuedBytes, session.DefaultMaxQueuedBytes)/loopCount, 1)
 		pool.loops = append(pool.loops, startLoop(cluster, locations, network, maxQueuedBytes))
 	}
+	pool.loops[0].network.StayConnected() // The loops share locations.
 	return pool, nil
 }
 

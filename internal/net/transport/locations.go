@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
@@ -17,6 +18,8 @@ import (
 const (
 	// discoveryDialCount is the number of other nodes that discoverPlacement dials.
 	discoveryDialCount = 8
+	// reconnectInterval is how often a client without a connection dials a node, only to hear of moves.
+	reconnectInterval = time.Second
 	// announcementInterval is the mean time between a node's announcements of one move to other shards.
 	announcementInterval = 20 * time.Millisecond
 )
@@ -33,6 +36,18 @@ func (t *Transport) followPlacement(initial *placement.Snapshot) {
 		t.endpoint.postTask(t.router.updateTopology)
 		t.postToEndpoints((*endpoint).applyPlacement)
 	}
+}
+
+// StayConnected makes a client keep at least one connection until Close, even if it sends nothing.
+// Without one it would miss the moves, and could not ask for them once all the nodes that it knows have left.
+func (t *Transport) StayConnected() {
+	t.goroutines.Go(func() {
+		for retry.Sleep(t.ctx, reconnectInterval) == nil {
+			if t.counters.connectionCount.Load() == 0 {
+				t.endpoint.postTask(t.endpoint.dialRandomNode)
+			}
+		}
+	})
 }
 
 // applyPlacement closes the connections to the former locations of nodes, and announces the moves.
@@ -119,9 +134,13 @@ func (e *endpoint) discoverPlacement(maxConnectionCount int) {
 		return
 	}
 	for range discoveryDialCount {
-		if p := e.getPeer(wire.Address(rand.IntN(e.nodeCount))); !p.isDialing && p.current == nil {
-			e.startDial(p)
-			p.isDiscovery = true
-		}
+		e.dialRandomNode()
+	}
+}
+
+func (e *endpoint) dialRandomNode() {
+	if p := e.getPeer(wire.Address(rand.IntN(e.nodeCount))); !p.isDialing && p.current == nil {
+		e.startDial(p)
+		p.isDiscovery = true
 	}
 }

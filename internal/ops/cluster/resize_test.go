@@ -240,8 +240,8 @@ func TestResizeSurvivesRandomCrashes(t *testing.T) {
 	verifyKeys()
 }
 
-// The gateway forwards no call while all hosts are replaced, twice.
-func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
+// The gateway forwards no call while all hosts are replaced, twice. The Go client has never made one.
+func TestIdleGatewayAndClientFollowMovesOfAllReplicas(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 2, 3)
 	i.requireCommand("up")
@@ -263,6 +263,7 @@ func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
 	}
 	readKey := callGateway("Read", `{"keys": ["a"]}`, "rows")
 	waitUntil(newContext(t), t, readKey)
+	unusedClient := openClient(t, i.copyInstallation().config)
 	// For 5 s after its last call, the SDK looks for a new leader by itself, and so keeps a connection.
 	time.Sleep(6 * time.Second)
 	i.requireCommand("add-hosts", "--hosts", addedHosts)
@@ -272,6 +273,9 @@ func TestIdleGatewayFollowsMovesOfAllReplicas(t *testing.T) {
 	i.requireCommand("remove-hosts", "--hosts", addedHosts)
 	if !readKey() {
 		t.Error("the gateway does not answer a read after the moves")
+	}
+	if _, err := unusedClient.Read(t.Context(), "a"); err != nil {
+		t.Errorf("the client's first read after the moves: %v", err)
 	}
 }
 

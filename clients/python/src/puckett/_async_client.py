@@ -1,14 +1,12 @@
 """The client for asyncio, which also holds the logic of the blocking one."""
 
-import os
 import re
 from collections.abc import AsyncGenerator, Iterable, Sequence
-from pathlib import Path
 from typing import Self
 
 from ._call import Call
-from ._connection import Credentials
-from ._errors import AttemptError, InvalidRequestError, PuckettError, UnavailableError
+from ._credentials import CredentialSource, FilePath
+from ._errors import AttemptError, PuckettError, UnavailableError
 from ._feed import FeedBatch, FeedStatus, convert_feed_batch, convert_feed_status
 from ._node_pool import NodePool
 from ._operations import Operation, encode_commit
@@ -43,14 +41,16 @@ class AsyncClient:
         seeds: str | Iterable[str],
         *,
         token: str | None = None,
-        ca_file: str | os.PathLike[str] | None = None,
+        token_file: FilePath | None = None,
+        ca_file: FilePath | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Self:
         """Connects to one of the seed URLs, which are nodes or gateways, and discovers the other nodes.
 
-        `token` defaults to the environment variable PUCKETT_TOKEN, and `ca_file` is the cluster's ca.pem.
+        The token is the first of `token`, `token_file` and the environment variables PUCKETT_TOKEN and
+        PUCKETT_TOKEN_FILE. `ca_file` is the cluster's ca.pem. The client follows the changes of both files.
         """
-        return cls(await connect_pool(seeds, token, ca_file, AsyncioScheduler(), timeout), timeout)
+        return cls(await connect_pool(seeds, token, token_file, ca_file, AsyncioScheduler(), timeout), timeout)
 
     def close(self) -> None:
         """Closes the connections. Writes in progress end as unknown."""
@@ -278,14 +278,15 @@ class AsyncClient:
 async def connect_pool(
     seeds: str | Iterable[str],
     token: str | None,
-    ca_file: str | os.PathLike[str] | None,
+    token_file: FilePath | None,
+    ca_file: FilePath | None,
     scheduler: Scheduler,
     timeout: float,
 ) -> NodePool:
     urls = [_parse_seed(seed, ca_file is not None) for seed in ([seeds] if isinstance(seeds, str) else seeds)]
     if not urls:
         raise_invalid("seeds", seeds, "at least one URL")
-    pool = NodePool(urls, _load_credentials(token, ca_file), scheduler)
+    pool = NodePool(urls, CredentialSource(token, token_file, ca_file), scheduler)
     try:
         await pool.connect(check_timeout(timeout))
     except BaseException as error:
@@ -306,13 +307,3 @@ def _parse_seed(seed: str, has_ca_file: bool) -> str:
     if has_ca_file and seed.startswith("http:"):
         raise_invalid("seed", seed, "https://HOST:PORT, because ca_file is set")
     return seed.rstrip("/")
-
-
-def _load_credentials(token: str | None, ca_file: str | os.PathLike[str] | None) -> Credentials:
-    token = (os.environ.get("PUCKETT_TOKEN", "") if token is None else token).strip()
-    if not re.fullmatch(r"[!-~]*", token):
-        raise InvalidRequestError("token has whitespace or a character that is not ASCII")
-    ca = None if ca_file is None else Path(ca_file).read_bytes()
-    if ca is not None and b"BEGIN CERTIFICATE" not in ca:
-        raise_invalid("ca_file", ca_file, "the path of a PEM certificate")
-    return Credentials(token, ca)

@@ -8,7 +8,7 @@ from typing import TypeVar
 from google.protobuf.message import Message
 
 from ._connection import Connection, Response
-from ._errors import AttemptError, IdExpiredError, MismatchError, PuckettError, UnavailableError
+from ._errors import AttemptError, DeniedError, IdExpiredError, MismatchError, PuckettError, UnavailableError
 from ._node_pool import NodePool
 from ._results import Outcome, convert_final_outcome
 from .v1 import store_pb2 as api
@@ -53,6 +53,11 @@ class Call:
                 except AttemptError as error:
                     pool.handle_failure(connection, error)
                     raise
+                except DeniedError as error:
+                    if not pool.has_outdated_credentials(connection):
+                        raise
+                    connection.is_lost = True
+                    raise AttemptError(str(error), "unavailable") from None
                 finally:
                     pool.release_connection(connection, self)
             except AttemptError as error:

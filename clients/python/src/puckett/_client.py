@@ -1,10 +1,10 @@
 """The blocking client. It runs the coroutines of AsyncClient in the caller's thread, without an event loop."""
 
-import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from ._async_client import DEFAULT_FEED_MAX_BYTES, DEFAULT_PAGE_SIZE, DEFAULT_TIMEOUT, AsyncClient, connect_pool
+from ._credentials import FilePath
 from ._feed import FeedBatch, FeedStatus
 from ._operations import Operation
 from ._results import Bounds, Outcome, Row
@@ -41,13 +41,13 @@ class Client:
         seeds: str | Iterable[str],
         *,
         token: str | None = None,
-        ca_file: str | os.PathLike[str] | None = None,
+        token_file: FilePath | None = None,
+        ca_file: FilePath | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Self:
         """Connects to one of the seed URLs, and discovers the other nodes."""
-        return cls(
-            AsyncClient(run_blocking(connect_pool(seeds, token, ca_file, BlockingScheduler(), timeout)), timeout)
-        )
+        pool = run_blocking(connect_pool(seeds, token, token_file, ca_file, BlockingScheduler(), timeout))
+        return cls(AsyncClient(pool, timeout))
 
     def close(self) -> None:
         """Closes the connections. Writes in progress end as unknown."""

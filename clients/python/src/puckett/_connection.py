@@ -3,7 +3,6 @@
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
 from typing import TypeVar
 
 import grpc
@@ -12,6 +11,7 @@ from google.protobuf.message import Message
 from grpc_status import rpc_status
 
 from ._batch_stream import BatchStream
+from ._credentials import Credentials
 from ._errors import AttemptError, convert_error
 from ._results import Outcome, convert_delay, convert_final_outcome
 from ._scheduler import Scheduler, Waiter
@@ -29,18 +29,12 @@ _CHANNEL_OPTIONS = [
 ]
 
 
-@dataclass(frozen=True)
-class Credentials:
-    token: str = field(repr=False)
-    ca: bytes | None
-    """The CA certificate in PEM."""
-
-
 class Connection:
     """Its methods make one request, and never retry. They are thread-safe."""
 
     def __init__(self, url: str, credentials: Credentials) -> None:
         self.url = url
+        self.credentials = credentials
         self.created_at = time.monotonic()
         self.active_calls: set[object] = set()
         """NodePool maintains it. Unlike a counter, a set needs no lock."""

@@ -5,9 +5,11 @@ import os
 import random
 import threading
 import time
+import weakref
 from queue import SimpleQueue
 
-from ._connection import Connection, Credentials
+from ._connection import Connection
+from ._credentials import CredentialSource
 from ._errors import AttemptError, ClosedError, DeniedError, PuckettError
 from ._scheduler import BlockingScheduler, Scheduler, Waiter, run_blocking
 from .v1 import store_pb2 as api
@@ -17,6 +19,8 @@ _HANDSHAKE_TIMEOUT = 3.0
 _CONCURRENT_DIAL_COUNT = 3
 # Limits the switching between responsive nodes while a shard is unreachable from all of them.
 _MIN_CONNECTION_AGE = 1.0
+# Far less than it takes to add hosts and to remove all the former ones.
+_REFRESH_INTERVAL = 1.0
 
 _Handshake = tuple[Connection, api.ListNodesResponse | Exception]
 
@@ -27,10 +31,10 @@ class NodePool:
     A node gets requests only after a handshake, so a failure to connect never makes an outcome unknown.
     """
 
-    def __init__(self, seed_urls: list[str], credentials: Credentials, scheduler: Scheduler) -> None:
+    def __init__(self, seed_urls: list[str], credential_source: CredentialSource, scheduler: Scheduler) -> None:
         self.scheduler = scheduler
         self._seed_urls = seed_urls
-        self._credentials = credentials
+        self._credential_source = credential_source
         self._process_id = os.getpid()
         self._lock = threading.Lock()
         self._connections: set[Connection] = set()
@@ -38,7 +42,6 @@ class NodePool:
         self._dial_waiters: set[Waiter[Exception | None]] | None = None
         """The calls that wait for the dialer thread. None unless that runs."""
         self._is_closed = False
-        # Only the dialer thread writes these.
         self._is_leader_by_url: dict[str, bool] = {}
         self._cluster_id: int | None = None
 
@@ -48,6 +51,9 @@ class NodePool:
         if self._is_leader_by_url:
             with self._lock:
                 self._start_dialer()
+        threading.Thread(
+            target=_run_refresher, args=(weakref.ref(self),), name="puckett-refresher", daemon=True
+        ).start()
 
     def close(self) -> None:
         if os.getpid() != self._process_id:
@@ -80,9 +86,26 @@ class NodePool:
             connection.is_lost = True
         may_be_partitioned = not error.retry_after and error.refusal in (None, "unavailable", "unreachable")
         if may_be_partitioned and time.monotonic() - connection.created_at > _MIN_CONNECTION_AGE:
-            with self._lock:
-                if connection is self._current:
-                    self._start_dialer()
+            self._replace_if_current(connection)
+
+    def has_outdated_credentials(self, connection: Connection) -> bool:
+        return connection.credentials != self._credential_source.reload_credentials()
+
+    def refresh_nodes(self) -> bool:
+        """Follows moves and the credentials' files, and returns whether the pool is open.
+
+        It runs even without calls, because once all known nodes have moved, none could be asked.
+        """
+        if (connection := self._current) is None:
+            return False
+        try:
+            if connection.is_lost or self.has_outdated_credentials(connection):
+                self._replace_if_current(connection)
+            elif self._is_leader_by_url:
+                self._update_nodes(connection, _list_nodes(connection))
+        except (AttemptError, PuckettError):
+            self._replace_if_current(connection)
+        return True
 
     async def wait_for_connection(self, timeout: float) -> None:
         waiter: Waiter[Exception | None] = self.scheduler.create_waiter()
@@ -111,6 +134,11 @@ class NodePool:
             self._connections.remove(connection)
         connection.close()
 
+    def _replace_if_current(self, connection: Connection) -> None:
+        with self._lock:
+            if connection is self._current:
+                self._start_dialer()
+
     def _start_dialer(self) -> set[Waiter[Exception | None]]:
         """Requires the lock. The current connection serves until its replacement is ready."""
         if self._dial_waiters is None:
@@ -131,11 +159,12 @@ class NodePool:
 
     def _dial_candidates(self) -> None:
         errors: list[tuple[str, Exception]] = []
+        credentials = self._credential_source.reload_credentials()
         for urls in self._list_candidate_groups():
             with self._lock:
                 self._check_open()
                 previous = [self._current] if self._current else []
-                dialed = [Connection(url, self._credentials) for url in urls]
+                dialed = [Connection(url, credentials) for url in urls]
                 self._connections.update(dialed)
             handshakes: SimpleQueue[_Handshake] = SimpleQueue()
             for connection in dialed:
@@ -160,6 +189,12 @@ class NodePool:
     def _adopt_connection(self, connection: Connection, response: api.ListNodesResponse | Exception) -> None:
         if isinstance(response, Exception):
             raise response
+        self._update_nodes(connection, response)
+        with self._lock:
+            self._check_open()
+            self._current = connection
+
+    def _update_nodes(self, connection: Connection, response: api.ListNodesResponse) -> None:
         # Another cluster has no record of the IDs, so a retry there would commit twice.
         if self._cluster_id not in (None, response.cluster_id):
             raise AttemptError(f"the cluster ID is {response.cluster_id:x}, expected {self._cluster_id:x}")
@@ -167,9 +202,6 @@ class NodePool:
         scheme, _ = connection.url.split("://")
         nodes = () if response.from_gateway else response.nodes
         self._is_leader_by_url = {f"{scheme}://{node.address}": node.preferred_leader for node in nodes}
-        with self._lock:
-            self._check_open()
-            self._current = connection
 
     def _list_candidate_groups(self) -> list[list[str]]:
         """Followers have the most CPU time, so they come first.
@@ -187,10 +219,22 @@ class NodePool:
         return [*groups, current_urls] if current_urls else groups
 
 
-def _perform_handshake(connection: Connection, handshakes: SimpleQueue[_Handshake]) -> None:
+def _list_nodes(connection: Connection) -> api.ListNodesResponse:
     request, scheduler = api.ListNodesRequest(), BlockingScheduler()
+    call = connection.call_unary("ListNodes", request, api.ListNodesResponse, _HANDSHAKE_TIMEOUT, scheduler)
+    return run_blocking(call)
+
+
+def _perform_handshake(connection: Connection, handshakes: SimpleQueue[_Handshake]) -> None:
     try:
-        call = connection.call_unary("ListNodes", request, api.ListNodesResponse, _HANDSHAKE_TIMEOUT, scheduler)
-        handshakes.put((connection, run_blocking(call)))
+        handshakes.put((connection, _list_nodes(connection)))
     except Exception as error:
         handshakes.put((connection, error))
+
+
+def _run_refresher(pool_reference: weakref.ref[NodePool]) -> None:
+    """The weak reference lets the garbage collector take a client that was never closed."""
+    time.sleep(_REFRESH_INTERVAL)
+    while (pool := pool_reference()) is not None and pool.refresh_nodes():
+        del pool
+        time.sleep(_REFRESH_INTERVAL)
