@@ -22,12 +22,19 @@ import (
 )
 
 const (
-	phaseDuration = 5 * time.Second
 	// onsetDuration is the start of a careless client's run, which is reported by itself.
 	onsetDuration    = time.Second
 	purchaseInterval = 2 * time.Millisecond
 	largeWriterCount = 8
 )
+
+// getPhaseDuration is too short for a measurement with -short, which only shows that the benchmarks run.
+func getPhaseDuration() time.Duration {
+	if testing.Short() {
+		return time.Second
+	}
+	return 5 * time.Second
+}
 
 // carelessClient runs until ctx ends, and adds the bytes that it has transferred to byteCount.
 type carelessClient func(ctx context.Context, c *isolationCluster, byteCount *atomic.Int64)
@@ -146,14 +153,14 @@ func (c *isolationCluster) commitJSON(ctx context.Context, transactionID, operat
 	return strings.Contains(c.callMethod(ctx, "Commit", strings.NewReader(body)), `"committed"`)
 }
 
-// latencySamples are the latencies of one kind of call. A failed call counts as phaseDuration.
+// latencySamples are the latencies of one kind of call. A failed call counts as getPhaseDuration().
 type latencySamples struct {
 	mutex     sync.Mutex
 	latencies []time.Duration
 }
 
 func (s *latencySamples) timeCall(call func() (isCommitted bool)) {
-	startTime, latency := time.Now(), phaseDuration
+	startTime, latency := time.Now(), getPhaseDuration()
 	if call() {
 		latency = time.Since(startTime)
 	}
@@ -173,7 +180,7 @@ func (s *latencySamples) reportPercentiles(b *testing.B, name string) {
 func measurePurchases(b *testing.B, c *isolationCluster, phase string, duration time.Duration) {
 	var sdkSamples, httpSamples latencySamples
 	var calls sync.WaitGroup
-	ctx, cancel := context.WithTimeout(b.Context(), 2*phaseDuration)
+	ctx, cancel := context.WithTimeout(b.Context(), 2*getPhaseDuration())
 	defer cancel()
 	startTime := time.Now()
 	for index := range int(duration / purchaseInterval) {
@@ -211,15 +218,15 @@ func BenchmarkCarelessClient(b *testing.B) {
 	for _, careless := range carelessClients {
 		b.Run(careless.name, func(b *testing.B) {
 			c := startIsolationCluster(b)
-			c.httpClient.Timeout = 2 * phaseDuration
-			measurePurchases(b, c, "normal", phaseDuration)
+			c.httpClient.Timeout = 10 * time.Second
+			measurePurchases(b, c, "normal", getPhaseDuration())
 			initialTerm := c.getMetric(1, "puckett_raft_term")
 			var byteCount atomic.Int64
 			stop := runInBackground(b.Context(), func(ctx context.Context) { careless.run(ctx, c, &byteCount) })
 			measurePurchases(b, c, "onset", onsetDuration)
 			byteCount.Store(0)
-			measurePurchases(b, c, "shared", phaseDuration)
-			b.ReportMetric(float64(byteCount.Load())/(1<<20)/phaseDuration.Seconds(), "careless-MiB/s")
+			measurePurchases(b, c, "shared", getPhaseDuration())
+			b.ReportMetric(float64(byteCount.Load())/(1<<20)/getPhaseDuration().Seconds(), "careless-MiB/s")
 			b.ReportMetric(c.getMetric(0, "process_resident_memory_bytes")/(1<<20), "node-MiB")
 			stop()
 			b.ReportMetric(c.getMetric(1, "puckett_raft_term")-initialTerm, "elections")
@@ -237,8 +244,8 @@ func BenchmarkIdleLoad(b *testing.B) {
 			c := startIsolationCluster(b)
 			var byteCount atomic.Int64
 			defer runInBackground(b.Context(), func(ctx context.Context) { careless.run(ctx, c, &byteCount) })()
-			time.Sleep(phaseDuration)
-			b.ReportMetric(float64(byteCount.Load())/(1<<20)/phaseDuration.Seconds(), "MiB/s")
+			time.Sleep(getPhaseDuration())
+			b.ReportMetric(float64(byteCount.Load())/(1<<20)/getPhaseDuration().Seconds(), "MiB/s")
 		})
 	}
 }
@@ -262,7 +269,7 @@ func BenchmarkHotRow(b *testing.B) {
 	var reportMutex sync.Mutex
 	measureRewrites := func(name string, clientCount int, delay time.Duration) {
 		var samples latencySamples
-		endTime := time.Now().Add(phaseDuration)
+		endTime := time.Now().Add(getPhaseDuration())
 		runConcurrently(clientCount, func(int) {
 			for time.Now().Before(endTime) {
 				samples.timeCall(func() bool { return c.incrementRow(b.Context(), key, delay) })
@@ -270,7 +277,7 @@ func BenchmarkHotRow(b *testing.B) {
 		})
 		reportMutex.Lock()
 		defer reportMutex.Unlock()
-		b.ReportMetric(float64(len(samples.latencies))/phaseDuration.Seconds(), name+"-commits/s")
+		b.ReportMetric(float64(len(samples.latencies))/getPhaseDuration().Seconds(), name+"-commits/s")
 		samples.reportPercentiles(b, name)
 	}
 	measureRewrites("normal", 16, 0)

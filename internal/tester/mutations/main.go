@@ -1,7 +1,7 @@
 // Command mutations shows that the tester can fail. It applies each of a list of mutations to the store,
 // one at a time, and reports which tests detect it. The mutations exist only in temporary binaries.
 //
-//	go run ./internal/tester/mutations [-processes] [-verbose] [NAME...]
+//	go run ./internal/tester/mutations [-all] [-processes] [-verbose] [NAME...]
 package main
 
 import (
@@ -25,6 +25,7 @@ const coresPerJob = 2
 type settings struct {
 	runCount, jobCount       int
 	usesProcesses, isVerbose bool
+	runsAllDetectors         bool
 }
 
 func main() {
@@ -32,6 +33,7 @@ func main() {
 	flag.IntVar(&s.runCount, "runs", 3000, "the most simulator seeds for one mutation")
 	flag.IntVar(&s.jobCount, "jobs", max(runtime.GOMAXPROCS(0)/coresPerJob, 1), "mutations tested at once")
 	flag.BoolVar(&s.usesProcesses, "processes", false, "also run every mutation on a real cluster, for about 30 s each")
+	flag.BoolVar(&s.runsAllDetectors, "all", false, "continue after the first test that detects a mutation, as -processes does")
 	flag.BoolVar(&s.isVerbose, "verbose", false, "print the output of each test that detects a mutation")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -148,6 +150,9 @@ func (t *trial) run(ctx context.Context, moduleRoot string, s *settings) (err er
 		fmt.Fprintf(&t.report, "    %s: %s\n", d.name, found.summary)
 		if s.isVerbose || t.mutation == nil {
 			fmt.Fprintf(&t.report, "\n%s\n", found.output)
+		}
+		if !s.runsAllDetectors && !s.usesProcesses {
+			break
 		}
 	}
 	return nil
