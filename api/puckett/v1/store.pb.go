@@ -361,8 +361,8 @@ type CommitRequest struct {
 	Operations    []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The token of the last Fetch. The transaction then commits only if the fetched rows are unchanged.
 	Token []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// A timestamp that this cluster returned. The result's is at least as high. One far above the
-	// cluster's clocks is invalid.
+	// A timestamp that this cluster returned. The result's is at least as high. One above the clocks
+	// of all shards is invalid.
 	MinTimestamp uint64 `protobuf:"varint,4,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Makes the transaction a hold. It is the same as a last operation hold.
 	Hold          *Hold `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`

@@ -62,7 +62,7 @@ type Config struct {
 type Options struct {
 	// Timeout limits the call, retries included. A negative value has already expired.
 	Timeout time.Duration
-	// MinTimestamp makes the timestamp of the result at least this high. It never affects execution.
+	// MinTimestamp makes the timestamp of the result at least this high. One that the cluster has not returned may be invalid.
 	MinTimestamp uint64
 	// WasUnknown marks the retry of a call that ended with kv.StatusUnknown. The retry then ends
 	// with a final status or kv.StatusUnknown, never with kv.StatusRefused.
@@ -96,6 +96,7 @@ type Session struct {
 	exchanges     exchangeTable
 	snapshots     snapshotScheduler
 	reporter      callReporter
+	timestamps    timestampChecker
 	cutRenewals   []cutRenewal
 	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
 	queuedBytes, bulkBytes int

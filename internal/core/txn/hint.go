@@ -1,10 +1,8 @@
 package txn
 
 import (
-	"fmt"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -36,7 +34,7 @@ func (h *hintLimiter) allowAdvance(now time.Duration, distance uint64) bool {
 	return true
 }
 
-// applyHint advances the clock to a MinTimestamp above it, or answers the request and returns
+// applyHint advances the clock to a MinTimestamp above it, or refuses the request and returns
 // false. If another shard really is that far ahead, its pong advances the clock for the next try.
 func (l *leader) applyHint(request *clientRequest) bool {
 	if l.hints.allowAdvance(l.now, request.MinTimestamp-l.log.clock) {
@@ -44,11 +42,6 @@ func (l *leader) applyHint(request *clientRequest) bool {
 		return true
 	}
 	l.peers.pingAllLeaders()
-	if request.Method == wire.MethodValidate || request.Method == wire.MethodCutAdvance {
-		l.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
-	} else {
-		l.sendInvalid(request.replyTo, fmt.Errorf("min_timestamp %d is too far above the clock %d of shard %d, expected a timestamp that this cluster returned",
-			request.MinTimestamp, l.log.clock, l.shard))
-	}
+	l.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
 	return false
 }

@@ -70,8 +70,8 @@ func TestClientCannotPinTheClock(t *testing.T) {
 	for _, method := range []wire.Method{wire.MethodBounds, wire.MethodValidate, wire.MethodFetch} {
 		for _, timestamp := range []uint64{math.MaxUint64, 1 << 62, maxHintBudget * 2} {
 			response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: method, Keys: []string{stockKey}, MinTimestamp: timestamp}))
-			if response.Code == wire.CodeOK || method != wire.MethodValidate && !strings.Contains(response.Message, "min_timestamp") {
-				t.Errorf("method %d with min_timestamp %d: response %+v, expected an error that names it", method, timestamp, response)
+			if response.Outcome.Refusal != kv.RefusalUnavailable {
+				t.Errorf("method %d with min_timestamp %d: response %+v, expected a refusal", method, timestamp, response)
 			}
 		}
 	}

@@ -69,7 +69,7 @@ func getOneRoundCommand(ctx context.Context, v *variant, s *settings) ([]string,
 
 func getRetentionCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
 	arguments, err := getScenarioCommand(ctx, v, s)
-	return append(arguments, "-test.run", "TestRetention"), err
+	return append(arguments, "-test.run", "TestRetention|TestMinTimestamp"), err
 }
 
 func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

@@ -17,7 +17,7 @@ type mutation struct {
 	needsRejoinTests bool
 	// needsOneRoundTests is true if the scenarios of one-round commit show the defect, which saves the others.
 	needsOneRoundTests bool
-	// needsRetentionTests is true if only the scenarios of outcome retention enable the mutated code.
+	// needsRetentionTests is true if the scenarios of outcome retention or min_timestamp show the defect.
 	needsRetentionTests bool
 	// needsOnlySimulator is true if many seeds show the defect, which saves the scenarios.
 	needsOnlySimulator bool

@@ -4,6 +4,21 @@ const retentionPath = "internal/core/txn/retention.go"
 
 var retentionMutations = []mutation{
 	{
+		name: "min-timestamp-is-not-checked", promise: 3, path: "internal/core/session/exchange.go", needsRetentionTests: true,
+		original:    "case !s.timestamps.isReached(d.minTimestamp):",
+		replacement: "case false:",
+	},
+	{
+		name: "silent-shard-makes-min-timestamp-invalid", promise: 6, path: "internal/core/session/min_timestamp.go", needsRetentionTests: true,
+		original:    "case err != nil || c.isReached(e.minTimestamp):",
+		replacement: "case c.isReached(e.minTimestamp):",
+	},
+	{
+		name: "spent-clock-budget-ends-feeds", promise: 3, path: "internal/core/txn/hint.go", needsRetentionTests: true,
+		original:    "l.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)",
+		replacement: "l.sendInvalid(request.replyTo, kv.ErrInvalid)",
+	},
+	{
 		name: "lookup-returns-pending", promise: 3, path: "internal/core/session/exchange.go",
 		original:    "isPending := response.Outcome.Status == kv.StatusPending",
 		replacement: "isPending := e.isContinuation && response.Outcome.Status == kv.StatusPending",

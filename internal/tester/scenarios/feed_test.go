@@ -36,9 +36,7 @@ func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
 		consumer := f.createFeed().Consumers[0]
 		// The commit's timestamp is then above every clock.
-		f.client.MinTimestamp = 1<<20 + 1000
-		f.AwaitCalls(f.client.GetBounds(f.keys[1]))
-		f.client.MinTimestamp = 0
+		f.advanceClock(1, 1<<20+1000)
 		votes := f.HoldMessages(simcluster.MatchName("vote"))
 		debit := f.startDebit(f.client)
 		f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))

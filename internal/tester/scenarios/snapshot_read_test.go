@@ -128,7 +128,7 @@ func TestRuleDeposedLeaderAnswersNoSnapshotReadAfterAnAbort(t *testing.T) {
 // Rule: no write has the timestamp of a snapshot, so the timestamp of a read orders it among the writes.
 func TestRuleNoWriteTiesWithASnapshotRead(t *testing.T) {
 	runOnce(t, newConfig(1), func(f *fixture) {
-		f.client.MinTimestamp = wire.SnapshotAlignment - 1
+		f.advanceClock(0, wire.SnapshotAlignment-1)
 		outcome := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put("row", nil)), kv.StatusCommitted)
 		f.requireTrue(outcome.Timestamp == wire.SnapshotAlignment+1, "timestamp is %d, expected %d", outcome.Timestamp, wire.SnapshotAlignment+1)
 	})

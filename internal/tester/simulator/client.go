@@ -19,7 +19,7 @@ type Client struct {
 	Timeout time.Duration
 	// WasUnknown is session.Options.WasUnknown for those calls.
 	WasUnknown bool
-	// MinTimestamp is session.Options.MinTimestamp for those calls. Only tests of that option set it.
+	// MinTimestamp is session.Options.MinTimestamp for those calls.
 	MinTimestamp uint64
 	// Inflow is what the transactions that start while it is set add to the total assets.
 	Inflow   history.Assets
@@ -38,6 +38,9 @@ type Call struct {
 	Page    session.ScanPage
 
 	name string
+	// minTimestamp is the call's option. With isMinTimestampWrong, no earlier call had returned one as high.
+	minTimestamp        uint64
+	isMinTimestampWrong bool
 	// isDeclined is true if the last attempt of a Transact declined.
 	isDeclined bool
 	interval   history.Interval
@@ -80,6 +83,7 @@ func (c *Client) Kill(isSilent bool) {
 func (c *Client) beginCall(name string) (*Call, session.Options) {
 	s := c.scenario
 	call := &Call{name: name, interval: history.Interval{Invoked: s.takeHistoryTime()}}
+	call.minTimestamp, call.isMinTimestampWrong = c.MinTimestamp, c.MinTimestamp > s.highestTimestamp
 	c.pending = append(c.pending, call)
 	options := session.Options{Timeout: c.Timeout, WasUnknown: c.WasUnknown, MinTimestamp: c.MinTimestamp}
 	c.Wake()
@@ -92,9 +96,13 @@ func (c *Client) endCall(call *Call, err error) {
 		s.Fail(fmt.Errorf("%s ended twice", call.name))
 		return
 	}
-	if errors.Is(err, kv.ErrInvalid) {
+	if errors.Is(err, kv.ErrInvalid) && !call.isMinTimestampWrong {
 		s.Fail(fmt.Errorf("%s: %w", call.name, err))
 	}
+	if timestamp := call.Outcome.Timestamp; timestamp != 0 && timestamp < call.minTimestamp && !call.Outcome.IsDuplicate {
+		s.Fail(fmt.Errorf("%s has the timestamp %d, expected at least its min_timestamp %d", call.name, timestamp, call.minTimestamp))
+	}
+	s.highestTimestamp = max(s.highestTimestamp, call.Outcome.Timestamp)
 	call.IsDone, call.Err, call.interval.Completed = true, err, s.takeHistoryTime()
 	c.pending = slices.DeleteFunc(c.pending, func(other *Call) bool { return other == call })
 	if s.config.Cluster.Trace != nil {

@@ -48,6 +48,8 @@ type Scenario struct {
 	hasOtherRequest map[string]bool
 	lastHistoryTime time.Duration
 	nameCount       int
+	// highestTimestamp is the highest that a call has returned.
+	highestTimestamp uint64
 }
 
 // NewScenario returns a scenario whose nodes have just started. See AwaitReadiness.

@@ -46,7 +46,7 @@ var (
 	otherKinds = []callKind{
 		(*workload).readKeys, (*workload).readKeys, (*workload).readBounds, (*workload).scanPrefix,
 		(*workload).repeatTransaction, (*workload).reuseTransactionID, (*workload).queryOutcome, (*workload).takeBackup,
-		(*workload).auditSnapshot,
+		(*workload).auditSnapshot, (*workload).callWithMinTimestamp, (*workload).readWithWrongMinTimestamp,
 	}
 )
 

@@ -1,0 +1,58 @@
+package scenarios
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func TestMinTimestampAboveAllClocksIsInvalidAndAdvancesNone(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		feed, key, reader := f.createFeed(1), f.createCounter("counter/", 0, 1), f.AddClient(0)
+		for _, reader.MinTimestamp = range []uint64{1 << 24, 1 << 40, 2 << 40, 3 << 40, 1<<64 - 1} {
+			for _, c := range []*call{reader.Read(key), reader.GetBounds(key), reader.GetOutcome("lookup")} {
+				f.AwaitCalls(c)
+				f.requireTrue(errors.Is(c.Err, kv.ErrInvalid), "min_timestamp %d: the error is %v, expected kv.ErrInvalid", reader.MinTimestamp, c.Err)
+			}
+		}
+		outcome := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Add(key, 1)), kv.StatusCommitted)
+		f.requireTrue(outcome.Timestamp < 1<<24, "the timestamp is %d, so a clock has advanced", outcome.Timestamp)
+		feed.Drain()
+	})
+}
+
+func TestMinTimestampOfAnotherShardIsAcceptedAlsoWhileThatIsCutOff(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		for index, timestamp := range []uint64{1 << 30, 2 << 30} {
+			f.advanceClock(1, timestamp)
+			if index > 0 {
+				f.DropMessages(func(m *simcluster.Message) bool { return m.From.IsClient() && m.To.GetShard() == 1 })
+			}
+			client := f.AddClient(0)
+			client.MinTimestamp, client.Timeout = timestamp, time.Second
+			outcome := f.requireStatus(client.Commit(f.NewTransactionID(0), kv.Put(f.NewKey("row/", 0), nil)), kv.StatusCommitted)
+			f.requireTrue(outcome.Timestamp >= timestamp, "the timestamp is %d, expected at least %d", outcome.Timestamp, timestamp)
+		}
+	})
+}
+
+// A client without the SDK's check can spend each shard's budget for advances of its clock.
+func TestMinTimestampThatSpendsTheBudgetEndsNoFeed(t *testing.T) {
+	const distance = 3 << 38 // Three quarters of the budget.
+	runScenario(t, newConfig(3), func(f *fixture) {
+		feed := f.createFeed(1)
+		f.advanceClock(0, distance)
+		f.commitOperations(1, kv.Put(f.NewKey("row/", 0), nil))
+		f.advanceClock(1, 2*distance)
+		feed.Drain()
+	})
+}
+
+func (f *fixture) advanceClock(shard keyspace.ShardID, timestamp uint64) {
+	f.client.SendClockAdvance(shard, timestamp)
+	f.RunFor(20 * time.Millisecond)
+}
