@@ -26,7 +26,12 @@ func TestSnapshotCommands(t *testing.T) {
 	flag := " --snapshot " + snapshot.GetID()
 	holdsPath := filepath.Join(t.TempDir(), "holds")
 	runSteps(t, []commandStep{
-		{"delete-prefix u/", "", `^Deleted 3 rows.\n$`},
+		{"delete-prefix u --dry-run --yes", "", `^Would delete 3 rows, from "u/1" to "u/held".\n$`},
+		{"delete-prefix u --dry-run --json", "", `^{"matching_rows":3,"first_key":"u/1","last_key":"u/held"}\n$`},
+		{"delete-prefix u", "", `deletes 3 rows.*\nerror: .*not confirmed.*--yes`},
+		{"delete-prefix u", "yes\n", `error: .*not confirmed`},
+		{"delete-prefix u/1", "1\n", `\nDeleted 1 rows.\n$`},
+		{"delete-prefix u/ --yes", "", `^Deleted 2 rows.\n$`},
 		{"delete-prefix ", "", `^error: .*prefix is empty`},
 		{"get u/1" + flag, "", "^u/1\t\"a\"\n$"},
 		{"scan u/" + flag, "", "^u/1\t\"a\"\nu/2\t\"b\"\nu/held\t-2"},

@@ -26,6 +26,7 @@ var methodRoles = map[wire.Method]requiredRoles{
 	wire.MethodGetOutcome:      {wire.RoleRead, wire.RoleRead},
 	wire.MethodCommit:          {wire.RoleWrite, wire.RoleWrite},
 	wire.MethodResolve:         {wire.RoleWrite, wire.RoleWrite},
+	wire.MethodBeginDeletion:   {wire.RoleWrite, wire.RoleWrite},
 	wire.MethodCutArm:          {wire.RoleRead, wire.RoleAdmin},
 	wire.MethodCutAdvance:      {wire.RoleRead, wire.RoleAdmin},
 	wire.MethodCutCapture:      {wire.RoleRead, wire.RoleAdmin},

@@ -177,6 +177,14 @@ func (a *Attempt) Finish(err error) {
 	}
 }
 
+// failWithConflict ends the attempt as if one of its reads had changed.
+func (a *Attempt) failWithConflict() {
+	t := a.transaction
+	t.session.Release(&t.reads)
+	t.reads.restartAttempt()
+	t.handleAttemptResult(newFailedResult(&RefusedError{Reason: kv.RefusalConflict}, &t.reads))
+}
+
 // Abandon releases the attempt's locks, those of an unfinished Fetch included, and ends the
 // transaction without calling Done.
 func (a *Attempt) Abandon() {

@@ -141,6 +141,8 @@ func (l *leader) handleRequest(request *clientRequest) {
 		l.snapshots.handleRead(request)
 	case wire.MethodSnapshotConfirm:
 		l.snapshots.handleConfirm(request)
+	case wire.MethodBeginDeletion:
+		l.log.respondAfterBatch(request.replyTo, &wire.Response{})
 	case wire.MethodScan:
 		l.scanner.handleScan(request)
 	case wire.MethodCutArm:

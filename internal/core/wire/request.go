@@ -46,6 +46,8 @@ const (
 	MethodCommit
 	// MethodResolve returns the final Outcome of TransactionID from the ID's shard.
 	MethodResolve
+	// MethodBeginDeletion durably advances the clock to MinTimestamp, and names the Prefix of a deletion for the audit log.
+	MethodBeginDeletion
 	// MethodCutArm returns the shard's clock in Timestamp. With a CutTimestamp above that clock, it
 	// also makes the leader preserve the rows as of that timestamp, and hold later answers for up to
 	// HoldTimeout. A cut takes four rounds, each confirmed by all shards before the next begins:
@@ -113,7 +115,7 @@ func (m Method) GetRequiredRole() Role {
 	case MethodFeedList:
 		return RoleRead
 	case MethodFeedRead, MethodFeedAcknowledge, MethodFeedCreate, MethodFeedStart, MethodFeedDelete:
-	case MethodCommit, MethodResolve:
+	case MethodCommit, MethodResolve, MethodBeginDeletion:
 		return RoleWrite
 	case MethodCutArm, MethodCutAdvance, MethodCutCapture, MethodCutScan, MethodCutRead, MethodCutRenew, MethodCutClose:
 	}
@@ -143,7 +145,7 @@ type Request struct {
 	// Timeout is the time left until the caller's deadline. It has millisecond resolution.
 	Timeout time.Duration
 	// MinTimestamp advances the shard's clock before the request runs. A value far above every
-	// shard's clock is invalid.
+	// shard's clock is refused.
 	MinTimestamp uint64
 	Owner        lock.Owner
 

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/tokens"
@@ -67,6 +68,9 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 			err := fmt.Errorf("%s requires the %s role, but the token has the %s role", request.URL.Path, tokens.RoleNames[required], tokens.RoleNames[caller.Role])
 			writeError(writer, request, connect.CodePermissionDenied, err)
 		default:
+			if request.URL.Path == puckettv1connect.StoreServiceDeletePrefixProcedure {
+				request = request.WithContext(context.WithValue(request.Context(), auditedCaller{}, auditedCaller{caller.Name, request.RemoteAddr}))
+			}
 			if caller.Validity.Done() != nil {
 				request.Body = &revocableBody{ReadCloser: request.Body, validity: caller.Validity}
 			}

@@ -47,7 +47,7 @@ func (s *Server) addAPIRoutes() {
 	addMethod(r, puckettv1connect.StoreServiceOpenSnapshotProcedure, wire.RoleRead, s.service.OpenSnapshot)
 	addMethod(r, puckettv1connect.StoreServiceCloseSnapshotProcedure, wire.RoleRead, s.service.CloseSnapshot)
 	addMethod(r, puckettv1connect.StoreServiceScanHoldsProcedure, wire.RoleRead, s.service.ScanHolds)
-	addMethod(r, puckettv1connect.StoreServiceDeletePrefixProcedure, wire.RoleWrite, s.service.DeletePrefix)
+	addMethod(r, puckettv1connect.StoreServiceDeletePrefixProcedure, wire.RoleWrite, s.deletePrefix)
 	addMethod(r, puckettv1connect.StoreServiceGetOutcomeProcedure, wire.RoleRead, s.service.GetOutcome)
 	addMethod(r, puckettv1connect.StoreServiceListNodesProcedure, wire.RoleRead, s.service.ListNodes)
 	addMethod(r, puckettv1connect.StoreServiceCommitProcedure, wire.RoleWrite, s.service.Commit)

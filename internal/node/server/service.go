@@ -212,18 +212,6 @@ func (s *storeService) Scan(ctx context.Context, request *puckettv1.ScanRequest)
 	})
 }
 
-func (s *storeService) DeletePrefix(ctx context.Context, request *puckettv1.DeletePrefixRequest) (*puckettv1.DeletePrefixResponse, error) {
-	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.DeletePrefixResponse, error) {
-		scan := scanIdentity{clusterID: store.GetClusterID(), prefix: request.Prefix}
-		startAfter, err := scan.decodePageToken(request.PageToken)
-		if err != nil {
-			return nil, err
-		}
-		deletedCount, startAfter, err := store.DeletePage(ctx, request.Prefix, startAfter)
-		return &puckettv1.DeletePrefixResponse{DeletedCount: uint32(deletedCount), NextPageToken: scan.encodePageToken(startAfter)}, err
-	})
-}
-
 func (s *storeService) GetOutcome(ctx context.Context, request *puckettv1.OutcomeRequest) (*puckettv1.Outcome, error) {
 	return forwardCall(ctx, s, request.MinTimestamp, func(store *client.Client) (*puckettv1.Outcome, error) {
 		outcome, err := store.GetOutcome(ctx, request.TransactionId)

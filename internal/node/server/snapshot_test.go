@@ -26,7 +26,7 @@ func testSnapshot(t *testing.T, config *clusterfile.Config) {
 	e.expectCall("Commit", `{"transaction_id":"snapshot-hold","hold":{"timeout":"3600s"},"operations":[{"add":{"key":"held","delta":-2,"create":true,"min":-9}}]}`, http.StatusOK, "committed")
 	snapshotID := findField(t, "snapshot", e.expectCall("OpenSnapshot", `{}`, http.StatusOK, "timestamp"))
 	withSnapshot := func(fields string) string { return fmt.Sprintf(`{"snapshot":%q,%s}`, snapshotID, fields) }
-	e.expectCall("DeletePrefix", `{"prefix":"snap/"}`, http.StatusOK, `"deleted_count":2`, `"next_page_token":""`)
+	e.expectCall("DeletePrefix", e.beginDeletion("snap/"), http.StatusOK, `"deleted_count":2`, `"next_page_token":""`)
 	e.expectCall("DeletePrefix", `{}`, http.StatusBadRequest, "prefix is empty")
 	e.expectCall("Scan", `{"prefix":"snap/"}`, http.StatusOK, `"rows":[]`)
 

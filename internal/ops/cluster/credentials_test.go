@@ -341,8 +341,11 @@ func TestAdministrativeRequestsAreLoggedWithTheTokenName(t *testing.T) {
 	i.requireCommand("up")
 	backup := exec.CommandContext(newContext(t), clustertest.GetExecutable(t), "backup", "--cluster", i.directory, t.TempDir())
 	requireNoError(t, backup.Run())
-	if logs := i.readFile("logs/0.0.log") + i.readFile("logs/0.1.log") + i.readFile("logs/0.2.log"); !strings.Contains(logs, "token=admin action=backup") {
-		t.Errorf("the logs are %q, expected the backup", logs)
+	requireNoError(t, exec.CommandContext(newContext(t), clustertest.GetExecutable(t), "delete-prefix", "--cluster", i.directory, "--yes", "w/").Run())
+	for _, expected := range []string{"token=admin action=backup", `token=admin action="delete-prefix w/"`} {
+		if logs := i.readFile("logs/0.0.log") + i.readFile("logs/0.1.log") + i.readFile("logs/0.2.log"); !strings.Contains(logs, expected) {
+			t.Errorf("the logs are %q, expected %q", logs, expected)
+		}
 	}
 	for name, role := range map[string]string{"on-call": "admin", "reports": "read"} {
 		t.Setenv(clusterfile.TokenVariable, strings.TrimSpace(i.requireCommand("token add", name, "--role", role)))

@@ -48,8 +48,9 @@ func TestRuleBoundsWaitForAnOwnDecision(t *testing.T) {
 // Rule: the next leader orders its writes after the bounds that an earlier one has answered.
 func TestRuleNextLeaderStartsAboveTheTimestampsOfBounds(t *testing.T) {
 	for _, minTimestamp := range []uint64{0, 1 << 30} {
-		runScenario(t, newConfig(1), func(f *fixture) {
+		runScenario(t, newConfig(2), func(f *fixture) {
 			counter, reader := f.createCounter("counter/", 0, 5), f.AddClient(0)
+			f.advanceClock(1, minTimestamp)
 			reader.MinTimestamp = minTimestamp
 			read := reader.GetBounds(slices.Repeat([]string{counter}, 8)...)
 			f.AwaitCalls(read)

@@ -12,7 +12,7 @@ import (
 
 func TestMinTimestampAboveAllClocksIsInvalidAndAdvancesNone(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
-		feed, key, reader := f.createFeed(1), f.createCounter("counter/", 0, 1), f.AddClient(0)
+		feed, key, reader := f.createFeed(), f.createCounter("counter/", 0, 1), f.AddClient(0)
 		for _, reader.MinTimestamp = range []uint64{1 << 24, 1 << 40, 2 << 40, 3 << 40, 1<<64 - 1} {
 			for _, c := range []*call{reader.Read(key), reader.GetBounds(key), reader.GetOutcome("lookup")} {
 				f.AwaitCalls(c)
@@ -44,7 +44,7 @@ func TestMinTimestampOfAnotherShardIsAcceptedAlsoWhileThatIsCutOff(t *testing.T)
 func TestMinTimestampThatSpendsTheBudgetEndsNoFeed(t *testing.T) {
 	const distance = 3 << 38 // Three quarters of the budget.
 	runScenario(t, newConfig(3), func(f *fixture) {
-		feed := f.createFeed(1)
+		feed := f.createFeed()
 		f.advanceClock(0, distance)
 		f.commitOperations(1, kv.Put(f.NewKey("row/", 0), nil))
 		f.advanceClock(1, 2*distance)

@@ -8,7 +8,7 @@ import (
 var methodNames = map[wire.Method]string{
 	wire.MethodProbe: "probe", wire.MethodFetch: "fetch", wire.MethodValidate: "validate", wire.MethodRelease: "release",
 	wire.MethodBounds: "bounds", wire.MethodScan: "scan", wire.MethodGetOutcome: "get-outcome",
-	wire.MethodCommit: "commit", wire.MethodResolve: "resolve",
+	wire.MethodCommit: "commit", wire.MethodResolve: "resolve", wire.MethodBeginDeletion: "begin-deletion",
 	wire.MethodCutArm: "cut-arm", wire.MethodCutAdvance: "cut-advance", wire.MethodCutCapture: "cut-capture",
 	wire.MethodCutScan: "cut-scan", wire.MethodCutRead: "cut-read", wire.MethodCutRenew: "cut-renew", wire.MethodCutClose: "cut-close",
 	wire.MethodSnapshotArm: "snapshot-arm", wire.MethodSnapshotAdvance: "snapshot-advance",

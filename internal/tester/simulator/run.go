@@ -88,6 +88,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	if !config.CrossCheck && seed%3 == 0 {
 		r.enableHolds()
 	}
+	if !config.CrossCheck && seed%5 == 0 {
+		r.enableDeletions()
+	}
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()
 	for _, engine := range r.StartedEngines {

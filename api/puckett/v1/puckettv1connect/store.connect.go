@@ -110,7 +110,8 @@ type StoreServiceClient interface {
 	CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error)
 	// ScanHolds returns one page of the holds that are active in a snapshot. A reconciliation adds their reversals to the rows.
 	ScanHolds(context.Context, *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error)
-	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
+	// DeletePrefix deletes the rows with a prefix. Repeat it with each next_page_token. The call without a page_token
+	// only selects the rows, so a request that is repeated or arrives late never deletes a row that was put after it.
 	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found. It has no side effect. It waits for the decision
 	// of an attempt in progress. If that does not arrive or the ID's shard does not respond, it fails with the error code unavailable.
@@ -565,7 +566,8 @@ type StoreServiceHandler interface {
 	CloseSnapshot(context.Context, *v1.CloseSnapshotRequest) (*v1.CloseSnapshotResponse, error)
 	// ScanHolds returns one page of the holds that are active in a snapshot. A reconciliation adds their reversals to the rows.
 	ScanHolds(context.Context, *v1.ScanHoldsRequest) (*v1.ScanHoldsResponse, error)
-	// DeletePrefix deletes the first rows with a prefix in one transaction. Repeat it with each next_page_token.
+	// DeletePrefix deletes the rows with a prefix. Repeat it with each next_page_token. The call without a page_token
+	// only selects the rows, so a request that is repeated or arrives late never deletes a row that was put after it.
 	DeletePrefix(context.Context, *v1.DeletePrefixRequest) (*v1.DeletePrefixResponse, error)
 	// GetOutcome returns the recorded outcome of an ID, or not_found. It has no side effect. It waits for the decision
 	// of an attempt in progress. If that does not arrive or the ID's shard does not respond, it fails with the error code unavailable.

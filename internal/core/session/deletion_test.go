@@ -1,0 +1,26 @@
+package session
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func FuzzDeletionToken(f *testing.F) {
+	f.Add(Deletion{Prefix: "k/", StartAfter: "k/1", Timestamp: 9}.EncodeToken(testClusterID))
+	f.Add(Deletion{Prefix: "k/"}.EncodeToken(testClusterID + 1))
+	f.Add(Deletion{Prefix: "k"}.EncodeToken(testClusterID))
+	f.Fuzz(func(t *testing.T, token []byte) {
+		deletion, err := DecodeDeletion(token, "k/", testClusterID)
+		if errors.Is(err, kv.ErrInvalid) {
+			return
+		}
+		if decoded, err := DecodeDeletion(deletion.EncodeToken(testClusterID), "k/", testClusterID); err != nil || decoded != deletion || deletion.Prefix != "k/" {
+			t.Fatalf("decoded %+v with error %v, expected %+v with the prefix k/", decoded, err, deletion)
+		}
+		if _, err := DecodeDeletion(token, "k/", testClusterID+1); err == nil {
+			t.Fatalf("two clusters accept the token %q", token)
+		}
+	})
+}

@@ -1,0 +1,39 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+)
+
+// beginDeletion returns the request of the first page that deletes rows.
+func (e endpoint) beginDeletion(prefix string) string {
+	response := e.expectCall("DeletePrefix", fmt.Sprintf(`{"prefix":%q}`, prefix), http.StatusOK, `"deleted_count":0`)
+	return fmt.Sprintf(`{"prefix":%q,"page_token":%q}`, prefix, findField(e.t, "next_page_token", response))
+}
+
+func TestRepeatedDeletePrefixRequestsKeepNewerRows(t *testing.T) {
+	config := clustertest.Start(t, 2).GetConfig()
+	e := newEndpoint(t, config)
+	e.expectCommit("old", `{"put":{"key":"d/1","value":"old"}},{"put":{"key":"d/2","value":"old"}},{"put_counter":{"key":"d/3"}}`, http.StatusOK, "committed")
+	page := e.beginDeletion("d/")
+	e.expectCommit("meanwhile", `{"put":{"key":"d/2","value":"replaced"}},{"add":{"key":"d/3","delta":1}}`, http.StatusOK, "committed")
+	e.expectCall("DeletePrefix", page, http.StatusOK, `"deleted_count":2`, `"next_page_token":""`)
+	e.expectCommit("new", `{"put":{"key":"d/1","value":"new"}}`, http.StatusOK, "committed")
+
+	e.beginDeletion("d/")
+	e.expectCall("DeletePrefix", page, http.StatusOK, `"deleted_count":0`)
+	e.expectCall("Read", `{"keys":["d/1","d/2","d/3"]}`, http.StatusOK, `"value":"new"`, `"value":"replaced"`, `"key":"d/3","exists":false`)
+	e.expectCall("DeletePrefix", strings.Replace(page, `"d/"`, `"d"`, 1), http.StatusBadRequest, "belongs to a deletion of the prefix")
+	e.expectCall("DeletePrefix", `{"prefix":"d/","page_token":"x"}`, http.StatusBadRequest, "malformed")
+
+	log, err := os.ReadFile(filepath.Join(filepath.Dir(config.Path), "logs", "0.0.log"))
+	if expected := `action="delete-prefix d/" allowed=true remote=`; strings.Count(string(log), expected) != 2 {
+		t.Errorf("the log is %q with error %v, expected %q twice", log, err, expected)
+	}
+}

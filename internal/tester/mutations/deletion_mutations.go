@@ -1,0 +1,21 @@
+package main
+
+const deletionPath = "internal/core/session/deletion.go"
+
+var deletionMutations = []mutation{
+	{
+		name: "deletion-trusts-its-scan", promise: 1, path: deletionPath, needsOnlySimulator: true,
+		original:    "if d.isSelected(&read.Row) {",
+		replacement: "if read.Row.Exists() {",
+	},
+	{
+		name: "deletion-accepts-handed-off-row", promise: 1, path: deletionPath, needsOnlySimulator: true,
+		original:    "stamp.Token.IsHandoff()",
+		replacement: "false",
+	},
+	{
+		name: "deletion-advances-no-clock", promise: 1, path: deletionPath, needsOnlySimulator: true,
+		original:    ", MinTimestamp: deletion.Timestamp}",
+		replacement: "}",
+	},
+}
