@@ -1,5 +1,7 @@
 # Cuts
 
+The [timestamp barrier](barrier.md) has since replaced the withheld answers with deferred decisions.
+
 ## The defect
 
 A backup was the rows at one timestamp S. Timestamps order conflicting transactions, but not others. Shards passed S one by one, so a

@@ -1,5 +1,7 @@
 # Snapshot reads: exact reads of hot rows without locks
 
+The [timestamp barrier](barrier.md) has since replaced the withheld answers, and these are now called barrier reads.
+
 ## Problem
 
 [Read groups](read-groups.md) bounded the damage of exact reads, but each group still stopped the additions for a whole commit. `browse` had

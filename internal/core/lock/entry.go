@@ -31,8 +31,8 @@ type Entry struct {
 	// WriteBatch is the last log batch that wrote the row, and DecisionBatch the last one that
 	// decided such a write. The table's user maintains both.
 	WriteBatch, DecisionBatch uint64
-	// SnapshotCount is the number of snapshots that read the row. The table's user maintains it.
-	SnapshotCount int32
+	// BarrierReadCount is the number of barriers that read the row. The table's user maintains it.
+	BarrierReadCount int32
 
 	hash uint64
 	// shortKey stores Key if it fits, and valueBuffer stores the row's value.

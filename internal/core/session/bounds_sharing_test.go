@@ -15,9 +15,9 @@ type boundsResult struct {
 	callCount int
 }
 
-func (h *harness) startBounds(options Options, key string) *boundsResult {
+func (h *harness) startBounds(options Options) *boundsResult {
 	result := &boundsResult{}
-	h.GetBounds(options, []string{key}, func(bounds []kv.Bounds, err error) {
+	h.GetBounds(options, []string{"stock"}, func(bounds []kv.Bounds, err error) {
 		if result.callCount, result.refusal = result.callCount+1, getRefusal(err); err == nil {
 			result.highest = bounds[0].Highest
 		}
@@ -27,9 +27,9 @@ func (h *harness) startBounds(options Options, key string) *boundsResult {
 
 func TestBoundsCallsShareOnlyAnUnsentRequest(t *testing.T) {
 	h := newHarness(t, Config{})
-	first, second := h.startBounds(Options{}, "stock"), h.startBounds(Options{}, "stock")
+	first, second := h.startBounds(Options{}), h.startBounds(Options{})
 	sharedRequest := h.takeRequest(wire.MethodBounds)
-	third := h.startBounds(Options{}, "stock")
+	third := h.startBounds(Options{})
 	h.sendResponse(sharedRequest, wire.Response{Bounds: []kv.Bounds{{Highest: 5}}})
 	h.sendResponse(h.takeRequest(wire.MethodBounds), wire.Response{Bounds: []kv.Bounds{{Highest: 4}}})
 	requireEqual(t, "first result", *first, boundsResult{highest: 5, callCount: 1})
@@ -40,8 +40,8 @@ func TestBoundsCallsShareOnlyAnUnsentRequest(t *testing.T) {
 
 func TestSharedBoundsRequestKeepsTheOptionsOfEachCall(t *testing.T) {
 	h := newHarness(t, Config{})
-	short, long := h.startBounds(Options{Timeout: 50 * time.Millisecond}, "stock"), h.startBounds(Options{}, "stock")
-	h.startBounds(Options{MinTimestamp: 9}, "stock")
+	short, long := h.startBounds(Options{Timeout: 50 * time.Millisecond}), h.startBounds(Options{})
+	h.startBounds(Options{MinTimestamp: 9})
 	var minTimestampSum uint64
 	for _, request := range h.takeRequests(wire.MethodBounds, 3) {
 		minTimestampSum += request.MinTimestamp
@@ -54,8 +54,8 @@ func TestSharedBoundsRequestKeepsTheOptionsOfEachCall(t *testing.T) {
 
 func TestCloseRefusesUnsentBoundsCalls(t *testing.T) {
 	h := newHarness(t, Config{})
-	expected, earlier := boundsResult{refusal: kv.RefusalUnavailable, callCount: 1}, h.startBounds(Options{}, "stock")
+	expected, earlier := boundsResult{refusal: kv.RefusalUnavailable, callCount: 1}, h.startBounds(Options{})
 	h.Close()
 	requireEqual(t, "result of the earlier call", *earlier, expected)
-	requireEqual(t, "result of a later call", *h.startBounds(Options{}, "stock"), expected)
+	requireEqual(t, "result of a later call", *h.startBounds(Options{}), expected)
 }

@@ -20,9 +20,6 @@ const (
 	cutJitter = 1 << 30
 	// A reader's cut has these instead, because it spends the shards' budget for client timestamps.
 	readerCutDistance, readerCutJitter = 1 << 23, 1 << 22
-	// A shard holds answers for holdRoundCount times the duration of one round, and at least minHoldTimeout.
-	holdRoundCount = 3
-	minHoldTimeout = 100 * time.Millisecond
 	// renewInterval is well below the time after which a shard closes an unused cut.
 	renewInterval = 5 * time.Second
 	// firstPageTimeout is how long one replica has to answer a page. It doubles when all have failed.
@@ -48,45 +45,38 @@ type cutShard struct {
 }
 
 // OpenCut makes one attempt at a cut. It ends with a *RefusedError if a shard changes its leader or
-// is slow during that attempt. Each of failedAttemptCount earlier failures lengthens the hold.
+// is slow during that attempt. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
 func (s *Session) OpenCut(options Options, failedAttemptCount int, done func(*Cut, error)) {
 	s.attemptCut(s.newScope(options), false, failedAttemptCount, done)
 }
 
 func (s *Session) attemptCut(scope callScope, isReaderCut bool, failedAttemptCount int, done func(*Cut, error)) {
-	cut, startTime := &Cut{session: s, shards: make([]cutShard, len(s.routes))}, s.config.Clock()
-	s.callAllShards(scope, wire.Request{Method: wire.MethodCutArm}, func(highestClock uint64, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		const lowBits = wire.ReaderCutFlag | (wire.SnapshotAlignment - 1)
+	cut := &Cut{session: s, shards: make([]cutShard, len(s.routes))}
+	newArmRequest := func(highestClock uint64) wire.Request {
+		const lowBits = wire.ReaderCutFlag | (wire.BarrierAlignment - 1)
+		owner := s.newOwner()
 		if isReaderCut {
-			cut.Timestamp = (highestClock+readerCutDistance+s.random.Uint64N(readerCutJitter))&^lowBits | wire.ReaderCutFlag
-			cut.owner = s.newOwner()
+			cut.Timestamp, cut.owner = (highestClock+readerCutDistance+s.random.Uint64N(readerCutJitter))&^lowBits|wire.ReaderCutFlag, owner
 		} else {
 			cut.Timestamp = (highestClock + cutDistance + s.random.Uint64N(cutJitter)) &^ lowBits
 		}
-		holdTimeout := max(holdRoundCount*(s.config.Clock()-startTime), minHoldTimeout) * time.Duration(1+failedAttemptCount)
-		request := wire.Request{CutTimestamp: cut.Timestamp, HoldTimeout: holdTimeout, Owner: cut.owner}
-		cut.runRounds(scope, request, []wire.Method{wire.MethodCutArm, wire.MethodCutAdvance, wire.MethodCutCapture}, done)
-	})
-}
-
-// runRounds sends each method to all shards once all have confirmed the one before it.
-func (c *Cut) runRounds(scope callScope, request wire.Request, methods []wire.Method, done func(*Cut, error)) {
-	if request.Method = methods[0]; request.Method == wire.MethodCutAdvance && wire.IsReaderCut(c.Timestamp) {
-		request.MinTimestamp = c.Timestamp
+		return wire.Request{Method: wire.MethodCutArm, CutTimestamp: cut.Timestamp, Owner: owner}
 	}
-	c.session.callAllShards(scope, request, func(_ uint64, err error) {
+	finishAttempt := func(_ uint64, err error) {
 		switch {
-		case err != nil:
-			c.Close(func() { done(nil, err) })
-		case len(methods) > 1:
-			request.MinTimestamp = 0
-			c.runRounds(scope, request, methods[1:], done)
+		case err == nil:
+			done(cut, nil)
+		case cut.Timestamp == 0:
+			done(nil, err)
 		default:
-			done(c, nil)
+			cut.Close(func() { done(nil, err) })
+		}
+	}
+	s.runFullBarrier(scope, failedAttemptCount, newArmRequest, func(timestamp uint64, err error) {
+		if err != nil {
+			finishAttempt(0, err)
+		} else {
+			s.callAllShards(scope, wire.Request{Method: wire.MethodCutCapture, CutTimestamp: timestamp}, finishAttempt)
 		}
 	})
 }

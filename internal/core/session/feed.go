@@ -8,7 +8,6 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
-	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -167,20 +166,4 @@ func (s *Session) AcknowledgeFeed(options Options, cursorText string, hasOutcome
 	round := s.newFeedRound(wire.MethodFeedAcknowledge, cursor.getRequest(hasOutcomes))
 	round.shards = s.listPartitionShards(cursor.partition, cursor.partitionCount)
 	s.runFeedRound(s.newScope(options), round, done)
-}
-
-// TakeRestorePoint returns a timestamp at which the transactions are a prefix of the strict serial order
-// that has every commit acknowledged before the call. It needs the role of OpenCut, which it uses if
-// the shorter rounds of a snapshot read fail. Each of failedAttemptCount earlier failures lengthens that hold.
-func (s *Session) TakeRestorePoint(options Options, failedAttemptCount int, done func(timestamp uint64, err error)) {
-	openCut := func() {
-		s.OpenCut(options, failedAttemptCount, func(cut *Cut, err error) {
-			if err != nil {
-				done(0, err)
-			} else {
-				cut.Close(func() { done(cut.Timestamp, nil) })
-			}
-		})
-	}
-	s.snapshots.queueRead(&snapshotRead{scope: s.newScope(options), takeLocks: openCut, done: func(_ []lock.FetchedRow, timestamp uint64) { done(timestamp, nil) }})
 }

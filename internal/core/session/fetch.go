@@ -82,7 +82,7 @@ func (s *Session) fetchRows(scope callScope, reads *ReadSet, keys []string, poli
 		}
 		done(rows, nil)
 	}
-	// A deferred round gives up its priority, which only a read that can take a snapshot may do twice.
+	// A deferred round gives up its priority, which only a read that can use a barrier may do twice.
 	round.sendRequests(0, len(reads.stamps) == 0 && (reads.abortCount == 0 || reads.abortCount == 1 && policy == wire.LockShared))
 }
 
@@ -132,10 +132,10 @@ func (s *Session) getBoundaryDelay(interval time.Duration) time.Duration {
 	return interval - time.Duration(s.getWallClock()%interval.Microseconds())*time.Microsecond
 }
 
-// joinSnapshot reads the round's keys without locks, or else in a group.
-func (f *fetchRound) joinSnapshot() {
+// joinBarrierRead reads the round's keys without locks, or else in a group.
+func (f *fetchRound) joinBarrierRead() {
 	f.session.Release(f.reads)
-	f.session.snapshots.queueRead(&snapshotRead{
+	f.session.barrierReads.queueRead(&barrierRead{
 		scope: f.scope, keys: f.keys, groups: f.groups, takeLocks: f.joinGroup,
 		done: func(fetched []lock.FetchedRow, timestamp uint64) {
 			f.fetched, f.err, f.reads.highestClock, f.reads.isConfirmed = fetched, nil, timestamp, true
@@ -182,7 +182,7 @@ func (f *fetchRound) handleResponse(groupIndex int, response *wire.Response, _ b
 	case f.groupInterval == 0 || f.err != nil && !isConflict(f.err):
 		f.done()
 	case f.policy == wire.LockShared:
-		f.joinSnapshot()
+		f.joinBarrierRead()
 	default:
 		f.joinGroup()
 	}

@@ -5,7 +5,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// ReadResult is a strictly serializable snapshot of some keys.
+// ReadResult is a strictly serializable read of some keys.
 type ReadResult struct {
 	// Rows has one element for each requested key, in the same order.
 	Rows []kv.Row
@@ -29,7 +29,7 @@ type readCall struct {
 
 // Read reads one or more keys at one point of the serial order. Keys on one shard take one round.
 // Otherwise it fetches, validates, and repeats both after a conflict. A read of a hot key with
-// undecided deltas joins a snapshot instead. The caller must not modify keys before done runs.
+// undecided deltas uses a barrier instead. The caller must not modify keys before done runs.
 func (s *Session) Read(options Options, keys []string, done ReadCallback) {
 	if options.snapshotTimestamp != 0 {
 		s.readSnapshot(s.newScope(options), options.snapshotTimestamp, keys, done)

@@ -53,7 +53,7 @@ func (s *Session) attemptSnapshot(scope callScope, failedAttemptCount int, done 
 		case retryTime+maxReopenDelay < scope.deadline:
 			// The delayed request is the timer.
 			handler := handlerFunc(func(int, *wire.Response, bool) { s.attemptSnapshot(scope, failedAttemptCount+1, done) })
-			s.startExchange(exchangeConfig{callScope: scope, handler: handler, startTime: retryTime}, &wire.Request{Method: wire.MethodCutArm})
+			s.startExchange(exchangeConfig{callScope: scope, handler: handler, startTime: retryTime}, &wire.Request{Method: wire.MethodValidate})
 		case refused.Reason == kv.RefusalOverloaded:
 			done(0, fmt.Errorf("too many snapshots are open, or were opened recently: %w", err))
 		default:

@@ -94,7 +94,7 @@ type Session struct {
 	// routesDueTime is at most the earliest dueTime of routes.
 	routesDueTime time.Duration
 	exchanges     exchangeTable
-	snapshots     snapshotScheduler
+	barrierReads  barrierReadScheduler
 	reporter      callReporter
 	timestamps    timestampChecker
 	cutRenewals   []cutRenewal
@@ -123,7 +123,7 @@ func New(config Config) *Session {
 		exchanges:     exchangeTable{sweepTime: Never},
 	}
 	s.retryBudget = maxRetryBudget
-	s.snapshots = snapshotScheduler{session: s, dueTime: Never}
+	s.barrierReads = barrierReadScheduler{session: s, dueTime: Never}
 	s.reporter = callReporter{shards: make([]wire.CallStatistics, len(s.routes)), responder: noResponder}
 	s.nonce = s.random.Uint64()
 	for index := range s.routes {
@@ -176,12 +176,12 @@ func hasRetainedResults(response *wire.Response) bool {
 func (s *Session) Advance() (next time.Duration) {
 	now := s.config.Clock()
 	s.exchanges.visitDue(now, s.handleDueExchange)
-	s.snapshots.startDueSnapshots(now)
+	s.barrierReads.startDueReads(now)
 	if now >= s.routesDueTime {
 		s.advanceRoutes(now)
 	}
 	s.sendSharedBoundsRequests()
-	return min(s.exchanges.sweepTime, s.routesDueTime, s.snapshots.dueTime)
+	return min(s.exchanges.sweepTime, s.routesDueTime, s.barrierReads.dueTime)
 }
 
 // Close ends every unfinished call as refused or unknown. Later calls are refused.
@@ -189,7 +189,7 @@ func (s *Session) Close() {
 	s.isClosed = true
 	s.sendSharedBoundsRequests()
 	s.exchanges.visitAll(func(e *exchange) { s.failExchange(e, kv.RefusalUnavailable) })
-	s.snapshots.startDueSnapshots(Never)
+	s.barrierReads.startDueReads(Never)
 }
 
 func (s *Session) newScope(options Options) callScope {

@@ -61,8 +61,8 @@ type block struct {
 	// additionCount counts all charges, and chargeCount those that are not settled.
 	additionCount, chargeCount int
 	id                         attemptID
-	// usages has one element for each interval of wire.SnapshotAlignment timestamps, so that no cut or
-	// snapshot divides one. The block has a decision record at recordIndex unless usages is empty.
+	// usages has one element for each interval of wire.BarrierAlignment timestamps, so that no
+	// barrier divides one. The block has a decision record at recordIndex unless usages is empty.
 	usages      []lock.BlockUsage
 	recordIndex recordIndex
 	// deadline ends the state.

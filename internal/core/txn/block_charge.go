@@ -74,7 +74,7 @@ func (table *blockTable) settleCharges(charges *[]blockCharge, result *decisionR
 func (table *blockTable) logUsage(charge blockCharge, timestamp uint64) {
 	c, b, isFirst := table.coordinator, charge.block, len(charge.block.usages) == 0
 	index := slices.IndexFunc(b.usages, func(usage lock.BlockUsage) bool {
-		return usage.Timestamp/wire.SnapshotAlignment == timestamp/wire.SnapshotAlignment
+		return usage.Timestamp/wire.BarrierAlignment == timestamp/wire.BarrierAlignment
 	})
 	if index < 0 {
 		index, b.usages = len(b.usages), append(b.usages, lock.BlockUsage{})

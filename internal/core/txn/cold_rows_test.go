@@ -223,7 +223,8 @@ func TestCutPreservesUncachedRowsWithoutBlocking(t *testing.T) {
 	}
 	disk.resumeReads()
 	h.waitForResponse(armID)
-	h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
+	h.expectCutStep(wire.MethodBarrierAdvance, wire.CodeOK)
+	h.expectCutStep(wire.MethodBarrierRelease, wire.CodeOK)
 	h.engines[0].leader.log.advanceClock(testCutTimestamp)
 	h.sendCommit(getKey("late", 1), kv.Delete(keys[2]), kv.CheckExists(keys[3]), kv.Delete(keys[3]))
 	h.runFor(5 * time.Millisecond)
@@ -249,7 +250,8 @@ func TestCutIsAbandonedIfAnOverwrittenValueIsNotInMemory(t *testing.T) {
 	}
 	h.evictRows()
 	h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
-	h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
+	h.expectCutStep(wire.MethodBarrierAdvance, wire.CodeOK)
+	h.expectCutStep(wire.MethodBarrierRelease, wire.CodeOK)
 	id := h.sendCommit(getKey("delete", 1), deletions...)
 	h.runFor(5 * time.Millisecond)
 	h.expectCutStep(wire.MethodCutCapture, wire.CodeRefused)

@@ -35,6 +35,7 @@ type coordinator struct {
 	suspensions  []suspension
 	recoveries   recoveryTable
 	blocks       blockTable
+	barriers     barrierTable
 	expirer      expirer
 	// lastSequence is that of the last attempt ID of this term.
 	lastSequence uint64

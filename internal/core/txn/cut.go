@@ -19,35 +19,22 @@ const (
 	// armedCutTimeout limits the time from arming to capture, and openCutTimeout that between renewals.
 	armedCutTimeout = 10 * time.Second
 	openCutTimeout  = 30 * time.Second
-	// maxHoldTimeout limits how long a cut may ask to delay an answer.
-	maxHoldTimeout = time.Second
 	// maxPreservedBytes abandons a cut whose capture is too slow for the shard's write rate.
 	maxPreservedBytes = 64 << 20
 	// preservedRowOverheadBytes approximates the map entry of a preserved row.
 	preservedRowOverheadBytes = 64
-	// maxCutTimestamp leaves a clock room to advance.
-	maxCutTimestamp = 3 << 61
 )
 
 // cutTable is a leader's side of the cut protocol, which wire.MethodCutArm describes. A cut at
 // timestamp S is the rows of all shards after exactly the transactions at or below S.
-//
-// Timestamps order conflicting transactions, but not the others. Without more, this could happen:
-//
-//  1. Shard A passes S. Shard B has not yet.
-//  2. A client commits T1 on A, above S, and receives the answer.
-//  3. It then commits T2 on B, below S. The cut has T2 without T1.
-//
-// So answers above S are held until all shards have passed S. A leader that sends one earlier, after
-// a timeout or because it is new and never heard of the cut, has no armed cut any more, and refuses
-// the capture. A capture succeeds only through a batch that was opened after the release. No other
-// leader of this shard can have answered anything before that.
+// A barrier on all keys makes those a prefix of the strict serial order.
 type cutTable struct {
 	*environment
 	locks       *lock.Table
 	log         *batchLog
 	writer      *rowWriter
 	participant *participant
+	barriers    *barrierTable
 
 	armedCuts []*armedCut
 	// openCuts have an open record and no close record, once all batches are applied.
@@ -58,18 +45,15 @@ type cutTable struct {
 // armedCut preserves the rows that change above its timestamp, until the transactions at or below
 // it have all been applied. It exists only in this leader's memory.
 type armedCut struct {
-	timestamp   uint64
-	owner       lock.Owner
-	deadline    time.Duration
-	holdTimeout time.Duration
-	// holdDeadline is never until an answer is held for this cut.
-	holdDeadline time.Duration
+	timestamp uint64
+	barrier   *barrier
+	deadline  time.Duration
 
 	// load, unless it is nil, reads the rows of the transactions that began before the cut was armed.
 	// The arm request waits for it.
 	load *cutLoad
-	// isReleased is set by the capture request, which waits for writers.
-	isReleased bool
+	// isCapturing is set by the capture request, which waits for writers.
+	isCapturing bool
 	// replyTo names the request that waits.
 	replyTo replyAddress
 	writers writerList
@@ -81,7 +65,7 @@ type armedCut struct {
 	hasLostRow bool
 }
 
-func (c *armedCut) hasWaitingRequest() bool { return c.isReleased || c.load != nil }
+func (c *armedCut) hasWaitingRequest() bool { return c.isCapturing || c.load != nil }
 
 // cutLoad is polled by advanceCuts.
 type cutLoad struct {
@@ -132,39 +116,21 @@ func (t *cutTable) findOpenCut(timestamp uint64) (index int) {
 	return slices.IndexFunc(t.openCuts, func(c openCut) bool { return c.timestamp == timestamp })
 }
 
-// confirmRequest answers with the clock once the open batch is applied. The answer is never held.
-func (t *cutTable) confirmRequest(replyTo replyAddress) {
-	clock := t.log.clock
-	t.log.runAfterBatch(replyTo, func() { t.sendResponse(replyTo, &wire.Response{Timestamp: clock}) })
-}
-
 func (t *cutTable) handleArm(request *clientRequest) {
-	timestamp := request.CutTimestamp
-	switch armed := t.findArmedCut(timestamp); {
-	case timestamp == 0 || armed != nil && armed.owner == request.Owner:
-	case timestamp > maxCutTimestamp || timestamp%wire.SnapshotAlignment != 0:
-		t.sendInvalid(request.replyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.SnapshotAlignment, maxCutTimestamp))
-		return
+	switch timestamp := request.CutTimestamp; {
+	case !isBarrierTimestamp(timestamp):
+		t.sendInvalid(request.replyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.BarrierAlignment, maxBarrierTimestamp))
 	case t.log.formatVersion < format.Version2:
 		t.sendInvalid(request.replyTo, t.log.newFormatError("a backup or snapshot", format.Version2))
-		return
-	case t.participant.coordinator.recoveries.isRecovering():
-		t.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
-		return
-	case timestamp <= t.log.clock || armed != nil:
+	case timestamp <= t.log.clock || t.findArmedCut(timestamp) != nil:
 		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
-		return
 	case t.countCuts(wire.IsReaderCut(timestamp)) >= maxCutCount:
 		t.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
-		return
 	case wire.IsReaderCut(timestamp):
 		t.armReaderCut(request)
-		return
 	default:
 		t.armCut(request)
-		return
 	}
-	t.confirmRequest(request.replyTo)
 }
 
 // countCuts returns the number of armed and open cuts of one kind.
@@ -184,6 +150,10 @@ func (t *cutTable) countCuts(isReaderCut bool) (count int) {
 
 // armCut makes every transaction load the rows that it overwrites, which the cut may have to preserve.
 func (t *cutTable) armCut(request *clientRequest) {
+	b := t.barriers.armBarrier(request, request.CutTimestamp, request.DeferralTimeout)
+	if b == nil {
+		return
+	}
 	load := &cutLoad{}
 	load.locks = lock.Request{Handler: load, ValueBudget: maxPreservedBytes}
 	t.locks.BuildLoad(&load.locks, t.locks.ListPartialKeys())
@@ -191,8 +161,7 @@ func (t *cutTable) armCut(request *clientRequest) {
 		t.locks.BeginLoads(&load.locks)
 	}
 	t.armedCuts = append(t.armedCuts, &armedCut{
-		timestamp: request.CutTimestamp, owner: request.Owner, deadline: t.now + armedCutTimeout, preserved: map[string][]byte{},
-		holdTimeout: min(request.HoldTimeout, maxHoldTimeout), holdDeadline: never, load: load, replyTo: request.replyTo,
+		timestamp: request.CutTimestamp, barrier: b, deadline: t.now + armedCutTimeout, preserved: map[string][]byte{}, load: load, replyTo: request.replyTo,
 	})
 	t.updateHooks()
 }
@@ -204,29 +173,17 @@ func (t *cutTable) endLoad(cut *armedCut) {
 	}
 }
 
-// handleAdvance leaves a reader's advance to its MinTimestamp, which the hintLimiter bounds.
-func (t *cutTable) handleAdvance(request *clientRequest) {
-	if t.findArmedCut(request.CutTimestamp) == nil || wire.IsReaderCut(request.CutTimestamp) && t.log.clock < request.CutTimestamp {
-		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
-		return
-	}
-	t.log.advanceClock(request.CutTimestamp)
-	t.confirmRequest(request.replyTo)
-}
-
-// handleCapture releases the held answers. Every later vote of this shard is above the cut, so only
-// the branches and intents that have already voted can still commit at or below it.
+// handleCapture follows the release of the barrier. Every later vote of this shard is above the cut, so only
+// the attempts that already have a timestamp here can still commit at or below it.
 func (t *cutTable) handleCapture(request *clientRequest) {
 	switch cut := t.findArmedCut(request.CutTimestamp); {
-	case cut != nil && t.log.clock >= cut.timestamp:
+	case cut != nil && cut.barrier.state == barrierReleased && cut.barrier.timestamp == cut.timestamp:
 		t.endLoad(cut)
-		t.chargeHold(cut)
-		cut.isReleased, cut.replyTo = true, request.replyTo
+		cut.isCapturing, cut.replyTo = true, request.replyTo
 		cut.writers = t.participant.listWriters(func(b *branch) bool { return b.voteTimestamp <= cut.timestamp })
-		cut.writers = append(cut.writers, t.participant.coordinator.listIntentWriters(cut.timestamp)...)
-		t.updateHooks()
+		cut.writers = append(cut.writers, t.participant.coordinator.listOwnWriters(cut.timestamp)...)
 	case t.findOpenCut(request.CutTimestamp) >= 0:
-		t.confirmRequest(request.replyTo)
+		t.log.respondAfterBatch(request.replyTo, &wire.Response{})
 	default:
 		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 	}
@@ -241,7 +198,7 @@ func (t *cutTable) handleRenew(request *clientRequest) {
 
 func (t *cutTable) handleClose(request *clientRequest) {
 	mayClose := func(owner lock.Owner) bool { return request.Owner == lock.Owner{} || request.Owner == owner }
-	if cut := t.findArmedCut(request.CutTimestamp); cut != nil && mayClose(cut.owner) {
+	if cut := t.findArmedCut(request.CutTimestamp); cut != nil && mayClose(cut.barrier.owner) {
 		t.abandonCut(cut, kv.RefusalConflict)
 	}
 	if index := t.findOpenCut(request.CutTimestamp); index >= 0 && mayClose(t.openCuts[index].owner) {
@@ -260,27 +217,25 @@ func (t *cutTable) abandonCut(cut *armedCut, reason kv.RefusalReason) {
 		t.sendRefusal(cut.replyTo, reason, 0)
 	}
 	t.endLoad(cut)
-	t.chargeHold(cut)
 	t.disarmCut(cut)
 }
 
 func (t *cutTable) disarmCut(cut *armedCut) {
+	t.barriers.endBarrier(cut.barrier, barrierAbandoned)
+	t.chargeDeferral(cut)
 	t.armedCuts = slices.DeleteFunc(t.armedCuts, func(other *armedCut) bool { return other == cut })
 	t.updateHooks()
 }
 
-// updateHooks makes the write observer, the loads of overwritten rows and the answer hold follow the armed cuts.
+// updateHooks makes the write observer and the loads of overwritten rows follow the armed cuts.
 func (t *cutTable) updateHooks() {
-	holdTimestamp := uint64(noHoldTimestamp)
-	t.writer.observer = nil
-	t.locks.SetWriteBudget(0)
-	for _, cut := range t.armedCuts {
+	if len(t.armedCuts) > 0 {
+		t.writer.observer = t
 		t.locks.SetWriteBudget(kv.MaxReadBytes)
-		if t.writer.observer = t; !cut.isReleased {
-			holdTimestamp = min(holdTimestamp, cut.timestamp)
-		}
+	} else {
+		t.writer.observer = nil
+		t.locks.SetWriteBudget(0)
 	}
-	t.log.hold.setTimestamp(holdTimestamp)
 }
 
 func (t *cutTable) observeWrite(entry *lock.Entry, write lock.Write, timestamp uint64) {
@@ -308,23 +263,19 @@ func (t *cutTable) observeWrite(entry *lock.Entry, write lock.Write, timestamp u
 // advanceCuts captures the cuts that are complete, and ends those that have timed out.
 func (t *cutTable) advanceCuts() {
 	for _, cut := range slices.Backward(t.armedCuts) {
-		isHolding := !cut.isReleased && t.log.clock > cut.timestamp && len(t.log.hold.answers) > 0
-		if isHolding {
-			cut.holdDeadline = min(cut.holdDeadline, t.now+cut.holdTimeout)
-		}
 		switch refusal := cut.writers.removeFinished(t.participant); {
 		case refusal == kv.RefusalInDoubt:
 			t.abandonCut(cut, refusal)
-		case t.now >= cut.deadline || isHolding && t.now >= cut.holdDeadline:
+		case t.now >= cut.deadline || cut.barrier.state == barrierAbandoned:
 			t.abandonCut(cut, kv.RefusalTimeout)
-		case cut.preservedBytes > maxPreservedBytes || isHolding && len(t.log.hold.answers) > maxHeldAnswerBytes:
+		case cut.preservedBytes > maxPreservedBytes:
 			t.abandonCut(cut, kv.RefusalOverloaded)
 		case cut.hasLostRow:
 			t.abandonCut(cut, kv.RefusalConflict)
 		case cut.load != nil && cut.load.isDone:
 			t.endLoad(cut)
-			t.confirmRequest(cut.replyTo)
-		case cut.isReleased && len(cut.writers) == 0:
+			t.barriers.sendArmResponse(cut.replyTo, cut.barrier)
+		case cut.isCapturing && len(cut.writers) == 0:
 			t.captureCut(cut)
 		}
 	}
@@ -345,17 +296,15 @@ func (t *cutTable) captureCut(cut *armedCut) {
 		t.log.sealIfFull()
 	}
 	t.log.addStateRecord(appendCutOpen(t.scratch[:0], cut.timestamp, len(cut.preserved)))
-	t.addOpenCut(cut.timestamp, cut.owner)
-	t.confirmRequest(cut.replyTo)
+	t.addOpenCut(cut.timestamp, cut.barrier.owner)
+	t.log.respondAfterBatch(cut.replyTo, &wire.Response{})
 	t.disarmCut(cut)
 }
 
-// stepDown sends the held answers, whose batches are applied. No capture can follow from this leader.
 func (t *cutTable) stepDown() {
 	for _, cut := range t.armedCuts {
 		if cut.hasWaitingRequest() {
 			t.sendNotLeader(cut.replyTo)
 		}
 	}
-	t.log.hold.setTimestamp(noHoldTimestamp)
 }

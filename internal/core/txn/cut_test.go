@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	testCutTimestamp = 1 << 32
-	testHoldTimeout  = 100 * time.Millisecond
+	testCutTimestamp    = 1 << 32
+	testDeferralTimeout = 100 * time.Millisecond
 )
 
 // sendCutStep sends a method of the cut protocol to shard 1.
 func (h *harness) sendCutStep(method wire.Method) uint64 {
-	return h.sendRequest(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, HoldTimeout: testHoldTimeout, Owner: cutOwner})
+	return h.sendRequest(1, wire.Request{Method: method, CutTimestamp: testCutTimestamp, DeferralTimeout: testDeferralTimeout, Owner: cutOwner})
 }
 
 func (h *harness) expectCutStep(method wire.Method, expected wire.Code) {
@@ -53,7 +53,8 @@ func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 	// The decision of an included delta arrives after a later delta has committed.
 	deliverDecisions := h.dropDecisions()
 	h.expectStatus(h.sendPurchase("before"), kv.StatusCommitted)
-	h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
+	h.expectCutStep(wire.MethodBarrierAdvance, wire.CodeOK)
+	h.expectCutStep(wire.MethodBarrierRelease, wire.CodeOK)
 	captureID := h.sendCutStep(wire.MethodCutCapture)
 	h.expectStatus(h.sendCommit(getKey("after", 1), kv.Add(stockKey, -2), kv.Delete(deletedKey), kv.Put(getKey("new", 1), nil)), kv.StatusCommitted)
 	deliverDecisions()
@@ -73,38 +74,37 @@ func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 	}
 }
 
-func TestAnswersAfterACutAreHeldUntilItEnds(t *testing.T) {
+func TestDecisionsAfterACutAreDeferredUntilItsBarrierEnds(t *testing.T) {
 	for name, test := range map[string]struct {
-		endHold             func(*harness)
-		expectedCaptureCode wire.Code
+		endBarrier                        func(*harness)
+		expectedCode, expectedCaptureCode wire.Code
 	}{
-		"capture":   {func(h *harness) { h.sendCutStep(wire.MethodCutCapture) }, wire.CodeOK},
-		"close":     {func(h *harness) { h.sendCutStep(wire.MethodCutClose) }, wire.CodeRefused},
-		"timeout":   {func(h *harness) { h.runFor(testHoldTimeout) }, wire.CodeRefused},
-		"step-down": {func(h *harness) { h.engines[1].SetLeader(h.now, 2, 1, true) }, wire.CodeRefused},
+		"release":   {func(h *harness) { h.sendCutStep(wire.MethodBarrierRelease) }, wire.CodeOK, wire.CodeOK},
+		"close":     {func(h *harness) { h.sendCutStep(wire.MethodCutClose) }, wire.CodeOK, wire.CodeRefused},
+		"timeout":   {func(h *harness) { h.runFor(testDeferralTimeout) }, wire.CodeOK, wire.CodeRefused},
+		"step-down": {func(h *harness) { h.engines[1].SetLeader(h.now, 2, 1, true) }, wire.CodeNotLeader, wire.CodeRefused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newStockedHarness(t, 5)
 			h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
-			h.expectCutStep(wire.MethodCutAdvance, wire.CodeOK)
+			h.expectCutStep(wire.MethodBarrierAdvance, wire.CodeOK)
 			ids := []uint64{
 				h.sendCommit(getKey("a", 1), kv.Add(stockKey, -1)),
+				h.sendCommit(getKey("rejected", 1), kv.Add(stockKey, -9)),
+				h.sendRequest(1, wire.Request{Method: wire.MethodResolve, TransactionID: getKey("aborted", 1)}),
 				h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, IsConfirmed: true}),
-				h.sendRequest(1, wire.Request{Method: wire.MethodBounds, Keys: []string{stockKey}}),
-				h.sendRequest(1, wire.Request{Method: wire.MethodGetOutcome, TransactionID: getKey("a", 1)}),
-				h.sendRequest(1, wire.Request{Method: wire.MethodScan, Limit: 1}),
 			}
 			expectAnswers := func(isExpected bool) {
 				for index, id := range ids {
-					if response, found := h.responses[id]; found != isExpected || response.Code != wire.CodeOK {
-						t.Errorf("request %d: answered is %t with code %d, expected %t with code 0", index, found, response.Code, isExpected)
+					if response, found := h.responses[id]; found != isExpected || found && response.Code != test.expectedCode {
+						t.Errorf("request %d: answered is %t with code %d, expected %t with code %d", index, found, response.Code, isExpected, test.expectedCode)
 					}
 				}
 			}
-			h.runFor(testHoldTimeout / 2)
+			h.runFor(testDeferralTimeout / 2)
 			expectAnswers(false)
-			test.endHold(h)
-			h.runFor(time.Millisecond)
+			test.endBarrier(h)
+			h.runFor(2 * time.Millisecond)
 			expectAnswers(true)
 			h.expectCutStep(wire.MethodCutCapture, test.expectedCaptureCode)
 		})
@@ -123,6 +123,7 @@ func TestNewRecordsWaitForTheFormatVersionOfAllReplicas(t *testing.T) {
 	}
 	engine.SetSupportedFormat(format.Version2)
 	h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
+	h.runFor(2 * lazyFlushDelay)
 	if err := engine.Restore(engine.EncodeMetadata()); err != nil || engine.GetFormatVersion() != format.Version2 {
 		t.Errorf("restored format version is %d with error %v, expected 2", engine.GetFormatVersion(), err)
 	}

@@ -112,8 +112,8 @@ func (r *reader) evaluateRead(request *clientRequest) {
 		r.handleValidate(request)
 	case wire.MethodBounds:
 		r.bounds.handleRequest(request)
-	case wire.MethodSnapshotArm:
-		r.snapshots.handleArm(request)
+	case wire.MethodBarrierReadArm:
+		r.barrierReader.handleArm(request)
 	default:
 		r.handleGetOutcome(request)
 	}

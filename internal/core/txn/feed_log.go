@@ -103,7 +103,7 @@ func (f *feedLog) appendIntentOperations(record []byte, t *transaction) []byte {
 // getResolvedTimestamp returns the highest timestamp at or below which this shard will decide nothing more.
 // It ignores the intents from before isRecording, which commit at or below every Feed.RecordingStart.
 func (f *feedLog) getResolvedTimestamp() uint64 {
-	resolved := f.log.clock
+	resolved := f.coordinator.barriers.getResolvedTimestamp()
 	for _, attempt := range f.coordinator.recoveries.recoveries {
 		resolved = min(resolved, attempt.outcome.Timestamp)
 	}

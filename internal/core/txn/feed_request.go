@@ -202,7 +202,7 @@ func (f *feedLog) readPage(replyTo replyAddress, request *wire.FeedRequest, minT
 	}
 	sequence, _ := f.store.findPosition(getLowestAcknowledged(feeds))
 	sequence = max(sequence, request.Sequence)
-	clock, resolved := f.log.clock, f.appliedResolved
+	resolved := f.appliedResolved
 	f.readingCount++
 	f.store.readBlocks(sequence, pageBytes, f.coordinator.loader.rows, func(blocks [][]byte, hasMore bool) {
 		f.readingCount--
@@ -214,7 +214,7 @@ func (f *feedLog) readPage(replyTo replyAddress, request *wire.FeedRequest, minT
 			response.Timestamp = resolved
 		}
 		f.scratch = response.Entries
-		f.log.hold.sendOrHold(clock, replyTo.client, f.log.encodeResponse(replyTo, &wire.Response{Feed: &response}))
+		f.log.sendResponse(replyTo, &wire.Response{Feed: &response})
 	})
 }
 

@@ -22,7 +22,7 @@ import (
 //  2. The prepare arrives, and P votes.
 //  3. The deposed leader has all its votes, and tells the client that the attempt has committed.
 //
-// The deposed leader knows no cut or snapshot of this leader, and holds no answer for them. So none is
+// The deposed leader knows no barrier of this leader, and defers no decision for it. So none is
 // armed while an attempt is in recovery.
 type recoveryTable struct {
 	*environment

@@ -28,19 +28,19 @@ type leader struct {
 	peers *peerTable
 	locks *lock.Table
 
-	log         batchLog
-	writer      rowWriter
-	reader      reader
-	admission   admission
-	coordinator coordinator
-	participant participant
-	scanner     scanner
-	cuts        cutTable
-	snapshots   snapshotTable
-	stager      valueStager
-	hints       hintLimiter
-	sweeper     outcomeSweeper
-	inbox       inbox
+	log           batchLog
+	writer        rowWriter
+	reader        reader
+	admission     admission
+	coordinator   coordinator
+	participant   participant
+	scanner       scanner
+	cuts          cutTable
+	barrierReader barrierReader
+	stager        valueStager
+	hints         hintLimiter
+	sweeper       outcomeSweeper
+	inbox         inbox
 
 	nextTick, nextWound, nextSweep, nextErasureBatch time.Duration
 }
@@ -54,11 +54,11 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	l.admission.peerQueues = make([]transactionQueue, env.shards.ShardCount)
 	l.log = batchLog{
 		environment: env, locks: locks, clock: state.getReservedClock(), formatVersion: state.getFormatVersion(),
-		indexCount: recordIndex(len(state.records)), hold: newAnswerHold(env),
+		indexCount:      recordIndex(len(state.records)),
 		voteListIndexes: make([]int, env.shards.ShardCount),
 	}
-	l.writer = rowWriter{locks: locks, log: log, snapshots: &l.snapshots, expirer: &l.coordinator.expirer}
-	l.reader = reader{environment: env, peers: peers, locks: locks, log: log, loader: loader, snapshots: &l.snapshots, ownerFetches: map[lock.Owner][]*fetch{}}
+	l.writer = rowWriter{locks: locks, log: log, barrierReader: &l.barrierReader, expirer: &l.coordinator.expirer}
+	l.reader = reader{environment: env, peers: peers, locks: locks, log: log, loader: loader, barrierReader: &l.barrierReader, ownerFetches: map[lock.Owner][]*fetch{}}
 	l.reader.bounds = boundsReader{environment: env, locks: locks, log: log, state: state}
 	l.reader.largeReads = newReadPacer(log, &admission.bulkPacer)
 	l.reader.leases.expiredTimes = map[wire.Address]time.Duration{}
@@ -75,8 +75,10 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 		environment: env, peers: peers, locks: locks, log: log, writer: writer, reader: &l.reader, loader: loader, stager: &l.stager, coordinator: &l.coordinator,
 	}
 	l.scanner = scanner{environment: env, rows: rows, log: log, participant: &l.participant}
-	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant}
-	l.snapshots = snapshotTable{environment: env, peers: peers, locks: locks, log: log, participant: &l.participant}
+	barriers := &l.coordinator.barriers
+	*barriers = barrierTable{environment: env, log: log, coordinator: &l.coordinator}
+	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant, barriers: barriers}
+	l.barrierReader = barrierReader{environment: env, peers: peers, locks: locks, log: log, participant: &l.participant, barriers: barriers}
 	l.sweeper = outcomeSweeper{environment: env, rows: rows, log: log}
 	l.cuts.restoreOpenCuts(state.openCuts)
 	log.feeds = feedLog{log: log, coordinator: &l.coordinator, store: &state.feeds, feeds: slices.Clone(state.feeds.feeds)}
@@ -130,25 +132,26 @@ func (l *leader) handleRequest(request *clientRequest) {
 			return
 		}
 		l.reader.handleRead(request)
-	case wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome, wire.MethodSnapshotArm:
+	case wire.MethodValidate, wire.MethodBounds, wire.MethodGetOutcome, wire.MethodBarrierReadArm:
 		l.reader.handleRead(request)
 	case wire.MethodRelease:
 		l.reader.cancelOwnerFetches(request.Owner)
-		l.snapshots.handleRelease(request)
-	case wire.MethodSnapshotAdvance:
-		l.snapshots.handleAdvance(request)
-	case wire.MethodSnapshotRead:
-		l.snapshots.handleRead(request)
-	case wire.MethodSnapshotConfirm:
-		l.snapshots.handleConfirm(request)
+		l.coordinator.barriers.abandonOwnedBarrier(request)
+		l.barrierReader.discardOwnedRead(request)
+	case wire.MethodBarrierArm:
+		l.coordinator.barriers.handleArm(request)
+	case wire.MethodBarrierAdvance:
+		l.coordinator.barriers.handleAdvance(request)
+	case wire.MethodBarrierRelease:
+		l.coordinator.barriers.handleRelease(request)
+	case wire.MethodBarrierRead:
+		l.barrierReader.handleRead(request)
 	case wire.MethodBeginDeletion:
 		l.log.respondAfterBatch(request.replyTo, &wire.Response{})
 	case wire.MethodScan:
 		l.scanner.handleScan(request)
 	case wire.MethodCutArm:
 		l.cuts.handleArm(request)
-	case wire.MethodCutAdvance:
-		l.cuts.handleAdvance(request)
 	case wire.MethodCutCapture:
 		l.cuts.handleCapture(request)
 	case wire.MethodCutRenew:
@@ -229,12 +232,13 @@ func (l *leader) advanceTime() time.Duration {
 	}
 	l.locks.DispatchLongQueues()
 	l.locks.DecayContention(l.now)
+	l.coordinator.barriers.advanceBarriers()
 	l.scanner.advancePages()
 	l.log.feeds.enforceRetention()
 	l.cuts.advanceCuts()
 	l.scheduleErasureBatch()
 	l.sweeper.advanceRetention()
-	l.snapshots.advanceSnapshots()
+	l.barrierReader.advanceReads()
 	for l.admission.queuedCount > 0 && l.admission.admitNext() {
 		l.locks.DispatchEvents()
 	}
@@ -273,8 +277,8 @@ func (l *leader) getNextDeadline() time.Duration {
 	if dueTime := l.log.open.dueTime; dueTime > l.now {
 		next = min(next, dueTime)
 	}
-	return min(next, l.reader.largeReads.getNextStartTime(), l.stager.getNextChunkTime(), l.admission.getNextBulkTime(), l.snapshots.getNextDeadline(),
-		l.coordinator.expirer.getNextDeadline())
+	return min(next, l.reader.largeReads.getNextStartTime(), l.stager.getNextChunkTime(), l.admission.getNextBulkTime(), l.barrierReader.getNextDeadline(),
+		l.coordinator.barriers.getNextDeadline(), l.coordinator.expirer.getNextDeadline())
 }
 
 // stepDown answers every waiting client. The environment already has the new term and leader.
@@ -285,6 +289,6 @@ func (l *leader) stepDown() {
 	l.reader.stepDown()
 	l.scanner.stepDown()
 	l.cuts.stepDown()
-	l.snapshots.stepDown()
+	l.barrierReader.stepDown()
 	l.log.stepDown()
 }

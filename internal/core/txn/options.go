@@ -34,10 +34,10 @@ type Options struct {
 	// the reader up to 400 ms, but a few dozen such reads a second then stall the deltas. Turn it on
 	// only if those reads matter more than the writes (journal/read-groups.md).
 	DisableReadGroups bool `yaml:"disable_read_groups"`
-	// DisableSnapshotReads makes exact reads of hot rows take locks, in groups. That saves three requests
-	// to every shard for each snapshot, but each group stops the deltas for a whole commit. Turn it on
-	// only if clients cannot reach all shards quickly (journal/snapshot-reads.md).
-	DisableSnapshotReads bool `yaml:"disable_snapshot_reads"`
+	// DisableBarrierReads makes exact reads of hot rows take locks, in groups. That saves three requests
+	// to every shard for each barrier, but each group stops the deltas for a whole commit. Turn it on
+	// only if clients cannot reach all shards quickly (journal/barrier.md).
+	DisableBarrierReads bool `yaml:"disable_snapshot_reads"`
 	// CommitRounds is 2 if no attempt logs an intent, and otherwise 0 or 1. Two rounds add a sync and a round trip
 	// to a commit. Select them only if a new leader must be able to abort it while a participant is
 	// unreachable (journal/one-round-commit.md).
@@ -58,7 +58,7 @@ type Options struct {
 	BlockHolderCount int `test:"block_holder_count"`
 	// FeedPageBytes replaces the size of a feed's segments and pages, so that tests have many.
 	FeedPageBytes int `test:"feed_page_bytes"`
-	// DeferAllReads sends every exact read to a snapshot, whatever its keys, so that tests take many.
+	// DeferAllReads sends every exact read to a barrier, whatever its keys, so that tests take many.
 	DeferAllReads bool `test:"defer_all_reads"`
 	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the
 	// size of those chunks, so that tests stage small values.

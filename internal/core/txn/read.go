@@ -26,11 +26,11 @@ const (
 // provisional fetch is answered at once, since its caller validates it later.
 type reader struct {
 	*environment
-	peers     *peerTable
-	locks     *lock.Table
-	log       *batchLog
-	loader    *rowLoader
-	snapshots *snapshotTable
+	peers         *peerTable
+	locks         *lock.Table
+	log           *batchLog
+	loader        *rowLoader
+	barrierReader *barrierReader
 
 	// fetches wait for advisory locks or hold them. ownerFetches has the same fetches by owner.
 	fetches       []*fetch
@@ -109,8 +109,8 @@ func (r *reader) handleFetch(request *clientRequest) {
 	r.locks.BuildFetch(&f.locks, f.keys, mode, r.getLockScope(request))
 	if (f.locks.StopsHotDeltas() || r.options.DeferAllReads && !f.isExclusive) && !r.options.DisableReadGroups {
 		interval := r.grouper.getInterval(r.now, request.Timeout, r.peers.voteDelay)
-		if !f.isExclusive && !r.options.DisableSnapshotReads {
-			// Even a lone read stops no delta if it can take a snapshot.
+		if !f.isExclusive && !r.options.DisableBarrierReads {
+			// Even a lone read stops no delta if it can use a barrier.
 			interval = max(interval, loneReadInterval)
 		}
 		if interval > 0 && request.MayDefer {

@@ -33,7 +33,7 @@ const (
 // countBacklogBytes returns the unsent output of client, and the messages for any destination that
 // wait for a batch.
 func (log *batchLog) countBacklogBytes(client wire.Address) int {
-	byteCount := log.sender.GetUnsentBytes(client) + len(log.open.messages) + len(log.hold.answers)
+	byteCount := log.sender.GetUnsentBytes(client) + len(log.open.messages)
 	for _, b := range log.sealed {
 		byteCount += len(b.messages)
 	}

@@ -11,17 +11,17 @@ import (
 )
 
 // The read role may take a cut, so the shard limits everything that such a cut costs other clients:
-// their number, their age, the time for which they hold answers, and the advance of the clock.
+// their number, their age, the time for which they defer decisions, and the advance of the clock.
 // See journal/snapshots.md.
 const (
 	// readerCutTimeout exceeds kv.SnapshotIdleTimeout by the interval between a session's renewals.
 	readerCutTimeout = kv.SnapshotIdleTimeout + 5*time.Second
-	// A reader's cut holds an answer for at most readerHoldTimeout, or readerHoldVoteCount vote delays.
-	readerHoldTimeout, readerHoldVoteCount = 250 * time.Millisecond, 4
-	// A reader's cut costs readerCutCost, plus readerHoldCostRatio times the duration for which it held
-	// answers. So readers take at most two cuts a second, and hold answers for at most 2% of the time,
+	// A reader's cut defers a decision for at most readerDeferralTimeout, or readerDeferralVoteCount vote delays.
+	readerDeferralTimeout, readerDeferralVoteCount = 250 * time.Millisecond, 4
+	// A reader's cut costs readerCutCost, plus readerDeferralCostRatio times the duration for which it deferred
+	// decisions. So readers take at most two cuts a second, and defer decisions for at most 2% of the time,
 	// after a burst of readerBudgetBurst.
-	readerCutCost, readerHoldCostRatio, readerBudgetBurst = 500 * time.Millisecond, 50, 15 * time.Second
+	readerCutCost, readerDeferralCostRatio, readerBudgetBurst = 500 * time.Millisecond, 50, 15 * time.Second
 	// maxViewReadCount limits the reads of keys in the store's queue.
 	maxViewReadCount = 64
 )
@@ -39,14 +39,14 @@ func (t *cutTable) armReaderCut(request *clientRequest) {
 		return
 	}
 	t.readerBudget.spendTime(t.now, readerCutCost)
-	request.HoldTimeout = min(request.HoldTimeout, max(readerHoldTimeout, readerHoldVoteCount*t.participant.peers.voteDelay))
+	request.DeferralTimeout = min(request.DeferralTimeout, max(readerDeferralTimeout, readerDeferralVoteCount*t.participant.peers.voteDelay))
 	t.armCut(request)
 }
 
-// chargeHold is called when cut stops holding answers.
-func (t *cutTable) chargeHold(cut *armedCut) {
-	if wire.IsReaderCut(cut.timestamp) && !cut.isReleased && cut.holdDeadline != never {
-		t.readerBudget.spendTime(t.now, readerHoldCostRatio*(t.now-cut.holdDeadline+cut.holdTimeout))
+// chargeDeferral is called once, after the barrier of cut has ended.
+func (t *cutTable) chargeDeferral(cut *armedCut) {
+	if wire.IsReaderCut(cut.timestamp) {
+		t.readerBudget.spendTime(t.now, readerDeferralCostRatio*cut.barrier.deferralDuration)
 	}
 }
 

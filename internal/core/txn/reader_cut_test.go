@@ -11,11 +11,11 @@ import (
 
 var cutOwner = lock.Owner{Priority: 1}
 
-// callCut sends a method of the cut protocol to shard 1, as a reader that asks for the longest hold.
+// callCut sends a method of the cut protocol to shard 1, as a reader that asks for the longest deferral.
 func (h *harness) callCut(method wire.Method, timestamp uint64) wire.Response {
 	h.t.Helper()
-	request := wire.Request{Method: method, CutTimestamp: timestamp, HoldTimeout: time.Hour, Owner: cutOwner, Keys: []string{stockKey}, Limit: 100}
-	if method == wire.MethodCutAdvance {
+	request := wire.Request{Method: method, CutTimestamp: timestamp, DeferralTimeout: time.Hour, Owner: cutOwner, Keys: []string{stockKey}, Limit: 100}
+	if method == wire.MethodBarrierAdvance {
 		request.MinTimestamp = timestamp
 	}
 	return h.waitForResponse(h.sendRequest(1, request))
@@ -34,7 +34,7 @@ func getReaderTimestamp(index int) uint64 { return uint64(index+1)<<24 | wire.Re
 
 func (h *harness) openReaderCut(index int) (timestamp uint64) {
 	h.t.Helper()
-	h.expectCutCodes(getReaderTimestamp(index), wire.CodeOK, wire.MethodCutArm, wire.MethodCutAdvance, wire.MethodCutCapture)
+	h.expectCutCodes(getReaderTimestamp(index), wire.CodeOK, wire.MethodCutArm, wire.MethodBarrierAdvance, wire.MethodBarrierRelease, wire.MethodCutCapture)
 	return getReaderTimestamp(index)
 }
 
@@ -70,24 +70,24 @@ func TestReaderCutsLeaveRoomForBackupsAndHideOutcomes(t *testing.T) {
 	}
 }
 
-func TestReaderCannotHoldAnswersForLong(t *testing.T) {
+func TestReaderCannotDeferDecisionsForLong(t *testing.T) {
 	const testDuration = 60 * time.Second
 	h := newStockedHarness(t, 5)
-	var heldTime time.Duration
+	var deferredTime time.Duration
 	for index, endTime := 0, h.now+testDuration; h.now < endTime; index++ {
 		if response := h.callCut(wire.MethodCutArm, getReaderTimestamp(index)); response.Code != wire.CodeOK {
 			h.skipTime(response.Outcome.RetryAfter)
 			continue
 		}
-		h.expectCutCodes(getReaderTimestamp(index), wire.CodeOK, wire.MethodCutAdvance)
+		h.expectCutCodes(getReaderTimestamp(index), wire.CodeOK, wire.MethodBarrierAdvance)
 		startTime := h.now
 		h.expectStatus(h.sendCommit(getKey(h.now.String(), 1), kv.Add(stockKey, 0)), kv.StatusCommitted)
-		if heldTime += h.now - startTime; h.now-startTime > readerHoldTimeout+tickInterval {
-			t.Fatalf("a commit took %v, expected at most %v", h.now-startTime, readerHoldTimeout+tickInterval)
+		if deferredTime += h.now - startTime; h.now-startTime > readerDeferralTimeout+tickInterval {
+			t.Fatalf("a commit took %v, expected at most %v", h.now-startTime, readerDeferralTimeout+tickInterval)
 		}
 	}
-	if limit := (testDuration+readerBudgetBurst)/readerHoldCostRatio + readerHoldTimeout; heldTime == 0 || heldTime > limit {
-		t.Errorf("answers were held for %v of %v, expected at most %v", heldTime, testDuration, limit)
+	if limit := (testDuration+readerBudgetBurst)/readerDeferralCostRatio + readerDeferralTimeout; deferredTime == 0 || deferredTime > limit {
+		t.Errorf("decisions were deferred for %v of %v, expected at most %v", deferredTime, testDuration, limit)
 	}
 }
 
@@ -95,8 +95,8 @@ func TestReaderCannotExhaustTheClock(t *testing.T) {
 	const timestamp = 1<<62 | wire.ReaderCutFlag
 	h := newStockedHarness(t, 5)
 	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm)
-	h.expectCutCodes(timestamp, wire.CodeRefused, wire.MethodCutAdvance)
-	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodCutAdvance, CutTimestamp: timestamp}))
+	h.expectCutCodes(timestamp, wire.CodeRefused, wire.MethodBarrierAdvance)
+	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBarrierAdvance, CutTimestamp: timestamp}))
 	if clock := h.engines[1].leader.log.clock; clock > maxHintBudget {
 		t.Errorf("clock is %d, expected at most %d", clock, uint64(maxHintBudget))
 	}
@@ -111,7 +111,7 @@ func TestReaderThatChoosesTheSameTimestampClosesNothing(t *testing.T) {
 	if code := callAsOther(wire.MethodCutArm); code != wire.CodeRefused {
 		t.Errorf("the second arm request has code %d, expected a refusal", code)
 	}
-	for _, method := range []wire.Method{wire.MethodCutAdvance, wire.MethodCutCapture, wire.MethodCutRead} {
+	for _, method := range []wire.Method{wire.MethodBarrierAdvance, wire.MethodBarrierRelease, wire.MethodCutCapture, wire.MethodCutRead} {
 		callAsOther(wire.MethodCutClose)
 		h.expectCutCodes(timestamp, wire.CodeOK, method)
 	}

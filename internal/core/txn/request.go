@@ -53,7 +53,7 @@ func (e *environment) validateRequest(request *wire.Request) error {
 		return cmp.Or(validateHold(request.TransactionID, request.Operations), validateReads(request.Reads, kv.ValidateKey))
 	case wire.MethodResolve, wire.MethodGetOutcome:
 		return e.validateOwnTransactionID(request.TransactionID)
-	case wire.MethodFetch, wire.MethodBounds, wire.MethodSnapshotArm, wire.MethodCutRead:
+	case wire.MethodFetch, wire.MethodBounds, wire.MethodBarrierReadArm, wire.MethodCutRead:
 		for _, key := range request.Keys {
 			if err := e.validateOwnKey(key); err != nil {
 				return err

@@ -117,12 +117,11 @@ func (s *scanner) refusePage(page *pageRequest, reason kv.RefusalReason) {
 // readPage answers even if the leader steps down meanwhile, because the rows are committed.
 func (s *scanner) readPage(page *pageRequest) {
 	s.readingCount++
-	clock := s.log.clock
 	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {
 		s.readingCount--
 		s.pageCount--
 		s.counters.Reads++
-		s.log.hold.sendOrHold(clock, page.replyTo.client, s.encodeResponse(page.replyTo, newPageResponse(stored)))
+		s.sendResponse(page.replyTo, newPageResponse(stored))
 	})
 }
 
@@ -133,7 +132,7 @@ func (s *scanner) stepDown() {
 	}
 }
 
-// writerList is a set of prepared branches, and of attempts with an intent, that a request waits for.
+// writerList is a set of prepared branches, and of own attempts, that a request waits for.
 type writerList []attemptID
 
 func (p *participant) listWriters(isSelected func(*branch) bool) (writers writerList) {

@@ -39,8 +39,10 @@ type Counters struct {
 	Prepares  uint64 `json:"prepares"`
 	Reads     uint64 `json:"reads"`
 	Batches   uint64 `json:"batches"`
-	// SnapshotReads counts the snapshots that read rows of this shard, each for one or more reads.
-	SnapshotReads uint64 `json:"snapshot_reads"`
+	// BarrierReads counts the barriers that read rows of this shard, each for one or more reads.
+	BarrierReads uint64 `json:"barrier_reads"`
+	// DeferredDecisions counts the times that a barrier made a decision wait.
+	DeferredDecisions uint64 `json:"deferred_decisions"`
 	// Revocations and ExpiredLeases count advisory locks that were taken from their owner.
 	Revocations   uint64 `json:"revocations"`
 	ExpiredLeases uint64 `json:"expired_leases"`

@@ -77,6 +77,8 @@ type attempt struct {
 	// failure is the first failed guard, and failureTimestamp a moment at which it failed.
 	failure          kv.Failure
 	failureTimestamp uint64
+	// decisionTimestamp is 0 until takeDecisionTimestamp.
+	decisionTimestamp uint64
 }
 
 type voterState uint8

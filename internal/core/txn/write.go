@@ -14,10 +14,10 @@ type writeObserver interface {
 // rowWriter is the only component that changes rows. Every change goes to the lock table and to the
 // open batch in one step, so the table always has the rows as they will be once the log is applied.
 type rowWriter struct {
-	locks     *lock.Table
-	log       *batchLog
-	snapshots *snapshotTable
-	expirer   *expirer
+	locks         *lock.Table
+	log           *batchLog
+	barrierReader *barrierReader
+	expirer       *expirer
 	// observer may be nil.
 	observer writeObserver
 }
@@ -48,7 +48,8 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *decisionResult, i
 	w.locks.CommitWrites(request, result.timestamp, func(write lock.Write, timestamp uint64) {
 		entry := write.GetEntry()
 		w.recordWrite(entry, write, timestamp, result.hasCommitRecord && isValueStep(write.GetLastOperation()))
-		if isOwnDecision {
+		// A commit in one round was durable before its record.
+		if isOwnDecision && !result.hasCommitRecord {
 			entry.DecisionBatch = w.log.open.sequence
 		}
 	})
@@ -67,8 +68,8 @@ func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp u
 	if w.observer != nil {
 		w.observer.observeWrite(entry, write, timestamp)
 	}
-	if entry.SnapshotCount > 0 {
-		w.snapshots.observeWrite(entry, write, timestamp)
+	if entry.BarrierReadCount > 0 {
+		w.barrierReader.observeWrite(entry, write, timestamp)
 	}
 	if isDerived {
 		w.log.addDerivedRow(entry)

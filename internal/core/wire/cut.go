@@ -2,7 +2,7 @@ package wire
 
 // ReaderCutFlag is set in the timestamp of a cut that the read role may open, read and close, and clear in
 // that of a backup. The API calls a reader's cut a snapshot. See journal/snapshots.md.
-const ReaderCutFlag = SnapshotAlignment
+const ReaderCutFlag = BarrierAlignment
 
 // IsReaderCut reports whether the cut with this timestamp is a reader's.
 func IsReaderCut(timestamp uint64) bool { return timestamp&ReaderCutFlag != 0 }
@@ -12,7 +12,7 @@ func (m Method) IsCut() bool { return m >= MethodCutArm && m <= MethodCutClose }
 
 // GetRequiredRole returns the lowest role that may send the request.
 func (q *Request) GetRequiredRole() Role {
-	if q.Method.IsCut() && IsReaderCut(q.CutTimestamp) || q.Method == MethodCutArm && q.CutTimestamp == 0 {
+	if q.Method.IsCut() && IsReaderCut(q.CutTimestamp) {
 		return RoleRead
 	}
 	if q.Method == MethodFeedRead && !q.Feed.HasOutcomes {

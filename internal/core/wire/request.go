@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -48,16 +50,12 @@ const (
 	MethodResolve
 	// MethodBeginDeletion durably advances the clock to MinTimestamp, and names the Prefix of a deletion for the audit log.
 	MethodBeginDeletion
-	// MethodCutArm returns the shard's clock in Timestamp. With a CutTimestamp above that clock, it
-	// also makes the leader preserve the rows as of that timestamp, and hold later answers for up to
-	// HoldTimeout. A cut takes four rounds, each confirmed by all shards before the next begins:
-	// reading the clocks, arming with one value far above them all, MethodCutAdvance and
-	// MethodCutCapture. After a refusal in any round the cut must be closed and begun again.
+	// MethodCutArm is MethodBarrierArm with the threshold CutTimestamp, which must be above the shard's clock. It also
+	// makes the leader preserve the rows as of that timestamp. A cut reads the clocks, runs a barrier at one value far
+	// above them all, and ends with MethodCutCapture. After a refusal the cut must be closed and begun again.
 	MethodCutArm
-	// MethodCutAdvance durably advances the clock to CutTimestamp.
-	MethodCutAdvance
-	// MethodCutCapture releases the held answers, and opens the cut on all replicas once every
-	// transaction that can commit at or below it has been applied.
+	// MethodCutCapture opens the cut on all replicas once every transaction that can commit at or below it
+	// has been applied.
 	MethodCutCapture
 	// MethodCutScan asks any replica for up to Limit StoredRows of an open cut from StartKey,
 	// outcome rows included, and NextKey. RefusalConflict means that this replica lacks the cut.
@@ -70,19 +68,23 @@ const (
 	MethodCutRenew
 	// MethodCutClose discards the cut. With an Owner, it does so only if that owner armed it.
 	MethodCutClose
-	// MethodSnapshotArm begins Owner's snapshot read of Keys, which may be empty, and returns a threshold
-	// above the shard's clock in Timestamp. The leader holds the answers above it. A snapshot takes three
-	// rounds, each accepted by all shards before the next begins: this one, MethodSnapshotAdvance and
-	// MethodSnapshotConfirm. No request of a snapshot may be sent twice. MethodRelease abandons it.
-	MethodSnapshotArm
-	// MethodSnapshotAdvance makes MinTimestamp the snapshot's timestamp. It must be at least every
-	// threshold, and a multiple of SnapshotAlignment.
-	MethodSnapshotAdvance
-	// MethodSnapshotRead follows the shard's MethodSnapshotAdvance, and returns the armed Keys as of
-	// the timestamp in Fetched. They are valid once all shards have accepted MethodSnapshotConfirm.
-	MethodSnapshotRead
-	// MethodSnapshotConfirm releases the held answers, and confirms that none was sent earlier.
-	MethodSnapshotConfirm
+	// MethodBarrierArm begins Owner's barrier on all keys, and returns a threshold above the shard's clock in
+	// Timestamp. The leader defers its decisions above that for up to DeferralTimeout. A barrier takes three
+	// rounds, each accepted by all shards before the next begins: this one, MethodBarrierAdvance and
+	// MethodBarrierRelease. No request of a barrier may be sent twice. MethodRelease abandons it.
+	MethodBarrierArm
+	// MethodBarrierAdvance makes CutTimestamp the barrier's timestamp, and advances the clock to it. It must be at
+	// least every threshold, and a multiple of BarrierAlignment. If RoleRead may send the arm request, it must be
+	// the MinTimestamp too.
+	MethodBarrierAdvance
+	// MethodBarrierRelease resumes the deferred decisions, and confirms that none was taken earlier.
+	MethodBarrierRelease
+	// MethodBarrierReadArm is MethodBarrierArm for only the keys with KeyHashes, on any shard. Keys are those
+	// of this shard. The leader chooses the DeferralTimeout.
+	MethodBarrierReadArm
+	// MethodBarrierRead follows the shard's MethodBarrierAdvance, and returns the armed Keys as of
+	// the timestamp in Fetched. They are valid once all shards have accepted MethodBarrierRelease.
+	MethodBarrierRead
 	// MethodFeedList returns the shard's Feeds, Epoch and Retention, and a Timestamp above which it has answered no commit.
 	MethodFeedList
 	// MethodFeedRead returns a page of the Entries after Checkpoint from Sequence on. Every entry from
@@ -98,9 +100,12 @@ const (
 	MethodFeedDelete
 )
 
-// SnapshotAlignment divides the timestamp of every snapshot and cut, and of no write. The two never tie,
-// and the writes between two multiples are on the same side of every snapshot and cut.
-const SnapshotAlignment = 1 << 14
+// BarrierAlignment divides the timestamp of every barrier, and of no write. The two never tie,
+// and the writes between two multiples are on the same side of every barrier.
+const BarrierAlignment = 1 << 14
+
+// HashKey returns the element of Request.KeyHashes for key. A collision only defers another decision.
+func HashKey(key string) uint64 { return xxhash.Sum64String(key) }
 
 // LastMethod is the highest method.
 const LastMethod = MethodFeedDelete
@@ -110,14 +115,14 @@ func (m Method) GetRequiredRole() Role {
 	//exhaustive:enforce
 	switch m {
 	case MethodProbe, MethodFetch, MethodValidate, MethodRelease, MethodBounds, MethodScan, MethodGetOutcome,
-		MethodSnapshotArm, MethodSnapshotAdvance, MethodSnapshotRead, MethodSnapshotConfirm:
+		MethodBarrierReadArm, MethodBarrierAdvance, MethodBarrierRead, MethodBarrierRelease:
 		return RoleRead
 	case MethodFeedList:
 		return RoleRead
 	case MethodFeedRead, MethodFeedAcknowledge, MethodFeedCreate, MethodFeedStart, MethodFeedDelete:
 	case MethodCommit, MethodResolve, MethodBeginDeletion:
 		return RoleWrite
-	case MethodCutArm, MethodCutAdvance, MethodCutCapture, MethodCutScan, MethodCutRead, MethodCutRenew, MethodCutClose:
+	case MethodBarrierArm, MethodCutArm, MethodCutCapture, MethodCutScan, MethodCutRead, MethodCutRenew, MethodCutClose:
 	}
 	return RoleAdmin
 }
@@ -175,8 +180,9 @@ type Request struct {
 	Prefix, StartKey string
 	Limit            int
 	CutTimestamp     uint64
-	// HoldTimeout has millisecond resolution.
-	HoldTimeout time.Duration
+	// DeferralTimeout has millisecond resolution.
+	DeferralTimeout time.Duration
+	KeyHashes       []uint64
 
 	// Feed is set exactly for the feed methods.
 	Feed *FeedRequest
@@ -217,11 +223,12 @@ func (q *Request) Append(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = codec.AppendList(buffer, q.Keys, appendKey)
+	buffer = codec.AppendList(buffer, q.KeyHashes, func(buffer []byte, hash *uint64) []byte { return codec.AppendFixed(buffer, *hash) })
 	buffer = codec.AppendCount(buffer, q.AbortCount)
 	buffer = codec.AppendBytes(buffer, q.Prefix)
 	buffer = codec.AppendBytes(buffer, q.StartKey)
 	buffer = codec.AppendCount(buffer, q.Limit)
-	return appendTimeout(codec.AppendUint(buffer, q.CutTimestamp), q.HoldTimeout)
+	return appendTimeout(codec.AppendUint(buffer, q.CutTimestamp), q.DeferralTimeout)
 }
 
 // Decode overwrites the request with payload, reusing the capacity of its slices.
@@ -261,9 +268,12 @@ func (q *Request) Decode(payload []byte) error {
 		return r.Finish()
 	}
 	q.decodeKeys(&r)
+	for range r.ReadBounded(kv.MaxOperationCount) {
+		q.KeyHashes = append(q.KeyHashes, r.ReadFixed())
+	}
 	q.AbortCount = r.ReadBounded(math.MaxInt32)
 	q.Prefix, q.StartKey = r.ReadString(), r.ReadString()
-	q.Limit, q.CutTimestamp, q.HoldTimeout = r.ReadBounded(math.MaxInt32), r.ReadUint(), readTimeout(&r)
+	q.Limit, q.CutTimestamp, q.DeferralTimeout = r.ReadBounded(math.MaxInt32), r.ReadUint(), readTimeout(&r)
 	return r.Finish()
 }
 

@@ -55,12 +55,12 @@ type Response struct {
 	// IsCongested marks the answer to a commit that waited long in the leader's queue.
 	IsCongested bool
 	Timestamp   uint64
-	// HoldTimeout is how long the leader would hold an answer for the snapshot that MethodSnapshotArm has begun.
-	HoldTimeout time.Duration
-	Fetched     []lock.FetchedRow
-	Bounds      []kv.Bounds
-	Entries     []kv.Entry
-	StoredRows  []StoredRow
+	// DeferralTimeout is how long the leader would defer a decision for the barrier that the request has armed.
+	DeferralTimeout time.Duration
+	Fetched         []lock.FetchedRow
+	Bounds          []kv.Bounds
+	Entries         []kv.Entry
+	StoredRows      []StoredRow
 	// NextKey is the StartKey of the next page, or empty after the last.
 	NextKey string
 	// Feed is set exactly for CodeOK and a feed method.
@@ -71,6 +71,10 @@ type Response struct {
 	Shard         keyspace.ShardID
 	Message       string
 	GroupInterval time.Duration
+}
+
+func (m Method) armsBarrier() bool {
+	return m == MethodBarrierArm || m == MethodBarrierReadArm || m == MethodCutArm
 }
 
 func (p *Response) hasOutcome() bool {
@@ -99,8 +103,8 @@ func (p *Response) Append(buffer []byte) []byte {
 		return p.Feed.appendTo(buffer)
 	case p.Method == MethodBounds:
 		return codec.AppendList(buffer, p.Bounds, appendBounds)
-	case p.Method == MethodSnapshotArm:
-		return appendTimeout(codec.AppendUint(buffer, p.Timestamp), p.HoldTimeout)
+	case p.Method.armsBarrier():
+		return appendTimeout(codec.AppendUint(buffer, p.Timestamp), p.DeferralTimeout)
 	}
 	buffer = codec.AppendUint(buffer, p.Timestamp)
 	buffer = codec.AppendList(buffer, p.Fetched, appendFetchedRow)
@@ -143,8 +147,8 @@ func (p *Response) Decode(payload []byte) error {
 			r.ReadFlags(&bounds.MayBeCounter, &bounds.MayBeMissing)
 			bounds.Lowest, bounds.Highest, bounds.Timestamp = r.ReadInt(), r.ReadInt(), r.ReadUint()
 		}
-	case p.Method == MethodSnapshotArm:
-		p.Timestamp, p.HoldTimeout = r.ReadUint(), readTimeout(&r)
+	case p.Method.armsBarrier():
+		p.Timestamp, p.DeferralTimeout = r.ReadUint(), readTimeout(&r)
 	default:
 		p.decodeRows(&r)
 	}

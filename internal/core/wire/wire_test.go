@@ -32,7 +32,7 @@ func getSampleRequests() []Request {
 		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShard: true},
 		{Method: MethodBounds, Keys: []string{"a"}},
 		{Method: MethodFeedRead, MinTimestamp: 3, Feed: &FeedRequest{Feed: sampleFeed, Checkpoint: sampleFeed.Acknowledged, Epoch: FeedEpoch{3, 4}, Sequence: 2}},
-		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, CutTimestamp: 1 << 40, HoldTimeout: time.Second},
+		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, KeyHashes: []uint64{1, math.MaxUint64}, CutTimestamp: 1 << 40, DeferralTimeout: time.Second},
 	}
 }
 
@@ -48,7 +48,7 @@ func getSampleResponses() []Response {
 		{Method: MethodFeedList, Feed: &FeedResponse{Feeds: []FeedStatus{{sampleFeed, 7}}, Epoch: FeedEpoch{1, 2}, Retention: Retention{3, 4, 5}, Entries: []byte{1}}},
 		{Method: MethodFetch, Code: CodeRefused, Outcome: kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalInDoubt}},
 		{Method: MethodCommit, Code: CodeNotLeader, Leader: NoLeader, Term: 4},
-		{Method: MethodSnapshotArm, Timestamp: 1 << 40, HoldTimeout: time.Second},
+		{Method: MethodBarrierReadArm, Timestamp: 1 << 40, DeferralTimeout: time.Second},
 		{Method: MethodCommit, Code: CodeRedirect, Leader: 2, Shard: 4095, Message: "m", GroupInterval: time.Second},
 		{Method: MethodBounds, Bounds: []kv.Bounds{{MayBeCounter: true, Lowest: -1, Highest: 1, Timestamp: 2}}},
 		{Method: MethodFetch, Timestamp: 8, Fetched: []lock.FetchedRow{{Row: counter, Token: lock.ReadToken{Term: 1}, ContentionScore: 3, IsLocked: true}, {}}},

@@ -69,8 +69,8 @@ var blockMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "block-usage-spans-a-snapshot", promise: 1, path: blockChargePath, needsOnlySimulator: true,
-		original:    "== timestamp/wire.SnapshotAlignment",
+		name: "block-usage-spans-a-barrier", promise: 1, path: blockChargePath, needsOnlySimulator: true,
+		original:    "== timestamp/wire.BarrierAlignment",
 		replacement: "<= timestamp",
 	},
 	{
@@ -89,7 +89,7 @@ var blockMutations = []mutation{
 		replacement: "row.Version.DeltaCount++",
 	},
 	{
-		name: "snapshot-read-undoes-a-whole-block", promise: 1, path: "internal/core/lock/read.go", needsOnlySimulator: true,
+		name: "barrier-read-undoes-a-whole-block", promise: 1, path: "internal/core/lock/read.go", needsOnlySimulator: true,
 		original:    "return w.usage.Delta, w.usage.Count",
 		replacement: "return w.claim.delta, w.usage.Count",
 	},

@@ -92,9 +92,4 @@ var feedMutations = []mutation{
 		original:    " && f.ready[count].Timestamp > f.ready[count-1].Timestamp",
 		replacement: "",
 	},
-	{
-		name: "restore-point-holds-no-answer", promise: 1, path: feedSessionPath, needsOnlySimulator: true,
-		original:    "s.snapshots.queueRead(&snapshotRead{",
-		replacement: "s.summarizeFeeds(options, func(_ map[string]*feedSummary, present uint64, err error) { done(present, err) })\n\t_ = (&snapshotRead{",
-	},
 }

@@ -46,9 +46,9 @@ var oneRoundMutations = []mutation{
 		replacement: "\ttimestamp = c.log.takeTimestamp()\n",
 	},
 	{
-		name: "one-round-answer-is-not-held", promise: 1, path: intentPath, needsOneRoundTests: true,
-		original:    "c.log.hold.sendOrHold(timestamp,",
-		replacement: "c.log.hold.sendOrHold(0,",
+		name: "one-round-decision-is-not-deferred", promise: 1, path: intentPath, needsOneRoundTests: true,
+		original:    "c.barriers.deferDecision(t, timestamp)",
+		replacement: "false",
 	},
 	{
 		name: "cut-ignores-intent", promise: 2, path: intentPath, needsOneRoundTests: true,
@@ -56,13 +56,13 @@ var oneRoundMutations = []mutation{
 		replacement: "_ = t",
 	},
 	{
-		name: "snapshot-read-ignores-intent", promise: 1, path: leaderSnapshotPath, needsOneRoundTests: true,
-		original:    "isOwn && own.mayCommitBy(s.timestamp)",
+		name: "barrier-read-ignores-intent", promise: 1, path: barrierReadPath, needsOneRoundTests: true,
+		original:    "isOwn && own.mayCommitBy(read.barrier.timestamp)",
 		replacement: "isOwn && false",
 	},
 	{
-		name: "snapshot-read-is-armed-during-recovery", promise: 1, path: leaderSnapshotPath, needsOneRoundTests: true,
-		original:    "t.participant.coordinator.recoveries.isRecovering()",
+		name: "barrier-is-armed-during-recovery", promise: 1, path: barrierPath, needsOneRoundTests: true,
+		original:    "table.coordinator.recoveries.isRecovering()",
 		replacement: "false",
 	},
 	{

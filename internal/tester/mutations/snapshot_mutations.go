@@ -9,11 +9,6 @@ var snapshotMutations = []mutation{
 		replacement: "false",
 	},
 	{
-		name: "snapshot-holds-no-answer", promise: 1, path: "internal/core/txn/cut.go", needsOnlySimulator: true,
-		original:    "t.writer.observer = t; !cut.isReleased",
-		replacement: "t.writer.observer = t; !cut.isReleased && !wire.IsReaderCut(cut.timestamp)",
-	},
-	{
 		name: "snapshot-scan-reads-current-rows", promise: 2, path: "internal/core/session/scan.go", needsOnlySimulator: true,
 		original:    "c.request.CutTimestamp != 0",
 		replacement: "false",

@@ -102,16 +102,6 @@ var transactionMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "cut-holds-no-answer", promise: 1, path: "internal/core/txn/answer_hold.go",
-		original:    "if clock > h.timestamp && to.IsClient() {",
-		replacement: "if false {",
-	},
-	{
-		name: "cut-survives-its-hold-timeout", promise: 1, path: "internal/core/txn/cut.go",
-		original:    "t.abandonCut(cut, kv.RefusalTimeout)",
-		replacement: "t.log.hold.setTimestamp(noHoldTimestamp)",
-	},
-	{
 		name: "cut-ignores-prepared-writer", promise: 2, path: "internal/core/txn/cut.go",
 		original:    "return b.voteTimestamp <= cut.timestamp",
 		replacement: "return false",

@@ -16,7 +16,7 @@ func TestRuleBackupKeepsTheOrderOfOneClient(t *testing.T) {
 	for _, lateness := range []time.Duration{30 * time.Millisecond, 2 * time.Second} {
 		runScenario(t, newConfig(2), func(f *fixture) {
 			first, second := f.NewKey("note", 0), f.NewKey("note", 1)
-			lateAdvances := f.HoldMessages(simcluster.MatchName("cut-advance-request"), matchToShard(1))
+			lateAdvances := f.HoldMessages(simcluster.MatchName("barrier-advance-request"), matchToShard(1))
 			backup := f.AddClient(0).Backup()
 			f.waitForMessage(lateAdvances)
 			f.RunFor(10 * time.Millisecond)
@@ -50,21 +50,21 @@ func TestRuleBackupSurvivesTheLossOfALeader(t *testing.T) {
 	})
 }
 
-// Rule: the release of one cut does not release the answers that a later cut holds.
-func TestRuleConcurrentBackupsHoldAnswersIndependently(t *testing.T) {
+// Rule: the release of one cut does not resume the decisions that a later cut defers.
+func TestRuleConcurrentBackupsDeferDecisionsIndependently(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		lowerClient, higherClient := f.AddClient(0), f.AddClient(0)
 		matchFrom := func(client *simulator.Client) simcluster.Filter {
 			return func(m *simcluster.Message) bool { return m.From == client.Address }
 		}
-		captures := f.HoldMessages(simcluster.MatchName("cut-capture-request"), matchFrom(lowerClient))
-		lateAdvances := f.HoldMessages(simcluster.MatchName("cut-advance-request"), matchFrom(higherClient), matchToShard(1))
+		releases := f.HoldMessages(simcluster.MatchName("barrier-release-request"), matchFrom(lowerClient))
+		lateAdvances := f.HoldMessages(simcluster.MatchName("barrier-advance-request"), matchFrom(higherClient), matchToShard(1))
 		lower := lowerClient.Backup()
-		f.waitForMessage(captures)
+		f.waitForMessage(releases)
 		higher := higherClient.Backup()
 		f.waitForMessage(lateAdvances)
 		f.RunFor(10 * time.Millisecond)
-		f.ScheduleAction(10*time.Millisecond, captures.Release)
+		f.ScheduleAction(10*time.Millisecond, releases.Release)
 		f.ScheduleAction(50*time.Millisecond, lateAdvances.Release)
 		earlier := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(f.NewKey("note", 0), nil)), kv.StatusCommitted)
 		later := f.requireStatus(f.client.Commit(f.NewTransactionID(1), kv.Put(f.NewKey("note", 1), nil)), kv.StatusCommitted)

@@ -82,7 +82,7 @@ func TestHotCounterUsesBlocksUnlessItIsRead(t *testing.T) {
 		share := f.measureBlockShare(additions, time.Second)
 		f.requireTrue(share > 0.98, "blocks served %.3f of the additions", share)
 
-		reader := f.addSnapshotClient()
+		reader := f.addBarrierClient()
 		reads := f.startOpenLoop(500*time.Millisecond, func() *call { return reader.Read(counter) })
 		f.RunFor(300 * time.Millisecond)
 		share = f.measureBlockShare(additions, 1500*time.Millisecond)
@@ -133,7 +133,7 @@ func TestRuleExactAccessRecallsBlocks(t *testing.T) {
 	}
 	accesses := map[string]func(f *fixture, counter string){
 		"read": func(f *fixture, counter string) {
-			read := f.addSnapshotClient().Read(counter)
+			read := f.addBarrierClient().Read(counter)
 			f.requireRecall(read)
 			f.requireCounters(read, value)
 		},
@@ -155,7 +155,7 @@ func TestRuleExactAccessRecallsBlocks(t *testing.T) {
 		"higher minimum": func(f *fixture, counter string) { commit(f, kv.StatusRejected, kv.SetMin(counter, value+1)) },
 	}
 	for name, access := range accesses {
-		for _, c := range []config{newBlockConfig(3), withSnapshotReads(newBlockConfig(3))} {
+		for _, c := range []config{newBlockConfig(3), withBarrierReads(newBlockConfig(3))} {
 			t.Run(fmt.Sprint(name, " with snapshots ", c.Transaction.DeferAllReads), func(t *testing.T) {
 				runOnce(t, c, func(f *fixture) {
 					counter := f.openBlock()
@@ -339,12 +339,12 @@ func TestRuleBackupDividesABlock(t *testing.T) {
 	})
 }
 
-// Rule: a snapshot read has the additions of a block up to its timestamp, and no later one.
-func TestRuleSnapshotReadDividesABlock(t *testing.T) {
-	runScenario(t, withSnapshotReads(newBlockConfig(2)), func(f *fixture) {
-		reader, counter := f.addSnapshotClient(), f.openBlock()
+// Rule: a barrier read has the additions of a block up to its timestamp, and no later one.
+func TestRuleBarrierReadDividesABlock(t *testing.T) {
+	runScenario(t, withBarrierReads(newBlockConfig(2)), func(f *fixture) {
+		reader, counter := f.addBarrierClient(), f.openBlock()
 		f.spendBlock(counter)
-		recalls, confirmations := f.HoldMessages(simcluster.MatchName("wound")), f.ObserveMessages(simcluster.MatchName("snapshot-confirm-response"))
+		recalls, confirmations := f.HoldMessages(simcluster.MatchName("wound")), f.ObserveMessages(simcluster.MatchName("barrier-release-response"))
 		read := reader.Read(counter)
 		f.waitForMessage(confirmations)
 		f.spendBlock(counter)

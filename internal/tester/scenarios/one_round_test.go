@@ -227,16 +227,16 @@ func TestRecoveryWithoutAParticipantBlocksOnlyItsOwnUnits(t *testing.T) {
 	})
 }
 
-// Rule: a cut and a snapshot wait for an intent at or below their timestamp, whose commit can be below the clock.
-func TestRuleCutAndSnapshotReadWaitForAnIntent(t *testing.T) {
+// Rule: a cut and a barrier read wait for an intent at or below their timestamp, whose commit can be below the clock.
+func TestRuleCutAndBarrierReadWaitForAnIntent(t *testing.T) {
 	observers := map[string]func(f *intentFixture, client *simulator.Client) *call{
-		"cut":      func(_ *intentFixture, client *simulator.Client) *call { return client.Backup() },
-		"snapshot": func(f *intentFixture, client *simulator.Client) *call { return client.Read(f.keys...) },
+		"cut":  func(_ *intentFixture, client *simulator.Client) *call { return client.Backup() },
+		"read": func(f *intentFixture, client *simulator.Client) *call { return client.Read(f.keys...) },
 	}
 	for name, startObserver := range observers {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, withSnapshotReads(newConfig(3)), func(f *intentFixture) {
-				client, votes := f.addSnapshotClient(), f.HoldMessages(simcluster.MatchName("vote"))
+			runIntentScenario(t, withBarrierReads(newConfig(3)), func(f *intentFixture) {
+				client, votes := f.addBarrierClient(), f.HoldMessages(simcluster.MatchName("vote"))
 				debit := f.startDebit(f.client)
 				f.RunFor(20 * time.Millisecond)
 				observer := startObserver(f, client)
@@ -252,14 +252,14 @@ func TestRuleCutAndSnapshotReadWaitForAnIntent(t *testing.T) {
 	}
 }
 
-// Rule: a commit in one round above a snapshot is not answered until all shards have passed it, by the
-// leader that has the snapshot or by a deposed one.
+// Rule: a commit in one round above a barrier is not answered until all shards have passed it, by the
+// leader that has the barrier or by a deposed one.
 //
-// Shard 2 passes the snapshot late. A client commits on shards 0 and 1, and then on shard 2.
-func TestRuleSnapshotReadHasNoCommitWithoutAnEarlierOneRoundCommit(t *testing.T) {
+// Shard 2 passes the barrier late. A client commits on shards 0 and 1, and then on shard 2.
+func TestRuleBarrierReadHasNoCommitWithoutAnEarlierOneRoundCommit(t *testing.T) {
 	for name, isDeposed := range map[string]bool{"same leader": false, "deposed leader": true} {
 		t.Run(name, func(t *testing.T) {
-			runIntentScenario(t, withSnapshotReads(newDualLeaderConfig(3)), func(f *intentFixture) {
+			runIntentScenario(t, withBarrierReads(newDualLeaderConfig(3)), func(f *intentFixture) {
 				prepares := f.HoldMessages(simcluster.MatchName("prepare"))
 				earlier := f.addClientOf(f.FindLeader(0)).Commit(f.transactionID, kv.Add(f.keys[1], -1))
 				f.waitForMessage(prepares)
@@ -269,7 +269,7 @@ func TestRuleSnapshotReadHasNoCommitWithoutAnEarlierOneRoundCommit(t *testing.T)
 				}
 				reader := f.addClientOf(f.FindLeader(0))
 				f.AwaitCalls(reader.GetBounds(f.keys...))
-				lateRequests := f.HoldMessages(simcluster.MatchName("snapshot-advance-request", "snapshot-read-request"), matchToShard(2))
+				lateRequests := f.HoldMessages(simcluster.MatchName("barrier-advance-request", "barrier-read-request"), matchToShard(2))
 				read := reader.Read(f.keys[1:]...)
 				f.RunFor(10 * time.Millisecond)
 				prepares.Release()

@@ -158,7 +158,7 @@ func TestRuleBackupIncludesLateAddition(t *testing.T) {
 		seats, wallet := f.createStock(1, 10), f.createWallet(1)
 		lostDecisions := f.DropMessages(simcluster.MatchName("decision"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
-		cuts := f.ObserveMessages(simcluster.MatchName("cut-advance-request"), matchToShard(1))
+		cuts := f.ObserveMessages(simcluster.MatchName("barrier-advance-request"), matchToShard(1))
 		backup := f.AddClient(0).Backup()
 		f.waitForMessage(cuts)
 		f.RunFor(10 * time.Millisecond)

@@ -34,7 +34,7 @@ func (r *run) scheduleFeeds(duration time.Duration) {
 	}
 	for remainingCount := 3; r.backupFeed != nil && remainingCount > 0; remainingCount-- {
 		r.ScheduleAction(r.drawDuration(duration), func() {
-			r.startUnevenSnapshot(func(client *Client) *Call { return client.TakeRestorePoint(r.backupFeed) }, (*workload).commitInsert, (*workload).startCall)
+			r.startUnevenBarrier(func(client *Client) *Call { return client.TakeRestorePoint(r.backupFeed) }, (*workload).commitInsert, (*workload).startCall)
 		})
 	}
 }

@@ -9,10 +9,10 @@ var methodNames = map[wire.Method]string{
 	wire.MethodProbe: "probe", wire.MethodFetch: "fetch", wire.MethodValidate: "validate", wire.MethodRelease: "release",
 	wire.MethodBounds: "bounds", wire.MethodScan: "scan", wire.MethodGetOutcome: "get-outcome",
 	wire.MethodCommit: "commit", wire.MethodResolve: "resolve", wire.MethodBeginDeletion: "begin-deletion",
-	wire.MethodCutArm: "cut-arm", wire.MethodCutAdvance: "cut-advance", wire.MethodCutCapture: "cut-capture",
+	wire.MethodCutArm: "cut-arm", wire.MethodCutCapture: "cut-capture",
 	wire.MethodCutScan: "cut-scan", wire.MethodCutRead: "cut-read", wire.MethodCutRenew: "cut-renew", wire.MethodCutClose: "cut-close",
-	wire.MethodSnapshotArm: "snapshot-arm", wire.MethodSnapshotAdvance: "snapshot-advance",
-	wire.MethodSnapshotRead: "snapshot-read", wire.MethodSnapshotConfirm: "snapshot-confirm",
+	wire.MethodBarrierArm: "barrier-arm", wire.MethodBarrierReadArm: "barrier-read-arm", wire.MethodBarrierAdvance: "barrier-advance",
+	wire.MethodBarrierRead: "barrier-read", wire.MethodBarrierRelease: "barrier-release",
 	wire.MethodFeedList: "feed-list", wire.MethodFeedRead: "feed-read", wire.MethodFeedAcknowledge: "feed-acknowledge",
 	wire.MethodFeedCreate: "feed-create", wire.MethodFeedStart: "feed-start", wire.MethodFeedDelete: "feed-delete",
 }

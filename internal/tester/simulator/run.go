@@ -112,7 +112,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 			DisableInDoubtRefusal: random.IntN(8) == 0,
 			DisableEarlyHandoff:   random.IntN(4) == 0,
 			DisableReadGroups:     random.IntN(8) == 0,
-			DisableSnapshotReads:  random.IntN(8) == 0,
+			DisableBarrierReads:   random.IntN(8) == 0,
 			DeferAllReads:         random.IntN(3) == 0,
 			StagedChunkBytes:      simcluster.DrawOne(random, 0, 0, 0, 32),
 			CommitRounds:          simcluster.DrawOne(random, 1, 1, 1, 2),
@@ -233,19 +233,23 @@ const maxSequenceLength = 30
 // after another. Only real time orders those calls, so a wrong cut has a later one without an earlier one.
 func (r *run) startUnevenBackup() {
 	// A delay of this request alone is one that the earlier rounds have not measured.
-	client := r.addUnevenClient(simcluster.DrawOne(r.random, nil, []simcluster.Filter{simcluster.MatchName("cut-advance-request")})...)
+	client := r.addUnevenClient(simcluster.DrawOne(r.random, nil, []simcluster.Filter{simcluster.MatchName("barrier-advance-request")})...)
 	observer := simcluster.DrawOne[callKind](r.random, (*workload).takeBackup, (*workload).auditSnapshot)(r.workload, client)
 	r.continueSequence(r.addSkewedClient(), observer, maxSequenceLength, (*workload).commitInsert, (*workload).startCall)
 }
 
-// startUnevenRead is startUnevenBackup for a read of all stock rows, which may take a snapshot.
+// startUnevenRead is startUnevenBackup for a read of all stock rows, which may use a barrier. Sometimes a
+// read of a few other keys overlaps it, whose barrier defers only some of the transactions.
 func (r *run) startUnevenRead() {
-	r.startUnevenSnapshot(func(client *Client) *Call { return client.Read(r.workload.listKeys(stockPrefix)...) }, (*workload).commitLocalDelta)
+	r.startUnevenBarrier(func(client *Client) *Call { return client.Read(r.workload.listKeys(stockPrefix)...) }, (*workload).commitLocalDelta)
+	if r.random.IntN(2) == 0 {
+		r.startUnevenBarrier(func(client *Client) *Call { return r.workload.readKeys(client) }, (*workload).commitLocalDelta, (*workload).startCall)
+	}
 }
 
-// startUnevenSnapshot starts a call that may take the rounds of a snapshot read, among calls of kinds.
-func (r *run) startUnevenSnapshot(startObserver func(*Client) *Call, kinds ...callKind) {
-	client := r.addUnevenClient(simcluster.MatchName("snapshot-advance-request", "snapshot-read-request"))
+// startUnevenBarrier starts a call that may take the rounds of a barrier, among calls of kinds.
+func (r *run) startUnevenBarrier(startObserver func(*Client) *Call, kinds ...callKind) {
+	client := r.addUnevenClient(simcluster.MatchName("barrier-advance-request", "barrier-read-request"))
 	// The first call discovers the leaders.
 	startObserver(client).onDone = func() {
 		r.ScheduleAction(r.drawDuration(maxBurstSpread), func() {

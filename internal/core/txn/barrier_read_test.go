@@ -19,32 +19,32 @@ func (h *harness) putLargeRows() (keys []string) {
 	return keys
 }
 
-// confirmSnapshot arms, advances and confirms a snapshot of keys on shard 1. It returns the request that reads them.
-func (h *harness) confirmSnapshot(keys ...string) wire.Request {
+// runBarrier arms, advances and releases a barrier on keys on shard 1. It returns the request that reads them.
+func (h *harness) runBarrier(keys ...string) wire.Request {
 	owner := lock.Owner{Priority: int64(h.lastID + 1)}
-	h.sendRequest(1, wire.Request{Method: wire.MethodSnapshotArm, Owner: owner, Keys: keys})
-	timestamp := (h.engines[1].GetStatus(h.now).Clock + 2*snapshotDistance) &^ (wire.SnapshotAlignment - 1)
-	h.sendRequest(1, wire.Request{Method: wire.MethodSnapshotAdvance, Owner: owner, MinTimestamp: timestamp})
-	h.sendRequest(1, wire.Request{Method: wire.MethodSnapshotConfirm, Owner: owner})
+	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierReadArm, Owner: owner, Keys: keys})
+	timestamp := (h.engines[1].GetStatus(h.now).Clock + 2*readBarrierDistance) &^ (wire.BarrierAlignment - 1)
+	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierAdvance, Owner: owner, MinTimestamp: timestamp, CutTimestamp: timestamp})
+	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierRelease, Owner: owner})
 	h.runFor(time.Millisecond)
-	return wire.Request{Method: wire.MethodSnapshotRead, Owner: owner}
+	return wire.Request{Method: wire.MethodBarrierRead, Owner: owner}
 }
 
-func TestSnapshotsShareOneMemoryBudget(t *testing.T) {
-	const snapshotCount = 100
+func TestBarrierReadsShareOneMemoryBudget(t *testing.T) {
+	const readCount = 100
 	h := newStockedHarness(t, 5)
 	keys := h.putLargeRows()
-	for name, addLargeSnapshots := range map[string]func() []wire.Request{
+	for name, addLargeReads := range map[string]func() []wire.Request{
 		"rows": func() (reads []wire.Request) {
-			for range snapshotCount {
-				reads = append(reads, h.confirmSnapshot(keys...))
+			for range readCount {
+				reads = append(reads, h.runBarrier(keys...))
 			}
 			return reads
 		},
 		"undo records": func() (reads []wire.Request) {
 			key := getKey(fmt.Sprint("growing/", h.lastID, "/"), 1)
-			for range snapshotCount {
-				reads = append(reads, h.confirmSnapshot(key))
+			for range readCount {
+				reads = append(reads, h.runBarrier(key))
 			}
 			for index := range 4 {
 				h.expectStatus(h.sendCommit(getKey(fmt.Sprint(key, index), 1), kv.Put(key, make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
@@ -52,7 +52,7 @@ func TestSnapshotsShareOneMemoryBudget(t *testing.T) {
 			return reads
 		},
 	} {
-		earlierRead, largeReads, laterRead := h.confirmSnapshot(stockKey), addLargeSnapshots(), h.confirmSnapshot(stockKey)
+		earlierRead, largeReads, laterRead := h.runBarrier(stockKey), addLargeReads(), h.runBarrier(stockKey)
 		answeredCount := 0
 		for _, read := range largeReads {
 			if h.waitForResponse(h.sendRequest(1, read)).Code == wire.CodeOK {
@@ -60,35 +60,35 @@ func TestSnapshotsShareOneMemoryBudget(t *testing.T) {
 			}
 		}
 		if expected := (16 << 20) / (3 * kv.MaxValueBytes); answeredCount != expected {
-			t.Errorf("%s: %d of %d snapshots of 768 KiB were kept, expected %d", name, answeredCount, snapshotCount, expected)
+			t.Errorf("%s: %d of %d reads of 768 KiB were kept, expected %d", name, answeredCount, readCount, expected)
 		}
 		for _, read := range []wire.Request{earlierRead, laterRead} {
 			if response := h.waitForResponse(h.sendRequest(1, read)); len(response.Fetched) != 1 || response.Fetched[0].Row.Counter != 5 {
-				t.Errorf("%s: a snapshot of one counter returned %+v, expected the value 5", name, response)
+				t.Errorf("%s: a read of one counter returned %+v, expected the value 5", name, response)
 			}
 		}
 		h.expectIdle()
 	}
 }
 
-func TestSnapshotRowsAreNotSentToStalledClient(t *testing.T) {
+func TestBarrierReadRowsAreNotSentToStalledClient(t *testing.T) {
 	h := newHarness(t)
 	keys := h.putLargeRows()
 	h.stalledClient = h.client
 	for range 100 {
-		h.sendRequest(1, h.confirmSnapshot(keys...))
+		h.sendRequest(1, h.runBarrier(keys...))
 	}
-	if byteCount := (harnessSender{harness: h}).GetUnsentBytes(h.client); byteCount < maxBacklogBytes || byteCount > maxBacklogBytes+maxSnapshotBytes {
+	if byteCount := (harnessSender{harness: h}).GetUnsentBytes(h.client); byteCount < maxBacklogBytes || byteCount > maxBacklogBytes+maxBarrierReadBytes {
 		t.Errorf("the client has %d unsent bytes, expected %d and at most one more answer", byteCount, maxBacklogBytes)
 	}
 }
 
 // A coordinator forgets a commit once the participant's next leader has it, and then tells a deposed leader to abort.
-func TestSnapshotReadAfterAnAbortWaitsForABatch(t *testing.T) {
+func TestBarrierReadAfterAnAbortWaitsForABatch(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	h.dropDecisions()
 	h.expectStatus(h.sendPurchase("committed"), kv.StatusCommitted)
-	readID, engine := h.sendRequest(1, h.confirmSnapshot(stockKey)), h.engines[1]
+	readID, engine := h.sendRequest(1, h.runBarrier(stockKey)), h.engines[1]
 	h.runFor(2 * time.Millisecond)
 	prepared := engine.leader.participant.branches.Select(nil)[0]
 	engine.HandleMessage(h.now, prepared.coordinator, prepared.id.appendTo([]byte{byte(kindAbort)}))
