@@ -125,9 +125,15 @@ type Outcome struct {
 	Failure Failure
 	// AttemptCount is the number of executions for this call, including those inside the server.
 	AttemptCount int
-	// RestorePoint is set for StatusNotFound and StatusAborted in a cluster that was restored from a
-	// backup. The source cluster may have committed the ID after that time.
+	// RestorePoint is set in a cluster that was restored from a backup, if MayDifferInSource. The source
+	// cluster may have committed the ID, or confirmed the hold, after that time.
 	RestorePoint time.Time
 	// Hold is set by GetOutcome for a committed hold.
 	Hold *HoldStatus
+}
+
+// MayDifferInSource reports whether the outcome denies a commit or a hold's confirmation that a restore may have lost.
+func (o *Outcome) MayDifferInSource() bool {
+	return o.Status == StatusNotFound || o.Status == StatusAborted || o.Hold != nil && o.Hold.State != HoldConfirmed ||
+		o.Failure.Reason.IsHoldReason() && o.Failure.Reason != FailureHoldConfirmed
 }

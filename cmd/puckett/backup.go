@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -29,15 +30,15 @@ func newBackupCommand() *cobra.Command {
 					return explainRefusal(err)
 				}
 			}
-			opened, err := backup.Open(arguments[0])
+			report, err := backup.Verify(arguments[0])
 			if err != nil {
 				return err
 			}
-			return printBackup(command.OutOrStdout(), opened, flags.isJSON)
+			return errors.Join(printBackupReport(command.OutOrStdout(), report, flags.isJSON), report.Damage)
 		},
 	}
 	flags.addFlags(command)
-	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only check the existing backup in DIR")
+	command.Flags().BoolVar(&isVerifyOnly, "verify", false, "only check the existing backup in DIR, and list its restore points and their gaps")
 	command.Flags().IntVar(&options.MaxRowsPerSecond, "rate", 0, "highest number of rows read per second, or 0 for no limit")
 	command.Flags().IntVar(&options.MaxAttemptCount, "attempts", backup.DefaultMaxAttemptCount, "highest number of attempts at a cut")
 	follow.addFlags(command)
@@ -68,67 +69,47 @@ func createBackup(command *cobra.Command, directory string, flags *clientFlags, 
 	return err
 }
 
-func printBackup(output io.Writer, opened *backup.Backup, isJSON bool) error {
-	manifest := opened.Manifest
-	var first, last time.Time
-	if len(opened.Points) > 0 {
-		first, last = opened.Points[0].End, opened.Point.End
-	}
+func printBackupReport(output io.Writer, report *backup.Report, isJSON bool) error {
 	if isJSON {
-		return printJSON(output, struct {
-			*backup.Manifest
-			Timestamp  jsonInteger[uint64] `json:"timestamp"`
-			FirstPoint time.Time           `json:"first_restore_point,omitzero"`
-			LastPoint  time.Time           `json:"last_restore_point,omitzero"`
-		}{manifest, newJSONInteger(manifest.Timestamp), first, last})
+		return printBackupJSON(output, report)
 	}
-	totals := manifest.GetTotals()
-	_, err := fmt.Fprintf(output, "Verified backup of %s: %d rows and %d outcomes from %d shards, %.1f MiB, at timestamp %d.\n",
-		manifest.CreatedAt.Format(time.RFC3339), totals.RowCount, totals.OutcomeCount, len(manifest.Shards), float64(totals.ByteCount)/(1<<20), manifest.Timestamp)
-	if err == nil && len(opened.Points) > 0 {
-		_, err = fmt.Fprintf(output, "Verified %d restore points, from %s to %s.\n", len(opened.Points), first.Format(time.RFC3339Nano), last.Format(time.RFC3339Nano))
+	var text []byte
+	for _, manifest := range report.Copies {
+		totals := manifest.GetTotals()
+		text = fmt.Appendf(text, "Verified backup of %s: %d rows and %d outcomes from %d shards, %.1f MiB, at timestamp %d.\n",
+			manifest.CreatedAt.Format(time.RFC3339), totals.RowCount, totals.OutcomeCount, len(manifest.Shards), float64(totals.ByteCount)/(1<<20), manifest.Timestamp)
 	}
+	for index, points := range report.Ranges {
+		if index > 0 {
+			start := report.Ranges[index-1].Last
+			text = fmt.Appendf(text, "A gap of %v has no restore point, from %s to %s.\n", points.First.Sub(start).Round(time.Second), backup.FormatTime(start), backup.FormatTime(points.First))
+		}
+		text = fmt.Appendf(text, "Verified %d restore points, from %s to %s.\n", points.PointCount, backup.FormatTime(points.First), backup.FormatTime(points.Last))
+	}
+	_, err := output.Write(text)
 	return err
 }
 
-func newRestoreCommand() *cobra.Command {
-	var options backup.RestoreOptions
-	var until time.Time
-	command := &cobra.Command{
-		Use:   "restore BACKUP DIR",
-		Short: "Create a new cluster in DIR from a backup",
-		Args:  requireArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			opened, err := backup.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			if command.Flags().Changed("until") {
-				if err := opened.SelectPoint(until); err != nil {
-					return fmt.Errorf("--until: %w", err)
-				}
-			}
-			totals := opened.Manifest.GetTotals()
-			reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Restoring", totals.RowCount+totals.OutcomeCount)
-			options.OnProgress = reportProgress
-			config, err := opened.Restore(command.Context(), arguments[1], options)
-			stopProgress()
-			if err != nil {
-				return err
-			}
-			var changes string
-			if len(opened.Points) > 0 {
-				changes = ", and the changes up to " + opened.Point.End.Format(time.RFC3339Nano)
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Restored %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",
-				totals.RowCount, totals.OutcomeCount, changes, config.RestorePoint.Format(time.RFC3339))
-			printCreatedCluster(command.OutOrStdout(), config, arguments[1])
-			return nil
-		},
+type gapJSON struct {
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+}
+
+// printBackupJSON prints the manifest of the last full copy, and the restore points of all.
+func printBackupJSON(output io.Writer, report *backup.Report) error {
+	manifest := report.Copies[len(report.Copies)-1]
+	printed := struct {
+		*backup.Manifest
+		Timestamp  jsonInteger[uint64] `json:"timestamp"`
+		FirstPoint time.Time           `json:"first_restore_point,omitzero"`
+		LastPoint  time.Time           `json:"last_restore_point,omitzero"`
+		Gaps       []gapJSON           `json:"gaps,omitempty"`
+	}{Manifest: manifest, Timestamp: newJSONInteger(manifest.Timestamp)}
+	for index, points := range report.Ranges {
+		if index > 0 {
+			printed.Gaps = append(printed.Gaps, gapJSON{From: printed.LastPoint, To: points.First})
+		}
+		printed.FirstPoint, printed.LastPoint = report.Ranges[0].First, points.Last
 	}
-	command.Flags().IntVar(&options.Layout.ShardCount, "shards", 0, "number of shards (default: as in the backup)")
-	command.Flags().TimeVar(&until, "until", time.Time{}, []string{time.RFC3339Nano},
-		"restore a continuous backup to its last restore point before this `TIME`, such as 2027-01-08T10:15:00Z (default: the last one)")
-	addLayoutFlags(command, &options.Layout)
-	return command
+	return printJSON(output, printed)
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,9 +23,10 @@ import (
 
 // followFlags are the flags of a continuous backup.
 type followFlags struct {
-	isEnabled      bool
-	metricsAddress string
-	maxBytes       int64
+	isEnabled              bool
+	metricsAddress         string
+	maxBytes               int64
+	copyInterval, keepTime time.Duration
 }
 
 func (f *followFlags) addFlags(command *cobra.Command) {
@@ -32,11 +34,16 @@ func (f *followFlags) addFlags(command *cobra.Command) {
 	flags.BoolVar(&f.isEnabled, "follow", false, "then add every change, and a restore point each second, until interrupted; resumes the backup in DIR")
 	flags.StringVar(&f.metricsAddress, "metrics", "", "with --follow: serve the lag at http://`HOST:PORT`/metrics")
 	flags.Int64Var(&f.maxBytes, "max-bytes", kv.DefaultFeedMaxBytes, "with --follow, for a new backup: "+maxFeedBytesUsage)
+	flags.DurationVar(&f.copyInterval, "copy-interval", backup.DefaultCopyInterval, "with --follow: longest time between two full copies")
+	flags.DurationVar(&f.keepTime, "keep", backup.DefaultKeepTime, "with --follow: age of a restore point above which its files may be deleted")
 }
 
 func (f *followFlags) validateFlags(command *cobra.Command) error {
-	if !f.isEnabled && (command.Flags().Changed("metrics") || command.Flags().Changed("max-bytes")) {
-		return errors.New("--metrics and --max-bytes need --follow")
+	if !f.isEnabled && slices.ContainsFunc([]string{"copy-interval", "keep", "metrics", "max-bytes"}, command.Flags().Changed) {
+		return errors.New("--copy-interval, --keep, --metrics and --max-bytes need --follow")
+	}
+	if f.copyInterval < time.Second || f.keepTime < time.Second {
+		return fmt.Errorf("--copy-interval is %v and --keep is %v, expected at least 1s", f.copyInterval, f.keepTime)
 	}
 	if f.maxBytes < 1 {
 		return fmt.Errorf("--max-bytes is %d, expected at least 1", f.maxBytes)
@@ -61,16 +68,19 @@ func (f *followFlags) followBackup(command *cobra.Command, config *clusterfile.C
 		fmt.Fprintf(log, "Following the cluster through feed %s.\n", feedName)
 	})
 	err := backup.Follow(command.Context(), config, directory, backup.FollowOptions{
-		Options: copyOptions, MaxBytes: f.maxBytes,
-		OnStart: func(name string) { feedName = name },
-		OnRetry: func(cause error) { fmt.Fprintf(log, "Retrying: %v\n", cause) },
+		Options: copyOptions, MaxBytes: f.maxBytes, CopyInterval: f.copyInterval, KeepTime: f.keepTime,
+		OnNewCopy: func(reason string) { fmt.Fprintf(log, "Taking a new full copy: %s.\n", reason) },
+		OnStart:   func(name string) { feedName = name },
+		OnRetry:   func(cause error) { fmt.Fprintf(log, "Retrying: %v\n", cause) },
 		OnRestorePoint: func(point backup.RestorePoint) {
 			lastPoint.Store(&point)
 			reportFirstPoint()
 		},
 	})
 	switch {
-	case errors.Is(err, kv.ErrFeedExpired), errors.Is(err, kv.ErrFeedNotFound):
+	case errors.Is(err, kv.ErrFeedExpired):
+		return fmt.Errorf("the changes during the full copy exceeded --max-bytes %d on one shard; repeat the command with a higher limit", f.maxBytes)
+	case errors.Is(err, kv.ErrFeedNotFound):
 		return fmt.Errorf("the backup cannot continue, so start another in a new directory; its restore points stay valid: %w", err)
 	case !errors.Is(err, context.Canceled):
 		return err

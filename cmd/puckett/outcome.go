@@ -28,7 +28,7 @@ func newOutcomeCommand() *cobra.Command {
 				return err
 			}
 			if !outcome.RestorePoint.IsZero() && !flags.isJSON {
-				fmt.Fprintln(command.ErrOrStderr(), "This cluster was restored from a backup. The original cluster may have committed this ID after restore_point.")
+				fmt.Fprintln(command.ErrOrStderr(), "This cluster was restored from a backup. The original cluster may have committed this ID, or confirmed the hold, after restore_point.")
 			}
 			switch outcome.Status {
 			case kv.StatusUnknown:

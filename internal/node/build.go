@@ -63,9 +63,8 @@ func (b *ShardBuilder) WriteRow(key string, value []byte) error {
 
 // Finish makes the rows durable as the checkpoint of a first log entry that no log holds. At index 0,
 // a leader would bring a replica that lost its disk up to date from the log alone, without the rows.
-// The shard will refuse the UUIDv7 below minIDTime, in Unix milliseconds.
-func (b *ShardBuilder) Finish(ctx context.Context, minIDTime uint64) error {
-	checkpoint := rowstore.Checkpoint{Index: 1, Term: 1, Metadata: txn.EncodeInitialMetadata(b.clock, minIDTime)}
+func (b *ShardBuilder) Finish(ctx context.Context, state *txn.InitialState) error {
+	checkpoint := rowstore.Checkpoint{Index: 1, Term: 1, Metadata: state.EncodeMetadata(b.clock)}
 	for _, store := range b.stores {
 		if err := store.Finish(ctx, checkpoint); err != nil {
 			return err

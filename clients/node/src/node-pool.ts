@@ -169,10 +169,13 @@ export class NodePool {
 
   async #performHandshake(connection: Connection): Promise<Connection> {
     try {
-      const { nodes, clusterId, fromGateway } = await connection.callUnary(HANDSHAKE_TIMEOUT_MS, (service, options) =>
-        service.listNodes({}, options),
+      const { nodes, clusterId, sourceClusterIds, fromGateway } = await connection.callUnary(
+        HANDSHAKE_TIMEOUT_MS,
+        (service, options) => service.listNodes({}, options),
       );
-      // Another cluster has no record of the IDs, so a retry there would commit twice.
+      const isRestored = this.#clusterId !== undefined && sourceClusterIds.includes(this.#clusterId);
+      if (isRestored && this.seedUrls.includes(connection.url)) this.#clusterId = clusterId;
+      // Any other cluster has no record of the IDs, so a retry there would commit twice.
       if (clusterId !== (this.#clusterId ??= clusterId)) {
         throw new AttemptError(`the cluster ID is ${clusterId.toString(16)}, expected ${this.#clusterId.toString(16)}`);
       }

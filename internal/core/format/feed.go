@@ -155,7 +155,7 @@ func (e *FeedEntry) VisitChanges(scratch []byte, visit func(key string, change [
 // ApplyChange appends the stored value of key after a change to buffer. An empty value is an absent row.
 // The changes of a key must be applied in timestamp order.
 func ApplyChange(buffer []byte, key string, value, change []byte) (_ []byte, err error) {
-	if keyspace.GetKeyClass(key) == keyspace.OutcomeKey {
+	if keyspace.GetKeyClass(key) >= keyspace.SystemKey {
 		return append(buffer, change...), nil
 	}
 	var row kv.Row

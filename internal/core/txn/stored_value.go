@@ -54,7 +54,7 @@ func getOutcome(row *kv.Row) kv.Outcome {
 // The clock of the shard that receives the row must not be below that timestamp.
 func ValidateStoredRow(key string, value []byte) (timestamp uint64, err error) {
 	row, err := decodeStoredValue(key, value)
-	if err != nil {
+	if err != nil || strings.HasPrefix(key, feedBlockPrefix) {
 		return 0, err
 	}
 	if transactionID, isOutcome := strings.CutPrefix(key, keyspace.OutcomePrefix); isOutcome {
@@ -81,14 +81,4 @@ func validateRow(row *kv.Row) error {
 		return fmt.Errorf("counter %d is outside its bounds [%d, %d]", row.Counter, row.Min, row.Max)
 	}
 	return nil
-}
-
-// EncodeInitialMetadata returns the checkpoint metadata of a shard that has no transaction in
-// progress, whose clock starts at clock, and which refuses the UUIDv7 below minIDTime.
-func EncodeInitialMetadata(clock, minIDTime uint64) []byte {
-	state := replicatedState{clock: clock, minIDTime: minIDTime}
-	if minIDTime != 0 {
-		state.formatVersion = format.Version2
-	}
-	return state.encodeMetadata()
 }

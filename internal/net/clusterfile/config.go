@@ -50,6 +50,8 @@ type Config struct {
 	// RestorePoint is zero unless the cluster was restored from a backup. The cluster has every
 	// commit that its source acknowledged before that time; later ones are unknown to it.
 	RestorePoint time.Time
+	// Sources are the clusters from whose backups this one descends, the oldest first.
+	Sources []Source
 
 	document    document
 	contentHash uint64

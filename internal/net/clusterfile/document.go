@@ -26,6 +26,7 @@ type document struct {
 	ClusterID            string            `yaml:"cluster_id"`
 	ShardCount           int               `yaml:"shard_count"`
 	RestorePoint         time.Time         `yaml:"restore_point,omitempty"`
+	Sources              []Source          `yaml:"restored_from,omitempty"`
 	DataDirectory        string            `yaml:"data_directory"`
 	CredentialsDirectory string            `yaml:"credentials_directory,omitempty"`
 	Tuning               map[string]string `yaml:"tuning,omitempty"`

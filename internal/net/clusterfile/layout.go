@@ -37,8 +37,11 @@ type Layout struct {
 	// ForceTLS gives a loopback cluster credentials too. Other clusters always have them.
 	ForceTLS bool
 	Tuning   map[string]string
-	// RestorePoint is set by a restore; see Config.RestorePoint.
+	// RestorePoint and Sources are set by a restore; see Config.
 	RestorePoint time.Time
+	Sources      []Source
+	// SourceCredentials, unless it is empty, is the argument of Config.InheritCredentials, and implies ForceTLS.
+	SourceCredentials string
 }
 
 // New returns the configuration of a new cluster with a random ID in directory. It writes nothing.
@@ -58,11 +61,12 @@ func New(directory string, layout Layout) (*Config, error) {
 		ClusterID:     cmp.Or(layout.ClusterID, ID(1+rand.Uint64N(math.MaxUint64))).String(),
 		ShardCount:    layout.ShardCount,
 		RestorePoint:  layout.RestorePoint.UTC(),
+		Sources:       layout.Sources,
 		DataDirectory: defaultDataDirectory,
 		Tuning:        layout.Tuning,
 		Hosts:         layout.assignNodes(),
 	}
-	if layout.ForceTLS || slices.ContainsFunc(layout.Hosts, func(host string) bool { return !IsLoopback(host) }) {
+	if layout.ForceTLS || layout.SourceCredentials != "" || slices.ContainsFunc(layout.Hosts, func(host string) bool { return !IsLoopback(host) }) {
 		source.CredentialsDirectory = defaultCredentialsDirectory
 	}
 	return buildConfig(path, &source)

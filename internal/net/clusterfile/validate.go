@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
-	"strconv"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -33,6 +32,7 @@ func buildConfig(path string, source *document) (*Config, error) {
 		Nodes:        make([]Node, source.ShardCount*keyspace.ReplicaCount),
 		Tuning:       source.Tuning,
 		RestorePoint: source.RestorePoint,
+		Sources:      source.Sources,
 		document:     *source,
 	}
 	if source.CredentialsDirectory != "" {
@@ -67,14 +67,14 @@ func validateHeader(source *document) (ID, error) {
 	if source.FormatVersion != formatVersion {
 		return 0, fmt.Errorf("format_version is %d, expected %d", source.FormatVersion, formatVersion)
 	}
-	clusterID, err := strconv.ParseUint(source.ClusterID, 16, 64)
-	if err != nil || clusterID == 0 || len(source.ClusterID) != len(ID(0).String()) {
-		return 0, fmt.Errorf("cluster_id is %q, expected 16 hexadecimal digits, not all zero", source.ClusterID)
+	var clusterID ID
+	if err := clusterID.UnmarshalText([]byte(source.ClusterID)); err != nil {
+		return 0, err
 	}
 	if source.DataDirectory == "" {
 		return 0, errors.New("data_directory is empty")
 	}
-	return ID(clusterID), validateShardCount(source.ShardCount)
+	return clusterID, validateShardCount(source.ShardCount)
 }
 
 func validateShardCount(shardCount int) error {

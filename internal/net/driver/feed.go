@@ -8,6 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 // feedPollInterval separates the fetches of a reader that is not behind. A transaction arrives within two.
@@ -100,4 +101,11 @@ func RetryRefusals(ctx context.Context, onRefusal func(error), call func() error
 		}
 		return err
 	})
+}
+
+func convertSources(sources []clusterfile.Source) (converted []session.SourceCluster) {
+	for _, source := range sources {
+		converted = append(converted, session.SourceCluster{ClusterID: uint64(source.ClusterID), Timestamp: source.Timestamp})
+	}
+	return converted
 }

@@ -61,6 +61,7 @@ func startLoop(cluster *clusterfile.Config, locations *placement.Table, network 
 		Keyspace:        cluster.GetKeyspace(),
 		ClusterID:       uint64(cluster.ClusterID),
 		RestorePoint:    cluster.RestorePoint,
+		Sources:         convertSources(cluster.Sources),
 		Sender:          network,
 		Clock:           l.getTime,
 		WallClockOrigin: wallclock.Now().UnixMicro(),

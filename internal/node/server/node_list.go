@@ -21,6 +21,9 @@ func (s *storeService) ListNodes(ctx context.Context, _ *puckettv1.ListNodesRequ
 	}
 	cluster := s.monitor.GetConfig()
 	response := &puckettv1.ListNodesResponse{ClusterId: uint64(cluster.ClusterID), FromGateway: s.isGateway}
+	for _, source := range cluster.Sources {
+		response.SourceClusterIds = append(response.SourceClusterIds, uint64(source.ClusterID))
+	}
 	for _, node := range cluster.Nodes {
 		shard, replica := node.Address.GetShard(), node.Address.GetReplica()
 		response.Nodes = append(response.Nodes, &puckettv1.Node{

@@ -5,14 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -23,8 +22,8 @@ import (
 )
 
 const (
-	// defaultSortBytes is the size of the changes that are sorted in memory at once.
-	defaultSortBytes = 256 << 20
+	// Each of up to maxSorterCount goroutines sorts the changes of defaultSortBytes of entries in memory.
+	defaultSortBytes, maxSorterCount = 64 << 20, 12
 	// runPageBytes is small, because a merge has a page of every run in memory.
 	runPageBytes = 16 << 10
 )
@@ -35,76 +34,109 @@ type changeRuns struct {
 	shardMap keyspace.Map
 	// file has no name, so it disappears with the process.
 	file      *os.File
-	fileBytes int64
+	fileBytes atomic.Int64
+	// batches are in the order of the log.
+	batches []*changeBatch
+}
+
+// changeBatch is the changes that are sorted together, by shard.
+type changeBatch struct {
 	shards    []shardChanges
-	// bufferedBytes is the size of the unsorted changes of all shards.
-	bufferedBytes int
+	byteCount int
 }
 
 type shardChanges struct {
-	// buffer has the unsorted keys and changes, which start at offsets.
+	// buffer has the unsorted keys and changes, which start at offsets, until they become run.
 	buffer  []byte
 	offsets []int
-	runs    []*io.SectionReader
+	run     *io.SectionReader
 }
 
-// sortChanges fills runs with the changes up to the backup's Point.
+// sortChanges fills runs with the changes between the full copy and Point.
 func (b *Backup) sortChanges(ctx context.Context, runs *changeRuns) error {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxFrameBytes))
-	if err != nil {
-		return err
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxSorterCount))
+	var pendingFrames []*frame
+	pendingBytes := 0
+	startSorter := func() {
+		batch, frames := runs.addBatch(), pendingFrames
+		pendingFrames, pendingBytes = nil, 0
+		group.Go(func() error { return b.sortFrames(frames, runs, batch) })
 	}
-	defer decoder.Close()
-	var entries, scratch []byte
-	err = b.visitFrames(b.Point.Timestamp, func(f *frame) (err error) {
-		entries, err = decoder.DecodeAll(f.compressedEntries, entries[:0])
-		r := codec.NewReader(entries)
-		for err == nil && r.HasMore() {
-			if entry := format.ReadFeedEntry(&r); entry.Timestamp <= b.Point.Timestamp {
-				scratch, err = entry.VisitChanges(scratch, runs.addChange)
-			}
-		}
-		if err = cmp.Or(err, r.Finish()); err != nil {
-			return fmt.Errorf("%w: the changes after timestamp %d: %w", ErrDamaged, f.previousTimestamp, err)
-		}
-		if runs.bufferedBytes >= cmp.Or(b.sortBytes, defaultSortBytes) {
-			return runs.writeRuns()
+	err := b.visitLogFrames(b.Manifest.Timestamp, func(f *frame) error {
+		if pendingFrames, pendingBytes = append(pendingFrames, f), pendingBytes+f.countEntryBytes(); pendingBytes >= cmp.Or(b.sortBytes, defaultSortBytes) {
+			startSorter()
 		}
 		return ctx.Err()
 	})
-	if err != nil {
-		return err
-	}
-	return runs.writeRuns()
+	startSorter()
+	return cmp.Or(group.Wait(), err)
 }
 
-func (c *changeRuns) addChange(key string, change []byte) {
-	shard := &c.shards[c.shardMap.GetShard(key)]
-	shard.offsets = append(shard.offsets, len(shard.buffer))
-	shard.buffer = codec.AppendBytes(codec.AppendBytes(shard.buffer, key), change)
-	c.bufferedBytes += len(key) + len(change)
-}
-
-func (c *changeRuns) writeRuns() error {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	encodedRuns := make([][]byte, len(c.shards))
-	for index := range c.shards {
-		group.Go(func() error {
-			encodedRuns[index] = c.shards[index].takeRun()
-			return nil
+// visitLogFrames calls visit, in order, for the frames that may have an entry above minTimestamp and up to Point.
+func (b *Backup) visitLogFrames(minTimestamp uint64, visit func(*frame) error) error {
+	for _, g := range b.chain {
+		_, err := g.loadLog().visitFrames(func(f *frame) error {
+			if f.timestamp < minTimestamp || f.previousTimestamp >= b.Point.Timestamp {
+				return nil
+			}
+			return visit(f)
 		})
-	}
-	err := group.Wait()
-	for index, encoded := range encodedRuns {
-		if len(encoded) > 0 && err == nil {
-			_, err = c.file.Write(encoded)
-			c.shards[index].runs = append(c.shards[index].runs, io.NewSectionReader(c.file, c.fileBytes, int64(len(encoded))))
-			c.fileBytes += int64(len(encoded))
+		if err != nil {
+			return err
 		}
 	}
-	c.bufferedBytes = 0
-	return err
+	return nil
+}
+
+// isChange reports whether entry is after the full copy, and not after Point.
+func (b *Backup) isChange(entry *format.FeedEntry) bool {
+	return entry.Timestamp > b.Manifest.Timestamp && entry.Timestamp <= b.Point.Timestamp
+}
+
+func (b *Backup) sortFrames(frames []*frame, runs *changeRuns, batch *changeBatch) error {
+	var entries, scratch []byte
+	addChange := func(key string, change []byte) { batch.addChange(runs.shardMap.GetShard(key), key, change) }
+	for _, f := range frames {
+		err := f.visitEntries(&entries, func(entry *format.FeedEntry) (err error) {
+			if b.isChange(entry) {
+				scratch, err = entry.VisitChanges(scratch, addChange)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return runs.writeBatch(batch)
+}
+
+func (c *changeRuns) addBatch() *changeBatch {
+	batch := &changeBatch{shards: make([]shardChanges, c.shardMap.ShardCount)}
+	c.batches = append(c.batches, batch)
+	return batch
+}
+
+func (b *changeBatch) addChange(shardID keyspace.ShardID, key string, change []byte) {
+	shard := &b.shards[shardID]
+	shard.offsets = append(shard.offsets, len(shard.buffer))
+	shard.buffer = codec.AppendBytes(codec.AppendBytes(shard.buffer, key), change)
+	b.byteCount += len(key) + len(change)
+}
+
+// writeBatch may run concurrently for different batches.
+func (c *changeRuns) writeBatch(batch *changeBatch) error {
+	var encoded []byte
+	for index := range batch.shards {
+		encoded = batch.shards[index].appendRun(encoded[:0])
+		length := int64(len(encoded))
+		offset := c.fileBytes.Add(length) - length
+		if _, err := c.file.WriteAt(encoded, offset); err != nil {
+			return err
+		}
+		batch.shards[index] = shardChanges{run: io.NewSectionReader(c.file, offset, length)}
+	}
+	return nil
 }
 
 func (s *shardChanges) getChange(offset int) wire.StoredRow {
@@ -112,8 +144,8 @@ func (s *shardChanges) getChange(offset int) wire.StoredRow {
 	return wire.StoredRow{Key: r.ReadString(), Value: r.ReadBytes()}
 }
 
-// takeRun empties the buffer, and returns its sorted pages.
-func (s *shardChanges) takeRun() (encoded []byte) {
+// appendRun appends the sorted pages of the buffer.
+func (s *shardChanges) appendRun(encoded []byte) []byte {
 	slices.SortFunc(s.offsets, func(a, b int) int { return cmp.Or(strings.Compare(s.getChange(a).Key, s.getChange(b).Key), a-b) })
 	var page []byte
 	for index, offset := range s.offsets {
@@ -122,13 +154,13 @@ func (s *shardChanges) takeRun() (encoded []byte) {
 			encoded, page = codec.AppendBytes(encoded, page), page[:0]
 		}
 	}
-	s.buffer, s.offsets = s.buffer[:0], s.offsets[:0]
 	return encoded
 }
 
 // openRuns returns a source for each run of shard, in the order of the log.
 func (c *changeRuns) openRuns(shard keyspace.ShardID) (sources []merge.Source[wire.StoredRow]) {
-	for _, run := range c.shards[shard].runs {
+	for _, batch := range c.batches {
+		run := batch.shards[shard].run
 		input := bufio.NewReader(io.NewSectionReader(run, 0, run.Size()))
 		var page []byte
 		var changes []wire.StoredRow

@@ -5,7 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,8 +48,6 @@ type creation struct {
 	directory string
 	options   Options
 	manifest  Manifest
-	// minIDTimeMutex guards manifest.MinIDTime while the shards are read.
-	minIDTimeMutex sync.Mutex
 }
 
 // Create writes a backup of a running cluster to directory, which must be empty or absent. The
@@ -68,8 +67,8 @@ func Create(ctx context.Context, cluster *clusterfile.Config, directory string, 
 
 func newCreation(loop *driver.Loop, cluster *clusterfile.Config, directory string, options Options) *creation {
 	c := &creation{loop: loop, directory: directory, options: options}
-	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID.String(), Shards: make([]ShardSummary, cluster.ShardCount)}
-	c.manifest.SourceRestorePoint = cluster.RestorePoint
+	c.manifest = Manifest{FormatVersion: formatVersion, ClusterID: cluster.ClusterID, Shards: make([]ShardSummary, cluster.ShardCount)}
+	c.manifest.SourceRestorePoint, c.manifest.Sources, c.manifest.IsSecure = cluster.RestorePoint, cluster.Sources, cluster.IsSecure()
 	return c
 }
 
@@ -77,6 +76,7 @@ func (c *creation) writeFiles(ctx context.Context) error {
 	if err := c.runAttempts(ctx); err != nil {
 		return err
 	}
+	c.manifest.CompletedAt = time.Now().UTC()
 	return writeManifest(c.directory, &c.manifest)
 }
 
@@ -109,6 +109,7 @@ func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error
 	defer c.closeCut(cut)
 	c.manifest.Timestamp = cut.Timestamp
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.copyFeeds(ctx) })
 	for shard := range keyspace.ShardID(len(c.manifest.Shards)) {
 		group.Go(func() (err error) {
 			c.manifest.Shards[shard], err = writeShardFile(getShardPath(c.directory, shard), func(writePage func([]wire.StoredRow) error) error {
@@ -135,7 +136,6 @@ func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspa
 		if err != nil {
 			return err
 		}
-		c.raiseMinIDTime(page.MinIDTime)
 		if c.options.OnProgress != nil {
 			c.options.OnProgress(len(page.Rows))
 		}
@@ -148,10 +148,34 @@ func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspa
 	}
 }
 
-func (c *creation) raiseMinIDTime(idTime uint64) {
-	c.minIDTimeMutex.Lock()
-	defer c.minIDTimeMutex.Unlock()
-	c.manifest.MinIDTime = max(c.manifest.MinIDTime, idTime)
+// copyFeeds reads the cursors last, so that they cover every entry that was acknowledged during the copy.
+func (c *creation) copyFeeds(ctx context.Context) (err error) {
+	options := session.Options{Timeout: requestTimeout}
+	stream, err := driver.OpenFeedBacklog(ctx, c.loop, c.manifest.Timestamp)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(c.directory, backlogName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	encoder, err := newFrameEncoder(0)
+	if err != nil {
+		return err
+	}
+	for c.manifest.BacklogBytes = 0; !stream.HasReachedPresent(); {
+		entries, _, err := stream.Poll(ctx, options, frameEntryBytes)
+		if err != nil {
+			return err
+		}
+		byteCount, err := file.Write(encoder.encodeFrame(entries, stream.GetTimestamp(), nil))
+		if c.manifest.BacklogBytes += int64(byteCount); err != nil {
+			return err
+		}
+	}
+	c.manifest.ClusterState, err = readClusterState(ctx, c.loop, options, c.manifest.Timestamp)
+	return err
 }
 
 // closeCut runs even after the caller's context has ended.

@@ -2,21 +2,17 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
@@ -30,18 +26,23 @@ const (
 	// maxSyncInterval lets a follower that is behind its restore points acknowledge what it has written.
 	maxSyncInterval = 2 * restorePointInterval
 	// followTimeout limits one request to all shards.
-	followTimeout   = 3 * time.Second
-	frameEntryBytes = 4 << 20
+	followTimeout = 3 * time.Second
 )
 
 var followOptions = session.Options{Timeout: followTimeout}
 
 // FollowOptions configures Follow. Its callbacks may run on any goroutine.
 type FollowOptions struct {
-	// Options apply to the full copy.
+	// Options apply to each full copy.
 	Options
-	// MaxBytes is kv.Feed.MaxBytes for a new backup.
+	// MaxBytes is kv.Feed.MaxBytes for a new feed.
 	MaxBytes int64
+	// CopyInterval is the longest time between two full copies. The default is DefaultCopyInterval.
+	CopyInterval time.Duration
+	// KeepTime is the age up to which restore points are kept. The default is DefaultKeepTime.
+	KeepTime time.Duration
+	// OnNewCopy receives the reason for each full copy but the first.
+	OnNewCopy func(reason string)
 	// OnStart receives the name of the backup's feed.
 	OnStart func(feedName string)
 	// OnRestorePoint receives the latest durable restore point, first that of an earlier call.
@@ -53,135 +54,125 @@ type FollowOptions struct {
 // follower appends the entries of a feed to the change log.
 type follower struct {
 	FollowOptions
+	cluster   *clusterfile.Config
 	directory string
-	// pointLoop has connections of its own, so that no page prolongs the time for which shards hold answers.
-	feedLoop, pointLoop *driver.Loop
-	file                *os.File
+	// Each loop has connections of its own, so that no page prolongs the time for which shards hold answers.
+	feedLoop, pointLoop, copyLoop *driver.Loop
+	// file is the log of generation, which is the last one.
+	generation *generation
+	file       *os.File
 	// head describes what is written, which is durable only as of syncTime.
 	head     head
 	syncTime time.Time
 	// durableCursors has the latest cursor that is durable and not acknowledged.
 	durableCursors chan string
+	// lastCopy is that of generation, unless uncopied has that generation or its copy is in progress.
+	lastCopy atomic.Pointer[fullCopy]
+	uncopied chan *generation
 
 	mutex sync.Mutex
 	// points are not written yet, and ascend.
-	points []RestorePoint
+	points []loggedPoint
 }
 
 // Follow writes a backup to directory, and then extends it with every decision and a restore point each second,
 // until ctx ends. It resumes the continuous backup in directory, if there is one. The backup's feed remains in the
-// cluster, so that a later call loses nothing.
+// cluster, so that a later call loses nothing. It takes further full copies, and deletes those that it no longer needs.
 func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, options FollowOptions) error {
-	pool, err := driver.Open(cluster, driver.Config{LoopCount: 2})
+	pool, err := driver.Open(cluster, driver.Config{LoopCount: 3})
 	if err != nil {
 		return err
 	}
 	defer pool.Close()
-	f := &follower{FollowOptions: options, directory: directory, feedLoop: pool.GetLoop(0), pointLoop: pool.GetLoop(1), durableCursors: make(chan string, 1)}
-	if f.file, err = lockChangeLog(directory); err != nil {
-		return err
-	}
-	defer f.file.Close()
-	if err := f.loadHead(cluster); err != nil {
-		return err
-	}
-	stream, err := f.openStream(ctx, cluster)
+	lockedDirectory, err := lockDirectory(directory)
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return f.takeRestorePoints(ctx) })
-	group.Go(func() error { return f.acknowledgeCursors(ctx) })
-	group.Go(func() error { return f.copyEntries(ctx, stream) })
-	return group.Wait()
-}
-
-// lockChangeLog refuses a directory that is neither empty nor a continuous backup, and one that another process follows.
-func lockChangeLog(directory string) (*os.File, error) {
-	path := filepath.Join(directory, changeLogName)
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		if _, err := os.Stat(path); err != nil {
-			return nil, fmt.Errorf("directory %s contains %q, expected an empty directory or a continuous backup: %w", directory, entries[0].Name(), err)
-		}
-	}
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another 'backup --follow' may be writing: %w", path, err), file.Close())
-	}
-	return file, nil
-}
-
-// loadHead discards what an earlier process has not made durable. For a new backup it stores the feed's name first.
-func (f *follower) loadHead(cluster *clusterfile.Config) (err error) {
-	if f.head, err = readHead(f.directory); err != nil {
+	defer lockedDirectory.Close()
+	f := &follower{FollowOptions: options, cluster: cluster, directory: directory, feedLoop: pool.GetLoop(0), pointLoop: pool.GetLoop(1), copyLoop: pool.GetLoop(2)}
+	defer func() { _ = f.file.Close() }() // Only what has been synced counts.
+	if err := f.openLastGeneration(); err != nil {
 		return err
 	}
-	if f.head.FeedName == "" {
-		f.head = head{ClusterID: cluster.ClusterID.String(), FeedName: "backup-" + strings.ToLower(rand.Text()[:8])}
-		return errors.Join(writeHead(f.directory, f.head), fileutil.SyncDirectory(filepath.Join(f.directory, "..")))
-	}
-	info, err := f.file.Stat()
-	switch {
-	case err != nil:
-		return err
-	case f.head.ClusterID != cluster.ClusterID.String():
-		return fmt.Errorf("%s is a backup of cluster %s, not of cluster %s; use a new directory", f.directory, f.head.ClusterID, cluster.ClusterID)
-	case info.Size() < f.head.ByteCount:
-		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, f.file.Name(), info.Size(), f.head.ByteCount)
-	}
-	return f.file.Truncate(f.head.ByteCount)
-}
-
-// openStream takes the full copy unless it is complete, and returns a stream at the end of the log.
-func (f *follower) openStream(ctx context.Context, cluster *clusterfile.Config) (stream *driver.FeedStream, err error) {
 	if f.OnStart != nil {
 		f.OnStart(f.head.FeedName)
 	}
 	f.reportRestorePoint()
-	if _, err := os.Stat(filepath.Join(f.directory, manifestName)); errors.Is(err, fs.ErrNotExist) && f.head.ByteCount == 0 {
-		if err := f.createFullCopy(ctx, cluster); err != nil {
-			return nil, err
+	for {
+		// A feed that expires during its first copy would do so again.
+		if err = f.followFeed(ctx); !errors.Is(err, kv.ErrFeedExpired) || f.head.Cursor == "" {
+			return err
+		}
+		if err := f.startGeneration("", "the cluster has discarded changes that the backup lacks"); err != nil {
+			return err
 		}
 	}
-	manifest, err := readManifest(f.directory)
+}
+
+// lockDirectory refuses a directory that another process follows.
+func lockDirectory(directory string) (*os.File, error) {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(directory)
 	if err != nil {
 		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another 'backup --follow' may be writing: %w", directory, err), file.Close())
+	}
+	return file, nil
+}
+
+// followFeed runs until an error.
+func (f *follower) followFeed(ctx context.Context) error {
+	stream, err := f.openStream(ctx)
+	if err != nil {
+		return err
+	}
+	f.points, f.durableCursors, f.uncopied = nil, make(chan string, 1), make(chan *generation, 1)
+	if f.lastCopy.Load().number < f.generation.number {
+		f.uncopied <- f.generation
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.takeRestorePoints(ctx) })
+	group.Go(func() error { return f.acknowledgeCursors(ctx) })
+	group.Go(func() error { return f.takeFullCopies(ctx) })
+	group.Go(func() error { return f.copyEntries(ctx, stream) })
+	return group.Wait()
+}
+
+// openStream returns a stream at the end of the log. A log without a cursor starts with a new feed and a full copy.
+func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, err error) {
+	if f.head.Cursor == "" {
+		// The feed comes first, so that it has everything after the copy's cut.
+		if err := f.recreateFeed(ctx); err != nil {
+			return nil, err
+		}
+		if err := f.takeFullCopy(ctx, f.generation, f.Options); err != nil {
+			return nil, err
+		}
 	}
 	err = driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
 		stream, err = driver.OpenFeed(ctx, f.feedLoop, followOptions, session.FeedPosition{Name: f.head.FeedName, Cursor: f.head.Cursor, HasOutcomes: true})
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	if f.head.Cursor == "" {
-		err = stream.SkipTo(manifest.Timestamp)
+	if err == nil && f.head.Cursor == "" {
+		err = stream.SkipTo(f.lastCopy.Load().Timestamp)
 	}
 	return stream, err
 }
 
-// createFullCopy creates the feed first, so that the feed has everything after the copy's cut.
-func (f *follower) createFullCopy(ctx context.Context, cluster *clusterfile.Config) error {
-	// The feed of an interrupted copy may have expired.
+func (f *follower) recreateFeed(ctx context.Context) error {
 	err := f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
 		s.DeleteFeed(options, f.head.FeedName, 0, done)
 	})
 	if err != nil {
 		return err
 	}
-	err = f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
+	return f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
 		s.CreateFeed(options, kv.Feed{Name: f.head.FeedName, MaxBytes: f.MaxBytes}, true, done)
 	})
-	if err != nil {
-		return err
-	}
-	return newCreation(f.feedLoop, cluster, f.directory, f.Options).writeFiles(ctx)
 }
 
 func (f *follower) runCall(ctx context.Context, start func(*session.Session, session.Options, func(error))) error {
@@ -190,19 +181,16 @@ func (f *follower) runCall(ctx context.Context, start func(*session.Session, ses
 
 func (f *follower) takeRestorePoints(ctx context.Context) error {
 	for {
-		var point RestorePoint
-		failedAttemptCount := -1
+		var point loggedPoint
+		failedAttemptCount := 0
 		err := driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
-			point.Start, failedAttemptCount = time.Now(), failedAttemptCount+1
-			point.Timestamp, err = driver.Call(ctx, f.pointLoop, func(s *session.Session, done func(uint64, error)) {
-				s.TakeRestorePoint(followOptions, failedAttemptCount, done)
-			})
+			point, err = f.takeRestorePoint(ctx, failedAttemptCount)
+			failedAttemptCount++
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		point.End = time.Now()
 		f.mutex.Lock()
 		f.points = append(f.points, point)
 		f.mutex.Unlock()
@@ -212,8 +200,25 @@ func (f *follower) takeRestorePoints(ctx context.Context) error {
 	}
 }
 
+func (f *follower) takeRestorePoint(ctx context.Context, failedAttemptCount int) (point loggedPoint, err error) {
+	point.copyNumber, point.Start = f.lastCopy.Load().number, time.Now()
+	point.Timestamp, err = driver.Call(ctx, f.pointLoop, func(s *session.Session, done func(uint64, error)) {
+		s.TakeRestorePoint(followOptions, failedAttemptCount, done)
+	})
+	if err != nil {
+		return point, err
+	}
+	state, err := readClusterState(ctx, f.pointLoop, followOptions, point.Timestamp)
+	if err != nil {
+		return point, err
+	}
+	encoded, err := json.Marshal(state)
+	point.state, point.End = string(encoded), time.Now()
+	return point, err
+}
+
 // removePoints returns the restore points up to timestamp.
-func (f *follower) removePoints(timestamp uint64) (points []RestorePoint) {
+func (f *follower) removePoints(timestamp uint64) (points []loggedPoint) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for ; len(f.points) > 0 && f.points[0].Timestamp <= timestamp; f.points = f.points[1:] {
@@ -238,11 +243,10 @@ func (f *follower) acknowledgeCursors(ctx context.Context) error {
 }
 
 func (f *follower) copyEntries(ctx context.Context, stream *driver.FeedStream) error {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindowBytes))
+	encoder, err := newFrameEncoder(stream.GetTimestamp())
 	if err != nil {
 		return err
 	}
-	next, buffer := frame{timestamp: stream.GetTimestamp()}, []byte(nil)
 	for {
 		var entries []format.FeedEntry
 		err := driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
@@ -252,37 +256,31 @@ func (f *follower) copyEntries(ctx context.Context, stream *driver.FeedStream) e
 		if err != nil {
 			return err
 		}
-		if next.points = f.removePoints(stream.GetTimestamp()); len(entries)+len(next.points) == 0 {
+		points := f.removePoints(stream.GetTimestamp())
+		if len(entries)+len(points) == 0 {
 			continue
 		}
-		buffer = buffer[:0]
-		for index := range entries {
-			buffer = format.AppendFeedEntry(buffer, &entries[index])
-		}
-		next.previousTimestamp, next.timestamp = next.timestamp, stream.GetTimestamp()
-		next.compressedEntries = encoder.EncodeAll(buffer, next.compressedEntries[:0])
-		buffer = next.appendTo(buffer[:0])
-		if err := f.writeFrame(buffer, stream.GetCursor(), next.points); err != nil {
+		if err := f.writeFrame(encoder.encodeFrame(entries, stream.GetTimestamp(), points), stream.GetCursor(), points); err != nil {
 			return err
 		}
 	}
 }
 
 // writeFrame appends an encoded frame, and makes the log durable if the frame has points or that is due.
-func (f *follower) writeFrame(encoded []byte, cursor string, points []RestorePoint) error {
+func (f *follower) writeFrame(encoded []byte, cursor string, points []loggedPoint) error {
 	if _, err := f.file.Write(encoded); err != nil {
 		return err
 	}
 	f.head.ByteCount, f.head.Cursor = f.head.ByteCount+int64(len(encoded)), cursor
 	if len(points) > 0 {
-		f.head.LastPoint = points[len(points)-1]
+		f.head.LastPoint = points[len(points)-1].RestorePoint
 	} else if time.Since(f.syncTime) < maxSyncInterval {
 		return nil
 	}
 	if err := f.file.Sync(); err != nil {
 		return err
 	}
-	if err := writeHead(f.directory, f.head); err != nil {
+	if err := writeHead(f.generation.directory, f.head); err != nil {
 		return err
 	}
 	f.syncTime = time.Now()
@@ -292,7 +290,7 @@ func (f *follower) writeFrame(encoded []byte, cursor string, points []RestorePoi
 	default:
 	}
 	f.durableCursors <- cursor
-	return nil
+	return f.rotateIfDue()
 }
 
 func (f *follower) reportRestorePoint() {

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -23,8 +24,8 @@ import (
 )
 
 // startFollower starts 'backup --follow', and returns the function that kills it.
-func startFollower(t *testing.T, source *clusterfile.Config, directory string) (killFollower func()) {
-	command := exec.Command(clustertest.GetExecutable(t), "backup", directory, "--follow", "--cluster", source.Path)
+func startFollower(t *testing.T, source *clusterfile.Config, directory string, flags ...string) (killFollower func()) {
+	command := exec.Command(clustertest.GetExecutable(t), append([]string{"backup", directory, "--follow", "--cluster", source.Path}, flags...)...)
 	command.Stderr = t.Output()
 	requireNoError(t, command.Start())
 	killFollower = sync.OnceFunc(func() {
@@ -41,7 +42,7 @@ func waitForPoint(t *testing.T, directory string) (opened *backup.Backup) {
 	defer cancel()
 	start := time.Now()
 	requireNoError(t, retry.RunUntilSuccess(ctx, 50*time.Millisecond, func() (err error) {
-		if opened, err = backup.Open(directory); err == nil && (len(opened.Points) == 0 || opened.Point.Start.Before(start)) {
+		if opened, err = backup.Open(directory); err == nil && (opened.Point.End.IsZero() || opened.Point.Start.Before(start)) {
 			return errors.New("no new restore point")
 		}
 		return err
@@ -97,8 +98,7 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 		t.Errorf("a second follower ended with %v, expected a lock error", err)
 	}
 	commitRound(t, c, 1)
-	waitForPoint(t, directory)
-	earlierState, earlierTime := describeState(t, c), time.Now()
+	earlierState, earlierTime := describeState(t, c), waitForPoint(t, directory).Point.End
 	commitRound(t, c, 2)
 
 	killFollower()
@@ -106,18 +106,40 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 	content, err := os.ReadFile(logPath)
 	requireNoError(t, errors.Join(err, os.WriteFile(logPath, append(content, "torn write"...), 0o600)))
 	commitRound(t, c, 3)
+	gapTime := time.Now()
+	time.Sleep(3 * time.Second) // A shorter interruption is no gap.
 	killFollower = startFollower(t, source, directory)
 	opened := waitForPoint(t, directory)
 	killFollower()
 
 	opened.SetSortBytes(1)
 	requireRestoredState(t, opened, 1, describeState(t, c))
-	requireNoError(t, opened.SelectPoint(earlierTime))
-	requireRestoredState(t, opened, 3, earlierState)
-	if err := opened.SelectPoint(earlierTime.Add(-time.Hour)); err == nil || !strings.Contains(err.Error(), "before the first restore point") {
-		t.Errorf("a time before the backup has the error %v", err)
+	earlier, err := backup.OpenAt(directory, earlierTime)
+	requireNoError(t, err)
+	requireRestoredState(t, earlier, 3, earlierState)
+	beforeGap, err := backup.OpenBefore(directory, gapTime)
+	requireNoError(t, err)
+	for until, expected := range map[time.Time]string{
+		earlierTime.Add(-time.Hour): "before the first restore point",
+		gapTime:                     "in a gap of the backup; the nearest restore points are " + backup.FormatTime(beforeGap.Point.End),
+		time.Now():                  "after the last intact restore point",
+	} {
+		requireCommandOutput(t, false, expected, "restore", directory, t.TempDir(), "--until", backup.FormatTime(until))
 	}
+	requireCommandOutput(t, true, "has no restore point, from "+backup.FormatTime(beforeGap.Point.End), "backup", directory, "--verify")
 	t.Run("damage is refused", func(t *testing.T) { testLogDamage(t, directory) })
+	t.Run("a damaged last frame leaves the earlier points", func(t *testing.T) {
+		damageLastFrame(t, directory)
+		requireCommandOutput(t, false, "the last intact restore point is --until ", "restore", directory, t.TempDir())
+		requireCommandOutput(t, false, " restore points, from ", "backup", directory, "--verify")
+		earlier, err := backup.OpenAt(directory, earlierTime)
+		requireNoError(t, err)
+		requireRestoredState(t, earlier, 1, earlierState)
+
+		// Frames after the damage would be unreadable.
+		startFollower(t, source, directory)
+		requireRestoredState(t, waitForPoint(t, directory), 1, describeState(t, c))
+	})
 	t.Run("a deleted feed is no gap", func(t *testing.T) {
 		feeds, err := c.ListFeeds(t.Context())
 		requireNoError(t, errors.Join(err, c.DeleteFeed(t.Context(), feeds[0].Name), c.CreateFeed(t.Context(), feeds[0].Feed)))
@@ -125,6 +147,84 @@ func TestContinuousBackupResumesAndRestoresToAPointInTime(t *testing.T) {
 			t.Errorf("error %v, expected %v", err, kv.ErrFeedNotFound)
 		}
 	})
+}
+
+func requireCommandOutput(t *testing.T, expectsSuccess bool, expected string, arguments ...string) {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), arguments...).CombinedOutput()
+	if (err == nil) != expectsSuccess || !strings.Contains(string(output), expected) {
+		t.Errorf("%q has error %v and output %q, expected %q and success: %v", arguments, err, output, expected, expectsSuccess)
+	}
+}
+
+type logHead struct {
+	FeedName  string `json:"feed_name"`
+	Cursor    string `json:"cursor"`
+	ByteCount int    `json:"byte_count"`
+}
+
+func readLogHead(t *testing.T, directory string) (head logHead) {
+	content, err := os.ReadFile(filepath.Join(directory, "changes.json"))
+	requireNoError(t, errors.Join(err, json.Unmarshal(content, &head)))
+	return head
+}
+
+func damageLastFrame(t *testing.T, directory string) {
+	path := filepath.Join(directory, "changes.log")
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	content[readLogHead(t, directory).ByteCount-1] ^= 1
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
+	t.Parallel()
+	source, directory := clustertest.Start(t, 2).GetConfig(), filepath.Join(t.TempDir(), "backup")
+	c := clienttest.Open(t, source.Path)
+	requireNoError(t, c.CreateFeed(t.Context(), kv.Feed{Name: "mail"}))
+	flags := []string{"--copy-interval", "2s", "--keep", "1s"}
+	killFollower := startFollower(t, source, directory, flags...)
+	firstTime := waitForPoint(t, directory).Point.End
+	for round, isPruned := 0, false; !isPruned; round++ {
+		if commitRound(t, c, round); round == 3 {
+			killFollower()
+			killFollower = startFollower(t, source, directory, flags...)
+		}
+		waitForPoint(t, directory)
+		_, err := os.Stat(filepath.Join(directory, "changes.json"))
+		if isPruned = errors.Is(err, os.ErrNotExist); round > 100 {
+			t.Fatalf("the first generation exists after %d restore points", round)
+		}
+	}
+	killFollower()
+	requireCommandOutput(t, true, " restore points, from ", "backup", directory, "--verify")
+	requireCommandOutput(t, false, "before the first restore point", "restore", directory, t.TempDir(), "--until", backup.FormatTime(firstTime))
+
+	// Without the last full copy, the restore takes the previous one and the logs of both.
+	shardPaths, err := filepath.Glob(filepath.Join(directory, "generation-*", "shard-0000.rows.zst"))
+	requireNoError(t, err)
+	for _, path := range shardPaths[1:] {
+		requireNoError(t, os.Remove(path))
+	}
+	opened, err := backup.Open(directory)
+	requireNoError(t, err)
+	restored := clienttest.Open(t, startRestored(t, opened, 2).GetConfig().Path)
+	if actual, expected := describeState(t, restored), describeState(t, c); actual != expected {
+		t.Errorf("the restored cluster has:\n%s\nexpected:\n%s", actual, expected)
+	}
+	requireSameDeliveries(t, c, restored, client.FeedPosition{Name: "mail"})
+}
+
+func TestContinuousBackupTakesAFullCopyAfterItsFeedHasExpired(t *testing.T) {
+	t.Parallel()
+	source, directory := clustertest.Start(t, 1).GetConfig(), filepath.Join(t.TempDir(), "backup")
+	c := clienttest.Open(t, source.Path)
+	killFollower := startFollower(t, source, directory, "--max-bytes", "100")
+	waitForPoint(t, directory)
+	killFollower()
+	commitRound(t, c, 0)
+	startFollower(t, source, directory)
+	requireRestoredState(t, waitForPoint(t, directory), 1, describeState(t, c))
 }
 
 func testLogDamage(t *testing.T, directory string) {

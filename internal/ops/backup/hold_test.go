@@ -2,12 +2,10 @@ package backup_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/ops/backup"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
@@ -31,13 +29,8 @@ func TestHoldsAreRestoredOntoAnotherShardCount(t *testing.T) {
 		requireCommit(t, c, fmt.Sprint("active", index), kv.FailureNone, kv.Add("seats", -1), kv.Hold(time.Hour))
 		requireCommit(t, c, fmt.Sprint("short", index), kv.FailureNone, kv.Add("seats", -1), kv.Hold(2*time.Second))
 	}
-	directory := filepath.Join(t.TempDir(), "backup")
-	_, err := backup.Create(t.Context(), config, directory, backup.Options{})
-	requireNoError(t, err)
-	opened, err := backup.Open(directory)
-	requireNoError(t, err)
 
-	c = clienttest.Open(t, startRestored(t, opened, 3).GetConfig().Path)
+	c = clienttest.Open(t, startRestored(t, createBackup(t, config), 3).GetConfig().Path)
 	for index := range holdCount {
 		requireCommit(t, c, fmt.Sprint("late", index), kv.FailureHoldConfirmed, kv.ReleaseHold(fmt.Sprint("{paid}", index)))
 		requireCommit(t, c, fmt.Sprint("release", index), kv.FailureNone, kv.ReleaseHold(fmt.Sprint("active", index)))
@@ -50,5 +43,38 @@ func TestHoldsAreRestoredOntoAnotherShardCount(t *testing.T) {
 	clienttest.RequireCounter(t, c, "seats", 2*holdCount)
 	if page, err := c.Scan(t.Context(), client.ScanRequest{}); err != nil || len(page.Entries) != 1 {
 		t.Errorf("a scan returned %+v with error %v, expected only the counter", page.Entries, err)
+	}
+}
+
+func TestHoldThatTheSourceMayHaveConfirmedHasTheRestorePoint(t *testing.T) {
+	t.Parallel()
+	source := clustertest.Start(t, 1).GetConfig()
+	c := clienttest.Open(t, source.Path)
+	clienttest.Commit(t, c, kv.PutCounter("seats", 2, 0, 2))
+	for _, holdID := range []string{"paid", "cart"} {
+		requireCommit(t, c, holdID, kv.FailureNone, kv.Add("seats", -1), kv.Hold(time.Hour))
+	}
+	clienttest.Commit(t, c, kv.ConfirmHold("paid"))
+
+	c = clienttest.Open(t, startRestored(t, createBackup(t, source), 1).GetConfig().Path)
+	hasRestorePoint := func(outcome kv.Outcome, err error) bool {
+		requireNoError(t, err)
+		return !outcome.RestorePoint.IsZero()
+	}
+	ctx := t.Context()
+	for _, result := range []struct {
+		name             string
+		actual, expected bool
+	}{
+		{"a confirmed hold", hasRestorePoint(c.GetOutcome(ctx, "paid")), false},
+		{"an active hold", hasRestorePoint(c.GetOutcome(ctx, "cart")), true},
+		{"its release", hasRestorePoint(c.Commit(ctx, "release", kv.ReleaseHold("cart"))), false},
+		{"an ended hold", hasRestorePoint(c.GetOutcome(ctx, "cart")), true},
+		{"its late confirmation", hasRestorePoint(c.Commit(ctx, "late", kv.ConfirmHold("cart"))), true},
+		{"the confirmation of a lost hold", hasRestorePoint(c.Commit(ctx, "payment", kv.ConfirmHold("lost"))), true},
+	} {
+		if result.actual != result.expected {
+			t.Errorf("%s has a restore point: %v, expected %v", result.name, result.actual, result.expected)
+		}
 	}
 }

@@ -18,10 +18,12 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 const (
-	// Version 2 adds the fingerprints of outcomes, and Manifest.SourceRestorePoint. Version 3 has the encodings of format.Version3.
+	// Version 2 adds the fingerprints of outcomes, and Manifest.SourceRestorePoint. Version 3 has the encodings of
+	// format.Version3, and the feeds and settings of the cluster.
 	minFormatVersion, formatVersion = 1, 3
 	manifestName                    = "manifest.json"
 	// A backup holds balances, so only its owner can read it.
@@ -34,16 +36,21 @@ var ErrDamaged = errors.New("backup is incomplete or damaged")
 
 // Manifest describes a backup.
 type Manifest struct {
-	FormatVersion int    `json:"format_version"`
-	ClusterID     string `json:"cluster_id"`
+	FormatVersion int            `json:"format_version"`
+	ClusterID     clusterfile.ID `json:"cluster_id"`
 	// CreatedAt precedes the cut, so the backup has every commit that was acknowledged before it.
 	CreatedAt time.Time `json:"created_at"`
 	// SourceRestorePoint is the restore point of the source cluster, if that was itself restored.
 	SourceRestorePoint time.Time `json:"source_restore_point,omitzero"`
 	// Timestamp is the cut: the backup holds exactly the transactions at or below it.
 	Timestamp uint64 `json:"timestamp"`
-	// MinIDTime, in Unix milliseconds, is 0 unless the backup may lack the outcomes of the UUIDv7 below it.
-	MinIDTime uint64 `json:"min_id_time_ms,omitzero"`
+	ClusterState
+	// IsSecure reports whether the source cluster uses TLS and tokens, and Sources are its own sources.
+	IsSecure bool                 `json:"tls,omitzero"`
+	Sources  []clusterfile.Source `json:"restored_from,omitempty"`
+	// BacklogBytes is the length of the file with the transactions that the feeds had not acknowledged.
+	BacklogBytes int64     `json:"feed_backlog_bytes,omitzero"`
+	CompletedAt  time.Time `json:"completed_at,omitzero"`
 	// Shards has one element for each shard of the source cluster.
 	Shards []ShardSummary `json:"shards"`
 	// Checksum is the SHA-256 of the manifest's compact JSON with an empty Checksum.

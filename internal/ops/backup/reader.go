@@ -1,77 +1,162 @@
 package backup
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
-	"runtime"
+	"path/filepath"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
-// Backup is a complete backup whose checksums have been verified.
+// Backup is one state of a backup. The checksums of all that it needs have been verified.
 type Backup struct {
+	// Manifest describes the full copy from which a restore starts.
 	Manifest *Manifest
-	// Points are those of a continuous backup, in order.
-	Points []RestorePoint
-	// Point is what Restore and OpenReplay produce: at first the last of Points, or else the full copy, which has no End.
+	// Point is what Restore and OpenReplay produce: a restore point, or else the full copy, which has no End.
 	Point RestorePoint
+	State ClusterState
 
-	directory string
-	// logBytes is the durable length of the change log.
-	logBytes int64
+	// chain has the generation of the full copy, and the later ones up to that of Point.
+	chain []*generation
 	// sortBytes replaces defaultSortBytes in tests.
 	sortBytes int
 }
 
-// Open verifies the manifest and every file of the backup in directory, which Follow may be extending.
+// Open returns the last state of the backup in directory, which Follow may be extending. It fails
+// if that state is damaged, although OpenAt may still return an earlier one.
 func Open(directory string) (*Backup, error) {
-	manifest, err := readManifest(directory)
+	generations, err := listGenerations(directory)
 	if err != nil {
 		return nil, err
 	}
-	durable, err := readHead(directory)
-	if err != nil {
-		return nil, err
+	opened, err := openLastState(directory, generations)
+	if errors.Is(err, ErrDamaged) {
+		if ranges := verifyGenerations(generations).Ranges; len(ranges) > 0 {
+			err = fmt.Errorf("%w; the last intact restore point is --until %s", err, FormatTime(ranges[len(ranges)-1].Last))
+		}
 	}
-	b := &Backup{Manifest: manifest, Point: RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}, directory: directory, logBytes: durable.ByteCount}
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	group.Go(func() error {
-		return b.visitFrames(math.MaxUint64, func(f *frame) error {
-			if b.Points = append(b.Points, f.points...); len(b.Points) > 0 {
-				b.Point = b.Points[len(b.Points)-1]
+	return opened, err
+}
+
+func openLastState(directory string, generations []*generation) (*Backup, error) {
+	for index, g := range slices.Backward(generations) {
+		switch log := g.loadLog(); {
+		case log.damage != nil:
+			return nil, log.damage
+		case len(log.points) > 0:
+			return openPoint(generations[:index+1], &log.points[len(log.points)-1])
+		case g.hasManifest():
+			manifest, err := g.loadCopy()
+			if err != nil {
+				return nil, err
 			}
-			return nil
-		})
-	})
-	for shard, summary := range manifest.Shards {
-		group.Go(func() error { return verifyShardFile(getShardPath(directory, keyspace.ShardID(shard)), summary) })
+			return &Backup{Manifest: manifest, Point: RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}, State: manifest.ClusterState, chain: []*generation{g}}, nil
+		}
 	}
-	if err := group.Wait(); err != nil {
+	return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(directory, manifestName))
+}
+
+// openPoint opens a point in the log of the last of generations.
+func openPoint(generations []*generation, point *loggedPoint) (*Backup, error) {
+	chain, manifest, err := findChain(generations, point.copyNumber)
+	if err != nil {
 		return nil, err
+	}
+	b := &Backup{Manifest: manifest, Point: point.RestorePoint, chain: chain}
+	if point.state == "" {
+		b.State = manifest.ClusterState
+	} else if err := json.Unmarshal([]byte(point.state), &b.State); err != nil {
+		return nil, fmt.Errorf("%w: the restore point of %s: %w", ErrDamaged, FormatTime(point.End), err)
 	}
 	return b, nil
 }
 
-// SelectPoint sets Point to the last restore point that has no transaction invoked after until.
-func (b *Backup) SelectPoint(until time.Time) error {
-	count := slices.IndexFunc(b.Points, func(point RestorePoint) bool { return point.End.After(until) })
-	switch {
-	case len(b.Points) == 0:
-		return errors.New("the backup has no restore points; only 'backup --follow' records them")
-	case count == 0:
-		return fmt.Errorf("%s is before the first restore point, %s", until.Format(time.RFC3339Nano), b.Points[0].End.Format(time.RFC3339Nano))
-	case count < 0:
-		count = len(b.Points)
+var errCopyPruned = errors.New("the full copy of this restore point has been pruned")
+
+// findChain returns the shortest suffix of generations that starts with an intact full copy up to copyNumber, and whose logs have no gap.
+func findChain(generations []*generation, copyNumber int) ([]*generation, *Manifest, error) {
+	var damage error
+	for index, g := range slices.Backward(generations) {
+		if index+1 < len(generations) {
+			if log, next := g.loadLog(), generations[index+1].loadLog(); log.lastTimestamp != next.firstTimestamp {
+				return nil, nil, cmp.Or(damage, log.damage, fmt.Errorf("%w: %s does not continue %s", ErrDamaged, next.path, log.path))
+			}
+		}
+		if g.number > copyNumber {
+			continue
+		}
+		manifest, err := g.loadCopy()
+		if log := g.loadLog(); err == nil && log.firstTimestamp > manifest.Timestamp {
+			err = fmt.Errorf("%w: %s starts at timestamp %d, after the full copy at %d", ErrDamaged, log.path, log.firstTimestamp, manifest.Timestamp)
+		}
+		if err == nil {
+			return generations[index:], manifest, nil
+		}
+		damage = cmp.Or(damage, err)
 	}
-	b.Point = b.Points[count-1]
-	return nil
+	return nil, nil, cmp.Or(damage, errCopyPruned)
 }
+
+// OpenBefore returns the last intact restore point that has no transaction invoked after until, however old it is.
+func OpenBefore(directory string, until time.Time) (*Backup, error) {
+	opened, _, err := openPrevious(directory, until)
+	return opened, err
+}
+
+// OpenAt is OpenBefore, but refuses a time that is after the last restore point, or in a gap between two.
+func OpenAt(directory string, until time.Time) (*Backup, error) {
+	opened, nextTime, err := openPrevious(directory, until)
+	switch {
+	case err != nil || opened.Point.End.Equal(until):
+		return opened, err
+	case nextTime.IsZero():
+		return nil, fmt.Errorf("%s is after the last intact restore point, %s", FormatTime(until), FormatTime(opened.Point.End))
+	case isGap(opened.Point.End, nextTime):
+		return nil, fmt.Errorf("%s is in a gap of the backup; the nearest restore points are %s and %s", FormatTime(until), FormatTime(opened.Point.End), FormatTime(nextTime))
+	}
+	return opened, nil
+}
+
+// openPrevious also returns the End of the next restore point, which is zero if there is none.
+func openPrevious(directory string, until time.Time) (_ *Backup, nextTime time.Time, _ error) {
+	generations, err := listGenerations(directory)
+	if err != nil {
+		return nil, nextTime, err
+	}
+	// The heads spare the reading of all later logs.
+	if index := slices.IndexFunc(generations, func(g *generation) bool {
+		durable, err := readHead(g.directory)
+		return err == nil && durable.LastPoint.End.After(until) && g.loadLog().damage == nil
+	}); index >= 0 {
+		generations = generations[:index+1]
+	}
+	var damage error
+	for index, g := range slices.Backward(generations) {
+		damage = cmp.Or(g.loadLog().damage, damage)
+		for _, point := range slices.Backward(g.loadLog().points) {
+			switch {
+			case point.copyNumber < generations[0].number:
+			case point.End.After(until):
+				nextTime = point.End
+			default:
+				opened, err := openPoint(generations[:index+1], &point)
+				return opened, nextTime, err
+			}
+		}
+	}
+	if nextTime.IsZero() {
+		return nil, nextTime, cmp.Or(damage, errors.New("the backup has no restore points; only 'backup --follow' records them"))
+	}
+	return nil, nextTime, fmt.Errorf("%s is before the first restore point, %s", FormatTime(until), FormatTime(nextTime))
+}
+
+// FormatTime returns the text that selects exactly this time in 'restore --until'.
+func FormatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// HasClusterState reports whether the backup records the feeds, the settings and the use of TLS, which it does from format 3.
+func (b *Backup) HasClusterState() bool { return b.Manifest.FormatVersion >= 3 }
 
 // GetRestorePoint returns the time after which a cluster restored at Point may lack commits.
 // A source that was itself restored already lacks those after its own restore point.

@@ -32,7 +32,7 @@ func (b *Backup) OpenReplay(ctx context.Context, shardCount int, temporaryDirect
 	if err != nil {
 		return nil, err
 	}
-	r := &Replay{backup: b, runs: changeRuns{shardMap: keyspace.Map{ShardCount: shardCount}, file: file, shards: make([]shardChanges, shardCount)}}
+	r := &Replay{backup: b, runs: changeRuns{shardMap: keyspace.Map{ShardCount: shardCount}, file: file}}
 	if err = os.Remove(file.Name()); err == nil {
 		err = b.sortChanges(ctx, &r.runs)
 	}
@@ -51,7 +51,7 @@ func (r *Replay) VisitShard(ctx context.Context, shard keyspace.ShardID, visit f
 	var sources []merge.Source[wire.StoredRow]
 	summaries := r.backup.Manifest.Shards
 	for _, source := range r.runs.shardMap.FindOverlappingShards(shard, keyspace.Map{ShardCount: len(summaries)}) {
-		reader, err := openShardFile(getShardPath(r.backup.directory, source), summaries[source])
+		reader, err := openShardFile(getShardPath(r.backup.chain[0].directory, source), summaries[source])
 		if err != nil {
 			return err
 		}

@@ -41,6 +41,15 @@ func openFixture(t *testing.T) *backup.Backup {
 	return opened
 }
 
+func createBackup(t *testing.T, source *clusterfile.Config) *backup.Backup {
+	directory := filepath.Join(t.TempDir(), "backup")
+	_, err := backup.Create(t.Context(), source, directory, backup.Options{})
+	requireNoError(t, err)
+	opened, err := backup.Open(directory)
+	requireNoError(t, err)
+	return opened
+}
+
 // getFixtureRows returns the rows of the fixture, without their versions.
 func getFixtureRows() map[string]kv.Row {
 	rows := map[string]kv.Row{
@@ -58,21 +67,17 @@ func getFixtureRows() map[string]kv.Row {
 }
 
 func startRestored(t *testing.T, opened *backup.Backup, shardCount int) *cluster.Supervisor {
-	ports, err := cluster.ReservePorts(shardCount * 3 * clusterfile.PortsPerNode)
+	return startRestoredLayout(t, opened, clusterfile.Layout{ShardCount: shardCount, ForceTLS: true})
+}
+
+func startRestoredLayout(t *testing.T, opened *backup.Backup, layout clusterfile.Layout) *cluster.Supervisor {
+	ports, err := cluster.ReservePorts(layout.ShardCount * 3 * clusterfile.PortsPerNode)
 	requireNoError(t, err)
 	t.Cleanup(ports.Release)
-	layout := clusterfile.Layout{ShardCount: shardCount, BasePort: ports.BasePort, ForceTLS: true}
+	layout.BasePort = ports.BasePort
 	config, err := opened.Restore(t.Context(), t.TempDir(), backup.RestoreOptions{Layout: layout})
 	requireNoError(t, err)
-	config, err = clusterfile.Load(config.Path)
-	requireNoError(t, err)
-	supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: clustertest.GetExecutable(t)})
-	requireNoError(t, err)
-	nodes := config.GetAllNodes()
-	t.Cleanup(func() { requireNoError(t, errors.Join(supervisor.Kill(nodes...), supervisor.RemoveMarkers(nodes...))) })
-	_, err = supervisor.StartHostNodes(t.Context(), nodes)
-	requireNoError(t, err)
-	return supervisor
+	return clustertest.StartExisting(t, config.Path)
 }
 
 func requireFixtureContent(t *testing.T, c *client.Client) {

@@ -14,6 +14,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+var layoutWithoutRetention = clusterfile.Layout{ShardCount: 2, Tuning: map[string]string{"outcome_retention": "0"}}
+
 func TestExpiredIDCannotCommitAgainAfterRestore(t *testing.T) {
 	t.Parallel()
 	source := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"outcome_retention": "1s"}}).GetConfig()
@@ -46,8 +48,7 @@ func TestExpiredIDCannotCommitAgainAfterRestore(t *testing.T) {
 		t.Fatalf("backup %+v, error %v; expected one outcome", opened, err)
 	}
 
-	// The restored cluster has no retention of its own.
-	restored := clienttest.Open(t, startRestored(t, opened, 2).GetConfig().Path)
+	restored := clienttest.Open(t, startRestoredLayout(t, opened, layoutWithoutRetention).GetConfig().Path)
 	if outcome, err := restored.Commit(t.Context(), transactionID, add); !errors.Is(err, client.ErrIDExpired) {
 		t.Errorf("outcome %+v, error %v; expected client.ErrIDExpired", outcome, err)
 	}
@@ -55,4 +56,24 @@ func TestExpiredIDCannotCommitAgainAfterRestore(t *testing.T) {
 		t.Errorf("outcome %+v, error %v; expected a duplicate", outcome, err)
 	}
 	clienttest.RequireCounter(t, restored, "sold", 1)
+}
+
+func TestIDThatExpiredAfterTheFullCopyCannotCommitAfterRestore(t *testing.T) {
+	t.Parallel()
+	source := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 1, Tuning: map[string]string{"outcome_retention": "1s"}}).GetConfig()
+	c, directory := clienttest.Open(t, source.Path), filepath.Join(t.TempDir(), "backup")
+	startFollower(t, source, directory)
+	waitForPoint(t, directory)
+	transactionID := client.NewTransactionID()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := c.GetOutcome(t.Context(), transactionID); errors.Is(err, client.ErrIDExpired) {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("error %v, expected client.ErrIDExpired", err)
+		}
+	}
+	restored := clienttest.Open(t, startRestoredLayout(t, waitForPoint(t, directory), layoutWithoutRetention).GetConfig().Path)
+	if outcome, err := restored.Commit(t.Context(), transactionID, kv.Put("order", nil)); !errors.Is(err, client.ErrIDExpired) {
+		t.Errorf("outcome %+v, error %v; expected client.ErrIDExpired", outcome, err)
+	}
 }

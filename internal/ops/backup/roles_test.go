@@ -1,9 +1,7 @@
 package backup_test
 
 import (
-	"encoding/json"
 	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -22,12 +20,7 @@ func TestNoClientReadsOrAcknowledgesTheFeedOfABackup(t *testing.T) {
 	waitForPoint(t, directory)
 	killFollower()
 	clienttest.Commit(t, clienttest.Open(t, source.Path), kv.Put("key", nil))
-	var head struct {
-		FeedName string `json:"feed_name"`
-		Cursor   string `json:"cursor"`
-	}
-	content, err := os.ReadFile(filepath.Join(directory, "changes.json"))
-	requireNoError(t, errors.Join(err, json.Unmarshal(content, &head)))
+	head := readLogHead(t, directory)
 	for role := wire.RoleRead; role <= wire.RoleAdmin; role++ {
 		t.Setenv(clusterfile.TokenFileVariable, source.GetTokenDirectory().GetRolePath(role))
 		c := clienttest.Open(t, source.Path)

@@ -24,14 +24,21 @@ func FuzzReadPage(f *testing.F) {
 	})
 }
 
-func FuzzReadFrame(f *testing.F) {
-	f.Add((&frame{previousTimestamp: 1, timestamp: 2, points: []RestorePoint{{Timestamp: 2}}, compressedEntries: []byte{1}}).appendTo(nil))
+// FuzzDecodeFrame starts after the checksum, which random bytes never match.
+func FuzzDecodeFrame(f *testing.F) {
+	encoder, err := newFrameEncoder(1)
+	if err != nil {
+		f.Fatal(err)
+	}
+	encoder.encodeFrame([]format.FeedEntry{{Timestamp: 2, Shard: 3, TransactionID: "id"}}, 2, []loggedPoint{{copyNumber: 1, state: "{}"}})
+	f.Add(bytes.Clone(encoder.content))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		first, err := readFrame(bufio.NewReader(bytes.NewReader(content)), 1<<10)
-		if err != nil {
+		first, err := decodeFrame(content)
+		if err != nil || first.countEntryBytes() > frameEntryBytes || first.visitEntries(new([]byte), func(*format.FeedEntry) error { return nil }) != nil {
 			return
 		}
-		if second, err := readFrame(bufio.NewReader(bytes.NewReader(first.appendTo(nil))), 1<<10); err != nil || !reflect.DeepEqual(first, second) {
+		second, err := readFrame(bufio.NewReader(bytes.NewReader(encoder.encodeFrame(nil, first.timestamp, first.points))), maxFrameBytes)
+		if err != nil || second.timestamp != first.timestamp || !reflect.DeepEqual(first.points, second.points) {
 			t.Errorf("%+v became %+v with error %v", first, second, err)
 		}
 	})

@@ -30,7 +30,7 @@ func Initialize(directory string, layout clusterfile.Layout) (*clusterfile.Confi
 }
 
 // InitializeWithStores is Initialize for a cluster that starts with rows. It calls buildStores
-// first, while no node has a log.
+// while no node has a log.
 func InitializeWithStores(directory string, layout clusterfile.Layout, buildStores func(*clusterfile.Config) error) (*clusterfile.Config, error) {
 	if err := node.CheckNewTuning(layout.Tuning); err != nil {
 		return nil, err
@@ -40,6 +40,9 @@ func InitializeWithStores(directory string, layout clusterfile.Layout, buildStor
 		return nil, err
 	}
 	err = fileutil.FillDirectory(directory, DirectoryMode, func() error {
+		if err := writeCredentials(config, layout.SourceCredentials); err != nil {
+			return err
+		}
 		if err := buildStores(config); err != nil {
 			return err
 		}
@@ -51,13 +54,18 @@ func InitializeWithStores(directory string, layout clusterfile.Layout, buildStor
 	return config, nil
 }
 
+func writeCredentials(config *clusterfile.Config, sourceDirectory string) error {
+	switch {
+	case sourceDirectory != "":
+		return config.InheritCredentials(sourceDirectory)
+	case config.IsSecure():
+		return config.CreateCredentials()
+	}
+	return nil
+}
+
 // writeClusterFiles writes the cluster file last, so that its presence implies all the rest.
 func writeClusterFiles(config *clusterfile.Config) error {
-	if config.IsSecure() {
-		if err := config.CreateCredentials(); err != nil {
-			return err
-		}
-	}
 	err := forEachNode(config.GetAllNodes(), func(address wire.Address) error {
 		return node.InitializeDirectory(config, address)
 	})

@@ -53,7 +53,7 @@ var feedMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "feed-deletion-keeps-clocks", promise: 1, path: feedSessionPath, needsOnlySimulator: true,
+		name: "feed-deletion-keeps-clocks", promise: 1, path: feedSessionPath,
 		original:    "round.minTimestamp = max(request.Start, catalog.present)",
 		replacement: "",
 	},

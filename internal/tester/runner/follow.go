@@ -60,14 +60,15 @@ func (r *run) runWithContinuousBackup(ctx context.Context, action func(context.C
 	if err := r.followBackup(ctx, directory, action); err != nil {
 		return err
 	}
-	opened, err := backup.Open(directory)
-	for index := 0; index < len(r.RestoreTimes) && err == nil; index++ {
-		if err = opened.SelectPoint(r.clock.origin.Add(r.RestoreTimes[index])); err == nil {
+	for _, restoreTime := range r.RestoreTimes {
+		// Faults leave gaps between the restore points.
+		opened, err := backup.OpenBefore(directory, r.clock.origin.Add(restoreTime))
+		if err == nil {
 			err = r.recordBackup(ctx, opened, opened.Point.Start.Sub(r.clock.origin))
 		}
-	}
-	if err != nil {
-		return fmt.Errorf("read the continuous backup: %w", err)
+		if err != nil {
+			return fmt.Errorf("read the continuous backup: %w", err)
+		}
 	}
 	return nil
 }

@@ -40,13 +40,29 @@ func TestRuleRepeatedDeletionKeepsALaterFeed(t *testing.T) {
 	})
 }
 
+func (f *fixture) interruptFeedCreation() {
+	dropped := f.DropMessages(simcluster.MatchName("feed-start-request"))
+	f.awaitFeedCall(false, func(done func(error)) { f.client.CreateFeed(kv.Feed{Name: "all"}, time.Second, done) })
+	dropped.Remove()
+}
+
+// Rule: a deletion advances the clocks, so a later feed has another ID even if the deleted one never started.
+func TestRuleFeedHasAnotherIDThanAnIncompleteOne(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		f.interruptFeedCreation()
+		deletions := f.ObserveMessages(simcluster.MatchName("feed-delete-request"))
+		f.awaitFeedCall(true, func(done func(error)) { f.client.DeleteFeed("all", time.Second, done) })
+		f.createFeed()
+		deletions.Release()
+		f.createCounter("counter/", 0, 5)
+	})
+}
+
 // Rule: a start applies only to the feed that its caller has created.
 func TestRuleRepeatedStartDoesNotStartALaterFeed(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		starts := f.createAndDeleteFeed("feed-start-request")
-		dropped := f.DropMessages(simcluster.MatchName("feed-start-request"))
-		f.awaitFeedCall(false, func(done func(error)) { f.client.CreateFeed(kv.Feed{Name: "all"}, time.Second, done) })
-		dropped.Remove()
+		f.interruptFeedCreation()
 		starts.Release()
 		f.createFeed()
 		f.createCounter("counter/", 0, 5)

@@ -38,6 +38,8 @@ type Feed struct {
 type Consumer struct {
 	// BatchBytes is the argument of session.FeedReader.TakeEntries.
 	BatchBytes int
+	// StopsInsideTimestamp ends a step after a batch that has only a part of a timestamp.
+	StopsInsideTimestamp bool
 	// Checkpoint is that of the last processed batch.
 	Checkpoint format.FeedCheckpoint
 	// Err is the result of the last step.
@@ -148,6 +150,9 @@ func (c *Consumer) processBatches() {
 		}
 		if c.isRepeating = c.isRepeating && c.reader.GetCheckpoint().IsBefore(c.Checkpoint); !c.isRepeating {
 			c.cursor, c.Checkpoint = batch.Cursor, c.reader.GetCheckpoint()
+		}
+		if c.StopsInsideTimestamp && c.reader.GetCheckpoint().TransactionID != "" {
+			return
 		}
 	}
 }

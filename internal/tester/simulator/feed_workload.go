@@ -42,7 +42,7 @@ func (r *run) scheduleFeeds(duration time.Duration) {
 func (r *run) startConsumers(feed *Feed) {
 	maxPause := simcluster.DrawOne(r.random, 5*time.Millisecond, 50*time.Millisecond, time.Second)
 	for _, c := range feed.Consumers {
-		c.BatchBytes = simcluster.DrawOne(r.random, 1, 200, math.MaxInt)
+		c.BatchBytes, c.StopsInsideTimestamp = simcluster.DrawOne(r.random, 1, 200, math.MaxInt), r.random.IntN(2) == 0
 		feed.runningCount++
 		r.continueConsumer(c, maxPause)
 	}

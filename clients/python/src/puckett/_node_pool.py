@@ -195,7 +195,9 @@ class NodePool:
             self._current = connection
 
     def _update_nodes(self, connection: Connection, response: api.ListNodesResponse) -> None:
-        # Another cluster has no record of the IDs, so a retry there would commit twice.
+        if self._cluster_id in response.source_cluster_ids and connection.url in self._seed_urls:
+            self._cluster_id = response.cluster_id
+        # Any other cluster has no record of the IDs, so a retry there would commit twice.
         if self._cluster_id not in (None, response.cluster_id):
             raise AttemptError(f"the cluster ID is {response.cluster_id:x}, expected {self._cluster_id:x}")
         self._cluster_id = response.cluster_id

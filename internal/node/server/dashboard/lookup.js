@@ -36,7 +36,10 @@ const OUTCOME_DESCRIPTIONS = {
 };
 
 function describeOutcome(outcome) {
-  if (!outcome.restore_point) return OUTCOME_DESCRIPTIONS[outcome.status]?.(outcome) ?? outcome.status;
+  const description = OUTCOME_DESCRIPTIONS[outcome.status]?.(outcome) ?? outcome.status;
+  if (!outcome.restore_point) return description;
+  if (outcome.hold_state || outcome.failure)
+    return `${description} But this cluster was restored from a backup. The original cluster may have confirmed the hold after ${outcome.restore_point}.`;
   return `${outcome.status === "aborted" ? "Aborted" : "Not found"} in this cluster, which was restored from a backup. ` +
     `The original cluster may have committed it after ${outcome.restore_point}, and told the customer so.`;
 }

@@ -6,6 +6,7 @@ package clustertest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -78,4 +79,23 @@ func StartLayout(tb testing.TB, layout clusterfile.Layout) *cluster.Temporary {
 		}
 	})
 	return temporary
+}
+
+// StartExisting starts the stopped cluster of the cluster file at path, such as a restored one. It ends with the test.
+func StartExisting(tb testing.TB, path string) *cluster.Supervisor {
+	tb.Helper()
+	requireNoError := func(err error) {
+		if err != nil {
+			tb.Fatalf("cluster %s: %v", path, err)
+		}
+	}
+	config, err := clusterfile.Load(path)
+	requireNoError(err)
+	supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: GetExecutable(tb)})
+	requireNoError(err)
+	nodes := config.GetAllNodes()
+	tb.Cleanup(func() { requireNoError(errors.Join(supervisor.Kill(nodes...), supervisor.RemoveMarkers(nodes...))) })
+	_, err = supervisor.StartHostNodes(tb.Context(), nodes)
+	requireNoError(err)
+	return supervisor
 }

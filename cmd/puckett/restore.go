@@ -1,0 +1,86 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
+)
+
+func newRestoreCommand() *cobra.Command {
+	var options backup.RestoreOptions
+	var until time.Time
+	command := &cobra.Command{
+		Use:   "restore BACKUP DIR",
+		Short: "Create a new cluster in DIR from a backup",
+		Args:  requireArguments,
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			var opened *backup.Backup
+			switch flags := command.Flags(); {
+			case flags.Changed("credentials") && options.Layout.SourceCredentials == "":
+				err = errors.New("--credentials is empty, expected a directory")
+			case flags.Changed("until"):
+				opened, err = backup.OpenAt(arguments[0], until)
+			default:
+				opened, err = backup.Open(arguments[0])
+			}
+			if err != nil {
+				return err
+			}
+			totals := opened.Manifest.GetTotals()
+			reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Restoring", totals.RowCount+totals.OutcomeCount)
+			options.OnProgress = reportProgress
+			config, err := opened.Restore(command.Context(), arguments[1], options)
+			stopProgress()
+			if err != nil {
+				return err
+			}
+			printRestoration(command.OutOrStdout(), opened, config, &options)
+			printCreatedCluster(command.OutOrStdout(), config, arguments[1])
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&options.Layout.ShardCount, "shards", 0, "number of shards (default: as in the backup)")
+	flags.TimeVar(&until, "until", time.Time{}, []string{time.RFC3339Nano},
+		"restore a continuous backup to its last restore point before this `TIME`, such as 2027-01-08T10:15:00Z (default: the last one)")
+	flags.StringVar(&options.Layout.SourceCredentials, "credentials", "", "keep the CA and the tokens in this copy of the source's credentials `DIR`, which must have ca-key.pem")
+	flags.BoolVar(&options.OmitsFeeds, "without-feeds", false, "restore neither the feeds nor the transactions that they have not delivered")
+	addLayoutFlags(command, &options.Layout)
+	return command
+}
+
+func printRestoration(output io.Writer, opened *backup.Backup, config *clusterfile.Config, options *backup.RestoreOptions) {
+	totals, changes := opened.Manifest.GetTotals(), ""
+	if !opened.Point.End.IsZero() {
+		changes = ", and the changes up to " + backup.FormatTime(opened.Point.End)
+	}
+	fmt.Fprintf(output, "Restored %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",
+		totals.RowCount, totals.OutcomeCount, changes, config.RestorePoint.Format(time.RFC3339))
+	if !opened.HasClusterState() {
+		fmt.Fprintf(output, "A backup of format %d has no feeds, and does not record TLS, erasure_time or outcome_retention. Only --tls and --tune set those.\n", opened.Manifest.FormatVersion)
+	}
+	for _, name := range slices.Sorted(maps.Keys(config.Tuning)) {
+		fmt.Fprintf(output, "Set %s to %s.\n", name, config.Tuning[name])
+	}
+	for _, feed := range opened.State.Feeds {
+		switch {
+		case options.OmitsFeeds:
+			fmt.Fprintf(output, "Omitted feed %s and its undelivered transactions.\n", feed.Name)
+		case feed.IsExpired:
+			fmt.Fprintf(output, "Restored feed %s, which had expired.\n", feed.Name)
+		default:
+			fmt.Fprintf(output, "Restored feed %s with its undelivered transactions.\n", feed.Name)
+		}
+	}
+	if opened.Manifest.IsSecure && options.Layout.SourceCredentials == "" {
+		fmt.Fprintln(output, "The CA and the tokens are new, so every client needs them. --credentials keeps those of the source.")
+	}
+}

@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// ClusterState is what a restore keeps besides rows. It is read from the leaders just after a cut or restore point.
+type ClusterState struct {
+	// MinIDTime, in Unix milliseconds, is 0 unless the backup may lack the outcomes of the UUIDv7 below it.
+	MinIDTime uint64 `json:"min_id_time_ms,omitzero"`
+	// Tuning has the switches of retention and erasure that are set.
+	Tuning map[string]string `json:"tuning,omitempty"`
+	// Feeds omits those of backups, and those whose creation was incomplete.
+	Feeds []FeedState `json:"feeds,omitempty"`
+}
+
+// FeedState has the fields of format.Feed that all shards share.
+type FeedState struct {
+	Name      string   `json:"name"`
+	Prefixes  []string `json:"prefixes,omitempty"`
+	MaxBytes  int64    `json:"max_bytes"`
+	Start     uint64   `json:"start"`
+	IsExpired bool     `json:"expired,omitzero"`
+	// Acknowledged has an element for each partition.
+	Acknowledged []format.FeedCheckpoint `json:"acknowledged"`
+}
+
+// readClusterState returns the state for a restore at timestamp.
+func readClusterState(ctx context.Context, loop *driver.Loop, options session.Options, timestamp uint64) (ClusterState, error) {
+	catalog, err := driver.CallWithOptions(ctx, loop, options, (*session.Session).DescribeFeeds)
+	if err != nil {
+		return ClusterState{}, err
+	}
+	state := ClusterState{MinIDTime: catalog.Retention.MinIDTime, Tuning: map[string]string{}}
+	for name, value := range map[string]time.Duration{"outcome_retention": catalog.Retention.OutcomeRetention, "erasure_time": catalog.Retention.ErasureTime} {
+		if value != 0 {
+			state.Tuning[name] = value.String()
+		}
+	}
+	end := format.FeedCheckpoint{Timestamp: timestamp}
+	for _, feed := range catalog.Feeds {
+		if feed.HasOutcomes || feed.State == kv.FeedIncomplete || feed.ID > timestamp {
+			continue
+		}
+		for partition, checkpoint := range feed.Acknowledged {
+			if end.IsBefore(checkpoint) {
+				feed.Acknowledged[partition] = end
+			}
+		}
+		state.Feeds = append(state.Feeds, FeedState{
+			Name: feed.Name, Prefixes: feed.Prefixes, MaxBytes: feed.MaxBytes, Start: feed.ID, IsExpired: feed.State == kv.FeedExpired, Acknowledged: feed.Acknowledged,
+		})
+	}
+	return state, nil
+}
+
+// getShardFeed returns the state of the feed on one shard of a restored cluster.
+func (f *FeedState) getShardFeed(shard int) format.Feed {
+	return format.Feed{
+		Feed:      kv.Feed{Name: f.Name, Prefixes: f.Prefixes, PartitionCount: len(f.Acknowledged), MaxBytes: f.MaxBytes},
+		IsExpired: f.IsExpired, RecordingStart: f.Start, Start: f.Start, Acknowledged: f.Acknowledged[shard%len(f.Acknowledged)],
+	}
+}

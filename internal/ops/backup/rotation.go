@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
+)
+
+// The defaults of FollowOptions.
+const (
+	DefaultCopyInterval = 24 * time.Hour
+	DefaultKeepTime     = 7 * 24 * time.Hour
+)
+
+// A log that exceeds both minRotationBytes and its full copy causes another copy, which bounds the time of a restore.
+const minRotationBytes = 2 << 30
+
+// fullCopy is the manifest of the generation with number.
+type fullCopy struct {
+	*Manifest
+	number int
+}
+
+// openLastGeneration refuses a directory that is neither empty nor a continuous backup of the cluster. It starts
+// another generation if new restore points in the last one could not be restored whole.
+func (f *follower) openLastGeneration() error {
+	generations, err := listGenerations(f.directory)
+	if err != nil {
+		return err
+	}
+	if len(generations) > 0 {
+		f.generation = generations[len(generations)-1]
+		if f.head, err = readHead(f.generation.directory); err != nil {
+			return err
+		}
+	}
+	switch {
+	case f.head.FeedName == "":
+		return f.startBackup()
+	case f.head.ClusterID != f.cluster.ClusterID.String():
+		return fmt.Errorf("%s is a backup of cluster %s, not of cluster %s; use a new directory", f.directory, f.head.ClusterID, f.cluster.ClusterID)
+	case f.head.Cursor == "" && !f.generation.hasManifest():
+		return f.openLog()
+	case f.head.Cursor == "":
+		return f.startGeneration("", "the last one has no restore point")
+	}
+	opened, err := openLastState(f.directory, generations)
+	switch {
+	case errors.Is(err, ErrDamaged), errors.Is(err, errCopyPruned):
+		return f.startGeneration("", err.Error())
+	case err != nil:
+		return err
+	case !opened.HasClusterState():
+		return f.startGeneration("", "the last one has an earlier format")
+	}
+	copied := opened.chain[0]
+	if f.generation.hasManifest() || f.generation.hasOwnPoint(opened.Point.End) {
+		copied = f.generation
+	}
+	manifest, err := copied.loadCopy()
+	if err != nil {
+		return f.startGeneration("", err.Error())
+	}
+	f.lastCopy.Store(&fullCopy{Manifest: manifest, number: copied.number})
+	return f.openLog()
+}
+
+// startBackup stores the feed's name before the feed exists.
+func (f *follower) startBackup() error {
+	entries, err := os.ReadDir(f.directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// A crash may have left a part of the first head.
+		if !strings.HasPrefix(entry.Name(), headName) {
+			return fmt.Errorf("directory %s contains %q, expected an empty directory or a continuous backup", f.directory, entry.Name())
+		}
+	}
+	f.head = head{ClusterID: f.cluster.ClusterID.String(), FeedName: "backup-" + strings.ToLower(rand.Text()[:8])}
+	return f.createGeneration(0)
+}
+
+// startGeneration continues the log at cursor in a new generation. With an empty cursor, it continues at that generation's full copy.
+func (f *follower) startGeneration(cursor, reason string) error {
+	if f.OnNewCopy != nil {
+		f.OnNewCopy(reason)
+	}
+	f.head = head{ClusterID: f.head.ClusterID, FeedName: f.head.FeedName, Cursor: cursor}
+	return f.createGeneration(f.generation.number + 1)
+}
+
+func (f *follower) createGeneration(number int) error {
+	f.generation = newGeneration(f.directory, number)
+	directory := f.generation.directory
+	if err := cmp.Or(os.MkdirAll(directory, directoryMode), writeHead(directory, f.head), fileutil.SyncDirectory(filepath.Join(directory, ".."))); err != nil {
+		return err
+	}
+	return f.openLog()
+}
+
+// openLog discards what an earlier process has not made durable.
+func (f *follower) openLog() (err error) {
+	_ = f.file.Close() // The previous log is absent or synced.
+	if f.file, err = os.OpenFile(filepath.Join(f.generation.directory, changeLogName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, fileMode); err != nil {
+		return err
+	}
+	return f.file.Truncate(f.head.ByteCount)
+}
+
+// rotateIfDue requires that the whole log is durable.
+func (f *follower) rotateIfDue() error {
+	var reason string
+	switch last := f.lastCopy.Load(); {
+	case last.number < f.generation.number:
+		return nil
+	case f.head.ByteCount > max(minRotationBytes, last.GetTotals().ByteCount):
+		reason = fmt.Sprintf("the changes since the last one have %d MiB", f.head.ByteCount>>20)
+	case time.Since(last.CompletedAt) >= cmp.Or(f.CopyInterval, DefaultCopyInterval):
+		reason = "the last one is from " + last.CreatedAt.Format(time.RFC3339)
+	default:
+		return nil
+	}
+	if err := f.startGeneration(f.head.Cursor, reason); err != nil {
+		return err
+	}
+	f.uncopied <- f.generation
+	return nil
+}
+
+// takeFullCopies repeats each copy for as long as faults interrupt it, because the restore points continue meanwhile.
+func (f *follower) takeFullCopies(ctx context.Context) error {
+	options := f.Options
+	options.MaxAttemptCount, options.OnProgress = math.MaxInt, nil
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case g := <-f.uncopied:
+			if err := pruneGenerations(f.directory, time.Now().Add(-cmp.Or(f.KeepTime, DefaultKeepTime))); err != nil {
+				return err
+			}
+			if err := f.takeFullCopy(ctx, g, options); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (f *follower) takeFullCopy(ctx context.Context, g *generation, options Options) error {
+	c := newCreation(f.copyLoop, f.cluster, g.directory, options)
+	if err := c.writeFiles(ctx); err != nil {
+		return err
+	}
+	f.lastCopy.Store(&fullCopy{Manifest: &c.manifest, number: g.number})
+	return nil
+}
