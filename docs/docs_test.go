@@ -32,14 +32,14 @@ const (
 
 var testedBlockPattern = regexp.MustCompile("(?s)```sh tested\n(.*?)```")
 
-// scriptHeader puts each new cluster on the reserved ports, and stops all of them at the end.
+// scriptHeader puts each new cluster on the reserved ports, and stops all of them, and the background commands, at the end.
 const scriptHeader = `set -euo pipefail
 puckett() {
   local arguments=("$@")
   if [[ "$1 ${2:-}" == "cluster init" || $1 == restore ]] && [[ "$*" != *--base-port* ]]; then arguments+=(--base-port "$BASE_PORT"); fi
   "$PUCKETT" "${arguments[@]}"
 }
-trap 'for file in "$WORK_DIRECTORY"/*/cluster.yaml; do [[ ! -f $file ]] || puckett cluster down "$file"; done' EXIT
+trap 'for job in $(jobs -p); do kill $(cat /proc/$job/task/$job/children) $job || true; done; for file in "$WORK_DIRECTORY"/*/cluster.yaml; do [[ ! -f $file ]] || puckett cluster down "$file"; done' EXIT
 `
 
 func TestPages(t *testing.T) {

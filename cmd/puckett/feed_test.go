@@ -45,6 +45,6 @@ func TestFeedCommands(t *testing.T) {
 		{"feed delete small", "", `^deleted feed=small\n$`},
 		{"feed read small", "", `^error: feed not found: "small"`},
 		{"feed list --json", "", `^{"name":"halves",.*}\n{"name":"orders","state":"active","prefixes":\["order/"],.*}\n$`},
-		{"backup unused --metrics 127.0.0.1:0", "", `^error: --metrics and --max-bytes need --follow`},
+		{"backup unused --metrics 127.0.0.1:0", "", `^error: --copy-interval, --keep, --metrics and --max-bytes need --follow`},
 	})
 }
