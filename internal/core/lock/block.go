@@ -35,11 +35,7 @@ func (r *Request) AllowsBlocks(minHolderCount int, minRate float32, headroomFact
 		if len(entry.holders) < minHolderCount || entry.writeRate < minRate || c.mode != ModeDelta || entry.blockBackoff > 0 || entry.row.Kind != kv.RowCounter {
 			return false
 		}
-		headroom := uint64(entry.row.Max - (entry.row.Counter + entry.pendingIncrease))
-		if c.isDecrease {
-			headroom = uint64(entry.row.Counter + entry.pendingDecrease - entry.row.Min)
-		}
-		if headroom/headroomFactor < GetMagnitude(c.delta) {
+		if entry.getHeadroom(c.isDecrease)/headroomFactor < GetMagnitude(c.delta) {
 			return false
 		}
 	}

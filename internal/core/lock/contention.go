@@ -56,10 +56,10 @@ func (t *Table) DecayContention(now time.Duration) {
 		entry.contentionScore *= factor
 		entry.writeRate *= factor
 		entry.isHot = entry.isHot && entry.contentionScore >= optimisticThreshold
-		if entry.contentionScore >= forgetThreshold {
+		if entry.reviewScarcity(); entry.contentionScore >= forgetThreshold {
 			return false
 		}
-		entry.contentionScore = 0
+		entry.contentionScore, entry.isScarce = 0, false
 		t.UnpinEntry(entry)
 		return true
 	})

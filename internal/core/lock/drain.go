@@ -58,14 +58,6 @@ func (r *Request) NeedsUnits() bool {
 	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.needsUnits })
 }
 
-// HoldsAwaitedUnits reports whether r has reserved units that another request waits for.
-func (r *Request) HoldsAwaitedUnits() bool {
-	return r.state == stateHolding && slices.ContainsFunc(r.claims, func(c claim) bool {
-		queue := c.entry.queue
-		return c.mode == ModeDelta && queue != nil && queue.unitWaiterCount > 0 && queue.getOldestUnitWaiter().isDecrease == c.isDecrease
-	})
-}
-
 func (q *waitQueue) getOldestUnitWaiter() *claim {
 	deltas := q.waiters[ModeDelta]
 	return deltas[slices.IndexFunc(deltas, func(c *claim) bool { return c.needsUnits })]

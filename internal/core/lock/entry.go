@@ -36,7 +36,7 @@ type Entry struct {
 
 	hash uint64
 	// shortKey stores Key if it fits, and valueBuffer stores the row's value.
-	shortKey        [32]byte
+	shortKey        [48]byte
 	valueBuffer     []byte
 	row             kv.Row
 	isLoaded        bool
@@ -66,6 +66,7 @@ type Entry struct {
 	// either to the counter gives a value within its bounds.
 	pendingDecrease, pendingIncrease int64
 	advisoryHolders                  []*claim
+	scarcity
 	// queue is nil while the entry has no waiter.
 	queue *waitQueue
 }

@@ -18,6 +18,7 @@ func (t *Table) evaluateEscrow(c *claim) kv.Failure {
 		return failure
 	}
 	t.setNeedsUnits(c, true)
+	c.markScarce()
 	return kv.Failure{}
 }
 
@@ -50,7 +51,7 @@ func (c *claim) isBehindUnitWaiter() bool {
 		if !waiter.request.isOlderThan(c.request) {
 			break
 		}
-		if waiter.needsUnits && waiter.isDecrease == c.isDecrease {
+		if waiter.needsUnits && waiter.isDecrease == c.isDecrease && !waiter.request.AwaitsVotes && !waiter.request.HasFailed() {
 			return true
 		}
 	}

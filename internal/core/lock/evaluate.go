@@ -19,18 +19,28 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 	if r.isInvalidated {
 		return Conflict
 	}
-	verdict := Granted
+	verdict, verdictOnFailure := Granted, Granted
 	for index := range r.claims {
-		switch claimVerdict := t.evaluateClaim(&r.claims[index]); {
+		c := &r.claims[index]
+		claimVerdict := t.evaluateClaim(c)
+		switch verdict = max(verdict, claimVerdict); {
 		case claimVerdict == Failed && r.OutcomeKey != "":
 			return Granted
 		case claimVerdict >= Conflict:
 			return claimVerdict
-		default:
-			verdict = max(verdict, claimVerdict)
+		case c.mode != ModeDelta:
+			// A failed request needs no units. It waits for its other guards, one of which may take precedence.
+			verdictOnFailure = max(verdictOnFailure, claimVerdict)
 		}
 	}
-	return verdict
+	switch {
+	case r.HasFailed():
+		return verdictOnFailure
+	case verdict == Granted && r.IsDeferred():
+		return Waiting
+	default:
+		return verdict
+	}
 }
 
 func (t *Table) evaluateClaim(c *claim) Verdict {

@@ -182,7 +182,7 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 		}
 		c := queue.waiters[mode][index]
 		r := c.request
-		verdict := t.evaluateRequest(r)
+		verdict := t.evaluateWaiter(r)
 		if verdict == Waiting {
 			if c.mode == mode && c.isBlockedByOrder && !queue.mayResolveOutOfOrder(mode) {
 				return
@@ -192,13 +192,21 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 			}
 			continue
 		}
-		t.dequeueRequest(r)
-		if verdict == Granted {
-			t.grantLocks(r)
-		}
 		r.Handler.HandleVerdict(verdict)
 		t.dispatchSuccessors()
 	}
+}
+
+// evaluateWaiter takes r out of its queues, unless the verdict is Waiting.
+func (t *Table) evaluateWaiter(r *Request) Verdict {
+	verdict := t.evaluateRequest(r)
+	if verdict != Waiting {
+		t.dequeueRequest(r)
+	}
+	if verdict == Granted {
+		t.grantLocks(r)
+	}
+	return verdict
 }
 
 // HasWaiters reports whether any request is queued, in which case WoundHolders is due every WoundGrace.

@@ -83,6 +83,8 @@ type Request struct {
 	ValueBudget int32
 	// IsPinnedElsewhere is true if the transaction needs a hot key of another shard, which coordinates it.
 	IsPinnedElsewhere bool
+	// AwaitsVotes defers the request if it needs the units of a scarce counter.
+	AwaitsVotes bool
 	// IsBlock is true if the request's only step reserves units that CommitBlock applies in part.
 	IsBlock bool
 	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.

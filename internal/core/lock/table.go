@@ -154,6 +154,7 @@ func (t *Table) BuildClaims(r *Request) {
 			// Another reference means that this delta overlaps with other work on the key.
 			t.addContention(c.entry, deltaWeight)
 			c.entry.blockBackoff = max(c.entry.blockBackoff-1, 0)
+			c.countRequestedUnits()
 		}
 	}
 }

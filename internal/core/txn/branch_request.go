@@ -29,13 +29,15 @@ var youngestOwner = lock.Owner{Priority: math.MaxInt64}
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
 // the end of the message. readBranchRequest decodes it.
 func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID, owner lock.Owner) []byte {
-	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned)
+	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned, t.allowsDeferral)
 	if shard == t.outcomeShard {
 		buffer = codec.AppendBytes(append(buffer, elementOutcomeRow), t.outcomeKey)
 	}
+	// An attempt with a failure never commits, so it needs no units or write locks.
+	omitsSteps := t.hasFinalFailure() && t.isNeededForRejection(shard)
 	for index, keyShard := range t.keyShards {
 		switch {
-		case keyShard != shard:
+		case keyShard != shard, omitsSteps && index < len(t.operations):
 		case index < len(t.operations):
 			buffer = appendStep(buffer, index, &t.operations[index])
 		default:
@@ -80,7 +82,7 @@ func (b *branch) appendRequest(buffer []byte) []byte {
 // is nil for a message, and receives the references of a prepare record.
 func readBranchRequest(r *codec.Reader, locks *lock.Request, staged *stagedRequest) (isPinned bool) {
 	locks.Owner = format.ReadOwner(r)
-	r.ReadFlags(&locks.HoldsOnFailure, &isPinned)
+	r.ReadFlags(&locks.HoldsOnFailure, &isPinned, &locks.AwaitsVotes)
 	for r.HasMore() {
 		switch r.ReadUint8() {
 		case elementStep:

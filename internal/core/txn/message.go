@@ -59,6 +59,9 @@ const (
 	// voteBlocked and voteLoading are not final: the prepare waits for a lock, or long for the disk.
 	voteBlocked
 	voteLoading
+	// voteDeferred is not final either. No guard has failed, but the prepare needs scarce units. The participant
+	// keeps nothing, and the coordinator asks again after the other guards.
+	voteDeferred
 )
 
 func (k voteKind) isFinal() bool { return k < voteBlocked }
@@ -89,7 +92,7 @@ func (v *vote) appendTo(buffer []byte) []byte {
 }
 
 func (v *vote) readFrom(r *codec.Reader) {
-	switch v.kind = voteKind(r.ReadBounded(int(voteLoading))); v.kind {
+	switch v.kind = voteKind(r.ReadBounded(int(voteDeferred))); v.kind {
 	case votePrepared, voteFailed:
 		v.timestamp, v.failure = r.ReadUint(), format.ReadFailure(r)
 	case voteDuplicate:

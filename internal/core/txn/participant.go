@@ -154,10 +154,14 @@ func (b *branch) HandleLoaded() {
 	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
 		b.declineAttempt(&vote{kind: voteRedirect})
 	default:
-		// An attempt that waits for units at its coordinator holds nothing on other shards.
-		if verdict := p.locks.AcquireLocks(&b.locks, p.now); verdict == lock.Waiting && mayRedirect && b.locks.NeedsHotKey() {
+		switch verdict := p.locks.AcquireLocks(&b.locks, p.now); {
+		case verdict == lock.Waiting && mayRedirect && b.locks.NeedsHotKey():
+			// Units that a coordinator takes from its own shard are never reserved.
 			b.declineAttempt(&vote{kind: voteRedirect})
-		} else {
+		case verdict == lock.Waiting && b.locks.IsDeferred():
+			b.declineAttempt(&vote{kind: voteDeferred})
+		default:
+			b.locks.AwaitsVotes = false
 			b.HandleVerdict(verdict)
 		}
 	}

@@ -36,9 +36,11 @@ type Counters struct {
 	Wounds uint64 `json:"wounds"`
 	// Redirects counts transactions that moved to the shard of a hot key.
 	Redirects uint64 `json:"redirects"`
-	Prepares  uint64 `json:"prepares"`
-	Reads     uint64 `json:"reads"`
-	Batches   uint64 `json:"batches"`
+	// DeferredPrepares counts the prepares that a participant deferred because they needed scarce units.
+	DeferredPrepares uint64 `json:"deferred_prepares"`
+	Prepares         uint64 `json:"prepares"`
+	Reads            uint64 `json:"reads"`
+	Batches          uint64 `json:"batches"`
 	// BarrierReads counts the barriers that read rows of this shard, each for one or more reads.
 	BarrierReads uint64 `json:"barrier_reads"`
 	// DeferredDecisions counts the times that a barrier made a decision wait.

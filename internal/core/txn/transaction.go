@@ -70,6 +70,8 @@ type attempt struct {
 	hasOwnVerdict   bool
 	hasSentPrepares bool
 	isWounded       bool
+	// allowsDeferral lets participants answer with voteDeferred, and hasDeferredVoter is true while one has.
+	allowsDeferral, hasDeferredVoter bool
 	// holdsOutcomeRow is true once the absent outcome row is locked, here or by a participant.
 	holdsOutcomeRow bool
 	// pendingVoteCount is the number of participants without a final vote.
@@ -87,6 +89,7 @@ const (
 	voterIdle voterState = iota
 	voterAsked
 	voterBlocked
+	voterDeferred
 	voterPrepared
 	// voterFinished holds nothing for the attempt: it has declined, or escrow blocks replace its vote.
 	voterFinished
@@ -94,13 +97,15 @@ const (
 
 // voter is another shard that a transaction needs.
 type voter struct {
-	shard    keyspace.ShardID
-	state    voterState
-	sendTime time.Duration
+	shard keyspace.ShardID
+	state voterState
+	// hasGuards is true if an operation on the shard can fail.
+	hasGuards bool
+	sendTime  time.Duration
 }
 
 func (p *voter) isPending() bool {
-	return p.state == voterAsked || p.state == voterBlocked
+	return p.state >= voterAsked && p.state <= voterDeferred
 }
 
 // setState keeps count of the votes that the transaction and the leader wait for.
@@ -175,7 +180,7 @@ func (t *transaction) findVoters() {
 	if t.outcomeShard = shards.GetShard(t.outcomeKey); t.isExpiry() {
 		t.outcomeShard = t.coordinator.shard
 	}
-	t.addVoter(t.outcomeShard)
+	t.addVoter(t.outcomeShard, false)
 	for index := range t.operations {
 		if operation := &t.operations[index]; operation.Kind.IsHoldKind() {
 			t.keyShards = append(t.keyShards, t.getHoldShard(operation))
@@ -186,14 +191,16 @@ func (t *transaction) findVoters() {
 	for index := range t.reads {
 		t.keyShards = append(t.keyShards, shards.GetShard(t.reads[index].Key))
 	}
-	for _, shard := range t.keyShards {
-		t.addVoter(shard)
+	for index, shard := range t.keyShards {
+		t.addVoter(shard, index >= len(t.operations) || !t.operations[index].IsBlind())
 	}
 }
 
-func (t *transaction) addVoter(shard keyspace.ShardID) {
-	if shard != t.coordinator.shard && t.getVoter(shard) == nil {
-		t.voters = append(t.voters, voter{shard: shard})
+func (t *transaction) addVoter(shard keyspace.ShardID, hasGuards bool) {
+	if p := t.getVoter(shard); p != nil {
+		p.hasGuards = p.hasGuards || hasGuards
+	} else if shard != t.coordinator.shard {
+		t.voters = append(t.voters, voter{shard: shard, hasGuards: hasGuards})
 	}
 }
 
@@ -218,6 +225,7 @@ func (t *transaction) buildLocks() {
 	locks.Reset()
 	locks.Handler, locks.Owner, locks.Tiebreak = t, t.owner, [2]uint64{t.id.origin, t.id.sequence}
 	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !c.options.DisableEarlyHandoff
+	locks.AwaitsVotes = len(t.voters) > 0
 	if t.outcomeShard == c.shard && !t.isExpiry() {
 		locks.OutcomeKey = t.outcomeKey
 	}

@@ -14,7 +14,7 @@ import (
 // Code classifies a Response.
 type Code uint8
 
-// The codes. A request answered with any code but CodeOK, CodeUnknown and CodeLoading had no effect.
+// The codes. A request answered with any code but CodeOK, CodeUnknown, CodeEarlyRedirect and CodeLoading had no effect.
 const (
 	// CodeOK carries the method's results.
 	CodeOK Code = iota
@@ -30,6 +30,8 @@ const (
 	CodeNotLeader
 	// CodeRedirect asks the caller to resend the commit to Shard with IsPinned.
 	CodeRedirect
+	// CodeEarlyRedirect asks the same, but this copy of the commit may take effect until CodeRedirect follows.
+	CodeEarlyRedirect
 	// CodeInvalid sets Message.
 	CodeInvalid
 	// CodeDenied means that the connection's role is too low for the method.

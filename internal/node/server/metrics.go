@@ -82,6 +82,7 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	s.addCounter("conflicts", counters.Conflicts, "Attempts refused because of a stale read.")
 	s.addCounter("wounds", counters.Wounds, "Attempts aborted in favor of an older request.")
 	s.addCounter("prepares", counters.Prepares, "Prepares handled as a participant.")
+	s.addCounter("deferred_prepares", counters.DeferredPrepares, "Prepares that needed scarce units, and waited for the other guards of their transaction.")
 	s.addCounter("block_additions", counters.BlockAdditions, "Additions taken from escrow blocks, without a vote.")
 	s.addCounter("block_recalls", counters.BlockRecalls, "Escrow blocks recalled for an exact read or another request.")
 	s.addCounter("holds_created", counters.Holds, "Holds committed with an ID of this shard.")

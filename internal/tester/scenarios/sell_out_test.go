@@ -79,3 +79,38 @@ func TestWaiterForUnitsNeedsNoVoteAfterItsVerdict(t *testing.T) {
 		})
 	}
 }
+
+// A buyer moves to the shard of a reserved seat while its first attempt can still commit, so a refusal there proves nothing.
+func TestRedirectBeforeWithdrawalLeavesOutcomeUnknown(t *testing.T) {
+	for name, expected := range map[string]kv.Status{"durable withdrawal": kv.StatusRefused, "delayed withdrawal": kv.StatusUnknown} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newConfig(3), func(f *fixture) {
+				const seatCount = 32
+				stock := f.createCounter("seats/", 1, seatCount)
+				slowDecisions := f.HoldMessages(simcluster.MatchName("decision"), matchFromShard(2))
+				for range seatCount {
+					f.client.Commit(f.NewTransactionID(2), kv.Add(stock, -1))
+				}
+				f.RunFor(20 * time.Millisecond)
+				redirectVote := f.HoldMessages(simcluster.MatchName("vote"), matchToShard(0))
+				f.client.Timeout = 100 * time.Millisecond
+				buyer := f.client.Commit(f.NewTransactionID(0), kv.Add(stock, -1))
+				f.RunFor(10 * time.Millisecond)
+
+				withdrawal := f.HoldMessages(matchFromShard(0), matchToShard(0))
+				if expected == kv.StatusRefused {
+					withdrawal.Release()
+				}
+				pinnedPrepares := f.ObserveMessages(simcluster.MatchName("prepare"), matchFromShard(1))
+				redirectVote.Release()
+				f.RunFor(10 * time.Millisecond)
+				f.requireTrue(len(pinnedPrepares.Messages) > 0, "the buyer has not moved to the shard of the seat")
+				f.requireStatus(buyer, expected)
+				if expected == kv.StatusUnknown {
+					withdrawal.Release()
+				}
+				slowDecisions.Release()
+			})
+		})
+	}
+}

@@ -25,11 +25,13 @@ type Totals struct {
 	EventCount    uint64        `json:"event_count"`
 	SimulatedTime time.Duration `json:"simulated_ns"`
 	// CommitCount includes OneRoundCount. RecoveryCount is the number of intents that a later leader decided.
-	CommitCount   uint64      `json:"commit_count"`
-	OneRoundCount uint64      `json:"one_round_count"`
-	RecoveryCount uint64      `json:"recovery_count"`
-	Blocks        BlockTotals `json:"blocks"`
-	Holds         HoldTotals  `json:"holds"`
+	CommitCount   uint64 `json:"commit_count"`
+	OneRoundCount uint64 `json:"one_round_count"`
+	RecoveryCount uint64 `json:"recovery_count"`
+	// DeferredPrepareCount is the number of prepares that were deferred because they needed scarce units.
+	DeferredPrepareCount uint64      `json:"deferred_prepare_count"`
+	Blocks               BlockTotals `json:"blocks"`
+	Holds                HoldTotals  `json:"holds"`
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -41,6 +43,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.CommitCount += other.CommitCount
 	t.OneRoundCount += other.OneRoundCount
 	t.RecoveryCount += other.RecoveryCount
+	t.DeferredPrepareCount += other.DeferredPrepareCount
 	t.Blocks.addTotals(other.Blocks)
 	t.Holds.addTotals(other.Holds)
 }
@@ -96,6 +99,7 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	for _, engine := range r.StartedEngines {
 		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
+		r.totals.DeferredPrepareCount += c.DeferredPrepares
 		r.totals.Holds.addTotals(HoldTotals{c.ExtendedHolds, c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
 	r.totals.Blocks = r.GetBlockTotals()
@@ -148,6 +152,9 @@ func (r *run) executePhases() error {
 	for range simcluster.DrawOne(r.random, 0, 0, 1, 4) {
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenBackup)
 		r.ScheduleAction(r.drawDuration(duration), r.startUnevenRead)
+	}
+	if !r.config.CrossCheck && r.shards.ShardCount > 2 && r.random.IntN(4) > 0 {
+		r.ScheduleAction(r.drawDuration(duration), r.startScarceSale)
 	}
 	r.scheduleFeeds(duration)
 	runWithFaults := r.RunWithFaults

@@ -26,6 +26,9 @@ func TestSeedsPass(t *testing.T) {
 	if h := totals.Holds; min(h.ExtendedCount, h.ConfirmedCount, h.ReleasedCount, h.ExpiredCount, h.FailedReversalCount) < runCount/20 {
 		t.Errorf("hold totals are %+v, expected %d runs to reach each end often", h, runCount)
 	}
+	if totals.DeferredPrepareCount < runCount/2 {
+		t.Errorf("%d runs deferred %d prepares, expected at least one in two runs", runCount, totals.DeferredPrepareCount)
+	}
 	if b := totals.Blocks; min(b.GrantCount, b.RecallCount, b.AdditionCount) < runCount || min(b.RecoveredAdditionCount, b.FailoverCount) < runCount/50 {
 		t.Errorf("block totals are %+v, expected %d runs to reach each step often", b, runCount)
 	}

@@ -1,0 +1,64 @@
+package lock
+
+import "math"
+
+// A counter is scarce once a delta has had to wait for its units. A request with AwaitsVotes is then deferred: it
+// reserves none of them and delays no other delta, so a transaction that fails on another shard costs the
+// counter's other buyers nothing. See journal/scarce-units.md.
+type scarcity struct {
+	isScarce bool
+	// isScarceForDecreases is the direction of the deltas that are deferred.
+	isScarceForDecreases bool
+	// requestedUnits sums those deltas since the last review, up to the maximum of its type.
+	requestedUnits uint64
+}
+
+// markScarce needs a contention score, because only the keys with one are reviewed.
+func (c *claim) markScarce() {
+	if !c.takesScarceUnits() && c.entry.contentionScore > 0 {
+		c.entry.scarcity = scarcity{isScarce: true, isScarceForDecreases: c.isDecrease, requestedUnits: math.MaxUint64}
+	}
+}
+
+func (c *claim) takesScarceUnits() bool {
+	return c.entry.isScarce && c.mode == ModeDelta && c.isDecrease == c.entry.isScarceForDecreases
+}
+
+func (c *claim) countRequestedUnits() {
+	if c.takesScarceUnits() {
+		c.entry.requestedUnits += min(GetMagnitude(c.delta), math.MaxUint64-c.entry.requestedUnits)
+	}
+}
+
+// reviewScarcity ends the scarcity of a counter that has units for all requests since the last review.
+func (e *Entry) reviewScarcity() {
+	e.isScarce = e.isScarce && e.requestedUnits > e.getHeadroom(e.isScarceForDecreases)
+	e.requestedUnits = 0
+}
+
+// getHeadroom returns the units that are not reserved, in one direction.
+func (e *Entry) getHeadroom(isDecrease bool) uint64 {
+	if isDecrease {
+		return uint64(e.row.Counter + e.pendingDecrease - e.row.Min)
+	}
+	return uint64(e.row.Max - (e.row.Counter + e.pendingIncrease))
+}
+
+// IsDeferred reports whether the request cannot be granted before ResumeRequest.
+func (r *Request) IsDeferred() bool { return r.AwaitsVotes && r.TakesScarceUnits() && !r.HasFailed() }
+
+// TakesScarceUnits reports whether the request needs or holds the units of a scarce counter.
+func (r *Request) TakesScarceUnits() bool {
+	for index := range r.claims {
+		if r.claims[index].takesScarceUnits() {
+			return true
+		}
+	}
+	return false
+}
+
+// ResumeRequest clears AwaitsVotes of a waiting request, and returns its verdict as AcquireLocks does.
+func (t *Table) ResumeRequest(r *Request) Verdict {
+	r.AwaitsVotes = false
+	return t.evaluateWaiter(r)
+}

@@ -1,0 +1,57 @@
+package lock
+
+import (
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func (f *fixture) prepareBeforeVotes(priority, delta int64) *testRequest {
+	r := newTestRequest(priority, kv.Add("a", delta))
+	r.AwaitsVotes = true
+	return f.submitRequest(r)
+}
+
+// newScarceFixture has no request, and a counter with 10 scarce units in the direction of sign.
+func newScarceFixture(t *testing.T, sign int64) *fixture {
+	t.Helper()
+	f := newFixture(10, 20)
+	holder, waiter := f.prepareBeforeVotes(1, 10*sign), f.prepareBeforeVotes(2, sign)
+	expectVerdict(t, Granted, holder)
+	f.abortRequest(waiter)
+	f.abortRequest(holder)
+	return f
+}
+
+func TestDeferredRequestDelaysNoDelta(t *testing.T) {
+	for _, sign := range []int64{-1, 1} {
+		f := newScarceFixture(t, sign)
+		small, large := f.prepareBeforeVotes(1, sign), f.prepareBeforeVotes(2, 10*sign)
+		first := f.prepareRequest(3, kv.Add("a", sign))
+		f.abortRequest(f.prepareRequest(4, kv.Add("a", sign)))
+		second, opposite := f.prepareRequest(5, kv.Add("a", sign)), f.prepareBeforeVotes(6, -sign)
+		expectVerdict(t, Waiting, small, large)
+		expectVerdict(t, Granted, first, second, opposite)
+
+		f.abortRequest(opposite)
+		f.commitRequest(first)
+		expectVerdict(t, Failed, large)
+		small.verdict = f.ResumeRequest(&small.Request)
+		expectVerdict(t, Granted, small)
+	}
+}
+
+func TestScarcityLastsWhileRequestsExceedTheUnits(t *testing.T) {
+	f := newScarceFixture(t, -1)
+	for index, requestCount := range []int{11, 11, 11, 10} {
+		f.DecayContention(time.Duration(index+1) * DecayInterval)
+		for range requestCount {
+			r := f.prepareBeforeVotes(1, -1)
+			expectVerdict(t, Waiting, r)
+			f.abortRequest(r)
+		}
+	}
+	f.DecayContention(5 * DecayInterval)
+	expectVerdict(t, Granted, f.prepareBeforeVotes(1, -1))
+}
