@@ -61,3 +61,17 @@ It lacked `check_exists` on the order. With the released binary and an absent or
 3 seats. Its documented run passed because it used only a committed order. The test now calls the page's own shell functions
 with absent, rejected, aborted and repeated orders. The checkout example had a relative: it answered a cancellation with "no
 such order", and a delayed purchase then charged the rider. It now resolves the purchase first.
+
+## `pending` after `committed`
+
+A hot key's shard coordinates, and answers the client before the ID's shard hears the decision. `GetOutcome` then said `pending`.
+The shard could have kept `pending` for attempts that it coordinates itself without an intent, but a caller can do nothing with that
+status except ask again. So the session repeats every such lookup, as `Validate` already did, and no call returns it. The checker had
+accepted it, and now does not.
+
+## An error after an unknown request
+
+The session returned the status `unknown` together with the error of a resend, and the API kept only the error. For an expired ID that was
+`invalid_argument`, which means "no effect". The API now keeps the status. Doing only that would make a caller who repeats `unknown` calls
+loop forever, so the next call gets the error, `failed_precondition`, even with `wasUnknown` or a retry token. `out_of_range` was the other
+candidate, but released clients take it for a feed error without effect. They treat an unfamiliar `failed_precondition` as unknown, which is true.

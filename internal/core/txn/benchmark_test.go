@@ -102,7 +102,7 @@ func BenchmarkPurchase(b *testing.B) {
 		shard := keyspace.ShardID(index)
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 		leaders[index] = &benchmarkLeader{network: leaders}
-		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards}, rows, leaders[index])
+		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards, GetWallClock: time.Now}, rows, leaders[index])
 		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
 	}
 	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards)

@@ -79,7 +79,7 @@ func newLeader(env *environment, peers *peerTable, rows rowstore.Rows, state *re
 	*barriers = barrierTable{environment: env, log: log, coordinator: &l.coordinator}
 	l.cuts = cutTable{environment: env, locks: locks, log: log, writer: writer, participant: &l.participant, barriers: barriers}
 	l.barrierReader = barrierReader{environment: env, peers: peers, locks: locks, log: log, participant: &l.participant, barriers: barriers}
-	l.sweeper = outcomeSweeper{environment: env, rows: rows, log: log}
+	l.sweeper = newOutcomeSweeper(log, peers, rows, state)
 	l.cuts.restoreOpenCuts(state.openCuts)
 	log.feeds = feedLog{log: log, coordinator: &l.coordinator, store: &state.feeds, feeds: slices.Clone(state.feeds.feeds)}
 	log.feeds.updateFlags()

@@ -12,7 +12,7 @@ import (
 const (
 	// kindPing has the sender's time.
 	kindPing = wire.FirstShardKind + iota
-	// kindPong has the ping's time, the sender's term and clock, its shard's leader, and whether the sender serves.
+	// kindPong has the ping's time, the sender's term, clock and wall clock, its shard's leader, and whether the sender serves.
 	kindPong
 	// kindPrepare has the coordinator's clock, the time until the client's deadline, and a branch request.
 	kindPrepare
@@ -66,9 +66,9 @@ const (
 
 func (k voteKind) isFinal() bool { return k < voteBlocked }
 
-// canDecideOutcome reports whether a final outcome can follow from a vote of this kind.
+// canDecideOutcome reports whether a final answer can follow from a vote of this kind.
 func (k voteKind) canDecideOutcome() bool {
-	return k == votePrepared || k == voteFailed || k == voteDuplicate
+	return k == votePrepared || k == voteFailed || k == voteDuplicate || k == voteExpiredID
 }
 
 type vote struct {

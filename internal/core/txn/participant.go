@@ -175,7 +175,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	}
 	switch verdict {
 	case lock.Granted:
-		if p.isExpiredOutcomeKey(b.locks.OutcomeKey) {
+		if p.log.ids.expireOutcomeKey(b.locks.OutcomeKey) {
 			b.sendVote(&vote{kind: voteExpiredID})
 			p.locks.ReleaseRequest(&b.locks)
 			b.removeBranch()

@@ -34,7 +34,9 @@ const (
 // and when messages are sent, and which requests are refused early, so a wrong entry costs time.
 type peerTable struct {
 	*environment
-	peers []peer
+	// wallClocks has the Unix milliseconds of the last pong from each other replica of this shard.
+	wallClocks [keyspace.ReplicaCount]uint64
+	peers      []peer
 	// hasChanged is true if the unfinished work must be checked against the state of the peers.
 	hasChanged bool
 	// isProbing is true while some shard has not answered a probe.
@@ -194,17 +196,21 @@ func (t *peerTable) recordReply(from wire.Address) {
 // sendPong repeats pingTime, which is 0 if the pong answers no ping.
 func (t *peerTable) sendPong(to wire.Address, pingTime, clock uint64) {
 	message := codec.AppendUint(codec.AppendUint(append(t.scratch[:0], byte(kindPong)), pingTime), t.term)
-	message = codec.AppendUint(message, clock)
+	message = codec.AppendUint(codec.AppendUint(message, clock), t.getUnixMilliseconds())
 	t.sendMessage(to, codec.AppendFlags(codec.AppendCount(message, t.leaderReplica-wire.NoLeader), t.isServing))
 }
 
 // handlePong returns the sender's clock.
 func (t *peerTable) handlePong(from wire.Address, r *codec.Reader) uint64 {
-	pingTime, term, clock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint()
+	pingTime, term, clock, wallClock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint()
 	leaderReplica := r.ReadBounded(keyspace.ReplicaCount) + wire.NoLeader
 	var isServing bool
 	r.ReadFlags(&isServing)
 	if r.Finish() != nil {
+		return 0
+	}
+	if from.GetShard() == t.shard {
+		t.wallClocks[from.GetReplica()] = wallClock
 		return 0
 	}
 	p := &t.peers[from.GetShard()]

@@ -290,7 +290,7 @@ func (r *reader) handleGetOutcome(request *clientRequest) {
 		}
 	} else if hasWriter {
 		outcome.Status = kv.StatusPending
-	} else if r.isExpiredID(request.TransactionID) {
+	} else if r.log.ids.expireID(request.TransactionID) {
 		r.log.respondAfterBatch(request.replyTo, newExpiredIDResponse())
 		return
 	} else if err := kv.ValidateUnusedTransactionID(request.TransactionID); err != nil {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
@@ -10,21 +11,16 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// Outcome retention. A shard has a replicated minimum ID time, which only rises. A UUIDv7 below it has expired:
-// no request can give it an outcome any more, and so its outcome row can be deleted. Both steps use the
-// applied minimum, which every later leader has too. See journal/retention.md.
-
-// recordMinIDTime has the minimum ID time in Unix milliseconds. It needs format.Version2.
-const recordMinIDTime recordKind = 28
-
 const (
-	// The minimum rises and a sweep begins retentionStepCount times in Options.OutcomeRetention, but at least
+	// The cutoff is updated and a sweep begins retentionStepCount times in Options.OutcomeRetention, but at least
 	// at these intervals.
-	retentionStepCount                 = 16
-	maxRaiseInterval, maxSweepInterval = 10 * time.Second, 10 * time.Minute
-	// maxRaiseSpeed limits the rise of the minimum to a multiple of the monotonic time, so that a wall clock
-	// that jumps ahead cannot expire recent IDs at once.
+	retentionStepCount                  = 16
+	maxCutoffInterval, maxSweepInterval = 10 * time.Second, 10 * time.Minute
+	// maxRaiseSpeed limits the rise of the cutoff to a multiple of the monotonic time, so that wall clocks
+	// that jump ahead together cannot expire recent IDs at once.
 	maxRaiseSpeed = 4
+	// loggedCutoffResolution, in milliseconds, keeps a short retention from filling an idle shard's log.
+	loggedCutoffResolution = 1000
 	// A sweep deletes at most sweepPageRowCount rows in each sweepPagePause.
 	sweepPageRowCount, sweepPagePause = 500, 20 * time.Millisecond
 )
@@ -36,36 +32,19 @@ var sweptPrefixes = [...]struct{ prefix, guardPrefix string }{
 	{keyspace.EndedHoldPrefix, keyspace.OutcomePrefix},
 }
 
-func appendMinIDTime(buffer []byte, idTime uint64) []byte {
-	return codec.AppendUint(append(buffer, byte(recordMinIDTime)), idTime)
-}
-
-// isExpiredID reports whether transactionID must not get an outcome.
-func (e *environment) isExpiredID(transactionID string) bool {
-	if *e.minIDTime == 0 {
-		return false
-	}
-	idTime, isUUIDv7 := format.GetIDTime(transactionID)
-	return isUUIDv7 && idTime < *e.minIDTime
-}
-
-// isExpiredOutcomeKey is isExpiredID for the key of an outcome row, which may be empty.
-func (e *environment) isExpiredOutcomeKey(key string) bool {
-	return key != "" && e.isExpiredID(key[len(keyspace.OutcomePrefix):])
-}
-
-func newExpiredIDResponse() *wire.Response {
-	return &wire.Response{Code: wire.CodeIDExpired, Leader: wire.NoLeader}
-}
-
-// outcomeSweeper raises the minimum ID time, and deletes the rows below it.
+// outcomeSweeper sets the cutoff of the idExpiry from the replicas' wall clocks, and deletes the rows of expired IDs.
 type outcomeSweeper struct {
 	*environment
-	rows rowstore.Rows
-	log  *batchLog
+	rows  rowstore.Rows
+	log   *batchLog
+	peers *peerTable
 
-	// lastRaiseTime is 0 before the first call of advanceRetention.
+	// highestCutoff includes those of earlier leaders, and is as of lastRaiseTime.
+	highestCutoff uint64
 	lastRaiseTime time.Duration
+	nextPingTime  time.Duration
+	// wallClocks has the samples from which the cutoff was computed.
+	wallClocks [keyspace.ReplicaCount]uint64
 	// nextPageTime is never while the store reads a page.
 	nextPageTime time.Duration
 	// The next page starts at nextKey, within sweptPrefixes[prefixIndex].
@@ -73,53 +52,76 @@ type outcomeSweeper struct {
 	nextKey     string
 }
 
-func (s *outcomeSweeper) getRaiseTime() time.Duration {
-	return s.lastRaiseTime + min(s.options.OutcomeRetention/retentionStepCount, maxRaiseInterval)
+func newOutcomeSweeper(log *batchLog, peers *peerTable, rows rowstore.Rows, state *replicatedState) outcomeSweeper {
+	log.ids = idExpiry{log: log, minIDTime: state.minIDTime}
+	clear(peers.wallClocks[:])
+	s := outcomeSweeper{environment: log.environment, rows: rows, log: log, peers: peers, highestCutoff: state.highestCutoff, lastRaiseTime: log.now}
+	s.nextPageTime = s.now + s.getInterval(maxCutoffInterval)
+	return s
+}
+
+func (s *outcomeSweeper) getInterval(maxInterval time.Duration) time.Duration {
+	return min(s.options.OutcomeRetention/retentionStepCount, maxInterval)
 }
 
 func (s *outcomeSweeper) getNextDeadline() time.Duration {
 	if s.options.OutcomeRetention == 0 {
 		return never
 	}
-	return min(s.getRaiseTime(), s.nextPageTime)
+	return min(s.nextPingTime, s.nextPageTime)
 }
 
 func (s *outcomeSweeper) advanceRetention() {
 	if s.options.OutcomeRetention == 0 {
 		return
 	}
-	if s.lastRaiseTime == 0 {
-		s.lastRaiseTime = s.now
+	if s.now >= s.nextPingTime {
+		s.nextPingTime = s.now + s.getInterval(maxCutoffInterval)
+		for offset := 1; offset < keyspace.ReplicaCount; offset++ {
+			s.peers.sendPing(wire.GetNodeAddress(s.shard, (s.self.GetReplica()+offset)%keyspace.ReplicaCount))
+		}
 	}
-	if s.now >= s.getRaiseTime() {
-		s.raiseMinimum()
+	if s.wallClocks != s.peers.wallClocks {
+		s.wallClocks = s.peers.wallClocks
+		s.updateCutoff()
 	}
 	if s.now >= s.nextPageTime {
 		s.beginPage()
 	}
 }
 
-func (s *outcomeSweeper) raiseMinimum() {
-	idTime := uint64(max(s.getWallClock().Add(-s.options.OutcomeRetention).UnixMilli(), 0))
-	if *s.minIDTime > 0 {
-		idTime = min(idTime, *s.minIDTime+uint64((maxRaiseSpeed*(s.now-s.lastRaiseTime)).Milliseconds()))
+// updateCutoff uses the median clock, which one wrong clock cannot raise. A silent follower counts as behind.
+func (s *outcomeSweeper) updateCutoff() {
+	clocks := s.wallClocks
+	clocks[s.self.GetReplica()] = s.getUnixMilliseconds()
+	slices.Sort(clocks[:])
+	medianClock := clocks[keyspace.ReplicaCount/2]
+	cutoff := medianClock - min(medianClock, uint64(s.options.OutcomeRetention.Milliseconds()))
+	if s.highestCutoff > 0 {
+		cutoff = min(cutoff, s.highestCutoff+uint64((maxRaiseSpeed*(s.now-s.lastRaiseTime)).Milliseconds()))
 	}
-	if s.lastRaiseTime = s.now; idTime > *s.minIDTime && s.log.formatVersion >= format.Version2 {
-		s.log.addStateRecord(appendMinIDTime(s.scratch[:0], idTime))
+	if cutoff/loggedCutoffResolution > s.highestCutoff/loggedCutoffResolution {
+		s.log.addStateRecord(appendTimeRecord(s.scratch[:0], recordHighestCutoff, cutoff))
 	}
+	s.log.ids.cutoff, s.highestCutoff, s.lastRaiseTime = cutoff, max(s.highestCutoff, cutoff), s.now
+}
+
+func (e *environment) getUnixMilliseconds() uint64 {
+	return uint64(max(e.getWallClock().UnixMilli(), 0))
 }
 
 // beginPage may complete after a step-down. The deletions then go to a batch that is never proposed.
 func (s *outcomeSweeper) beginPage() {
 	prefix, guardPrefix := sweptPrefixes[s.prefixIndex].prefix, sweptPrefixes[s.prefixIndex].guardPrefix
 	selection := rowstore.Range{
-		StartKey: max(prefix+format.FormatIDTime(0), s.nextKey), EndKey: prefix + format.FormatIDTime(*s.minIDTime),
+		StartKey: max(prefix+format.FormatIDTime(0), s.nextKey), EndKey: prefix + format.FormatIDTime(s.log.ids.getEndTime()),
 		RowLimit: sweepPageRowCount, ByteLimit: maxPageBytes,
 	}
 	s.nextPageTime = never
 	s.rows.BeginScan(selection, func(page rowstore.Page) {
-		for _, row := range page.Rows {
-			if transactionID := row.Key[len(prefix):]; s.isExpiredID(transactionID) {
+		// In this order, one record raises the minimum ID time for the whole page.
+		for _, row := range slices.Backward(page.Rows) {
+			if transactionID := row.Key[len(prefix):]; s.log.ids.expireID(transactionID) {
 				s.deleteUnlessGuarded(row.Key, guardPrefix+transactionID)
 			}
 		}
@@ -128,7 +130,7 @@ func (s *outcomeSweeper) beginPage() {
 			return
 		}
 		if s.prefixIndex = (s.prefixIndex + 1) % len(sweptPrefixes); s.prefixIndex == 0 {
-			s.nextPageTime = s.now + min(s.options.OutcomeRetention/retentionStepCount, maxSweepInterval)
+			s.nextPageTime = s.now + s.getInterval(maxSweepInterval)
 		}
 	})
 }

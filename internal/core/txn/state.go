@@ -98,8 +98,8 @@ type replicatedState struct {
 	records []record
 	// formatVersion is 0 until the first format record.
 	formatVersion format.Version
-	// minIDTime is 0 unless outcome retention has been enabled.
-	minIDTime uint64
+	// minIDTime and highestCutoff are 0 unless outcome retention has been enabled. See idExpiry.
+	minIDTime, highestCutoff uint64
 	// openCuts has the timestamps of the cuts that are opened and not closed.
 	openCuts      []uint64
 	feeds         feedStore
@@ -136,6 +136,8 @@ func (s *replicatedState) applyBatch(data []byte, views *viewTable) (term, seque
 			s.feeds.applyRecord(kind, &r, views)
 		case kind == recordMinIDTime:
 			s.minIDTime = max(s.minIDTime, r.ReadUint())
+		case kind == recordHighestCutoff:
+			s.highestCutoff = max(s.highestCutoff, r.ReadUint())
 		case kind == recordValue || kind == recordIntent:
 			s.applyRecord(kind, &r)
 		case kind == recordPutStagedRow && views != nil:
@@ -206,7 +208,10 @@ func (s *replicatedState) encodeMetadata() []byte {
 		buffer = appendFormatRecord(buffer, s.formatVersion)
 	}
 	if s.minIDTime != 0 {
-		buffer = appendMinIDTime(buffer, s.minIDTime)
+		buffer = appendTimeRecord(buffer, recordMinIDTime, s.minIDTime)
+	}
+	if s.highestCutoff != 0 {
+		buffer = appendTimeRecord(buffer, recordHighestCutoff, s.highestCutoff)
 	}
 	for _, timestamp := range s.openCuts {
 		buffer = appendCutOpen(buffer, timestamp, 0)

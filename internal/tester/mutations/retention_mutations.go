@@ -25,27 +25,27 @@ var retentionMutations = []mutation{
 	},
 	{
 		name: "coordinator-accepts-expired-id", promise: 4, path: "internal/core/txn/attempt.go", needsRetentionTests: true,
-		original:    "c.isExpiredOutcomeKey(t.locks.OutcomeKey)",
+		original:    "c.log.ids.expireOutcomeKey(t.locks.OutcomeKey)",
 		replacement: "false",
 	},
 	{
 		name: "participant-accepts-expired-id", promise: 4, path: "internal/core/txn/participant.go", needsRetentionTests: true,
-		original:    "p.isExpiredOutcomeKey(b.locks.OutcomeKey)",
+		original:    "p.log.ids.expireOutcomeKey(b.locks.OutcomeKey)",
 		replacement: "false",
 	},
 	{
 		name: "expired-id-is-not-found", promise: 3, path: "internal/core/txn/read.go", needsRetentionTests: true,
-		original:    "r.isExpiredID(request.TransactionID)",
+		original:    "r.log.ids.expireID(request.TransactionID)",
 		replacement: "false",
 	},
 	{
 		name: "checkpoint-omits-minimum-id-time", promise: 4, path: "internal/core/txn/state.go", needsRetentionTests: true,
-		original:    "buffer = appendMinIDTime(buffer, s.minIDTime)",
+		original:    "buffer = appendTimeRecord(buffer, recordMinIDTime, s.minIDTime)",
 		replacement: "",
 	},
 	{
 		name: "sweep-deletes-permanent-outcome", promise: 4, path: retentionPath, needsRetentionTests: true,
-		original:    "row.Key[len(prefix):]; s.isExpiredID(transactionID)",
+		original:    "row.Key[len(prefix):]; s.log.ids.expireID(transactionID)",
 		replacement: "row.Key[len(prefix):]; true",
 	},
 	{
@@ -54,8 +54,28 @@ var retentionMutations = []mutation{
 		replacement: "if true {",
 	},
 	{
+		name: "retention-follows-the-highest-clock", promise: 7, path: retentionPath, needsRetentionTests: true,
+		original:    "clocks[keyspace.ReplicaCount/2]",
+		replacement: "clocks[keyspace.ReplicaCount-1]",
+	},
+	{
+		name: "cutoff-becomes-permanent", promise: 7, path: "internal/core/txn/id_expiry.go", needsRetentionTests: true,
+		original:    "x.minIDTime = idTime + 1",
+		replacement: "x.minIDTime = x.cutoff",
+	},
+	{
+		name: "expiry-is-not-logged", promise: 4, path: "internal/core/txn/id_expiry.go", needsOnlySimulator: true,
+		original:    "recordMinIDTime, x.minIDTime))",
+		replacement: "recordMinIDTime, 0))",
+	},
+	{
+		name: "expiry-vote-precedes-its-batch", promise: 4, path: "internal/core/txn/message.go", needsRetentionTests: true,
+		original:    " || k == voteExpiredID",
+		replacement: "",
+	},
+	{
 		name: "clock-jump-expires-recent-ids", promise: 3, path: retentionPath, needsRetentionTests: true,
-		original:    "if *s.minIDTime > 0 {",
+		original:    "if s.highestCutoff > 0 {",
 		replacement: "if false {",
 	},
 }

@@ -13,14 +13,16 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The checker requires outcomes to be permanent, so these scenarios verify their calls themselves.
-
-const testRetention = 400 * time.Millisecond
+const (
+	testRetention = 400 * time.Millisecond
+	year          = 365 * 24 * time.Hour
+)
 
 func newRetentionFixture(t *testing.T, cluster simcluster.Config) *fixture {
 	c := config{Cluster: cluster}
@@ -29,10 +31,6 @@ func newRetentionFixture(t *testing.T, cluster simcluster.Config) *fixture {
 	f.AwaitReadiness()
 	f.client = f.AddClient(0)
 	return f
-}
-
-func (f *fixture) newUUIDv7(number int) string {
-	return fmt.Sprintf("%s-7000-8000-%012x", format.FormatIDTime(uint64((simcluster.WallClockOrigin + f.GetTime()).Milliseconds())), number)
 }
 
 // hasStoredKey reports whether any replica has key.
@@ -74,7 +72,7 @@ func TestRetentionNeverLetsAnIDCommitTwice(t *testing.T) {
 			for index := range transactions {
 				f.ScheduleAction(drawTime(), func() {
 					r := &transactions[index]
-					r.id, r.operations = f.newUUIDv7(index), []kv.Operation{kv.AddOrCreate(fmt.Sprint("count/", index), 1, 0, math.MaxInt64)}
+					r.id, r.operations = f.NewUUIDv7(index), []kv.Operation{kv.AddOrCreate(fmt.Sprint("count/", index), 1, 0, math.MaxInt64)}
 					switch index % 4 {
 					case 0:
 						r.id = strings.Replace(r.id, "-7000-", "-4000-", 1)
@@ -126,7 +124,7 @@ func (f *fixture) verifyRepeatedID(r *repeatedID) {
 func TestRetentionSurvivesAClockJumpAndKeepsActiveHolds(t *testing.T) {
 	f := newRetentionFixture(t, simcluster.Config{})
 	f.requireStatus(f.client.Commit("load", kv.PutCounter("seats", 5, 0, 5)), kv.StatusCommitted)
-	holdID := f.newUUIDv7(0)
+	holdID := f.NewUUIDv7(0)
 	f.requireStatus(f.client.Commit(holdID, kv.Add("seats", -2), kv.Hold(time.Hour)), kv.StatusCommitted)
 	f.RunFor(5 * testRetention)
 	outcome := f.requireStatus(f.client.GetOutcome(holdID), kv.StatusCommitted)
@@ -138,17 +136,17 @@ func TestRetentionSurvivesAClockJumpAndKeepsActiveHolds(t *testing.T) {
 	f.requireCounter("seats", 3)
 
 	for _, node := range f.GetNodes() {
-		node.SetWallClockOffset(365 * 24 * time.Hour)
+		node.SetWallClockOffset(year)
 	}
 	f.RunFor(testRetention / 5)
-	f.requireStatus(f.client.Commit(f.newUUIDv7(1), kv.Add("seats", -1)), kv.StatusCommitted)
+	f.requireStatus(f.client.Commit(f.NewUUIDv7(1), kv.Add("seats", -1)), kv.StatusCommitted)
 }
 
 // An outcome without the state of its hold looks like a permanent commit.
 func TestRetentionKeepsTheStateOfAHoldAsLongAsItsOutcome(t *testing.T) {
 	f := newRetentionFixture(t, simcluster.Config{})
 	f.requireStatus(f.client.Commit("load", kv.PutCounter("seats", 5, 0, 5)), kv.StatusCommitted)
-	holdID := f.newUUIDv7(0)
+	holdID := f.NewUUIDv7(0)
 	f.requireStatus(f.client.Commit(holdID, kv.Add("seats", -2), kv.Hold(time.Millisecond)), kv.StatusCommitted)
 	for deadline := f.GetTime() + waitTimeout; ; {
 		lookup := f.client.GetOutcome(holdID)
@@ -158,4 +156,88 @@ func TestRetentionKeepsTheStateOfAHoldAsLongAsItsOutcome(t *testing.T) {
 		f.requireTrue(lookup.Outcome.Hold != nil && f.GetTime() < deadline, "outcome is %+v with error %v, expected a hold until its ID expires", lookup.Outcome, lookup.Err)
 	}
 	f.waitUntil("the ended hold is deleted", func() bool { return !f.hasStoredKey(keyspace.EndedHoldPrefix + holdID) })
+}
+
+// commitNewIDs commits a new UUIDv7 on most shards, and returns them.
+func (f *fixture) commitNewIDs() (transactionIDs []string) {
+	for number := range 8 {
+		transactionIDs = append(transactionIDs, f.NewUUIDv7(number))
+		f.requireStatus(f.client.Commit(transactionIDs[number], kv.Put("row", nil)), kv.StatusCommitted)
+	}
+	return transactionIDs
+}
+
+func (f *fixture) waitUntilDeleted(transactionIDs []string) {
+	for _, transactionID := range transactionIDs {
+		f.waitUntil("the outcome is deleted", func() bool { return !f.hasStoredKey(keyspace.OutcomePrefix + transactionID) })
+	}
+}
+
+// newWrongClockFixture offsets the clocks of the selected nodes before retention starts.
+func newWrongClockFixture(t *testing.T, offset time.Duration, isSelected func(wire.Address) bool) *fixture {
+	c := newConfig(3)
+	c.Transaction.OutcomeRetention = testRetention
+	f := &fixture{Scenario: simulator.NewScenario(c), t: t}
+	for _, node := range f.GetNodes() {
+		if isSelected(node.Address) {
+			node.SetWallClockOffset(offset)
+		}
+	}
+	f.AwaitReadiness()
+	f.client = f.AddClient(0)
+	return f
+}
+
+func TestRetentionIgnoresOneWrongClock(t *testing.T) {
+	for _, offset := range []time.Duration{year, -year} {
+		// Replica 0 leads shard 0, and follows in the others.
+		f := newWrongClockFixture(t, offset, func(address wire.Address) bool { return address.GetReplica() == 0 })
+		for range 3 {
+			f.waitUntilDeleted(f.commitNewIDs())
+		}
+		// A wrong clock and a right one remain in each shard.
+		f.IsolateNodes(wire.GetNodeAddress(0, 1), wire.GetNodeAddress(1, 2), wire.GetNodeAddress(2, 1))
+		f.RunFor(5 * testRetention)
+		f.commitNewIDs()
+	}
+}
+
+func TestRetentionAcceptsNewIDsOnceAllClocksAreCorrected(t *testing.T) {
+	f := newWrongClockFixture(t, year, func(wire.Address) bool { return true })
+	f.RunFor(testRetention)
+	expiredID := f.NewUUIDv7(0)
+	requireExpiry := func() {
+		commit := f.client.Commit(expiredID, kv.Put("row", nil))
+		f.AwaitCalls(commit)
+		f.requireTrue(errors.Is(commit.Err, session.ErrIDExpired), "the commit ended with %+v and error %v, expected an expired ID", commit.Outcome, commit.Err)
+	}
+	requireExpiry()
+	for _, node := range f.GetNodes() {
+		node.SetWallClockOffset(0)
+	}
+	f.RunFor(testRetention / 4)
+	requireExpiry()
+	f.waitUntilDeleted(f.commitNewIDs())
+}
+
+// Rule: an ID is reported as expired only once every later leader knows that, whatever the clocks say then.
+func TestRetentionReportsOnlyADurableExpiry(t *testing.T) {
+	f := newWrongClockFixture(t, year, func(wire.Address) bool { return true })
+	f.RunFor(testRetention)
+	futureID := format.FormatIDTime(uint64((simcluster.WallClockOrigin + time.Hour).Milliseconds())) + "-7000-8000-000000000000"
+	shard := keyspace.Map{ShardCount: 3}.GetTransactionShard(futureID)
+	// The shard of a large value coordinates, so the ID's shard votes.
+	put := kv.Put(f.NewKey("large/", (shard+1)%3), make([]byte, flow.BulkBytes))
+	appends := f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(shard).Address))
+	f.client.Timeout = 100 * time.Millisecond
+	first := f.client.Commit(futureID, put)
+	f.AwaitCalls(first)
+	for _, node := range f.GetNodes() {
+		node.SetWallClockOffset(0)
+	}
+	f.crashLeader(shard)
+	appends.Remove()
+	second := f.AddClient(0).Commit(futureID, put)
+	f.AwaitCalls(second)
+	f.requireTrue(!errors.Is(first.Err, session.ErrIDExpired) || errors.Is(second.Err, session.ErrIDExpired), "the expired ID then had the outcome %+v", second.Outcome)
 }

@@ -63,6 +63,8 @@ type Cluster struct {
 	StartedEngines []*txn.Engine
 	// Noise applies to the messages that are sent while it is set.
 	Noise Noise
+	// OnApply, if set, is called after a node has applied a batch.
+	OnApply func(*Node)
 
 	config  Config
 	random  *rand.Rand

@@ -65,6 +65,9 @@ func (e *monitoredEngine) Restore(metadata []byte) error {
 func (e *monitoredEngine) Apply(now time.Duration, data []byte) {
 	e.checkEntries(data)
 	e.Engine.Apply(now, data)
+	if onApply := e.node.cluster.OnApply; onApply != nil {
+		onApply(e.node)
+	}
 }
 
 func (e *monitoredEngine) EncodeMetadata() []byte {

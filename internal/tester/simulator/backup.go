@@ -17,11 +17,12 @@ var ErrBackupFailed = errors.New("the backup failed")
 
 // backupCall reads a cut one shard at a time, so that much happens between its pages.
 type backupCall struct {
-	client  *Client
-	call    *Call
-	options session.Options
-	cut     *session.Cut
-	rows    []wire.StoredRow
+	client    *Client
+	call      *Call
+	options   session.Options
+	cut       *session.Cut
+	rows      []wire.StoredRow
+	minIDTime uint64
 }
 
 // Backup starts one attempt at a backup of all shards.
@@ -45,6 +46,7 @@ func (b *backupCall) readShards(shard keyspace.ShardID) {
 		return
 	}
 	b.cut.ReadPage(b.options, shard, backupPageRowCount, func(page session.CutPage, err error) {
+		b.minIDTime = max(b.minIDTime, page.MinIDTime)
 		switch b.rows = append(b.rows, page.Rows...); {
 		case err != nil:
 			b.cut.Close(func() { b.endBackup(err) })
@@ -66,7 +68,7 @@ func (b *backupCall) endBackup(err error) {
 func (b *backupCall) recordRows() {
 	s := b.client.scenario
 	s.history.AddBackup(history.Backup{Timestamp: b.cut.Timestamp, Invoked: b.call.interval.Invoked})
-	for _, stored := range b.rows {
+	for _, stored := range s.archive.completeBackup(b.rows, b.cut.Timestamp, b.minIDTime) {
 		if err := s.recorder.RecordStoredBackupRow(b.cut.Timestamp, stored); err != nil {
 			s.Fail(fmt.Errorf("decode backup row %q: %w", stored.Key, err))
 		}

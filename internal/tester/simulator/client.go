@@ -46,6 +46,8 @@ type Call struct {
 	interval   history.Interval
 	// record adds the finished call to the history.
 	record func()
+	// transactionID is empty for a read.
+	transactionID string
 	// onDone, if not nil, runs after record.
 	onDone func()
 }
@@ -111,7 +113,7 @@ func (c *Client) endCall(call *Call, err error) {
 		outcome.Hold = nil
 		s.Logf("%v ends %s: error %v, outcome %+v, hold %+v, rows %v, bounds %v", c.Address, call.name, err, outcome, call.Outcome.Hold, call.Rows, call.Bounds)
 	}
-	call.record()
+	s.archive.recordCall(call)
 	if call.onDone != nil {
 		call.onDone()
 	}
@@ -122,8 +124,10 @@ func (c *Client) beginOutcomeCall(method, transactionID string) (*Call, session.
 	s := c.scenario
 	if _, isKnown := s.statuses[transactionID]; !isKnown {
 		s.statuses[transactionID], s.transactionIDs = kv.StatusPending, append(s.transactionIDs, transactionID)
+		s.archive.registerID(transactionID)
 	}
 	call, options := c.beginCall(method + " " + transactionID)
+	call.transactionID = transactionID
 	return call, options, func(outcome kv.Outcome, err error) {
 		if mismatch, isMismatch := errors.AsType[*session.MismatchError](err); isMismatch {
 			outcome = mismatch.Outcome

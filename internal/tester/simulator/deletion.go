@@ -46,7 +46,10 @@ func (c *Client) DeletePage(transactionID string, deletion session.Deletion) *Ca
 				}
 			}
 		},
-		Done: func(page session.DeletedPage, err error) { done(page.Outcome, err) },
+		Done: func(page session.DeletedPage, err error) {
+			call.Page.NextStartAfter = page.NextStartAfter
+			done(page.Outcome, err)
+		},
 	})
 	return call
 }
@@ -105,7 +108,11 @@ func (d *deletionWorkload) deletePage(client *Client, begin *Call, deletion sess
 				d.Fail(fmt.Errorf("%s asked to delete the row of %s, which was invoked after the deletion had begun", page.name, put.name))
 			}
 		}
-		if page.Err == nil && !d.isHealing {
+		switch deletion.StartAfter = page.Page.NextStartAfter; {
+		case page.Err != nil || d.isHealing:
+		case deletion.StartAfter != "":
+			d.deletePage(client, begin, deletion)
+		default:
 			d.checkRemainingRows(client, begin, page)
 		}
 	}

@@ -38,6 +38,7 @@ func (s *Scenario) checkHistory() error {
 		return err
 	}
 	s.recordAudits()
+	s.archive.recordUnknownCalls()
 	return checker.Check(s.history, checker.Options{WorkerCount: 1, CrossCheck: s.config.CrossCheck}).Err()
 }
 
@@ -124,7 +125,7 @@ func (s *Scenario) expectAnswers(calls ...*Call) bool {
 		_, isRefused := errors.AsType[*session.RefusedError](call.Err)
 		// A Transact that declines after a change of leader cannot know the outcome of its earlier attempt.
 		isUnknown := call.Outcome.Status == kv.StatusUnknown && !call.isDeclined
-		if isRefused || isUnknown || call.Outcome.Status == kv.StatusRefused {
+		if (isRefused || isUnknown || call.Outcome.Status == kv.StatusRefused) && !errors.Is(call.Err, session.ErrIDExpired) {
 			s.Fail(fmt.Errorf("liveness: without faults, %s ended with status %v, refusal %v and error %q",
 				call.name, call.Outcome.Status, call.Outcome.Refusal, fmt.Sprint(call.Err)))
 		}

@@ -84,6 +84,10 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	config := drawConfig(seed, random)
 	config.Cluster.Trace = trace
+	// The checker needs the state of each hold until the end, so no run has both holds and retention.
+	if seed%6 == 1 {
+		config.Transaction.OutcomeRetention = simcluster.DrawOne(random, 300*time.Millisecond, time.Second)
+	}
 	r := &run{Scenario: NewScenario(config), random: random}
 	r.Logf("%d shards, %+v, %+v", config.Cluster.ShardCount, config.Transaction, config.Cluster.Options)
 	r.workload = newWorkload(r.Scenario, random)
@@ -93,6 +97,9 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	}
 	if !config.CrossCheck && seed%5 == 0 {
 		r.enableDeletions()
+	}
+	if config.Transaction.OutcomeRetention > 0 {
+		r.enableRetention()
 	}
 	result.Err = r.executePhases()
 	r.totals.RunCount, r.totals.EventCount, r.totals.SimulatedTime = 1, r.GetEventCount(), r.GetTime()

@@ -37,6 +37,7 @@ type Scenario struct {
 	recorder *history.Recorder
 	clients  []*Client
 	feeds    []*Feed
+	archive  *outcomeArchive
 	// transactionIDs has the IDs in order of first use, and statuses the final answer of each, or
 	// else kv.StatusUnknown if any call ended so.
 	transactionIDs []string
@@ -64,6 +65,7 @@ func NewScenario(config Config) *Scenario {
 		extensions: map[string][]requestedExtension{}, hasOtherRequest: map[string]bool{},
 	}
 	s.recorder.GetHoldOperations = func(holdID string) []kv.Operation { return s.holds[holdID].operations }
+	s.archive = newOutcomeArchive(s)
 	return s
 }
 

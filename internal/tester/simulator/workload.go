@@ -192,7 +192,12 @@ func drawRecent[T any](random *rand.Rand, elements []T) T {
 	return simcluster.DrawOne(random, elements[max(len(elements)-recentCount, 0):]...)
 }
 
-func (w *workload) getNextTransactionID() string { return fmt.Sprint("t", len(w.transactions)) }
+func (w *workload) getNextTransactionID() string {
+	if w.scenario.config.Transaction.OutcomeRetention > 0 && len(w.transactions)%4 != 0 {
+		return w.scenario.NewUUIDv7(len(w.transactions))
+	}
+	return fmt.Sprint("t", len(w.transactions))
+}
 
 func (w *workload) startTransaction(client *Client, start func(client *Client, id string) *Call) *Call {
 	id := w.getNextTransactionID()

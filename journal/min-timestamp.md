@@ -1,0 +1,14 @@
+# A caller's `min_timestamp`
+
+**Problem.** A shard let clients advance its clock out of a budget of 2^40. Three reads with a large `min_timestamp` moved some clocks further than the
+others could follow, the feed reads of a continuous backup were answered as invalid, and the backup ended.
+
+| Option | Result |
+|---|---|
+| A smaller budget | Rejected. A cut moves the clocks by 2^32, and a caller may pass a timestamp from after it. |
+| The leader asks the other leaders, and parks the request | Rejected. It needs a bounded queue in every leader, for a rare request. |
+| The session sends a value only if it is at most 1,024 above one that it has seen, and otherwise reads all clocks first | Built. Waiting calls share one round. |
+| A spent budget is a refusal that the session retries, never an error | Built, for clients that bypass the SDK. |
+
+A shard that is cut off may have returned the timestamp, and must not block calls to the others. So after 500 ms without its answer the value is sent unchecked,
+under the budget. A client that writes the binary protocol itself can still spend that budget, which delays snapshots until it has refilled.
