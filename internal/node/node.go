@@ -154,8 +154,8 @@ func newNode(config Config) (*node, error) {
 	if len(config.TestOptions) > 0 {
 		n.Logger.Warn("running with test options", "test_options", config.TestOptions)
 	}
-	if _, ignored := SplitTuning(config.Cluster.Tuning); len(ignored) > 0 {
-		n.Logger.Warn("ignoring test options in the cluster file; remove them", "file", config.Cluster.Path, "options", ignored)
+	if ignored := listIgnoredSwitches(config.Cluster.Tuning); len(ignored) > 0 {
+		n.Logger.Warn("ignoring removed switches and test options in the cluster file; delete them", "file", config.Cluster.Path, "options", ignored)
 	}
 	n.processors = newProcessorScaler(CountHostNodes(n.Cluster, n.Self))
 	n.applyDefaultCatchUpRate()

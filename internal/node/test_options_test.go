@@ -24,7 +24,7 @@ func TestNodeStartsWithTestOptionInItsClusterFile(t *testing.T) {
 	requireSuccess(t, started.WaitUntilServing(t.Context(), 0))
 	output, err := os.ReadFile(started.GetLogPath(0))
 	requireSuccess(t, err)
-	for _, expected := range []string{"ignoring test options", "disable_in_doubt_refusal", "test_options=map[concurrency:locking]"} {
+	for _, expected := range []string{"ignoring removed switches and test options", "disable_in_doubt_refusal", "test_options=map[concurrency:locking]"} {
 		if !strings.Contains(string(output), expected) {
 			t.Errorf("the node's log lacks %q:\n%s", expected, output)
 		}

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
@@ -25,6 +24,9 @@ const (
 	testOptionTag = "test"
 )
 
+// removedSwitches are those of released cluster files that no longer exist. A node ignores them.
+var removedSwitches = []string{"disable_half_pace", "disable_pacing", "max_pace", "pace_per_shard", "paces_per_proposal", "relay_interval"}
+
 // Tuning has the options of every component of a node. The zero value selects the defaults. Each
 // field of the options is a tuning switch or a test option, and switchTag or testOptionTag has its name.
 // A field with the tag "derived" follows from the switch that this names.
@@ -34,14 +36,16 @@ type Tuning struct {
 	Storage   storage.Options
 	Log       wal.Options
 	Transport transport.Options
-	Pacing    eventloop.PacingOptions
 }
 
 // ParseTuning converts the tuning map of a cluster file and the test options of a node. An unknown
-// name or a bad value is an error. It ignores a test option in fileTuning, where format 1 allowed one.
+// name or a bad value is an error. It ignores the names of listIgnoredSwitches.
 func ParseTuning(fileTuning, testOptions map[string]string) (Tuning, error) {
 	var tuning Tuning
-	switches, _ := SplitTuning(fileTuning)
+	switches := maps.Clone(fileTuning)
+	for _, name := range listIgnoredSwitches(fileTuning) {
+		delete(switches, name)
+	}
 	err := errors.Join(setFields(tuning.getFields(switchTag), switches), setFields(tuning.getFields(testOptionTag), testOptions))
 	if err = errors.Join(err, tuning.validateValues()); err != nil {
 		return Tuning{}, fmt.Errorf("tuning: %w", err)
@@ -50,11 +54,21 @@ func ParseTuning(fileTuning, testOptions map[string]string) (Tuning, error) {
 	return tuning, nil
 }
 
-// CheckNewTuning verifies the tuning map of a new cluster file, which may not have a test option.
+// listIgnoredSwitches returns the names in fileTuning that were switches in an earlier release, and
+// have been removed or become test options.
+func listIgnoredSwitches(fileTuning map[string]string) []string {
+	testFields := new(Tuning).getFields(testOptionTag)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(fileTuning)), func(name string) bool {
+		_, isTestOption := testFields[name]
+		return !isTestOption && !slices.Contains(removedSwitches, name)
+	})
+}
+
+// CheckNewTuning verifies the tuning map of a new cluster file, which may not have a name that nodes ignore.
 func CheckNewTuning(fileTuning map[string]string) error {
-	if _, testOptions := SplitTuning(fileTuning); len(testOptions) > 0 {
-		return fmt.Errorf("tuning: a cluster file cannot set the test options %v; use puckett run --tune or puckett node --test-option",
-			slices.Sorted(maps.Keys(testOptions)))
+	if ignored := listIgnoredSwitches(fileTuning); len(ignored) > 0 {
+		return fmt.Errorf("tuning: %v are removed switches or test options, which a cluster file cannot set; "+
+			"pass a test option to puckett run --tune or puckett node --test-option", ignored)
 	}
 	_, err := ParseTuning(fileTuning, nil)
 	return err

@@ -14,10 +14,10 @@ import (
 
 func TestParseTuningSetsEachKindOfSwitch(t *testing.T) {
 	actual, err := ParseTuning(map[string]string{
-		"max_pace": "3ms", "disable_aio": "true", "memory_bytes": "1048576",
+		"election_timeout": "3ms", "disable_aio": "true", "memory_bytes": "1048576",
 	}, map[string]string{"concurrency": "locking"})
 	var expected Tuning
-	expected.Txn.Concurrency, expected.Pacing.MaxPace = txn.ConcurrencyLocking, 3*time.Millisecond
+	expected.Txn.Concurrency, expected.Replica.ElectionTimeout = txn.ConcurrencyLocking, 3*time.Millisecond
 	expected.Log.DisableAIO, expected.Storage.MemoryBytes = true, 1<<20
 	if err != nil || actual != expected {
 		t.Errorf("tuning %+v and error %v, expected %+v", actual, err, expected)
@@ -26,7 +26,7 @@ func TestParseTuningSetsEachKindOfSwitch(t *testing.T) {
 
 func TestParseTuningNamesBadSwitch(t *testing.T) {
 	for name, value := range map[string]string{
-		"max_paces": "1ms", "max_pace": "3", "election_timeout": "-1s", "disable_aio": "maybe",
+		"max_paces": "1ms", "heartbeat_interval": "3", "election_timeout": "-1s", "disable_aio": "maybe",
 		"segment_bytes": "-1", "memory_bytes": "1", "concurrency": "pessimistic", "commit_rounds": "3",
 	} {
 		if _, err := ParseTuning(SplitTuning(map[string]string{name: value})); err == nil || !strings.Contains(err.Error(), name) {
@@ -36,7 +36,7 @@ func TestParseTuningNamesBadSwitch(t *testing.T) {
 }
 
 func TestClusterFileCannotSetTestOptions(t *testing.T) {
-	fileTuning := map[string]string{"concurrency": "optimistic", "disable_in_doubt_refusal": "true"}
+	fileTuning := map[string]string{"concurrency": "optimistic", "disable_in_doubt_refusal": "true", "max_pace": "3ms"}
 	if tuning, err := ParseTuning(fileTuning, nil); err != nil || tuning != (Tuning{}) {
 		t.Errorf("existing file: tuning %+v and error %v, expected the defaults", tuning, err)
 	}
@@ -45,11 +45,13 @@ func TestClusterFileCannotSetTestOptions(t *testing.T) {
 	}
 }
 
-func TestEveryFormat1SwitchIsAccepted(t *testing.T) {
+func TestEveryReleasedSwitchIsAccepted(t *testing.T) {
 	for value, names := range map[string]string{
 		"locking": "concurrency",
+		"2":       "commit_rounds",
+		"24h":     "erasure_time outcome_retention",
 		"true": `disable_aio disable_early_handoff disable_in_doubt_refusal disable_pacing disable_read_groups
-			disable_relays three_eager_syncs use_goroutine_poller`,
+			disable_escrow_blocks disable_half_pace disable_snapshot_reads disable_relays three_eager_syncs use_goroutine_poller`,
 		"1ms": "checkpoint_interval election_timeout heartbeat_interval lazy_append_interval max_pace pace_per_shard relay_interval",
 		"1048576": `cached_log_bytes checkpoint_log_bytes max_proposals_in_flight memory_bytes message_bytes paces_per_proposal
 			relay_count retained_log_bytes segment_bytes`,

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
@@ -15,16 +14,16 @@ func TestCostPerEntry(t *testing.T) {
 	cases := []struct {
 		name                  string
 		options               replica.Options
-		pace                  time.Duration
+		entryInterval         time.Duration
 		maxSyncs, maxMessages float64
 	}{
 		{"two eager syncs", replica.Options{}, 0, 2.15, 2.35},
-		{"stretched pace", replica.Options{}, 15 * time.Millisecond, 2.4, 4.05},
+		{"stretched pace", replica.Options{}, 45 * time.Millisecond, 2.4, 4.05},
 		{"three eager syncs", replica.Options{ThreeEagerSyncs: true}, 0, 3.01, 4.05},
 	}
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
-			g := startGroup(t, simcluster.Config{Options: c.options, Pacing: eventloop.PacingOptions{MinPace: c.pace}})
+			g := startGroup(t, simcluster.Config{Options: c.options, MinEntryInterval: c.entryInterval})
 			countSyncs := func() (count uint64) {
 				for _, node := range g.nodes {
 					count += node.GetStatus().SyncCount

@@ -33,6 +33,9 @@ type exchangeTable struct {
 
 func (t *exchangeTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
 
+// CountRequests returns the number of requests that have no final response.
+func (s *Session) CountRequests() int { return s.exchanges.getCount() }
+
 func (t *exchangeTable) allocateExchange() *exchange {
 	if last := len(t.freeIndexes) - 1; last >= 0 {
 		e := t.slots[t.freeIndexes[last]]

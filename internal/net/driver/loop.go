@@ -87,7 +87,7 @@ func (l *Loop) runIterations() {
 		dueTime := min(l.session.Advance(), l.sendDueCallReport(), l.publishOverload())
 		l.network.Flush()
 		timeout := session.Never
-		if pause := l.pacer.getPause(l.now, time.Since(l.startTime)); pause > 0 && !l.session.IsInLockQueue() {
+		if pause := l.now + l.pacer.getInterval(l.now, l.session.CountRequests()) - time.Since(l.startTime); pause > 0 && !l.session.IsInLockQueue() {
 			time.Sleep(pause)
 		}
 		if !l.prepareToWait() {
@@ -126,7 +126,7 @@ func (l *Loop) close() {
 type eventHandler Loop
 
 func (h *eventHandler) HandleMessage(from wire.Address, payload []byte) {
-	h.pacer.eventCount++
+	h.pacer.responseCount++
 	h.session.HandleMessage(from, payload)
 }
 

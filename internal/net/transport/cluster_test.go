@@ -208,6 +208,7 @@ func runWithEachConfig(t *testing.T, test func(t *testing.T, config Config)) {
 	for name, config := range map[string]Config{
 		"system":         {},
 		"system_tls":     {DialTLS: tlsConfig, ListenTLS: tlsConfig},
+		"tcp_tls":        {Options: Options{UseOnlyTCP: true}, DialTLS: tlsConfig, ListenTLS: tlsConfig},
 		"goroutines":     {Options: goroutines},
 		"goroutines_tls": {Options: goroutines, DialTLS: tlsConfig, ListenTLS: tlsConfig},
 	} {

@@ -62,6 +62,8 @@ type Config struct {
 	// called from any goroutine. If it is nil, every client has wire.RoleAdmin, as has one that presents
 	// a node's certificate. A connection ends when its client's token is revoked.
 	Authenticate func(token string) *tokens.Identity
+	// WakeInterval is flow.GetWakeInterval for the machine of a node.
+	WakeInterval time.Duration
 	// EnableFaultInjection permits SetFaults and ResetConnections on a node.
 	EnableFaultInjection bool
 	// Logger receives refused connections and corrupt frames. Nil discards them.
@@ -76,15 +78,14 @@ type Options struct {
 	// systems other than Linux. It is off because it costs more CPU time. Turn it on only to compare
 	// the two, or where a sandbox lacks epoll. See journal/transport.md.
 	UseGoroutinePoller bool `yaml:"use_goroutine_poller"`
-	// DisableRelays sends all messages between shards directly, which saves a hop of about a
-	// millisecond under load. It is off because the packets grow with the square of the shard count.
+	// DisableRelays sends all messages between shards directly and without batching, which saves about a
+	// millisecond for each. It is off because the packets grow with the square of the shard count.
 	// Turn it on if cores and network are plentiful. See journal/relays.md.
 	DisableRelays bool `yaml:"disable_relays"`
-	// RelayCount is the number of relays on each host. Zero derives it from the cluster's layout.
-	RelayCount int `yaml:"relay_count"`
-	// RelayInterval is the least time between two writes of a relay to one peer. Zero means 1 ms,
-	// but a node derives it from its host. The delays of acknowledgements and retransmissions are multiples of it.
-	RelayInterval time.Duration `yaml:"relay_interval"`
+	// UseOnlyTCP is a test option. The node opens no Unix socket, so that a test on one machine covers TCP.
+	UseOnlyTCP bool `test:"use_only_tcp"`
+	// RelayCount is a test option: the number of relays on each host, also of a small cluster.
+	RelayCount int `test:"relay_count"`
 }
 
 func (c *Config) isClient() bool { return c.Listener == nil }
@@ -99,9 +100,8 @@ func (c *Config) validateFields() error {
 	if !c.isClient() && uint64(c.Self) >= uint64(nodeCount) {
 		return fmt.Errorf("node %v is outside a cluster of %d nodes", c.Self, nodeCount)
 	}
-	if c.Options.RelayCount < 0 || c.Options.RelayInterval < 0 || c.Options.RelayInterval > MaxRelayInterval {
-		return fmt.Errorf("relay count %d and relay interval %v: expected at least 0, and 0s to %v",
-			c.Options.RelayCount, c.Options.RelayInterval, MaxRelayInterval)
+	if c.Options.RelayCount < 0 {
+		return fmt.Errorf("relay count %d, expected at least 0", c.Options.RelayCount)
 	}
 	return nil
 }

@@ -96,8 +96,9 @@ func TestRefusalNamesItsCause(t *testing.T) {
 			if err := member.GetRefusal(0); !errors.Is(err, testCase.expected) || !strings.Contains(err.Error(), testCase.expectedText) {
 				t.Errorf("refusal %v, expected %v with %q", err, testCase.expected, testCase.expectedText)
 			}
+			// A dialer that the Unix socket refuses also tries TCP.
 			c.waitUntil("the node counts the refusal", func() bool {
-				return c.nodes[0].GetStatistics().RefusedConnections+c.nodes[1].GetStatistics().RefusedConnections == 1
+				return c.nodes[0].GetStatistics().RefusedConnections+c.nodes[1].GetStatistics().RefusedConnections > 0
 			})
 			requireNumbers(t, c.nodes[0])
 			requireNumbers(t, c.nodes[1])

@@ -20,8 +20,6 @@ const (
 	discoveryDialCount = 8
 	// reconnectInterval is how often a client without a connection dials a node, only to hear of moves.
 	reconnectInterval = time.Second
-	// announcementInterval is the mean time between a node's announcements of one move to other shards.
-	announcementInterval = 20 * time.Millisecond
 )
 
 // followPlacement applies each change of Config.Placement after initial, until Close.
@@ -60,24 +58,10 @@ func (e *endpoint) applyPlacement() {
 		case p.current == nil:
 		case !address.IsClient() && p.current.location != e.announced.Locations[getNode(address)]:
 			e.disconnectPeer(p)
-		case max(address, e.self) < relayFlag && address.GetShard() != e.self.GetShard():
-			e.scheduleAnnouncement(p, moved)
 		default:
 			e.announceEntries(p, moved)
 		}
 	}
-}
-
-// scheduleAnnouncement announces entries to p, a node of another shard, after a random delay. All leaders
-// learn of a move together, and would otherwise write to every connection of the mesh in one burst.
-func (e *endpoint) scheduleAnnouncement(p *peer, entries []placement.Entry) {
-	time.AfterFunc(rand.N(time.Duration(len(e.peers))*announcementInterval), func() {
-		e.postTask(func() {
-			if p.current != nil { // otherwise the next handshake compares the digests
-				e.announceEntries(p, entries)
-			}
-		})
-	})
 }
 
 // isOutdated reports whether the node at the other end of h has moved since the handshake.

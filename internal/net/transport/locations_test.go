@@ -125,21 +125,3 @@ func TestMoveResetsOnlyChangedRoutes(t *testing.T) {
 		t.Errorf("the route to %v is usable after the move of its exit relay", otherLeader)
 	}
 }
-
-func TestAnnouncementsToOtherShardsAreDelayed(t *testing.T) {
-	const shardPeer, otherShardPeer, movedNode wire.Address = 1, 3, 5
-	c := newTestCluster(t, 6, Config{})
-	source := c.nodes[0]
-	c.connectMember(source, shardPeer)
-	c.connectMember(source, otherShardPeer)
-	entry := source.config.Placement.GetSnapshot().GetEntry(movedNode)
-	entry.Generation++
-	source.config.Placement.MergeEntries([]placement.Entry{entry})
-	source.endpoint.applyPlacement()
-	for address, expected := range map[wire.Address]bool{shardPeer: true, otherShardPeer: false} {
-		if isQueued := len(source.endpoint.getPeer(address).output.data) > 0; isQueued != expected {
-			t.Errorf("the announcement to %v has isQueued %t, expected %t", address, isQueued, expected)
-		}
-	}
-	c.waitForMove(c.nodes[otherShardPeer], movedNode)
-}

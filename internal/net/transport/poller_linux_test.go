@@ -16,20 +16,19 @@ func TestWatchedDescriptorIsReportedOncePerWrite(t *testing.T) {
 	defer closeDescriptors(descriptor)
 	readyCount := 0
 	requireNoError(t, node.WatchDescriptor(descriptor, func() { readyCount++ }))
-	for index, poll := range []func(time.Duration, Handler){node.Poll, node.PollUrgent} {
+	for index := range 2 {
 		_, err = unix.Write(descriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0})
 		requireNoError(t, err)
-		poll(testTimeout, node)
+		node.Poll(testTimeout, node)
 		node.Poll(0, node)
-		node.PollUrgent(0, node)
 		if readyCount != index+1 {
 			t.Errorf("onReady was called %d times after %d writes", readyCount, index+1)
 		}
 	}
 }
 
-func TestPeerThatStopsReadingIsDisconnected(t *testing.T) {
-	c := newTestCluster(t, 3, Config{})
+func TestTCPPeerThatStopsReadingIsDisconnected(t *testing.T) {
+	c := newTestCluster(t, 3, Config{Options: Options{UseOnlyTCP: true}})
 	c.connectMember(c.nodes[0], 1)
 	c.nodes[1].isPaused = true
 	c.nodes[0].Send(1, make([]byte, wire.MaxMessageBytes))

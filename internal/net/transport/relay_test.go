@@ -6,11 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-const minSegmentTimeout = segmentTimeoutIntervals * DefaultRelayInterval
+const minSegmentTimeout = segmentTimeoutIntervals * minRelayInterval
 
 // relayTest sends numbered messages from node 0.0 to the preferred leaders of all other shards.
 type relayTest struct {
@@ -28,9 +29,6 @@ func newRelayTestWithMesh(t *testing.T, hasMesh bool, config Config, hosts ...st
 	config.EnableFaultInjection, config.Options.RelayCount = true, 1
 	r := &relayTest{testCluster: newTestCluster(t, 5*keyspace.ReplicaCount, config, hosts...)}
 	r.source = r.nodes[0]
-	if hasMesh {
-		r.source.router.startRate = 0
-	}
 	for _, node := range r.nodes {
 		// With the limit on dials, a stall of the test could lose messages.
 		node.router.hasMesh, node.router.dialInterval = hasMesh, 0
@@ -150,7 +148,7 @@ func checkRelayFailures(t *testing.T, hasMesh bool) {
 
 // The relay interval sets a timeout of 500 ms, so only three such stalls of the test would suspend all relays.
 func TestLeadersWithoutMeshDialOnlyRelays(t *testing.T) {
-	r := newRelayTestWithMesh(t, false, Config{Options: Options{RelayInterval: MaxRelayInterval}}, "127.0.0.1", "localhost", "localhost")
+	r := newRelayTestWithMesh(t, false, Config{WakeInterval: maxRelayInterval}, "127.0.0.1", "localhost", "localhost")
 	waitForAcknowledgements := func() {
 		r.waitForAllMessages()
 		r.waitUntil("all segments are acknowledged", func() bool { return r.source.router.nextScanTime == never })
@@ -164,7 +162,7 @@ func TestLeadersWithoutMeshDialOnlyRelays(t *testing.T) {
 
 // A frame above maxSegmentBytes goes directly if it can, as does one whose segment is late.
 func TestLeaderWithoutMeshRelaysUntilItMayDial(t *testing.T) {
-	r := newRelayTestWithMesh(t, false, Config{Options: Options{RelayInterval: MaxRelayInterval}})
+	r := newRelayTestWithMesh(t, false, Config{WakeInterval: maxRelayInterval})
 	r.source.router.nextDialTime = never
 	r.sendTimes = append(r.sendTimes, time.Now())
 	for _, destination := range r.destinations {
@@ -185,7 +183,7 @@ func (r *relayTest) checkNoDirectConnection() {
 func TestLeaderWithoutMeshDialsDestinationThatRelaysCannotReach(t *testing.T) {
 	r := newRelayTestWithMesh(t, false, Config{})
 	var relayNodes []wire.Address
-	for _, relay := range r.source.router.routes.hosts[0].candidates {
+	for _, relay := range r.source.router.routes.groups[0].candidates {
 		relayNodes = append(relayNodes, getNode(relay.address))
 	}
 	blocked := r.nodes[r.destinations[0]]
@@ -197,11 +195,11 @@ func TestLeaderWithoutMeshDialsDestinationThatRelaysCannotReach(t *testing.T) {
 
 func TestEntryRelayReportsStoppedExitRelay(t *testing.T) {
 	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
-	host := r.source.router.routes.getHost(r.destinations[0])
-	host.minTimeout = time.Hour
-	stopped := host.route.exit
+	group := r.source.router.routes.getGroup(r.destinations[0])
+	group.minTimeout = time.Hour
+	stopped := group.route.exit
 	r.stopMember(r.nodes[getNode(stopped.address)])
-	r.sendUntil("the exit relay has a substitute", func() bool { return host.route.exit != stopped })
+	r.sendUntil("the exit relay has a substitute", func() bool { return group.route.exit != stopped })
 	r.waitForAllMessages()
 }
 
@@ -253,45 +251,81 @@ func TestRelayedFramesHaveInjectedLatencyOnce(t *testing.T) {
 			t.Errorf("message %d took %v, expected at least %v", number, latency, roundTrip/2)
 		}
 	}
-	exit := r.nodes[getNode(r.source.router.routes.hosts[1].candidates[0].address)].GetStatistics()
+	exit := r.nodes[getNode(r.source.router.routes.groups[1].candidates[0].address)].GetStatistics()
 	if exit.ForwardedSegments == 0 || exit.LatencyDelays != 0 {
 		t.Errorf("the exit relay forwarded %d segments and delayed %d, expected some and 0", exit.ForwardedSegments, exit.LatencyDelays)
 	}
 }
 
-func TestLowRateIsNotRelayed(t *testing.T) {
-	c := newTestCluster(t, 6, Config{Options: Options{RelayCount: 1}})
-	for number := range 10 {
-		c.nodes[0].Send(4, makeMessage(wire.FirstShardKind, number))
-		c.waitForMessages(c.nodes[4], number+1)
-		time.Sleep(rateInterval / 4)
-	}
-	if segmentCount := c.nodes[0].GetStatistics().RelayedSegments; segmentCount != 0 {
-		t.Errorf("RelayedSegments %d, expected 0", segmentCount)
-	}
+func TestPacedNodeDefersOnlyItsClients(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		c := newTestCluster(t, 3, config)
+		node, client := c.nodes[0], c.startClient()
+		c.connectMember(node, 1)
+		client.Send(0, makeMessage(wire.KindRequest, 0))
+		c.waitForMessages(node, 1)
+		node.pace.RecordPace(readClock(), flow.Pace{FlushInterval: time.Hour})
+		node.pace.RecordClientFlush(readClock())
+		initialWrites := node.GetStatistics().Writes
+		node.Send(1, makeMessage(wire.FirstGroupKind, 1))
+		node.Send(node.messages[0].from, makeMessage(wire.KindResponse, 2))
+		for index, flush := range []func(){node.FlushPaced, node.Flush} {
+			flush()
+			if writeCount := node.GetStatistics().Writes - initialWrites; writeCount != uint64(index+1) {
+				t.Errorf("%d writes after flush %d, expected %d", writeCount, index, index+1)
+			}
+		}
+		c.waitForMessages(client, 1)
+	})
+}
+
+func TestPacedNodeServesClientsAfterItsRelayFallsSilent(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		c := newTestCluster(t, 3, config)
+		node, client := c.nodes[0], c.startClient()
+		client.Send(0, makeMessage(wire.KindRequest, 0))
+		c.waitForMessages(node, 1)
+		node.pace.RecordPace(readClock(), flow.Pace{FlushInterval: 20 * time.Millisecond})
+		node.pace.RecordClientFlush(readClock())
+		node.Send(node.messages[0].from, makeMessage(wire.KindResponse, 0))
+		startTime := time.Now()
+		for node.FlushPaced(); len(node.unflushed) > 0; node.FlushPaced() {
+			node.Poll(testTimeout, node)
+		}
+		if time.Since(startTime) >= testTimeout {
+			t.Error("Poll waited for its timeout, expected it to return for the deferred response")
+		}
+		client.Send(0, makeMessage(wire.KindRequest, 1))
+		c.waitForMessages(client, 1)
+		c.waitForMessages(node, 2)
+	})
+}
+
+func TestRelayPublishesItsPace(t *testing.T) {
+	const wakeInterval = 5 * time.Millisecond
+	r := newRelayTest(t, Config{WakeInterval: wakeInterval})
+	r.sendUntil("the entry interval exceeds the wake interval", func() bool { return r.nodes[r.destinations[0]].GetEntryInterval() > wakeInterval })
+	r.waitUntil("the pace ends with the load", func() bool { return r.nodes[r.destinations[0]].GetEntryInterval() == 0 })
 }
 
 func TestTopologyChoosesFollowersInAllZones(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
-	sourceCounts := map[wire.Address]int{}
-	for shard := range keyspace.ShardID(48) {
-		relays := newTopology(parseLocations(addresses), wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard)), 0).relaysByHost[0]
-		sourceCounts[getNode(relays[0])]++
+	preferredRelays := map[wire.Address]bool{}
+	for index, group := range newTopology(parseLocations(addresses), 0).groups {
+		preferredRelays[group.relays[0]] = true
 		zones := map[int]bool{}
-		for _, relay := range relays {
+		for _, relay := range group.relays {
 			zones[getNode(relay).GetReplica()] = !isPreferredLeader(getNode(relay))
 		}
-		if !zones[0] || !zones[1] || !zones[2] {
-			t.Errorf("shard %d has relays %d, expected a follower in each zone", shard, relays)
+		if !zones[0] || !zones[1] || !zones[2] || group.leaderCount != 16 {
+			t.Errorf("group %d has %d leaders and relays %d, expected 16 and a follower in each zone", index, group.leaderCount, group.relays)
 		}
 	}
-	for relay, sourceCount := range sourceCounts {
-		if sourceCount != leadersPerRelay {
-			t.Errorf("relay %v has %d sources, expected %d", relay, sourceCount, leadersPerRelay)
-		}
+	if len(preferredRelays) != 3 {
+		t.Errorf("the preferred relays are %v, expected three", preferredRelays)
 	}
-	if small := newTopology(parseLocations(addresses[:8*keyspace.ReplicaCount]), 0, 0); small.relaysByHost != nil {
-		t.Errorf("8 shards have relays %d, expected none", small.relaysByHost)
+	if small := newTopology(parseLocations(addresses[:8*keyspace.ReplicaCount]), 0); small.groups != nil {
+		t.Errorf("8 shards have the groups %v, expected none", small.groups)
 	}
 }
 
@@ -316,34 +350,35 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 
 func TestSegmentTimeoutFollowsDelays(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1"}, 48*keyspace.ReplicaCount)
-	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval, nil)
-	host := table.getHost(4)
+	table := newRouteTable(newTopology(parseLocations(addresses), 0), 0, minRelayInterval, nil)
+	group := table.getGroup(4)
 	for _, step := range []struct{ delay, expected time.Duration }{
 		{time.Millisecond, minSegmentTimeout}, {minSegmentTimeout, 2 * minSegmentTimeout}, {time.Hour, maxSegmentTimeout},
 	} {
-		if host.recordDelay(step.delay); host.getTimeout() != step.expected {
-			t.Errorf("timeout %v after a delay of %v, expected %v", host.getTimeout(), step.delay, step.expected)
+		if group.recordDelay(step.delay); group.getTimeout() != step.expected {
+			t.Errorf("timeout %v after a delay of %v, expected %v", group.getTimeout(), step.delay, step.expected)
 		}
 	}
-	for range 3 * time.Second / rateInterval {
+	for range 3 * time.Second / refreshInterval {
 		table.decayDelays()
 	}
-	if host.getTimeout() != minSegmentTimeout {
-		t.Errorf("timeout %v after 3 s without delays, expected %v", host.getTimeout(), minSegmentTimeout)
+	if group.getTimeout() != minSegmentTimeout {
+		t.Errorf("timeout %v after 3 s without delays, expected %v", group.getTimeout(), minSegmentTimeout)
 	}
 }
 
 func TestSegmentTimeoutBetweenHostsOutlastsTCPRetransmission(t *testing.T) {
 	addresses := slices.Repeat([]string{"127.0.0.1:1", "127.0.0.2:1", "127.0.0.3:1"}, 48)
-	table := newRouteTable(newTopology(parseLocations(addresses), 0, 0), 0, DefaultRelayInterval, nil)
-	if timeout := table.getHost(4).getTimeout(); timeout != minRemoteSegmentTimeout {
+	table := newRouteTable(newTopology(parseLocations(addresses), 0), 0, minRelayInterval, nil)
+	if timeout := table.getGroup(4).getTimeout(); timeout != minRemoteSegmentTimeout {
 		t.Errorf("timeout %v, expected %v", timeout, minRemoteSegmentTimeout)
 	}
 }
 
 func TestInjectedLatencyIsAddedToWaitInRelay(t *testing.T) {
 	const relayInterval, oneWayLatency = 10 * time.Millisecond, 30 * time.Millisecond
-	r := newRelayTest(t, Config{Options: Options{RelayInterval: relayInterval}})
+	// The relay writes to four of its five leaders.
+	r := newRelayTest(t, Config{WakeInterval: relayInterval * 5 / 4})
 	for _, node := range r.nodes {
 		requireNoError(t, node.SetFaults(Faults{RoundTrip: 2 * oneWayLatency}))
 	}

@@ -37,8 +37,7 @@ type relayState struct {
 	resumeTime time.Duration
 }
 
-// route is the relay on the source's host and the one on the destination's. Within one host they
-// are the same.
+// route is the relay of the source's group and that of the destination's. Within one host, both are the destination's.
 type route struct{ entry, exit *relayState }
 
 func (r route) confirmDelivery(sendTime time.Duration) {
@@ -49,65 +48,73 @@ func (r route) isSuspended(now time.Duration) bool {
 	return now < max(r.entry.resumeTime, r.exit.resumeTime)
 }
 
-// hostState is the path from one source to the nodes of one host.
-type hostState struct {
-	candidates []*relayState // in order of preference
-	route      route
+// groupState is the path from one source to the nodes of one relayGroup.
+type groupState struct {
+	isOnLocalHost bool
+	candidates    []*relayState // in order of preference
+	route         route
 	// peakDelay is the decaying maximum of the time from a segment to its acknowledgement.
 	peakDelay  time.Duration
 	minTimeout time.Duration
 }
 
-func (h *hostState) getTimeout() time.Duration { return max(2*h.peakDelay, h.minTimeout) }
+func (g *groupState) getTimeout() time.Duration { return max(2*g.peakDelay, g.minTimeout) }
 
-func (h *hostState) recordDelay(delay time.Duration) {
-	h.peakDelay = min(max(h.peakDelay, delay), maxSegmentTimeout/2)
+func (g *groupState) recordDelay(delay time.Duration) {
+	g.peakDelay = min(max(g.peakDelay, delay), maxSegmentTimeout/2)
 }
 
 // chooseRelay returns the first candidate that is not suspended, or else the one that failed first.
-func (h *hostState) chooseRelay(now time.Duration) *relayState {
-	return slices.MinFunc(h.candidates, func(a, b *relayState) int {
+func (g *groupState) chooseRelay(now time.Duration) *relayState {
+	return slices.MinFunc(g.candidates, func(a, b *relayState) int {
 		return cmp.Compare(max(a.resumeTime, now), max(b.resumeTime, now))
 	})
 }
 
-// routeTable has one source's current route to each host. It is empty if relays are not used.
+// routeTable has one source's current route to each group. It is empty if relays are not used.
 type routeTable struct {
-	hostByNode []int
-	hosts      []hostState
-	localHost  int
-	relays     map[wire.Address]*relayState
+	groupByNode []int
+	groups      []groupState
+	localGroup  int
+	relays      map[wire.Address]*relayState
 }
 
 // newRouteTable reuses the states in knownRelays, so that an unchanged route equals that of the previous table.
 func newRouteTable(layout topology, self wire.Address, relayInterval time.Duration, knownRelays map[wire.Address]*relayState) routeTable {
-	table := routeTable{hostByNode: layout.hostByNode, localHost: layout.hostByNode[self], relays: map[wire.Address]*relayState{}}
-	minTimeout := segmentTimeoutIntervals * relayInterval
-	if len(layout.relaysByHost) > 1 {
+	if layout.groups == nil {
+		return routeTable{}
+	}
+	table := routeTable{groupByNode: layout.groupByNode, localGroup: layout.groupByNode[self], relays: map[wire.Address]*relayState{}}
+	localHost, minTimeout := layout.groups[table.localGroup].host, segmentTimeoutIntervals*relayInterval
+	if slices.ContainsFunc(layout.groups, func(group relayGroup) bool { return group.host != localHost }) {
 		minTimeout = max(minTimeout, minRemoteSegmentTimeout)
 	}
-	for _, addresses := range layout.relaysByHost {
-		host := hostState{minTimeout: minTimeout}
-		for _, address := range addresses {
+	for _, group := range layout.groups {
+		state := groupState{isOnLocalHost: group.host == localHost, minTimeout: minTimeout}
+		for _, address := range group.relays {
 			table.relays[address] = cmp.Or(knownRelays[address], &relayState{address: address})
-			host.candidates = append(host.candidates, table.relays[address])
+			state.candidates = append(state.candidates, table.relays[address])
 		}
-		table.hosts = append(table.hosts, host)
+		table.groups = append(table.groups, state)
 	}
 	return table
 }
 
-func (t *routeTable) getHost(node wire.Address) *hostState { return &t.hosts[t.hostByNode[node]] }
+func (t *routeTable) getGroup(node wire.Address) *groupState { return &t.groups[t.groupByNode[node]] }
 
 func (t *routeTable) chooseRoutes(now time.Duration) {
-	for index := range t.hosts {
-		t.hosts[index].route = route{t.hosts[t.localHost].chooseRelay(now), t.hosts[index].chooseRelay(now)}
+	for index := range t.groups {
+		group := &t.groups[index]
+		exit := group.chooseRelay(now)
+		if group.route = (route{exit, exit}); !group.isOnLocalHost {
+			group.route.entry = t.groups[t.localGroup].chooseRelay(now)
+		}
 	}
 }
 
 // decayDelays halves each peak delay in about 11 calls.
 func (t *routeTable) decayDelays() {
-	for index := range t.hosts {
-		t.hosts[index].peakDelay -= t.hosts[index].peakDelay / 16
+	for index := range t.groups {
+		t.groups[index].peakDelay -= t.groups[index].peakDelay / 16
 	}
 }

@@ -12,6 +12,6 @@ func setSocketOptions(*net.TCPConn) error { return nil }
 
 func identifyHostClock(time.Time) (clockID string, offset time.Duration) { return "", 0 }
 
-func newSystemPoller() (poller, error) { return newGoroutinePoller(), nil }
+func newSystemPoller(bool) (poller, error) { return newGoroutinePoller(), nil }
 
 func growDescriptorTable(int) {}

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -14,10 +16,10 @@ const (
 	// minRelayShardCount is the smallest cluster in which relays save packets.
 	minRelayShardCount = 12
 	// MaxMeshShardCount is the largest cluster whose leaders connect to each other. In a larger one they
-	// use relays at any rate, and dial another shard only after a route has failed.
+	// use relays without a probe, and dial another shard only after a route has failed.
 	MaxMeshShardCount = 128
-	// A host gets a relay for every leadersPerRelay preferred leaders, up to maxRelaysPerHost.
-	leadersPerRelay  = 24
+	// A host gets a relay for every nodesPerRelay nodes, up to maxRelaysPerHost.
+	nodesPerRelay    = 64
 	maxRelaysPerHost = 4
 	// candidatesPerRelay counts a relay and its substitutes.
 	candidatesPerRelay = keyspace.ReplicaCount
@@ -33,54 +35,57 @@ func getNode(address wire.Address) wire.Address {
 	return address
 }
 
-// topology says which relays one node uses. All nodes derive the same relays from the addresses.
+// topology divides the nodes of each host into groups. All relayed messages for a node pass through
+// the relay of its group, so that only one relay wakes it. Every node derives the same topology from the addresses.
 type topology struct {
-	hostByNode []int
-	// relaysByHost has, for each host, the relay that this node prefers and then its substitutes.
-	// It is nil if relays would save no packets.
-	relaysByHost [][]wire.Address
+	groupByNode []int
+	// groups is nil if relays would save no packets.
+	groups []relayGroup
 }
 
-func newTopology(locations []placement.Location, self wire.Address, relaysPerHost int) topology {
-	hostIndexes := map[string]int{}
-	var nodesByHost [][]wire.Address
-	layout := topology{hostByNode: make([]int, len(locations))}
+type relayGroup struct {
+	host        string
+	leaderCount int
+	// relays has the preferred relay, and then its substitutes.
+	relays []wire.Address
+}
+
+// newTopology derives the number of groups on each host if relaysPerHost is 0.
+func newTopology(locations []placement.Location, relaysPerHost int) topology {
+	if relaysPerHost == 0 && len(locations) < minRelayShardCount*keyspace.ReplicaCount {
+		return topology{}
+	}
+	nodesByHost := map[string][]wire.Address{}
 	for node, location := range locations {
-		host, found := hostIndexes[location.Host]
-		if !found {
-			host = len(nodesByHost)
-			hostIndexes[location.Host] = host
-			nodesByHost = append(nodesByHost, nil)
-		}
-		layout.hostByNode[node] = host
-		nodesByHost[host] = append(nodesByHost[host], wire.Address(node))
+		nodesByHost[location.Host] = append(nodesByHost[location.Host], wire.Address(node))
 	}
-	if relaysPerHost == 0 {
-		shardCount := len(locations) / keyspace.ReplicaCount
-		leadersPerHost := shardCount / len(nodesByHost)
-		if shardCount < minRelayShardCount || leadersPerHost < 2 {
-			return layout
+	layout := topology{groupByNode: make([]int, len(locations))}
+	for _, host := range slices.Sorted(maps.Keys(nodesByHost)) {
+		nodes, firstGroup := nodesByHost[host], len(layout.groups)
+		groupCount := cmp.Or(relaysPerHost, min((len(nodes)+nodesPerRelay-1)/nodesPerRelay, maxRelaysPerHost))
+		for index := range groupCount {
+			layout.groups = append(layout.groups, relayGroup{host: host, relays: chooseRelays(nodes, index)})
 		}
-		relaysPerHost = min((leadersPerHost+leadersPerRelay-1)/leadersPerRelay, maxRelaysPerHost)
-	}
-	rank := countLeadersBefore(nodesByHost[layout.hostByNode[self]], self)
-	for _, nodes := range nodesByHost {
-		layout.relaysByHost = append(layout.relaysByHost, chooseRelays(nodes, rank%relaysPerHost))
+		for index, node := range nodes {
+			group := firstGroup + index*groupCount/len(nodes)
+			if layout.groupByNode[node] = group; isPreferredLeader(node) {
+				layout.groups[group].leaderCount++
+			}
+		}
 	}
 	return layout
 }
 
-func isPreferredLeader(node wire.Address) bool {
-	return node.GetReplica() == keyspace.GetPreferredLeader(node.GetShard())
+// countGroupLeaders returns the number of preferred leaders in the group of node. The groups of a host are equally large.
+func (t topology) countGroupLeaders(node wire.Address) int {
+	if t.groups == nil {
+		return 0
+	}
+	return t.groups[t.groupByNode[node]].leaderCount
 }
 
-func countLeadersBefore(nodes []wire.Address, self wire.Address) (leaderCount int) {
-	for _, node := range nodes {
-		if node < self && isPreferredLeader(node) {
-			leaderCount++
-		}
-	}
-	return leaderCount
+func isPreferredLeader(node wire.Address) bool {
+	return node.GetReplica() == keyspace.GetPreferredLeader(node.GetShard())
 }
 
 // chooseRelays returns the relayIndex-th relay among the nodes of one host, and its substitutes. It

@@ -45,11 +45,9 @@ func TestFlushWritesOncePerDestination(t *testing.T) {
 		sender.Send(1, makeMessage(wire.FirstGroupKind, number))
 		sender.Send(3, makeMessage(wire.FirstShardKind, number))
 	}
-	for index, flush := range []func(){sender.FlushUrgent, sender.Flush} {
-		flush()
-		if writeCount := sender.GetStatistics().Writes - initialWrites; writeCount != uint64(index+1) {
-			t.Errorf("%d writes after flush %d, expected %d", writeCount, index, index+1)
-		}
+	sender.Flush()
+	if writeCount := sender.GetStatistics().Writes - initialWrites; writeCount != 2 {
+		t.Errorf("%d writes, expected 2", writeCount)
 	}
 }
 
@@ -176,28 +174,6 @@ func TestPausedPeerHasBoundedQueue(t *testing.T) {
 		if sender.GetStatistics().OverflowDrops == 0 {
 			t.Error("OverflowDrops is 0, expected more")
 		}
-	})
-}
-
-func TestPollUrgentLeavesOtherShardsUnread(t *testing.T) {
-	runWithEachConfig(t, func(t *testing.T, config Config) {
-		c := newTestCluster(t, 6, config)
-		receiver := c.nodes[0]
-		c.connectMember(c.nodes[1], 0)
-		c.connectMember(c.nodes[3], 0)
-		receiver.isPaused = true
-		c.nodes[3].Send(0, makeMessage(wire.FirstShardKind, 3))
-		c.nodes[3].Flush()
-		c.nodes[1].Send(0, makeMessage(wire.FirstGroupKind, 1))
-		c.waitUntil("the urgent message arrives", func() bool {
-			receiver.PollUrgent(10*time.Millisecond, receiver)
-			return len(receiver.messages) > 0
-		})
-		receiver.PollUrgent(10*time.Millisecond, receiver)
-		requireNumbers(t, receiver, 1)
-		receiver.isPaused = false
-		c.waitForMessages(receiver, 2)
-		requireNumbers(t, receiver, 1, 3)
 	})
 }
 

@@ -34,7 +34,7 @@ func TestStormTakesOneRoundTripPerBuyer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newConfig(shardCount)
 			// The mean latency is a quarter above the typical one.
-			c.Cluster.NetworkLatency, c.Cluster.SyncLatency, c.Cluster.Pacing.MinPace = roundTrip*2/5, 2*time.Millisecond, variant.pace
+			c.Cluster.NetworkLatency, c.Cluster.SyncLatency, c.Cluster.WakeInterval = roundTrip*2/5, 2*time.Millisecond, variant.pace
 			runScenario(t, c, func(f *fixture) {
 				stock := f.createStock(0, buyerCount)
 				var purchases []*purchase

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -38,7 +37,10 @@ type Config struct {
 	NewEngine   func(self wire.Address, store rowstore.Store, sender wire.Sender) Engine
 	Options     replica.Options
 	Transaction txn.Options
-	Pacing      eventloop.PacingOptions
+	// WakeInterval, if set, gives each node a relay that paces it. See flow.GetWakeInterval.
+	WakeInterval time.Duration
+	// MinEntryInterval paces the log of a leader that hears from no other shard.
+	MinEntryInterval time.Duration
 	// The latencies are typical durations. Each actual one is between half and twice as long.
 	NetworkLatency, SyncLatency, CheckpointLatency, ReadLatency time.Duration
 	// UncachedPercent is the share of keys that a store must always read from its disk.

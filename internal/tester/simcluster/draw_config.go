@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 )
 
@@ -22,7 +21,7 @@ func DrawConfig(seed uint64) Config {
 		CheckpointLatency:    DrawOne(random, time.Millisecond, 20*time.Millisecond, 100*time.Millisecond),
 		MaxStepDelay:         DrawOne(random, 0, 200*time.Microsecond, 3*time.Millisecond),
 		CheckpointWriteCount: DrawOne(random, 20, 100, 10_000),
-		Pacing:               eventloop.PacingOptions{MinPace: DrawOne(random, 0, 0, 2*time.Millisecond)},
+		WakeInterval:         DrawOne(random, 0, 0, 2*time.Millisecond),
 		Options: replica.Options{
 			ExclusionTimeout:      DrawOne(random, 0, 500*time.Millisecond, 500*time.Millisecond, time.Second),
 			MaxProposalsInFlight:  DrawOne(random, 1, 1, 2, 8),

@@ -146,7 +146,7 @@ func (l *simulatedLog) Submit() {
 	node.scheduleDiskWork(node.cluster.config.SyncLatency, func() {
 		l.persistOperations(count)
 		l.completedSequence, l.requestedCount = sequence, l.requestedCount-count
-		node.receiveInput(node.loopHandler.endCommitWait)
+		node.Wake()
 	})
 }
 

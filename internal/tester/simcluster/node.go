@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -85,7 +86,7 @@ func (n *Node) Start() {
 			Self: n.Address, Keyspace: keyspace.Map{ShardCount: cluster.config.ShardCount}, Options: cluster.config.Transaction,
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
-		Replica: cluster.config.Options, Pacing: cluster.config.Pacing,
+		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval,
 		Generation: n.generation, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
 	}
@@ -94,6 +95,7 @@ func (n *Node) Start() {
 		config.Logger = slog.New(slog.NewTextHandler(traceWriter{n}, &slog.HandlerOptions{ReplaceAttr: omitTime}))
 	}
 	handler.transport.sender, handler.store = &n.process, newSimulatedStore(n)
+	handler.transport.relayPacer = flow.NewPacer(cluster.config.WakeInterval, 1)
 	var err error
 	if handler.loop, err = eventloop.New(config); err != nil {
 		cluster.Fail(fmt.Errorf("start node %v: %w", n.Address, err))

@@ -1,10 +1,8 @@
 package simcluster
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,100 +18,30 @@ type nodeHandler struct {
 	loop      *eventloop.Loop
 	transport simulatedTransport
 	store     simulatedStore
-	// wait is the last result of the loop's Advance.
-	wait eventloop.Wait
-	// queuedInputs arrived before wait.PauseEnd.
-	queuedInputs []func()
+	// wakeTime is the last result of Advance.
+	wakeTime time.Duration
 }
 
 func (h *nodeHandler) HandleMessage(from wire.Address, payload []byte) {
-	if h.transport.isUrgent(from) {
-		h.endCommitWait()
-	}
-	if h.drainInputs() {
+	if !h.transport.queueInRelay(from, payload) {
 		h.loop.HandleMessage(from, payload)
-		return
-	}
-	queuedPayload := bytes.Clone(payload)
-	h.queuedInputs = append(h.queuedInputs, func() {
-		h.loop.HandleMessage(from, queuedPayload)
-		clear(queuedPayload)
-	})
-}
-
-func (h *nodeHandler) HandleDisconnect(peer wire.Address) {
-	h.queuedInputs = append(h.queuedInputs, func() { h.loop.HandleDisconnect(peer) })
-	h.drainInputs()
-}
-
-func (h *nodeHandler) endCommitWait() {
-	if h.wait.IsForCommit {
-		h.wait.PauseEnd = 0
 	}
 }
 
-// drainInputs passes queuedInputs to the loop if its pause has ended, and reports whether it has.
-func (h *nodeHandler) drainInputs() (hasPauseEnded bool) {
-	if h.node.GetClock() < h.wait.PauseEnd {
-		return false
-	}
-	for _, input := range h.queuedInputs {
-		input()
-	}
-	h.queuedInputs = nil
-	return true
-}
+func (h *nodeHandler) HandleDisconnect(peer wire.Address) { h.loop.HandleDisconnect(peer) }
 
 func (h *nodeHandler) Advance() (next time.Duration) {
-	if !h.drainInputs() {
-		return h.wait.PauseEnd
-	}
+	h.transport.deliverRelayed(h.wakeTime, h.loop.HandleMessage)
 	node := h.node
-	var err error
-	h.wait, err = h.loop.Advance()
+	deadline, err := h.loop.Advance()
 	if err = errors.Join(err, node.Replica.CheckInvariants(), node.Engine.CheckInvariants()); err != nil {
 		node.cluster.Fail(fmt.Errorf("invariant of node %v: %w", node.Address, err))
 	}
 	node.trackRejoin()
 	node.trackTakeover()
 	h.store.scheduleCheckpoint()
-	return max(h.wait.PauseEnd, h.wait.Deadline)
-}
-
-// simulatedTransport implements eventloop.Transport. A flush moves messages to the outbox of sender.
-type simulatedTransport struct {
-	sender    *process
-	unflushed []*Message
-}
-
-func (t *simulatedTransport) Send(to wire.Address, payload []byte) {
-	t.unflushed = append(t.unflushed, t.sender.newMessage(to, payload))
-}
-
-// GetUnsentBytes returns 0, because a simulated connection accepts every message.
-func (*simulatedTransport) GetUnsentBytes(wire.Address) int { return 0 }
-
-func (t *simulatedTransport) GetRole(client wire.Address) wire.Role {
-	return t.sender.cluster.clients[client-wire.FirstClientAddress].Role
-}
-
-func (t *simulatedTransport) Flush() {
-	t.sender.outbox, t.unflushed = append(t.sender.outbox, t.unflushed...), t.unflushed[:0]
-}
-
-func (t *simulatedTransport) FlushUrgent() {
-	t.unflushed = slices.DeleteFunc(t.unflushed, func(message *Message) bool {
-		isUrgent := t.isUrgent(message.To)
-		if isUrgent {
-			t.sender.outbox = append(t.sender.outbox, message)
-		}
-		return isUrgent
-	})
-}
-
-// isUrgent reports whether peer is a replica of the sender's shard.
-func (t *simulatedTransport) isUrgent(peer wire.Address) bool {
-	return !peer.IsClient() && peer.GetShard() == t.sender.Address.GetShard()
+	h.wakeTime = h.transport.getWakeTime(deadline)
+	return h.wakeTime
 }
 
 // simulatedStore implements eventloop.Store.
