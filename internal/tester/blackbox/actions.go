@@ -36,7 +36,7 @@ func (a *actor) runPurchase(ctx context.Context) {
 	}
 }
 
-// runCheckout lets up to two confirmations or releases of a hold race with each other and with its expiry.
+// runCheckout lets up to two extensions, confirmations or releases of a hold race with each other and with its expiry.
 func (a *actor) runCheckout(ctx context.Context) {
 	hold := a.drawTransaction()
 	a.addLegs(hold, 0.5)
@@ -45,17 +45,21 @@ func (a *actor) runCheckout(ctx context.Context) {
 		return
 	}
 	sleepFor(ctx, min(a.drawDuration(2*hold.HoldTimeout), hold.HoldTimeout+a.drawDuration(100*time.Millisecond)))
-	var ends []*transaction
+	var racing []*transaction
 	for range a.random.IntN(3) {
-		end := a.drawTransaction()
-		if ends = append(ends, end); a.drawBool(0.6) {
-			end.confirmHold(hold)
-			a.addPayment(end, wallets)
-		} else {
-			end.releaseHold(hold)
+		t := a.drawTransaction()
+		switch racing = append(racing, t); a.random.IntN(3) {
+		case 0:
+			t.confirmHold(hold)
+			a.addPayment(t, wallets)
+		case 1:
+			t.releaseHold(hold)
+		default:
+			t.extendHold(hold, a.drawDuration(2*time.Second))
 		}
 	}
-	a.commitConcurrently(ctx, ends)
+	a.commitConcurrently(ctx, racing)
+	sleepFor(ctx, a.drawDuration(time.Second))
 	a.queryOutcome(ctx, hold.Transaction, verify.MethodGet)
 }
 

@@ -45,6 +45,7 @@ func (r *recorder) generateLoad(ctx context.Context, s *settings) {
 	}
 	repeatAction(time.Second, (*actor).runSnapshot)
 	repeatAction(time.Second, (*actor).runScan)
+	repeatAction(time.Second, (*actor).runDeletion)
 	repeatAction(20*time.Second, func(a *actor, ctx context.Context) { a.runBurst(ctx, s.burstSize) })
 	for arrival := time.Now(); sleepFor(ctx, time.Until(arrival)); {
 		startAction(weightedActions[random.IntN(len(weightedActions))])

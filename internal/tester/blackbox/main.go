@@ -88,7 +88,7 @@ func checkRecordFile(path string) error {
 // requiredProperties are exercised by any run on a cluster that serves, with or without faults.
 var requiredProperties = []verify.Property{
 	verify.PropertyDurability, verify.PropertyDuplicates, verify.PropertyTrueRejections, verify.PropertyReads, verify.PropertyBounds,
-	verify.PropertyScans, verify.PropertySnapshots, verify.PropertyHolds, verify.PropertyFeeds, verify.PropertyRestores,
+	verify.PropertyScans, verify.PropertySnapshots, verify.PropertyHolds, verify.PropertyFeeds, verify.PropertyRestores, verify.PropertyDeletions,
 }
 
 func checkRecord(record *verify.Record) error {

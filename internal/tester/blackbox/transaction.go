@@ -70,6 +70,12 @@ func (t *transaction) addHold(timeout time.Duration) {
 	t.operations = append(t.operations, &api.Operation{Kind: &api.Operation_Hold{Hold: &api.Hold{Timeout: durationpb.New(timeout)}}})
 }
 
+func (t *transaction) extendHold(hold *transaction, timeout time.Duration) {
+	t.ExtendedHoldID, t.ExtendedTimeout = hold.ID, timeout
+	extension := &api.HoldExtension{TransactionId: hold.ID, Timeout: durationpb.New(timeout)}
+	t.operations = append(t.operations, &api.Operation{Kind: &api.Operation_ExtendHold{ExtendHold: extension}})
+}
+
 func (t *transaction) confirmHold(hold *transaction) {
 	t.EndedHoldID, t.EndState = hold.ID, verify.HoldConfirmed
 	t.operations = append(t.operations, &api.Operation{Kind: &api.Operation_ConfirmHold{ConfirmHold: &api.HoldEnd{TransactionId: hold.ID}}})

@@ -89,6 +89,9 @@ func (v *verifier) addExpiry(hold *Transaction, delivery Delivery) {
 func (v *verifier) addEffect(transaction *Transaction, interval Interval, timestamp uint64) {
 	added := &effect{transaction, interval, timestamp, len(v.effects)}
 	v.effects, v.effectsByID[added.ID] = append(v.effects, added), added
+	if added.ExtendedHoldID != "" {
+		v.holdExtensions[added.ExtendedHoldID] = append(v.holdExtensions[added.ExtendedHoldID], added)
+	}
 	if added.EndedHoldID != "" {
 		v.holdEnds[added.EndedHoldID] = append(v.holdEnds[added.EndedHoldID], added)
 	}

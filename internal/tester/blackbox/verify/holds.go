@@ -15,7 +15,7 @@ func (v *verifier) checkHold(t *Transaction) {
 	}
 	hold, ends := v.effectsByID[t.ID], v.holdEnds[t.ID]
 	if hold == nil {
-		v.assertProperty(PropertyHolds, len(ends) == 0, "hold %q did not commit, but has the ends %v", t.ID, ends)
+		v.assertProperty(PropertyHolds, len(ends)+len(v.holdExtensions[t.ID]) == 0, "hold %q did not commit, but was ended or extended", t.ID)
 		return
 	}
 	v.assertProperty(PropertyHolds, len(ends) == 1 && ends[0].timestamp > hold.timestamp, "%v is a hold with the ends %v, expected one later end", hold, ends)
@@ -30,8 +30,14 @@ func (v *verifier) checkHold(t *Transaction) {
 			v.assertProperty(PropertyHolds, call.HoldState == end.EndState && call.End > end.Start, "%+v contradicts %v", call, end)
 		}
 	}
+	deadline := hold.Start + t.HoldTimeout
+	for _, extension := range sortByTimestamp(v.holdExtensions[t.ID]) {
+		isActive := hold.timestamp < extension.timestamp && extension.timestamp < end.timestamp && extension.Start < end.End
+		v.assertProperty(PropertyHolds, isActive, "%v extends a hold that was not active: it began with %v and ended with %v", extension, hold, end)
+		deadline = extension.Start + extension.ExtendedTimeout
+	}
 	hasWrongClocks := slices.ContainsFunc(v.Faults, func(fault Fault) bool { return fault.MayChangeClocks && fault.overlapsInterval(end.Interval) })
 	if end.EndState == HoldExpired && !hasWrongClocks {
-		v.assertProperty(PropertyHolds, end.End >= hold.Start+t.HoldTimeout-clockTolerance, "%v precedes the timeout of %v", end, t.HoldTimeout)
+		v.assertProperty(PropertyHolds, end.End >= deadline-clockTolerance, "%v precedes its deadline at %v", end, deadline)
 	}
 }

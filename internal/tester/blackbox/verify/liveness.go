@@ -40,7 +40,7 @@ func (v *verifier) checkIsolation() {
 		start := (fault.Start + fault.End) / 2
 		var probeCount, commitCount int
 		for _, t := range v.Transactions {
-			if len(t.Deltas) == 0 && len(t.Calls) > 0 && t.Calls[0].Start > start && t.Calls[0].End < fault.End {
+			if len(t.Deltas) == 0 && t.getHoldID() == "" && len(t.Calls) > 0 && t.Calls[0].Start > start && t.Calls[0].End < fault.End {
 				if probeCount++; t.Calls[0].Status == StatusCommitted {
 					commitCount++
 				}

@@ -50,9 +50,9 @@ func (v *verifier) checkRejection(t *Transaction) {
 		isTrue = t.VersionTimestamp > 0 && slices.ContainsFunc(laterEffects, func(e *effect) bool { return e.Start < interval.End })
 	case "hold_not_found":
 		hold := v.effectsByID[key]
-		isTrue = key == t.EndedHoldID && (hold == nil || hold.End > interval.Start)
+		isTrue = key == t.getHoldID() && (hold == nil || hold.End > interval.Start)
 	default:
-		isTrue = key == t.EndedHoldID && slices.ContainsFunc(v.holdEnds[key], func(end *effect) bool {
+		isTrue = key == t.getHoldID() && slices.ContainsFunc(v.holdEnds[key], func(end *effect) bool {
 			return call.FailureReason == "hold_"+string(end.EndState) && end.Start < interval.End
 		})
 	}

@@ -6,6 +6,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -29,7 +30,8 @@ type Record struct {
 	// FeedPartitions has the deliveries of each partition, in the order of their receipt.
 	FeedPartitions [][]Delivery
 	// Faults are in the order of time, and do not overlap.
-	Faults []Fault
+	Faults    []Fault
+	Deletions []Deletion
 	// MalformedAnswers describes answers that do not fit their request.
 	MalformedAnswers []string
 }
@@ -47,8 +49,14 @@ type Transaction struct {
 	// EndedHoldID names a hold that gets EndState if the transaction commits.
 	EndedHoldID string    `json:",omitempty"`
 	EndState    HoldState `json:",omitempty"`
-	Calls       []Call
+	// ExtendedHoldID names a hold whose timeout restarts as ExtendedTimeout.
+	ExtendedHoldID  string        `json:",omitempty"`
+	ExtendedTimeout time.Duration `json:",omitempty"`
+	Calls           []Call
 }
+
+// getHoldID returns the hold that the transaction ends or extends.
+func (t *Transaction) getHoldID() string { return cmp.Or(t.EndedHoldID, t.ExtendedHoldID) }
 
 // Method is the purpose of a Call.
 type Method string
@@ -154,6 +162,14 @@ type Delivery struct {
 	Timestamp, Digest uint64
 	// Deltas has the additions of an expiry.
 	Deltas map[string]int64 `json:",omitempty"`
+}
+
+// Deletion is a completed DeletePrefix of committed rows, which no other client uses. Afterwards the client
+// wrote RowCount rows again, and repeated all requests of the deletion.
+type Deletion struct {
+	Prefix string
+	// RemainingCount rows existed after the deletion, and RewrittenCount after its repetition.
+	RowCount, RemainingCount, RewrittenCount int
 }
 
 // Fault lasts from before its injection until its removal.

@@ -29,6 +29,7 @@ const (
 	PropertyHolds          Property = "holds"
 	PropertyFeeds          Property = "feeds"
 	PropertyRestores       Property = "restores"
+	PropertyDeletions      Property = "deletions"
 	PropertyAnswerFormat   Property = "answer_format"
 )
 
@@ -65,14 +66,17 @@ type verifier struct {
 	// effects has the transactions that took effect and the expiries, and effectsByID indexes them.
 	effects     []*effect
 	effectsByID map[string]*effect
-	// holdEnds maps a hold's ID to the effects that end it.
-	holdEnds map[string][]*effect
-	counters map[string]counter
+	// holdEnds and holdExtensions map a hold's ID to the effects that end or extend it.
+	holdEnds, holdExtensions map[string][]*effect
+	counters                 map[string]counter
 }
 
 // CheckRecord checks every property.
 func CheckRecord(record *Record) Result {
-	v := &verifier{Record: record, result: Result{}, effectsByID: map[string]*effect{}, holdEnds: map[string][]*effect{}}
+	v := &verifier{
+		Record: record, result: Result{},
+		effectsByID: map[string]*effect{}, holdEnds: map[string][]*effect{}, holdExtensions: map[string][]*effect{},
+	}
 	deliveries := v.indexDeliveries()
 	v.deriveEffects(deliveries)
 	v.indexCounters()
@@ -87,6 +91,9 @@ func CheckRecord(record *Record) Result {
 	}
 	for _, description := range v.MalformedAnswers {
 		v.assertProperty(PropertyAnswerFormat, false, "%s", description)
+	}
+	for _, deletion := range v.Deletions {
+		v.assertProperty(PropertyDeletions, deletion.RemainingCount == 0 && deletion.RewrittenCount == deletion.RowCount, "%+v", deletion)
 	}
 	v.checkCounterBounds()
 	v.checkFeed(deliveries)

@@ -137,6 +137,12 @@ var invalidRecords = []struct {
 	{"active after its end", PropertyHolds, func(f *fixture) { repeatCall(f.hold, 40, MethodGet).HoldState = HoldActive }},
 	{"wrong hold state", PropertyHolds, func(f *fixture) { repeatCall(f.hold, 40, MethodGet).HoldState = HoldExpired }},
 	{"early expiry", PropertyHolds, func(f *fixture) { f.expiredHold.HoldTimeout = time.Minute }},
+	{"ignored extension", PropertyHolds, func(f *fixture) {
+		f.addCommit(18, Transaction{ID: "x", ExtendedHoldID: "abandoned", ExtendedTimeout: time.Minute})
+	}},
+	{"extension after the end", PropertyHolds, func(f *fixture) { f.addCommit(40, Transaction{ID: "x", ExtendedHoldID: "hold"}) }},
+	{"incomplete deletion", PropertyDeletions, func(f *fixture) { f.Deletions = []Deletion{{RowCount: 2, RemainingCount: 1, RewrittenCount: 2}} }},
+	{"deletion of a later row", PropertyDeletions, func(f *fixture) { f.Deletions = []Deletion{{RowCount: 2, RewrittenCount: 1}} }},
 	{"feed with a gap", PropertyFeeds, func(f *fixture) { f.FeedPartitions[0] = f.FeedPartitions[0][1:] }},
 	{"feed with a repeat", PropertyFeeds, func(f *fixture) { f.FeedPartitions[1] = f.FeedPartitions[0][:1] }},
 	{"feed out of order", PropertyFeeds, func(f *fixture) { slices.Reverse(f.FeedPartitions[0]) }},
