@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -173,6 +174,18 @@ func TestPendingPutPreventsARejectionAndWidensBounds(t *testing.T) {
 	}
 	f.commitRequest(put)
 	expectVerdict(t, Granted, buyer)
+}
+
+func TestFailedRequestWithReadsKeepsItsHoldLocked(t *testing.T) {
+	f := newFixture(3, math.MaxInt64)
+	holdKey := keyspace.ActiveHoldPrefix + "id"
+	failed := newTestRequest(1, kv.Delete(holdKey), kv.Delete("b"), kv.Add("a", -4))
+	failed.HoldsOnFailure = true
+	expectVerdict(t, Granted, f.submitRequest(failed), f.prepareRequest(2, kv.Delete("b")))
+	expiry := f.prepareRequest(3, kv.Delete(holdKey))
+	expectVerdict(t, Waiting, expiry)
+	f.abortRequest(failed)
+	expectVerdict(t, Granted, expiry)
 }
 
 func TestSetBoundsExcludesDeltasAndChangesTheVersion(t *testing.T) {

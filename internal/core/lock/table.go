@@ -17,6 +17,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -216,12 +217,13 @@ func (t *Table) grantLocks(r *Request) {
 }
 
 // lowerModes reduces the locks of a failed request, which writes only its outcome row. Its reads and
-// its failed guard need only stay as they are until the decision.
+// its failed guard need only stay as they are until the decision. So do its holds, because the failure of a
+// reversal on another shard is true only while the hold is active.
 func (r *Request) lowerModes() {
 	for index := range r.claims {
 		switch c := &r.claims[index]; {
 		case index == 0 && r.OutcomeKey != "":
-		case !r.HoldsOnFailure || c.read == nil && c.entry.Key != r.Failure.Key:
+		case !r.HoldsOnFailure || c.read == nil && c.entry.Key != r.Failure.Key && keyspace.GetKeyClass(c.entry.Key) != keyspace.HoldKey:
 			c.mode = ModeNone
 		case c.entry.getHolderMode() != ModeExclusive:
 			c.mode = ModeShared
