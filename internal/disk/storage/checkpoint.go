@@ -108,10 +108,10 @@ func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, reco
 	return s.database.Ingest(ctx, tables.paths)
 }
 
-// pollCheckpoint completes the checkpoint in progress if it is durable, and no view is copying its
-// buffer. Until then that buffer serves the reads of its keys, whether or not Pebble has them yet.
+// pollCheckpoint completes the checkpoint in progress if it is durable. Until then its buffer
+// serves the reads of its keys, whether or not Pebble has them yet.
 func (s *DiskStore) pollCheckpoint() {
-	if !s.checkpointJob.hasSucceeded.Load() || len(s.immutable.copies) > 0 {
+	if !s.checkpointJob.hasSucceeded.Load() {
 		sizePercent := len(s.active.records) * 100 / max(len(s.immutable.records), 1)
 		s.checkpointDuePercent.Store(int64(max(sizePercent*100/completionSizePercent, s.active.getFillPercent()*100/unpacedFillPercent)))
 		return

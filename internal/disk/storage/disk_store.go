@@ -120,7 +120,7 @@ func (s *DiskStore) Close() error {
 	s.cancel()
 	s.releasePreviousTables()
 	for len(s.views) > 0 {
-		s.views[0].releaseView()
+		s.views[0].Close()
 	}
 	s.jobs.Wait()
 	s.endWarmup()
@@ -150,7 +150,6 @@ func (s *DiskStore) Poll() {
 	if s.warmup != nil && s.install == nil {
 		s.pollWarmup()
 	}
-	s.pollViews()
 	// During an installation a lookup may have read the snapshot's rows, which are not current yet.
 	if s.install == nil {
 		s.outcomeGets.runCompletions()

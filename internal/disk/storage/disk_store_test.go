@@ -343,14 +343,15 @@ func readAllRows(t *testing.T, fs vfs.FS, rowCount int) (err error) {
 	return nil
 }
 
-func TestViewIgnoresWritesDuringItsCopy(t *testing.T) {
-	const rowCount = 4 * copyStepBytes / 20
+func TestViewIgnoresLaterWritesAndCheckpoints(t *testing.T) {
+	const rowCount = 3*runLength + 100
 	store := newDiskSubject(t).store
 	putRows(store, rowCount, "first")
 	view := store.OpenView()
-	for _, value := range []string{"other", "", "a longer value"} {
-		store.Poll()
+	for index, value := range []string{"other", "", "a longer value"} {
 		putRows(store, rowCount, value)
+		store.BeginCheckpoint(rowstore.Checkpoint{Index: uint64(index + 1)})
+		waitUntil(t, "the checkpoint", func() bool { store.Poll(); return !store.IsCheckpointing() })
 	}
 	rows := scanRows(t, store, view, "", rowstore.KeyLimit, rowCount)
 	if len(rows) != rowCount || slices.ContainsFunc(rows, func(row rowstore.Row) bool { return string(row.Value) != "first" }) {

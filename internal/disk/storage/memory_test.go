@@ -157,20 +157,20 @@ func TestMemoryFollowsTheDataWithinTheBudget(t *testing.T) {
 	}
 }
 
-func TestScanOfAViewDoesNotCopyTheWholeBufferAtOnce(t *testing.T) {
+func TestViewSharesTheRecordsUntilItsLastReadEnds(t *testing.T) {
 	store := newDiskSubject(t).store
-	putRows(store, 4*copyStepBytes/20, "first")
-	view := store.openView()
+	putRows(store, 10*runLength, "first")
+	view := store.OpenView()
+	if &store.views[0].buffered.buffers[0].records[0] != &store.active.records[0] {
+		t.Errorf("the view has a copy of the records, expected those of the buffer")
+	}
 	var page *rowstore.Page
 	view.BeginScan(rowstore.Range{EndKey: rowstore.KeyLimit, RowLimit: 1, ByteLimit: 100}, func(result rowstore.Page) { page = &result })
 	view.Close()
-	store.Put(getTestKey(0), []byte("later"))
-	if store.Poll(); len(view.buffers[0].content.records) > copyStepBytes {
-		t.Errorf("%d bytes are copied after one Poll, expected at most %d", len(view.buffers[0].content.records), copyStepBytes)
-	}
+	putRows(store, runLength, "later")
 	waitUntil(t, "the page", func() bool { store.Poll(); return page != nil })
-	if len(page.Rows) != 1 || string(page.Rows[0].Value) != "first" || len(store.views) != 0 {
-		t.Errorf("page is %q with %d open views, expected the first value and none", page, len(store.views))
+	if isShared := store.active.recordRegion.isShared(); len(page.Rows) != 1 || string(page.Rows[0].Value) != "first" || isShared {
+		t.Errorf("page is %q and isShared is %t, expected the first value and false", page, isShared)
 	}
 }
 

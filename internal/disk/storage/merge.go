@@ -50,21 +50,19 @@ func (s *DiskStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Digest
 		install.callbacks = append(install.callbacks, func() { s.BeginDigest(install.checkpoint.Index, onDone) })
 		return
 	}
-	view := s.openView()
-	defer view.Close()
-	view.scheduleRead(func(buffers []sortedRecords) {
-		stored := view.cloneIterator(nil)
-		s.startJob("compute digest", func(ctx context.Context) error {
-			digest := rowstore.Digest{AppliedIndex: appliedIndex}
-			pacer := newReadPacer(ctx, func(chunkTime time.Duration) time.Duration { return min(digestPauseRatio*chunkTime, maxReadDelay) })
-			err := mergeRows(newRecordIterator("", buffers...), stored, nil, func(key string, value []byte) bool {
-				addRowToDigest(&digest, key, value)
-				return pacer.paceRow(key, value)
-			})
-			if err == nil && ctx.Err() == nil {
-				onDone(digest)
-			}
-			return err
+	s.drainWrites()
+	stored, buffered := s.openRangeIterator(minKey, rowstore.KeyLimit), shareRecords(s.active, s.immutable)
+	s.startJob("compute digest", func(ctx context.Context) error {
+		defer buffered.removeReference()
+		digest := rowstore.Digest{AppliedIndex: appliedIndex}
+		pacer := newReadPacer(ctx, func(chunkTime time.Duration) time.Duration { return min(digestPauseRatio*chunkTime, maxReadDelay) })
+		err := mergeRows(newRecordIterator("", buffered.buffers...), stored, nil, func(key string, value []byte) bool {
+			addRowToDigest(&digest, key, value)
+			return pacer.paceRow(key, value)
 		})
+		if err == nil && ctx.Err() == nil {
+			onDone(digest)
+		}
+		return err
 	})
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxCopiedTombstoneCount = 4096
 	// pagePauseRatio limits scans to a quarter of a core while the store is being written.
 	pagePauseRatio = 3
+	// sampledRowCount is the number of rows from which the size of a page is estimated.
+	sampledRowCount = 64
 )
 
 // pageBuilder collects the rows of a page in two buffers.
@@ -35,6 +38,9 @@ func (b *pageBuilder) addRow(key string, value []byte) bool {
 		b.page.NextKey = strings.Clone(key)
 		return false
 	}
+	if len(b.page.Rows) == sampledRowCount {
+		b.reserveFullPage()
+	}
 	b.keys.WriteString(key)
 	b.values = append(b.values, value...)
 	valueEnd := len(b.values)
@@ -44,11 +50,19 @@ func (b *pageBuilder) addRow(key string, value []byte) bool {
 	return true
 }
 
+// reserveFullPage allocates a page of rows like those so far. Growing in steps would make four times as much garbage.
+func (b *pageBuilder) reserveFullPage() {
+	keyBytes, valueBytes := b.keys.Len()/len(b.page.Rows)+1, len(b.values)/len(b.page.Rows)+1
+	rowCount := min(b.selection.RowLimit, b.selection.ByteLimit/(keyBytes+valueBytes), maxPageKeyCount)
+	b.page.Rows, b.values = slices.Grow(b.page.Rows, rowCount), slices.Grow(b.values, rowCount*valueBytes)
+	b.keys.Grow(rowCount * keyBytes)
+}
+
 // pageReader reads one page on a worker goroutine.
 type pageReader struct {
 	pageBuilder
-	// buffers are immutable, and complete below bufferedEndKey.
-	buffers        []sortedRecords
+	// buffered is complete below bufferedEndKey.
+	buffered       sharedRecords
 	bufferedEndKey string
 	// tombstoneCount is the number of deletions that copyBufferedRecords copied.
 	tombstoneCount int
@@ -92,12 +106,12 @@ func (r *pageReader) copyBufferedRecords(buffered *recordIterator) {
 			r.tombstoneCount++
 		}
 	}
-	r.buffers = []sortedRecords{copied}
+	r.buffered.buffers = []sortedRecords{copied}
 }
 
 // readPage closes stored, which has the options of getIteratorOptions.
 func (r *pageReader) readPage(stored *pebble.Iterator) (rowstore.Page, error) {
-	err := mergeRows(newRecordIterator(r.selection.StartKey, r.buffers...), stored, r.limit, func(key string, value []byte) bool {
+	err := mergeRows(newRecordIterator(r.selection.StartKey, r.buffered.buffers...), stored, r.limit, func(key string, value []byte) bool {
 		return key < r.bufferedEndKey && (r.lastKey == "" || key <= r.lastKey) && r.addRow(key, value)
 	})
 	switch {
@@ -129,16 +143,18 @@ func (s *DiskStore) BeginScan(selection rowstore.Range, onDone func(rowstore.Pag
 }
 
 func (s *DiskStore) submitPage(reader *pageReader, stored *pebble.Iterator, onDone func(rowstore.Page)) {
-	s.submitPacedRead(func() (func(), error) {
+	s.submitPacedRead(reader.buffered, func() (func(), error) {
 		page, err := reader.readPage(stored)
 		return func() { onDone(page) }, err
 	})
 }
 
 // submitPacedRead lets a read that ran during writes delay the next one, which leaves most of the
-// CPU time to transactions.
-func (s *DiskStore) submitPacedRead(read func() (complete func(), err error)) {
+// CPU time to transactions. read may use buffered, even after its view has been closed.
+func (s *DiskStore) submitPacedRead(buffered sharedRecords, read func() (complete func(), err error)) {
+	buffered.addReference()
 	s.scans.submitTask(func(ctx context.Context) (func(), error) {
+		defer buffered.removeReference()
 		_ = waitForDelay(ctx, time.Until(s.nextPageTime)) // The read must close its iterator in any case.
 		startTime := time.Now()
 		complete, err := read()

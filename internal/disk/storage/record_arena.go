@@ -9,10 +9,9 @@ import (
 const (
 	// A record is a header (key length in 2 bytes, value length in 4), the key and the value.
 	recordHeaderBytes = 6
-	// These value lengths mark a deleted key, and a record that a later one replaced.
-	tombstoneLength  = math.MaxUint32
-	supersededLength = math.MaxUint32 - 1
-	maxArenaBytes    = math.MaxInt32
+	// This value length marks a deleted key.
+	tombstoneLength = math.MaxUint32
+	maxArenaBytes   = math.MaxInt32
 )
 
 // recordArena is a sequence of records, each named by its offset.
@@ -38,11 +37,9 @@ func (a *recordArena) appendRecord(key string, value []byte, isDeleted bool) uin
 }
 
 // replaceValue overwrites a record and returns true, unless value is longer than the record's.
-// Then it marks the record as superseded.
 func (a recordArena) replaceValue(offset uint32, value []byte, isDeleted bool) bool {
 	previous, _ := a.getValue(offset)
 	if len(value) > len(previous) {
-		binary.LittleEndian.PutUint32(a[offset+2:], supersededLength)
 		return false
 	}
 	copy(previous, value)
@@ -59,7 +56,6 @@ func (a recordArena) getValueLength(offset uint32) uint32 {
 	return binary.LittleEndian.Uint32(a[offset+2:])
 }
 
-// getValue returns the value of a record that is not superseded.
 func (a recordArena) getValue(offset uint32) (value []byte, isDeleted bool) {
 	length := a.getValueLength(offset)
 	if length == tombstoneLength {
@@ -67,10 +63,4 @@ func (a recordArena) getValue(offset uint32) (value []byte, isDeleted bool) {
 	}
 	start := offset + recordHeaderBytes + uint32(binary.LittleEndian.Uint16(a[offset:]))
 	return a[start : start+length : start+length], false
-}
-
-// getRecord returns the header, key and value of a record that is not superseded.
-func (a recordArena) getRecord(offset uint32) []byte {
-	value, _ := a.getValue(offset)
-	return a[offset:][:recordHeaderBytes+len(a.getKey(offset))+len(value)]
 }

@@ -22,24 +22,22 @@ type runCursor struct {
 	age int
 }
 
-// skipSuperseded moves to the first current record, and returns false at the end of the run.
-func (c *runCursor) skipSuperseded() bool {
-	for ; len(c.offsets) > 0; c.offsets = c.offsets[1:] {
-		if c.records.getValueLength(c.offsets[0]) != supersededLength {
-			c.key = c.records.getKey(c.offsets[0])
-			c.abbreviation = [2]uint64{abbreviateKey(c.key), abbreviateKey(c.key[min(len(c.key), abbreviationBytes):])}
-			if len(c.offsets) > 1 {
-				prefetch.LoadLines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
-			}
-			return true
-		}
+// loadKey reads the key of offsets[0], or returns false at the end of the run.
+func (c *runCursor) loadKey() bool {
+	if len(c.offsets) == 0 {
+		return false
 	}
-	return false
+	c.key = c.records.getKey(c.offsets[0])
+	c.abbreviation = [2]uint64{abbreviateKey(c.key), abbreviateKey(c.key[min(len(c.key), abbreviationBytes):])}
+	if len(c.offsets) > 1 {
+		prefetch.LoadLines(unsafe.Pointer(&c.records[c.offsets[1]]), recordLineCount)
+	}
+	return true
 }
 
 func (c *runCursor) isBefore(other *runCursor) bool {
 	if c.abbreviation == other.abbreviation {
-		return c.key < other.key || c.age < other.age && c.key == other.key
+		return c.key < other.key || c.key == other.key && (c.age < other.age || c.age == other.age && c.offsets[0] > other.offsets[0])
 	}
 	// The outcome is unpredictable, so a 128-bit subtraction is faster than branches.
 	_, borrow := bits.Sub64(c.abbreviation[1], other.abbreviation[1], 0)
@@ -60,7 +58,7 @@ func newRecordIterator(startKey string, buffers ...sortedRecords) *recordIterato
 	for age, buffer := range buffers {
 		for run := range slices.Chunk(buffer.offsets, runLength) {
 			cursor := &runCursor{offsets: run[searchOffsets(buffer.records, run, startKey):], records: buffer.records, age: age}
-			if cursor.skipSuperseded() {
+			if cursor.loadKey() {
 				iterator.heap = append(iterator.heap, cursor)
 			}
 		}
@@ -84,7 +82,7 @@ func (i *recordIterator) advanceKey() {
 	for key, abbreviation := i.getKey(), i.heap[0].abbreviation; i.isValid() && i.heap[0].abbreviation == abbreviation && i.getKey() == key; {
 		cursor := i.heap[0]
 		cursor.offsets = cursor.offsets[1:]
-		if !cursor.skipSuperseded() {
+		if !cursor.loadKey() {
 			last := len(i.heap) - 1
 			i.heap[0], i.heap = i.heap[last], i.heap[:last]
 		}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -21,7 +22,7 @@ type sortEntry struct {
 	offset       uint32
 }
 
-// recordSorter is a most-significant-digit radix sort of records by key.
+// recordSorter is a most-significant-digit radix sort of records by key, and then newest first.
 type recordSorter struct {
 	records          recordArena
 	entries, scratch []sortEntry
@@ -67,7 +68,7 @@ func (s *recordSorter) sortFromDepth(entries []sortEntry, depth int) {
 }
 
 func (s *recordSorter) compareKeys(left, right sortEntry) int {
-	return strings.Compare(s.records.getKey(left.offset), s.records.getKey(right.offset))
+	return cmp.Or(strings.Compare(s.records.getKey(left.offset), s.records.getKey(right.offset)), cmp.Compare(right.offset, left.offset))
 }
 
 // sortAbbreviations distributes entries by the highest 8 bits in which their abbreviations differ.

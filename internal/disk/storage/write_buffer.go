@@ -26,8 +26,8 @@ type writeBuffer struct {
 	slots    []uint64
 	keyCount int
 	order    sortedRuns
-	// copies are the incomplete copies of the records.
-	copies []*bufferCopy
+	// The records below sharedBytes must not change while recordRegion is shared.
+	sharedBytes int
 
 	capacityBytes int
 	// populatedBytes and populatedSlotCount are the parts of the regions that have been made resident.
@@ -36,7 +36,7 @@ type writeBuffer struct {
 	lastUsedBytes    int
 	lastPopulateTime time.Time
 	// records and slots start in these regions, and move to the Go heap if they outgrow them.
-	recordRegion region[byte]
+	recordRegion *sharedRegion
 	slotRegion   region[uint64]
 }
 
@@ -47,7 +47,7 @@ func getBufferMemoryBytes(capacityBytes int) int {
 
 func newWriteBuffer(capacityBytes, maxCapacityBytes int) *writeBuffer {
 	buffer := &writeBuffer{
-		recordRegion: allocateRegion[byte](maxCapacityBytes + bufferHeadroomBytes),
+		recordRegion: newSharedRegion(maxCapacityBytes + bufferHeadroomBytes),
 		slotRegion:   allocateRegion[uint64](maxCapacityBytes / bufferBytesPerSlot),
 	}
 	buffer.removeAllRecords(capacityBytes)
@@ -78,14 +78,16 @@ func (b *writeBuffer) getMemoryBytes() int {
 }
 
 func (b *writeBuffer) releaseMemory() {
-	b.recordRegion.releaseMemory()
+	b.recordRegion.removeReference()
 	b.slotRegion.releaseMemory()
 }
 
 // removeAllRecords also sets the capacity, which must not decrease.
 func (b *writeBuffer) removeAllRecords(capacityBytes int) {
-	for len(b.copies) > 0 {
-		b.copies[0].copyBytes(maxArenaBytes)
+	if b.sharedBytes = 0; b.recordRegion.isShared() {
+		next := newSharedRegion(len(b.recordRegion.elements))
+		b.recordRegion.removeReference()
+		b.recordRegion, b.populatedBytes, b.order.offsets = next, 0, nil
 	}
 	if b.keyCount > 0 {
 		clear(b.slotRegion.elements[:b.capacityBytes/bufferBytesPerSlot])
@@ -146,10 +148,8 @@ func (b *writeBuffer) putRecord(hash uint64, key string, value []byte, isDeleted
 }
 
 func (b *writeBuffer) replaceValue(offset uint32, value []byte, isDeleted bool) bool {
-	for _, incomplete := range b.copies {
-		incomplete.saveRecord(offset)
-	}
-	return b.records.replaceValue(offset, value, isDeleted)
+	isShared := int(offset) < b.sharedBytes && b.recordRegion.isShared()
+	return !isShared && b.records.replaceValue(offset, value, isDeleted)
 }
 
 func (b *writeBuffer) growIndex() {
@@ -168,7 +168,7 @@ func (b *writeBuffer) getSortedRecords() sortedRecords {
 	return sortedRecords{records: b.records, offsets: b.order.getSortedOffsets(b.records)}
 }
 
-// sortedRecords is the content of a writeBuffer. Each runLength offsets are sorted by key.
+// sortedRecords is the content of a writeBuffer. Each runLength offsets are sorted by key, and then newest first.
 type sortedRecords struct {
 	records recordArena
 	offsets []uint32
