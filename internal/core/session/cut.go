@@ -161,10 +161,11 @@ func (s *Session) callReplicas(scope callScope, shard keyspace.ShardID, request 
 }
 
 // startRound orders the replicas: followers before the leader, which has other work, and silent ones last.
+// The follower after the leader's number comes second, because a new leader's commits wait for that one.
 func (c *replicaCall) startRound(startTime time.Duration) {
 	c.replicas, c.missingCount = nil, 0
 	for offset := range keyspace.ReplicaCount {
-		c.replicas = append(c.replicas, (c.route.leader+1+offset)%keyspace.ReplicaCount)
+		c.replicas = append(c.replicas, (c.route.leader+keyspace.ReplicaCount-1-offset)%keyspace.ReplicaCount)
 	}
 	slices.SortStableFunc(c.replicas, func(a, b int) int { return cmp.Compare(c.route.silentReplicas>>a&1, c.route.silentReplicas>>b&1) })
 	c.askReplica(startTime)

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -103,10 +104,10 @@ func (h *harness) newScanResponse(request sentRequest, keys []string, pageLength
 		if key < request.StartKey || h.shardMap.GetShard(key) != request.to.GetShard() {
 			continue
 		}
-		if len(response.Entries) == pageLength {
+		if len(response.StoredRows) == pageLength {
 			response.NextKey = cmp.Or(response.NextKey, key)
 		} else {
-			response.Entries = append(response.Entries, kv.Entry{Key: key})
+			response.StoredRows = append(response.StoredRows, wire.StoredRow{Key: key, Value: format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes})})
 		}
 	}
 	return response

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -55,6 +56,8 @@ type scanCall struct {
 	request wire.Request
 	limit   int
 	entries []kv.Entry
+	// needsSort is false while entries has the rows of one shard.
+	needsSort bool
 	// lastCompleteKey is the lowest last key of the shards that have more rows, or empty. Rows above
 	// it cannot be returned, because such a shard may have rows below them.
 	lastCompleteKey string
@@ -96,18 +99,18 @@ func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string) {
 }
 
 func (c *scanCall) handleResponse(shard int, response *wire.Response, _ bool) {
-	if response.NextKey != "" && len(response.Entries) == 0 {
+	if response.NextKey != "" && len(response.StoredRows) == 0 {
 		// The shard has passed only deleted rows so far.
 		c.requestPage(keyspace.ShardID(shard), response.NextKey)
 		return
 	}
 	c.acceptResponse(response, 0, 0)
 	if response.NextKey != "" {
-		if lastKey := response.Entries[len(response.Entries)-1].Key; c.lastCompleteKey == "" || lastKey < c.lastCompleteKey {
+		if lastKey := response.StoredRows[len(response.StoredRows)-1].Key; c.lastCompleteKey == "" || lastKey < c.lastCompleteKey {
 			c.lastCompleteKey = lastKey
 		}
 	}
-	c.entries = append(c.entries, response.Entries...)
+	c.decodeRows(response.StoredRows)
 	switch {
 	case c.remainingCount > 0:
 	case c.err != nil:
@@ -117,10 +120,26 @@ func (c *scanCall) handleResponse(shard int, response *wire.Response, _ bool) {
 	}
 }
 
+// decodeRows appends one shard's rows to entries. The node sends them as they are stored, which spares its event loop.
+func (c *scanCall) decodeRows(rows []wire.StoredRow) {
+	c.needsSort, c.entries = len(c.entries) > 0, slices.Grow(c.entries, len(rows))
+	for _, stored := range rows {
+		row, err := format.DecodeRow(stored.Value)
+		if err != nil {
+			c.err = fmt.Errorf("decode the row of %s: %w", keyspace.DescribeKey(stored.Key), err)
+		}
+		row.Version.ClusterID = c.session.config.ClusterID
+		c.entries = append(c.entries, kv.Entry{Key: stored.Key, Row: row})
+	}
+}
+
 func (c *scanCall) mergePage() ScanPage {
-	slices.SortFunc(c.entries, func(a, b kv.Entry) int { return strings.Compare(a.Key, b.Key) })
+	if c.needsSort {
+		slices.SortFunc(c.entries, func(a, b kv.Entry) int { return strings.Compare(a.Key, b.Key) })
+	}
 	byteCount := 0
-	for index, entry := range c.entries {
+	for index := range c.entries {
+		entry := &c.entries[index]
 		byteCount += len(entry.Row.Value)
 		if index == c.limit || byteCount > kv.MaxReadBytes || c.lastCompleteKey != "" && entry.Key > c.lastCompleteKey {
 			return ScanPage{Entries: c.entries[:index], NextStartAfter: c.entries[index-1].Key}

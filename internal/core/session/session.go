@@ -161,13 +161,10 @@ func (s *Session) tagVersions(response *wire.Response) {
 			version.ClusterID = s.config.ClusterID
 		}
 	}
-	for index := range response.Entries {
-		response.Entries[index].Row.Version.ClusterID = s.config.ClusterID
-	}
 }
 
 func hasRetainedResults(response *wire.Response) bool {
-	return len(response.Fetched)+len(response.Entries)+len(response.StoredRows) > 0 ||
+	return len(response.Fetched)+len(response.StoredRows) > 0 ||
 		response.Outcome.Failure.Key != "" || response.NextKey != "" || response.Feed != nil
 }
 

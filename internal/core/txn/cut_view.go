@@ -84,11 +84,8 @@ func (t *viewTable) handleScan(request *clientRequest, view *cutView) {
 	*pageCount++
 	view.rows.BeginScan(selection, func(page rowstore.Page) {
 		*pageCount--
-		if page = view.rewindPage(selection, page); isReaderCut {
-			t.sendResponse(replyTo, newPageResponse(page))
-		} else {
-			t.sendResponse(replyTo, &wire.Response{Timestamp: *t.minIDTime, StoredRows: page.Rows, NextKey: page.NextKey})
-		}
+		page = view.rewindPage(selection, page)
+		t.sendResponse(replyTo, &wire.Response{Timestamp: *t.minIDTime, StoredRows: page.Rows, NextKey: page.NextKey})
 	})
 }
 
@@ -101,6 +98,9 @@ func (v *cutView) findPreserved(key string) int {
 func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowstore.Page {
 	endIndex := v.findPreserved(cmp.Or(page.NextKey, selection.EndKey))
 	current, preserved := page.Rows, v.preserved[min(v.findPreserved(selection.StartKey), endIndex):endIndex]
+	if len(preserved) == 0 && selection.EndKey <= keyspace.SystemPrefix {
+		return page
+	}
 	result := rowstore.Page{Rows: make([]rowstore.Row, 0, len(current)), NextKey: page.NextKey}
 	if keyspace.GetKeyClass(page.NextKey) == keyspace.SystemKey {
 		// A feed may retain a gigabyte of system rows.

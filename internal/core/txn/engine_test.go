@@ -188,7 +188,7 @@ func TestScanOmitsSystemKeys(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	h.engines[1].rows.Put(keyspace.SystemPrefix+"state", []byte{0xff})
 	response := h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodScan, Limit: 10}))
-	if len(response.Entries) != 1 || response.Entries[0].Key != stockKey {
-		t.Errorf("entries %+v, expected only %q", response.Entries, stockKey)
+	if len(response.StoredRows) != 1 || response.StoredRows[0].Key != stockKey {
+		t.Errorf("entries %+v, expected only %q", response.StoredRows, stockKey)
 	}
 }

@@ -65,7 +65,7 @@ func TestReaderCutsLeaveRoomForBackupsAndHideOutcomes(t *testing.T) {
 	}
 	h.expectCutCodes(getReaderTimestamp(maxCutCount), wire.CodeRefused, wire.MethodCutArm)
 	h.expectCutCodes(testCutTimestamp, wire.CodeOK, wire.MethodCutArm)
-	if page := h.callCut(wire.MethodCutScan, getReaderTimestamp(0)); len(page.StoredRows) > 0 || len(page.Entries) != 1 {
+	if page := h.callCut(wire.MethodCutScan, getReaderTimestamp(0)); len(page.StoredRows) != 1 || page.StoredRows[0].Key != stockKey {
 		t.Errorf("page is %+v, expected only the entry of %q", page, stockKey)
 	}
 }

@@ -57,15 +57,6 @@ func selectClientRows(request *clientRequest) rowstore.Range {
 	}
 }
 
-// newPageResponse decodes a page of client rows.
-func newPageResponse(page rowstore.Page) *wire.Response {
-	response := &wire.Response{Entries: make([]kv.Entry, len(page.Rows)), NextKey: page.NextKey}
-	for index, row := range page.Rows {
-		response.Entries[index] = kv.Entry{Key: row.Key, Row: mustDecodeStoredValue(row.Key, row.Value)}
-	}
-	return response
-}
-
 func (s *scanner) handleScan(request *clientRequest) {
 	if s.pageCount >= maxPageCount {
 		s.sendRefusal(request.replyTo, kv.RefusalOverloaded, 0)
@@ -121,7 +112,7 @@ func (s *scanner) readPage(page *pageRequest) {
 		s.readingCount--
 		s.pageCount--
 		s.counters.Reads++
-		s.sendResponse(page.replyTo, newPageResponse(stored))
+		s.sendResponse(page.replyTo, &wire.Response{StoredRows: stored.Rows, NextKey: stored.NextKey})
 	})
 }
 

@@ -37,7 +37,7 @@ const (
 	MethodRelease
 	// MethodBounds returns the Bounds of Keys.
 	MethodBounds
-	// MethodScan returns up to Limit Entries with Prefix from StartKey, in key order, and NextKey.
+	// MethodScan returns up to Limit StoredRows with Prefix from StartKey, in key order, and NextKey.
 	// A page may be shorter than Limit, or empty.
 	MethodScan
 	// MethodGetOutcome returns the Outcome of TransactionID from the ID's shard.
@@ -60,7 +60,7 @@ const (
 	// MethodCutScan asks any replica for up to Limit StoredRows of an open cut from StartKey,
 	// outcome rows included, and NextKey. RefusalConflict means that this replica lacks the cut.
 	// Timestamp is the shard's minimum ID time, below which the cut may lack outcomes.
-	// For a reader's cut it returns the Entries with Prefix instead, which may also be keyspace.ActiveHoldPrefix.
+	// For a reader's cut it returns only the rows with Prefix, which may also be keyspace.ActiveHoldPrefix.
 	MethodCutScan
 	// MethodCutRead asks any replica for the rows of Keys in an open cut, and returns them in Fetched.
 	MethodCutRead

@@ -61,7 +61,6 @@ type Response struct {
 	DeferralTimeout time.Duration
 	Fetched         []lock.FetchedRow
 	Bounds          []kv.Bounds
-	Entries         []kv.Entry
 	StoredRows      []StoredRow
 	// NextKey is the StartKey of the next page, or empty after the last.
 	NextKey string
@@ -110,14 +109,13 @@ func (p *Response) Append(buffer []byte) []byte {
 	}
 	buffer = codec.AppendUint(buffer, p.Timestamp)
 	buffer = codec.AppendList(buffer, p.Fetched, appendFetchedRow)
-	buffer = codec.AppendList(buffer, p.Entries, appendEntry)
 	buffer = codec.AppendList(buffer, p.StoredRows, appendStoredRow)
 	return codec.AppendBytes(buffer, p.NextKey)
 }
 
 // Decode overwrites the response with payload, reusing the capacity of its slices.
 func (p *Response) Decode(payload []byte) error {
-	*p = Response{Fetched: pool.ResetSlice(p.Fetched), Bounds: p.Bounds[:0], Entries: pool.ResetSlice(p.Entries), StoredRows: pool.ResetSlice(p.StoredRows)}
+	*p = Response{Fetched: pool.ResetSlice(p.Fetched), Bounds: p.Bounds[:0], StoredRows: pool.ResetSlice(p.StoredRows)}
 	r := codec.NewReader(payload)
 	if Kind(r.ReadUint8()) != KindResponse {
 		r.Fail()
@@ -166,11 +164,6 @@ func (p *Response) decodeRows(r *codec.Reader) {
 		fetched.Token, fetched.ContentionScore = format.ReadReadToken(r), r.ReadUint()
 		r.ReadFlags(&fetched.IsLocked)
 	}
-	p.Entries = codec.Resize(p.Entries, r.ReadBounded(kv.MaxScanRowCount))
-	for index := range p.Entries {
-		p.Entries[index].Key = r.ReadString()
-		format.ReadRow(r, &p.Entries[index].Row)
-	}
 	p.StoredRows = readStoredRows(r, p.StoredRows)
 	p.NextKey = r.ReadString()
 }
@@ -183,10 +176,6 @@ func appendBounds(buffer []byte, bounds *kv.Bounds) []byte {
 func appendFetchedRow(buffer []byte, fetched *lock.FetchedRow) []byte {
 	buffer = format.AppendReadToken(format.AppendRow(buffer, &fetched.Row), fetched.Token)
 	return codec.AppendFlags(codec.AppendUint(buffer, fetched.ContentionScore), fetched.IsLocked)
-}
-
-func appendEntry(buffer []byte, entry *kv.Entry) []byte {
-	return format.AppendRow(codec.AppendBytes(buffer, entry.Key), &entry.Row)
 }
 
 func appendStoredRow(buffer []byte, row *StoredRow) []byte {

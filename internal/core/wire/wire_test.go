@@ -52,7 +52,6 @@ func getSampleResponses() []Response {
 		{Method: MethodCommit, Code: CodeRedirect, Leader: 2, Shard: 4095, Message: "m", GroupInterval: time.Second},
 		{Method: MethodBounds, Bounds: []kv.Bounds{{MayBeCounter: true, Lowest: -1, Highest: 1, Timestamp: 2}}},
 		{Method: MethodFetch, Timestamp: 8, Fetched: []lock.FetchedRow{{Row: counter, Token: lock.ReadToken{Term: 1}, ContentionScore: 3, IsLocked: true}, {}}},
-		{Method: MethodScan, NextKey: "l", Entries: []kv.Entry{{Key: "k", Row: kv.Row{Kind: kv.RowBytes, Value: []byte("v")}}}},
 		{Method: MethodCutScan, NextKey: "k", StoredRows: []StoredRow{{Key: "k", Value: []byte{1}}}},
 	}
 }
