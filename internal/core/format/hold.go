@@ -29,7 +29,8 @@ type ActiveHold struct {
 const guardedFlag = 0x80
 
 // BuildReversal returns the additions that undo those among operations, one for each key with a nonzero sum.
-func BuildReversal(operations []kv.Operation) (reversal []kv.Operation, err error) {
+// It uses the memory of reversal, which must be empty.
+func BuildReversal(reversal, operations []kv.Operation) ([]kv.Operation, error) {
 	var deletedKeys []string
 	for operationIndex := range operations {
 		addition := &operations[operationIndex]
@@ -67,7 +68,12 @@ func readTime(r *codec.Reader) time.Time { return time.UnixMicro(r.ReadInt()).UT
 // value of an extension, from which kv.Row.Apply copies the deadline and the timeout.
 func AppendActiveHold(buffer []byte, hold *ActiveHold) []byte {
 	buffer = codec.AppendInt(appendTime(append(buffer, byte(kv.HoldActive)|encodeFlag(guardedFlag, !hold.IsUnguarded)), hold.Deadline), int64(hold.Timeout))
-	return codec.AppendList(buffer, hold.Reversal, AppendOperation)
+	// codec.AppendList would move the reversal to the heap.
+	buffer = codec.AppendCount(buffer, len(hold.Reversal))
+	for index := range hold.Reversal {
+		buffer = AppendOperation(buffer, &hold.Reversal[index])
+	}
+	return buffer
 }
 
 // DecodeActiveHold is the inverse of AppendActiveHold. The keys share the memory of value.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,13 +18,16 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// counterRows is a store in which every client key is a large counter. It discards writes.
+// counterRows is a store in which every client key is a large counter, and every hold is active. It discards writes.
 type counterRows struct {
 	rowstore.Rows
-	counter []byte
+	counter, activeHold []byte
 }
 
 func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
+	if strings.HasPrefix(key, keyspace.ActiveHoldPrefix) {
+		return r.activeHold, rowstore.Present
+	}
 	if keyspace.GetKeyClass(key) != keyspace.ClientKey {
 		return nil, rowstore.Absent
 	}
@@ -31,6 +35,7 @@ func (r counterRows) GetCached(key string) ([]byte, rowstore.Presence) {
 }
 
 func (counterRows) Put(string, []byte) {}
+func (counterRows) Delete(string)      {}
 func (counterRows) PrefetchRow(string) {}
 
 // BeginScan never completes, so the leader's search for active holds stays pending.
@@ -71,9 +76,12 @@ func (l *benchmarkLeader) runIteration(now time.Duration, mayPropose bool) {
 }
 
 // encodePurchases returns commit requests with one or two stock rows, a wallet, an order and a route.
-func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordinators []keyspace.ShardID) {
+// With usesHolds, holds on the stock alternate with the confirmations of earlier holds.
+func encodePurchases(count int, shards keyspace.Map, usesHolds bool) (payloads [][]byte, coordinators []keyspace.ShardID) {
 	random := rand.New(rand.NewPCG(1, 2))
 	trains, order := rand.NewZipf(random, 1.01, 1, 300), make([]byte, 96)
+	const confirmationDistance = 10_001
+	var ids []string
 	for index := range count {
 		id := fmt.Sprintf("019b9d2a-%04x-7%03x-%04x-%012x", index/500, random.IntN(1<<12), 1<<15|random.IntN(1<<14), random.Int64N(1<<48))
 		for offset := len(order) / 3; offset < len(order); offset++ {
@@ -81,11 +89,18 @@ func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordin
 		}
 		request := wire.Request{Method: wire.MethodCommit, ID: uint64(index), Timeout: time.Minute, TransactionID: id}
 		request.Owner = lock.Owner{Priority: 1<<50 + 2*int64(index), Nonce: 1<<27 + uint64(index)}
-		for range 1 + index%2 {
+		for range 1 + index/2%2 {
 			request.Operations = append(request.Operations, kv.Add("s/"+strconv.FormatUint(trains.Uint64(), 10)+"/"+strconv.Itoa(random.IntN(4)), -1))
 		}
 		request.Operations = append(request.Operations, kv.Add("w/"+strconv.Itoa(random.IntN(30e6)), -100),
 			kv.Put("order/{"+id+"}", order), kv.Add("r/"+strconv.FormatUint(trains.Uint64(), 10), 1))
+		switch stockCount := len(request.Operations) - 3; {
+		case usesHolds && index%2 == 0:
+			request.Operations = append(request.Operations[:stockCount], kv.Hold(time.Hour))
+		case usesHolds && index >= confirmationDistance:
+			request.Operations = append(request.Operations[stockCount:], kv.ConfirmHold(ids[index-confirmationDistance]))
+		}
+		ids = append(ids, id)
 		payloads, coordinators = append(payloads, request.Append(nil)), append(coordinators, shards.GetTransactionShard(id))
 	}
 	return payloads, coordinators
@@ -93,19 +108,25 @@ func encodePurchases(count int, shards keyspace.Map) (payloads [][]byte, coordin
 
 // BenchmarkPurchase measures the CPU time that all leaders together spend on one purchase, without
 // network, log or store. The leaders take turns on one core, with the batch sizes of 500,000 a second.
-func BenchmarkPurchase(b *testing.B) {
+func BenchmarkPurchase(b *testing.B) { runCommitBenchmark(b, false) }
+
+// BenchmarkCheckout is BenchmarkPurchase for the mean of a hold and a confirmation.
+func BenchmarkCheckout(b *testing.B) { runCommitBenchmark(b, true) }
+
+func runCommitBenchmark(b *testing.B, usesHolds bool) {
 	const pace, pacesPerProposal, purchasesPerPace = 2 * time.Millisecond, 3, 1000
 	shards := keyspace.Map{ShardCount: 48}
 	rows := counterRows{counter: format.AppendRow(nil, &kv.Row{Kind: kv.RowCounter, Counter: 1 << 40, Max: 1 << 50})}
+	rows.activeHold = format.AppendRow(nil, &kv.Row{Kind: kv.RowBytes, Value: format.AppendActiveHold(nil, &format.ActiveHold{Timeout: time.Hour})})
 	leaders, now := make([]*benchmarkLeader, shards.ShardCount), time.Second
 	for index := range leaders {
 		shard := keyspace.ShardID(index)
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 		leaders[index] = &benchmarkLeader{network: leaders}
-		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards, GetWallClock: time.Now}, rows, leaders[index])
+		leaders[index].Engine = NewEngine(Config{Self: self, Keyspace: shards, GetWallClock: func() time.Time { return time.Unix(1<<31, int64(now)) }}, rows, leaders[index])
 		leaders[index].SetLeader(now, 1, self.GetReplica(), true)
 	}
-	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards)
+	payloads, coordinators := encodePurchases(min(b.N+purchasesPerPace, 1<<17), shards, usesHolds)
 	b.ReportAllocs()
 	b.ResetTimer()
 	for number, step := 0, 0; number < b.N; step++ {

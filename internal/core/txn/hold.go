@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -12,12 +13,15 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
+// usualAdditionCount is the size up to which a reversal is built on the stack.
+const usualAdditionCount = 4
+
 // holdExpansion replaces the hold operations of a transaction with operations on rows, so that the rest of
 // the commit path needs no knowledge of holds. See journal/holds.md.
 //
-// A hold writes an active row, which has its timestamp and reversal. An extension changes only its deadline and timeout. A confirmation, release or expiry
-// writes the hold's end row, which must be absent, and deletes the active row, which must exist. So at most
-// one of them commits.
+// A hold writes an active row, which has its timestamp and reversal. An extension changes only its deadline and
+// timeout. A confirmation, release or expiry writes the hold's end row, which must be absent, and deletes the
+// active row, which must exist. So at most one of them commits.
 //
 // The coordinator learns a reversal from a probe: an attempt whose only operations always fail, with the
 // timestamp and value of the active row if there is one. Any other failure of a probe is the transaction's rejection.
@@ -34,6 +38,32 @@ type holdExpansion struct {
 	// expiry is nil for the transaction of a client.
 	expiry          *holdTimer
 	failedReversals []kv.FailedReversal
+	// buffer is the memory of the keys and values of the hold rows in the current expansion.
+	buffer []byte
+}
+
+// takeAppendedBytes replaces h.buffer with extended, and returns the bytes that were appended.
+func (h *holdExpansion) takeAppendedBytes(extended []byte) []byte {
+	appended := slices.Clip(extended[len(h.buffer):])
+	h.buffer = extended
+	return appended
+}
+
+func (h *holdExpansion) formatKey(prefix, holdID string) string {
+	key := h.takeAppendedBytes(append(append(h.buffer, prefix...), holdID...))
+	return unsafe.String(&key[0], len(key))
+}
+
+// releaseExpansion ends the use of the expansion's memory.
+func (e *expirer) releaseExpansion(h *holdExpansion) {
+	if h.expiry != nil {
+		e.finishExpiry(h.expiry)
+	}
+	if cap(h.buffer) <= maxPooledBytes && max(cap(h.requested), cap(h.requestedIndexes)) <= maxPooledKeyCount {
+		clear(h.requested[:cap(h.requested)])
+		*h = holdExpansion{requested: h.requested[:0], requestedIndexes: h.requestedIndexes, buffer: h.buffer}
+		e.expansions.Put(h)
+	}
 }
 
 // failureRecheck is a failure on a key of a reversal. The hold may have ended since its probe, and then the
@@ -49,7 +79,8 @@ func validateHold(transactionID string, operations []kv.Operation) (err error) {
 	for index := 0; err == nil && index < len(operations); index++ {
 		switch operation := &operations[index]; {
 		case operation.Kind == kv.OperationHold:
-			_, err = format.BuildReversal(operations)
+			var reversal [usualAdditionCount]kv.Operation
+			_, err = format.BuildReversal(reversal[:0], operations)
 		case operation.Kind.IsHoldKind() && operation.Key == transactionID:
 			err = fmt.Errorf("operations[%d]: %w: %v names its own transaction_id %q; the request that extends or ends a hold needs another ID than the hold",
 				index, kv.ErrInvalid, operation.Kind, transactionID)
@@ -77,17 +108,17 @@ func (t *transaction) needsTwoRounds() bool {
 	return t.holds != nil && (t.holds.isProbing || t.isExpiry())
 }
 
-// mayRetryFailure reports whether handleHoldFailure could return true for an attempt with an intent.
+// mayRetryFailure reports whether reviewHoldAttempt could return true for an attempt with an intent.
 func (t *transaction) mayRetryFailure() bool { return t.holds != nil && len(t.holds.probedHolds) > 0 }
 
 // expandHolds sets the operations and voters of the next attempt.
 func (t *transaction) expandHolds() {
 	if t.holds == nil {
-		t.holds = &holdExpansion{requested: t.operations}
-		t.operations = nil
+		t.holds = t.coordinator.expirer.expansions.Get()
+		t.holds.requested, t.operations = t.operations, t.holds.requested
 	}
 	h, probedCount := t.holds, 0
-	t.operations, h.requestedIndexes, h.isProbing = slices.Grow(t.operations[:0], len(h.requested)+2), h.requestedIndexes[:0], false
+	t.operations, h.requestedIndexes, h.buffer, h.isProbing = t.operations[:0], h.requestedIndexes[:0], h.buffer[:0], false
 	for index := 0; index < len(h.requested) && t.hasReads(); index++ {
 		// The lowest of all failures rejects such a transaction, so an ended hold precedes its second reversal.
 		if operation := &h.requested[index]; operation.Kind == kv.OperationReleaseHold {
@@ -99,7 +130,8 @@ func (t *transaction) expandHolds() {
 		case !operation.Kind.IsHoldKind():
 			t.appendExpansion(index, *operation)
 		case operation.Kind == kv.OperationHold:
-			reversal, _ := format.BuildReversal(h.requested) // validateHold has returned its error.
+			var buffer [usualAdditionCount]kv.Operation
+			reversal, _ := format.BuildReversal(buffer[:0], h.requested) // validateHold has returned its error.
 			t.appendActiveRow(index, t.getTransactionID(), reversal)
 		case operation.Kind == kv.OperationExtendHold:
 			t.appendExpansion(index, kv.CheckAbsent(keyspace.EndedHoldPrefix+operation.Key))
@@ -126,19 +158,20 @@ func (t *transaction) appendExpansion(requestedIndex int, operations ...kv.Opera
 }
 
 func (t *transaction) appendActiveRow(index int, holdID string, reversal []kv.Operation) {
-	c, operation := t.coordinator, t.holds.requested[index]
+	h, operation := t.holds, t.holds.requested[index]
 	hold := format.ActiveHold{Timeout: time.Duration(operation.Number), Reversal: reversal}
-	hold.Deadline = c.getWallClock().Add(hold.Timeout)
-	c.scratch = format.AppendActiveHold(c.scratch[:0], &hold)
-	operation.Key, operation.Value = keyspace.ActiveHoldPrefix+holdID, slices.Clone(c.scratch)
+	hold.Deadline = t.coordinator.getWallClock().Add(hold.Timeout)
+	operation.Key = h.formatKey(keyspace.ActiveHoldPrefix, holdID)
+	operation.Value = h.takeAppendedBytes(format.AppendActiveHold(h.buffer, &hold))
 	t.appendExpansion(index, operation)
 }
 
 // appendHoldEnd writes the end row first, so that its failure takes precedence over that of the active row.
 func (t *transaction) appendHoldEnd(index int, status *kv.HoldStatus, newLastOperation func(activeKey string) kv.Operation) {
-	operation := t.holds.requested[index]
-	activeKey := keyspace.ActiveHoldPrefix + operation.Key
-	operation.Key, operation.Value = keyspace.EndedHoldPrefix+operation.Key, format.AppendHoldStatus(nil, status)
+	h, operation := t.holds, t.holds.requested[index]
+	activeKey := h.formatKey(keyspace.ActiveHoldPrefix, operation.Key)
+	operation.Key = h.formatKey(keyspace.EndedHoldPrefix, operation.Key)
+	operation.Value = h.takeAppendedBytes(format.AppendHoldStatus(h.buffer, status))
 	t.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))
 }
 

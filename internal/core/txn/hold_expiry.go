@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -19,10 +20,10 @@ const (
 	// expiryInterval is the time between two groups of expiries.
 	expiryInterval = 10 * time.Millisecond
 	// A group grows by expiryGroupIncrease while the leader has spare capacity, and otherwise shrinks by an eighth.
-	minExpiryGroupSize, maxExpiryGroupSize, expiryGroupIncrease = 16, 512, 2
+	minExpiryGroupSize, maxExpiryGroupSize, expiryGroupIncrease = 16, 256, 2
 	// A leader has spare capacity while no client is queued, and its transactions take at most minExpiryLatencyTarget,
 	// or half as long again as with the smallest groups.
-	minExpiryLatencyTarget = 25 * time.Millisecond
+	minExpiryLatencyTarget = 10 * time.Millisecond
 	// maxRunningExpiryCount bounds the expiries that have started, whatever the backlog.
 	maxRunningExpiryCount = 2048
 	expiryTimeout         = 5 * time.Second
@@ -41,6 +42,7 @@ type expirer struct {
 	// holdTimers has every active hold once scanKey is empty, and possibly some that ended during the scan.
 	holdTimers
 	runningCount int
+	expansions   pool.Pool[holdExpansion]
 
 	// The next group starts at nextGroupTime or later. groupSize is the limit of the last one.
 	nextGroupTime time.Duration
@@ -161,7 +163,8 @@ func (e *expirer) startExpiry(timer *holdTimer) {
 		TransactionID: kv.GetExpiryID(timer.holdID), Timeout: expiryTimeout, IsPinned: true,
 		Owner: lock.Owner{Priority: c.getWallClock().UnixMicro(), Nonce: cmp.Or(c.lastSequence, 1)},
 	}})
-	t.holds = &holdExpansion{requested: []kv.Operation{{Kind: kv.OperationExpireHold, Key: timer.holdID}}, expiry: timer}
+	t.holds = e.expansions.Get()
+	t.holds.requested, t.holds.expiry = append(t.holds.requested, kv.Operation{Kind: kv.OperationExpireHold, Key: timer.holdID}), timer
 	t.expandHolds()
 	c.admission.startTransaction(t)
 	c.locks.DispatchEvents()

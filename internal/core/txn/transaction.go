@@ -152,10 +152,8 @@ func (c *coordinator) newTransaction(request *clientRequest) *transaction {
 }
 
 func (t *transaction) returnToPool() {
-	if t.isExpiry() {
-		t.coordinator.expirer.finishExpiry(t.holds.expiry)
-	}
 	if t.holds != nil {
+		t.coordinator.expirer.releaseExpansion(t.holds)
 		// The operations of a release point into its probed holds, whose size the payload does not bound.
 		t.holds, t.failure = nil, kv.Failure{}
 		clear(t.operations[:cap(t.operations)])

@@ -47,7 +47,7 @@ var holdMutations = []mutation{
 		replacement: "index < len(hold.Reversal) && hold.IsUnguarded",
 	},
 	{
-		name: "update-replaces-counter", promise: 2, path: "internal/core/txn/counter_update.go", needsOnlySimulator: true,
+		name: "update-replaces-counter", promise: 2, path: "internal/core/txn/counter_update.go",
 		original:    "operation.IsUpdate = isObserved[operation.Key]",
 		replacement: "operation.IsUpdate = false",
 	},
@@ -62,7 +62,7 @@ var holdMutations = []mutation{
 		replacement: "if !step.Kind.HasTimeout() {",
 	},
 	{
-		name: "started-expiry-ignores-extension", promise: 1, path: holdPath, needsOnlySimulator: true,
+		name: "started-expiry-ignores-extension", promise: 1, path: holdPath,
 		original:    "t.isExpiry() && h.expiry.isCanceled",
 		replacement: "false",
 	},
