@@ -25,7 +25,7 @@ spec:
       labels: {app.kubernetes.io/name: puckett}
     spec:
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 15
+      terminationGracePeriodSeconds: 25
       securityContext:
         runAsNonRoot: true
         fsGroup: 65532
@@ -137,8 +137,6 @@ spec:
             - {name: PUCKETT_TOKEN_FILE, value: /etc/gateway/gateway.token}
           livenessProbe: {httpGet: {path: /healthz, port: 7399, scheme: HTTPS}, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /readyz, port: 7399, scheme: HTTPS}, timeoutSeconds: 3, periodSeconds: 5}
-          # The Service stops sending new connections before the gateway closes its port.
-          lifecycle: {preStop: {sleep: {seconds: 5}}}
           resources:
             requests: {cpu: "1", memory: 2Gi}
             limits: {memory: 2Gi}

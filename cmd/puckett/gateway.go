@@ -24,8 +24,8 @@ func newGatewayCommand() *cobra.Command {
 
 A gateway keeps no state, so any number can run, and a client can switch between them. It needs the
 cluster file and a node's credentials. With --tls-certificate it needs no node key, and presents a
-write token to the nodes, such as that of PUCKETT_TOKEN_FILE. On SIGTERM it finishes the requests that
-it has started and exits.`,
+write token to the nodes, such as that of PUCKETT_TOKEN_FILE. On SIGTERM it gives a load balancer
+time to notice, finishes the requests that it has started and exits.`,
 		Example: "  puckett gateway --cluster /var/lib/puckett/cluster.yaml --listen :7399",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -45,6 +45,7 @@ it has started and exits.`,
 	flags.StringVar(&config.CertificatePath, "tls-certificate", "", "PEM `FILE` to present to clients instead of the node certificate")
 	flags.StringVar(&config.KeyPath, "tls-key", "", "PEM `FILE` with the key of --tls-certificate")
 	flags.IntVar(&config.CoreCount, "cores", node.DefaultGatewayCoreCount, "most cores to use; one carries about 50,000 streamed commits or 5,000 calls a second")
+	addDrainTimeFlag(command, &config.DrainTime)
 	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	return command

@@ -2,14 +2,17 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/puckett-rail/puckett/internal/base/logfile"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/server"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
@@ -66,8 +69,20 @@ status 3 once its replica has moved to another host.`,
 		"let an administrator inject network, disk and clock faults (test clusters only)")
 	flags.StringToStringVar(&config.TestOptions, "test-option", nil, "option that reproduces a failure, as name=value (test clusters only)")
 	flags.StringVar(&logPath, "log-file", "", "append standard error to `FILE`, and rotate it")
+	addDrainTimeFlag(command, &config.DrainTime)
 	flags.BoolVar(&isJSON, "log-json", false, logJSONUsage)
 	return command
+}
+
+func addDrainTimeFlag(command *cobra.Command, drainTime *time.Duration) {
+	command.Flags().DurationVar(drainTime, "drain-time", server.DefaultDrainTime,
+		"how long to keep serving after SIGTERM while /readyz fails, if a load balancer has checked that in the last minute")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *drainTime < 0 {
+			return fmt.Errorf("--drain-time is %v, expected at least 0s", *drainTime)
+		}
+		return nil
+	}
 }
 
 const logJSONUsage = "log JSON objects instead of key=value lines"

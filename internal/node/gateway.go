@@ -38,10 +38,12 @@ type GatewayConfig struct {
 	CertificatePath, KeyPath string
 	// CoreCount limits GOMAXPROCS.
 	CoreCount int
+	// DrainTime is that of server.Server.Drain.
+	DrainTime time.Duration
 	Logger    *slog.Logger
 }
 
-// RunGateway serves until ctx ends, and then lets the calls in progress finish. It changes settings
+// RunGateway serves until ctx ends, then drains, and lets the calls in progress finish. It changes settings
 // of the Go runtime, so it must be all that the process does.
 func RunGateway(ctx context.Context, config GatewayConfig) error {
 	serverConfig, err := config.buildServerConfig()
@@ -70,6 +72,7 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 		return fmt.Errorf("serve HTTP: %w", err)
 	case <-ctx.Done():
 		config.Logger.Info("shutting down")
+		httpServer.Drain(config.DrainTime)
 		runShutdownStep(config.Logger, "finish HTTP calls", gatewayDrainTimeout, httpServer.Shutdown)
 		return nil
 	}

@@ -44,7 +44,9 @@ type Config struct {
 	EnableFaultInjection bool
 	// TestOptions sets the test options of Tuning, by name.
 	TestOptions map[string]string
-	Logger      *slog.Logger
+	// DrainTime is that of server.Server.Drain.
+	DrainTime time.Duration
+	Logger    *slog.Logger
 }
 
 // node has the state that lasts as long as the process. It implements admin.Node.
@@ -94,7 +96,7 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, and then hands over leadership and stops. It returns within
-// 12 s even if the disk is stalled, and changes settings of the Go runtime, so it must be all that
+// DrainTime plus 13 s even if the disk is stalled, and changes settings of the Go runtime, so it must be all that
 // the process does.
 func Run(ctx context.Context, config Config) error {
 	configureRuntime()
@@ -124,6 +126,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("serve HTTP: %w", err)
 	case err := <-loopResult:
 		if errors.Is(err, ErrMoved) {
+			httpServer.Drain(n.DrainTime)
 			runShutdownStep(n.Logger, "finish HTTP calls", drainTimeout, httpServer.Shutdown)
 			return err
 		}

@@ -26,11 +26,12 @@ const (
 	shutdownPollInterval = 5 * time.Millisecond
 )
 
-// shutDown hands over leadership, lets HTTP calls finish, and writes a checkpoint so that the next
+// shutDown drains the HTTP port, hands over leadership, lets HTTP calls finish, and writes a checkpoint so that the next
 // start has no log to apply.
 func (n *node) shutDown(httpServer *server.Server, stopLoop context.CancelFunc, loopResult <-chan error) error {
 	n.Logger.Info("shutting down")
 	startTime := time.Now()
+	httpServer.Drain(n.DrainTime)
 	runShutdownStep(n.Logger, "hand over leadership", handOverTimeout, func(ctx context.Context) error {
 		return n.waitForReplica(ctx, (*replica.Replica).BeginHandOver, n.hasHandOverEnded)
 	})

@@ -306,7 +306,7 @@ func TestStreamAnswersStalledRequestAtItsTimeout(t *testing.T) {
 
 func TestGatewayShutdownDrainsStreams(t *testing.T) {
 	testCluster := clustertest.Start(t, 2)
-	gateway, e := startGateway(t, testCluster)
+	gateway, e := startGateway(t, testCluster, "--drain-time", "100ms")
 	idleStream, stream := e.openStream(t.Context()), e.openStream(t.Context())
 	e.expectCall("Read", `{"keys":["`+getShardID(testCluster, 1)+`"]}`, 200, `"exists":false`)
 	startStalledRequest(t, testCluster, stream, time.Minute)

@@ -27,7 +27,7 @@ func TestSlowNodeDoesNotEvictAnUploadThatHasArrived(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var upload poolMember
 			// The node is slow while it prepares the buffer, and its pool is full meanwhile.
-			memory := newCallMemory(func(int) {
+			memory := newCallMemory(minStreamLimit, func(int) {
 				if time.Sleep(2 * stallTimeout); upload.evictIfStalled(time.Now()) {
 					t.Errorf("%s: evicted before the node's first read", name)
 				}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/batchconn"
@@ -18,6 +19,9 @@ const (
 	// activeGracePeriod applies while a request is in progress.
 	activeGracePeriod = 10 * time.Second
 )
+
+// maxSlotWait is the time without a free or evictable connection after which new ones are closed at once.
+const maxSlotWait = time.Second
 
 // limitingListener limits the open connections, and yields each as a *clientConnection.
 type limitingListener struct {
@@ -35,14 +39,14 @@ func newLimitingListener(listener net.Listener, maxConnectionCount int) *limitin
 
 func (l *limitingListener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(l.ctx, maxSlotWait)
+	defer cancel()
+	for ; err == nil; socket, err = l.Listener.Accept() {
+		if slot, err := l.limiter.AcquireSlot(ctx, socket, idleGracePeriod); err == nil {
+			return &clientConnection{Conn: batchconn.New(&countedSocket{Conn: socket, slot: slot}), slot: slot}, nil
+		}
 	}
-	slot, err := l.limiter.AcquireSlot(l.ctx, socket, idleGracePeriod)
-	if err != nil {
-		return nil, net.ErrClosed
-	}
-	return &clientConnection{Conn: batchconn.New(&countedSocket{Conn: socket, slot: slot}), slot: slot}, nil
+	return nil, err
 }
 
 func (l *limitingListener) Close() error {
@@ -74,7 +78,8 @@ func (s *countedSocket) Close() error {
 // clientConnection is an accepted connection, below TLS.
 type clientConnection struct {
 	*batchconn.Conn
-	slot *connlimit.Slot
+	slot            *connlimit.Slot
+	longStreamCount atomic.Int64
 }
 
 func getClientConnection(connection net.Conn) *clientConnection {
@@ -94,11 +99,22 @@ func updateGracePeriod(connection net.Conn, state http.ConnState) {
 
 type connectionKey struct{}
 
-// attachConnection makes the batchconn.Conn available to getBatchingConnection.
+// attachConnection makes the clientConnection available to the handlers.
 func attachConnection(ctx context.Context, connection net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, getClientConnection(connection).Conn)
+	return context.WithValue(ctx, connectionKey{}, getClientConnection(connection))
 }
 
 func getBatchingConnection(ctx context.Context) *batchconn.Conn {
-	return ctx.Value(connectionKey{}).(*batchconn.Conn)
+	return ctx.Value(connectionKey{}).(*clientConnection).Conn
+}
+
+// countLongStream counts a call that may never end. A client queues the calls that exceed maxCallsPerConnection,
+// and would wait forever behind such calls. So the last one that fits sends GOAWAY: the open calls continue,
+// and the client makes further ones on a new connection.
+func countLongStream(writer http.ResponseWriter, request *http.Request) (endStream func()) {
+	count := &request.Context().Value(connectionKey{}).(*clientConnection).longStreamCount
+	if count.Add(1) == maxCallsPerConnection {
+		writer.Header().Set("Connection", "close")
+	}
+	return func() { count.Add(-1) }
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 )
 
 func TestConnectionWithRequestInProgressIsNotEvicted(t *testing.T) {
@@ -54,5 +55,31 @@ func TestConnectionWithRequestInProgressIsNotEvicted(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestConnectionAboveTheLimitIsClosedWhileAllAreBusy(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.(http.Flusher).Flush()
+		<-request.Context().Done()
+	}))
+	server.Listener, server.Config.ConnState = newLimitingListener(server.Listener, 1), updateGracePeriod
+	server.Start()
+	defer server.Close()
+	response, err := server.Client().Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	deadline := time.Now().Add(activeGracePeriod - time.Second)
+	for range 20 {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil || connection.SetDeadline(deadline) != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatalf("the new connection has the error %v, expected EOF", err)
+		}
 	}
 }

@@ -65,8 +65,10 @@ func (p *memoryPool) releaseBytes(member poolMember, byteCount int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.available.Release(byteCount)
-	p.reservations[member] -= byteCount
 	p.freeBytes += byteCount
+	if p.reservations[member] -= byteCount; p.reservations[member] == 0 {
+		delete(p.reservations, member) // Its eviction would free nothing.
+	}
 }
 
 func (p *memoryPool) getFreeBytes() int64 {

@@ -23,7 +23,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// The memory of the API calls in progress is in five pools, so that large messages, batches and bounds
+// The memory of the API calls in progress is in six pools, so that large messages, batches and bounds
 // reads cannot exclude purchases, nor purchases the outcome queries. See journal/client-isolation.md.
 const (
 	// Each call reserves callOverheadBytes in the ordinary or the outcome pool.
@@ -36,7 +36,7 @@ const (
 	messageCopyCount  = 4
 	largeMessageBytes = 16 << 10
 	largePoolBytes    = 128 << 20
-	// A batch pool has the streams, and the requests of batches and streams until their results are sent.
+	// A batch pool has the requests of batches and streams until their results are sent.
 	// Commits and bounds reads have one each.
 	batchPoolBytes = 64 << 20
 )
@@ -63,20 +63,24 @@ var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d 
 // callMemory is what all API calls of a server share.
 type callMemory struct {
 	ordinaryPool, outcomePool, largePool *memoryPool
+	// streamPool has only the overhead of the open streams, so that their number leaves room for their requests.
+	streamPool     *memoryPool
+	maxStreamCount int
 	// codecMutex is held while Connect decodes or encodes a large message. One at a time leaves a
 	// processor for the event loop and the small calls.
 	codecMutex        sync.Mutex
 	reserveProcessors func(workerCount int)
 }
 
-func newCallMemory(reserveProcessors func(workerCount int)) *callMemory {
+func newCallMemory(maxStreamCount int, reserveProcessors func(workerCount int)) *callMemory {
 	if reserveProcessors == nil {
 		reserveProcessors = func(int) {}
 	}
 	return &callMemory{
 		reserveProcessors: reserveProcessors,
 		ordinaryPool:      newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
-		largePool: newMemoryPool(largePoolBytes),
+		largePool:  newMemoryPool(largePoolBytes),
+		streamPool: newMemoryPool(int64(maxStreamCount) * streamOverheadBytes), maxStreamCount: maxStreamCount,
 	}
 }
 

@@ -21,6 +21,8 @@ import (
 const (
 	// streamOverheadBytes is the memory of an idle stream.
 	streamOverheadBytes = 2 * callOverheadBytes
+	// A server accepts a stream for each connection that it accepts, and at least minStreamLimit.
+	minStreamLimit = 4096
 	// streamReceiveBytes is HTTP/2's receive window for one call. It is half of a connection's, so
 	// that a stream which is not read leaves room for other calls, such as ResolveOutcome.
 	streamReceiveBytes = 512 << 10
@@ -73,6 +75,8 @@ func (m *callMemory) meterStreams(batchPool *memoryPool, handler http.Handler) h
 		_ = s.receiving.controller.SetReadDeadline(time.Time{}) // It fails only for a closed connection.
 		s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.sending.evictIfStalled(time.Now()) })
 		defer s.writeTimer.Stop()
+		defer countLongStream(writer, request)()
+		defer m.streamPool.releaseMember(s)
 		defer batchPool.releaseMember(s)
 		defer m.largePool.releaseMember(s)
 		request = request.WithContext(context.WithValue(request.Context(), meteredStreamKey{}, s))
@@ -91,7 +95,10 @@ func (s *meteredStream) evictIfStalled(now time.Time) (isEvicted bool) {
 }
 
 func (s *meteredStream) reserveStream() error {
-	return s.batchPool.reserveOrRefuse(s, streamOverheadBytes)
+	if !s.streamPool.reserveBytes(s, streamOverheadBytes) {
+		return fmt.Errorf("%w: the server has its limit of %d open streams; send more requests on each, or use another server", session.ErrOverloaded, s.maxStreamCount)
+	}
+	return nil
 }
 
 // interruptReceive makes the current and all later calls of receiveMessage fail instead of waiting.

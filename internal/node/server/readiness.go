@@ -34,7 +34,10 @@ func (s *Server) newReadinessHandler(checkReadiness func(context.Context) error)
 			return nil, checkReadiness(context.Background())
 		})
 		switch {
+		case s.drain.isDraining.Load():
+			http.Error(writer, "shutting down", http.StatusServiceUnavailable)
 		case err == nil:
+			s.drain.lastProbe.recordEvent()
 			serveHealth(writer, request)
 		case s.authenticateRequest(request) == nil:
 			http.Error(writer, "not ready", http.StatusServiceUnavailable)

@@ -35,7 +35,7 @@ type methodRouter struct {
 
 // addAPIRoutes adds the routes that nodes and gateways share. Fetch can take locks, so it counts as a write.
 func (s *Server) addAPIRoutes() {
-	r := methodRouter{Server: s, memory: newCallMemory(s.config.ReserveProcessors)}
+	r := methodRouter{Server: s, memory: newCallMemory(max(s.config.MaxConnectionCount, minStreamLimit), s.config.ReserveProcessors)}
 	r.streamOptions = connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithCodec(apiwire.Codec{}), connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")))
 	r.unaryOptions = connect.WithHandlerOptions(r.streamOptions, connect.WithRequestGate(admitCall),

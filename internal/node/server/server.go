@@ -20,8 +20,8 @@ const (
 	readTimeout    = 30 * time.Second
 	idleTimeout    = 2 * time.Minute
 	maxHeaderBytes = 32 << 10
-	// maxStreamCount limits the concurrent calls of one HTTP/2 connection.
-	maxStreamCount = 1024
+	// maxCallsPerConnection limits the concurrent calls of one HTTP/2 connection.
+	maxCallsPerConnection = 1024
 )
 
 // Config describes a server.
@@ -40,12 +40,16 @@ type Config struct {
 	ReserveProcessors func(workerCount int)
 }
 
-// Server serves the HTTP port of one node or gateway. It opens no connection until a request needs one.
+// Server serves the HTTP port of one node or gateway.
 type Server struct {
 	config     Config
 	service    *storeService
 	mux        *http.ServeMux
 	httpServer *http.Server
+	drain      drainState
+	// listening ends when the server stops accepting connections.
+	listening     context.Context
+	stopListening context.CancelFunc
 }
 
 // New returns a server.
@@ -58,6 +62,7 @@ func New(config Config) *Server {
 			monitor: monitor.New(config.Cluster, &config.Credentials.Credentials), metrics: newCallMetrics(), draining: draining,
 		},
 	}
+	s.listening, s.stopListening = context.WithCancel(context.Background())
 	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.
 	_, _ = s.service.getClient()
 	var protocols http.Protocols
@@ -65,11 +70,11 @@ func New(config Config) *Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(!config.Cluster.IsSecure())
 	s.httpServer = &http.Server{
-		Handler:   s.mux,
+		Handler:   s,
 		TLSConfig: config.Credentials.ListenTLS.Clone(),
 		Protocols: &protocols,
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: writeTimeout,
+			MaxConcurrentStreams: maxCallsPerConnection, WriteByteTimeout: writeTimeout,
 			MaxReceiveBufferPerStream: streamReceiveBytes, MaxReceiveBufferPerConnection: 2 * streamReceiveBytes,
 		},
 		ReadTimeout:    readTimeout,
@@ -89,16 +94,17 @@ func New(config Config) *Server {
 	return s
 }
 
-// Serve accepts connections from a plain TCP listener until Shutdown, and then returns nil.
+// Serve accepts connections from a plain TCP listener until Drain or Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	listener = newLimitingListener(listener, s.config.MaxConnectionCount)
+	defer context.AfterFunc(s.listening, func() { _ = listener.Close() })() // A second Close fails.
 	var err error
 	if s.config.Cluster.IsSecure() {
 		err = s.httpServer.ServeTLS(listener, "", "")
 	} else {
 		err = s.httpServer.Serve(listener)
 	}
-	if errors.Is(err, http.ErrServerClosed) {
+	if errors.Is(err, http.ErrServerClosed) || s.listening.Err() != nil {
 		return nil
 	}
 	return err

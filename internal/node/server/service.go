@@ -48,7 +48,7 @@ type storeService struct {
 	subscriptions subscriptionTable
 
 	mutex sync.Mutex
-	// client is nil until it has been opened. It connects to nothing before its first call.
+	// client is nil until it has been opened.
 	client   *client.Client
 	isClosed bool
 }

@@ -17,7 +17,7 @@ import (
 
 const (
 	// stopTimeout is the time from SIGTERM to SIGKILL.
-	stopTimeout = 15 * time.Second
+	stopTimeout = 25 * time.Second
 	// killTimeout bounds the wait for a process that is blocked in the kernel after SIGKILL.
 	killTimeout      = time.Minute
 	exitPollInterval = 10 * time.Millisecond

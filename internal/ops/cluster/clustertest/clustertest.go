@@ -23,6 +23,7 @@ const (
 	startTimeout = 2 * time.Minute
 	// executableVariable names a binary to test instead, such as a release or a race-detector build.
 	executableVariable = "PUCKETT_TEST_EXECUTABLE"
+	programsVariable   = "PUCKETT_TEST_PROGRAMS"
 )
 
 // buildExecutable links the binary into the Go build cache, so that all test packages share one
@@ -47,6 +48,18 @@ func GetExecutable(tb testing.TB) string {
 	path, err := buildExecutable()
 	if err != nil {
 		tb.Fatal(err)
+	}
+	return path
+}
+
+// FindProgram returns the path of an installed program. Without it the test is skipped, or fails if programsVariable is set.
+func FindProgram(tb testing.TB, name string) string {
+	tb.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv(programsVariable) != "" {
+		tb.Fatal(err)
+	} else if err != nil {
+		tb.Skipf("%v; .ci/run installs it", err)
 	}
 	return path
 }

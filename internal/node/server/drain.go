@@ -1,0 +1,63 @@
+package server
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// DefaultDrainTime covers three failed checks at an interval of 2 s, which are HAProxy's defaults.
+	DefaultDrainTime = 7 * time.Second
+	// probeLifetime is how long a successful readiness check counts as evidence of a load balancer.
+	probeLifetime = time.Minute
+	// The idle connections are closed after quietPeriod without a call, or at the latest after maxQuietWait.
+	quietPeriod, maxQuietWait = 250 * time.Millisecond, time.Second
+)
+
+// eventTime is the time of the latest event of some kind. It is safe for concurrent use.
+type eventTime struct{ sinceStart atomic.Int64 }
+
+var processStartTime = time.Now()
+
+func (e *eventTime) recordEvent() { e.sinceStart.Store(int64(time.Since(processStartTime))) }
+
+func (e *eventTime) isWithin(age time.Duration) bool {
+	sinceStart := time.Duration(e.sinceStart.Load())
+	return sinceStart != 0 && time.Since(processStartTime)-sinceStart < age
+}
+
+// drainState lets a server stop without an error for any caller. See journal/draining.md.
+type drainState struct {
+	// isDraining fails the readiness check, and isClosing ends each HTTP/1 connection with its next response.
+	isDraining, isClosing atomic.Bool
+	lastProbe, lastCall   eventTime
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodPost {
+		s.drain.lastCall.recordEvent()
+	}
+	if request.ProtoMajor == 1 && s.drain.isClosing.Load() {
+		writer.Header().Set("Connection", "close")
+	}
+	s.mux.ServeHTTP(writer, request)
+}
+
+// Drain moves the callers to other servers, and answers every request meanwhile. It precedes Shutdown.
+//
+// If a load balancer checks the readiness, the server fails that check for drainTime. It then refuses new
+// connections. An HTTP/1 client cannot tell whether a request that crossed the close of an idle connection
+// was executed, so a connection in use ends with a response instead.
+func (s *Server) Drain(drainTime time.Duration) {
+	if s.drain.isDraining.Store(true); s.drain.lastProbe.isWithin(probeLifetime) && drainTime > 0 {
+		s.config.Logger.Info("failing the readiness check, so that load balancers stop sending requests", "drain_time", drainTime)
+		time.Sleep(drainTime)
+	}
+	s.stopListening()
+	s.drain.isClosing.Store(true)
+	for deadline := time.Now().Add(maxQuietWait); s.drain.lastCall.isWithin(quietPeriod) && time.Now().Before(deadline); {
+		time.Sleep(quietPeriod / 10)
+	}
+}
