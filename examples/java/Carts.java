@@ -1,0 +1,122 @@
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+
+/**
+ * The steps of a checkout. Each transaction ID is derived from the cart's, so a repeated or concurrent call
+ * never takes seats or money twice. The arguments must need no escapes in JSON.
+ */
+record Carts(StoreClient store, Duration holdTimeout) {
+    static final Result NOT_CONFIRMED = new Result(503, "not confirmed yet; repeat the same request");
+
+    private static final long SEAT_PRICE_CENTS = 2500;
+    private static final Pattern UUID_V7 =
+            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
+
+    /** The answer to the rider. */
+    record Result(int httpStatus, String text) {}
+
+    /** Takes seats until the payment or the timeout, and records the amount to pay. */
+    Result holdSeats(String cart, String stockKey, int seatCount) throws TimeoutException, InterruptedException {
+        StoreClient.Response outcome = commitOperations(deriveId(cart, "hold"), """
+                {"add": {"key": "%s", "delta": %s}},
+                {"put_counter": {"key": "amount/%s", "value": %s}},
+                {"hold": {"timeout": "%ss"}}
+                """.formatted(stockKey, -seatCount, cart, seatCount * SEAT_PRICE_CENTS, holdTimeout.toSeconds()));
+        if (!outcome.getStatus().equals("committed")) {
+            return describeOutcome(outcome, "held");
+        }
+        // A repeated commit says committed even after the hold has ended.
+        String state = queryHold("GetOutcome", cart).getField("hold_state");
+        return switch (state) {
+            case "active" -> new Result(200, "held");
+            case "confirmed", "released", "expired" -> new Result(410, "hold_" + state);
+            default -> NOT_CONFIRMED;
+        };
+    }
+
+    /** Charges the wallet and keeps the seats. Of the payments for one cart, at most one commits. */
+    Result payCart(String cart, String payment, String wallet) throws TimeoutException, InterruptedException {
+        StoreClient.Response row = store.callMethod("Read", "{\"keys\": [\"amount/%s\"]}".formatted(cart));
+        String amount = row.getField("value");
+        if (amount.isEmpty()) {
+            return row.getField("code").isEmpty() ? new Result(404, "no such cart") : describeError(row);
+        }
+        return describeOutcome(commitOperations(deriveId(cart, "pay/" + payment), """
+                {"confirm_hold": {"transaction_id": "%s"}},
+                {"add": {"key": "w/%s", "delta": -%s}},
+                {"put": {"key": "order/%s", "value": "paid by %s"}}
+                """.formatted(deriveId(cart, "hold"), wallet, amount, cart, payment)), "purchased");
+    }
+
+    /** Returns the seats of an unpaid cart. */
+    Result releaseSeats(String cart) throws TimeoutException, InterruptedException {
+        // Without this, a hold that is still in flight could commit after the answer "no such cart".
+        StoreClient.Response hold = queryHold("ResolveOutcome", cart);
+        if (!hold.getField("code").isEmpty()) {
+            return describeError(hold);
+        }
+        String release = "{\"release_hold\": {\"transaction_id\": \"%s\"}}".formatted(deriveId(cart, "hold"));
+        return describeOutcome(commitOperations(deriveId(cart, "release"), release), "released");
+    }
+
+    private StoreClient.Response commitOperations(String id, String operations)
+            throws TimeoutException, InterruptedException {
+        String request = "{\"transaction_id\": \"%s\", \"operations\": [%s]}".formatted(id, operations);
+        return store.callMethod("Commit", request);
+    }
+
+    private StoreClient.Response queryHold(String method, String cart) throws TimeoutException, InterruptedException {
+        return store.callMethod(method, "{\"transaction_id\": \"%s\"}".formatted(deriveId(cart, "hold")));
+    }
+
+    private static Result describeOutcome(StoreClient.Response outcome, String committedText) {
+        String reason = outcome.getField("reason");
+        boolean isWallet = outcome.getField("key").startsWith("w/");
+        return switch (outcome.getStatus()) {
+            case "committed" -> new Result(200, committedText);
+            case "aborted" -> new Result(410, "the cart was cancelled");
+            case "rejected" -> switch (reason) {
+                case "below_minimum" -> isWallet ? new Result(402, "insufficient funds") : new Result(409, "sold out");
+                case "row_absent" -> new Result(404, isWallet ? "no such wallet" : "no such train or row");
+                case "hold_not_found" -> new Result(404, "no such cart");
+                default -> new Result(reason.startsWith("hold_") ? 410 : 409, reason);
+            };
+            default -> describeError(outcome);
+        };
+    }
+
+    private static Result describeError(StoreClient.Response error) {
+        return switch (error.getField("code")) {
+            case "already_exists" -> new Result(422, "the ID belongs to another request");
+            case "failed_precondition" -> new Result(410, "the ID has expired, and may have been charged earlier");
+            default -> {
+                // An earlier request may have committed, so the rider must not hear of a failure.
+                System.getLogger("checkout").log(System.Logger.Level.ERROR, error.body());
+                yield NOT_CONFIRMED;
+            }
+        };
+    }
+
+    /** Returns the same ID as the other clients do. That of a UUIDv7 keeps its time, so its outcome can expire. */
+    private static String deriveId(String parentId, String label) {
+        String name = parentId + "/" + label;
+        if (!UUID_V7.matcher(parentId).matches()) {
+            return name;
+        }
+        try {
+            byte[] nameBytes = name.getBytes(StandardCharsets.UTF_8);
+            ByteBuffer digest = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(nameBytes));
+            long timeAndVersion = UUID.fromString(parentId).getMostSignificantBits() & ~0xfffL;
+            long highBits = timeAndVersion | digest.getShort() & 0xfff;
+            return new UUID(highBits, 1L << 63 | digest.getLong() & -1L >>> 2).toString();
+        } catch (NoSuchAlgorithmException error) {
+            throw new AssertionError("every JDK has SHA-256", error);
+        }
+    }
+}
