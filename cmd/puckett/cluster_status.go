@@ -30,7 +30,7 @@ func newClusterStatusCommand() *cobra.Command {
 	var printsJSON bool
 	command := &cobra.Command{
 		Use:   "status DIR",
-		Short: "Show replicas, traffic, hot keys and in-doubt transactions; exit with 1 unless every shard serves",
+		Short: "Show replicas, traffic, feeds, moves, hot keys and in-doubt transactions; exit with 1 unless every shard serves",
 		Args:  requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			clusterMonitor, err := openMonitor(arguments[0])
@@ -38,18 +38,14 @@ func newClusterStatusCommand() *cobra.Command {
 				return err
 			}
 			overview := monitor.NewSampler(clusterMonitor).GetOverview()
-			warnings := monitor.ListCredentialWarnings(clusterMonitor.QueryCredentials(command.Context()), time.Now())
 			if printsJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(struct {
-					*monitor.Overview
-					Warnings []string `json:"warnings,omitempty"`
-				}{overview, warnings})
+				err = json.NewEncoder(command.OutOrStdout()).Encode(overview)
 			} else {
 				err = printOverview(command.OutOrStdout(), overview)
 				if config := clusterMonitor.GetConfig(); len(config.Incoming) > 0 {
 					fmt.Fprintf(command.OutOrStdout(), "\n%d moves of '%v' are pending.\n", len(config.Incoming), config.GetResize())
 				}
-				for _, warning := range warnings {
+				for _, warning := range overview.Warnings {
 					fmt.Fprintf(command.OutOrStdout(), "\nWarning: %s.\n", warning)
 				}
 			}
@@ -71,10 +67,10 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	fmt.Fprintf(table, "Per second: %.0f committed, %.0f rejected, %.0f refused, %.0f unknown; p50 %.1f ms, p99 %.1f ms\n",
 		traffic.CommittedPerSecond, traffic.RejectedPerSecond, traffic.RefusedPerSecond, traffic.UnknownPerSecond, traffic.P50Millis, traffic.P99Millis)
 
-	var shardRows, problemRows, keyRows, attemptRows []string
+	var shardRows, problemRows, shardProblemRows, feedRows, moveRows, keyRows, attemptRows []string
 	for _, shard := range overview.Shards {
 		if shard.Reason != "" {
-			problemRows = append(problemRows, fmt.Sprintf("shard %d\t%s\t%s", shard.ID, shard.State, shard.Reason))
+			shardProblemRows = append(shardProblemRows, fmt.Sprintf("shard %d\t%s\t%s", shard.ID, shard.State, shard.Reason))
 		}
 		var states []string
 		for _, replica := range shard.Replicas {
@@ -86,6 +82,13 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 		shardRows = append(shardRows, fmt.Sprintf("%d\t%s\t%s\t%.0f\t%.1f\t%d\t%d", shard.ID, shard.State, strings.Join(states, "\t"),
 			shard.Traffic.CommittedPerSecond, shard.Traffic.P99Millis, shard.QueuedCount, len(shard.UnreachableShards)))
 	}
+	for _, feed := range overview.Feeds {
+		age := time.Duration(feed.AcknowledgementAgeMillis) * time.Millisecond
+		feedRows = append(feedRows, fmt.Sprintf("%s\t%s\t%v ago\t%d%%", feed.Name, feed.State, age.Round(time.Second), feed.UsedPercent))
+	}
+	for _, move := range overview.Moves {
+		moveRows = append(moveRows, fmt.Sprintf("%s\t%s\t%s\t%s", move.Node, move.Step, move.SourceHost, move.DestinationHost))
+	}
 	for _, key := range overview.HotKeys {
 		keyRows = append(keyRows, fmt.Sprintf("%q\t%d\t%s\t%.0f\t%d\t%d", key.Key, key.Shard, key.Mode, key.WritesPerSecond, key.QueueDepth, key.HolderCount))
 	}
@@ -94,7 +97,9 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 		attemptRows = append(attemptRows, fmt.Sprintf("%s\t%d\t%d\t%v\t%q", attempt.Attempt, attempt.Shards, attempt.Coordinator, age, attempt.Keys))
 	}
 	printSection(table, "SHARD\tSTATE\tZONE 0\tZONE 1\tZONE 2\tCOMMITS/S\tP99 MS\tQUEUED\tUNREACHABLE SHARDS", shardRows)
-	printSection(table, "NODE OR SHARD\tSTATE\tREASON", problemRows)
+	printSection(table, "NODE OR SHARD\tSTATE\tREASON", append(problemRows, shardProblemRows...))
+	printSection(table, "FEED\tSTATE\tACKNOWLEDGED\tSIZE LIMIT USED", feedRows)
+	printSection(table, "MOVING NODE\tSTEP\tFROM\tTO", moveRows)
 	printSection(table, "HOT KEY\tSHARD\tMODE\tWRITES/S\tQUEUE DEPTH\tHOLDERS", keyRows)
 	printSection(table, "IN-DOUBT ATTEMPT\tSHARDS\tCOORDINATOR\tAGE\tBLOCKS", attemptRows)
 	return table.Flush()

@@ -46,6 +46,9 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 	if status.Process.IsDiskFull {
 		status.IsReady, status.Reason = false, "the disk is full"
 	}
+	if status.Credentials = n.credentials.GetStatus(); n.destination != nil {
+		n.destination.describeProgress(&status)
+	}
 	if n.injector != nil {
 		status.FaultEvidence = admin.FaultEvidence{
 			Disk: n.injector.GetEvidence(), SkewedClockReads: wallclock.GetShiftedReadCount(), ContinueSignals: n.continueSignalCount.Load(),

@@ -24,6 +24,8 @@ const (
 	sourceCallTimeout = 10 * time.Second
 	// idleCheckInterval is how often a destination that has not been started checks that its move is current.
 	idleCheckInterval = 3 * time.Second
+	// maxTakeoverDuration is the time after the copy from which a replica that is not ready counts as a fault.
+	maxTakeoverDuration = 30 * time.Second
 )
 
 var errMoveNotStarted = errors.New("waiting for 'cluster add-hosts' or 'cluster remove-hosts' to start the move")
@@ -40,6 +42,8 @@ type moveDestination struct {
 	// cancellations has the reply channel of each call of cancelMove, and stopAttempt interrupts the copy for it.
 	cancellations chan chan<- error
 	stopAttempt   atomic.Pointer[context.CancelFunc]
+	// takeoverDeadline is the uptime until which admin.Status.IsTakingOver is true.
+	takeoverDeadline atomic.Int64
 
 	observer *monitor.Monitor
 }
@@ -65,6 +69,13 @@ func (n *node) StartMove(_ context.Context, options admin.CopyOptions) error {
 		}
 	}
 	return nil
+}
+
+func (d *moveDestination) describeProgress(status *admin.Status) {
+	if status.IsReady && status.HasRejoined {
+		d.takeoverDeadline.Store(0)
+	}
+	status.IsMoveStarted, status.IsTakingOver = status.Move.Phase.IsDestination() && d.options.Load() != nil, int64(d.getUptime()) < d.takeoverDeadline.Load()
 }
 
 // receiveReplica returns nil once the data directory is this holder's.
@@ -137,6 +148,7 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 	}
 	d.Logger.Info("received the replica", "source", d.getMove().Source.Host, "final_bytes", byteCount)
 	d.startedEmpty.Store(false)
+	d.takeoverDeadline.Store(int64(d.getUptime() + maxTakeoverDuration))
 	return d.completeMove()
 }
 

@@ -112,8 +112,8 @@ func (s *moveSource) retireAfterTakeover(ctx context.Context) error {
 }
 
 // ReserveMove implements admin.Mover.
-func (n *node) ReserveMove(_ context.Context, destination placement.Location) error {
-	own := n.getHolder().Location
+func (n *node) ReserveMove(_ context.Context, reservation admin.Reservation) error {
+	own, destination := n.getHolder().Location, reservation.Destination
 	if err := destination.Validate(); err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}
@@ -125,7 +125,7 @@ func (n *node) ReserveMove(_ context.Context, destination placement.Location) er
 	case destination.Generation != own.Generation+1:
 		return fmt.Errorf("the destination has generation %d, expected %d", destination.Generation, own.Generation+1)
 	}
-	return n.saveMove(admin.Move{Phase: admin.MoveReserved, Source: own, Destination: destination})
+	return n.saveMove(admin.Move{Phase: admin.MoveReserved, Source: own, Destination: destination, PlannedMoveCount: reservation.PlannedMoveCount})
 }
 
 func (n *node) checkIsSourceFor(destination placement.Location) error {

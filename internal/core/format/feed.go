@@ -26,6 +26,9 @@ type Feed struct {
 	Start uint64
 	// Acknowledged is the checkpoint up to which the feed no longer needs this shard's entries.
 	Acknowledged FeedCheckpoint
+	// AcknowledgeTime is the leader's wall clock at the start or the last acknowledgement, in Unix milliseconds.
+	// Only monitoring uses it. It is 0 in format 2.
+	AcknowledgeTime int64
 }
 
 // NeedsEntry reports whether a consumer of the feed may still read entry.
@@ -57,10 +60,13 @@ func (f *Feed) SelectsEntry(entry *FeedEntry) bool {
 func AppendFeed(buffer []byte, feed *Feed) []byte {
 	hasTransactionID := feed.Acknowledged.TransactionID != ""
 	buffer = codec.AppendList(codec.AppendBytes(buffer, feed.Name), feed.Prefixes, func(buffer []byte, prefix *string) []byte { return codec.AppendBytes(buffer, *prefix) })
-	buffer = codec.AppendFlags(codec.AppendInt(codec.AppendCount(buffer, feed.PartitionCount), feed.MaxBytes), feed.HasOutcomes, feed.IsExpired, hasTransactionID)
+	buffer = codec.AppendFlags(codec.AppendInt(codec.AppendCount(buffer, feed.PartitionCount), feed.MaxBytes), feed.HasOutcomes, feed.IsExpired, hasTransactionID, feed.AcknowledgeTime != 0)
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, feed.RecordingStart), feed.Start), feed.Acknowledged.Timestamp)
 	if hasTransactionID {
 		buffer = codec.AppendBytes(buffer, feed.Acknowledged.TransactionID)
+	}
+	if feed.AcknowledgeTime != 0 {
+		buffer = codec.AppendInt(buffer, feed.AcknowledgeTime)
 	}
 	return buffer
 }
@@ -72,11 +78,14 @@ func ReadFeed(r *codec.Reader) (feed Feed) {
 		feed.Prefixes = append(feed.Prefixes, strings.Clone(r.ReadString()))
 	}
 	feed.PartitionCount, feed.MaxBytes = r.ReadBounded(math.MaxInt32), r.ReadInt()
-	var hasTransactionID bool
-	r.ReadFlags(&feed.HasOutcomes, &feed.IsExpired, &hasTransactionID)
+	var hasTransactionID, hasAcknowledgeTime bool
+	r.ReadFlags(&feed.HasOutcomes, &feed.IsExpired, &hasTransactionID, &hasAcknowledgeTime)
 	feed.RecordingStart, feed.Start, feed.Acknowledged.Timestamp = r.ReadUint(), r.ReadUint(), r.ReadUint()
 	if hasTransactionID {
 		feed.Acknowledged.TransactionID = strings.Clone(r.ReadString())
+	}
+	if hasAcknowledgeTime {
+		feed.AcknowledgeTime = r.ReadInt()
 	}
 	return feed
 }

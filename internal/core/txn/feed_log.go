@@ -168,12 +168,19 @@ type FeedStatus struct {
 	IsExpired           bool   `json:"is_expired"`
 	UnacknowledgedBytes int64  `json:"unacknowledged_bytes"`
 	MaxBytes            int64  `json:"max_bytes"`
+	IsBackup            bool   `json:"is_backup"`
+	IsStarted           bool   `json:"is_started"`
+	// AcknowledgeTime is that of format.Feed.
+	AcknowledgeTime int64 `json:"acknowledge_time"`
 }
 
 func (s *feedStore) listStatuses() (statuses []FeedStatus) {
 	for index := range s.feeds {
 		feed := &s.feeds[index]
-		statuses = append(statuses, FeedStatus{Name: feed.Name, IsExpired: feed.IsExpired, UnacknowledgedBytes: s.countUnacknowledgedBytes(feed), MaxBytes: feed.MaxBytes})
+		statuses = append(statuses, FeedStatus{
+			Name: feed.Name, IsExpired: feed.IsExpired, UnacknowledgedBytes: s.countUnacknowledgedBytes(feed), MaxBytes: feed.MaxBytes,
+			IsBackup: feed.HasOutcomes, IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime,
+		})
 	}
 	return statuses
 }

@@ -141,6 +141,7 @@ func (f *feedLog) checkTimestamp(replyTo replyAddress, timestamp uint64) bool {
 }
 
 func (f *feedLog) acknowledgeCheckpoint(replyTo replyAddress, feed *format.Feed, checkpoint format.FeedCheckpoint) {
+	feed.AcknowledgeTime = f.log.getWallClock().UnixMilli()
 	if feed.Acknowledged.AdvanceTo(checkpoint); len(f.store.segments) < maxShortSegmentCount {
 		f.segmentBytes = 0
 	}

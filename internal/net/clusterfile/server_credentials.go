@@ -25,6 +25,8 @@ type ServerCredentials struct {
 	// ListenTLS is nil in a cluster without TLS. It verifies a client certificate if one is presented:
 	// a connection with PeerCertificates comes from a node, and any other needs a token.
 	ListenTLS *tls.Config
+	// DenialCount counts the callers that presented a token and were refused.
+	DenialCount atomic.Uint64
 
 	config        *Config
 	logger        *slog.Logger
@@ -109,7 +111,11 @@ func (s *ServerCredentials) AuthenticateToken(token string) *tokens.Identity {
 	if s.authenticator == nil {
 		return tokens.OpenIdentity
 	}
-	return s.authenticator.AuthenticateToken(token)
+	identity := s.authenticator.AuthenticateToken(token)
+	if identity == nil && token != "" {
+		s.DenialCount.Add(1)
+	}
+	return identity
 }
 
 // GetStatus reads no file.

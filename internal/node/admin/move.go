@@ -52,11 +52,20 @@ func (p MovePhase) IsSource() bool { return p == MoveReserved || p == MoveSealed
 // IsDestination reports whether the phase is one of the destination.
 func (p MovePhase) IsDestination() bool { return p == MoveCopying || p == MoveFinishing }
 
+// Reservation is the argument of ReserveMove.
+type Reservation struct {
+	Destination placement.Location `json:"destination"`
+	// PlannedMoveCount is the number of moves in the command's plan. It only serves to show the progress.
+	PlannedMoveCount int `json:"planned_move_count"`
+}
+
 // Move is the durable state of one end of a move. The zero value means that there is no move.
 type Move struct {
 	Phase       MovePhase          `json:"phase"`
 	Source      placement.Location `json:"source"`
 	Destination placement.Location `json:"destination"`
+	// PlannedMoveCount is that of the source's Reservation.
+	PlannedMoveCount int `json:"planned_move_count,omitempty"`
 	// IsSealConfirmed is true once the destination knows that the source is sealed for it.
 	IsSealConfirmed bool `json:"is_seal_confirmed,omitempty"`
 }
@@ -81,7 +90,7 @@ type Mover interface {
 	// is then absent as during a restart.
 	ShareMemory(ctx context.Context, nodeCount int) error
 	// ReserveMove makes the holder the source of a move. It fails if another move has reserved it.
-	ReserveMove(ctx context.Context, destination placement.Location) error
+	ReserveMove(ctx context.Context, reservation Reservation) error
 	// StartMove makes a destination copy the files, seal the source and take over. A destination that
 	// restarts before MoveFinishing waits for another call.
 	StartMove(ctx context.Context, options CopyOptions) error
@@ -134,8 +143,8 @@ func (c Client) ShareMemory(ctx context.Context, nodeCount int) error {
 }
 
 // ReserveMove implements Mover.
-func (c Client) ReserveMove(ctx context.Context, destination placement.Location) error {
-	_, err := sendJSON(ctx, c, http.MethodPut, movePath, destination)
+func (c Client) ReserveMove(ctx context.Context, reservation Reservation) error {
+	_, err := sendJSON(ctx, c, http.MethodPut, movePath, reservation)
 	return err
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/diskfault"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
@@ -28,6 +29,10 @@ type Status struct {
 	Address    wire.Address       `json:"address"`
 	Generation replica.Generation `json:"generation"`
 	Move       Move               `json:"move,omitzero"`
+	// IsMoveStarted is true on a destination that a command has told to copy. IsTakingOver is true from the
+	// end of the copy until the replica is first ready, unless that takes unusually long.
+	IsMoveStarted bool `json:"is_move_started,omitempty"`
+	IsTakingOver  bool `json:"is_taking_over,omitempty"`
 	// SharingNodeCount is the number of nodes that divide the memory of the host, or 0 if memory_bytes is set.
 	SharingNodeCount int `json:"sharing_node_count"`
 	// ShardCount is that of the node's cluster file. If HasOpenedFiles is true, its data directory has the same.
@@ -44,12 +49,13 @@ type Status struct {
 	// event loop waits for the disk, only Role, Leader and Reason are set.
 	replica.Status
 
-	Txn       txn.Status           `json:"txn"`
-	Storage   storage.Statistics   `json:"storage"`
-	Log       wal.Statistics       `json:"log"`
-	Transport transport.Statistics `json:"transport"`
-	Loop      eventloop.Statistics `json:"loop"`
-	Process   Process              `json:"process"`
+	Txn         txn.Status                   `json:"txn"`
+	Storage     storage.Statistics           `json:"storage"`
+	Log         wal.Statistics               `json:"log"`
+	Transport   transport.Statistics         `json:"transport"`
+	Loop        eventloop.Statistics         `json:"loop"`
+	Process     Process                      `json:"process"`
+	Credentials clusterfile.CredentialStatus `json:"credentials,omitzero"`
 
 	// InDoubtIDs identifies all the attempts that Txn.InDoubtCount counts.
 	InDoubtIDs []string `json:"in_doubt_ids"`
@@ -59,6 +65,18 @@ type Status struct {
 	// Faults is what SetFaults last set. The evidence of network faults is in Transport.
 	Faults        Faults        `json:"faults"`
 	FaultEvidence FaultEvidence `json:"fault_evidence"`
+}
+
+// GetAcknowledgementAge returns the time since the last acknowledgement of one of s.Txn.Feeds. If none
+// is recorded, the result is the uptime.
+func (s *Status) GetAcknowledgementAge(feed *txn.FeedStatus) time.Duration {
+	switch {
+	case !feed.IsStarted:
+		return 0
+	case feed.AcknowledgeTime == 0:
+		return s.Process.Uptime
+	}
+	return max(s.Process.WallClock.Sub(time.UnixMilli(feed.AcknowledgeTime)), 0)
 }
 
 // Process describes the operating system process of a node. Its counters last as long as the process.

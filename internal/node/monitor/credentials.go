@@ -58,6 +58,16 @@ func FormatHosts(nodes []NodeCredentials, matches func(NodeCredentials) bool) st
 	return strings.Join(slices.Sorted(maps.Keys(hosts)), ", ")
 }
 
+func (o *Overview) addCredentialWarnings(config *clusterfile.Config, samples []nodeSample) {
+	var nodes []NodeCredentials
+	for node := range samples {
+		if config.IsSecure() && samples[node].err == nil {
+			nodes = append(nodes, NodeCredentials{config.Nodes[node].Host, samples[node].status.Credentials})
+		}
+	}
+	o.Warnings = append(o.Warnings, ListCredentialWarnings(nodes, o.Time)...)
+}
+
 // ListCredentialWarnings describes the certificates that expire soon after now, the files that nodes
 // cannot reload, and the tokens that only some nodes accept.
 func ListCredentialWarnings(nodes []NodeCredentials, now time.Time) (warnings []string) {

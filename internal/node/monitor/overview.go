@@ -27,6 +27,8 @@ type ReplicaState string
 const (
 	ReplicaLeader   ReplicaState = "leader"
 	ReplicaFollower ReplicaState = "follower"
+	// ReplicaMoving is a node that is not ready only because it changes to another host.
+	ReplicaMoving ReplicaState = "moving"
 	// ReplicaNotReady is a node that rejoins, catches up or has no known leader.
 	ReplicaNotReady ReplicaState = "not_ready"
 	// ReplicaDown is a node whose HTTP port does not answer, or that is incompatible.
@@ -47,6 +49,12 @@ type Overview struct {
 	// InDoubtCount counts an attempt once, however many shards it blocks. InDoubt has the oldest.
 	InDoubtCount int              `json:"in_doubt_count"`
 	InDoubt      []InDoubtAttempt `json:"in_doubt"`
+	Feeds        []Feed           `json:"feeds"`
+	// Moves has those of PlannedMoveCount that remain, the most advanced first.
+	Moves            []Move `json:"moves"`
+	PlannedMoveCount int    `json:"planned_move_count"`
+	// Warnings has a clause for each problem that is not one of a node's or a shard's state.
+	Warnings []string `json:"warnings,omitempty"`
 
 	inDoubtIDs map[string]bool
 }
@@ -95,6 +103,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	overview := &Overview{
 		ClusterID: config.ClusterID.String(), Time: time.Now(), NodeCount: len(current),
 		Shards: make([]Shard, config.ShardCount), HotKeys: []HotKey{}, InDoubt: []InDoubtAttempt{}, inDoubtIDs: map[string]bool{},
+		Feeds: []Feed{}, Moves: []Move{},
 	}
 	for index := range overview.Shards {
 		overview.addShard(config, keyspace.ShardID(index), current)
@@ -107,6 +116,9 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 		overview.Shards[index].Traffic.computeQuantiles()
 	}
 	overview.classifyShards()
+	overview.classifyFeeds()
+	overview.addCredentialWarnings(config, current)
+	overview.addMoves(current)
 	overview.InDoubtCount = len(overview.inDoubtIDs)
 	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int {
 		return cmp.Or(cmp.Compare(b.ContentionScore, a.ContentionScore), cmp.Compare(b.WritesPerSecond, a.WritesPerSecond))
@@ -127,7 +139,7 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 		shard.Replicas[replica] = describeReplica(config, node, &current[node])
 		if status.IsReady {
 			o.ReadyNodeCount++
-		} else {
+		} else if shard.Replicas[replica].State != ReplicaMoving {
 			shard.State = ShardDegraded
 		}
 		// A deposed leader can still claim to serve. It has the lower term.
@@ -140,6 +152,7 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 		return
 	}
 	o.addLeader(shard, &leader.Txn)
+	o.addFeeds(leader)
 	for _, attemptID := range leader.InDoubtIDs {
 		o.inDoubtIDs[attemptID] = true
 	}
@@ -156,6 +169,8 @@ func describeReplica(config *clusterfile.Config, node wire.Address, sample *node
 		} else if urlError, isURLError := errors.AsType[*url.Error](sample.err); isURLError {
 			replica.Reason = urlError.Err.Error()
 		}
+	case !status.IsReady && sample.isSwitching():
+		replica.State = ReplicaMoving
 	case !status.IsReady:
 		replica.State, replica.Reason = ReplicaNotReady, status.Reason
 	case status.IsServing:

@@ -2,11 +2,14 @@ package monitor
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -17,22 +20,26 @@ const (
 	maxSampleInterval = 5 * time.Second
 	// sampleTimeout is the time after which an unresponsive node counts as down.
 	sampleTimeout = 1500 * time.Millisecond
+	// handOverDuration is longer than a shard lacks a leader during a planned change of it.
+	handOverDuration = 150 * time.Millisecond
 )
 
 // nodeSample is the status of one node, or the reason why it is unavailable.
 type nodeSample struct {
 	status admin.Status
 	err    error
+	// destination is the status of the other end of the node's move, if that answers.
+	destination *admin.Status
 }
 
 // Sampler derives overviews from successive statuses of all nodes. It is safe for concurrent use.
 type Sampler struct {
 	monitor *Monitor
 
-	mutex      sync.Mutex
-	samples    []nodeSample
-	sampleTime time.Time
-	overview   *Overview
+	mutex             sync.Mutex
+	previous, samples []nodeSample
+	sampleTime        time.Time
+	overview          *Overview
 }
 
 // NewSampler returns a sampler that is idle between calls.
@@ -52,9 +59,8 @@ func (s *Sampler) GetOverview() *Overview {
 		s.takeSamples()
 		time.Sleep(minSampleInterval - time.Since(s.sampleTime))
 	}
-	previous := s.samples
 	s.takeSamples()
-	s.overview = buildOverview(s.monitor.GetConfig(), previous, s.samples)
+	s.overview = buildOverview(s.monitor.GetConfig(), s.previous, s.samples)
 	return s.overview
 }
 
@@ -64,26 +70,69 @@ func (s *Sampler) takeSamples() {
 	case s.samples == nil:
 		s.monitor.RefreshPlacement(context.Background())
 	case slices.ContainsFunc(s.samples, func(sample nodeSample) bool { return sample.err != nil }):
-		// A node that did not answer may have moved. The next sample uses the result.
+		// A node that did not answer may have moved.
 		group.Go(func() { s.monitor.RefreshPlacement(context.Background()) })
 	default:
 		s.monitor.ReloadConfig()
 	}
-	// The result is shared, so one caller's cancellation must not end the requests.
-	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
-	defer cancel()
-	s.samples, s.sampleTime = make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
+	s.previous, s.samples, s.sampleTime = s.samples, make([]nodeSample, len(s.monitor.GetConfig().Nodes)), time.Now()
 	for index := range s.samples {
-		group.Go(func() { s.samples[index] = s.sampleNode(ctx, wire.Address(index)) })
+		group.Go(func() { s.samples[index] = s.sampleNode(wire.Address(index)) })
+	}
+	if group.Wait(); hasMoves(s.previous) || hasMoves(s.samples) {
+		s.resampleUnreadyShards()
+	}
+}
+
+func hasMoves(samples []nodeSample) bool {
+	return slices.ContainsFunc(samples, func(sample nodeSample) bool { return sample.status.Move.Phase != "" || sample.status.IsTakingOver })
+}
+
+// resampleUnreadyShards keeps a sample that fell into a hand-over, or went to a former holder, from showing a fault.
+func (s *Sampler) resampleUnreadyShards() {
+	var group sync.WaitGroup
+	for first := 0; first < len(s.samples); first += keyspace.ReplicaCount {
+		shard := s.samples[first : first+keyspace.ReplicaCount]
+		if slices.ContainsFunc(shard, func(sample nodeSample) bool { return sample.status.IsServing }) &&
+			!slices.ContainsFunc(shard, func(sample nodeSample) bool { return !sample.status.IsReady && !sample.isSwitching() }) {
+			continue
+		}
+		for replica := range shard {
+			if !errors.Is(shard[replica].err, context.DeadlineExceeded) {
+				group.Go(func() {
+					time.Sleep(handOverDuration)
+					shard[replica] = s.sampleNode(wire.Address(first + replica))
+				})
+			}
+		}
 	}
 	group.Wait()
 }
 
 // sampleNode discards the status of an incompatible node, which would count as ready and serving.
-func (s *Sampler) sampleNode(ctx context.Context, node wire.Address) nodeSample {
+// It follows a move that it has seen in this sample or the previous one.
+func (s *Sampler) sampleNode(node wire.Address) nodeSample {
+	// The result is shared, so one caller's cancellation must not end the requests.
+	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
+	defer cancel()
 	status, err := s.monitor.GetStatus(ctx, node)
+	sample, move := nodeSample{status: status}, status.Move
 	if err != nil {
-		return nodeSample{err: err}
+		if sample = (nodeSample{err: err}); s.previous != nil {
+			move = s.previous[node].status.Move
+		}
 	}
-	return nodeSample{status: status}
+	if !move.Phase.IsSource() {
+		return sample
+	}
+	entry := placement.Entry{Node: node, Location: move.Destination}
+	switch destination, destinationErr := s.monitor.GetHolderStatus(ctx, entry); {
+	case destinationErr != nil:
+	case !destination.Move.Phase.IsDestination():
+		s.monitor.MergeEntries([]placement.Entry{entry})
+		return nodeSample{status: destination}
+	case err == nil:
+		sample.destination = &destination
+	}
+	return sample
 }

@@ -65,6 +65,7 @@ func (s *Server) requireRole(required wire.Role, handler http.Handler) http.Hand
 			}
 			writeError(writer, request, connect.CodeUnauthenticated, errors.New("missing, revoked or invalid token: send the header 'Authorization: Bearer TOKEN'"))
 		case caller.Role < required:
+			s.config.Credentials.DenialCount.Add(1)
 			err := fmt.Errorf("%s requires the %s role, but the token has the %s role", request.URL.Path, tokens.RoleNames[required], tokens.RoleNames[caller.Role])
 			writeError(writer, request, connect.CodePermissionDenied, err)
 		default:

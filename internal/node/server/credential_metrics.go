@@ -22,6 +22,9 @@ func newCredentialCollectors(config Config) []prometheus.Collector {
 		}
 	}
 	return []prometheus.Collector{
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: metricPrefix + "token_denials_total", Help: "Requests and connections with a revoked or unknown token, and HTTP requests whose token has too low a role.",
+		}, func() float64 { return float64(config.Credentials.DenialCount.Load()) }),
 		newGauge(describeExpiry("server"), func(status clusterfile.CredentialStatus) int64 { return status.CertificateExpiry.Unix() }),
 		newGauge(describeExpiry("ca"), func(status clusterfile.CredentialStatus) int64 { return status.CAExpiry.Unix() }),
 		newGauge(prometheus.GaugeOpts{Name: "credentials_reload_failed", Help: "1 while a token or certificate file is invalid, and an earlier content is in use."},

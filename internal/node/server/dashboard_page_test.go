@@ -70,6 +70,8 @@ func newLargeOverview(pollNumber int64) *monitor.Overview {
 		slices.Reverse(overview.HotKeys)
 	}
 	overview.InDoubt = []monitor.InDoubtAttempt{{Shards: []keyspace.ShardID{3, 5}, InDoubtAttempt: txn.InDoubtAttempt{Attempt: "47/1/9"}}}
+	overview.Feeds, overview.Warnings = []monitor.Feed{{Name: "mail", State: monitor.FeedExpired, AcknowledgementAgeMillis: 3 * 3_600_000}}, []string{"feed mail has expired"}
+	overview.Moves, overview.PlannedMoveCount = slices.Repeat([]monitor.Move{{Node: "1.0", SourceHost: "host0.invalid", DestinationHost: "host3.invalid", Step: monitor.MoveCopying}}, 50), 72
 	return overview
 }
 
@@ -86,12 +88,15 @@ func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 		page.OpenURL(fmt.Sprintf("%s/?transaction_id=%d", node.url, reason))
 		page.WaitForText("output", `nothing was charged: (row|hold) "seats" [a-z]+ [a-z, ]+\.$`)
 	}
-	page.WaitForText("#health", "^1 shard partitioned, 1 shard failing, 46 shards degraded$")
+	page.WaitForText("#health", "^1 shard partitioned, 1 shard failing, 46 shards degraded, 1 warning$")
 	page.WaitUntil(`document.querySelector("output").getBoundingClientRect().bottom < innerHeight`)
-	page.WaitForText("#problems", `^Shard 47 is partitioned: 47 other shards cannot reach its leader.*(\nNode \d+\.2 on host2.invalid is down: connection refused){48}\nShard 0 is failing.*$`)
+	page.WaitForText("#problems", `^48 nodes on host2.invalid are down: connection refused. Nodes 0.2, 1.2,.*\n`+
+		`Shard 47 is partitioned: 47 other shards cannot reach its leader.*\nWarning: feed mail has expired.\nShard 0 is failing.*$`)
 	page.WaitUntil(`getComputedStyle(document.querySelector(".shard.failing")).backgroundColor === "rgba(0, 0, 0, 0)"`)
-	page.WaitUntil(`document.querySelector("#problems a").href === "http://host0.invalid:7447/" && document.querySelectorAll("#shard-grid a[href]").length === 144`)
+	page.WaitUntil(`document.querySelector("#problems li + li a").href === "http://host0.invalid:7447/" && document.querySelectorAll("#shard-grid a[href]").length === 144`)
 	page.WaitForText("#hot-keys", `<b>seats</b>\s+1,234`)
+	page.WaitForText("#feeds", `^mail\s+expired\s+3 hours ago`)
+	page.WaitForText("#move-progress", "^22 of 72 done$")
 	page.WaitForText("#in-doubt", `^47/1/9\s+3, 5`)
 	page.WaitUntil(`[...document.querySelectorAll(".summary div, .shard")].every((tile) => tile.scrollWidth <= tile.clientWidth)`)
 	page.RequireLegibleCharts()

@@ -147,6 +147,8 @@ func TestSignInErrorsAreSentencesInBrowser(t *testing.T) {
 	page.WaitForText("body", "^Not Found: ")
 	page.OpenURL(baseURL)
 	page.WaitForText("#ready-nodes", "^3 / 3$")
+	submitLookup(page, "order")
+	page.WaitForText("output", `^"order": Not found`)
 	requireNoError(t, config.GetTokenDirectory().RevokeToken("read"))
 	page.WaitForText("#notice", "^This node does not accept your token. Reload the page")
 }
@@ -190,7 +192,52 @@ func TestLookupInBrowser(t *testing.T) {
 		// The failure of the superseded lookup must not replace this result.
 		{"paid", `^"paid": Committed: the transaction took effect, exactly once.$`},
 	} {
-		page.EvaluateScript(fmt.Sprintf(`(document.querySelector("input").value = %q, document.querySelector("form").requestSubmit())`, c[0]))
+		submitLookup(page, c[0])
 		page.WaitForText("output", c[1])
+	}
+}
+
+func submitLookup(page browsertest.Page, text string) {
+	page.EvaluateScript(fmt.Sprintf(`(document.querySelector("input").value = %q, document.querySelector("form").requestSubmit())`, text))
+}
+
+func TestLookupOfPastedIDsAndHoldsInBrowser(t *testing.T) {
+	t.Parallel()
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	e := newEndpoint(t, clustertest.Start(t, 1).GetConfig())
+	const addition = `{"add":{"key":"seats","delta":1,"create":true}}`
+	for _, transactionID := range []string{"paid-1", "zero\u200bwidth", "\u00bd"} {
+		e.expectCommit(transactionID, addition, 200, `"committed"`)
+	}
+	page.OpenURL(e.baseURL + "/?transaction_id=other")
+	for _, pasted := range []string{"\u200epaid-1", "paid-1\u2060", "pa\u200bid-1", "pa\u00adid-1", "\u202apaid-1\u202c", "paid\u20111", "\uff50aid-1", "paid-1\u2800", "paid-1\ufe0f\u00a0"} {
+		submitLookup(page, pasted)
+		page.WaitForText("output", `^"paid-1": Committed`)
+		page.WaitUntil(`location.search === "?transaction_id=paid-1"`)
+	}
+	for text, expected := range map[string]string{
+		"zero\u200bwidth": `^"zero<U\+200B>width": Committed`,
+		"\u00bd\u200e":    `^"\u00bd": Committed`,
+		"p\u0430id-1":     `: Check the ID: it has the unusual characters U\+0430,`,
+	} {
+		submitLookup(page, text)
+		page.WaitForText("output", expected)
+	}
+	page.RunActions(chromedp.SendKeys(chromedp.CSS("input"), "x"))
+	page.WaitUntil(`location.search === ""`)
+
+	for index, c := range [][2]string{
+		{`{"confirm_hold":{"transaction_id":"%s"}}`, "Completed"},
+		{`{"release_hold":{"transaction_id":"%s"}}`, "Cancelled"},
+		{`{"extend_hold":{"transaction_id":"%s","timeout":"1s"}}`, "Expired"},
+	} {
+		cart := fmt.Sprint("cart", index)
+		e.expectCommit(cart, addition+`,{"hold":{"timeout":"600s"}}`, 200, `"committed"`)
+		submitLookup(page, cart)
+		page.WaitForText("output", `^"cart\d": Reserved, not completed`)
+		e.expectCommit(cart+"/end", fmt.Sprintf(c[0], cart), 200, `"committed"`)
+		page.WaitForText("output", `^"cart\d": `+c[1])
+		const isGreen = `getComputedStyle(document.querySelector("output")).color === getComputedStyle(document.querySelector("i.committed")).backgroundColor`
+		page.WaitUntil(fmt.Sprintf("(%s) === %t", isGreen, c[1] == "Completed"))
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,6 +57,7 @@ type metricSink struct {
 }
 
 func (s metricSink) addReplicaMetrics(status *admin.Status) {
+	s.addGauge("shards", uint64(status.ShardCount), "Shards of the cluster.")
 	s.addFlag("ready", status.IsReady, "1 if the replica has caught up and knows a leader.")
 	s.addFlag("serving", status.IsServing, "1 if the replica leads its shard and answers clients.")
 	s.addFlag("rejoined", status.HasRejoined, "1 if the replica has all the data that it may ever have acknowledged.")
@@ -113,7 +115,9 @@ func (s metricSink) addTransactionMetrics(status *admin.Status) {
 // addFeedMetrics reports nothing on a replica that does not serve.
 func (s metricSink) addFeedMetrics(status *admin.Status) {
 	for _, feed := range status.Txn.Feeds {
-		sink := metricSink{s.channel, prometheus.Labels{"node": s.labels["node"], "feed": feed.Name}}
+		sink := metricSink{s.channel, prometheus.Labels{"node": s.labels["node"], "feed": feed.Name, "backup": strconv.FormatBool(feed.IsBackup)}}
+		sink.addValue("feed_acknowledgement_age_seconds", prometheus.GaugeValue, status.GetAcknowledgementAge(&feed).Seconds(),
+			"Time since the last acknowledgement. A continuous backup acknowledges each restore point.")
 		sink.addGauge("feed_unacknowledged_bytes", uint64(feed.UnacknowledgedBytes), "Size of the records that this shard retains for the feed.")
 		sink.addGauge("feed_max_bytes", uint64(feed.MaxBytes), "Size of those records above which the feed expires.")
 		sink.addFlag("feed_expired", feed.IsExpired, "1 if the feed has exceeded that size.")

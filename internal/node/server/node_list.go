@@ -6,20 +6,25 @@ import (
 
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
 // refreshInterval is the least time between two requests of a gateway for the moves of replicas.
 const refreshInterval = time.Second
 
-// ListNodes follows edits of the cluster file, and moves. A node saves those beside that file.
-func (s *storeService) ListNodes(ctx context.Context, _ *puckettv1.ListNodesRequest) (*puckettv1.ListNodesResponse, error) {
+// refreshConfig follows edits of the cluster file, and moves. A node saves those beside that file.
+func (s *storeService) refreshConfig(ctx context.Context) *clusterfile.Config {
 	now, last := time.Now().UnixMilli(), s.refreshTime.Load()
 	if s.isGateway && max(now-last, last-now) >= refreshInterval.Milliseconds() && s.refreshTime.CompareAndSwap(last, now) {
 		s.monitor.RefreshPlacement(ctx)
 	} else {
 		s.monitor.ReloadConfig()
 	}
-	cluster := s.monitor.GetConfig()
+	return s.monitor.GetConfig()
+}
+
+func (s *storeService) ListNodes(ctx context.Context, _ *puckettv1.ListNodesRequest) (*puckettv1.ListNodesResponse, error) {
+	cluster := s.refreshConfig(ctx)
 	response := &puckettv1.ListNodesResponse{ClusterId: uint64(cluster.ClusterID), FromGateway: s.isGateway}
 	for _, source := range cluster.Sources {
 		response.SourceClusterIds = append(response.SourceClusterIds, uint64(source.ClusterID))

@@ -105,6 +105,7 @@ func (s *Server) addMonitoringRoutes(checkReadiness func(context.Context) error,
 	s.addRoute("GET "+admin.ReadyPath, wire.RoleNone, s.newReadinessHandler(checkReadiness))
 	s.addRoute("GET "+admin.CredentialsPath, wire.RoleRead, admin.NewCredentialsHandler(s.config.Credentials))
 	collectors = slices.Concat(collectors, s.service.metrics.getCollectors(), newCredentialCollectors(s.config))
+	s.addRoute("GET "+targetsPath, wire.RoleRead, http.HandlerFunc(s.service.serveTargets))
 	s.addRoute("GET /metrics", wire.RoleRead, newMetricsHandler(collectors...))
 }
 

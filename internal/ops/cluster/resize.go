@@ -150,7 +150,7 @@ func (s *Supervisor) reserveSources(ctx context.Context, planned *clusterfile.Co
 
 func (s *Supervisor) reserveSource(ctx context.Context, planned *clusterfile.Config, node wire.Address) error {
 	return s.callHolder(ctx, &planned.Nodes[node], func(ctx context.Context, source admin.Client) error {
-		return source.ReserveMove(ctx, planned.FindIncoming(node).Location)
+		return source.ReserveMove(ctx, admin.Reservation{Destination: planned.FindIncoming(node).Location, PlannedMoveCount: len(planned.Incoming)})
 	})
 }
 

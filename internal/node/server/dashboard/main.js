@@ -8,8 +8,9 @@ import { fetchJSON } from "./request.js";
 const POLL_INTERVAL_MS = 1000;
 const AGE_CHECK_INTERVAL_MS = 500;
 const ALTERNATIVE_NODE_LIMIT = 6;
+const LIST_LIMIT = 10;
 const PROBLEM_STATES = ["unavailable", "partitioned", "failing", "slow", "degraded"];
-const REPLICA_SYMBOLS = { leader: "L", follower: "", not_ready: "…", down: "×" };
+const REPLICA_SYMBOLS = { leader: "L", follower: "", moving: "→", not_ready: "…", down: "×" };
 
 let samples = [];
 // The last overview, when it arrived, and the error of the last poll if that failed.
@@ -17,21 +18,29 @@ let lastOverview, lastOverviewTime, pollError;
 
 const formatCount = (value) => Math.round(value).toLocaleString("en");
 const formatDuration = (ms) => (ms < 1000 ? `${ms.toFixed(ms < 10 ? 1 : 0)} ms` : `${(ms / 1000).toFixed(1)} s`);
+const formatQuantity = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 const formatCode = (code) => code.replace("_", " ");
 const createNodeLink = (replica) => createElement("a", { href: replica.url }, replica.id);
 const joinElements = (elements) => elements.flatMap((element) => [", ", element]).slice(1);
+
+function formatAge(ms) {
+  const [unit, unitMs] = [["day", 86_400_000], ["hour", 3_600_000], ["minute", 60_000]].find(([, length]) => ms >= 2 * length) ?? ["second", 1000];
+  return `${formatQuantity(Math.floor(ms / unitMs), unit)} ago`;
+}
 
 function setHealth(state, text) {
   getElement("health").className = `badge ${state}`;
   updateContent("health", text);
 }
 
-function renderHealth(shards) {
-  const counts = PROBLEM_STATES
+function renderHealth({ shards, moves, warnings = [] }) {
+  const problems = PROBLEM_STATES
     .map((state) => ({ state, count: shards.filter((shard) => shard.state === state).length }))
-    .filter(({ count }) => count > 0);
-  const text = counts.map(({ state, count }) => `${count} ${count === 1 ? "shard" : "shards"} ${state}`).join(", ");
-  setHealth(counts[0]?.state ?? "healthy", text || "Healthy");
+    .filter(({ count }) => count > 0)
+    .map(({ state, count }) => ({ state, text: `${formatQuantity(count, "shard")} ${state}` }));
+  if (warnings.length > 0) problems.push({ state: "warning", text: formatQuantity(warnings.length, "warning") });
+  if (problems.length > 0) setHealth(problems[0].state, problems.map(({ text }) => text).join(", "));
+  else setHealth("healthy", moves.length > 0 ? `Healthy, ${formatQuantity(moves.length, "replica")} to move` : "Healthy");
 }
 
 function renderSummary(overview) {
@@ -76,16 +85,30 @@ function createShardCell({ id, state, traffic, replicas, queued_count: queuedCou
     createElement("div", {}, createLabel(state === "healthy" ? `p99 ${traffic.p99_ms ? formatDuration(traffic.p99_ms) : "–"}` : state)));
 }
 
-function renderProblems(shards) {
+/** Returns one item for the nodes of a host that have the same problem. Those that are down come first. */
+function createNodeProblems(replicas) {
+  const groups = new Map();
+  for (const replica of replicas.filter(({ reason }) => reason)) {
+    const { host, hostname } = new URL(replica.url);
+    const problem = { hostname, state: replica.state, reason: replica.reason.replaceAll(host, hostname) };
+    const key = JSON.stringify(problem);
+    groups.set(key, { ...problem, links: [...groups.get(key)?.links ?? [], createNodeLink(replica)] });
+  }
+  return [...groups.values()].sort((a, b) => (b.state === "down") - (a.state === "down")).map(({ hostname, state, reason, links }) => links.length === 1
+    ? createElement("li", {}, "Node ", links[0], ` on ${hostname} is ${formatCode(state)}: ${reason}`)
+    : createElement("li", {}, `${links.length} nodes on ${hostname} are ${formatCode(state)}: ${reason}. Nodes `,
+      ...joinElements(links.length > LIST_LIMIT ? [...links.slice(0, LIST_LIMIT), "…"] : links)));
+}
+
+function renderProblems({ shards, warnings = [] }) {
   const getRank = (shard) => PROBLEM_STATES.indexOf(shard.state);
   const createShardProblem = (shard) => createElement("li", {},
     `Shard ${shard.id} is ${shard.state}: ${shard.reason}. Nodes `, ...joinElements(shard.replicas.map(createNodeLink)));
-  const createNodeProblem = (replica) => createElement("li", {},
-    "Node ", createNodeLink(replica), ` on ${new URL(replica.url).hostname} is ${formatCode(replica.state)}: ${replica.reason}`);
   const affected = shards.filter((shard) => shard.reason).sort((a, b) => getRank(a) - getRank(b));
   const problems = [
+    ...createNodeProblems(shards.flatMap((shard) => shard.replicas)),
     ...affected.filter((shard) => !shard.is_tail_only).map(createShardProblem),
-    ...shards.flatMap((shard) => shard.replicas).filter((replica) => replica.reason).map(createNodeProblem),
+    ...warnings.map((warning) => createElement("li", {}, `Warning: ${warning}.`)),
     ...affected.filter((shard) => shard.is_tail_only).map(createShardProblem),
   ];
   updateContent("problem-count", `${problems.length} in all`);
@@ -101,7 +124,11 @@ function renderTable(id, rows) {
 function renderOverview(overview) {
   renderSummary(overview);
   updateContent("shard-grid", ...overview.shards.map(createShardCell));
-  renderProblems(overview.shards);
+  renderProblems(overview);
+  renderTable("feeds", overview.feeds.map((feed) => [feed.name, feed.state, formatAge(feed.acknowledgement_age_ms), `${feed.used_percent}%`]));
+  const { moves, planned_move_count: plannedCount } = overview;
+  updateContent("move-progress", plannedCount > 0 ? `${plannedCount - moves.length} of ${plannedCount} done` : "");
+  renderTable("moves", moves.slice(0, LIST_LIMIT).map((move) => [move.node, move.step, move.source_host, move.destination_host]));
   renderTable("hot-keys", overview.hot_keys.map((key) =>
     [key.key, formatCode(key.mode), formatCount(key.writes_per_second), key.shard, key.queue_depth, key.holder_count, key.in_doubt_count]));
   renderTable("in-doubt", overview.in_doubt.map((attempt) =>
@@ -124,7 +151,7 @@ function renderFreshness() {
     setHealth("unavailable", lastOverview ? `No data for ${Math.round(ageMs / 1000)} s` : "No data");
     updateContent("notice", pollError?.message ?? "This node has not responded yet.", " Every other node serves this page too. ", ...links);
   } else if (lastOverview) {
-    renderHealth(lastOverview.shards);
+    renderHealth(lastOverview);
     updateContent("notice");
   }
   renderCharts();

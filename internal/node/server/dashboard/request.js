@@ -1,6 +1,7 @@
 const REQUEST_TIMEOUT_MS = 8000;
 const ERROR_DESCRIPTIONS = {
   unauthenticated: "This node does not accept your token. Reload the page, and enter a valid token as the password.",
+  failed_precondition: "The ID is too old for its outcome to be on record. It may have been charged, so look for its order.",
   unavailable: "The shard does not respond. Try again shortly.",
 };
 

@@ -1,0 +1,89 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+// FeedState classifies a feed or a continuous backup.
+type FeedState string
+
+// The feed states, from the best to the worst.
+const (
+	FeedActive FeedState = "active"
+	// FeedIncomplete is on only some of the serving shards.
+	FeedIncomplete FeedState = "incomplete"
+	// FeedBehind has used behindPercent of its size limit on some shard.
+	FeedBehind FeedState = "behind"
+	// FeedStalled is a backup without an acknowledgement for maxBackupSilence.
+	FeedStalled FeedState = "stalled"
+	FeedExpired FeedState = "expired"
+)
+
+const (
+	behindPercent = 50
+	// maxBackupSilence is ten of the intervals at which a continuous backup acknowledges.
+	maxBackupSilence = 10 * time.Second
+)
+
+// Feed is the state of a feed on the serving shards.
+type Feed struct {
+	Name     string    `json:"name"`
+	IsBackup bool      `json:"is_backup"`
+	State    FeedState `json:"state"`
+	// AcknowledgementAgeMillis and UsedPercent are the highest of any shard. Before the first
+	// acknowledgement, the age is that of the feed.
+	AcknowledgementAgeMillis int64 `json:"acknowledgement_age_ms"`
+	UsedPercent              int64 `json:"used_percent"`
+	UnacknowledgedBytes      int64 `json:"unacknowledged_bytes"`
+
+	startedShardCount int
+}
+
+func (o *Overview) addFeeds(leader *admin.Status) {
+	for _, status := range leader.Txn.Feeds {
+		index, isKnown := slices.BinarySearchFunc(o.Feeds, status.Name, func(feed Feed, name string) int { return cmp.Compare(feed.Name, name) })
+		if !isKnown {
+			o.Feeds = slices.Insert(o.Feeds, index, Feed{Name: status.Name, IsBackup: status.IsBackup, State: FeedActive})
+		}
+		feed := &o.Feeds[index]
+		feed.AcknowledgementAgeMillis = max(feed.AcknowledgementAgeMillis, leader.GetAcknowledgementAge(&status).Milliseconds())
+		feed.UsedPercent = max(feed.UsedPercent, 100*status.UnacknowledgedBytes/max(status.MaxBytes, 1))
+		feed.UnacknowledgedBytes += status.UnacknowledgedBytes
+		if status.IsStarted {
+			feed.startedShardCount++
+		}
+		if status.IsExpired {
+			feed.State = FeedExpired
+		}
+	}
+}
+
+// classifyFeeds adds a warning for each feed that is not active.
+func (o *Overview) classifyFeeds() {
+	for index := range o.Feeds {
+		feed := &o.Feeds[index]
+		subject, problem := "feed "+feed.Name, ""
+		if feed.IsBackup {
+			subject = "the continuous backup with " + subject
+		}
+		switch age := time.Duration(feed.AcknowledgementAgeMillis) * time.Millisecond; {
+		case feed.State == FeedExpired:
+			problem = "has expired, and misses all later transactions; delete the feed, and start again from a new copy"
+		case feed.IsBackup && age > maxBackupSilence:
+			feed.State, problem = FeedStalled, fmt.Sprintf(
+				"has saved no restore point for %v; unless it is taking its first copy, restart 'puckett backup --follow', or delete the feed", age.Round(time.Second))
+		case feed.UsedPercent >= behindPercent:
+			feed.State, problem = FeedBehind, fmt.Sprintf("has used %d%% of its size limit, and expires unless its consumer catches up", feed.UsedPercent)
+		case feed.startedShardCount < o.ServingShardCount:
+			feed.State, problem = FeedIncomplete, "is on only some shards; repeat its creation or deletion"
+		default:
+			continue
+		}
+		o.Warnings = append(o.Warnings, subject+" "+problem)
+	}
+}

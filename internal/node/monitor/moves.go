@@ -1,0 +1,60 @@
+package monitor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+// MoveStep is the progress of one move.
+type MoveStep string
+
+// The steps of a move, in order.
+const (
+	MoveWaiting MoveStep = "waiting"
+	MoveCopying MoveStep = "copying"
+	// MoveSwitching lasts from the seal of the source until the destination has the files.
+	MoveSwitching MoveStep = "switching"
+)
+
+// Move is a move that has not finished.
+type Move struct {
+	Node            string   `json:"node"`
+	SourceHost      string   `json:"source_host"`
+	DestinationHost string   `json:"destination_host"`
+	Step            MoveStep `json:"step"`
+}
+
+func (o *Overview) addMoves(samples []nodeSample) {
+	var silentHosts []string
+	for node := range samples {
+		sample, move := &samples[node], &samples[node].status.Move
+		if !move.Phase.IsSource() {
+			continue
+		}
+		step := MoveWaiting
+		if move.Phase != admin.MoveReserved {
+			step = MoveSwitching
+		} else if sample.destination != nil && sample.destination.IsMoveStarted {
+			step = MoveCopying
+		}
+		o.Moves = append(o.Moves, Move{wire.Address(node).String(), move.Source.Host, move.Destination.Host, step})
+		o.PlannedMoveCount = max(o.PlannedMoveCount, move.PlannedMoveCount, len(o.Moves))
+		if sample.destination == nil && !slices.Contains(silentHosts, move.Destination.Host) {
+			silentHosts = append(silentHosts, move.Destination.Host)
+			o.Warnings = append(o.Warnings, fmt.Sprintf("moves wait for %s, whose nodes do not answer; start them, or run 'puckett cluster cancel-moves'", move.Destination.Host))
+		}
+	}
+	getRank := func(move Move) int {
+		return slices.Index([]MoveStep{MoveSwitching, MoveCopying, MoveWaiting}, move.Step)
+	}
+	slices.SortStableFunc(o.Moves, func(a, b Move) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+// isSwitching reports whether the replica is between two running holders, and so is not expected to be ready.
+func (s *nodeSample) isSwitching() bool {
+	return s.status.IsTakingOver || s.destination != nil && s.status.Move.Phase != admin.MoveReserved
+}
