@@ -39,6 +39,8 @@ type Counters struct {
 	SnapshotInstallCount uint64 `json:"snapshot_install_count"`
 	// ExclusionCount counts the exclusions of a peer that this replica started or joined.
 	ExclusionCount uint64 `json:"exclusion_count"`
+	// ForwardedMessageCount counts the messages that this replica has sent for a leader.
+	ForwardedMessageCount uint64 `json:"forwarded_message_count"`
 }
 
 // Status describes a replica.

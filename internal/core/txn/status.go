@@ -60,6 +60,8 @@ type Counters struct {
 	// Resends counts repeated prepares and decisions.
 	Resends           uint64 `json:"resends"`
 	MalformedMessages uint64 `json:"malformed_messages"`
+	// ForwardedVoteLists counts the vote lists that arrived first from a follower.
+	ForwardedVoteLists uint64 `json:"forwarded_vote_lists"`
 }
 
 // InDoubtAttempt is a prepared attempt whose coordinator does not answer, or cannot finish its recovery.
