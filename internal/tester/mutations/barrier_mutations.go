@@ -69,7 +69,7 @@ var barrierMutations = []mutation{
 		replacement: "true",
 	},
 	{
-		name: "barrier-read-ends-before-confirmation", promise: 1, path: "internal/core/session/barrier_read.go",
+		name: "barrier-read-ends-before-confirmation", promise: 1, path: "internal/core/session/barrier/read.go",
 		original:    "if c.timestamp != 0 {",
 		replacement: "if true {",
 	},

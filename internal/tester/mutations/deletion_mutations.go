@@ -1,6 +1,6 @@
 package main
 
-const deletionPath = "internal/core/session/deletion.go"
+const deletionPath = "internal/core/session/deletion/deletion.go"
 
 var deletionMutations = []mutation{
 	{
@@ -9,7 +9,7 @@ var deletionMutations = []mutation{
 		replacement: "if read.Row.Exists() {",
 	},
 	{
-		name: "deletion-accepts-handed-off-row", promise: 1, path: deletionPath, needsOnlySimulator: true,
+		name: "deletion-accepts-handed-off-row", promise: 1, path: "internal/core/session/transact/transact.go", needsOnlySimulator: true,
 		original:    "stamp.Token.IsHandoff()",
 		replacement: "false",
 	},

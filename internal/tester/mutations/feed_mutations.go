@@ -2,8 +2,8 @@ package main
 
 const (
 	feedLogPath, feedStorePath      = "internal/core/txn/feed_log.go", "internal/core/txn/feed_store.go"
-	feedRequestPath, feedReaderPath = "internal/core/txn/feed_request.go", "internal/core/session/feed_reader.go"
-	feedSessionPath                 = "internal/core/session/feed.go"
+	feedRequestPath, feedReaderPath = "internal/core/txn/feed_request.go", "internal/core/session/feed/reader.go"
+	feedSessionPath                 = "internal/core/session/feed/feed.go"
 )
 
 var feedMutations = []mutation{
@@ -68,7 +68,7 @@ var feedMutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "feed-cursor-omits-transaction-id", promise: 1, path: "internal/core/session/feed_cursor.go", needsOnlySimulator: true,
+		name: "feed-cursor-omits-transaction-id", promise: 1, path: "internal/core/session/feed/cursor.go", needsOnlySimulator: true,
 		original:    `if c.checkpoint.TransactionID != "" {`,
 		replacement: "if false {",
 	},

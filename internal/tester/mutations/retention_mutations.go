@@ -4,14 +4,14 @@ const retentionPath = "internal/core/txn/retention.go"
 
 var retentionMutations = []mutation{
 	{
-		name: "min-timestamp-is-not-checked", promise: 3, path: "internal/core/session/exchange.go", needsRetentionTests: true,
-		original:    "case !s.timestamps.isReached(d.minTimestamp):",
+		name: "min-timestamp-is-not-checked", promise: 3, path: "internal/core/session/exchange/exchange.go", needsRetentionTests: true,
+		original:    "case !r.timestamps.isReached(spec.MinTimestamp):",
 		replacement: "case false:",
 	},
 	{
-		name: "silent-shard-makes-min-timestamp-invalid", promise: 6, path: "internal/core/session/min_timestamp.go", needsRetentionTests: true,
-		original:    "case err != nil || c.isReached(e.minTimestamp):",
-		replacement: "case c.isReached(e.minTimestamp):",
+		name: "silent-shard-makes-min-timestamp-invalid", promise: 6, path: "internal/core/session/exchange/min_timestamp.go", needsRetentionTests: true,
+		original:    "case err != nil || c.isReached(e.MinTimestamp):",
+		replacement: "case c.isReached(e.MinTimestamp):",
 	},
 	{
 		name: "spent-clock-budget-ends-feeds", promise: 3, path: "internal/core/txn/hint.go", needsRetentionTests: true,
@@ -19,9 +19,9 @@ var retentionMutations = []mutation{
 		replacement: "l.sendInvalid(request.replyTo, kv.ErrInvalid)",
 	},
 	{
-		name: "lookup-returns-pending", promise: 3, path: "internal/core/session/exchange.go",
+		name: "lookup-returns-pending", promise: 3, path: "internal/core/session/exchange/exchange.go",
 		original:    "isPending := response.Outcome.Status == kv.StatusPending",
-		replacement: "isPending := e.isContinuation && response.Outcome.Status == kv.StatusPending",
+		replacement: "isPending := e.IsContinuation && response.Outcome.Status == kv.StatusPending",
 	},
 	{
 		name: "coordinator-accepts-expired-id", promise: 4, path: "internal/core/txn/attempt.go", needsRetentionTests: true,

@@ -9,7 +9,7 @@ var snapshotMutations = []mutation{
 		replacement: "false",
 	},
 	{
-		name: "snapshot-scan-reads-current-rows", promise: 2, path: "internal/core/session/scan.go", needsOnlySimulator: true,
+		name: "snapshot-scan-reads-current-rows", promise: 2, path: "internal/core/session/scan/scan.go", needsOnlySimulator: true,
 		original:    "c.request.CutTimestamp != 0",
 		replacement: "false",
 	},

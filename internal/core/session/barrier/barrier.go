@@ -1,0 +1,115 @@
+// Package barrier is the client's side of the timestamp barrier, which docs/architecture.md describes. It finds a
+// timestamp at which the transactions are a prefix of the strict serial order, and reads hot rows at such a timestamp.
+package barrier
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// A barrier on all keys defers a decision for at most deferralRoundCount times the duration of one round,
+	// or minDeferralTimeout if that is longer.
+	deferralRoundCount, minDeferralTimeout = 3, 100 * time.Millisecond
+	// It fails after barrierTimeoutFactor times that timeout, because a lost request is not sent again.
+	barrierTimeoutFactor = 10
+)
+
+// barrierCall runs the three rounds that wire.MethodBarrierArm describes. Every shard must have a known leader.
+type barrierCall struct {
+	router *exchange.Router
+	scope  exchange.Scope
+	// armRequest has the Owner. shardKeys, unless it is nil, has its Keys for each shard.
+	armRequest wire.Request
+	shardKeys  [][]string
+	// failsIfSlow ends the call after an arm round that outlasts the shards' deferral timeout. The advance round
+	// would be as slow, and would defer decisions until that timeout before it failed.
+	failsIfSlow bool
+	// onAdvanced, unless it is nil, runs once all clocks have passed the timestamp, with the duration of that round.
+	onAdvanced func(roundDuration time.Duration)
+	done       func(timestamp uint64, err error)
+
+	// deferralTimeout is the longest that a shard has reported.
+	deferralTimeout time.Duration
+	hasFailed       bool
+}
+
+func (c *barrierCall) armShards() {
+	c.runRound(c.armRequest, func(highestThreshold uint64, roundDuration time.Duration) {
+		if c.failsIfSlow && roundDuration > c.deferralTimeout {
+			c.failBarrier(&exchange.RefusedError{Reason: kv.RefusalTimeout})
+		} else {
+			c.advanceShards((highestThreshold + wire.BarrierAlignment - 1) &^ (wire.BarrierAlignment - 1))
+		}
+	})
+}
+
+func (c *barrierCall) advanceShards(timestamp uint64) {
+	request := wire.Request{Method: wire.MethodBarrierAdvance, CutTimestamp: timestamp}
+	if c.armRequest.GetRequiredRole() == wire.RoleRead {
+		request.MinTimestamp = timestamp
+	}
+	c.runRound(request, func(_ uint64, roundDuration time.Duration) {
+		c.runRound(wire.Request{Method: wire.MethodBarrierRelease}, func(uint64, time.Duration) { c.done(timestamp, nil) })
+		if c.onAdvanced != nil && !c.hasFailed {
+			c.onAdvanced(roundDuration)
+		}
+	})
+}
+
+// runRound sends request to every shard, and calls next if all accept it.
+func (c *barrierCall) runRound(request wire.Request, next func(highestTimestamp uint64, roundDuration time.Duration)) {
+	remainingCount, highestTimestamp, startTime := c.router.GetShardCount(), uint64(0), c.router.GetTime()
+	for shard := 0; shard < c.router.GetShardCount() && !c.hasFailed; shard++ {
+		if request.Method == c.armRequest.Method && c.shardKeys != nil {
+			request.Keys = c.shardKeys[shard]
+		}
+		c.sendOnce(keyspace.ShardID(shard), &request, func(response *wire.Response) {
+			highestTimestamp, c.deferralTimeout = max(highestTimestamp, response.Timestamp), max(c.deferralTimeout, response.DeferralTimeout)
+			switch remainingCount--; {
+			case c.hasFailed:
+			case response.Code != wire.CodeOK:
+				c.failBarrier(fmt.Errorf("shard %d: %w", shard, exchange.GetError(response)))
+			case remainingCount == 0:
+				next(highestTimestamp, c.router.GetTime()-startTime)
+			}
+		})
+	}
+}
+
+// sendOnce never repeats request, because only the known leader of shard has the barrier.
+func (c *barrierCall) sendOnce(shard keyspace.ShardID, request *wire.Request, done func(*wire.Response)) {
+	request.Owner = c.armRequest.Owner
+	c.router.CallLeaderOnce(c.scope, shard, request, done)
+}
+
+// failBarrier lets the shards resume the decisions that they defer.
+func (c *barrierCall) failBarrier(err error) {
+	c.hasFailed = true
+	for shard := range keyspace.ShardID(c.router.GetShardCount()) {
+		c.router.SendRelease(shard, c.armRequest.Owner)
+	}
+	c.done(0, err)
+}
+
+// RunOnAllKeys makes one attempt at a barrier on all keys. A first round finds the leaders, and measures the round
+// trip and the highest clock. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
+func RunOnAllKeys(router *exchange.Router, scope exchange.Scope, failedAttemptCount int, newArmRequest func(highestClock uint64) wire.Request, done func(timestamp uint64, err error)) {
+	startTime := router.GetTime()
+	router.ReadClocks(scope, func(highestClock uint64, err error) {
+		if err != nil {
+			done(0, err)
+			return
+		}
+		request, now := newArmRequest(highestClock), router.GetTime()
+		request.DeferralTimeout = max(deferralRoundCount*(now-startTime), minDeferralTimeout) * time.Duration(1+failedAttemptCount)
+		scope.Deadline = min(scope.Deadline, now+barrierTimeoutFactor*request.DeferralTimeout)
+		call := &barrierCall{router: router, scope: scope, armRequest: request, done: done}
+		call.armShards()
+	})
+}

@@ -1,0 +1,113 @@
+// Package commit sends a transaction to its coordinator, and looks up or resolves the outcome of a transaction ID.
+package commit
+
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// OutcomeCallback receives the result of a call that returns a kv.Outcome. Refusal and an unknown
+// result are statuses. An error is a *MismatchError, or wraps ErrDenied, ErrIDExpired or kv.ErrInvalid. See GetFailedOutcome.
+type OutcomeCallback func(kv.Outcome, error)
+
+type commitCallback OutcomeCallback
+
+func (done commitCallback) HandleResponse(_ int, response *wire.Response, wasUnknown bool) {
+	done(exchange.DecodeOutcome(response, wasUnknown))
+}
+
+// Committer runs the calls that name a transaction ID and read no row.
+type Committer struct{ router *exchange.Router }
+
+// NewCommitter returns a Committer that sends its requests through router.
+func NewCommitter(router *exchange.Router) *Committer { return &Committer{router: router} }
+
+// Commit applies operations atomically, at most once for transactionID. It copies its arguments.
+func (c *Committer) Commit(options exchange.Options, transactionID string, operations []kv.Operation, done OutcomeCallback) {
+	request := wire.Request{Method: wire.MethodCommit, Owner: c.router.NewOwner(), TransactionID: transactionID, Operations: operations}
+	c.callTransactionShard(options, &request, commitCallback(done))
+}
+
+// GetOutcome returns the recorded outcome of transactionID, or kv.StatusNotFound. It waits for the decision of
+// an attempt in progress. Without an answer, done receives kv.StatusUnknown and an error that wraps a *RefusedError.
+func (c *Committer) GetOutcome(options exchange.Options, transactionID string, done OutcomeCallback) {
+	c.callTransactionShard(options, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID}, lookupCallback(done))
+}
+
+// ResolveOutcome returns the final outcome of transactionID, and aborts the ID if it has none.
+// Without a response, the status is kv.StatusUnknown.
+func (c *Committer) ResolveOutcome(options exchange.Options, transactionID string, done OutcomeCallback) {
+	request := wire.Request{Method: wire.MethodResolve, Owner: c.router.NewOwner(), TransactionID: transactionID}
+	c.callTransactionShard(options, &request, resolveCallback(done))
+}
+
+// getQueryOutcome is DecodeOutcome for GetOutcome and ResolveOutcome. Their status describes the
+// transaction, which may have committed, so the refusal of the query becomes kv.StatusUnknown.
+func getQueryOutcome(response *wire.Response, wasUnknown bool) (kv.Outcome, error) {
+	outcome, err := exchange.DecodeOutcome(response, wasUnknown)
+	if outcome.Status == kv.StatusRefused {
+		outcome.Status = kv.StatusUnknown
+	}
+	return outcome, err
+}
+
+type resolveCallback OutcomeCallback
+
+func (done resolveCallback) HandleResponse(_ int, response *wire.Response, wasUnknown bool) {
+	done(getQueryOutcome(response, wasUnknown))
+}
+
+type lookupCallback OutcomeCallback
+
+func (done lookupCallback) HandleResponse(_ int, response *wire.Response, wasUnknown bool) {
+	outcome, err := getQueryOutcome(response, wasUnknown)
+	if outcome.Status == kv.StatusUnknown {
+		err = &lookupError{cause: exchange.NewRefusedError(&outcome)}
+	}
+	done(outcome, err)
+}
+
+func (c *Committer) callTransactionShard(options exchange.Options, request *wire.Request, handler exchange.Handler) {
+	shard := SelectCoordinator(c.router.GetKeyspace(), request)
+	c.router.StartExchange(exchange.Spec{
+		Scope: c.router.NewScope(options), Shard: shard, Handler: handler, IsTransaction: request.Method == wire.MethodCommit, EndsHold: kv.EndsHold(request.Operations),
+	}, request)
+}
+
+// lookupError is the RefusedError of GetOutcome, with a message that cannot be read as the
+// refusal of the transaction.
+type lookupError struct{ cause exchange.RefusedError }
+
+func (e *lookupError) Error() string {
+	return fmt.Sprintf("outcome lookup failed (%v); the transaction may have committed, so repeat the lookup", e.cause.Reason)
+}
+
+func (e *lookupError) Unwrap() error { return &e.cause }
+
+// SelectCoordinator returns the shard of the transaction ID, or pins a bulk request to the shard that
+// owns most of its bytes. That leader then paces all bulk writes to its rows, whatever their IDs, and
+// logs them once instead of twice.
+func SelectCoordinator(shardMap keyspace.Map, request *wire.Request) keyspace.ShardID {
+	getBytes := func(index int) int { return len(request.Operations[index].Key) + len(request.Operations[index].Value) }
+	idShard, totalBytes := shardMap.GetTransactionShard(request.TransactionID), 0
+	for index := range request.Operations {
+		totalBytes += getBytes(index)
+	}
+	if totalBytes < flow.BulkBytes {
+		return idShard
+	}
+	shardBytes := make([]int, shardMap.ShardCount)
+	for index := range request.Operations {
+		shard := shardMap.GetShard(request.Operations[index].Key)
+		if shardBytes[shard] += getBytes(index); shardBytes[shard] > totalBytes/2 {
+			request.IsPinned = shard != idShard
+			return shard
+		}
+	}
+	return idShard
+}

@@ -1,0 +1,131 @@
+// Package cut opens and reads cuts. A cut is the state of all shards at the timestamp of a barrier. A backup
+// copies one, and a snapshot of the API is one.
+package cut
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/session/barrier"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// cutDistance separates a cut from the clocks, so that none passes it before its shard is armed.
+	cutDistance = 1 << 32
+	// cutJitter keeps the cuts of concurrent clients apart.
+	cutJitter = 1 << 30
+	// A reader's cut has these instead, because it spends the shards' budget for client timestamps.
+	readerCutDistance, readerCutJitter = 1 << 23, 1 << 22
+	// renewInterval is well below the time after which a shard closes an unused cut.
+	renewInterval = 5 * time.Second
+	// closeTimeout limits the wait for shards to close a cut, which they also do unasked.
+	closeTimeout = time.Second
+)
+
+// Opener opens and closes cuts and snapshots, and takes restore points.
+type Opener struct {
+	router *exchange.Router
+	reader *Reader
+}
+
+// NewOpener returns an Opener whose cuts are read through reader.
+func NewOpener(reader *Reader) *Opener { return &Opener{router: reader.router, reader: reader} }
+
+// Cut is the state of all shards at one timestamp, which is a prefix of the strict serial order.
+// It includes every commit acknowledged before OpenCut. Its methods are calls on the session that opened it.
+type Cut struct {
+	Timestamp uint64
+	reader    *Reader
+	shards    []cutShard
+	// owner is set for a reader's cut, whose timestamp another reader may choose too.
+	owner lock.Owner
+}
+
+type cutShard struct {
+	nextKey   string
+	renewTime time.Duration
+}
+
+// OpenCut makes one attempt at a cut. It ends with a *RefusedError if a shard changes its leader or
+// is slow during that attempt. Each of failedAttemptCount earlier failures lengthens the deferral timeout.
+func (o *Opener) OpenCut(options exchange.Options, failedAttemptCount int, done func(*Cut, error)) {
+	o.attemptCut(o.router.NewScope(options), false, failedAttemptCount, done)
+}
+
+func (o *Opener) attemptCut(scope exchange.Scope, isReaderCut bool, failedAttemptCount int, done func(*Cut, error)) {
+	cut := &Cut{reader: o.reader, shards: make([]cutShard, o.router.GetShardCount())}
+	newArmRequest := func(highestClock uint64) wire.Request {
+		const lowBits = wire.ReaderCutFlag | (wire.BarrierAlignment - 1)
+		owner := o.router.NewOwner()
+		if isReaderCut {
+			cut.Timestamp, cut.owner = (highestClock+readerCutDistance+o.router.GetRandom().Uint64N(readerCutJitter))&^lowBits|wire.ReaderCutFlag, owner
+		} else {
+			cut.Timestamp = (highestClock + cutDistance + o.router.GetRandom().Uint64N(cutJitter)) &^ lowBits
+		}
+		return wire.Request{Method: wire.MethodCutArm, CutTimestamp: cut.Timestamp, Owner: owner}
+	}
+	finishAttempt := func(_ uint64, err error) {
+		switch {
+		case err == nil:
+			done(cut, nil)
+		case cut.Timestamp == 0:
+			done(nil, err)
+		default:
+			cut.Close(func() { done(nil, err) })
+		}
+	}
+	barrier.RunOnAllKeys(o.router, scope, failedAttemptCount, newArmRequest, func(timestamp uint64, err error) {
+		if err != nil {
+			finishAttempt(0, err)
+		} else {
+			o.router.CallAllShards(scope, wire.Request{Method: wire.MethodCutCapture, CutTimestamp: timestamp}, finishAttempt)
+		}
+	})
+}
+
+// Close lets all shards discard the cut.
+func (c *Cut) Close(done func()) {
+	request := wire.Request{Method: wire.MethodCutClose, CutTimestamp: c.Timestamp, Owner: c.owner}
+	c.reader.router.CallAllShards(c.reader.router.NewScope(exchange.Options{Timeout: closeTimeout}), request, func(uint64, error) { done() })
+}
+
+// Page has stored rows in key order, outcome rows included. It may be empty.
+type Page struct {
+	Rows    []rowstore.Row
+	HasMore bool
+	// MinIDTime is the time in Unix milliseconds below which the cut may lack the outcome of a UUIDv7.
+	MinIDTime uint64
+}
+
+// ReadPage reads the next page of shard, of at most rowLimit rows. A shard that is not read for 30 s
+// closes the cut. The error is then a *RefusedError, as it is when all replicas have restarted.
+func (c *Cut) ReadPage(options exchange.Options, shard keyspace.ShardID, rowLimit int, done func(Page, error)) {
+	reader, state := c.reader, &c.shards[shard]
+	if now := reader.router.GetTime(); now >= state.renewTime {
+		state.renewTime = now + renewInterval
+		reader.renewCut(shard, c.Timestamp)
+	}
+	request := wire.Request{Method: wire.MethodCutScan, CutTimestamp: c.Timestamp, StartKey: state.nextKey, Limit: rowLimit}
+	reader.callReplicas(reader.router.NewScope(options), shard, request, func(response *wire.Response) {
+		if err := exchange.GetError(response); err != nil {
+			done(Page{}, fmt.Errorf("shard %d: %w", shard, err))
+			return
+		}
+		state.nextKey = response.NextKey
+		done(Page{Rows: slices.Clone(response.StoredRows), HasMore: response.NextKey != "", MinIDTime: response.Timestamp}, nil)
+	})
+}
+
+// TakeRestorePoint makes one attempt to find a timestamp at which the transactions are a prefix of the strict serial
+// order that has every commit acknowledged before the call. Its role, errors and failedAttemptCount are those of OpenCut.
+func (o *Opener) TakeRestorePoint(options exchange.Options, failedAttemptCount int, done func(timestamp uint64, err error)) {
+	barrier.RunOnAllKeys(o.router, o.router.NewScope(options), failedAttemptCount, func(uint64) wire.Request {
+		return wire.Request{Method: wire.MethodBarrierArm, Owner: o.router.NewOwner()}
+	}, done)
+}

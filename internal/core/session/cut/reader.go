@@ -1,0 +1,163 @@
+package cut
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// firstPageTimeout is how long one replica has to answer a page. It doubles when all have failed.
+	firstPageTimeout = time.Second
+	pageRetryDelay   = 100 * time.Millisecond
+)
+
+// Reader reads open cuts from any replica, and keeps them open.
+type Reader struct {
+	router *exchange.Router
+	// silentReplicas has, for each shard, a bit for each replica whose last read timed out.
+	silentReplicas []uint8
+	renewals       []cutRenewal
+}
+
+// NewReader returns a Reader that sends its requests through router.
+func NewReader(router *exchange.Router) *Reader {
+	return &Reader{router: router, silentReplicas: make([]uint8, router.GetShardCount())}
+}
+
+// replicaCall asks the replicas of a shard in turn for rows of a cut.
+type replicaCall struct {
+	reader  *Reader
+	scope   exchange.Scope
+	shard   keyspace.ShardID
+	request wire.Request
+	done    func(*wire.Response)
+
+	// replicas are yet to answer in this round, and missingCount have answered that they lack the cut.
+	replicas       []int
+	missingCount   int
+	replicaTimeout time.Duration
+}
+
+// callReplicas passes done the last response, which has kv.RefusalConflict only if no replica has the cut.
+func (r *Reader) callReplicas(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
+	call := &replicaCall{reader: r, scope: scope, shard: shard, request: request, replicaTimeout: firstPageTimeout, done: done}
+	call.startRound(0)
+}
+
+// startRound orders the replicas: followers before the leader, which has other work, and silent ones last.
+// The follower after the leader's number comes second, because a new leader's commits wait for that one.
+func (c *replicaCall) startRound(startTime time.Duration) {
+	c.replicas, c.missingCount = nil, 0
+	for offset := range keyspace.ReplicaCount {
+		c.replicas = append(c.replicas, (c.reader.router.GetLeader(c.shard)+keyspace.ReplicaCount-1-offset)%keyspace.ReplicaCount)
+	}
+	slices.SortStableFunc(c.replicas, func(a, b int) int {
+		return cmp.Compare(c.reader.silentReplicas[c.shard]>>a&1, c.reader.silentReplicas[c.shard]>>b&1)
+	})
+	c.askReplica(startTime)
+}
+
+func (c *replicaCall) askReplica(startTime time.Duration) {
+	scope := c.scope
+	scope.Deadline = min(scope.Deadline, max(startTime, c.reader.router.GetTime())+c.replicaTimeout)
+	c.reader.router.StartExchange(exchange.Spec{Scope: scope, Shard: c.shard, Handler: c, StartTime: startTime, IsDirect: true, GroupIndex: int32(c.replicas[0])}, &c.request)
+}
+
+func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ bool) {
+	refusal, now := exchange.GetRefusal(exchange.GetError(response)), c.reader.router.GetTime()
+	c.replicas = c.replicas[1:]
+	c.reader.silentReplicas[c.shard] &^= 1 << replica
+	switch refusal {
+	case kv.RefusalConflict:
+		c.missingCount++
+	case kv.RefusalTimeout, kv.RefusalUnavailable:
+		c.reader.silentReplicas[c.shard] |= 1 << replica
+	default:
+	}
+	switch {
+	case refusal == kv.RefusalNone || c.missingCount == keyspace.ReplicaCount:
+		c.done(response)
+	case now >= c.scope.Deadline || c.reader.router.IsClosed():
+		if refusal == kv.RefusalConflict {
+			response.Outcome.Refusal = kv.RefusalUnavailable
+		}
+		c.done(response)
+	case len(c.replicas) > 0:
+		c.askReplica(0)
+	default:
+		c.replicaTimeout = min(2*c.replicaTimeout, wire.MaxTimeout)
+		c.startRound(now + pageRetryDelay)
+	}
+}
+
+// renewCut does not wait for the response.
+func (r *Reader) renewCut(shard keyspace.ShardID, timestamp uint64) {
+	r.router.StartExchange(exchange.Spec{Scope: r.router.NewScope(exchange.Options{Timeout: renewInterval}), Shard: shard, Handler: exchange.HandlerFunc(func(int, *wire.Response, bool) {})},
+		&wire.Request{Method: wire.MethodCutRenew, CutTimestamp: timestamp})
+}
+
+// cutRenewal says when this session last renewed a snapshot.
+type cutRenewal struct {
+	timestamp uint64
+	time      time.Duration
+}
+
+// CallSnapshot is callReplicas for a snapshot. A successful read keeps the snapshot open on all shards.
+func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
+	r.callReplicas(scope, shard, request, func(response *wire.Response) {
+		isRead := response.Code == wire.CodeOK
+		if response.Outcome.Refusal == kv.RefusalConflict {
+			response.Code = wire.CodeCutClosed
+		}
+		if done(response); isRead {
+			r.renewSnapshot(request.CutTimestamp)
+		}
+	})
+}
+
+func (r *Reader) renewSnapshot(timestamp uint64) {
+	now := r.router.GetTime()
+	r.renewals = slices.DeleteFunc(r.renewals, func(renewal cutRenewal) bool { return now >= renewal.time+renewInterval })
+	if slices.ContainsFunc(r.renewals, func(renewal cutRenewal) bool { return renewal.timestamp == timestamp }) {
+		return
+	}
+	r.renewals = append(r.renewals, cutRenewal{timestamp, now})
+	for shard := range keyspace.ShardID(r.router.GetShardCount()) {
+		r.renewCut(shard, timestamp)
+	}
+}
+
+// ReadSnapshot passes done one row for each key, from the snapshot with timestamp.
+func (r *Reader) ReadSnapshot(scope exchange.Scope, timestamp uint64, keys []string, done func([]kv.Row, error)) {
+	if scope.MinTimestamp > timestamp {
+		done(nil, fmt.Errorf("%w: min_timestamp %d is above the snapshot's timestamp %d", kv.ErrInvalid, scope.MinTimestamp, timestamp))
+		return
+	}
+	groups := r.router.GroupKeys(nil, len(keys), func(index int) string { return keys[index] })
+	counter := exchange.ResponseCounter{RemainingCount: len(groups)}
+	rows := make([]kv.Row, len(keys))
+	for _, group := range groups {
+		request := wire.Request{Method: wire.MethodCutRead, CutTimestamp: timestamp, Keys: exchange.AppendSelected(nil, keys, group.Indexes)}
+		r.CallSnapshot(scope, group.Shard, request, func(response *wire.Response) {
+			if counter.AcceptResponse(response, len(response.Fetched), len(group.Indexes)) {
+				for position, index := range group.Indexes {
+					rows[index] = response.Fetched[position].Row
+				}
+			}
+			switch {
+			case counter.RemainingCount > 0:
+			case counter.Err != nil:
+				done(nil, counter.Err)
+			default:
+				done(rows, nil)
+			}
+		})
+	}
+}

@@ -1,0 +1,86 @@
+package exchange
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// ErrDenied reports that the nodes do not accept the client's credentials or cluster ID, or that
+// its token does not permit the call.
+var ErrDenied = errors.New("access denied")
+
+// ErrIDExpired reports a transaction ID that is older than the cluster's outcome retention.
+var ErrIDExpired = errors.New("transaction ID expired: it may have committed earlier, and can never commit again; " +
+	"the outcome of a UUIDv7 older than outcome_retention is not recorded")
+
+// ErrSnapshotExpired reports a read of a snapshot that no longer exists.
+var ErrSnapshotExpired = errors.New("snapshot expired: it was closed, was not read for " + kv.SnapshotIdleTimeout.String() + ", is older than " +
+	kv.MaxSnapshotAge.String() + ", or all replicas of a shard have restarted; open a new snapshot and repeat all its reads")
+
+var errResultCount = errors.New("response does not have one result for each requested key")
+
+// ErrOverloaded is the refusal of a call that does not fit in a full queue.
+var ErrOverloaded = &RefusedError{Reason: kv.RefusalOverloaded, RetryAfter: flow.MinRetryDelay}
+
+// RefusedError reports that a call without a kv.Outcome had no result. The call can be retried.
+type RefusedError struct {
+	Reason kv.RefusalReason
+	// RetryAfter has the meaning of kv.Outcome.RetryAfter.
+	RetryAfter time.Duration
+}
+
+// Error names the reason.
+func (e *RefusedError) Error() string { return "request refused: " + e.Reason.String() }
+
+// MismatchError reports that a transaction ID has an outcome for other operations.
+type MismatchError struct{ Outcome kv.Outcome }
+
+// Error names the recorded status.
+func (e *MismatchError) Error() string {
+	return fmt.Sprintf("transaction ID was already used with other operations (recorded status: %v)", e.Outcome.Status)
+}
+
+// NewRefusedError returns the refusal that outcome reports.
+func NewRefusedError(outcome *kv.Outcome) RefusedError {
+	return RefusedError{Reason: outcome.Refusal, RetryAfter: outcome.RetryAfter}
+}
+
+// GetError returns the error that response encodes, or nil for wire.CodeOK.
+func GetError(response *wire.Response) error {
+	switch response.Code {
+	case wire.CodeOK:
+		return nil
+	case wire.CodeRefused, wire.CodeUnknown:
+		return new(NewRefusedError(&response.Outcome))
+	case wire.CodeMismatch:
+		return &MismatchError{Outcome: response.Outcome}
+	case wire.CodeIDExpired:
+		return ErrIDExpired
+	case wire.CodeCutClosed:
+		return ErrSnapshotExpired
+	case wire.CodeDenied:
+		return fmt.Errorf("%w: %s", ErrDenied, cmp.Or(response.Message, "the token's role is too low for this method"))
+	case wire.CodeInvalid:
+		return fmt.Errorf("%w: %s", kv.ErrInvalid, strings.Replace(response.Message, kv.ErrInvalid.Error()+": ", "", 1))
+	default:
+		return fmt.Errorf("response has the unexpected code %d", response.Code)
+	}
+}
+
+// GetRefusal returns the reason if err is a RefusedError, and otherwise kv.RefusalNone.
+func GetRefusal(err error) kv.RefusalReason {
+	if refused, isRefused := errors.AsType[*RefusedError](err); isRefused {
+		return refused.Reason
+	}
+	return kv.RefusalNone
+}
+
+// IsConflict reports whether err is a refusal after which the call must read again.
+func IsConflict(err error) bool { return GetRefusal(err) == kv.RefusalConflict }

@@ -1,0 +1,346 @@
+package exchange
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// maxResponseMargin limits the fraction of a timeout that is reserved for the response, so that
+	// the server's refusal of an expired commit arrives before the client must report it as unknown.
+	maxResponseMargin   = 100 * time.Millisecond
+	minBackoff          = 8 * time.Millisecond
+	maxBackoffDoublings = 5
+	// Each exchange adds 1 to the retry budget, and each retry takes retryCost. Without budget a retry
+	// has the longest backoff, so quick retries add at most a tenth to the load.
+	retryCost, maxRetryBudget = 10, 10_000
+)
+
+type exchangeState uint8
+
+const (
+	stateFree exchangeState = iota
+	// stateQueued waits in its route's sendQueue for a leader or for capacity in the in-flight window.
+	stateQueued
+	// stateInFlight waits in route.inFlight for a response.
+	stateInFlight
+	// stateBackoff waits for its due time, and is in no list.
+	stateBackoff
+)
+
+// Handler receives the last response of an exchange, which is valid during the call. A
+// failure without a response has wire.CodeRefused. For a commit or resolve, wasUnknown says that a
+// copy of the request may have had an effect that response does not report.
+type Handler interface {
+	HandleResponse(groupIndex int, response *wire.Response, wasUnknown bool)
+}
+
+// HandlerFunc adapts a function to Handler.
+type HandlerFunc func(groupIndex int, response *wire.Response, wasUnknown bool)
+
+// HandleResponse calls f.
+func (f HandlerFunc) HandleResponse(groupIndex int, response *wire.Response, wasUnknown bool) {
+	f(groupIndex, response, wasUnknown)
+}
+
+// Spec describes an exchange to start.
+type Spec struct {
+	Scope
+	Shard   keyspace.ShardID
+	Handler Handler
+	// StartTime, if it is in the future, delays the first send.
+	StartTime time.Duration
+	// GroupIndex is passed to Handler.
+	GroupIndex int32
+	// IsContinuation marks a later round of a call that may hold advisory locks. It is exempt from
+	// the memory limit and the in-flight window, which may be full of requests waiting for those locks.
+	IsContinuation bool
+	// RerunsConflicts makes kv.RefusalConflict end the exchange, because the call must read again.
+	RerunsConflicts bool
+	// IsDirect sends the request once, to the replica that GroupIndex names, whether or not it leads.
+	IsDirect bool
+	// EndsHold exempts a commit from the window. Its refusal would waste the hold, and add the work of an expiry.
+	EndsHold bool
+	// IsTransaction marks a whole call of Commit, which the call report includes.
+	IsTransaction bool
+}
+
+// exchange is one request to a shard's leader, through all its resends, retries and redirects.
+type exchange struct {
+	Spec
+	previous, next *exchange
+	generation     uint64
+	// timeout is the time from the start of the exchange to its deadline.
+	timeout time.Duration
+	// sendTime is that of the latest copy.
+	sendTime time.Duration
+	// payload is the encoded request. It can be sent unchanged only in StartExchange.
+	payload   []byte
+	slotIndex int32
+	// size is the memory that the exchange counts against limits.
+	size int32
+	// attemptCount is the sum of the executions that servers have reported.
+	attemptCount int32
+	// unansweredSends has bit n set while the copy with send number n may have an effect.
+	unansweredSends uint16
+	// sendNumber belongs to the latest copy.
+	sendNumber              uint8
+	resendCount, retryCount uint8
+	state                   exchangeState
+	method                  wire.Method
+	lastRefusal             kv.RefusalReason
+	isRedirected            bool
+	// holdsWindow is true while the exchange counts against its route's window.
+	holdsWindow bool
+}
+
+// isUnknown reports whether the exchange writes and cannot be reported as refused.
+func (e *exchange) isUnknown() bool {
+	isWrite := e.method == wire.MethodCommit || e.method == wire.MethodResolve
+	return isWrite && (e.WasUnknown || e.unansweredSends != 0)
+}
+
+// StartExchange copies request, after setting its ID, Timeout, MinTimestamp and ClusterID.
+func (r *Router) StartExchange(spec Spec, request *wire.Request) {
+	now, route := r.config.Clock(), &r.routes[spec.Shard]
+	e := r.exchanges.allocateExchange()
+	e.Spec, e.method, e.state, e.timeout = spec, request.Method, stateBackoff, spec.Deadline-now
+	r.retryBudget = min(r.retryBudget+1, maxRetryBudget)
+	request.ID, request.Timeout = e.getRequestID(0), route.getServerTimeout(spec.Deadline-now)
+	r.timestamps.recordTimestamp(request.MinTimestamp)
+	request.MinTimestamp, request.ClusterID = max(request.MinTimestamp, spec.MinTimestamp), r.config.ClusterID
+	r.buffer = request.Append(r.buffer[:0])
+	e.payload = append(e.payload, r.buffer...)
+	e.size = int32(len(e.payload)) + int32(unsafe.Sizeof(*e))
+	r.countQueuedBytes(e, int(e.size))
+	route.lastUseTime = now
+	switch {
+	case r.isClosed:
+		r.failExchange(e, kv.RefusalUnavailable)
+	case now >= spec.Deadline:
+		r.failExchange(e, kv.RefusalTimeout)
+	case !spec.IsContinuation && e.method != wire.MethodResolve && e.method != wire.MethodGetOutcome && r.isFull(route, e):
+		r.failExchange(e, kv.RefusalOverloaded)
+	case !r.timestamps.isReached(spec.MinTimestamp):
+		r.checkMinTimestamp(e)
+	case now < spec.StartTime:
+		r.exchanges.setDueTime(e, spec.StartTime)
+	case spec.IsDirect:
+		r.sendDirect(e)
+	case route.canSendNow(e):
+		r.sendPayload(route, e, e.payload)
+	default:
+		r.enqueueNewExchange(route, e)
+	}
+}
+
+// AddQueuedBytes counts memory of unfinished calls outside their exchanges against Config.MaxQueuedBytes.
+func (r *Router) AddQueuedBytes(change int) { r.queuedBytes += change }
+
+// GetQueuedBytes returns the memory that counts against Config.MaxQueuedBytes.
+func (r *Router) GetQueuedBytes() int { return r.queuedBytes }
+
+func (r *Router) countQueuedBytes(e *exchange, change int) {
+	if r.queuedBytes += change; e.isBulk() {
+		r.bulkBytes += change
+	}
+}
+
+func (r *Router) sendDirect(e *exchange) {
+	r.exchanges.setDueTime(e, Never)
+	r.config.Sender.Send(wire.GetNodeAddress(e.Shard, int(e.GroupIndex)), e.payload)
+}
+
+// getServerTimeout reserves a part of remaining for the response.
+func (r *route) getServerTimeout(remaining time.Duration) time.Duration {
+	margin := max(min(remaining/8, maxResponseMargin), min(r.window.GetResponseMargin(), remaining/3))
+	return max(remaining-margin, time.Millisecond)
+}
+
+// detachExchange removes e from its list.
+func (r *Router) detachExchange(e *exchange) {
+	switch route := &r.routes[e.Shard]; e.state {
+	case stateQueued:
+		route.dequeueExchange(r.config.Clock(), e, false)
+	case stateInFlight:
+		route.getInFlightList(e).removeExchange(e)
+	default:
+	}
+	r.releaseWindow(e)
+	e.state = stateBackoff
+}
+
+func (r *Router) releaseWindow(e *exchange) {
+	if e.holdsWindow {
+		e.holdsWindow = false
+		r.routes[e.Shard].window.EndRequest()
+	}
+}
+
+// requeueExchange sends e again as soon as its shard has a leader.
+func (r *Router) requeueExchange(e *exchange) {
+	r.detachExchange(e)
+	if route := &r.routes[e.Shard]; route.canSendNow(e) {
+		r.resendExchange(route, e)
+	} else {
+		r.enqueueExchange(route, e)
+	}
+}
+
+// resendExchange sends a detached exchange with a new send number and its remaining timeout.
+func (r *Router) resendExchange(route *route, e *exchange) {
+	remaining := e.Deadline - r.config.Clock()
+	if remaining <= 0 {
+		r.expireExchange(e)
+		return
+	}
+	if err := r.request.Decode(e.payload); err != nil {
+		r.finishExchange(e, &wire.Response{Code: wire.CodeInvalid, Message: fmt.Sprintf("request exceeds a protocol limit: %v", err)})
+		return
+	}
+	e.sendNumber = (e.sendNumber + 1) % sendNumberCount
+	if e.unansweredSends&(1<<e.sendNumber) != 0 {
+		// The answers to two copies with one send number are indistinguishable.
+		e.WasUnknown = true
+	}
+	r.request.ID, r.request.Timeout = e.getRequestID(e.sendNumber), route.getServerTimeout(remaining)
+	r.request.IsPinned = r.request.IsPinned || e.isRedirected
+	r.buffer = r.request.Append(r.buffer[:0])
+	r.sendPayload(route, e, r.buffer)
+}
+
+func (r *Router) sendPayload(route *route, e *exchange, payload []byte) {
+	now := r.config.Clock()
+	e.state, e.sendTime = stateInFlight, now
+	e.unansweredSends |= 1 << e.sendNumber
+	route.getInFlightList(e).pushExchange(e)
+	route.takeWindow(e)
+	r.exchanges.setDueTime(e, now+r.config.ResendDelay<<e.resendCount)
+	r.expectResponse(route, now)
+	r.config.Sender.Send(wire.GetNodeAddress(route.shard, route.leader), payload)
+}
+
+func (r *Router) handleDueExchange(e *exchange) {
+	route := &r.routes[e.Shard]
+	switch {
+	case r.config.Clock() >= e.Deadline:
+		r.expireExchange(e)
+	case e.IsDirect:
+		r.sendDirect(e)
+	default:
+		if e.state == stateInFlight {
+			e.resendCount = min(e.resendCount+1, maxBackoffDoublings)
+		}
+		r.requeueExchange(e)
+	}
+	r.sendQueued(route)
+}
+
+func (r *Router) handleResponse(route *route, replica int, response *wire.Response) {
+	e, sendNumber := r.exchanges.findExchange(response.ID)
+	if e == nil || e.method != response.Method {
+		return
+	}
+	isLatestCopy := e.state == stateInFlight && sendNumber == e.sendNumber
+	if response.Code == wire.CodeLoading {
+		if isLatestCopy {
+			r.releaseWindow(e)
+		}
+		return
+	}
+	e.attemptCount += int32(response.Outcome.AttemptCount)
+	if response.Code != wire.CodeUnknown && response.Code != wire.CodeEarlyRedirect {
+		e.unansweredSends &^= 1 << sendNumber
+	}
+	// Another shard may have decided a pending attempt, and answered its client. So a lookup is repeated until the decision arrives.
+	isPending := response.Outcome.Status == kv.StatusPending
+	// A quick refusal is no sign of spare capacity.
+	if isLatestCopy && e.holdsWindow && (response.Code == wire.CodeOK || response.IsCongested) {
+		route.recordResponse(r.config.Clock(), e.sendTime, response.IsCongested)
+	}
+	switch {
+	case e.IsDirect, response.Code == wire.CodeMismatch, response.Code == wire.CodeOK && !isPending:
+		r.finishExchange(e, response)
+	case !isLatestCopy:
+	case response.Code == wire.CodeNotLeader, response.Code == wire.CodeUnknown:
+		r.handleLeaderLoss(route, replica)
+		r.requeueExchange(e)
+	case (response.Code == wire.CodeRedirect || response.Code == wire.CodeEarlyRedirect) && int(response.Shard) < len(r.routes):
+		r.redirectExchange(e, response.Shard)
+	case isPending, response.Code == wire.CodeRefused && e.isRetriable(response.Outcome.Refusal):
+		e.lastRefusal = response.Outcome.Refusal
+		r.delayExchange(e)
+	default:
+		r.finishExchange(e, response)
+	}
+}
+
+// isRetriable reports whether the same request should be sent again after a refusal. A write that
+// is already unknown retries until its deadline, since only a final outcome improves its result.
+func (e *exchange) isRetriable(reason kv.RefusalReason) bool {
+	if reason == kv.RefusalConflict {
+		return !e.RerunsConflicts
+	}
+	return reason == kv.RefusalUnavailable || e.isUnknown()
+}
+
+func (r *Router) redirectExchange(e *exchange, shard keyspace.ShardID) {
+	r.detachExchange(e)
+	e.Shard, e.isRedirected = shard, true
+	r.routes[shard].lastUseTime = r.config.Clock()
+	r.requeueExchange(e)
+}
+
+// delayExchange retries e after an exponential backoff with jitter.
+func (r *Router) delayExchange(e *exchange) {
+	r.detachExchange(e)
+	// Under overload, every free position in the window would admit another commit that must be retried.
+	if route := &r.routes[e.Shard]; route.backlog.IsRefusing(r.config.Clock()) {
+		route.takeWindow(e)
+	}
+	if r.retryBudget < retryCost {
+		e.retryCount = maxBackoffDoublings
+	}
+	r.retryBudget = max(r.retryBudget-retryCost, 0)
+	backoff := minBackoff << e.retryCount
+	e.retryCount = min(e.retryCount+1, maxBackoffDoublings)
+	r.exchanges.setDueTime(e, r.config.Clock()+backoff/2+time.Duration(r.random.Int64N(int64(backoff/2))))
+}
+
+func (r *Router) expireExchange(e *exchange) {
+	if r.routes[e.Shard].isServing {
+		r.failExchange(e, cmp.Or(e.lastRefusal, kv.RefusalTimeout))
+	} else {
+		r.failExchange(e, kv.RefusalUnavailable)
+	}
+}
+
+func (r *Router) failExchange(e *exchange, reason kv.RefusalReason) {
+	r.finishExchange(e, &wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: reason}})
+}
+
+func (r *Router) finishExchange(e *exchange, response *wire.Response) {
+	r.detachExchange(e)
+	r.countQueuedBytes(e, -int(e.size))
+	r.timestamps.recordResponse(response)
+	response.Outcome.AttemptCount = int(e.attemptCount)
+	if response.Outcome.Refusal == kv.RefusalOverloaded {
+		response.Outcome.RetryAfter = max(response.Outcome.RetryAfter, flow.MinRetryDelay)
+	}
+	if response.Outcome.MayDifferInSource() {
+		response.Outcome.RestorePoint = r.config.RestorePoint
+	}
+	handler, groupIndex, wasUnknown := e.Handler, int(e.GroupIndex), e.isUnknown()
+	if e.IsTransaction {
+		r.RecordCall(e.Shard, &e.Scope, getCommitStatus(response, wasUnknown))
+	}
+	r.exchanges.freeExchange(e)
+	handler.HandleResponse(groupIndex, response, wasUnknown)
+}

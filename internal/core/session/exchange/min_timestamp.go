@@ -1,0 +1,85 @@
+package exchange
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// A caller's MinTimestamp advances a shard's clock. A jump of one clock abandons cuts and snapshots, and spends the
+// budget with which the other shards follow it. So a session sends only a value that some shard has nearly reached.
+
+const (
+	// ClockMargin exceeds the distance by which a timestamp that the cluster has returned can be above every clock.
+	ClockMargin = 1 << 10
+	// clockCheckTimeout limits the wait for a shard that the calls themselves may not need.
+	clockCheckTimeout = 500 * time.Millisecond
+)
+
+// timestampChecker holds the exchanges whose MinTimestamp no shard is known to have reached.
+type timestampChecker struct {
+	// highestTimestamp is the highest that a shard has returned, or to which the session itself has advanced one.
+	highestTimestamp uint64
+	// waitingIDs are request IDs in order of arrival. The clocks are being read unless it is empty.
+	waitingIDs []uint64
+}
+
+func (c *timestampChecker) isReached(timestamp uint64) bool {
+	return timestamp <= c.highestTimestamp+ClockMargin
+}
+
+func (c *timestampChecker) recordTimestamp(timestamp uint64) {
+	c.highestTimestamp = max(c.highestTimestamp, timestamp)
+}
+
+func (c *timestampChecker) recordResponse(response *wire.Response) {
+	c.recordTimestamp(response.Outcome.Timestamp)
+	if len(response.Bounds) > 0 {
+		c.recordTimestamp(response.Bounds[len(response.Bounds)-1].Timestamp)
+	}
+	// In other responses Timestamp need not be a clock.
+	if response.Method == wire.MethodFetch || response.Method == wire.MethodValidate {
+		c.recordTimestamp(response.Timestamp)
+	}
+}
+
+// ReadClocks passes done the highest clock of all shards. A leader answers a validation only once it has confirmed that it leads.
+func (r *Router) ReadClocks(scope Scope, done func(highestClock uint64, err error)) {
+	r.CallAllShards(scope, wire.Request{Method: wire.MethodValidate}, done)
+}
+
+// checkMinTimestamp delays a new exchange until the clocks have been read.
+func (r *Router) checkMinTimestamp(e *exchange) {
+	r.exchanges.setDueTime(e, Never)
+	if r.timestamps.waitingIDs = append(r.timestamps.waitingIDs, e.getRequestID(0)); len(r.timestamps.waitingIDs) == 1 {
+		r.startClockCheck()
+	}
+}
+
+func (r *Router) startClockCheck() {
+	c := &r.timestamps
+	// A later exchange may have a timestamp that its shard returned after it had answered this round.
+	checkedCount := len(c.waitingIDs)
+	r.ReadClocks(r.NewScope(Options{Timeout: clockCheckTimeout}), func(_ uint64, err error) {
+		if err != nil {
+			checkedCount = len(c.waitingIDs)
+		}
+		// A callback may append to waitingIDs, which starts no round while these remain.
+		for _, requestID := range c.waitingIDs[:checkedCount] {
+			switch e, _ := r.exchanges.findExchange(requestID); {
+			case e == nil:
+			case err != nil || c.isReached(e.MinTimestamp):
+				// A shard that did not answer may have returned the timestamp, and must not block calls to the others.
+				r.exchanges.setDueTime(e, e.StartTime)
+			default:
+				r.finishExchange(e, &wire.Response{Code: wire.CodeInvalid, Message: fmt.Sprintf(
+					"min_timestamp %d is above the highest clock %d, expected a timestamp that this cluster returned", e.MinTimestamp, c.highestTimestamp)})
+			}
+		}
+		if c.waitingIDs = slices.Delete(c.waitingIDs, 0, checkedCount); len(c.waitingIDs) > 0 {
+			r.startClockCheck()
+		}
+	})
+}

@@ -1,0 +1,230 @@
+package exchange
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// responseTimeout is the time without an answer from the leader after which all replicas are probed.
+	responseTimeout = 100 * time.Millisecond
+	// The interval between probe rounds doubles from minProbeInterval, which suits a leadership
+	// transfer, to maxProbeInterval.
+	minProbeInterval = 3 * time.Millisecond
+	maxProbeInterval = 50 * time.Millisecond
+	// suspectRoundCount is the number of rounds that a leader may leave unanswered before new
+	// requests are queued. A queued commit can be refused, whereas a sent one becomes unknown.
+	suspectRoundCount = 6
+	// unreachableRoundCount is the number of rounds (about 2 s) without an answer from the leader
+	// or from a majority, after which calls are refused. Counting rounds, not time, discounts a pause of the client itself.
+	unreachableRoundCount = 44
+	// idleTimeout is the time after its last use at which a shard without a leader is no longer probed.
+	idleTimeout = 5 * time.Second
+)
+
+// route tracks the leader and the exchanges of one shard. Requests go only to a replica that has
+// answered a probe as the leader, so that a commit to a stopped shard is refused, not unknown.
+type route struct {
+	shard keyspace.ShardID
+	// leader and term come from the latest probe answered by a serving leader. All of inFlight was
+	// sent to that leader in that term. Before the first answer, leader is the preferred one.
+	leader int
+	term   uint64
+	// isServing is true while requests are sent to leader.
+	isServing     bool
+	isUnreachable bool
+	// isResponseDue is true if a request was sent after the leader's last message.
+	isResponseDue bool
+
+	sendQueue
+	inFlight, bulkInFlight exchangeList
+	lastUseTime            time.Duration
+
+	// dueTime is the time of the next probe round, or Never.
+	dueTime       time.Duration
+	probeInterval time.Duration
+	// leaderMissedRoundCount and shardMissedRoundCount count the rounds since the last answer from the
+	// leader and from a majority.
+	leaderMissedRoundCount, shardMissedRoundCount int
+	// respondedReplicas has a bit for each replica that has answered in the last shardMissedRoundCount.
+	respondedReplicas uint8
+	// lastProbeIDs and lastResponseIDs hold each replica's consecutive probe IDs.
+	lastProbeIDs, lastResponseIDs [keyspace.ReplicaCount]uint64
+}
+
+func newRoute(shard keyspace.ShardID) route {
+	return route{shard: shard, leader: keyspace.GetPreferredLeader(shard), dueTime: Never}
+}
+
+func (r *Router) scheduleRound(route *route, dueTime time.Duration) {
+	route.dueTime = dueTime
+	r.routesDueTime = min(r.routesDueTime, dueTime)
+}
+
+// expectResponse starts the response timeout of a serving leader, unless it is running.
+func (r *Router) expectResponse(route *route, now time.Duration) {
+	route.isResponseDue = true
+	if route.dueTime == Never {
+		r.scheduleRound(route, now+responseTimeout)
+	}
+}
+
+// recordResponse notes that replica is alive. One replica that does not lead cannot make its shard serve.
+func (r *Router) recordResponse(route *route, replica int) {
+	isLeader := route.isServing && replica == route.leader
+	if route.respondedReplicas |= 1 << replica; isLeader || bits.OnesCount8(route.respondedReplicas) > keyspace.ReplicaCount/2 {
+		route.shardMissedRoundCount, route.respondedReplicas, route.isUnreachable = 0, 0, false
+	}
+	if isLeader {
+		route.leaderMissedRoundCount, route.isResponseDue = 0, false
+		r.scheduleRound(route, r.config.Clock()+responseTimeout)
+	}
+}
+
+// startDiscovery starts probing, unless it is running. The first round goes only to the probable
+// leader, so that a client of a healthy cluster opens one connection per shard.
+func (r *Router) startDiscovery(route *route) {
+	if route.dueTime == Never {
+		route.probeInterval = 0
+		r.sendProbe(route, route.leader)
+		r.scheduleRound(route, r.config.Clock()+responseTimeout)
+	}
+}
+
+// DiscoverAllLeaders reports whether every shard has a known leader, and starts to probe those without.
+func (r *Router) DiscoverAllLeaders() (areKnown bool) {
+	areKnown = true
+	for index := range r.routes {
+		route := &r.routes[index]
+		if route.lastUseTime = r.config.Clock(); !route.isServing {
+			areKnown = false
+			r.startDiscovery(route)
+		}
+	}
+	return areKnown
+}
+
+// GetLeader returns the replica that is known or presumed to lead shard.
+func (r *Router) GetLeader(shard keyspace.ShardID) int { return r.routes[shard].leader }
+
+// handleLeaderLoss probes all replicas at once if replica was the known or probable leader.
+func (r *Router) handleLeaderLoss(route *route, replica int) {
+	isFirstRound := route.dueTime != Never && route.probeInterval == 0
+	if replica == route.leader && (route.isServing || isFirstRound) {
+		route.isServing, route.probeInterval = false, minProbeInterval
+		r.scheduleRound(route, r.config.Clock())
+	}
+}
+
+// HandleDisconnect reports that the connection to peer broke or could not be opened.
+func (r *Router) HandleDisconnect(peer wire.Address) {
+	if peer.IsClient() || int(peer.GetShard()) >= len(r.routes) {
+		return
+	}
+	route := &r.routes[peer.GetShard()]
+	r.handleLeaderLoss(route, peer.GetReplica())
+	if peer.GetReplica() == route.leader {
+		r.requeueInFlight(route)
+	}
+}
+
+// HandleDenial fails the calls that wait for a leader of shard with ErrDenied, because all its
+// replicas have refused the connection for the given reason.
+func (r *Router) HandleDenial(shard keyspace.ShardID, reason string) {
+	route := &r.routes[shard]
+	// A refusal is an answer. Later calls must not end as unreachable, which invites a retry.
+	route.shardMissedRoundCount, route.isUnreachable = 0, false
+	route.visitQueued(func(e *exchange) {
+		r.finishExchange(e, &wire.Response{Code: wire.CodeDenied, Message: reason})
+	})
+}
+
+// requeueInFlight moves the in-flight exchanges to the send queue. The route must not be serving.
+func (r *Router) requeueInFlight(route *route) {
+	for _, list := range [...]*exchangeList{&route.inFlight, &route.bulkInFlight} {
+		for list.first != nil {
+			r.requeueExchange(list.first)
+		}
+	}
+}
+
+func (r *Router) sendProbe(route *route, replica int) {
+	route.lastProbeIDs[replica]++
+	request := wire.Request{Method: wire.MethodProbe, ID: route.lastProbeIDs[replica], Timeout: time.Second}
+	r.sendRequest(wire.GetNodeAddress(route.shard, replica), &request)
+}
+
+func (r *Router) handleProbeResponse(route *route, replica int, response *wire.Response) {
+	if response.ID <= route.lastResponseIDs[replica] {
+		return
+	}
+	// A connection delivers in order, so a skipped ID shows that messages were dropped, whereas a
+	// leader that is merely slow answers every probe.
+	hasLostMessages := response.ID > route.lastResponseIDs[replica]+1
+	route.lastResponseIDs[replica] = response.ID
+	switch {
+	case response.Code != wire.CodeOK:
+		r.handleLeaderLoss(route, replica)
+	case response.Term >= route.term:
+		if hasLostMessages || response.Term != route.term || replica != route.leader {
+			route.isServing = false
+			r.requeueInFlight(route)
+		}
+		if !route.isServing {
+			route.backlog.ResumeService(r.config.Clock())
+		}
+		route.leader, route.term, route.isServing = replica, response.Term, true
+		route.probeInterval = maxProbeInterval
+		r.recordResponse(route, replica)
+	}
+}
+
+// AdvanceRoutes sends the probes that are due.
+func (r *Router) AdvanceRoutes(now time.Duration) {
+	if now < r.routesDueTime {
+		return
+	}
+	r.routesDueTime = Never
+	for index := range r.routes {
+		route := &r.routes[index]
+		if now >= route.dueTime {
+			r.runProbeRound(route, now)
+		}
+		r.routesDueTime = min(r.routesDueTime, route.dueTime)
+	}
+}
+
+func (r *Router) runProbeRound(route *route, now time.Duration) {
+	if route.isIdle(now) {
+		route.dueTime, route.isUnreachable, route.shardMissedRoundCount = Never, false, 0
+		return
+	}
+	for replica := range keyspace.ReplicaCount {
+		r.sendProbe(route, replica)
+	}
+	route.probeInterval = max(route.probeInterval, minProbeInterval)
+	route.dueTime = now + route.probeInterval
+	route.probeInterval = min(2*route.probeInterval, maxProbeInterval)
+	route.leaderMissedRoundCount++
+	route.shardMissedRoundCount++
+	if route.leaderMissedRoundCount > suspectRoundCount {
+		route.isServing = false
+	}
+	if route.shardMissedRoundCount > unreachableRoundCount && !route.isUnreachable {
+		route.isUnreachable = true
+		r.requeueInFlight(route)
+		// Queueing again refuses every exchange that is not unknown.
+		route.visitQueued(r.requeueExchange)
+	}
+}
+
+// isIdle reports whether probing can stop.
+func (r *route) isIdle(now time.Duration) bool {
+	if r.hasQueuedExchanges() || r.inFlight.first != nil || r.bulk.first != nil || r.bulkInFlight.first != nil {
+		return false
+	}
+	return r.isServing && !r.isResponseDue || now-r.lastUseTime > idleTimeout
+}

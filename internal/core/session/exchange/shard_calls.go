@@ -1,0 +1,44 @@
+package exchange
+
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// CallAllShards passes done the highest Timestamp of the responses, or the first error as soon as it arrives.
+func (r *Router) CallAllShards(scope Scope, request wire.Request, done func(highestTimestamp uint64, err error)) {
+	remainingCount, highestTimestamp := len(r.routes), uint64(0)
+	handler := HandlerFunc(func(shard int, response *wire.Response, _ bool) {
+		highestTimestamp = max(highestTimestamp, response.Timestamp)
+		if remainingCount--; remainingCount < 0 {
+			return
+		}
+		if err := GetError(response); err != nil && request.Method != wire.MethodCutClose {
+			remainingCount = 0
+			done(0, fmt.Errorf("shard %d: %w", shard, err))
+		} else if remainingCount == 0 {
+			done(highestTimestamp, nil)
+		}
+	})
+	for shard := 0; shard < len(r.routes) && remainingCount > 0; shard++ {
+		r.StartExchange(Spec{Scope: scope, Shard: keyspace.ShardID(shard), GroupIndex: int32(shard), Handler: handler, RerunsConflicts: true}, &request)
+	}
+}
+
+// CallLeaderOnce sends request to the known leader of shard, and never repeats it. A replica that no longer
+// leads refuses it with kv.RefusalUnavailable.
+func (r *Router) CallLeaderOnce(scope Scope, shard keyspace.ShardID, request *wire.Request, done func(*wire.Response)) {
+	route := &r.routes[shard]
+	handler := HandlerFunc(func(replica int, response *wire.Response, _ bool) {
+		if response.Code == wire.CodeNotLeader {
+			r.handleLeaderLoss(route, replica)
+			response.Code, response.Outcome.Refusal = wire.CodeRefused, kv.RefusalUnavailable
+		}
+		done(response)
+	})
+	r.expectResponse(route, r.config.Clock())
+	r.StartExchange(Spec{Scope: scope, Shard: shard, GroupIndex: int32(route.leader), Handler: handler, IsDirect: true, IsContinuation: true}, request)
+}

@@ -1,0 +1,105 @@
+package feed
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Catalog combines the answers of all shards to wire.MethodFeedList.
+type Catalog struct {
+	// Feeds are in order of their names.
+	Feeds []Summary
+	// Retention has the highest MinIDTime and OutcomeRetention, and the lowest ErasureTime that is set.
+	Retention wire.Retention
+	// present is a timestamp above which no acknowledged commit is.
+	present uint64
+}
+
+// Summary combines the states of one feed on all shards. The ID of a complete feed is its start.
+type Summary struct {
+	kv.FeedStatus
+	HasOutcomes bool
+	// Acknowledged has an element for each partition. An acknowledgement covers the whole partition,
+	// even if it has reached only one of its shards.
+	Acknowledged []format.FeedCheckpoint
+	// startedCount is the number of shards on which the feed has start.
+	start        uint64
+	startedCount int
+}
+
+// DescribeFeeds needs an answer from every shard.
+func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, error)) {
+	c.describeFeeds(c.router.NewScope(options), done)
+}
+
+func (c *Client) describeFeeds(scope exchange.Scope, done func(Catalog, error)) {
+	var catalog Catalog
+	round := c.newFeedRound(wire.MethodFeedList, wire.FeedRequest{})
+	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
+		catalog.present = max(catalog.present, response.Timestamp)
+		catalog.addRetention(response.Retention)
+		for _, feed := range response.Feeds {
+			if catalog.findFeed(feed.Name) == nil {
+				catalog.Feeds = append(catalog.Feeds, Summary{
+					FeedStatus: kv.FeedStatus{Feed: feed.Feed.Feed, State: kv.FeedIncomplete}, HasOutcomes: feed.HasOutcomes,
+					Acknowledged: make([]format.FeedCheckpoint, max(feed.PartitionCount, 1)), start: feed.Start,
+				})
+			}
+			catalog.findFeed(feed.Name).addShard(shard, &feed, c.router.GetShardCount())
+		}
+	}
+	c.runFeedRound(scope, round, func(err error) {
+		slices.SortFunc(catalog.Feeds, func(a, b Summary) int { return strings.Compare(a.Name, b.Name) })
+		done(catalog, err)
+	})
+}
+
+func (c *Catalog) addRetention(shard wire.Retention) {
+	all := &c.Retention
+	all.MinIDTime, all.OutcomeRetention = max(all.MinIDTime, shard.MinIDTime), max(all.OutcomeRetention, shard.OutcomeRetention)
+	if shard.ErasureTime != 0 {
+		all.ErasureTime = min(cmp.Or(all.ErasureTime, shard.ErasureTime), shard.ErasureTime)
+	}
+}
+
+func (c *Catalog) findFeed(name string) *Summary {
+	if index := slices.IndexFunc(c.Feeds, func(summary Summary) bool { return summary.Name == name }); index >= 0 {
+		return &c.Feeds[index]
+	}
+	return nil
+}
+
+func (f *Summary) addShard(shard keyspace.ShardID, feed *wire.FeedStatus, shardCount int) {
+	f.ID, f.UnacknowledgedBytes = max(f.ID, feed.RecordingStart), max(f.UnacknowledgedBytes, feed.UnacknowledgedBytes)
+	f.Acknowledged[int(shard)%len(f.Acknowledged)].AdvanceTo(feed.Acknowledged)
+	if feed.Start == f.start && f.start != 0 {
+		f.ID, f.startedCount = max(f.ID, f.start), f.startedCount+1
+	}
+	if feed.IsExpired {
+		f.State = kv.FeedExpired
+	} else if f.State == kv.FeedIncomplete && f.startedCount == shardCount {
+		f.State = kv.FeedActive
+	}
+}
+
+// ListFeeds returns the feeds in order of their names.
+func (c *Client) ListFeeds(options exchange.Options, done func([]kv.FeedStatus, error)) {
+	c.DescribeFeeds(options, func(catalog Catalog, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		var statuses []kv.FeedStatus
+		for _, summary := range catalog.Feeds {
+			statuses = append(statuses, summary.FeedStatus)
+		}
+		done(statuses, nil)
+	})
+}

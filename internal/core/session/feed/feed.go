@@ -1,0 +1,177 @@
+// Package feed is the client's side of change feeds. It manages a feed on all shards, and merges their entries into timestamp order.
+package feed
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// errCreationSuperseded restarts the creation of a feed.
+var errCreationSuperseded = errors.New("a feed was deleted, or a leader changed, during the creation")
+
+// Client creates, opens, acknowledges and deletes feeds.
+type Client struct{ router *exchange.Router }
+
+// NewClient returns a Client that sends its requests through router.
+func NewClient(router *exchange.Router) *Client { return &Client{router: router} }
+
+// feedRound is one request of a feed method for each of several shards.
+type feedRound struct {
+	method       wire.Method
+	minTimestamp uint64
+	shards       []keyspace.ShardID
+	getRequest   func(keyspace.ShardID) wire.FeedRequest
+	// visit, which may be nil, receives each successful response, and may keep it.
+	visit func(keyspace.ShardID, *wire.FeedResponse)
+}
+
+// runFeedRound calls done once every exchange has ended. An error that a retry cannot resolve takes precedence.
+func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(error)) {
+	var finalErr, refusal error
+	remainingCount := len(round.shards)
+	for _, shard := range round.shards {
+		arguments := round.getRequest(shard)
+		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+			switch err := exchange.GetError(response); {
+			case exchange.GetRefusal(err) != kv.RefusalNone:
+				refusal = cmp.Or(refusal, fmt.Errorf("shard %d: %w", shard, err))
+			case err != nil || response.Feed.Failure != wire.FeedFailureNone:
+				finalErr = cmp.Or(finalErr, err, getFeedError(arguments.Name, response.Feed))
+			case round.visit != nil:
+				round.visit(shard, response.Feed)
+			}
+			if remainingCount--; remainingCount == 0 {
+				done(cmp.Or(finalErr, refusal))
+			}
+		})
+		c.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Method: round.method, MinTimestamp: round.minTimestamp, Feed: &arguments})
+	}
+}
+
+// getFeedError returns nil if response is nil or has no failure.
+func getFeedError(name string, response *wire.FeedResponse) error {
+	if response == nil {
+		return nil
+	}
+	//exhaustive:enforce
+	switch response.Failure {
+	case wire.FeedFailureNotFound:
+		return fmt.Errorf("%w: %q", kv.ErrFeedNotFound, name)
+	case wire.FeedFailureOtherStart:
+		return fmt.Errorf("%w: %q was deleted and created again, so the cursor is obsolete, or its creation or deletion is incomplete", kv.ErrFeedNotFound, name)
+	case wire.FeedFailureExpired:
+		return fmt.Errorf("%w: the unacknowledged records of feed %q exceeded its max bytes; delete the feed and create it again", kv.ErrFeedExpired, name)
+	case wire.FeedFailureAcknowledged:
+		return fmt.Errorf("%w: a later cursor of feed %q has been acknowledged", kv.ErrFeedExpired, name)
+	case wire.FeedFailureBackup:
+		return fmt.Errorf("%w: %q", kv.ErrBackupFeed, name)
+	case wire.FeedFailureSuperseded:
+		return errCreationSuperseded
+	case wire.FeedFailureNone:
+	}
+	return nil
+}
+
+// listPartitionShards returns the shards whose decisions make up a partition, which counts from 1.
+func (c *Client) listPartitionShards(partition, partitionCount int) (shards []keyspace.ShardID) {
+	for shard := partition - 1; shard < c.router.GetShardCount(); shard += partitionCount {
+		shards = append(shards, keyspace.ShardID(shard))
+	}
+	return shards
+}
+
+// newFeedRound returns a round that sends the same request to all shards.
+func (c *Client) newFeedRound(method wire.Method, request wire.FeedRequest) feedRound {
+	return feedRound{method: method, shards: c.listPartitionShards(1, 1), getRequest: func(keyspace.ShardID) wire.FeedRequest { return request }}
+}
+
+// CreateFeed creates a feed that has every transaction invoked after the call has succeeded. Repeating
+// the call completes an interrupted creation, and leaves a complete feed unchanged. hasOutcomes is format.Feed.HasOutcomes.
+func (c *Client) CreateFeed(options exchange.Options, definition kv.Feed, hasOutcomes bool, done func(error)) {
+	if err := definition.Validate(c.router.GetShardCount()); err != nil {
+		done(err)
+		return
+	}
+	definition.Prefixes = slices.Compact(slices.Sorted(slices.Values(definition.Prefixes)))
+	definition.PartitionCount, definition.MaxBytes = max(definition.PartitionCount, 1), cmp.Or(definition.MaxBytes, kv.DefaultFeedMaxBytes)
+	c.runFeedCreation(c.router.NewScope(options), format.Feed{Feed: definition, HasOutcomes: hasOutcomes}, done)
+}
+
+// runFeedCreation takes three rounds. Each request names the state that its shard reported in the previous
+// round, so a copy that arrives after a deletion has no effect.
+func (c *Client) runFeedCreation(scope exchange.Scope, feed format.Feed, done func(error)) {
+	requests := slices.Repeat([]wire.FeedRequest{{Feed: feed}}, c.router.GetShardCount())
+	list, creation, start := c.newFeedRound(wire.MethodFeedList, wire.FeedRequest{}), c.newFeedRound(wire.MethodFeedCreate, wire.FeedRequest{}), c.newFeedRound(wire.MethodFeedStart, wire.FeedRequest{})
+	list.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) { requests[shard].Epoch = response.Epoch }
+	creation.getRequest = func(shard keyspace.ShardID) wire.FeedRequest { return requests[shard] }
+	creation.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
+		requests[shard].RecordingStart, start.minTimestamp = response.Timestamp, max(start.minTimestamp, response.Timestamp)
+	}
+	start.getRequest = func(shard keyspace.ShardID) wire.FeedRequest {
+		requests[shard].Start = start.minTimestamp
+		return requests[shard]
+	}
+	c.runFeedRounds(scope, []*feedRound{&list, &creation, &start}, func(err error) {
+		if errors.Is(err, errCreationSuperseded) {
+			c.runFeedCreation(scope, feed, done)
+		} else {
+			done(err)
+		}
+	})
+}
+
+// runFeedRounds runs rounds in order, up to the first that fails.
+func (c *Client) runFeedRounds(scope exchange.Scope, rounds []*feedRound, done func(error)) {
+	c.runFeedRound(scope, *rounds[0], func(err error) {
+		if err != nil || len(rounds) == 1 {
+			done(err)
+		} else {
+			c.runFeedRounds(scope, rounds[1:], done)
+		}
+	})
+}
+
+// DeleteFeed deletes a feed and its records, but no feed that was created after the one with feedID. A
+// feedID of 0 is that of the existing feed. Deleting an absent feed succeeds.
+func (c *Client) DeleteFeed(options exchange.Options, name string, feedID uint64, done func(error)) {
+	if err := kv.ValidateFeedName(name); err != nil {
+		done(err)
+		return
+	}
+	scope := c.router.NewScope(options)
+	c.describeFeeds(scope, func(catalog Catalog, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		request := wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: name}}}
+		if summary := catalog.findFeed(name); summary != nil {
+			request.Start = min(summary.ID, cmp.Or(feedID, summary.ID))
+		}
+		// A later feed then starts above the ID in every earlier deletion, also one that reached only some shards.
+		round := c.newFeedRound(wire.MethodFeedDelete, request)
+		round.minTimestamp = max(request.Start, catalog.present)
+		c.runFeedRound(scope, round, done)
+	})
+}
+
+// AcknowledgeFeed lets the shards discard the transactions of the cursor's partition up to the cursor.
+// hasOutcomes is that of CreateFeed.
+func (c *Client) AcknowledgeFeed(options exchange.Options, cursorText string, hasOutcomes bool, done func(error)) {
+	cursor, err := c.parseOwnCursor(cursorText)
+	if err != nil {
+		done(err)
+		return
+	}
+	round := c.newFeedRound(wire.MethodFeedAcknowledge, cursor.getRequest(hasOutcomes))
+	round.shards = c.listPartitionShards(cursor.partition, cursor.partitionCount)
+	c.runFeedRound(c.router.NewScope(options), round, done)
+}

@@ -1,0 +1,187 @@
+// Package scan reads rows in key order, a page at a time, and merges the pages of the shards.
+package scan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/session/cut"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// DefaultLimit is the page size of a Request whose Limit is 0.
+const DefaultLimit = 1000
+
+// Request selects one page of rows.
+type Request struct {
+	// Prefix may be empty. If it contains a complete {tag}, only one shard is read.
+	Prefix string
+	// StartAfter is an exclusive lower bound: empty, or the NextStartAfter of the previous page.
+	StartAfter string
+	// Limit is the maximum number of rows, up to kv.MaxScanRowCount. A page may have fewer.
+	Limit int
+}
+
+// Page is one page of rows in ascending byte order of their keys.
+type Page struct {
+	Entries []kv.Entry
+	// NextStartAfter continues the scan. It is empty on the last page.
+	NextStartAfter string
+}
+
+// Callback receives the result of Scan or ScanShard.
+type Callback func(Page, error)
+
+// Validate returns an error that wraps kv.ErrInvalid if the request exceeds a limit.
+func (r Request) Validate() error {
+	if r.Limit < 0 || r.Limit > kv.MaxScanRowCount {
+		return fmt.Errorf("%w: limit is %d, expected 0 to %d", kv.ErrInvalid, r.Limit, kv.MaxScanRowCount)
+	}
+	for _, text := range []string{r.Prefix, r.StartAfter} {
+		if len(text) > kv.MaxKeyBytes || !utf8.ValidString(text) {
+			return fmt.Errorf("%w: prefix or start key %.40q must be UTF-8 of at most %d bytes", kv.ErrInvalid, text, kv.MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
+// Scanner runs scans.
+type Scanner struct {
+	router    *exchange.Router
+	snapshots *cut.Reader
+}
+
+// NewScanner returns a Scanner that reads current rows through router, and those of snapshots through snapshots.
+func NewScanner(router *exchange.Router, snapshots *cut.Reader) *Scanner {
+	return &Scanner{router: router, snapshots: snapshots}
+}
+
+type scanCall struct {
+	exchange.ResponseCounter
+	scanner *Scanner
+	scope   exchange.Scope
+	request wire.Request
+	limit   int
+	entries []kv.Entry
+	// needsSort is false while entries has the rows of one shard.
+	needsSort bool
+	// lastCompleteKey is the lowest last key of the shards that have more rows, or empty. Rows above
+	// it cannot be returned, because such a shard may have rows below them.
+	lastCompleteKey string
+	done            Callback
+}
+
+// Scan returns a page of committed rows, merged from every shard that can own the prefix.
+func (s *Scanner) Scan(options exchange.Options, request Request, done Callback) {
+	if _, hasTag := keyspace.GetTag(request.Prefix); hasTag {
+		s.ScanShard(options, s.router.GetKeyspace().GetShard(request.Prefix), request, done)
+		return
+	}
+	s.scanShards(options, 0, s.router.GetShardCount(), request, done)
+}
+
+// ScanShard returns a page of the committed rows of one shard.
+func (s *Scanner) ScanShard(options exchange.Options, shard keyspace.ShardID, request Request, done Callback) {
+	s.scanShards(options, shard, 1, request, done)
+}
+
+func (s *Scanner) scanShards(options exchange.Options, firstShard keyspace.ShardID, shardCount int, request Request, done Callback) {
+	call := &scanCall{ResponseCounter: exchange.ResponseCounter{RemainingCount: shardCount}, limit: cmp.Or(request.Limit, DefaultLimit), done: done}
+	// Keys hash evenly, so twice the mean row count per shard, plus 8, nearly always fills the page.
+	shardLimit := min(call.limit, 2*call.limit/shardCount+8)
+	call.scanner, call.scope = s, s.router.NewScope(options)
+	call.request = wire.Request{Method: wire.MethodScan, Prefix: request.Prefix, Limit: shardLimit, CutTimestamp: exchange.GetSnapshotTimestamp(options)}
+	for offset := range keyspace.ShardID(shardCount) {
+		call.requestPage(firstShard+offset, request.StartAfter+"\x00")
+	}
+}
+
+func (c *scanCall) requestPage(shard keyspace.ShardID, startKey string) {
+	if c.request.StartKey = startKey; c.request.CutTimestamp != 0 {
+		c.request.Method = wire.MethodCutScan
+		c.scanner.snapshots.CallSnapshot(c.scope, shard, c.request, func(response *wire.Response) { c.HandleResponse(int(shard), response, false) })
+		return
+	}
+	c.scanner.router.StartExchange(exchange.Spec{Scope: c.scope, Shard: shard, GroupIndex: int32(shard), Handler: c}, &c.request)
+}
+
+func (c *scanCall) HandleResponse(shard int, response *wire.Response, _ bool) {
+	if response.NextKey != "" && len(response.StoredRows) == 0 {
+		// The shard has passed only deleted rows so far.
+		c.requestPage(keyspace.ShardID(shard), response.NextKey)
+		return
+	}
+	c.AcceptResponse(response, 0, 0)
+	if response.NextKey != "" {
+		if lastKey := response.StoredRows[len(response.StoredRows)-1].Key; c.lastCompleteKey == "" || lastKey < c.lastCompleteKey {
+			c.lastCompleteKey = lastKey
+		}
+	}
+	c.decodeRows(response.StoredRows)
+	switch {
+	case c.RemainingCount > 0:
+	case c.Err != nil:
+		c.done(Page{}, c.Err)
+	default:
+		c.done(c.mergePage(), nil)
+	}
+}
+
+// decodeRows appends one shard's rows to entries. The node sends them as they are stored, which spares its event loop.
+func (c *scanCall) decodeRows(rows []wire.StoredRow) {
+	c.needsSort, c.entries = len(c.entries) > 0, slices.Grow(c.entries, len(rows))
+	for _, stored := range rows {
+		row, err := format.DecodeRow(stored.Value)
+		if err != nil {
+			c.Err = fmt.Errorf("decode the row of %s: %w", keyspace.DescribeKey(stored.Key), err)
+		}
+		row.Version.ClusterID = c.scanner.router.GetClusterID()
+		c.entries = append(c.entries, kv.Entry{Key: stored.Key, Row: row})
+	}
+}
+
+func (c *scanCall) mergePage() Page {
+	if c.needsSort {
+		slices.SortFunc(c.entries, func(a, b kv.Entry) int { return strings.Compare(a.Key, b.Key) })
+	}
+	byteCount := 0
+	for index := range c.entries {
+		entry := &c.entries[index]
+		byteCount += len(entry.Row.Value)
+		if index == c.limit || byteCount > kv.MaxReadBytes || c.lastCompleteKey != "" && entry.Key > c.lastCompleteKey {
+			return Page{Entries: c.entries[:index], NextStartAfter: c.entries[index-1].Key}
+		}
+	}
+	return Page{Entries: c.entries, NextStartAfter: c.lastCompleteKey}
+}
+
+// HoldPage has active holds in the order of their IDs.
+type HoldPage struct {
+	Holds []kv.ActiveHold
+	// NextStartAfter continues the scan. It is empty on the last page.
+	NextStartAfter string
+}
+
+// ScanHolds returns a page of the active holds whose ID is above startAfter. options must be from AtSnapshot.
+func (s *Scanner) ScanHolds(options exchange.Options, startAfter string, done func(HoldPage, error)) {
+	request := Request{Prefix: keyspace.ActiveHoldPrefix, StartAfter: keyspace.ActiveHoldPrefix + startAfter}
+	s.Scan(options, request, func(page Page, err error) {
+		result := HoldPage{Holds: make([]kv.ActiveHold, len(page.Entries)), NextStartAfter: keyspace.GetHoldID(page.NextStartAfter)}
+		for index, entry := range page.Entries {
+			hold, err := format.DecodeActiveHold(entry.Row.Value)
+			if err != nil {
+				done(HoldPage{}, fmt.Errorf("decode %s: %w", keyspace.DescribeKey(entry.Key), err))
+				return
+			}
+			result.Holds[index] = kv.ActiveHold{TransactionID: keyspace.GetHoldID(entry.Key), Timestamp: entry.Row.Version.Timestamp, Deadline: hold.Deadline, Reversal: hold.Reversal}
+		}
+		done(result, err)
+	})
+}

@@ -1,0 +1,102 @@
+package transact
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// ReadSet is the client-side state of a transaction that reads: its priority, and what its current
+// attempt has fetched. Servers keep nothing that safety depends on, so a transaction can continue
+// in any session. The zero value is a new transaction.
+type ReadSet struct {
+	owner      lock.Owner
+	abortCount int
+	// wasUnknown is true if an earlier commit request of the transaction may still take effect.
+	wasUnknown bool
+	// fingerprint distinguishes a rerun from another transaction that reuses the ID. By default it
+	// comes from the keys of the first fetch, the only ones that cannot depend on the rows read. It is
+	// 0 until it is set, and then does not change.
+	fingerprint uint64
+	// lastShard is the one that the transaction waited for last, or that failed it.
+	lastShard keyspace.ShardID
+
+	// stamps has one element for each distinct key, from its first fetch.
+	stamps []lock.ReadStamp
+	// highestClock is the highest shard clock that a fetch returned.
+	highestClock uint64
+	// isConfirmed is true if the rows of a read-only fetch need no validation, and held at highestClock.
+	isConfirmed bool
+	// contendedShard owns the fetched key with the highest score. It is valid if contentionScore is not 0.
+	contendedShard  keyspace.ShardID
+	contentionScore uint64
+	// lockedShards may hold advisory locks or queued fetches of owner.
+	lockedShards []keyspace.ShardID
+}
+
+// restartAttempt discards the reads after a conflict, and keeps the priority.
+func (r *ReadSet) restartAttempt() {
+	*r = ReadSet{owner: r.owner, abortCount: min(r.abortCount+1, math.MaxInt32), wasUnknown: r.wasUnknown, fingerprint: r.fingerprint, lastShard: r.lastShard}
+}
+
+// SetFingerprint derives the transaction's fingerprint from a set of texts, unless it has one.
+func (r *ReadSet) SetFingerprint(texts ...string) {
+	if r.fingerprint == 0 {
+		distinctTexts, _ := exchange.DeduplicateKeys(texts)
+		r.fingerprint = format.HashFingerprint(distinctTexts...)
+	}
+}
+
+// setFingerprintFromOperations is SetFingerprint for a transaction that commits without a fetch.
+func (r *ReadSet) setFingerprintFromOperations(operations []kv.Operation) {
+	if r.fingerprint == 0 {
+		keys := make([]string, len(operations))
+		for index := range operations {
+			keys[index] = operations[index].Key
+		}
+		r.SetFingerprint(keys...)
+	}
+}
+
+// HasReads reports whether the current attempt has fetched a key.
+func (r *ReadSet) HasReads() bool { return len(r.stamps) > 0 }
+
+func (r *ReadSet) addLockedShard(shard keyspace.ShardID) {
+	if !slices.Contains(r.lockedShards, shard) {
+		r.lockedShards = append(r.lockedShards, shard)
+	}
+}
+
+func (r *ReadSet) addContention(shard keyspace.ShardID, fetched *lock.FetchedRow) {
+	if fetched.IsLocked {
+		r.addLockedShard(shard)
+	}
+	if fetched.ContentionScore > r.contentionScore {
+		r.contendedShard, r.contentionScore = shard, fetched.ContentionScore
+	}
+}
+
+// addStamps records the fetch of distinct keys. A key that has changed since an earlier fetch is a conflict.
+func (r *ReadSet) addStamps(keys []string, fetched []lock.FetchedRow) error {
+	earlierTokens := make(map[string]lock.ReadToken, len(r.stamps))
+	for _, stamp := range r.stamps {
+		earlierTokens[stamp.Key] = stamp.Token
+	}
+	for index, key := range keys {
+		if token, found := earlierTokens[key]; !found {
+			r.stamps = append(r.stamps, lock.ReadStamp{Key: key, Token: fetched[index].Token})
+		} else if token != fetched[index].Token {
+			return &exchange.RefusedError{Reason: kv.RefusalConflict}
+		}
+	}
+	if len(r.stamps) > kv.MaxOperationCount {
+		return fmt.Errorf("%w: transaction reads %d keys, the limit is %d", kv.ErrInvalid, len(r.stamps), kv.MaxOperationCount)
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package transact
+
+import (
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/session/commit"
+	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// maxPrefetchCount limits the keys that a rerun fetches before its function asks for them.
+const maxPrefetchCount = 64
+
+// Call holds the callbacks of an interactive transaction.
+type Call struct {
+	// Run starts an attempt, and runs again after each conflict. It must lead to one Attempt.Finish.
+	Run func(*Attempt)
+	// Observe, if not nil, receives each attempt just before its commit request is sent. It may
+	// retain the record.
+	Observe func(*AttemptRecord)
+	// Done receives the outcome. If Finish had an error and its reads validated, Done receives that error and
+	// kv.StatusNotFound, with the Timestamp at which the attempt's reads held.
+	Done commit.OutcomeCallback
+}
+
+// AttemptRecord is what one attempt read and asked to commit.
+type AttemptRecord struct {
+	// Reads are the distinct fetched rows, without the effect of the attempt's own operations.
+	Reads      []kv.Entry
+	Operations []kv.Operation
+	// RequestHash is the kv.Outcome.RequestHash if this attempt is the one recorded.
+	RequestHash uint64
+}
+
+type transaction struct {
+	Call
+	runner        *Runner
+	scope         exchange.Scope
+	transactionID string
+	reads         ReadSet
+	attemptCount  int
+	// previousReads are those of the last attempt that fetched anything.
+	previousReads []kv.Entry
+}
+
+// Attempt is one execution of an interactive transaction. It allows one Fetch at a time.
+type Attempt struct {
+	transaction *transaction
+	record      AttemptRecord
+	// readIndexes maps a key to its index in record.Reads.
+	readIndexes map[string]int
+	// fetchErr is the error of a failed Fetch, which takes precedence over the argument of Finish.
+	fetchErr    error
+	isAbandoned bool
+}
+
+// Transact runs an interactive transaction, and reruns it after each conflict with the priority of
+// its first attempt.
+func (r *Runner) Transact(options exchange.Options, transactionID string, call Call) {
+	t := &transaction{Call: call, runner: r, scope: r.router.NewScope(options), transactionID: transactionID}
+	t.reads = ReadSet{owner: r.router.NewOwner(), wasUnknown: options.WasUnknown}
+	t.startAttempt()
+}
+
+func (t *transaction) startAttempt() {
+	t.Run(&Attempt{transaction: t, readIndexes: map[string]int{}})
+}
+
+func (t *transaction) handleAttemptResult(c attemptResult) {
+	t.attemptCount += max(c.outcome.AttemptCount, 1)
+	if c.isConflict && t.runner.router.GetTime() < t.scope.Deadline {
+		t.startAttempt()
+		return
+	}
+	c.outcome.AttemptCount = t.attemptCount
+	t.runner.router.RecordCall(t.reads.lastShard, &t.scope, c.outcome.Status)
+	t.Done(c.outcome, c.err)
+}
+
+// Fetch reads keys in parallel. The rows include the effect of earlier Write calls, and have a
+// zero Version. A repeated key is not read again. After an error, call Finish.
+func (a *Attempt) Fetch(keys []string, done RowsCallback) {
+	if a.fetchErr == nil && len(keys) > 0 {
+		a.fetchErr = kv.ValidateKeys(keys)
+	}
+	newKeys := slices.DeleteFunc(slices.Clone(keys), a.hasRead)
+	if a.fetchErr != nil || len(newKeys) == 0 {
+		done(a.getRows(keys))
+		return
+	}
+	t := a.transaction
+	t.reads.SetFingerprint(newKeys...)
+	// A rerun fetches all the keys of the previous attempt in one round. It then enters all lock
+	// queues together, instead of holding one key while it waits for the next.
+	if len(a.record.Reads) == 0 && len(t.previousReads)+len(newKeys) <= maxPrefetchCount {
+		for _, read := range t.previousReads {
+			newKeys = append(newKeys, read.Key)
+		}
+	}
+	t.runner.fetchRows(t.scope, &t.reads, newKeys, wire.LockExclusive, func(rows []kv.Row, err error) {
+		if a.isAbandoned {
+			t.runner.Release(&t.reads)
+		}
+		a.fetchErr = err
+		for index, row := range rows {
+			if key := newKeys[index]; !a.hasRead(key) {
+				a.readIndexes[key] = len(a.record.Reads)
+				a.record.Reads = append(a.record.Reads, kv.Entry{Key: key, Row: row})
+			}
+		}
+		if err == nil {
+			t.previousReads = a.record.Reads
+		}
+		done(a.getRows(keys))
+	})
+}
+
+func (a *Attempt) hasRead(key string) bool {
+	_, found := a.readIndexes[key]
+	return found
+}
+
+func (a *Attempt) getRows(keys []string) ([]kv.Row, error) {
+	if a.fetchErr != nil {
+		return nil, a.fetchErr
+	}
+	entries := a.record.Reads
+	if len(a.record.Operations) > 0 {
+		entries = slices.Clone(entries)
+	}
+	for index := range a.record.Operations {
+		operation := &a.record.Operations[index]
+		if readIndex, found := a.readIndexes[operation.Key]; found && !operation.Kind.IsHoldKind() {
+			// A failed guard leaves the row unchanged here, and rejects the commit.
+			entries[readIndex].Row.Apply(operation, 0)
+		}
+	}
+	rows := make([]kv.Row, len(keys))
+	for index, key := range keys {
+		rows[index] = entries[a.readIndexes[key]].Row
+	}
+	return clearVersions(rows), nil
+}
+
+// SetFingerprint replaces the default fingerprint, if it is called before the first Fetch.
+func (a *Attempt) SetFingerprint(fingerprint string) { a.transaction.reads.SetFingerprint(fingerprint) }
+
+// Write appends operations to the commit request. Their keys and values must not change afterwards.
+func (a *Attempt) Write(operations ...kv.Operation) {
+	a.record.Operations = append(a.record.Operations, operations...)
+}
+
+// Finish commits the attempt if err is nil. Otherwise err is reported only once the reads that led
+// to it have validated, and the transaction ID is known to have no outcome.
+func (a *Attempt) Finish(err error) {
+	t := a.transaction
+	if err == nil {
+		err = kv.ValidateOperations(a.record.Operations)
+	}
+	switch {
+	case a.fetchErr != nil:
+		t.runner.Release(&t.reads)
+		t.handleAttemptResult(newFailedResult(a.fetchErr, &t.reads))
+	case err != nil:
+		t.runner.validateAttempt(t.scope, &t.reads, t.transactionID, func(c attemptResult) {
+			if c.outcome.Status == kv.StatusNotFound {
+				c.err = err
+			}
+			t.handleAttemptResult(c)
+		})
+	default:
+		if t.Observe != nil {
+			a.record.RequestHash, t.runner.hashBuffer = format.HashRequest(t.runner.hashBuffer, a.record.Operations, t.reads.stamps)
+			t.Observe(&a.record)
+		}
+		t.runner.commitAttempt(t.scope, &t.reads, t.transactionID, a.record.Operations, t.handleAttemptResult)
+	}
+}
+
+// FetchCommitted is Fetch for a caller that needs versions. It passes done all that the attempt has read, which lacks keys after
+// an error. If a row has no version yet, it ends the attempt with a conflict instead. The methods of Attempt are part of the public SDK, so it is not one.
+func FetchCommitted(a *Attempt, keys []string, done func([]kv.Entry)) {
+	t := a.transaction
+	a.Fetch(keys, func([]kv.Row, error) {
+		if !slices.ContainsFunc(t.reads.stamps, func(stamp lock.ReadStamp) bool { return stamp.Token.IsHandoff() }) {
+			done(a.record.Reads)
+			return
+		}
+		// The row was handed off before its writer committed. A few conflicts later, the fetch waits instead.
+		t.runner.Release(&t.reads)
+		t.reads.restartAttempt()
+		t.handleAttemptResult(newFailedResult(&exchange.RefusedError{Reason: kv.RefusalConflict}, &t.reads))
+	})
+}
+
+// Abandon releases the attempt's locks, those of an unfinished Fetch included, and ends the
+// transaction without calling Done.
+func (a *Attempt) Abandon() {
+	a.isAbandoned = true
+	a.transaction.runner.Release(&a.transaction.reads)
+}
