@@ -93,11 +93,13 @@ const (
 	// RefusalInDoubt means that the request needs a row locked by a transaction whose
 	// coordinator is unreachable.
 	RefusalInDoubt
+	// RefusalDiskFull means that a shard cannot commit until space is freed on its replicas' disks.
+	RefusalDiskFull
 )
 
 // String returns the name of the reason in the API.
 func (r RefusalReason) String() string {
-	return getEnumName(uint8(r), "none", "conflict", "overloaded", "timeout", "unavailable", "unreachable", "in_doubt")
+	return getEnumName(uint8(r), "none", "conflict", "overloaded", "timeout", "unavailable", "unreachable", "in_doubt", "disk_full")
 }
 
 // Outcome is the result of a transaction.

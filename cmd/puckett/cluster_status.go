@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -49,14 +50,22 @@ func newClusterStatusCommand() *cobra.Command {
 					fmt.Fprintf(command.OutOrStdout(), "\nWarning: %s.\n", warning)
 				}
 			}
-			if shardCount := len(overview.Shards); err == nil && overview.ServingShardCount < shardCount {
-				return fmt.Errorf("%d of %d shards have no serving leader", shardCount-overview.ServingShardCount, shardCount)
-			}
-			return err
+			return cmp.Or(err, checkServing(overview))
 		},
 	}
 	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
 	return command
+}
+
+func checkServing(overview *monitor.Overview) error {
+	shardCount, cause := len(overview.Shards), ""
+	if overview.ServingShardCount == shardCount {
+		return nil
+	}
+	if overview.FullShardCount > 0 {
+		cause = fmt.Sprintf(", %d of them because disks are full", overview.FullShardCount)
+	}
+	return fmt.Errorf("%d of %d shards have no serving leader%s", shardCount-overview.ServingShardCount, shardCount, cause)
 }
 
 func printOverview(output io.Writer, overview *monitor.Overview) error {

@@ -167,6 +167,8 @@ func describeRefusal(reason kv.RefusalReason, retryDelay time.Duration) string {
 		return fmt.Sprintf("the cluster is overloaded; wait %v before a retry", retryDelay.Round(time.Millisecond))
 	case kv.RefusalUnreachable, kv.RefusalUnavailable:
 		return "a shard is not serving; see 'puckett cluster status'"
+	case kv.RefusalDiskFull:
+		return "the disks of a shard are full; see 'puckett cluster status'"
 	case kv.RefusalInDoubt:
 		return "a row is locked by a transaction whose coordinator is unreachable"
 	default:

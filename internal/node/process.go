@@ -6,6 +6,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
@@ -39,6 +40,7 @@ func (n *node) describeProcess() admin.Process {
 	if runtime.GOOS != "darwin" {
 		peakMemoryBytes <<= 10
 	}
+	diskUsage, _ := vfs.Default.GetDiskUsage(n.getHolder().DataDirectory) // It is zero after an error.
 	return admin.Process{
 		PID:             os.Getpid(),
 		Uptime:          n.getUptime(),
@@ -52,6 +54,8 @@ func (n *node) describeProcess() admin.Process {
 		StartedEmpty:    n.startedEmpty.Load(),
 		Corruptions:     n.corruptions.Load(),
 		IsDiskFull:      n.fs.isFull(),
+		DiskFreeBytes:   diskUsage.AvailBytes,
+		DiskTotalBytes:  diskUsage.TotalBytes,
 		ProcessorCount:  runtime.GOMAXPROCS(0),
 		HostCPU:         describeHostCPU(),
 	}

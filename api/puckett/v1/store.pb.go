@@ -189,6 +189,8 @@ const (
 	RefusalReason_unreachable RefusalReason = 5
 	// A row is locked by a transaction whose coordinator is unreachable.
 	RefusalReason_in_doubt RefusalReason = 6
+	// A shard cannot commit until space is freed on its replicas' disks.
+	RefusalReason_disk_full RefusalReason = 7
 )
 
 // Enum value maps for RefusalReason.
@@ -201,6 +203,7 @@ var (
 		4: "unavailable",
 		5: "unreachable",
 		6: "in_doubt",
+		7: "disk_full",
 	}
 	RefusalReason_value = map[string]int32{
 		"refusal_unspecified": 0,
@@ -210,6 +213,7 @@ var (
 		"unavailable":         4,
 		"unreachable":         5,
 		"in_doubt":            6,
+		"disk_full":           7,
 	}
 )
 
@@ -4760,7 +4764,7 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\rhold_released\x10\t\x12\x10\n" +
 	"\fhold_expired\x10\n" +
 	"\x12\x14\n" +
-	"\x10counter_replaced\x10\v*\x83\x01\n" +
+	"\x10counter_replaced\x10\v*\x92\x01\n" +
 	"\rRefusalReason\x12\x17\n" +
 	"\x13refusal_unspecified\x10\x00\x12\f\n" +
 	"\bconflict\x10\x01\x12\x0e\n" +
@@ -4769,7 +4773,8 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\atimeout\x10\x03\x12\x0f\n" +
 	"\vunavailable\x10\x04\x12\x0f\n" +
 	"\vunreachable\x10\x05\x12\f\n" +
-	"\bin_doubt\x10\x06*_\n" +
+	"\bin_doubt\x10\x06\x12\r\n" +
+	"\tdisk_full\x10\a*_\n" +
 	"\tFeedState\x12\x1a\n" +
 	"\x16feed_state_unspecified\x10\x00\x12\x0f\n" +
 	"\vfeed_active\x10\x01\x12\x10\n" +

@@ -4,7 +4,7 @@ import { type Duration, durationMs, timestampDate } from "@bufbuild/protobuf/wkt
 import { AttemptError } from "./errors.js";
 import * as api from "./generated/puckett/v1/store_pb.js";
 
-export type Refusal = "conflict" | "overloaded" | "timeout" | "unavailable" | "unreachable" | "in_doubt";
+export type Refusal = "conflict" | "overloaded" | "timeout" | "unavailable" | "unreachable" | "in_doubt" | "disk_full";
 
 export type FailureReason =
   | "below_minimum"

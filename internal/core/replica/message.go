@@ -62,7 +62,9 @@ type header struct {
 	hasApplyBacklog bool
 	// isWarm is true if the sender has loaded its caches.
 	isWarm bool
-	host   hostReport
+	// isOutOfSpace is true while a full disk keeps the sender from taking entries.
+	isOutOfSpace bool
+	host         hostReport
 }
 
 func (h *header) appendTo(buffer []byte) []byte {
@@ -72,7 +74,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
-	return codec.AppendFlags(h.host.appendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm)
+	return codec.AppendFlags(h.host.appendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -84,7 +86,7 @@ func readHeader(reader *codec.Reader) header {
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
 	h.host = readHostReport(reader)
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace)
 	return h
 }
 

@@ -97,6 +97,9 @@ type Process struct {
 	Corruptions uint64 `json:"corruptions"`
 	// IsDiskFull is true while a write waits for free space.
 	IsDiskFull bool `json:"is_disk_full"`
+	// DiskFreeBytes and DiskTotalBytes describe the file system of the data directory. Both are 0 if that does not exist.
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
 	// ProcessorCount is the current GOMAXPROCS.
 	ProcessorCount int     `json:"processor_count"`
 	HostCPU        HostCPU `json:"host_cpu,omitzero"`

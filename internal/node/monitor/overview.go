@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -46,6 +47,8 @@ type Overview struct {
 	Shards            []Shard   `json:"shards"`
 	// HotKeys has the most contended keys, hottest first.
 	HotKeys []HotKey `json:"hot_keys"`
+	// FullShardCount shards do not serve, and have a replica with a full disk.
+	FullShardCount int `json:"full_shard_count"`
 	// InDoubtCount counts an attempt once, however many shards it blocks. InDoubt has the oldest.
 	InDoubtCount int              `json:"in_doubt_count"`
 	InDoubt      []InDoubtAttempt `json:"in_doubt"`
@@ -118,6 +121,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	overview.classifyShards()
 	overview.classifyFeeds()
 	overview.addCredentialWarnings(config, current)
+	overview.addDiskSpaceWarnings(config, current)
 	overview.addMoves(current)
 	overview.InDoubtCount = len(overview.inDoubtIDs)
 	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int {
@@ -133,6 +137,7 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 	shard := &o.Shards[id]
 	shard.ID, shard.State = id, ShardHealthy
 	var leader *admin.Status
+	var fullNodes []string
 	for replica := range shard.Replicas {
 		node := wire.GetNodeAddress(id, replica)
 		status := &current[node].status
@@ -142,6 +147,9 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 		} else if shard.Replicas[replica].State != ReplicaMoving {
 			shard.State = ShardDegraded
 		}
+		if status.Process.IsDiskFull {
+			fullNodes = append(fullNodes, node.String())
+		}
 		// A deposed leader can still claim to serve. It has the lower term.
 		if status.IsServing && (leader == nil || status.Term > leader.Term) {
 			leader = status
@@ -149,6 +157,10 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 	}
 	if leader == nil {
 		shard.State, shard.Reason = ShardUnavailable, "it has no serving leader"
+		if len(fullNodes) > 0 {
+			o.FullShardCount++
+			shard.Reason += ", because disks are full: " + strings.Join(fullNodes, ", ")
+		}
 		return
 	}
 	o.addLeader(shard, &leader.Txn)

@@ -149,6 +149,8 @@ func (s metricSink) addResourceMetrics(status *admin.Status) {
 	s.addGauge("store_memory_bytes", status.Storage.MemoryBytes, "Memory that the row store uses.")
 	s.addHistogram("event_loop_delay_seconds", &status.Loop.Delay, "Time for which the event loop works before it takes more input.")
 	s.addFlag("disk_full", status.Process.IsDiskFull, "1 while a write waits for free space.")
+	s.addGauge("disk_free_bytes", status.Process.DiskFreeBytes, "Free space in the file system of the data directory.")
+	s.addGauge("disk_total_bytes", status.Process.DiskTotalBytes, "Size of that file system.")
 	s.addCounter("disk_corruptions", status.Process.Corruptions, "Times that the node quarantined corrupt files.")
 	s.addGauge("connections", status.Transport.ConnectionCount, "Connections of the binary protocol.")
 	s.addCounter("connections_refused", status.Transport.RefusedConnections, "Handshakes of the binary protocol that were refused.")

@@ -343,7 +343,11 @@ func (f *faultInjector) addNoise() func() {
 
 func (f *faultInjector) stallDisk() func() {
 	node := f.drawNode()
-	node.SetDiskStalled(true)
+	if f.now/time.Microsecond%2 == 0 {
+		node.SetDiskFull(true)
+	} else {
+		node.SetDiskStalled(true)
+	}
 	return func() { node.SetDiskStalled(false) }
 }
 

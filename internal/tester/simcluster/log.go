@@ -203,13 +203,20 @@ func (n *Node) scheduleDiskWork(latency time.Duration, complete func()) {
 // SetSyncDelay adds delay to every sync and checkpoint that begins from now on.
 func (n *Node) SetSyncDelay(delay time.Duration) { n.syncDelay = delay }
 
-// SetDiskStalled keeps syncs and checkpoints from completing, as a stalled or full disk does.
+// SetDiskFull stalls the disk, and tells the replica that it is full.
+func (n *Node) SetDiskFull(isFull bool) {
+	n.SetDiskStalled(isFull)
+	n.isDiskFull = isFull
+}
+
+// SetDiskStalled keeps syncs and checkpoints from completing.
 func (n *Node) SetDiskStalled(isStalled bool) {
 	if isStalled != n.isDiskStalled {
 		n.cluster.Logf("%v disk stalled: %t", n.Address, isStalled)
 	}
 	n.isDiskStalled = isStalled
 	if !isStalled {
+		n.isDiskFull = false
 		for _, complete := range n.stalledCompletions {
 			complete()
 		}

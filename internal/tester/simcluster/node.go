@@ -51,6 +51,7 @@ type Node struct {
 	wallClockOffset    time.Duration
 	syncDelay          time.Duration
 	isDiskStalled      bool
+	isDiskFull         bool
 	stalledCompletions []func()
 }
 
@@ -89,6 +90,7 @@ func (n *Node) Start() {
 		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval,
 		Generation: n.generation, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
+		IsDiskFull: func() bool { return n.isDiskFull },
 	}
 	config.Recovered.IsInitialized, config.Recovered.Marker = n.isInitialized, n.marker
 	if cluster.config.Trace != nil {

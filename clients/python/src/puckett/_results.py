@@ -10,7 +10,7 @@ from ._errors import AttemptError
 from .v1 import store_pb2 as api
 
 Status = Literal["committed", "rejected", "aborted", "refused", "unknown", "not_found", "pending"]
-Refusal = Literal["conflict", "overloaded", "timeout", "unavailable", "unreachable", "in_doubt"]
+Refusal = Literal["conflict", "overloaded", "timeout", "unavailable", "unreachable", "in_doubt", "disk_full"]
 FailureReason = Literal[
     "below_minimum",
     "above_maximum",

@@ -43,6 +43,7 @@ class RefusalReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     unavailable: _ClassVar[RefusalReason]
     unreachable: _ClassVar[RefusalReason]
     in_doubt: _ClassVar[RefusalReason]
+    disk_full: _ClassVar[RefusalReason]
 
 class FeedState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -77,6 +78,7 @@ timeout: RefusalReason
 unavailable: RefusalReason
 unreachable: RefusalReason
 in_doubt: RefusalReason
+disk_full: RefusalReason
 feed_state_unspecified: FeedState
 feed_active: FeedState
 feed_expired: FeedState
