@@ -58,14 +58,14 @@ func newClusterStatusCommand() *cobra.Command {
 }
 
 func checkServing(overview *monitor.Overview) error {
-	shardCount, cause := len(overview.Shards), ""
-	if overview.ServingShardCount == shardCount {
+	switch shardCount := len(overview.Shards); {
+	case overview.FullShardCount > 0:
+		return fmt.Errorf("%d of %d shards cannot serve, because disks are full", overview.FullShardCount, shardCount)
+	case overview.ServingShardCount < shardCount:
+		return fmt.Errorf("%d of %d shards have no serving leader", shardCount-overview.ServingShardCount, shardCount)
+	default:
 		return nil
 	}
-	if overview.FullShardCount > 0 {
-		cause = fmt.Sprintf(", %d of them because disks are full", overview.FullShardCount)
-	}
-	return fmt.Errorf("%d of %d shards have no serving leader%s", shardCount-overview.ServingShardCount, shardCount, cause)
 }
 
 func printOverview(output io.Writer, overview *monitor.Overview) error {

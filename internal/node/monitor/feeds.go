@@ -67,7 +67,8 @@ func (o *Overview) addFeeds(leader *admin.Status) {
 func (o *Overview) classifyFeeds() {
 	for index := range o.Feeds {
 		feed := &o.Feeds[index]
-		subject, problem := "feed "+feed.Name, ""
+		var problem string
+		subject := "feed " + feed.Name
 		if feed.IsBackup {
 			subject = "the continuous backup with " + subject
 		}

@@ -147,7 +147,7 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 		} else if shard.Replicas[replica].State != ReplicaMoving {
 			shard.State = ShardDegraded
 		}
-		if status.Process.IsDiskFull {
+		if isDiskFull(&status.Process) {
 			fullNodes = append(fullNodes, node.String())
 		}
 		// A deposed leader can still claim to serve. It has the lower term.
@@ -155,11 +155,12 @@ func (o *Overview) addShard(config *clusterfile.Config, id keyspace.ShardID, cur
 			leader = status
 		}
 	}
-	if leader == nil {
+	// An idle leader can still fill the log file that it has allocated, which lasts for seconds of a sale.
+	if leader == nil || len(fullNodes) > keyspace.ReplicaCount/2 {
 		shard.State, shard.Reason = ShardUnavailable, "it has no serving leader"
 		if len(fullNodes) > 0 {
 			o.FullShardCount++
-			shard.Reason += ", because disks are full: " + strings.Join(fullNodes, ", ")
+			shard.Reason = "it cannot serve, because disks are full: " + strings.Join(fullNodes, ", ")
 		}
 		return
 	}

@@ -145,3 +145,15 @@ func TestOverviewRanksListsOfCurrentLeaders(t *testing.T) {
 		t.Errorf("lists are %+v and %+v, expected shard 1 first and nothing of the deposed leader", overview.HotKeys, overview.InDoubt)
 	}
 }
+
+func TestIdleShardWithFullDisksDoesNotCountAsServing(t *testing.T) {
+	samples := newHealthySamples(time.Second, 0)
+	for _, node := range []int{0, 1, 3} {
+		samples[node].status.Process.DiskTotalBytes = 1 << 30
+	}
+	overview := buildTestOverview(t, samples, samples)
+	requireShardStates(t, overview, "unavailable: it cannot serve, because disks are full: 0.0, 0.1", "healthy: ", "healthy: ", "healthy: ")
+	if expected := []string{"a data disk of 127.0.0.1 has only 0 MiB free"}; overview.ServingShardCount != 3 || !slices.Equal(overview.Warnings, expected) {
+		t.Errorf("%d shards serve and the warnings are %q, expected 3 and %q", overview.ServingShardCount, overview.Warnings, expected)
+	}
+}

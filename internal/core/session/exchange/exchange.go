@@ -331,6 +331,10 @@ func (r *Router) finishExchange(e *exchange, response *wire.Response) {
 	r.countQueuedBytes(e, -int(e.size))
 	r.timestamps.recordResponse(response)
 	response.Outcome.AttemptCount = int(e.attemptCount)
+	if response.Code == wire.CodeRefused && response.Outcome.Refusal != kv.RefusalConflict && !e.IsDirect && r.routes[e.Shard].isBlockedByFullDisks() {
+		// A full queue or a timeout is then only a consequence.
+		response.Outcome.Refusal, response.Outcome.RetryAfter = kv.RefusalDiskFull, 0
+	}
 	if response.Outcome.Refusal == kv.RefusalOverloaded {
 		response.Outcome.RetryAfter = max(response.Outcome.RetryAfter, flow.MinRetryDelay)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -51,6 +52,8 @@ type route struct {
 	leaderMissedRoundCount, shardMissedRoundCount int
 	// respondedReplicas has a bit for each replica that has answered in the last shardMissedRoundCount.
 	respondedReplicas uint8
+	// fullReplicas has a bit for each replica whose last answer to a probe reported a full disk.
+	fullReplicas uint8
 	// lastProbeIDs and lastResponseIDs hold each replica's consecutive probe IDs.
 	lastProbeIDs, lastResponseIDs [keyspace.ReplicaCount]uint64
 }
@@ -125,6 +128,7 @@ func (r *Router) HandleDisconnect(peer wire.Address) {
 		return
 	}
 	route := &r.routes[peer.GetShard()]
+	route.fullReplicas &^= 1 << peer.GetReplica()
 	r.handleLeaderLoss(route, peer.GetReplica())
 	if peer.GetReplica() == route.leader {
 		r.requeueInFlight(route)
@@ -165,6 +169,9 @@ func (r *Router) handleProbeResponse(route *route, replica int, response *wire.R
 	// leader that is merely slow answers every probe.
 	hasLostMessages := response.ID > route.lastResponseIDs[replica]+1
 	route.lastResponseIDs[replica] = response.ID
+	if route.fullReplicas &^= 1 << replica; response.Code == wire.CodeRefused && response.Outcome.Refusal == kv.RefusalDiskFull {
+		route.fullReplicas |= 1 << replica
+	}
 	switch {
 	case response.Code != wire.CodeOK:
 		r.handleLeaderLoss(route, replica)
@@ -199,7 +206,7 @@ func (r *Router) AdvanceRoutes(now time.Duration) {
 
 func (r *Router) runProbeRound(route *route, now time.Duration) {
 	if route.isIdle(now) {
-		route.dueTime, route.isUnreachable, route.shardMissedRoundCount = Never, false, 0
+		route.dueTime, route.isUnreachable, route.shardMissedRoundCount, route.fullReplicas = Never, false, 0, 0
 		return
 	}
 	for replica := range keyspace.ReplicaCount {
@@ -219,6 +226,14 @@ func (r *Router) runProbeRound(route *route, now time.Duration) {
 		// Queueing again refuses every exchange that is not unknown.
 		route.visitQueued(r.requeueExchange)
 	}
+}
+
+// isBlockedByFullDisks reports whether a full disk is the probable reason why the shard has no leader.
+func (r *route) isBlockedByFullDisks() bool { return !r.isServing && r.fullReplicas != 0 }
+
+// cannotElectLeader reports whether a call should be refused instead of waiting for a leader.
+func (r *route) cannotElectLeader() bool {
+	return r.isUnreachable || !r.isServing && bits.OnesCount8(r.fullReplicas) > keyspace.ReplicaCount/2
 }
 
 // isIdle reports whether probing can stop.

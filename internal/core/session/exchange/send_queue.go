@@ -107,7 +107,7 @@ func (r *Router) GetOverload(shard keyspace.ShardID, hasRefused bool) Overload {
 	if hasRefused {
 		route.backlog.RecordRefusal(now)
 	}
-	if !route.backlog.IsRefusing(now) || r.isClosed {
+	if !route.backlog.IsRefusing(now) || r.isClosed || route.isBlockedByFullDisks() {
 		return Overload{}
 	}
 	overload := Overload{Advice: route.backlog.GetAdvice(now, route.getUsefulTimeout(now)), RetryDelay: route.backlog.GetRetryDelay(now)}
@@ -121,7 +121,7 @@ func (r *Router) enqueueExchange(route *route, e *exchange) {
 	if !route.isServing {
 		r.startDiscovery(route)
 	}
-	if route.isUnreachable && !e.isUnknown() {
+	if route.cannotElectLeader() && !e.isUnknown() {
 		r.failExchange(e, kv.RefusalUnreachable)
 		return
 	}
