@@ -1,7 +1,5 @@
 package format
 
-import "github.com/puckett-rail/puckett/kv"
-
 // Version numbers the set of records that a shard's log may contain. A shard's version is part of
 // its replicated state, and its leader raises it only once all three replicas support the next one.
 // Nodes can therefore be upgraded one at a time.
@@ -25,24 +23,3 @@ const (
 	// shard to this version before it handles a request.
 	MinPeerVersion = Version3
 )
-
-// GetOperationVersion returns the first version whose prepare records may hold operation.
-func GetOperationVersion(operation *kv.Operation) Version {
-	if operation.IsUpdate || operation.IsReversal() {
-		return Version3
-	}
-	if operation.KeepsMin || operation.KeepsMax {
-		return Version2
-	}
-	//exhaustive:enforce
-	switch operation.Kind {
-	case kv.OperationPut, kv.OperationPutCounter, kv.OperationAdd, kv.OperationDelete,
-		kv.OperationCheckExists, kv.OperationCheckAbsent, kv.OperationCheckVersion:
-		return Version1
-	case kv.OperationSetBounds, kv.OperationHold, kv.OperationConfirmHold, kv.OperationReleaseHold, kv.OperationExpireHold:
-		return Version2
-	case kv.OperationExtendHold:
-		return Version3
-	}
-	return CurrentVersion
-}

@@ -120,8 +120,6 @@ func (t *cutTable) handleArm(request *clientRequest) {
 	switch timestamp := request.CutTimestamp; {
 	case !isBarrierTimestamp(timestamp):
 		t.sendInvalid(request.replyTo, fmt.Errorf("cut timestamp is %d, expected a multiple of %d up to %d", timestamp, wire.BarrierAlignment, maxBarrierTimestamp))
-	case t.log.formatVersion < format.Version2:
-		t.sendInvalid(request.replyTo, t.log.newFormatError("a backup or snapshot", format.Version2))
 	case timestamp <= t.log.clock || t.findArmedCut(timestamp) != nil:
 		t.sendRefusal(request.replyTo, kv.RefusalConflict, 0)
 	case t.countCuts(wire.IsReaderCut(timestamp)) >= maxCutCount:

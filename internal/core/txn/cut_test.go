@@ -2,11 +2,9 @@ package txn
 
 import (
 	"maps"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -108,27 +106,5 @@ func TestDecisionsAfterACutAreDeferredUntilItsBarrierEnds(t *testing.T) {
 			expectAnswers(true)
 			h.expectCutStep(wire.MethodCutCapture, test.expectedCaptureCode)
 		})
-	}
-}
-
-func TestNewRecordsWaitForTheFormatVersionOfAllReplicas(t *testing.T) {
-	h := newHarness(t)
-	engine := h.engines[1]
-	engine.SetSupportedFormat(format.Version1)
-	engine.SetLeader(h.now, 2, 1, true)
-	h.expectStatus(h.sendCommit("load", kv.Put(stockKey, nil)), kv.StatusCommitted)
-	h.expectCutStep(wire.MethodCutArm, wire.CodeInvalid)
-	if version := engine.GetFormatVersion(); version != format.Version1 {
-		t.Fatalf("format version is %d, expected 1", version)
-	}
-	engine.SetSupportedFormat(format.Version2)
-	h.expectCutStep(wire.MethodCutArm, wire.CodeOK)
-	h.runFor(2 * lazyFlushDelay)
-	if err := engine.Restore(engine.EncodeMetadata()); err != nil || engine.GetFormatVersion() != format.Version2 {
-		t.Errorf("restored format version is %d with error %v, expected 2", engine.GetFormatVersion(), err)
-	}
-	err := engine.Restore(appendFormatRecord(appendBatchHeader(nil, 0, 0, 0), format.CurrentVersion+1))
-	if err == nil || !strings.Contains(err.Error(), "this build supports") {
-		t.Errorf("error for a later format version is %v, expected one that names both versions", err)
 	}
 }

@@ -88,8 +88,6 @@ func (f *feedLog) handleCreate(request *clientRequest) {
 	case request.Feed.Epoch != f.getEpoch():
 		f.respondAfterBatch(request.replyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
 		return
-	case f.log.formatVersion < format.Version2:
-		err = f.log.newFormatError("a feed", format.Version2)
 	case feed != nil && !feed.HasSameDefinition(&definition):
 		err = fmt.Errorf("feed %q exists with prefixes %q, %d partitions and max bytes %d", feed.Name, feed.Prefixes, feed.PartitionCount, feed.MaxBytes)
 	case feed == nil && len(f.feeds) >= kv.MaxFeedCount:

@@ -119,12 +119,9 @@ func (p *participant) handlePrepare(b *branch) {
 	}
 	p.addBranch(b)
 	p.log.advanceClock(b.coordinatorClock)
-	switch {
-	case !p.log.canLogSteps(b.locks.Steps):
-		b.declineAttempt(&vote{kind: voteRefused, refusal: kv.RefusalUnavailable})
-	case b.beginStaging():
+	if b.beginStaging() {
 		b.sendVote(&vote{kind: voteLoading})
-	default:
+	} else {
 		b.loadRows()
 	}
 }
@@ -362,7 +359,7 @@ func (b *branch) finishBranch(result *decisionResult) {
 func (b *branch) prefersCommitRecord() bool {
 	for index := range b.locks.Steps {
 		if isValueStep(&b.locks.Steps[index].Operation) {
-			return b.staged == nil && b.locks.OutcomeKey == "" && b.participant.log.formatVersion >= format.Version3
+			return b.staged == nil && b.locks.OutcomeKey == ""
 		}
 	}
 	return false

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -60,7 +59,7 @@ func (o *Options) isStageable(operation *kv.Operation) bool {
 
 // mayStage reports whether a request of byteCount is large, and would delay small transactions.
 func (s *valueStager) mayStage(byteCount int) bool {
-	return byteCount > s.options.getMinChunkBytes() && s.pacer.IsPacing(s.now) && s.log.formatVersion >= format.Version2
+	return byteCount > s.options.getMinChunkBytes() && s.pacer.IsPacing(s.now)
 }
 
 func (s *valueStager) addValue(request *stagedRequest, operation *kv.Operation, position int) {
