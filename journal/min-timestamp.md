@@ -12,3 +12,7 @@ others could follow, the feed reads of a continuous backup were answered as inva
 
 A shard that is cut off may have returned the timestamp, and must not block calls to the others. So after 500 ms without its answer the value is sent unchecked,
 under the budget. A client that writes the binary protocol itself can still spend that budget, which delays snapshots until it has refilled.
+
+Two other inputs of a caller reached the clocks unchecked: the clock in a `Fetch` token, which `Validate` advances the shards to, and the timestamp in a feed cursor.
+The session also took both for timestamps that it had seen, so one damaged token turned its check off for good. The token's clock is now checked like a `min_timestamp`,
+and a cursor is compared with the clocks that opening a feed reads anyway.

@@ -69,6 +69,9 @@ func (c *Client) OpenFeed(options exchange.Options, position Position, done func
 		if err == nil {
 			cursor, err = c.findCursor(position, catalog.findFeed(position.Name))
 		}
+		if err == nil && position.Cursor != "" && cursor.checkpoint.Timestamp > catalog.present+exchange.ClockMargin {
+			err = fmt.Errorf("%w: the cursor's timestamp %d is above the highest clock %d, expected a cursor that this cluster returned", kv.ErrInvalid, cursor.checkpoint.Timestamp, catalog.present)
+		}
 		if err != nil {
 			done(nil, err)
 			return

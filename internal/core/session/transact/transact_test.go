@@ -177,3 +177,21 @@ func TestSessionIsInLockQueueOnlyAfterAHandoff(t *testing.T) {
 	h.AdvanceTime(transact.LockQueuePeriod)
 	sessiontest.RequireEqual(t, "IsInLockQueue after lockQueuePeriod", h.IsInLockQueue(), false)
 }
+
+// A token has no checksum, so the clock in it is a caller's input, like a MinTimestamp.
+func TestTokenWithClockAboveAllShardsIsInvalidAndAdvancesNone(t *testing.T) {
+	key, reads := sessiontest.GetKey(2, "key"), &session.ReadSet{}
+	source := sessiontest.NewHarness(t, session.Config{})
+	source.Fetch(session.Options{}, reads, []string{key}, func([]kv.Row, error) {})
+	source.SendResponse(source.TakeRequest(wire.MethodFetch), sessiontest.NewFetchResponse(5, 1<<40, 0))
+
+	h, result := sessiontest.NewHarness(t, session.Config{}), &sessiontest.OutcomeResult{}
+	h.ValidateReadSet(session.Options{}, reads, "id", result.SetResult)
+	for _, request := range h.TakeRequests(wire.MethodValidate, sessiontest.ShardCount) {
+		sessiontest.RequireEqual(t, "MinTimestamp", request.MinTimestamp, 0)
+		h.SendResponse(request, wire.Response{Timestamp: 9})
+	}
+	if !errors.Is(result.Err, kv.ErrInvalid) {
+		t.Errorf("the result is %+v, expected kv.ErrInvalid", result)
+	}
+}

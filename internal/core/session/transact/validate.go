@@ -18,6 +18,8 @@ func (r *Runner) validateStamps(scope exchange.Scope, reads *ReadSet, done func(
 		return
 	}
 	timestamp := reads.highestClock + 1
+	// highestClock may come from a token. The router checks the MinTimestamp of a scope, and trusts that of a request.
+	scope.MinTimestamp = max(scope.MinTimestamp, timestamp)
 	groups := r.router.GroupKeys(nil, len(stamps), func(index int) string { return stamps[index].Key })
 	round := exchange.ResponseCounter{RemainingCount: len(groups)}
 	handler := exchange.HandlerFunc(func(groupIndex int, response *wire.Response, _ bool) {
@@ -34,7 +36,7 @@ func (r *Runner) validateStamps(scope exchange.Scope, reads *ReadSet, done func(
 		done(timestamp, round.Err)
 	})
 	spec := exchange.Spec{Scope: scope, Handler: handler, IsContinuation: true, RerunsConflicts: true}
-	request := wire.Request{Method: wire.MethodValidate, Owner: reads.owner, MinTimestamp: timestamp}
+	request := wire.Request{Method: wire.MethodValidate, Owner: reads.owner}
 	for groupIndex, group := range groups {
 		spec.Shard, spec.GroupIndex = group.Shard, int32(groupIndex)
 		request.Reads = exchange.AppendSelected(request.Reads[:0], stamps, group.Indexes)
