@@ -51,8 +51,8 @@ type Destination int
 const (
 	// LocalNodes are the nodes that the relay serves.
 	LocalNodes Destination = iota
-	// RemoteRelays are the relays of other hosts.
-	RemoteRelays
+	// RemotePeers are the relays and the clients on other hosts.
+	RemotePeers
 	DestinationCount
 )
 
@@ -103,7 +103,7 @@ func (p *Pacer) scaleToLeaders(fullLoadInterval time.Duration, leaderCount float
 // GetPace returns the pace of the leaders, which follows the recent intervals of the relay.
 func (p *Pacer) GetPace() Pace {
 	local, stretch := p.scaleToLeaders(p.wakeInterval, p.peerCounts[LocalNodes]), p.scaleToLeaders(p.getStretch(), p.peerCounts[LocalNodes])
-	remote := GetPacketInterval(p.peerCounts[RemoteRelays])
+	remote := GetPacketInterval(p.peerCounts[RemotePeers])
 	// A stretched interval already makes large entries.
 	return Pace{FlushInterval: max(local+stretch, remote), EntryInterval: wakesPerEntry*local + 2*stretch + remote/2}
 }

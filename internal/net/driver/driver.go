@@ -6,10 +6,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/net/transport"
 )
 
@@ -25,7 +28,11 @@ type Config struct {
 }
 
 // Pool is a set of loops for one cluster.
-type Pool struct{ loops []*Loop }
+type Pool struct {
+	loops []*Loop
+	// loopIndexes has an element for each shard.
+	loopIndexes []int
+}
 
 // Open starts the loops. Until the first call it connects to at most one node, to follow moves.
 func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
@@ -38,6 +45,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	}
 	pool, locations := &Pool{}, cluster.NewPlacementTable()
 	loopCount := min(max(config.LoopCount, 1), cluster.ShardCount)
+	pool.loopIndexes = divideShards(locations.GetSnapshot().Locations, loopCount)
 	for range loopCount {
 		network, err := transport.New(transport.Config{
 			ClusterID: cluster.ClusterID.String(),
@@ -56,9 +64,31 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	return pool, nil
 }
 
-// GetLoop returns the loop for calls that start at shard. Dividing the shards among the loops keeps
-// the requests for one leader in one batch.
-func (p *Pool) GetLoop(shard keyspace.ShardID) *Loop { return p.loops[int(shard)%len(p.loops)] }
+// divideShards returns the loop of each shard. The preferred leaders of one host share as few loops as
+// possible, which keeps the requests for one leader or relay in one packet.
+func divideShards(locations []placement.Location, loopCount int) (loopIndexes []int) {
+	shards := make([]keyspace.ShardID, len(locations)/keyspace.ReplicaCount)
+	for index := range shards {
+		shards[index] = keyspace.ShardID(index)
+	}
+	getHost := func(shard keyspace.ShardID) string {
+		return locations[wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))].Host
+	}
+	slices.SortStableFunc(shards, func(a, b keyspace.ShardID) int { return cmp.Compare(getHost(a), getHost(b)) })
+	loopIndexes = make([]int, len(shards))
+	for rank, shard := range shards {
+		loopIndexes[shard] = rank * loopCount / len(shards)
+	}
+	return loopIndexes
+}
+
+// GetLoop returns the loop for calls that start at shard.
+func (p *Pool) GetLoop(shard keyspace.ShardID) *Loop {
+	return p.loops[p.loopIndexes[int(shard)%len(p.loopIndexes)]]
+}
+
+// GetLoopByIndex returns different loops for the indexes below Config.LoopCount, if the cluster has that many shards.
+func (p *Pool) GetLoopByIndex(index int) *Loop { return p.loops[index%len(p.loops)] }
 
 // Close ends the unfinished calls and waits for the loops. A callback must not call it.
 func (p *Pool) Close() {

@@ -85,11 +85,13 @@ func (l *Loop) runIterations() {
 	defer close(l.stopped)
 	for !l.startSubmissions() {
 		dueTime := min(l.session.Advance(), l.sendDueCallReport(), l.publishOverload())
-		l.network.Flush()
-		timeout := session.Never
-		if pause := l.now + l.pacer.getInterval(l.now, l.session.CountRequests()) - time.Since(l.startTime); pause > 0 && !l.session.IsInLockQueue() {
-			time.Sleep(pause)
+		if interval := l.pacer.getInterval(l.now, l.session.CountRequests()); l.session.IsInLockQueue() {
+			l.network.Flush()
+		} else {
+			l.network.FlushPaced()
+			time.Sleep(l.now + interval - time.Since(l.startTime))
 		}
+		timeout := session.Never
 		if !l.prepareToWait() {
 			timeout = 0
 		} else if dueTime != session.Never {

@@ -51,6 +51,7 @@ func (r route) isSuspended(now time.Duration) bool {
 // groupState is the path from one source to the nodes of one relayGroup.
 type groupState struct {
 	isOnLocalHost bool
+	leaderCount   int
 	candidates    []*relayState // in order of preference
 	route         route
 	// peakDelay is the decaying maximum of the time from a segment to its acknowledgement.
@@ -90,7 +91,7 @@ func newRouteTable(layout topology, self wire.Address, relayInterval time.Durati
 		minTimeout = max(minTimeout, minRemoteSegmentTimeout)
 	}
 	for _, group := range layout.groups {
-		state := groupState{isOnLocalHost: group.host == localHost, minTimeout: minTimeout}
+		state := groupState{isOnLocalHost: group.host == localHost, leaderCount: group.leaderCount, minTimeout: minTimeout}
 		for _, address := range group.relays {
 			table.relays[address] = cmp.Or(knownRelays[address], &relayState{address: address})
 			state.candidates = append(state.candidates, table.relays[address])

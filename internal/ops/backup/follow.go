@@ -89,7 +89,7 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 		return err
 	}
 	defer lockedDirectory.Close()
-	f := &follower{FollowOptions: options, cluster: cluster, directory: directory, feedLoop: pool.GetLoop(0), pointLoop: pool.GetLoop(1), copyLoop: pool.GetLoop(2)}
+	f := &follower{FollowOptions: options, cluster: cluster, directory: directory, feedLoop: pool.GetLoopByIndex(0), pointLoop: pool.GetLoopByIndex(1), copyLoop: pool.GetLoopByIndex(2)}
 	defer func() { _ = f.file.Close() }() // Only what has been synced counts.
 	if err := f.openLastGeneration(); err != nil {
 		return err

@@ -1,0 +1,22 @@
+package driver
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/net/placement"
+)
+
+func TestLeadersOfOneHostShareOneLoop(t *testing.T) {
+	var locations []placement.Location
+	for node := range 6 * keyspace.ReplicaCount {
+		locations = append(locations, placement.Location{Host: []string{"a", "b", "c"}[node%keyspace.ReplicaCount]})
+	}
+	if actual, expected := divideShards(locations, 3), []int{0, 1, 2, 0, 1, 2}; !slices.Equal(actual, expected) {
+		t.Fatalf("loop indexes %v, expected %v", actual, expected)
+	}
+	if actual, expected := divideShards(locations, 2), []int{0, 0, 1, 0, 1, 1}; !slices.Equal(actual, expected) {
+		t.Fatalf("loop indexes %v, expected %v", actual, expected)
+	}
+}

@@ -1,0 +1,216 @@
+package transport
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// clientRelayTest sends numbered commits from one client to all preferred leaders, which echo them.
+type clientRelayTest struct {
+	*testCluster
+	client     *testMember
+	leaders    []wire.Address
+	roundCount int
+	// echoCounts has the number of messages that each leader has answered.
+	echoCounts map[wire.Address]int
+}
+
+func makeCommitMessage(kind wire.Kind, number int) []byte {
+	return binary.LittleEndian.AppendUint32([]byte{byte(kind), byte(wire.MethodCommit)}, uint32(number))
+}
+
+func getCommitNumbers(member *testMember, matches func(from wire.Address) bool) (numbers []int) {
+	for _, message := range member.messages {
+		if matches(message.from) {
+			numbers = append(numbers, int(binary.LittleEndian.Uint32(message.payload[2:])))
+		}
+	}
+	return slices.Sorted(slices.Values(numbers))
+}
+
+func newClientRelayTest(t *testing.T, config Config) *clientRelayTest {
+	config.EnableFaultInjection, config.Options.RelayCount, config.Options.UseOnlyTCP = true, 1, true
+	r := &clientRelayTest{testCluster: newTestCluster(t, 4*keyspace.ReplicaCount, config), echoCounts: map[wire.Address]int{}}
+	r.client = r.startClient()
+	for node := range wire.Address(len(r.nodes)) {
+		if isPreferredLeader(node) {
+			r.leaders = append(r.leaders, node)
+		}
+	}
+	r.sendUntil("all links are relayed in both directions", r.isRelayed)
+	return r
+}
+
+func (r *clientRelayTest) sendRound() {
+	for _, leader := range r.leaders {
+		r.client.Send(leader, makeCommitMessage(wire.KindRequest, r.roundCount))
+	}
+	r.roundCount++
+	r.client.FlushPaced()
+}
+
+func (r *clientRelayTest) echoRequests() {
+	for _, leader := range r.leaders {
+		node := r.nodes[leader]
+		for _, message := range node.messages[r.echoCounts[leader]:] {
+			node.Send(message.from, append([]byte{byte(wire.KindResponse)}, message.payload[1:]...))
+		}
+		r.echoCounts[leader] = len(node.messages)
+	}
+}
+
+func (r *clientRelayTest) sendUntil(description string, condition func() bool) {
+	r.t.Helper()
+	r.waitUntil(description, func() bool {
+		r.sendRound()
+		r.echoRequests()
+		return condition()
+	})
+}
+
+func (r *clientRelayTest) getClientLink(leader wire.Address) *link {
+	for _, l := range r.nodes[leader].clientLinks {
+		return l
+	}
+	return &link{}
+}
+
+func (r *clientRelayTest) isRelayed() bool {
+	return !slices.ContainsFunc(r.leaders, func(leader wire.Address) bool {
+		return !r.client.getLink(leader).outbound.isUsable || r.getClientLink(leader).clientPath.relay == 0
+	})
+}
+
+func (r *clientRelayTest) getRelayNode() *testMember {
+	return r.nodes[getNode(r.client.getLink(r.leaders[0]).clientPath.offeredRelay)]
+}
+
+// requireExactlyOnce waits for all responses, and until no segment can be repeated.
+func (r *clientRelayTest) requireExactlyOnce() {
+	r.t.Helper()
+	r.waitUntil("all responses have arrived and are acknowledged", func() bool {
+		r.echoRequests()
+		return len(r.client.messages) >= r.roundCount*len(r.leaders) && !slices.ContainsFunc(r.leaders, func(leader wire.Address) bool {
+			return len(r.client.getLink(leader).outbound.segments)+len(r.getClientLink(leader).outbound.segments) > 0
+		})
+	})
+	for _, leader := range r.leaders {
+		requests := getCommitNumbers(r.nodes[leader], func(from wire.Address) bool { return from == r.getClientLink(leader).address })
+		responses := getCommitNumbers(r.client, func(from wire.Address) bool { return from == leader })
+		if expected := makeRange(r.roundCount); !slices.Equal(requests, expected) || !slices.Equal(responses, expected) {
+			r.t.Fatalf("node %v: requests %v and responses %v, expected 0 to %d once each", leader, requests, responses, r.roundCount-1)
+		}
+	}
+	if len(r.client.disconnects) > 0 {
+		r.t.Fatalf("the client was told of the disconnections %v, expected none", r.client.disconnects)
+	}
+}
+
+func TestClientReachesAllLeadersOfHostWithOneWrite(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		r := newClientRelayTest(t, config)
+		r.waitUntil("a round takes one write", func() bool {
+			before := r.client.GetStatistics().Writes
+			r.sendRound()
+			return r.client.GetStatistics().Writes == before+1
+		})
+		r.requireExactlyOnce()
+	})
+}
+
+func TestLoneCommitAndUnpacedFlushBypassRelay(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	before := r.client.GetStatistics().RelayedSegments
+	r.client.Send(r.leaders[0], makeCommitMessage(wire.KindRequest, 0))
+	r.client.FlushPaced()
+	for _, leader := range r.leaders {
+		r.client.Send(leader, makeCommitMessage(wire.KindRequest, 0))
+	}
+	r.client.Flush()
+	if after := r.client.GetStatistics().RelayedSegments; after != before {
+		t.Fatalf("%d segments were relayed, expected 0", after-before)
+	}
+}
+
+func TestClientRelayFailureNeitherLosesNorRepeats(t *testing.T) {
+	setFaults := func(faults Faults) func(*clientRelayTest) {
+		return func(r *clientRelayTest) { requireNoError(r.t, r.getRelayNode().SetFaults(faults)) }
+	}
+	for name, injectFault := range map[string]func(*clientRelayTest){
+		"crash":          func(r *clientRelayTest) { r.stopMember(r.getRelayNode()) },
+		"lost requests":  setFaults(Faults{DropClientInbound: true}),
+		"lost responses": setFaults(Faults{DropClientOutbound: true}),
+		// The originals arrive after their repetitions.
+		"late segments": setFaults(Faults{Delay: minRemoteSegmentTimeout}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newClientRelayTest(t, Config{})
+			injectFault(r)
+			for range 20 {
+				r.sendRound()
+				r.pollMembers()
+				r.echoRequests()
+			}
+			r.requireExactlyOnce()
+		})
+	}
+}
+
+func TestReceiveWindowAcceptsEachSegmentOnce(t *testing.T) {
+	var window receiveWindow
+	for index, step := range []struct {
+		sequence   uint32
+		flags      frameFlags
+		isAccepted bool
+	}{{0, flagOldest, true}, {2, 0, false}, {0, flagOldest, false}, {1, flagOldest, true}, {2, 0, true}, {1, 0, false}, {5, flagOldest, true}, {3, flagOldest, false}} {
+		if isAccepted := window.acceptSegment(1, &frameHeader{flags: step.flags, sequence: step.sequence}); isAccepted != step.isAccepted {
+			t.Fatalf("step %d: segment %d accepted %t, expected %t", index, step.sequence, isAccepted, step.isAccepted)
+		}
+	}
+}
+
+// The key carries the role, so it must end with the connection, which the revocation of a token ends.
+func TestRelayedSegmentNeedsKeyOfOpenConnection(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	r.requireExactlyOnce()
+	leader, l := r.nodes[r.leaders[0]], r.client.getLink(r.leaders[0])
+	path, sequence := l.clientPath, l.outbound.firstSequence
+	r.client.isPaused = true
+	leader.endpoint.disconnectPeer(r.getClientLink(r.leaders[0]).peer)
+	leader.messages = nil
+
+	other := r.nodes[r.leaders[1]]
+	other.messages = nil
+	var body buffer
+	appendMessage(&body, makeCommitMessage(wire.KindRequest, 0))
+	relay := r.client.endpoint.getPeer(path.offeredRelay)
+	for _, key := range []clientKey{path.key, path.key + 1} {
+		header := frameHeader{flags: flagClient | flagSequenced | flagOldest, destination: l.address, sequence: sequence}
+		r.client.endpoint.sendFrame(relay, &header, key.appendTo(slices.Clone(body.data)))
+	}
+	r.client.router.sendClientSegment(readClock(), r.client.getLink(r.leaders[1]), relay, body.data)
+	r.client.Flush()
+	r.waitForMessages(other, 1)
+	r.pollMembers()
+	if len(leader.messages) > 0 {
+		t.Fatalf("the node received %d messages with an invalid key, expected 0", len(leader.messages))
+	}
+}
+
+func TestRelayDisconnectsClientThatSendsSegmentOfNode(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	relay := r.client.endpoint.getPeer(r.client.getLink(r.leaders[0]).clientPath.offeredRelay)
+	var body buffer
+	appendMessage(&body, makeMessage(wire.FirstShardKind, 0))
+	header := frameHeader{flags: flagRelayed, source: r.leaders[1], destination: r.leaders[0], exit: relay.address}
+	r.client.endpoint.sendFrame(relay, &header, body.data)
+	r.waitUntil("the relay disconnects the client", func() bool { return relay.current == nil })
+	if slices.ContainsFunc(r.nodes[r.leaders[0]].messages, func(message receivedMessage) bool { return !message.from.IsClient() }) {
+		t.Fatal("the node received a client's message as that of a node")
+	}
+}
