@@ -63,7 +63,6 @@ func (s *moveSource) runUntilMoved(ctx context.Context) error {
 func (s *moveSource) runUntilSealed(ctx context.Context) error {
 	ctx, stopReplica := context.WithCancel(ctx)
 	defer stopReplica()
-	go s.preconnectToLeaders(ctx)
 	go s.measureHostLoad(ctx)
 	go func() {
 		_ = s.waitUntilSuperseded(ctx) // runUntilMoved repeats the check.

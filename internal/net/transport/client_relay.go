@@ -147,7 +147,7 @@ func (r *router) findClientLink(body []byte) (l *link, messages []byte, err erro
 // duplicate. A node responds over the path of the latest request.
 func (r *router) handleClientHeader(now time.Duration, l *link, from *connection, header *frameHeader, hasMessages bool) (isNew bool) {
 	if header.flags&flagAcknowledgement != 0 {
-		l.outbound.acknowledgeSegments(header.acknowledged)
+		l.outbound.acknowledgeSegments(now, header.acknowledged)
 	}
 	if header.flags&flagSequenced != 0 {
 		if !l.inbound.acceptSegment(now, header) {

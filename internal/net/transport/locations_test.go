@@ -114,14 +114,21 @@ func TestMoveResetsOnlyChangedRoutes(t *testing.T) {
 		r.source.router.updateTopology()
 	}
 	r.sendUntil("all links are relayed", r.isRelayed)
+	before := map[wire.Address]sendWindow{}
+	for _, destination := range r.destinations {
+		before[destination] = *r.getWindow(destination)
+	}
+	isReset := func(destination wire.Address) bool {
+		return r.getWindow(destination).firstSequence != before[destination].firstSequence
+	}
 	moveNode(movedLeader, "localhost")
 	for _, destination := range r.destinations {
-		if isUsable, expected := r.getWindow(destination).isUsable, destination != movedLeader; isUsable != expected {
-			t.Errorf("after the move of node %v, the route to %v has isUsable %t, expected %t", movedLeader, destination, isUsable, expected)
+		if expected := destination == movedLeader; isReset(destination) != expected {
+			t.Errorf("after the move of node %v, the link to %v is reset: %t, expected %t", movedLeader, destination, !expected, expected)
 		}
 	}
-	moveNode(getNode(r.getWindow(otherLeader).route.exit.address), "127.0.0.2")
-	if r.getWindow(otherLeader).isUsable {
-		t.Errorf("the route to %v is usable after the move of its exit relay", otherLeader)
+	moveNode(getNode(before[otherLeader].route.exit.address), "127.0.0.2")
+	if !isReset(otherLeader) || r.getWindow(otherLeader).route == before[otherLeader].route {
+		t.Errorf("the link to %v has kept its route after the move of its exit relay", otherLeader)
 	}
 }

@@ -159,8 +159,8 @@ func checkRelayFailures(t *testing.T, hasMesh bool) {
 }
 
 // The relay interval sets a timeout of 500 ms, so only three such stalls of the test would suspend all relays.
-func TestLeadersWithoutMeshDialOnlyRelays(t *testing.T) {
-	r := newRelayTestWithMesh(t, false, Config{WakeInterval: maxRelayInterval}, "127.0.0.1", "localhost", "localhost")
+func TestLeadersDialOnlyRelays(t *testing.T) {
+	r := newRelayTest(t, Config{WakeInterval: maxRelayInterval}, "127.0.0.1", "localhost", "localhost")
 	waitForAcknowledgements := func() {
 		r.waitForAllMessages()
 		r.waitUntil("all segments are acknowledged", func() bool { return r.source.router.nextScanTime == never })
@@ -202,6 +202,57 @@ func TestLeaderWithoutMeshDialsDestinationThatRelaysCannotReach(t *testing.T) {
 	requireNoError(t, blocked.SetFaults(Faults{DropInbound: relayNodes}))
 	firstBlocked := len(r.sendTimes)
 	r.sendUntil("the first blocked message arrives", func() bool { return slices.Contains(blocked.getNumbers(), firstBlocked) })
+	r.waitForAllMessages()
+}
+
+// Direct links between hosts would add packets to a network that is already slow.
+func TestCongestionBetweenHostsKeepsLinksOnRelays(t *testing.T) {
+	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
+	group := r.source.router.routes.getGroup(r.destinations[0])
+	for _, relay := range slices.Concat(group.candidates, r.source.router.routes.getGroup(0).candidates) {
+		r.sendRound()
+		r.source.Flush()
+		r.source.router.suspendRelay(readClock(), relay)
+		if l := r.source.getLink(r.destinations[0]); !l.outbound.isUsable || l.peer.isDialing || l.peer.current != nil {
+			t.Fatalf("the link to %v goes directly after the suspension of %v, expected a relay", l.address, getNode(relay.address))
+		}
+	}
+	r.waitForAllMessages()
+}
+
+func TestSuspendedRelayResumesOnlyAfterItAnswers(t *testing.T) {
+	for _, position := range []string{"entry", "exit"} {
+		t.Run(position, func(t *testing.T) {
+			t.Parallel()
+			r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
+			window, resume := r.getWindow(r.destinations[0]), make(chan struct{})
+			preferred := window.route
+			paused := map[string]*relayState{"entry": preferred.entry, "exit": preferred.exit}[position]
+			r.nodes[getNode(paused.address)].getRelay().endpoint.postTask(func() {
+				select {
+				case <-resume:
+				case <-t.Context().Done():
+				}
+			})
+			r.sendUntil("the relay is suspended", func() bool { return paused.suspendTime != 0 })
+			firstProbeTime := paused.nextProbeTime
+			r.sendUntil("the relay has been probed", func() bool { return paused.nextProbeTime > firstProbeTime })
+			if window.route == preferred {
+				t.Fatal("the link uses the paused relay, expected its substitute")
+			}
+			close(resume)
+			r.sendUntil("the link has returned to its preferred relays", func() bool { return window.route == preferred })
+			r.waitForAllMessages()
+		})
+	}
+}
+
+func TestLinkBetweenHostsGoesDirectlyWithoutAnyRelay(t *testing.T) {
+	r := newRelayTest(t, Config{}, "127.0.0.1", "localhost", "localhost")
+	for _, relay := range r.source.router.routes.getGroup(r.destinations[0]).candidates {
+		r.stopMember(r.nodes[getNode(relay.address)])
+	}
+	r.sendRound()
 	r.waitForAllMessages()
 }
 
@@ -354,7 +405,7 @@ func TestAcknowledgementStopsAtGap(t *testing.T) {
 	var reply frameHeader
 	receiver.attachAcknowledgement(&reply)
 	for _, expected := range []bool{true, false} {
-		if _, isNew := sender.acknowledgeSegments(reply.acknowledged); isNew != expected || !slices.Equal(sender.bodies.data, []byte{3, 4}) {
+		if _, isNew := sender.acknowledgeSegments(1, reply.acknowledged); isNew != expected || !slices.Equal(sender.bodies.data, []byte{3, 4}) {
 			t.Errorf("isNew %t and retained %v, expected %t and [3 4]", isNew, sender.bodies.data, expected)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A segment that is unacknowledged for twice the recent peak delay is sent again directly. That is
+	// A segment that is unacknowledged for twice the recent peak delay is sent again. That is
 	// at least segmentTimeoutIntervals relay intervals, and at most maxSegmentTimeout. A fixed timeout
 	// would make an overloaded host abandon its relays.
 	segmentTimeoutIntervals = 50
@@ -18,13 +18,12 @@ const (
 	// retransmission timeout. A late segment there usually means a slow host or path, which the substitutes
 	// share, and a change of relays adds handshakes and packets. See journal/scale-out.md.
 	minRemoteSegmentTimeout = 300 * time.Millisecond
-	// suspensionInterval is how long the substitutes of a failed relay are preferred to it. Without a mesh
-	// it is longer, because the relay is then tried with messages.
-	suspensionInterval, meshlessSuspensionInterval = 2 * time.Second, 10 * time.Second
-	// meshlessDialDelay is how long a destination may be silent, behind relays that work, before a
-	// leader without a mesh dials it. A slow destination would otherwise get a handshake from every shard.
-	meshlessDialDelay = 2 * time.Second
-	// meshlessDialInterval is the least time between two such dials of one node.
+	// relayProbeInterval is the time from a relay's suspension to its first probe, and between two probes.
+	relayProbeInterval = 2 * time.Second
+	// directDelay is how long a destination may be silent before its link leaves the relays. Within the host of a
+	// mesh it does so at the first timeout, because those packets cannot congest a network.
+	directDelay = 2 * time.Second
+	// meshlessDialInterval is the least time between two dials of other shards, in a cluster without a mesh.
 	meshlessDialInterval = 500 * time.Millisecond
 )
 
@@ -33,8 +32,8 @@ type relayState struct {
 	address wire.Address
 	// confirmedTime is the latest send time of an acknowledged segment that this relay carried.
 	confirmedTime time.Duration
-	// resumeTime ends the relay's suspension.
-	resumeTime time.Duration
+	// suspendTime is that of the relay's last failure, and 0 once it has answered a probe.
+	suspendTime, nextProbeTime time.Duration
 }
 
 // route is the relay of the source's group and that of the destination's. Within one host, both are the destination's.
@@ -44,9 +43,7 @@ func (r route) confirmDelivery(sendTime time.Duration) {
 	r.entry.confirmedTime, r.exit.confirmedTime = max(r.entry.confirmedTime, sendTime), max(r.exit.confirmedTime, sendTime)
 }
 
-func (r route) isSuspended(now time.Duration) bool {
-	return now < max(r.entry.resumeTime, r.exit.resumeTime)
-}
+func (r route) isSuspended() bool { return r.entry.suspendTime != 0 || r.exit.suspendTime != 0 }
 
 // groupState is the path from one source to the nodes of one relayGroup.
 type groupState struct {
@@ -66,10 +63,8 @@ func (g *groupState) recordDelay(delay time.Duration) {
 }
 
 // chooseRelay returns the first candidate that is not suspended, or else the one that failed first.
-func (g *groupState) chooseRelay(now time.Duration) *relayState {
-	return slices.MinFunc(g.candidates, func(a, b *relayState) int {
-		return cmp.Compare(max(a.resumeTime, now), max(b.resumeTime, now))
-	})
+func (g *groupState) chooseRelay() *relayState {
+	return slices.MinFunc(g.candidates, func(a, b *relayState) int { return cmp.Compare(a.suspendTime, b.suspendTime) })
 }
 
 // routeTable has one source's current route to each group. It is empty if relays are not used.
@@ -103,12 +98,20 @@ func newRouteTable(layout topology, self wire.Address, relayInterval time.Durati
 
 func (t *routeTable) getGroup(node wire.Address) *groupState { return &t.groups[t.groupByNode[node]] }
 
-func (t *routeTable) chooseRoutes(now time.Duration) {
+// getRoute returns the zero route if relays are not used.
+func (t *routeTable) getRoute(node wire.Address) route {
+	if len(t.groups) == 0 {
+		return route{}
+	}
+	return t.getGroup(node).route
+}
+
+func (t *routeTable) chooseRoutes() {
 	for index := range t.groups {
 		group := &t.groups[index]
-		exit := group.chooseRelay(now)
+		exit := group.chooseRelay()
 		if group.route = (route{exit, exit}); !group.isOnLocalHost {
-			group.route.entry = t.groups[t.localGroup].chooseRelay(now)
+			group.route.entry = t.groups[t.localGroup].chooseRelay()
 		}
 	}
 }

@@ -15,9 +15,8 @@ const (
 	relayFlag wire.Address = 1 << 15
 	// minRelayShardCount is the smallest cluster in which relays save packets.
 	minRelayShardCount = 12
-	// MaxMeshShardCount is the largest cluster whose leaders connect to each other. In a larger one they
-	// use relays without a probe, and dial another shard only after a route has failed.
-	MaxMeshShardCount = 128
+	// maxMeshShardCount is the largest cluster whose leaders dial each other without a limit.
+	maxMeshShardCount = 128
 	// A host gets a relay for every nodesPerRelay nodes, up to maxRelaysPerHost.
 	nodesPerRelay    = 64
 	maxRelaysPerHost = 4
