@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -22,11 +23,18 @@ type batchShape struct{ requestCount, additionCount, valueBytes int }
 
 var nextRequestNumber atomic.Int64
 
+// newRandomValue returns bytes that the log's compression cannot remove.
+func newRandomValue(byteCount int) []byte {
+	value := make([]byte, byteCount)
+	_, _ = rand.Read(value) // It never fails.
+	return value
+}
+
 func (s batchShape) newBatch() *puckettv1.CommitBatchRequest {
 	batch := new(puckettv1.CommitBatchRequest)
 	for range s.requestCount {
 		number := int(nextRequestNumber.Add(1))
-		put := &puckettv1.Put{Key: fmt.Sprint("order/", number), Content: &puckettv1.Put_BinaryValue{BinaryValue: make([]byte, s.valueBytes)}}
+		put := &puckettv1.Put{Key: fmt.Sprint("order/", number), Content: &puckettv1.Put_BinaryValue{BinaryValue: newRandomValue(s.valueBytes)}}
 		request := &puckettv1.CommitRequest{TransactionId: fmt.Sprintf("%016x", number), Operations: []*puckettv1.Operation{{Kind: &puckettv1.Operation_Put{Put: put}}}}
 		for index := range s.additionCount {
 			request.Operations = append(request.Operations, newIncrement("", fmt.Sprint("stock/", index, "/", number%100)).Operations...)

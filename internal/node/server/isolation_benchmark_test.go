@@ -129,12 +129,11 @@ func writeLargeTransactions(ctx context.Context, c *isolationCluster, store *cli
 
 // loadRows runs the loader of 'puckett import'.
 func loadRows(ctx context.Context, c *isolationCluster, byteCount *atomic.Int64) {
-	const keyBytes = 16
-	value := make([]byte, 100)
-	options := bulk.Options{OnProgress: func(rowCount int) { byteCount.Add(int64(rowCount * (keyBytes + len(value)))) }}
+	const keyBytes, valueBytes = 16, 100
+	options := bulk.Options{OnProgress: func(rowCount int) { byteCount.Add(int64(rowCount * (keyBytes + valueBytes))) }}
 	_ = bulk.Load(ctx, c.openClient(), options, func(_ int, writer *bulk.Writer) (err error) { // It ends with ctx.
 		for index := 0; err == nil; index++ {
-			err = writer.Write(kv.Put(fmt.Sprintf("row/%012d", index), value))
+			err = writer.Write(kv.Put(fmt.Sprintf("row/%012d", index), newRandomValue(valueBytes)))
 		}
 		return err
 	})
