@@ -15,3 +15,20 @@ were rejected: each has one implementation, and the calls are on the purchase pa
 
 The format version is a record in the replicated state rather than a row under the system prefix, so that a follower and a checkpoint
 can refuse a version that is too new without reading the store. The system prefix is reserved, and has no rows yet.
+
+## The split of the session
+
+`Session` had about 100 methods in 20 files, and each could touch all of its state. Every call needs routing and retries, but those need no kind of call.
+
+| Option | Result |
+|---|---|
+| Several types in one package | Rejected. The compiler would not keep them acyclic. |
+| An interface between the calls and the routing | Rejected. It has one implementation, and is on the purchase path. |
+| Callers import each package | Rejected. The SDK, the server, backups and the simulator would each assemble the same nine parts. |
+| Package `exchange`, one package for each kind of call above it, and a `Session` that embeds them | Chosen. No caller changed. |
+
+Two dependencies pointed upward. A route recorded which replicas had been silent for a cut, which now belongs to `cut.Reader`, and a deletion used the private
+state of an `Attempt`, which is now `transact.FetchCommitted`. The call report stays in `exchange`: outside it, every commit would need a closure.
+
+Simulator seeds 1 to 60 gave identical traces before and after. By Cachegrind, as the difference between 600,000 and 200,000 iterations, `BenchmarkCommit` took 3,508 instructions before and 3,519 after.
+`BenchmarkGetBounds` rose from 2,105 to 2,156 while `Session` forwarded that call, so it embeds the reader instead, at 2,141.

@@ -60,3 +60,11 @@ and clearing a buffer's index, which is at most 16 MiB.
 \* The host withheld 117 CPU seconds, and the verdict was `fail`. The failed check was not recorded.
 
 The speed is the same, for twice the memory. Which structures took the additional 18 GiB was not measured.
+
+## Pointers beyond a slice's length
+
+The budget covers the store, but a leader's heap grew far beyond it. The collector follows pointers in a slice's spare capacity. A surge made pools and reused slices long, and each of their
+positions then kept one finished large request alive. Clearing `Pool.Get` alone was not enough: the lock holders, the inbox and the decoded messages did the same. All now zero what they remove.
+
+With two shards, `memory_bytes` at 256 MiB, 100,000 small commits at once and then 25 s of transactions with 4,000 puts, a leader's live heap after a collection was 3,118 MiB at 242fc60
+and 36 MiB at caf575d. That is one run of each.

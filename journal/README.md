@@ -1,0 +1,128 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the code and uses the terms of its time.
+The [manual](../docs/architecture.md) describes the present.
+
+## Transactions
+
+| Entry | Subject |
+|---|---|
+| [commit-protocol](commit-protocol.md) | Why a leader executes ahead of a log of whole rows |
+| [one-round-commit](one-round-commit.md) | Answering after one durable round instead of two |
+| [forwarded-votes](forwarded-votes.md) | Letting a follower send its leader's votes |
+| [holds](holds.md) | Holds as two rows and ordinary transactions; timers, reversals and expiries |
+| [set-bounds](set-bounds.md) | Changing only the bounds, or only the value, of a counter |
+| [prefix-deletion](prefix-deletion.md) | Deletions that a late request cannot extend to newer rows |
+
+## Contention
+
+| Entry | Subject |
+|---|---|
+| [hot-keys](hot-keys.md) | Lock queues, early hand-off and in-doubt holders |
+| [escrow-drain](escrow-drain.md) | True rejections on a sold-out row that keeps receiving seats |
+| [escrow-blocks](escrow-blocks.md) | A counter that outgrows one leader |
+
+## Reads, snapshots and backups
+
+| Entry | Subject |
+|---|---|
+| [barrier](barrier.md) | The timestamp barrier, with its correctness argument. It replaced parts of the next three. |
+| [read-groups](read-groups.md) | Exact reads of hot rows that share one pause |
+| [snapshot-reads](snapshot-reads.md) | The first exact reads without locks, now called barrier reads |
+| [cuts](cuts.md) | Backups that are a prefix of the strict serial order |
+| [snapshots](snapshots.md) | Snapshots for the read role |
+| [change-feed](change-feed.md) | Feeds and continuous backup |
+| [import-and-restore](import-and-restore.md) | Bulk load, import and restore |
+| [min-timestamp](min-timestamp.md) | Limits on a caller's `min_timestamp` |
+
+## Replication and failures
+
+| Entry | Subject |
+|---|---|
+| [replication](replication.md) | Fewer syncs and messages for each Raft entry |
+| [rejoin](rejoin.md) | A replica with an old or empty disk |
+| [exclusion](exclusion.md) | A reboot while one replica is down |
+| [catch-up](catch-up.md) | The return of a zone under load |
+| [moving-replicas](moving-replicas.md) | Moving replicas, and generations |
+| [leader-placement](leader-placement.md) | Leaders on a slow or overloaded machine |
+| [cpu-starvation](cpu-starvation.md) | Avoiding elections while CPU time is short |
+| [placement-identity](placement-identity.md) | Detecting an edited shard count |
+
+## Storage
+
+| Entry | Subject |
+|---|---|
+| [log](log.md) | The Raft log on disk |
+| [log-compression](log-compression.md) | Compressing its entries |
+| [storage](storage.md) | Sorted checkpoints and resident counters |
+| [asynchronous-reads](asynchronous-reads.md) | Disk reads outside the event loop |
+| [cold-reads](cold-reads.md) | Data that exceeds memory |
+| [memory-budget](memory-budget.md) | Sizing a node's memory, and a leak |
+| [retention](retention.md) | Deleting old outcomes, also with wrong clocks |
+| [erasure](erasure.md) | Removing deleted data from the files |
+
+## Network and overload
+
+| Entry | Subject |
+|---|---|
+| [event-loop](event-loop.md) | The event loop and its pacing |
+| [transport](transport.md) | One epoll loop, and how it blocks |
+| [relays](relays.md) | Merging the messages between shards |
+| [cluster-size](cluster-size.md) | Batching that follows the size of the cluster |
+| [overload](overload.md) | Admission, windows and early refusals |
+| [client-isolation](client-isolation.md) | Slow and heavy clients |
+| [descriptors](descriptors.md) | Limits on open files |
+
+## Clients and the API
+
+| Entry | Subject |
+|---|---|
+| [client-deadlines](client-deadlines.md) | Deadlines, resends and the meaning of `refused` |
+| [client-outcomes](client-outcomes.md) | Answers that misled a client |
+| [client-batching](client-batching.md) | Batching in the Go SDK |
+| [cluster-bound-versions](cluster-bound-versions.md) | Versions and tokens from another cluster |
+| [http-api](http-api.md) | The HTTP/JSON and gRPC path |
+| [api-streams](api-streams.md) | Batches, streams and the gateway |
+| [language-clients](language-clients.md) | The clients for Node.js and Python |
+
+## Operations and security
+
+| Entry | Subject |
+|---|---|
+| [cluster-supervisor](cluster-supervisor.md) | Supervising node processes |
+| [deployment](deployment.md) | Containers, systemd and spreadsheets |
+| [buyer-latency](buyer-latency.md) | Measuring the latency that a buyer sees |
+| [credentials](credentials.md) | Rotating tokens and certificates |
+| [clock-independent-tls](clock-independent-tls.md) | TLS without a wall clock |
+
+## Performance
+
+| Entry | Subject |
+|---|---|
+| [baseline](baseline.md) | The first full run, as a reference |
+| [cache-misses](cache-misses.md) | The leader's cache misses, and the tail at 250,000 purchases a second |
+| [commit-path-cost](commit-path-cost.md) | From 250,000 to 500,000 a second on one machine |
+| [release-comparison](release-comparison.md) | Comparison with the first release, and profile-guided optimization |
+| [scale-out](scale-out.md) | Separate machines |
+
+## Testing
+
+| Entry | Subject |
+|---|---|
+| [checker](checker.md) | Checking a history |
+| [strict-order](strict-order.md) | Finding the serial order without help from timestamps |
+| [independent-check](independent-check.md) | A check that shares nothing with the tester |
+| [simulator](simulator.md) | The deterministic simulator |
+| [mutations](mutations.md) | Mutations and scripted scenarios |
+| [nemesis](nemesis.md) | Faults on real processes |
+| [load-generator](load-generator.md) | The load generator |
+| [bugs-simulator](bugs-simulator.md) | Bugs that the simulator found |
+| [bugs-workloads](bugs-workloads.md) | Bugs that workloads found |
+| [bugs-review](bugs-review.md) | Bugs that code review found |
+| [bugs-node](bugs-node.md) | Bugs in the node, the log and the disk fault injector |
+
+## Code structure
+
+| Entry | Subject |
+|---|---|
+| [layout](layout.md) | Layers, and the division of the leader and the session |
