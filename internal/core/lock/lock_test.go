@@ -351,6 +351,11 @@ func (m *modelTest) checkState(t *rapid.T) {
 			m.abortRequest(r)
 		}
 	}
+	for _, r := range m.waiters {
+		if m.evaluateRequest(&r.Request) == Granted {
+			t.Fatalf("request of priority %d waits, but its locks are available", r.Owner.Priority)
+		}
+	}
 	for key := range m.rows {
 		var expected kv.Bounds
 		m.visitOutcomes(t, key, func(row kv.Row) { includeRow(&expected, row) })

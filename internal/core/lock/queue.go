@@ -112,9 +112,16 @@ func (t *Table) dequeueRequest(r *Request) {
 			t.queues[queue.tableIndex], last.tableIndex = last, queue.tableIndex
 			pool.TakeLast(&t.queues)
 			c.entry.queue = nil
+		} else if queue.mayHaveBlockedOthers(c) {
+			t.markQueueChanged(queue)
 		}
-		t.markChanged(c.entry)
 	}
+}
+
+// mayHaveBlockedOthers reports whether the removal of c can change a verdict. Most deltas leave the
+// queue of a sold-out row without such an effect, and each would otherwise cause a pass over all waiters.
+func (q *waitQueue) mayHaveBlockedOthers(c *claim) bool {
+	return c.mode != ModeDelta || len(q.waiters[ModeDelta]) < q.waiterCount || c.needsUnits && c.entry.getHeadroom(c.isDecrease) > 0
 }
 
 // raiseMode makes the claim exclusive.
@@ -129,7 +136,13 @@ func (t *Table) raiseMode(c *claim) {
 }
 
 func (t *Table) markChanged(entry *Entry) {
-	if queue := entry.queue; queue != nil && !queue.isChanged {
+	if entry.queue != nil {
+		t.markQueueChanged(entry.queue)
+	}
+}
+
+func (t *Table) markQueueChanged(queue *waitQueue) {
+	if !queue.isChanged {
 		queue.isChanged = true
 		t.changedQueues = append(t.changedQueues, queue)
 	}
@@ -171,7 +184,7 @@ func (t *Table) DispatchLongQueues() {
 }
 
 // dispatchWaiters evaluates the waiters of one mode, oldest first. A handler may remove any waiter,
-// which marks the queue as changed, so one that the index skips is reached in the next pass.
+// so each verdict schedules another pass, which reaches the waiters that the index has skipped.
 func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int) {
 	for index := 0; index < len(queue.waiters[mode]); {
 		if index == maxSkippedCount {
@@ -192,6 +205,7 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 			}
 			continue
 		}
+		t.markQueueChanged(queue)
 		r.Handler.HandleVerdict(verdict)
 		t.dispatchSuccessors()
 	}
@@ -205,6 +219,11 @@ func (t *Table) evaluateWaiter(r *Request) Verdict {
 	}
 	if verdict == Granted {
 		t.grantLocks(r)
+		for index := range r.claims {
+			if c := &r.claims[index]; c.mode != ModeNone {
+				t.markChanged(c.entry)
+			}
+		}
 	}
 	return verdict
 }

@@ -25,6 +25,19 @@ func TestLongQueueIsEvaluatedOncePerBatch(t *testing.T) {
 	expectVerdict(t, Waiting, blocked...)
 }
 
+func TestRemovedWaiterCausesAPassOnlyIfUnitsAreFree(t *testing.T) {
+	for reservedCount, expectsPass := range map[int64]bool{2: true, 3: false} {
+		f := newFixture(3, math.MaxInt64)
+		f.prepareRequest(1, kv.Add("a", -reservedCount))
+		first, second := f.prepareRequest(2, kv.Add("a", -2)), f.prepareRequest(3, kv.Add("a", -1))
+		expectVerdict(t, Waiting, first, second)
+		f.ReleaseRequest(&first.Request)
+		if hasPass := len(f.changedQueues) > 0; hasPass != expectsPass {
+			t.Fatalf("with %d of 3 units reserved, a pass is scheduled: %t, expected %t", reservedCount, hasPass, expectsPass)
+		}
+	}
+}
+
 // A wound aborts a holder that has a predecessor, and with it the rest of the chain.
 func TestOlderWaiterWoundsOnlyTheHeadOfAChain(t *testing.T) {
 	f := newFixture(10, math.MaxInt64)
