@@ -130,6 +130,26 @@ func (s *Stream) setDuration(duration time.Duration) {
 	s.Duration = duration
 }
 
+// GetRelativeSize returns the work of generating one call of stream, as a multiple of that for a purchase
+// with the default legs and order size. It is at least 1.
+func (w *Workload) GetRelativeSize(stream *Stream) float64 {
+	// The unit is one operation. A purchase has 3 besides its legs, and is of the default size up to maxDefaultCount.
+	const otherOperationCount, orderBytesPerOperation, maxDefaultCount = 3, 64, 6.5
+	operationCount := otherOperationCount + stream.Legs.getMean()
+	if stream.Kind == KindPurchase || stream.Kind == KindCheckout {
+		operationCount += float64(w.Dataset.OrderBytes) / orderBytesPerOperation
+	}
+	return max(operationCount/maxDefaultCount, 1)
+}
+
+func (w Weights) getMean() float64 {
+	var sum, totalWeight float64
+	for value, weight := range w {
+		sum, totalWeight = sum+float64(value)*weight, totalWeight+weight
+	}
+	return sum / totalWeight
+}
+
 // getMax returns the highest value that has a positive weight.
 func (w Weights) getMax() int64 {
 	var highest int64

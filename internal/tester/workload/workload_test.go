@@ -44,6 +44,16 @@ func TestStandardWorkloadsHavePlans(t *testing.T) {
 	}
 }
 
+func TestRelativeSizeGrowsWithLegsAndOrderBytes(t *testing.T) {
+	files := readStandardFiles(t)
+	for name, expected := range map[string]float64{"crush.yaml": 1, "long-journeys.yaml": 2.2} {
+		parsed := parseWorkload(t, string(files[name]))
+		if actual := parsed.GetRelativeSize(&parsed.Streams[0]); actual < expected-0.01 || actual > expected+0.01 {
+			t.Errorf("%s: relative size %v, expected %v", name, actual, expected)
+		}
+	}
+}
+
 func TestOmittedFieldsTakeDefaults(t *testing.T) {
 	parsed := parseWorkload(t, `
 name: defaults
