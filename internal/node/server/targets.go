@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"net/http"
+	"strconv"
 )
 
 // targetsPath lists the nodes for Prometheus's HTTP service discovery, so that its scrapes follow moves.
@@ -16,7 +17,7 @@ type targetGroup struct {
 func (s *storeService) serveTargets(writer http.ResponseWriter, request *http.Request) {
 	var groups []targetGroup
 	for _, node := range s.refreshConfig(request.Context()).Nodes {
-		groups = append(groups, targetGroup{[]string{node.HTTPAddress}, map[string]string{"host": node.Host}})
+		groups = append(groups, targetGroup{[]string{node.HTTPAddress}, map[string]string{"host": node.Host, "shard": strconv.Itoa(int(node.Address.GetShard()))}})
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(writer).Encode(groups) // It fails only if the caller has disconnected.

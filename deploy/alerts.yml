@@ -1,0 +1,167 @@
+# Prometheus rules for the jobs of prometheus.yml. The severity "page" means that buyers are affected or that
+# data is unprotected now. A "ticket" can wait for working hours.
+groups:
+  - name: puckett-pages
+    rules:
+      - alert: PuckettShardsWithoutLeader
+        # The series "up" outlasts a node, so this also fires if all nodes are dead.
+        expr: count(count by (shard) (up{job="puckett"}) unless on (shard) puckett_serving == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards have no leader that Prometheus can reach"
+          action: Run 'puckett cluster status'. If all shards serve, check the token and the network of Prometheus.
+
+      - alert: PuckettNotMonitored
+        expr: absent(up{job="puckett"})
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Prometheus has no list of nodes, so no other alert can fire
+          action: Check the server of /metrics/targets, and the token of Prometheus.
+
+      - alert: PuckettBuyersRefused
+        expr: >-
+          sum(rate(puckett_client_transactions_refused_total[30s]) + rate(puckett_client_transactions_unknown_total[30s]))
+          / sum(rate(puckett_client_transaction_duration_seconds_count[30s])) > 0.01
+        # This outlasts the window, so one failover does not page.
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the transactions are refused or end unknown"
+          action: Run 'puckett cluster status' to find the failing shards.
+
+      - alert: PuckettBuyersWait
+        expr: histogram_quantile(0.99, sum by (le) (rate(puckett_client_transaction_duration_seconds_bucket[30s]))) > 0.25
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Transactions take {{ $value | humanizeDuration }} at p99"
+          action: Look at the stages of a commit, and at the hosts' CPU time and sync latency.
+
+      - alert: PuckettTokenDenied
+        expr: sum(rate(puckett_token_denials_total[30s])) > 0
+        # This outlasts the window, so one mistyped token does not page.
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} callers a second have a revoked or unknown token, or too low a role"
+          action: Compare 'puckett cluster token list' with the tokens of the services. Their calls appear in no other figure.
+
+      - alert: PuckettRowsInDoubt
+        expr: max(puckett_transactions_in_doubt) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Transactions whose coordinator is unreachable block rows
+          action: Restore the shard or the network that 'puckett cluster status' names. They then resolve by themselves.
+
+      - alert: PuckettBackupStalled
+        expr: max by (feed) (puckett_feed_acknowledgement_age_seconds{backup="true"}) > 60
+        labels: {severity: page}
+        annotations:
+          summary: "The continuous backup with feed {{ $labels.feed }} has saved nothing for {{ $value | humanizeDuration }}"
+          action: Unless it is taking its first copy, restart 'puckett backup --follow'. If it is retired, delete its feed.
+
+      - alert: PuckettFeedExpired
+        expr: max by (feed) (puckett_feed_expired) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Feed {{ $labels.feed }} has expired, and misses all later transactions"
+          action: Delete it, create it again, and start its consumer from a snapshot.
+
+      - alert: PuckettDiskFull
+        expr: count by (host) (puckett_disk_full == 1)
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes on {{ $labels.host }} wait for disk space"
+          action: Free some space. The other zones store the same data, and are probably almost full too.
+
+      - alert: PuckettHoldsOverdue
+        expr: sum(puckett_holds_overdue) > 1000
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} holds are past their timeout, and keep their seats"
+          action: Expiries yield to buyers and need the shards of their counters. Look for overload, or a failing shard.
+
+  - name: puckett-tickets
+    rules:
+      - alert: PuckettNodesDown
+        expr: count by (host) (up{job="puckett"} == 0)
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes on {{ $labels.host }} are down"
+          action: Start them, or replace the machine. Their shards do not tolerate a second fault.
+
+      - alert: PuckettNodesNotReady
+        expr: count by (host) (puckett_ready == 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes on {{ $labels.host }} run, but are not ready"
+          action: "'puckett cluster status' says what each waits for."
+
+      - alert: PuckettGatewayDown
+        expr: up{job="puckett-gateway"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} is down"
+          action: Start it.
+
+      - alert: PuckettNoBackup
+        expr: sum(puckett_serving) > 0 unless on () puckett_feed_max_bytes{backup="true"}
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: The cluster has no continuous backup
+          action: Run 'puckett backup DIR --follow' outside the cluster.
+
+      - alert: PuckettFeedBehind
+        expr: max by (feed) (puckett_feed_unacknowledged_bytes / puckett_feed_max_bytes) > 0.5
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Feed {{ $labels.feed }} has used {{ $value | humanizePercentage }} of its size limit"
+          action: Start or speed up its consumer before the feed expires.
+
+      - alert: PuckettReversalsFailed
+        expr: sum(increase(puckett_hold_failed_reversals_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: Holds have ended without returning their units
+          action: Their counters were deleted, replaced or at a bound. 'puckett outcome ID' of a hold lists them.
+
+      - alert: PuckettDiskAlmostFull
+        expr: min by (host) (puckett_disk_free_bytes / puckett_disk_total_bytes) < 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A data disk of {{ $labels.host }} has {{ $value | humanizePercentage }} free"
+          action: Enlarge it, add hosts, or delete old rows.
+
+      - alert: PuckettDiskCorrupt
+        # increase() would miss a corruption that a node finds before its first scrape.
+        expr: count by (host) (puckett_disk_corruptions_total > (puckett_disk_corruptions_total offset 1h or 0 * puckett_disk_corruptions_total))
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes on {{ $labels.host }} have replaced corrupt files from a peer"
+          action: Check the disk, and delete corrupt/ in their data directories.
+
+      - alert: PuckettCertificateExpires
+        expr: min by (certificate) (puckett_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}"
+          action: Run 'puckett cluster certificate renew' or 'issue', and copy the files.
+
+      - alert: PuckettCredentialsInvalid
+        expr: count(puckett_credentials_reload_failed == 1)
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} servers cannot read a token or certificate file, and would not start again"
+          action: Correct the file that 'puckett cluster status' names. Until then, no revocation takes effect.

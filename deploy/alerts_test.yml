@@ -1,0 +1,24 @@
+# The rules whose conditions prometheus_test.go cannot cause in a small cluster. "promtool test rules" runs this file.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'puckett_holds_overdue{node="0.0"}', values: 5000 0x2 600x9}
+      - {series: 'puckett_holds_overdue{node="1.1"}', values: 0x3 600x9}
+      - {series: 'puckett_disk_free_bytes{host="a"}', values: 11x3 9x9}
+      - {series: 'puckett_disk_total_bytes{host="a"}', values: 100x13}
+      - {series: 'puckett_disk_corruptions_total{host="a"}', values: _x5 1x90}
+      - {series: 'puckett_disk_corruptions_total{host="b"}', values: 0x95}
+    promql_expr_test:
+      - expr: &firing count by (alertname, host) (ALERTS{alertstate="firing", alertname!="PuckettNotMonitored"})
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="PuckettHoldsOverdue"}', value: 1}
+          - {labels: '{alertname="PuckettDiskAlmostFull", host="a"}', value: 1}
+          - {labels: '{alertname="PuckettDiskCorrupt", host="a"}', value: 1}
+      - expr: *firing
+        eval_time: 80m
+        exp_samples: []
