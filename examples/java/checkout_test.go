@@ -39,6 +39,20 @@ func TestStyle(t *testing.T) {
 	runProgram(t, clustertest.FindProgram(t, "checkstyle"), append([]string{"-c", "checkstyle.xml"}, sourceFiles...)...)
 }
 
+// protobufJar is where Debian's libprotobuf-java has the runtime that matches its protoc.
+const protobufJar = "/usr/share/java/protobuf.jar"
+
+func TestGeneratedMessagesCompile(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	runProgram(t, clustertest.FindProgram(t, "protoc"), "--proto_path", "../../api", "--java_out", directory, "puckett/v1/store.proto")
+	if _, err := os.Stat(protobufJar); err != nil {
+		t.Skip(err)
+	}
+	runProgram(t, clustertest.FindProgram(t, "javac"), "-cp", protobufJar, "-sourcepath", directory, "-d", t.TempDir(),
+		filepath.Join(directory, "com/github/puckettrail/puckett/v1/CommitRequest.java"))
+}
+
 // service is a running Checkout.
 type service struct {
 	t   *testing.T

@@ -4807,7 +4807,8 @@ const file_puckett_v1_store_proto_rawDesc = "" +
 	"\tSubscribe\x12\x1c.puckett.v1.SubscribeRequest\x1a\x15.puckett.v1.FeedBatch0\x01\x12>\n" +
 	"\bReadFeed\x12\x1b.puckett.v1.ReadFeedRequest\x1a\x15.puckett.v1.FeedBatch\x12Z\n" +
 	"\x0fAcknowledgeFeed\x12\".puckett.v1.AcknowledgeFeedRequest\x1a#.puckett.v1.AcknowledgeFeedResponse\x12H\n" +
-	"\tListNodes\x12\x1c.puckett.v1.ListNodesRequest\x1a\x1d.puckett.v1.ListNodesResponseB:Z8github.com/puckett-rail/puckett/api/puckett/v1;puckettv1b\x06proto3"
+	"\tListNodes\x12\x1c.puckett.v1.ListNodesRequest\x1a\x1d.puckett.v1.ListNodesResponseB_\n" +
+	"!com.github.puckettrail.puckett.v1P\x01Z8github.com/puckett-rail/puckett/api/puckett/v1;puckettv1b\x06proto3"
 
 var (
 	file_puckett_v1_store_proto_rawDescOnce sync.Once
