@@ -15,6 +15,8 @@ type FeedState string
 // The feed states, from the best to the worst.
 const (
 	FeedActive FeedState = "active"
+	// FeedUnknown has no problem on the serving shards, but might have one on the others.
+	FeedUnknown FeedState = "unknown"
 	// FeedIncomplete is on only some of the serving shards.
 	FeedIncomplete FeedState = "incomplete"
 	// FeedBehind has used behindPercent of its size limit on some shard.
@@ -82,6 +84,9 @@ func (o *Overview) classifyFeeds() {
 			feed.State, problem = FeedBehind, fmt.Sprintf("has used %d%% of its size limit, and expires unless its consumer catches up", feed.UsedPercent)
 		case feed.startedShardCount < o.ServingShardCount:
 			feed.State, problem = FeedIncomplete, "is on only some shards; repeat its creation or deletion"
+		case o.ServingShardCount < len(o.Shards):
+			feed.State = FeedUnknown
+			continue
 		default:
 			continue
 		}

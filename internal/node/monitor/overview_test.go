@@ -157,3 +157,14 @@ func TestIdleShardWithFullDisksDoesNotCountAsServing(t *testing.T) {
 		t.Errorf("%d shards serve and the warnings are %q, expected 3 and %q", overview.ServingShardCount, overview.Warnings, expected)
 	}
 }
+
+func TestFeedIsNotActiveWhileAShardIsUnavailable(t *testing.T) {
+	samples := newHealthySamples(time.Second, 0)
+	for node := range samples {
+		samples[node].status.Txn.Feeds = []txn.FeedStatus{{Name: "mail", IsStarted: true, IsExpired: node == 0}}
+	}
+	samples[0] = nodeSample{err: errors.New("connection refused")}
+	if feeds := buildTestOverview(t, samples, samples).Feeds; len(feeds) != 1 || feeds[0].State != FeedUnknown {
+		t.Errorf("feeds are %+v, expected one in the state %s", feeds, FeedUnknown)
+	}
+}
