@@ -163,6 +163,10 @@ func (s *latencySamples) timeCall(call func() (isCommitted bool)) {
 	if call() {
 		latency = time.Since(startTime)
 	}
+	s.addSample(latency)
+}
+
+func (s *latencySamples) addSample(latency time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.latencies = append(s.latencies, latency)
