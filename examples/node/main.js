@@ -24,11 +24,14 @@ const addToken = (next) => (request) => {
   request.header.set("Authorization", `Bearer ${process.env.PUCKETT_TOKEN}`);
   return next(request);
 };
-const store = createClient(StoreService, createGrpcTransport({
-  baseUrl: process.env.PUCKETT_URL ?? "http://127.0.0.1:7400",
-  defaultTimeoutMs: 5000,
-  interceptors: process.env.PUCKETT_TOKEN ? [addToken] : [],
-}));
+const store = createClient(
+  StoreService,
+  createGrpcTransport({
+    baseUrl: process.env.PUCKETT_URL ?? "http://127.0.0.1:7400",
+    defaultTimeoutMs: 5000,
+    interceptors: process.env.PUCKETT_TOKEN ? [addToken] : [],
+  }),
+);
 
 const buildPut = (key, text) => ({ kind: { case: "put", value: { key, content: { case: "value", value: text } } } });
 const buildPutCounter = (key, value) => ({ kind: { case: "putCounter", value: { key, value } } });
@@ -55,7 +58,9 @@ async function retryUntilFinal(transactionId, runAttempt) {
     // Jitter keeps refused clients from returning together.
     await sleep(delayMs * (1 + Math.random()));
   }
-  throw new Error(`transaction ${transactionId} may have committed; call ResolveOutcome before you report a result`, { cause: lastError });
+  throw new Error(`transaction ${transactionId} may have committed; call ResolveOutcome before you report a result`, {
+    cause: lastError,
+  });
 }
 
 function commitOperations(transactionId, operations) {
@@ -85,11 +90,22 @@ function printOutcome(label, { status, duplicate, failure }) {
 const runId = randomUUID();
 const seatsKey = `example/${runId}/seats`;
 const walletKey = `example/${runId}/wallet`;
-const buySeat = (orderId) => commitOperations(orderId, [buildAdd(seatsKey, -1n), buildAdd(walletKey, -PRICE_CENTS), buildPut(`order/{${orderId}}`, "1 seat")]);
+const buySeat = (orderId) =>
+  commitOperations(orderId, [
+    buildAdd(seatsKey, -1n),
+    buildAdd(walletKey, -PRICE_CENTS),
+    buildPut(`order/{${orderId}}`, "1 seat"),
+  ]);
 
-printOutcome("setup", await commitOperations(`${runId}-setup`, [buildPutCounter(seatsKey, 2n), buildPutCounter(walletKey, 10_000n)]));
+printOutcome(
+  "setup",
+  await commitOperations(`${runId}-setup`, [buildPutCounter(seatsKey, 2n), buildPutCounter(walletKey, 10_000n)]),
+);
 for (const order of [1, 1, 2, 3]) printOutcome(`order ${order}`, await buySeat(`${runId}-${order}`));
-printOutcome("10% bonus", await runTransaction(`${runId}-bonus`, [walletKey], ([wallet]) => [buildAdd(walletKey, wallet.content.value.value / 10n)]));
+printOutcome(
+  "10% bonus",
+  await runTransaction(`${runId}-bonus`, [walletKey], ([wallet]) => [buildAdd(walletKey, wallet.content.value.value / 10n)]),
+);
 
 const [seats, wallet] = (await store.read({ keys: [seatsKey, walletKey] })).rows.map((row) => row.content.value.value);
 console.log(`seats: ${seats}, wallet: ${wallet}`);

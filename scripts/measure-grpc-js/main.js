@@ -17,7 +17,9 @@ const store = new (grpc.loadPackageDefinition(schema).puckett.v1.StoreService)(a
 
 for (const [prefix, rowCount] of Object.entries(rowCounts)) {
   for (let start = 0; start < rowCount; start += loadBatchCount) {
-    const operations = Array.from({ length: loadBatchCount }, (_, index) => ({ putCounter: { key: prefix + (start + index), value: 1e12 } }));
+    const operations = Array.from({ length: loadBatchCount }, (_, index) => ({
+      putCounter: { key: prefix + (start + index), value: 1e12 },
+    }));
     await promisify(store.commit.bind(store))({ transactionId: randomUUID(), operations });
   }
 }

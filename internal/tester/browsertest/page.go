@@ -4,11 +4,12 @@ package browsertest
 import (
 	"context"
 	"fmt"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
 // The widths of a window, in CSS pixels.
@@ -29,15 +30,12 @@ type Page struct {
 	ctx context.Context
 }
 
-// NewPage starts a browser, or skips the test unless PUCKETT_TEST_CHROMIUM is set. The browser accepts
-// any certificate.
+// NewPage starts a browser that accepts any certificate. Without Chromium it skips the test, as clustertest.FindProgram does.
 func NewPage(t *testing.T, width int64) Page {
 	t.Helper()
-	if os.Getenv("PUCKETT_TEST_CHROMIUM") == "" {
-		t.Skip("set PUCKETT_TEST_CHROMIUM=1 to run pages in the chromium on PATH")
-	}
+	path := clustertest.FindProgram(t, "chromium")
 	ctx, cancel := chromedp.NewContext(context.WithoutCancel(t.Context()),
-		chromedp.WithAllocatorOptions(chromedp.ExecPath("chromium"), chromedp.DisableGPU, chromedp.IgnoreCertErrors))
+		chromedp.WithAllocatorOptions(chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.IgnoreCertErrors))
 	t.Cleanup(cancel)
 	page := Page{t, ctx}
 	page.RunActions(chromedp.EmulateViewport(width, windowHeight))

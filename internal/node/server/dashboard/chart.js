@@ -35,7 +35,9 @@ export function drawChart(svg, samples, series) {
     createShape("text", { x: MARGIN.left - 6, y: getY(value) + 4, "text-anchor": "end" }, value.toLocaleString("en")),
   ]);
   for (let ageMs = 0; ageMs < WINDOW_MS; ageMs += WINDOW_MS / 4) {
-    shapes.push(createShape("text", { x: getX(ageMs), y: bottom + 15, "text-anchor": "end" }, ageMs ? `−${ageMs / 1000} s` : "now"));
+    shapes.push(
+      createShape("text", { x: getX(ageMs), y: bottom + 15, "text-anchor": "end" }, ageMs ? `−${ageMs / 1000} s` : "now"),
+    );
   }
   for (const [className, field] of Object.entries(series)) {
     const segments = samples.map((sample, index) => {

@@ -20,7 +20,11 @@ function patchChildren(target, source) {
       target.append(child);
     } else if (existing.isEqualNode(child)) {
       return;
-    } else if (child instanceof Element && existing.nodeName === child.nodeName && existing.attributes.length === child.attributes.length) {
+    } else if (
+      child instanceof Element &&
+      existing.nodeName === child.nodeName &&
+      existing.attributes.length === child.attributes.length
+    ) {
       for (const { name, value } of child.attributes) existing.setAttribute(name, value);
       patchChildren(existing, child);
     } else {

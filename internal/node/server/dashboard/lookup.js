@@ -10,11 +10,17 @@ const UNUSUAL_CHARACTERS = /[^!-~]/gu;
 const PERMANENT_ERROR_CODES = ["invalid_argument", "failed_precondition", "unauthenticated", "permission_denied"];
 
 const formatCodePoint = (character) => `U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}`;
-const formatID = (transactionID) => JSON.stringify(transactionID.replace(INVISIBLE_CHARACTERS, (character) => `<${formatCodePoint(character)}>`));
+const formatID = (transactionID) =>
+  JSON.stringify(transactionID.replace(INVISIBLE_CHARACTERS, (character) => `<${formatCodePoint(character)}>`));
 const hasRun = (outcome) => ["committed", "rejected"].includes(outcome.status);
 
 /** Undoes what mail programs and word processors do to an ID. */
-const normalizeID = (text) => text.replace(INVISIBLE_CHARACTERS, "").normalize("NFKC").replace(/[\p{Pd}\u2212]/gu, "-").trim();
+const normalizeID = (text) =>
+  text
+    .replace(INVISIBLE_CHARACTERS, "")
+    .normalize("NFKC")
+    .replace(/[\p{Pd}\u2212]/gu, "-")
+    .trim();
 
 function fetchOutcome(transactionID, signal) {
   return fetchJSON("/puckett.v1.StoreService/GetOutcome", {
@@ -46,12 +52,19 @@ async function lookUpTransaction(text, signal) {
     const codePoints = [...new Set(transactionID.match(UNUSUAL_CHARACTERS))].map(formatCodePoint);
     if (hasRun(outcome) || codePoints.length === 0) return { transactionID, ...describeOutcome(outcome) };
     return {
-      transactionID, state: "miscopied", mayChange: true,
+      transactionID,
+      state: "miscopied",
+      mayChange: true,
       text: `Check the ID: it has the unusual characters ${codePoints.join(", ")}, and no transaction has run under exactly this text. Type it in by hand.`,
     };
   } catch (error) {
     const mayChange = !PERMANENT_ERROR_CODES.includes(error.code);
-    return { transactionID: text, state: "unavailable", text: `The lookup failed, so the outcome is unknown. ${error.message}`, mayChange };
+    return {
+      transactionID: text,
+      state: "unavailable",
+      text: `The lookup failed, so the outcome is unknown. ${error.message}`,
+      mayChange,
+    };
   }
 }
 
@@ -60,12 +73,16 @@ export function initializeLookup(form) {
   const output = form.querySelector("output");
   let controller = new AbortController();
 
-  function showResult({ transactionID, state = "", text }) {
+  function showResult({ transactionID = "", state = "", text = "" }) {
     const content = transactionID ? `${formatID(transactionID)}: ${text}` : "";
     // An unchanged text keeps its selection.
     if (output.textContent === content) return;
     Object.assign(output, { className: state, textContent: content });
-    history.replaceState(null, "", transactionID ? `?${new URLSearchParams({ transaction_id: transactionID })}` : location.pathname);
+    history.replaceState(
+      null,
+      "",
+      transactionID ? `?${new URLSearchParams({ transaction_id: transactionID })}` : location.pathname,
+    );
   }
 
   function discardLookup() {

@@ -24,7 +24,9 @@ const createNodeLink = (replica) => createElement("a", { href: replica.url }, re
 const joinElements = (elements) => elements.flatMap((element) => [", ", element]).slice(1);
 
 function formatAge(ms) {
-  const [unit, unitMs] = [["day", 86_400_000], ["hour", 3_600_000], ["minute", 60_000]].find(([, length]) => ms >= 2 * length) ?? ["second", 1000];
+  const [unit, unitMs] = Object.entries({ day: 86_400_000, hour: 3_600_000, minute: 60_000 }).find(
+    ([, length]) => ms >= 2 * length,
+  ) ?? ["second", 1000];
   return `${formatQuantity(Math.floor(ms / unitMs), unit)} ago`;
 }
 
@@ -34,8 +36,7 @@ function setHealth(state, text) {
 }
 
 function renderHealth({ shards, moves, warnings = [] }) {
-  const problems = PROBLEM_STATES
-    .map((state) => ({ state, count: shards.filter((shard) => shard.state === state).length }))
+  const problems = PROBLEM_STATES.map((state) => ({ state, count: shards.filter((shard) => shard.state === state).length }))
     .filter(({ count }) => count > 0)
     .map(({ state, count }) => ({ state, text: `${formatQuantity(count, "shard")} ${state}` }));
   if (warnings.length > 0) problems.push({ state: "warning", text: formatQuantity(warnings.length, "warning") });
@@ -79,10 +80,17 @@ function createReplicaCell(replica) {
 function createShardCell({ id, state, traffic, replicas, queued_count: queuedCount, is_tail_only: isTailOnly }) {
   const createLabel = (text) => createElement("span", { class: "muted" }, text);
   const title = `Shard ${id}: ${queuedCount} requests are queued at its leader`;
-  return createElement("div", { class: `shard ${state} ${isTailOnly ? "tail" : ""}`, title },
+  return createElement(
+    "div",
+    { class: `shard ${state} ${isTailOnly ? "tail" : ""}`, title },
     createElement("div", {}, createElement("b", {}, id), createLabel(`${formatCount(traffic.committed_per_second)}/s`)),
     createElement("div", {}, ...replicas.map(createReplicaCell)),
-    createElement("div", {}, createLabel(state === "healthy" ? `p99 ${traffic.p99_ms ? formatDuration(traffic.p99_ms) : "–"}` : state)));
+    createElement(
+      "div",
+      {},
+      createLabel(state === "healthy" ? `p99 ${traffic.p99_ms ? formatDuration(traffic.p99_ms) : "–"}` : state),
+    ),
+  );
 }
 
 /** Returns one item for the nodes of a host that have the same problem. Those that are down come first. */
@@ -92,18 +100,31 @@ function createNodeProblems(replicas) {
     const { host, hostname } = new URL(replica.url);
     const problem = { hostname, state: replica.state, reason: replica.reason.replaceAll(host, hostname) };
     const key = JSON.stringify(problem);
-    groups.set(key, { ...problem, links: [...groups.get(key)?.links ?? [], createNodeLink(replica)] });
+    groups.set(key, { ...problem, links: [...(groups.get(key)?.links ?? []), createNodeLink(replica)] });
   }
-  return [...groups.values()].sort((a, b) => (b.state === "down") - (a.state === "down")).map(({ hostname, state, reason, links }) => links.length === 1
-    ? createElement("li", {}, "Node ", links[0], ` on ${hostname} is ${formatCode(state)}: ${reason}`)
-    : createElement("li", {}, `${links.length} nodes on ${hostname} are ${formatCode(state)}: ${reason}. Nodes `,
-      ...joinElements(links.length > LIST_LIMIT ? [...links.slice(0, LIST_LIMIT), "…"] : links)));
+  return [...groups.values()]
+    .sort((a, b) => Number(b.state === "down") - Number(a.state === "down"))
+    .map(({ hostname, state, reason, links }) =>
+      links.length === 1
+        ? createElement("li", {}, "Node ", links[0], ` on ${hostname} is ${formatCode(state)}: ${reason}`)
+        : createElement(
+            "li",
+            {},
+            `${links.length} nodes on ${hostname} are ${formatCode(state)}: ${reason}. Nodes `,
+            ...joinElements(links.length > LIST_LIMIT ? [...links.slice(0, LIST_LIMIT), "…"] : links),
+          ),
+    );
 }
 
 function renderProblems({ shards, warnings = [] }) {
   const getRank = (shard) => PROBLEM_STATES.indexOf(shard.state);
-  const createShardProblem = (shard) => createElement("li", {},
-    `Shard ${shard.id} is ${shard.state}: ${shard.reason}. Nodes `, ...joinElements(shard.replicas.map(createNodeLink)));
+  const createShardProblem = (shard) =>
+    createElement(
+      "li",
+      {},
+      `Shard ${shard.id} is ${shard.state}: ${shard.reason}. Nodes `,
+      ...joinElements(shard.replicas.map(createNodeLink)),
+    );
   const affected = shards.filter((shard) => shard.reason).sort((a, b) => getRank(a) - getRank(b));
   const problems = [
     ...createNodeProblems(shards.flatMap((shard) => shard.replicas)),
@@ -125,20 +146,49 @@ function renderOverview(overview) {
   renderSummary(overview);
   updateContent("shard-grid", ...overview.shards.map(createShardCell));
   renderProblems(overview);
-  renderTable("feeds", overview.feeds.map((feed) => [feed.name, feed.state, formatAge(feed.acknowledgement_age_ms), `${feed.used_percent}%`]));
+  renderTable(
+    "feeds",
+    overview.feeds.map((feed) => [feed.name, feed.state, formatAge(feed.acknowledgement_age_ms), `${feed.used_percent}%`]),
+  );
   const { moves, planned_move_count: plannedCount } = overview;
   updateContent("move-progress", plannedCount > 0 ? `${plannedCount - moves.length} of ${plannedCount} done` : "");
-  renderTable("moves", moves.slice(0, LIST_LIMIT).map((move) => [move.node, move.step, move.source_host, move.destination_host]));
-  renderTable("hot-keys", overview.hot_keys.map((key) =>
-    [key.key, formatCode(key.mode), formatCount(key.writes_per_second), key.shard, key.queue_depth, key.holder_count, key.in_doubt_count]));
-  renderTable("in-doubt", overview.in_doubt.map((attempt) =>
-    [attempt.attempt, attempt.keys?.join(", ") ?? "", attempt.shards.join(", "), attempt.coordinator, formatDuration(attempt.age_ms)]));
+  renderTable(
+    "moves",
+    moves.slice(0, LIST_LIMIT).map((move) => [move.node, move.step, move.source_host, move.destination_host]),
+  );
+  renderTable(
+    "hot-keys",
+    overview.hot_keys.map((key) => [
+      key.key,
+      formatCode(key.mode),
+      formatCount(key.writes_per_second),
+      key.shard,
+      key.queue_depth,
+      key.holder_count,
+      key.in_doubt_count,
+    ]),
+  );
+  renderTable(
+    "in-doubt",
+    overview.in_doubt.map((attempt) => [
+      attempt.attempt,
+      attempt.keys?.join(", ") ?? "",
+      attempt.shards.join(", "),
+      attempt.coordinator,
+      formatDuration(attempt.age_ms),
+    ]),
+  );
 }
 
 /** Returns a ready node of each host, other than the node of this page. */
 function listAlternativeNodes() {
-  const replicas = (lastOverview?.shards ?? []).flatMap((shard) => shard.replicas).filter((replica) => !replica.reason && replica.url !== location.origin);
-  return [...new Map(replicas.map((replica) => [new URL(replica.url).hostname, replica])).values()].slice(0, ALTERNATIVE_NODE_LIMIT);
+  const replicas = (lastOverview?.shards ?? [])
+    .flatMap((shard) => shard.replicas)
+    .filter((replica) => !replica.reason && replica.url !== location.origin);
+  return [...new Map(replicas.map((replica) => [new URL(replica.url).hostname, replica])).values()].slice(
+    0,
+    ALTERNATIVE_NODE_LIMIT,
+  );
 }
 
 // Runs on a timer too, because a frozen node neither answers a poll nor fails it.
@@ -149,7 +199,12 @@ function renderFreshness() {
   if (isStale) {
     const links = joinElements(listAlternativeNodes().map(createNodeLink));
     setHealth("unavailable", lastOverview ? `No data for ${Math.round(ageMs / 1000)} s` : "No data");
-    updateContent("notice", pollError?.message ?? "This node has not responded yet.", " Every other node serves this page too. ", ...links);
+    updateContent(
+      "notice",
+      pollError?.message ?? "This node has not responded yet.",
+      " Every other node serves this page too. ",
+      ...links,
+    );
   } else if (lastOverview) {
     renderHealth(lastOverview);
     updateContent("notice");

@@ -17,14 +17,19 @@ const FAILURE_DESCRIPTIONS = {
 const formatTime = (time) => new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
 function describeExpiry({ expiry_time: expiryTime, failed_reversals: failures = [] }) {
-  const exceptions = failures.map(({ key, delta, reason }) => `${delta} for row ${JSON.stringify(key)}, which ${FAILURE_DESCRIPTIONS[reason]}`);
-  return `Expired: this reservation was not completed in time. The seats and money that it held were returned on ${formatTime(expiryTime)}` +
-    (exceptions.length > 0 ? `, except ${exceptions.join(", and ")}.` : ".");
+  const exceptions = failures.map(
+    ({ key, delta, reason }) => `${delta} for row ${JSON.stringify(key)}, which ${FAILURE_DESCRIPTIONS[reason]}`,
+  );
+  return (
+    `Expired: this reservation was not completed in time. The seats and money that it held were returned on ${formatTime(expiryTime)}` +
+    (exceptions.length > 0 ? `, except ${exceptions.join(", and ")}.` : ".")
+  );
 }
 
 // Each key is also the class that sets the color.
 const STATE_DESCRIPTIONS = {
-  active: ({ hold }) => `Reserved, not completed: the seats and money that it holds are returned on ${formatTime(hold.deadline)}, unless the customer completes it.`,
+  active: ({ hold }) =>
+    `Reserved, not completed: the seats and money that it holds are returned on ${formatTime(hold.deadline)}, unless the customer completes it.`,
   confirmed: () => "Completed: this reservation was confirmed, and the customer keeps it.",
   released: () => "Cancelled: this reservation was given up, and the seats and money that it held were returned.",
   expired: ({ hold }) => describeExpiry(hold),
@@ -33,7 +38,8 @@ const STATE_DESCRIPTIONS = {
   rejected: ({ failure: { key, reason } }) =>
     `Rejected, so nothing was charged: ${reason.startsWith("hold_") ? "hold" : "row"} ${JSON.stringify(key)} ${FAILURE_DESCRIPTIONS[reason]}.`,
   aborted: () => "Aborted: nothing was charged, and this ID can never commit.",
-  not_found: () => "Not found. If this is exactly the ID, nothing was charged so far, but a delayed request can still commit. " +
+  not_found: () =>
+    "Not found. If this is exactly the ID, nothing was charged so far, but a delayed request can still commit. " +
     "'puckett outcome --resolve' makes it final.",
 };
 
@@ -43,9 +49,10 @@ export function describeOutcome(outcome) {
   const mayChange = ["active", "ending", "not_found"].includes(state);
   const text = STATE_DESCRIPTIONS[state]?.(outcome) ?? state;
   if (!outcome.restore_point) return { state, text, mayChange };
-  const restoredText = outcome.hold_state || outcome.failure
-    ? `${text} But this cluster was restored from a backup. The original cluster may have confirmed the hold after ${outcome.restore_point}.`
-    : `${state === "aborted" ? "Aborted" : "Not found"} in this cluster, which was restored from a backup. ` +
-      `The original cluster may have committed it after ${outcome.restore_point}, and told the customer so.`;
+  const restoredText =
+    outcome.hold_state || outcome.failure
+      ? `${text} But this cluster was restored from a backup. The original cluster may have confirmed the hold after ${outcome.restore_point}.`
+      : `${state === "aborted" ? "Aborted" : "Not found"} in this cluster, which was restored from a backup. ` +
+        `The original cluster may have committed it after ${outcome.restore_point}, and told the customer so.`;
   return { state: "restored", text: restoredText, mayChange };
 }

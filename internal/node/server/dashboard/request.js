@@ -18,5 +18,7 @@ export async function fetchJSON(path, options = {}) {
     throw new Error("This node does not respond.");
   }
   if (response.ok) return body;
-  throw Object.assign(new Error(ERROR_DESCRIPTIONS[body.code] ?? `This node refused the request: ${body.message}.`), { code: body.code });
+  throw Object.assign(new Error(ERROR_DESCRIPTIONS[body.code] ?? `This node refused the request: ${body.message}.`), {
+    code: body.code,
+  });
 }
