@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/barrier"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -23,7 +27,7 @@ func (h *harness) putLargeRows() (keys []string) {
 func (h *harness) runBarrier(keys ...string) wire.Request {
 	owner := lock.Owner{Priority: int64(h.lastID + 1)}
 	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierReadArm, Owner: owner, Keys: keys})
-	timestamp := (h.engines[1].GetStatus(h.now).Clock + 2*readBarrierDistance) &^ (wire.BarrierAlignment - 1)
+	timestamp := (h.engines[1].GetStatus(h.now).Clock + 2*barrier.ReadBarrierDistance) &^ (wire.BarrierAlignment - 1)
 	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierAdvance, Owner: owner, MinTimestamp: timestamp, CutTimestamp: timestamp})
 	h.sendRequest(1, wire.Request{Method: wire.MethodBarrierRelease, Owner: owner})
 	h.runFor(time.Millisecond)
@@ -78,20 +82,26 @@ func TestBarrierReadRowsAreNotSentToStalledClient(t *testing.T) {
 	for range 100 {
 		h.sendRequest(1, h.runBarrier(keys...))
 	}
-	if byteCount := (harnessSender{harness: h}).GetUnsentBytes(h.client); byteCount < maxBacklogBytes || byteCount > maxBacklogBytes+maxBarrierReadBytes {
-		t.Errorf("the client has %d unsent bytes, expected %d and at most one more answer", byteCount, maxBacklogBytes)
+	if byteCount := (harnessSender{harness: h}).GetUnsentBytes(h.client); byteCount < batchlog.MaxBacklogBytes || byteCount > batchlog.MaxBacklogBytes+barrier.MaxBarrierReadBytes {
+		t.Errorf("the client has %d unsent bytes, expected %d and at most one more answer", byteCount, batchlog.MaxBacklogBytes)
 	}
 }
 
 // A coordinator forgets a commit once the participant's next leader has it, and then tells a deposed leader to abort.
 func TestBarrierReadAfterAnAbortWaitsForABatch(t *testing.T) {
 	h := newStockedHarness(t, 5)
-	h.dropDecisions()
+	var prepare envelope
+	h.isDropped = func(message envelope) bool {
+		if wire.Kind(message.payload[0]) == protocol.KindPrepare && message.to.GetShard() == 1 {
+			prepare = message
+		}
+		return wire.Kind(message.payload[0]) == protocol.KindDecision
+	}
 	h.expectStatus(h.sendPurchase("committed"), kv.StatusCommitted)
 	readID, engine := h.sendRequest(1, h.runBarrier(stockKey)), h.engines[1]
 	h.runFor(2 * time.Millisecond)
-	prepared := engine.leader.participant.branches.Select(nil)[0]
-	engine.HandleMessage(h.now, prepared.coordinator, prepared.id.appendTo([]byte{byte(kindAbort)}))
+	r := codec.NewReader(prepare.payload[1:])
+	engine.HandleMessage(h.now, prepare.from, protocol.ReadAttemptID(&r).AppendTo([]byte{byte(protocol.KindAbort)}))
 	engine.Advance(h.now)
 	engine.SetLeader(h.now, 2, 2, false)
 	if response := h.waitForResponse(readID); response.Code != wire.CodeNotLeader {

@@ -53,7 +53,7 @@ func (*benchmarkLeader) GetUnsentBytes(wire.Address) int { return 0 }
 
 func (l *benchmarkLeader) Send(to wire.Address, payload []byte) {
 	if !to.IsClient() {
-		l.network[to.GetShard()].queueMessage(l.self, payload)
+		l.network[to.GetShard()].queueMessage(l.env.Self, payload)
 	}
 }
 
@@ -142,7 +142,7 @@ func runCommitBenchmark(b *testing.B, usesHolds bool) {
 	var loggedBytes int
 	for _, l := range leaders {
 		loggedBytes += l.loggedBytes
-		committedCount, prepareCount = committedCount+l.counters.Committed, prepareCount+l.counters.Prepares
+		committedCount, prepareCount = committedCount+l.env.Counters.Committed, prepareCount+l.env.Counters.Prepares
 	}
 	b.ReportMetric(float64(committedCount)/float64(b.N), "commits/op")
 	b.ReportMetric(float64(prepareCount)/float64(b.N), "prepares/op")

@@ -12,6 +12,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/kv"
@@ -115,7 +118,7 @@ func TestRequestsThatReturnNoValueCopyNoLargeValue(t *testing.T) {
 }
 
 func TestLargeReadsThatWaitForTheDiskCopyFewValues(t *testing.T) {
-	const readCount, rowCount, valueBytes = 16, loadStepKeyCount + 1, 32 << 10
+	const readCount, rowCount, valueBytes = 16, read.LoadStepKeyCount + 1, 32 << 10
 	h := newHarness(t)
 	disk := h.evictRows()
 	disk.isPaused = true
@@ -125,8 +128,8 @@ func TestLargeReadsThatWaitForTheDiskCopyFewValues(t *testing.T) {
 	}
 	disk.resumeReads()
 	disk.isPaused = true
-	if allocatedBytes := countAllocatedBytes(func() { h.runFor(time.Millisecond) }); allocatedBytes > 2*readCount*largeReadBytes {
-		t.Errorf("the first steps of %d reads allocated %d bytes, expected at most %d", readCount, allocatedBytes, 2*readCount*largeReadBytes)
+	if allocatedBytes := countAllocatedBytes(func() { h.runFor(time.Millisecond) }); allocatedBytes > 2*readCount*read.LargeReadBytes {
+		t.Errorf("the first steps of %d reads allocated %d bytes, expected at most %d", readCount, allocatedBytes, 2*readCount*read.LargeReadBytes)
 	}
 	disk.resumeReads()
 	for _, id := range ids {
@@ -137,7 +140,7 @@ func TestLargeReadsThatWaitForTheDiskCopyFewValues(t *testing.T) {
 
 // dropDecisions keeps the transactions of other coordinators prepared until the result is called.
 func (h *harness) dropDecisions() (deliverDecisions func()) {
-	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindDecision }
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindDecision }
 	return func() { h.isDropped = func(envelope) bool { return false } }
 }
 
@@ -155,7 +158,7 @@ func TestReadOfARowThatAGuardHoldsReturnsItsValue(t *testing.T) {
 	h.expectIdle()
 }
 
-// The engine reuses one clientRequest, so the admission of a refused read must not pass to later ones.
+// The engine reuses one env.Request, so the admission of a refused read must not pass to later ones.
 func TestReadsArePacedAfterARefusedLoadOfAValue(t *testing.T) {
 	const readCount, valueBytes = 40, kv.MaxValueBytes
 	h := newHarness(t)
@@ -165,17 +168,17 @@ func TestReadsArePacedAfterARefusedLoadOfAValue(t *testing.T) {
 	h.dropDecisions()
 	h.expectStatus(h.sendCommit(getKey("guard", 0), kv.CheckExists(heldKey)), kv.StatusCommitted)
 	disk.isPaused = true
-	for _, key := range h.storeRows("queued", maxLoadCount, 1) {
+	for _, key := range h.storeRows("queued", batchlog.MaxLoadCount, 1) {
 		h.sendRead(key)
 	}
 	if response := h.waitForResponse(h.sendRead(heldKey)); response.Code != wire.CodeRefused {
 		t.Fatalf("code %d while the disk is overloaded, expected a refusal", response.Code)
 	}
-	readsBefore := h.engines[1].counters.Reads
+	readsBefore := h.engines[1].env.Counters.Reads
 	for range readCount {
 		h.sendRead(cachedKey)
 	}
-	if startedCount := h.engines[1].counters.Reads - readsBefore; startedCount > readCount/2 {
+	if startedCount := h.engines[1].env.Counters.Reads - readsBefore; startedCount > readCount/2 {
 		t.Errorf("%d of %d large reads started at once, expected at most half", startedCount, readCount)
 	}
 }
@@ -196,7 +199,7 @@ func TestClientLearnsThatItsCommitWaitsForTheDisk(t *testing.T) {
 		h := newHarness(t)
 		disk := h.evictRows()
 		disk.isPaused = true
-		h.sendRead(h.storeRows("queued", longLoadCount, 1)...)
+		h.sendRead(h.storeRows("queued", batchlog.LongLoadCount, 1)...)
 		id := h.sendCommit(getKey("cold", coordinator), kv.CheckExists(h.storeRows("row", 1, 1)[0]))
 		if h.runFor(5 * time.Millisecond); !slices.Equal(h.loadingIDs, []uint64{id}) {
 			t.Errorf("coordinator %d: notices for the requests %v, expected one for %d", coordinator, h.loadingIDs, id)
@@ -212,8 +215,8 @@ func TestCutPreservesUncachedRowsWithoutBlocking(t *testing.T) {
 	keys := h.storeRows("row", 4, valueBytes)
 	disk := h.evictRows()
 	// These writes hold their locks before the cut is armed, and the second round commits them after it.
-	h.engines[0].options.CommitRounds = 2
-	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindVote }
+	h.engines[0].env.Options.CommitRounds = 2
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindVote }
 	earlyID := h.sendCommit(getKey("early", 0), kv.Delete(keys[0]), kv.CheckExists(keys[1]), kv.Delete(keys[1]))
 	h.runFor(5 * time.Millisecond)
 	disk.isPaused = true
@@ -225,7 +228,7 @@ func TestCutPreservesUncachedRowsWithoutBlocking(t *testing.T) {
 	h.waitForResponse(armID)
 	h.expectCutStep(wire.MethodBarrierAdvance, wire.CodeOK)
 	h.expectCutStep(wire.MethodBarrierRelease, wire.CodeOK)
-	h.engines[0].leader.log.advanceClock(testCutTimestamp)
+	h.engines[0].leader.log.AdvanceClock(testCutTimestamp)
 	h.sendCommit(getKey("late", 1), kv.Delete(keys[2]), kv.CheckExists(keys[3]), kv.Delete(keys[3]))
 	h.runFor(5 * time.Millisecond)
 	captureID := h.sendCutStep(wire.MethodCutCapture)

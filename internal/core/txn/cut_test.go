@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/cut"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -34,7 +36,7 @@ func (h *harness) readCutRows() map[string]kv.Row {
 		page = h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodCutScan, CutTimestamp: testCutTimestamp, Limit: 1, StartKey: page.NextKey}))
 		for _, stored := range page.StoredRows {
 			if keyspace.GetKeyClass(stored.Key) != keyspace.OutcomeKey {
-				rows[stored.Key] = mustDecodeStoredValue(stored.Key, stored.Value)
+				rows[stored.Key] = protocol.MustDecodeStoredValue(stored.Key, stored.Value)
 			}
 		}
 	}
@@ -65,9 +67,9 @@ func TestCutHasExactlyTheCommitsUpToItsTimestamp(t *testing.T) {
 	if actual, expected := h.readCutRows(), (map[string]int64{deletedKey: 0, stockKey: 4}); !maps.EqualFunc(actual, expected, hasCounter) {
 		t.Errorf("cut has %v, expected %v", actual, expected)
 	}
-	h.runFor(openCutTimeout)
+	h.runFor(cut.OpenCutTimeout)
 	h.expectIdle()
-	if count := len(h.engines[1].views.views); count != 0 {
+	if count := h.engines[1].views.CountViews(); count != 0 {
 		t.Errorf("%d views after the cut's timeout, expected 0", count)
 	}
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/peer"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -60,7 +63,7 @@ func TestDeadlockIsBrokenByAWound(t *testing.T) {
 }
 
 func TestEveryLostMessageKindIsRecovered(t *testing.T) {
-	for _, kind := range []wire.Kind{kindPrepare, kindVote, kindDecision, kindAcknowledge} {
+	for _, kind := range []wire.Kind{protocol.KindPrepare, protocol.KindVote, protocol.KindDecision, protocol.KindAcknowledge} {
 		h := newStockedHarness(t, 5)
 		end := h.now + 50*time.Millisecond
 		h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kind && h.now < end }
@@ -77,7 +80,7 @@ func TestSilentShardIsRefusedAndThenUsedAgain(t *testing.T) {
 		if outcome := h.expectStatus(h.sendPurchase("a"), kv.StatusRefused); outcome.Refusal != expected {
 			t.Errorf("refusal %v, expected %v", outcome.Refusal, expected)
 		}
-		h.runFor(unreachableSilence)
+		h.runFor(peer.UnreachableSilence)
 	}
 	h.isDropped = func(envelope) bool { return false }
 	h.runFor(time.Second)
@@ -115,7 +118,7 @@ func TestBurstIsQueuedAndExpiredRequestsAreRefused(t *testing.T) {
 
 func TestLeaseOfASilentClientExpires(t *testing.T) {
 	h := newStockedHarness(t, 5)
-	fetch := wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: lockAllAbortCount}
+	fetch := wire.Request{Method: wire.MethodFetch, Keys: []string{stockKey}, Lock: wire.LockExclusive, AbortCount: read.LockAllAbortCount}
 	if response := h.waitForResponse(h.sendRequest(1, fetch)); !response.Fetched[0].IsLocked {
 		t.Fatalf("response %+v, expected an advisory lock", response)
 	}
@@ -161,13 +164,13 @@ func FuzzClientRequest(f *testing.F) {
 
 // FuzzRestoreMetadata verifies that metadata either fails to decode or survives a round trip.
 func FuzzRestoreMetadata(f *testing.F) {
-	f.Add(appendRecord(appendRecord(appendBatchHeader(nil, 0, 0, 7), recordPrepare, 0, []byte("p")), recordDecision, 1, nil))
+	f.Add(protocol.AppendRecord(protocol.AppendRecord(protocol.AppendBatchHeader(nil, 0, 0, 7), protocol.RecordPrepare, 0, []byte("p")), protocol.RecordDecision, 1, nil))
 	f.Fuzz(func(t *testing.T, metadata []byte) {
-		first, err := decodeReplicatedState(metadata)
+		first, err := decodeShardState(metadata)
 		if err != nil {
 			return
 		}
-		if second, err := decodeReplicatedState(first.encodeMetadata()); err != nil || string(second.encodeMetadata()) != string(first.encodeMetadata()) {
+		if second, err := decodeShardState(first.encodeMetadata()); err != nil || string(second.encodeMetadata()) != string(first.encodeMetadata()) {
 			t.Errorf("state %+v became %+v with error %v", first, second, err)
 		}
 	})
@@ -176,7 +179,7 @@ func FuzzRestoreMetadata(f *testing.F) {
 func TestPrepareOfAnotherShardsKeyTakesNoLock(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	// The coordinator sends the wallet's key to shard 1, which does not own it.
-	h.engines[0].shards.ShardCount = testShardCount - 1
+	h.engines[0].env.Shards.ShardCount = testShardCount - 1
 	h.sendCommit(getKey("a", 0), kv.Put(walletKey, nil))
 	h.runFor(10 * time.Millisecond)
 	if status := h.engines[1].GetStatus(h.now); status.Counters.MalformedMessages != 1 || status.LockCount != 0 {

@@ -1,22 +1,25 @@
 package txn
 
-import "github.com/puckett-rail/puckett/internal/base/codec"
+import (
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+)
 
 // VisitFormat1EntryKeys visits the key of every row that a log entry of format 1 writes or deletes.
 func VisitFormat1EntryKeys(data []byte, visit func(key string)) error {
 	r := codec.NewReader(data)
 	_, _, _ = r.ReadFixed(), r.ReadFixed(), r.ReadFixed() // The term, the sequence number and the clock.
 	for r.HasMore() {
-		switch recordKind(r.ReadUint8()) {
-		case recordPutRow:
+		switch protocol.RecordKind(r.ReadUint8()) {
+		case protocol.RecordPutRow:
 			visit(r.ReadString())
 			r.ReadBytes()
-		case recordDeleteRow:
+		case protocol.RecordDeleteRow:
 			visit(r.ReadString())
-		case recordPrepare, recordDecision:
+		case protocol.RecordPrepare, protocol.RecordDecision:
 			r.ReadUint()
 			r.ReadBytes()
-		case recordForget:
+		case protocol.RecordForget:
 			r.ReadUint()
 		default:
 			r.Fail()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -51,7 +52,7 @@ func TestLeaderRaisesTheFormatVersionBeforeItServes(t *testing.T) {
 	if err := engine.Restore(engine.EncodeMetadata()); err != nil || engine.GetFormatVersion() != format.MinPeerVersion {
 		t.Errorf("restored format version is %d with error %v, expected %d", engine.GetFormatVersion(), err, format.MinPeerVersion)
 	}
-	err := engine.Restore(appendFormatRecord(appendBatchHeader(nil, 0, 0, 0), format.CurrentVersion+1))
+	err := engine.Restore(protocol.AppendFormatRecord(protocol.AppendBatchHeader(nil, 0, 0, 0), format.CurrentVersion+1))
 	if err == nil || !strings.Contains(err.Error(), "this build supports") {
 		t.Errorf("error for a later format version is %v, expected one that names both versions", err)
 	}

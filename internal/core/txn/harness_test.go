@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/kv"
@@ -109,7 +110,7 @@ func (h *harness) runFor(duration time.Duration) {
 			h.deliverMessage(message)
 		}
 		for _, engine := range h.engines {
-			h.stores[engine.shard].Poll()
+			h.stores[engine.env.Shard].Poll()
 			for engine.Advance(h.now); engine.HasBatch(); {
 				data := bytes.Clone(engine.TakeBatch())
 				h.largestBatchBytes = max(h.largestBatchBytes, len(data))
@@ -139,7 +140,7 @@ func (h *harness) deliverMessage(message envelope) {
 		} else {
 			h.responses[response.ID] = response
 		}
-	} else if engine := h.engines[message.to.GetShard()]; engine.self == message.to && !h.isDropped(message) {
+	} else if engine := h.engines[message.to.GetShard()]; engine.env.Self == message.to && !h.isDropped(message) {
 		engine.HandleMessage(h.now, message.from, message.payload)
 	}
 }
@@ -179,8 +180,8 @@ func (h *harness) expectIdle() {
 	h.runFor(10 * time.Second)
 	for _, engine := range h.engines {
 		s := engine.GetStatus(h.now)
-		if s.LockCount+s.WaiterCount+s.PreparedCount+s.DecisionCount+s.ActiveCount+s.QueuedCount > 0 || engine.Advance(h.now) != never {
-			h.t.Fatalf("shard %d is not idle: %+v", engine.shard, s)
+		if s.LockCount+s.WaiterCount+s.PreparedCount+s.DecisionCount+s.ActiveCount+s.QueuedCount > 0 || engine.Advance(h.now) != env.Never {
+			h.t.Fatalf("shard %d is not idle: %+v", engine.env.Shard, s)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -36,12 +37,12 @@ func (h *hintLimiter) allowAdvance(now time.Duration, distance uint64) bool {
 
 // applyHint advances the clock to a MinTimestamp above it, or refuses the request and returns
 // false. If another shard really is that far ahead, its pong advances the clock for the next try.
-func (l *leader) applyHint(request *clientRequest) bool {
-	if l.hints.allowAdvance(l.now, request.MinTimestamp-l.log.clock) {
-		l.log.advanceClock(request.MinTimestamp)
+func (l *leader) applyHint(request *env.Request) bool {
+	if l.hints.allowAdvance(l.Now, request.MinTimestamp-l.log.GetClock()) {
+		l.log.AdvanceClock(request.MinTimestamp)
 		return true
 	}
-	l.peers.pingAllLeaders()
-	l.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)
+	l.peers.PingAllLeaders()
+	l.SendRefusal(request.ReplyTo, kv.RefusalUnavailable, 0)
 	return false
 }

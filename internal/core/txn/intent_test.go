@@ -13,6 +13,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -35,10 +37,10 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 	}{
 		"idle":                             {expectedCount: 1},
 		"two rounds forced":                {commitRounds: 2},
-		"large":                            {valueBytes: maxPooledBytes, expectedCount: 1},
+		"large":                            {valueBytes: env.MaxPooledBytes, expectedCount: 1},
 		"bulk":                             {valueBytes: flow.BulkBytes},
 		"after a failed vote":              {prepare: rejectRemotely, expectedCount: 1},
-		"participant's clock is far ahead": {prepare: func(h *harness) { h.engines[1].leader.log.advanceClock(2 * maxVoteDistance) }},
+		"participant's clock is far ahead": {prepare: func(h *harness) { h.engines[1].leader.log.AdvanceClock(2 * protocol.MaxVoteDistance) }},
 		"another shard is silent": {expectedCount: 1, prepare: func(h *harness) {
 			h.isDropped = func(message envelope) bool { return message.to.GetShard() == 2 }
 			h.expectStatus(h.sendCommit(getKey("refused", 0), kv.Delete(getKey("row", 2))), kv.StatusRefused)
@@ -52,13 +54,13 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			if h.engines[0].options.CommitRounds = c.commitRounds; c.prepare != nil {
+			if h.engines[0].env.Options.CommitRounds = c.commitRounds; c.prepare != nil {
 				c.prepare(h)
 			}
 			h.expectStatus(h.sendRemotePut(make([]byte, c.valueBytes)), kv.StatusCommitted)
 			h.isDropped = func(envelope) bool { return false }
-			if h.expectIdle(); h.engines[0].counters.OneRoundCommits != c.expectedCount {
-				t.Errorf("%d commits took one round, expected %d", h.engines[0].counters.OneRoundCommits, c.expectedCount)
+			if h.expectIdle(); h.engines[0].env.Counters.OneRoundCommits != c.expectedCount {
+				t.Errorf("%d commits took one round, expected %d", h.engines[0].env.Counters.OneRoundCommits, c.expectedCount)
 			}
 		})
 	}
@@ -67,7 +69,7 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 func TestHoldsAndTheirEndsTakeOneRound(t *testing.T) {
 	h, stock := newHarness(t), getKey("stock", 1)
 	for _, engine := range h.engines {
-		engine.getWallClock = func() time.Time { return time.Unix(0, int64(h.now)) }
+		engine.env.GetWallClock = func() time.Time { return time.Unix(0, int64(h.now)) }
 	}
 	h.expectStatus(h.sendCommit(getKey("load", 1), kv.PutCounter(stock, 5, 0, 5)), kv.StatusCommitted)
 	for name, newEnd := range map[string]func(holdID string) kv.Operation{"confirmation": kv.ConfirmHold, "release": kv.ReleaseHold} {
@@ -76,7 +78,7 @@ func TestHoldsAndTheirEndsTakeOneRound(t *testing.T) {
 		h.expectStatus(h.sendCommit(getKey(name, 2), newEnd(holdID)), kv.StatusCommitted)
 	}
 	h.expectCounter(stock, 4)
-	if holdCount, endCount := h.engines[0].counters.OneRoundCommits, h.engines[2].counters.OneRoundCommits; holdCount != 2 || endCount != 2 {
+	if holdCount, endCount := h.engines[0].env.Counters.OneRoundCommits, h.engines[2].env.Counters.OneRoundCommits; holdCount != 2 || endCount != 2 {
 		t.Errorf("%d holds and %d ends took one round, expected 2 and 2", holdCount, endCount)
 	}
 }
@@ -84,7 +86,7 @@ func TestHoldsAndTheirEndsTakeOneRound(t *testing.T) {
 func TestRejectionWaitsForOneEntryAfterTheIntent(t *testing.T) {
 	h := newHarness(t)
 	h.runFor(time.Second)
-	counters, batchCount := &h.engines[0].counters, h.engines[0].counters.Batches
+	counters, batchCount := &h.engines[0].env.Counters, h.engines[0].env.Counters.Batches
 	h.expectStatus(h.sendCommit(getKey("rejected", 0), kv.CheckExists(getKey("absent", 1))), kv.StatusRejected)
 	if batchCount = counters.Batches - batchCount; batchCount != 2 || counters.Withdrawals != 1 {
 		t.Errorf("the rejection took %d batches and %d withdrawals, expected 2 and 1", batchCount, counters.Withdrawals)
@@ -111,52 +113,32 @@ func TestValueIsLoggedOnce(t *testing.T) {
 // Format 2 has the coordinator's branch in a prepare record of its own.
 func TestFormat2IntentIsRecovered(t *testing.T) {
 	for _, isPrepared := range []bool{true, false} {
-		h, id, counter := newHarness(t), newAttemptID(0, 1, 1000), getKey("counter", 0)
+		h, id, counter := newHarness(t), protocol.NewAttemptID(0, 1, 1000), getKey("counter", 0)
 		h.expectStatus(h.sendCommit(getKey("load", 0), kv.PutCounter(counter, 5, 0, 5)), kv.StatusCommitted)
-		addition, header := kv.Add(counter, -1), codec.AppendFlags(format.AppendOwner(appendPrepareHeader(nil, id, 1, &kv.Failure{}), lock.Owner{}))
-		own := codec.AppendBytes(append(slices.Clone(header), elementOutcomeRow), keyspace.OutcomePrefix+getKey("debit", 0))
-		h.engines[0].leader.log.addRecord(recordPrepare, appendStep(own, 0, &addition))
-		h.engines[0].leader.log.addRecord(recordIntent, append(format.AppendOutcome(id.appendTo(nil), &kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1}), 1))
+		addition, header := kv.Add(counter, -1), codec.AppendFlags(format.AppendOwner(protocol.AppendPrepareHeader(nil, id, 1, &kv.Failure{}), lock.Owner{}))
+		own := codec.AppendBytes(append(slices.Clone(header), protocol.ElementOutcomeRow), keyspace.OutcomePrefix+getKey("debit", 0))
+		h.engines[0].leader.log.AddRecord(protocol.RecordPrepare, protocol.AppendStep(own, 0, &addition))
+		h.engines[0].leader.log.AddRecord(protocol.RecordIntent, append(format.AppendOutcome(id.AppendTo(nil), &kv.Outcome{Status: kv.StatusCommitted, Timestamp: 1}), 1))
 		expected := int64(5)
 		if isPrepared {
-			h.engines[1].leader.log.addRecord(recordPrepare, header)
+			h.engines[1].leader.log.AddRecord(protocol.RecordPrepare, header)
 			expected--
 		}
 		h.runFor(time.Second)
 		for _, engine := range h.engines {
-			engine.SetLeader(h.now, 2, engine.self.GetReplica(), true)
+			engine.SetLeader(h.now, 2, engine.env.Self.GetReplica(), true)
 		}
 		h.expectCounter(counter, expected)
 		h.expectIdle()
 	}
 }
 
-func FuzzCommitRecord(f *testing.F) {
-	put := kv.Put("key", []byte("value"))
-	branch := appendStep(codec.AppendFlags(format.AppendOwner(nil, youngestOwner)), 0, &put)
-	f.Add(false, append(appendPrepareHeader(nil, attemptID{}, 1, &kv.Failure{}), branch...))
-	f.Add(true, codec.AppendBytes(codec.AppendUint(format.AppendOutcome(attemptID{}.appendTo(nil), &kv.Outcome{}), intentBranchMarker), branch))
-	f.Fuzz(func(t *testing.T, isIntent bool, body []byte) {
-		state, r := replicatedState{records: []record{{kind: recordPrepare, body: body}}}, codec.NewReader([]byte{0, 2})
-		if isIntent {
-			state.records[0].kind = recordIntent
-		}
-		state.applyCommit(&r, counterRows{})
-		if kind := state.records[0].kind; r.Finish() == nil && kind != recordForget && kind != recordDecision {
-			t.Errorf("record has kind %d after its commit", kind)
-		}
-		if _, err := decodeReplicatedState(state.encodeMetadata()); r.Finish() == nil && err != nil {
-			t.Errorf("decode the metadata: %v", err)
-		}
-	})
-}
-
 func TestCutIsNotArmedDuringARecovery(t *testing.T) {
 	h := newHarness(t)
-	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == kindVote }
+	h.isDropped = func(message envelope) bool { return wire.Kind(message.payload[0]) == protocol.KindVote }
 	h.sendCommit(getKey("put", 1), kv.Put(getKey("row", 0), nil))
 	h.runFor(5 * time.Millisecond)
-	h.engines[1].SetLeader(h.now, 2, h.engines[1].self.GetReplica(), true)
+	h.engines[1].SetLeader(h.now, 2, h.engines[1].env.Self.GetReplica(), true)
 	h.expectCutStep(wire.MethodCutArm, wire.CodeRefused)
 	h.isDropped = func(envelope) bool { return false }
 	h.runFor(time.Second)

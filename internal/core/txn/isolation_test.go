@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -14,7 +17,7 @@ import (
 func newLockingHarness(t *testing.T, holdTime time.Duration) *harness {
 	t.Helper()
 	h := newStockedHarness(t, 5)
-	h.engines[1].options.Concurrency = ConcurrencyLocking
+	h.engines[1].env.Options.Concurrency = env.ConcurrencyLocking
 	for range 20 {
 		owner := lock.Owner{Priority: int64(h.lastID + 1)}
 		h.waitForResponse(h.sendLockingFetch(0))
@@ -36,12 +39,12 @@ func TestAbandonedLockDelaysWaitersByTheTypicalHoldTime(t *testing.T) {
 	}{
 		"fast clients":    {time.Millisecond, 0, 2 * time.Millisecond, 10 * time.Millisecond},
 		"distant clients": {40 * time.Millisecond, 0, 50 * time.Millisecond, 100 * time.Millisecond},
-		"rerun":           {time.Millisecond, 1, baseLease, 2 * baseLease},
+		"rerun":           {time.Millisecond, 1, read.BaseLease, 2 * read.BaseLease},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newLockingHarness(t, c.holdTime)
 			h.waitForResponse(h.sendLockingFetch(0))
-			h.runFor(2 * baseLease) // This expiry begins a strict period.
+			h.runFor(2 * read.BaseLease) // This expiry begins a strict period.
 			for range 10 {
 				startTime := h.now
 				h.waitForResponse(h.sendLockingFetch(c.abortCount))
@@ -60,15 +63,15 @@ func TestSlowAttemptKeepsItsLockWhileNoneIsAbandoned(t *testing.T) {
 	h := newLockingHarness(t, time.Millisecond)
 	h.waitForResponse(h.sendLockingFetch(0))
 	startTime := h.now
-	if h.waitForResponse(h.sendLockingFetch(0)); h.now-startTime < 15*time.Millisecond || h.now-startTime > baseLease/2 {
-		t.Errorf("the next fetch waited %v, expected 15 ms to %v", h.now-startTime, baseLease/2)
+	if h.waitForResponse(h.sendLockingFetch(0)); h.now-startTime < 15*time.Millisecond || h.now-startTime > read.BaseLease/2 {
+		t.Errorf("the next fetch waited %v, expected 15 ms to %v", h.now-startTime, read.BaseLease/2)
 	}
 }
 
 func TestLockWithoutWaitersKeepsItsFullLease(t *testing.T) {
 	h := newLockingHarness(t, time.Millisecond)
 	h.waitForResponse(h.sendLockingFetch(0))
-	if h.runFor(baseLease / 2); h.engines[1].GetStatus(h.now).LockCount != 1 {
+	if h.runFor(read.BaseLease / 2); h.engines[1].GetStatus(h.now).LockCount != 1 {
 		t.Errorf("status %+v, expected one lock", h.engines[1].GetStatus(h.now))
 	}
 }
@@ -79,7 +82,7 @@ func TestQueuedFetchesOfAFrozenClientAreCanceled(t *testing.T) {
 	for range 1000 {
 		lastID = h.sendLockingFetch(0)
 	}
-	if h.runFor(2 * baseLease); h.responses[lastID].Outcome.Refusal != kv.RefusalUnavailable {
+	if h.runFor(2 * read.BaseLease); h.responses[lastID].Outcome.Refusal != kv.RefusalUnavailable {
 		t.Errorf("last response %+v, expected a refusal that the session retries", h.responses[lastID])
 	}
 	h.expectIdle()
@@ -129,8 +132,8 @@ func TestBurstOfMediumReadsIsSpreadOverIterations(t *testing.T) {
 	for range readCount {
 		lastID = h.sendRead(keys[0])
 	}
-	if heldBytes := len(h.engines[1].leader.log.open.messages); heldBytes > 1<<20 {
-		t.Errorf("one iteration copied %d bytes of answers, expected at most 1 MiB", heldBytes)
+	if waitingBytes := h.engines[1].leader.log.CountBacklogBytes(wire.FirstClientAddress + 100); waitingBytes > 1<<20 {
+		t.Errorf("one iteration copied %d bytes of answers, expected at most 1 MiB", waitingBytes)
 	}
 	if h.expectValues(lastID, 1, kv.MaxValueBytes); h.now-startTime > 150*time.Millisecond {
 		t.Errorf("the last read took %v, expected at most 150ms, without a wait behind the large reads", h.now-startTime)
@@ -193,7 +196,7 @@ func TestCommitIsAcceptedWhileReadsFillTheBatch(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	key := getKey("large", 1)
 	h.expectStatus(h.sendCommit(key, kv.Put(key, make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
-	for range 2 * maxHeldAnswerBytes / kv.MaxValueBytes {
+	for range 2 * batchlog.MaxWaitingMessageBytes / kv.MaxValueBytes {
 		h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: []string{key}, IsConfirmed: true})
 	}
 	h.expectStatus(h.sendCommit(getKey("purchase", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)

@@ -9,13 +9,15 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/kv"
 )
 
-func TestReadsGrantedTogetherRespectTheHeldAnswerLimit(t *testing.T) {
-	const readCount = 2 * maxHeldAnswerBytes / kv.MaxValueBytes
+func TestReadsGrantedTogetherRespectTheWaitingResponseLimit(t *testing.T) {
+	const readCount = 2 * batchlog.MaxWaitingMessageBytes / kv.MaxValueBytes
 	h := newHarness(t)
 	key := getKey("large", 1)
 	commitID := h.sendCommit(getKey("put", 1), kv.Put(key, make([]byte, kv.MaxValueBytes)), kv.Put(walletKey, nil))
@@ -32,24 +34,10 @@ func TestReadsGrantedTogetherRespectTheHeldAnswerLimit(t *testing.T) {
 			t.Fatalf("response %+v, expected a row or a refusal that the session retries", response)
 		}
 	}
-	if answeredBytes < maxHeldAnswerBytes/2 || answeredBytes > maxHeldAnswerBytes+kv.MaxValueBytes {
-		t.Errorf("one batch held %d bytes of values, expected about %d", answeredBytes, maxHeldAnswerBytes)
+	if answeredBytes < batchlog.MaxWaitingMessageBytes/2 || answeredBytes > batchlog.MaxWaitingMessageBytes+kv.MaxValueBytes {
+		t.Errorf("one batch had %d bytes of values, expected about %d", answeredBytes, batchlog.MaxWaitingMessageBytes)
 	}
 	h.expectIdle()
-}
-
-func TestSmallTransactionDoesNotRetainTheBuffersOfALargeRequest(t *testing.T) {
-	h := newStockedHarness(t, 1)
-	operations := make([]kv.Operation, kv.MaxOperationCount)
-	for index := range operations {
-		operations[index] = kv.Delete("key" + strconv.Itoa(index))
-	}
-	h.sendRequest(0, wire.Request{Method: wire.MethodCommit, Operations: operations})
-	h.sendPurchase("a")
-	purchase := h.engines[0].leader.coordinator.transactions.Select(nil)[0]
-	if cap(purchase.payload) > maxPooledBytes || cap(purchase.operations) >= len(operations) {
-		t.Errorf("a purchase retains %d payload bytes and capacity for %d operations", cap(purchase.payload), cap(purchase.operations))
-	}
 }
 
 func TestOversizedStoredRowIsInvalid(t *testing.T) {
@@ -76,7 +64,7 @@ func TestClientCannotPinTheClock(t *testing.T) {
 		}
 	}
 	for range 100 {
-		h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: h.engines[1].leader.log.clock + maxHintBudget/2})
+		h.sendRequest(1, wire.Request{Method: wire.MethodProbe, MinTimestamp: h.engines[1].leader.log.GetClock() + maxHintBudget/2})
 	}
 	if timestamp := h.expectStatus(h.sendPurchase("a"), kv.StatusCommitted).Timestamp; timestamp < maxHintBudget || timestamp > maxHintBudget+freeHintAdvance {
 		t.Errorf("timestamp is %d after repeated hints, expected just above the budget of %d", timestamp, maxHintBudget)
@@ -86,7 +74,7 @@ func TestClientCannotPinTheClock(t *testing.T) {
 func TestTimestampOfAnotherShardIsAcceptedAfterAPing(t *testing.T) {
 	const timestamp = 1 << 62
 	h := newStockedHarness(t, 1)
-	h.engines[2].leader.log.advanceClock(timestamp)
+	h.engines[2].leader.log.AdvanceClock(timestamp)
 	request := wire.Request{Method: wire.MethodValidate, MinTimestamp: timestamp + 1}
 	first := h.waitForResponse(h.sendRequest(1, request))
 	h.runFor(5 * time.Millisecond)
@@ -131,7 +119,7 @@ func TestColdTransactionsDoNotCrowdOutCachedOnes(t *testing.T) {
 		IsCached:     func(key string) bool { return !strings.HasPrefix(key, "cold") },
 		ScheduleRead: func(func()) {},
 	}
-	for index := range 2 * maxDiskWaitCount {
+	for index := range 2 * admission.MaxDiskWaitCount {
 		h.sendCommit(getKey("id"+strconv.Itoa(index)+"-", 1), kv.Add(getKey("cold"+strconv.Itoa(index)+"-", 1), 1))
 	}
 	h.runFor(5 * time.Millisecond)

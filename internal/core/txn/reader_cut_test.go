@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/cut"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -41,7 +43,7 @@ func (h *harness) openReaderCut(index int) (timestamp uint64) {
 // skipTime is runFor for an idle cluster.
 func (h *harness) skipTime(duration time.Duration) {
 	h.now += duration
-	h.runFor(2 * lazyFlushDelay)
+	h.runFor(2 * batchlog.LazyFlushDelay)
 }
 
 func TestReaderCutExpiresWhenIdleOrOld(t *testing.T) {
@@ -60,10 +62,10 @@ func TestReaderCutExpiresWhenIdleOrOld(t *testing.T) {
 func TestReaderCutsLeaveRoomForBackupsAndHideOutcomes(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	h.expectStatus(h.sendCommit(getKey("id", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
-	for index := range maxCutCount {
+	for index := range cut.MaxCutCount {
 		h.openReaderCut(index)
 	}
-	h.expectCutCodes(getReaderTimestamp(maxCutCount), wire.CodeRefused, wire.MethodCutArm)
+	h.expectCutCodes(getReaderTimestamp(cut.MaxCutCount), wire.CodeRefused, wire.MethodCutArm)
 	h.expectCutCodes(testCutTimestamp, wire.CodeOK, wire.MethodCutArm)
 	if page := h.callCut(wire.MethodCutScan, getReaderTimestamp(0)); len(page.StoredRows) != 1 || page.StoredRows[0].Key != stockKey {
 		t.Errorf("page is %+v, expected only the entry of %q", page, stockKey)
@@ -82,11 +84,11 @@ func TestReaderCannotDeferDecisionsForLong(t *testing.T) {
 		h.expectCutCodes(getReaderTimestamp(index), wire.CodeOK, wire.MethodBarrierAdvance)
 		startTime := h.now
 		h.expectStatus(h.sendCommit(getKey(h.now.String(), 1), kv.Add(stockKey, 0)), kv.StatusCommitted)
-		if deferredTime += h.now - startTime; h.now-startTime > readerDeferralTimeout+tickInterval {
-			t.Fatalf("a commit took %v, expected at most %v", h.now-startTime, readerDeferralTimeout+tickInterval)
+		if deferredTime += h.now - startTime; h.now-startTime > cut.ReaderDeferralTimeout+tickInterval {
+			t.Fatalf("a commit took %v, expected at most %v", h.now-startTime, cut.ReaderDeferralTimeout+tickInterval)
 		}
 	}
-	if limit := (testDuration+readerBudgetBurst)/readerDeferralCostRatio + readerDeferralTimeout; deferredTime == 0 || deferredTime > limit {
+	if limit := (testDuration+cut.ReaderBudgetBurst)/cut.ReaderDeferralCostRatio + cut.ReaderDeferralTimeout; deferredTime == 0 || deferredTime > limit {
 		t.Errorf("decisions were deferred for %v of %v, expected at most %v", deferredTime, testDuration, limit)
 	}
 }
@@ -97,7 +99,7 @@ func TestReaderCannotExhaustTheClock(t *testing.T) {
 	h.expectCutCodes(timestamp, wire.CodeOK, wire.MethodCutArm)
 	h.expectCutCodes(timestamp, wire.CodeRefused, wire.MethodBarrierAdvance)
 	h.waitForResponse(h.sendRequest(1, wire.Request{Method: wire.MethodBarrierAdvance, CutTimestamp: timestamp}))
-	if clock := h.engines[1].leader.log.clock; clock > maxHintBudget {
+	if clock := h.engines[1].leader.log.GetClock(); clock > maxHintBudget {
 		t.Errorf("clock is %d, expected at most %d", clock, uint64(maxHintBudget))
 	}
 }

@@ -24,7 +24,7 @@ func requireSameDeliveries(t *testing.T, source, restored *client.Client, positi
 	}
 }
 
-// commitOrders fills several feed blocks on each shard.
+// commitOrders fills several feed chunks on each shard.
 func commitOrders(t *testing.T, c *client.Client, prefix string) {
 	for index := range 40 {
 		transactionID := fmt.Sprint(prefix, "-", index)

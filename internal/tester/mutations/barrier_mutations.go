@@ -1,6 +1,6 @@
 package main
 
-const barrierPath, barrierReadPath = "internal/core/txn/barrier.go", "internal/core/txn/barrier_read.go"
+const barrierPath, barrierReadPath = "internal/core/txn/barrier/barrier.go", "internal/core/txn/barrier/read.go"
 
 var barrierMutations = []mutation{
 	{
@@ -25,16 +25,16 @@ var barrierMutations = []mutation{
 	},
 	{
 		name: "barrier-survives-its-deferral-timeout", promise: 1, path: barrierPath, needsOnlySimulator: true,
-		original:    "if table.now >= b.deadline {",
-		replacement: "if table.now >= b.deadline && b.deferralStart != never {\nb.keyHashes, b.coversAllKeys, b.deferralStart, b.deadline, table.hasChanged = nil, false, never, table.now+time.Second, true\n} else if table.now >= b.deadline {",
+		original:    "if table.Now >= b.deadline {",
+		replacement: "if table.Now >= b.deadline && b.deferralStart != env.Never {\nb.keyHashes, b.coversAllKeys, b.deferralStart, b.deadline, table.hasChanged = nil, false, env.Never, table.Now+time.Second, true\n} else if table.Now >= b.deadline {",
 	},
 	{
 		name: "barrier-is-released-without-batch", promise: 1, path: barrierPath,
-		original:    "table.log.respondAfterBatch(",
-		replacement: "table.sendResponse(",
+		original:    "table.log.RespondAfterBatch(",
+		replacement: "table.SendResponse(",
 	},
 	{
-		name: "barrier-read-ignores-deferred-decision", promise: 1, path: intentPath,
+		name: "barrier-read-ignores-deferred-decision", promise: 1, path: "internal/core/txn/commit/writers.go",
 		original:    "t.decisionTimestamp != 0 &&",
 		replacement: "false &&",
 	},
@@ -44,8 +44,8 @@ var barrierMutations = []mutation{
 		replacement: "max(resolved, d.timestamp-1)",
 	},
 	{
-		name: "barrier-read-ignores-prepared-writer", promise: 1, path: barrierReadPath,
-		original:    "isBranch && b.voteTimestamp <= read.barrier.timestamp",
+		name: "barrier-read-ignores-prepared-writer", promise: 1, path: "internal/core/txn/commit/writers.go",
+		original:    "isBranch && b.voteTimestamp <= timestamp",
 		replacement: "isBranch && false",
 	},
 	{
@@ -60,12 +60,12 @@ var barrierMutations = []mutation{
 	},
 	{
 		name: "barrier-read-reveals-an-unlogged-decision", promise: 1, path: barrierReadPath,
-		original:    "r.log.isApplied(lastDecisionBatch)",
+		original:    "r.log.IsApplied(lastDecisionBatch)",
 		replacement: "true",
 	},
 	{
 		name: "barrier-read-trusts-an-abort", promise: 1, path: barrierReadPath,
-		original:    "r.log.isApplied(r.participant.lastAbortBatch)",
+		original:    "r.manager.AreAbortsDurable()",
 		replacement: "true",
 	},
 	{
@@ -74,8 +74,8 @@ var barrierMutations = []mutation{
 		replacement: "if true {",
 	},
 	{
-		name: "write-ties-with-barrier", promise: 1, path: "internal/core/txn/batch.go",
+		name: "write-ties-with-barrier", promise: 1, path: "internal/core/txn/protocol/timestamp.go",
 		original:    "timestamp%wire.BarrierAlignment == 0",
-		replacement: "false",
+		replacement: "timestamp%wire.BarrierAlignment == 0 && false",
 	},
 }

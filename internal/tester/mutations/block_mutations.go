@@ -1,6 +1,6 @@
 package main
 
-const blockPath, blockChargePath = "internal/core/txn/block.go", "internal/core/txn/block_charge.go"
+const blockPath, blockChargePath = "internal/core/txn/escrow/block.go", "internal/core/txn/escrow/charge.go"
 
 var blockMutations = []mutation{
 	{
@@ -24,7 +24,7 @@ var blockMutations = []mutation{
 		replacement: "operation.Kind != kv.OperationAdd && false",
 	},
 	{
-		name: "block-replaces-validation", promise: 1, path: blockChargePath, needsOnlySimulator: true,
+		name: "block-replaces-validation", promise: 1, path: "internal/core/txn/commit/escrow.go", needsOnlySimulator: true,
 		original:    " || t.hasReadsOn(shard)",
 		replacement: "",
 	},
@@ -35,17 +35,17 @@ var blockMutations = []mutation{
 	},
 	{
 		name: "recovery-spends-no-block", promise: 2, path: recoveryPath, needsOneRoundTests: true,
-		original:    "table.blocks.settleCharges(&attempt.charges, &result)",
-		replacement: "table.blocks.settleCharges(&attempt.charges, &decisionResult{})",
+		original:    "settleCharges(&attempt.charges, &result)",
+		replacement: "settleCharges(&attempt.charges, &protocol.DecisionResult{})",
 	},
 	{
-		name: "recovery-delivers-reserved-block", promise: 2, path: "internal/core/txn/leader.go", needsOneRoundTests: true,
-		original:    "!l.coordinator.blocks.restoreUsages(recordIndex(index), body)",
+		name: "recovery-delivers-reserved-block", promise: 2, path: "internal/core/txn/commit/manager.go", needsOneRoundTests: true,
+		original:    "!features.Escrow.RestoreUsages(protocol.RecordIndex(index), body)",
 		replacement: "true",
 	},
 	{
 		name: "recall-wounds-no-reservation", promise: 6, path: blockPath, needsOneRoundTests: true,
-		original:    "table.woundChargers(b)",
+		original:    "table.manager.WoundChargers(b.id)",
 		replacement: "",
 	},
 	{
@@ -55,17 +55,17 @@ var blockMutations = []mutation{
 	},
 	{
 		name: "block-logs-only-its-first-addition", promise: 2, path: blockChargePath, needsOnlySimulator: true,
-		original:    "c.log.replaceRecord(recordDecision, b.recordIndex, c.scratch)",
+		original:    "table.log.ReplaceRecord(protocol.RecordDecision, b.recordIndex, table.Scratch)",
 		replacement: "",
 	},
 	{
-		name: "open-block-is-presumed-aborted", promise: 2, path: "internal/core/txn/coordinator.go", needsOnlySimulator: true,
-		original:    "case c.blocks.handleQuery(from, id, isWound):",
-		replacement: "case isWound && c.blocks.handleQuery(from, id, isWound):",
+		name: "open-block-is-presumed-aborted", promise: 2, path: "internal/core/txn/commit/coordinator.go", needsOnlySimulator: true,
+		original:    "case c.features.Escrow.HandleQuery(",
+		replacement: "case isWound && c.features.Escrow.HandleQuery(",
 	},
 	{
 		name: "block-vote-does-not-advance-clock", promise: 1, path: blockPath, needsOnlySimulator: true,
-		original:    "c.log.advanceClock(v.timestamp)",
+		original:    "table.log.AdvanceClock(timestamp)",
 		replacement: "",
 	},
 	{
@@ -74,13 +74,13 @@ var blockMutations = []mutation{
 		replacement: "<= timestamp",
 	},
 	{
-		name: "intent-omits-reservations", promise: 2, path: "internal/core/txn/intent_record.go", needsOneRoundTests: true,
-		original:    "range t.charges {",
-		replacement: "range t.charges[:0] {",
+		name: "intent-omits-reservations", promise: 2, path: "internal/core/txn/commit/intent.go", needsOneRoundTests: true,
+		original:    "t.getCommitOutcome(t.intent.ownVote), t.charges",
+		replacement: "t.getCommitOutcome(t.intent.ownVote), nil",
 	},
 	{
 		name: "block-never-expires", promise: 3, path: "internal/core/txn/leader.go", needsOnlySimulator: true,
-		original:    "l.coordinator.blocks.sweepBlocks()",
+		original:    "l.blocks.SweepBlocks()",
 		replacement: "",
 	},
 	{
@@ -94,7 +94,7 @@ var blockMutations = []mutation{
 		replacement: "return w.claim.delta, w.usage.Count",
 	},
 	{
-		name: "scan-ignores-blocks", promise: 1, path: "internal/core/txn/scan.go", needsOnlySimulator: true,
+		name: "scan-ignores-blocks", promise: 1, path: "internal/core/txn/commit/writers.go", needsOnlySimulator: true,
 		original:    "b.locks.IsHolding() && isSelected(b)",
 		replacement: "b.locks.IsHolding() && !b.locks.IsBlock && isSelected(b)",
 	},

@@ -1,16 +1,16 @@
 package main
 
-const boundsPath = "internal/core/txn/bounds.go"
+const boundsPath = "internal/core/txn/read/bounds.go"
 
 var boundsMutations = []mutation{
 	{
 		name: "bounds-reveal-an-unlogged-decision", promise: 1, path: boundsPath,
-		original:    "!r.log.isApplied(lastDecisionBatch) ||",
+		original:    "!r.log.IsApplied(lastDecisionBatch) ||",
 		replacement: "",
 	},
 	{
 		name: "bounds-exceed-the-reserved-timestamps", promise: 1, path: boundsPath,
-		original:    "r.log.clock > r.state.getReservedClock() ||",
+		original:    "r.log.GetClock() > r.state.GetReservedClock() ||",
 		replacement: "",
 	},
 	{

@@ -1,21 +1,21 @@
 package main
 
 const (
-	feedLogPath, feedStorePath      = "internal/core/txn/feed_log.go", "internal/core/txn/feed_store.go"
-	feedRequestPath, feedReaderPath = "internal/core/txn/feed_request.go", "internal/core/session/feed/reader.go"
+	feedLogPath, feedStorePath      = "internal/core/txn/feed/log.go", "internal/core/txn/feed/store.go"
+	feedRequestPath, feedReaderPath = "internal/core/txn/feed/request.go", "internal/core/session/feed/reader.go"
 	feedSessionPath                 = "internal/core/session/feed/feed.go"
 )
 
 var feedMutations = []mutation{
 	{
 		name: "feed-resolves-past-intent", promise: 1, path: feedLogPath, needsOnlySimulator: true,
-		original:    "return min(resolved, t.intent.ownVote)",
-		replacement: "return resolved",
+		original:    "return min(resolved, ownVote)",
+		replacement: "_ = ownVote\nreturn resolved",
 	},
 	{
 		name: "feed-resolves-past-recovery", promise: 1, path: feedLogPath, needsOnlySimulator: true,
-		original:    "resolved = min(resolved, attempt.outcome.Timestamp)",
-		replacement: "_ = attempt",
+		original:    "min(f.barriers.GetResolvedTimestamp(), f.manager.GetLowestRecoveryVote())",
+		replacement: "f.barriers.GetResolvedTimestamp()",
 	},
 	{
 		name: "feed-omits-recovered-commit", promise: 1, path: recoveryPath, needsOnlySimulator: true,
@@ -25,7 +25,7 @@ var feedMutations = []mutation{
 	{
 		name: "feed-starts-below-earlier-intent", promise: 1, path: feedRequestPath, needsOneRoundTests: true,
 		original:    "start := f.getIntentLimit()",
-		replacement: "start := f.log.clock + 1",
+		replacement: "start := f.log.GetClock() + 1",
 	},
 	{
 		name: "feed-present-ignores-recovery", promise: 1, path: feedRequestPath, needsOneRoundTests: true,
@@ -73,9 +73,9 @@ var feedMutations = []mutation{
 		replacement: "if false {",
 	},
 	{
-		name: "feed-erasure-ignores-other-feeds", promise: 1, path: "internal/core/txn/feed_erasure.go", needsOnlySimulator: true,
-		original:    "appendNeededEntries(nil, block, f.feeds)",
-		replacement: "appendNeededEntries(nil, block, f.feeds[:min(len(f.feeds), 1)])",
+		name: "feed-erasure-ignores-other-feeds", promise: 1, path: "internal/core/txn/feed/erasure.go", needsOnlySimulator: true,
+		original:    "appendNeededEntries(nil, chunk, f.feeds)",
+		replacement: "appendNeededEntries(nil, chunk, f.feeds[:min(len(f.feeds), 1)])",
 	},
 	{
 		name: "checkpoint-omits-feed-segments", promise: 1, path: feedStorePath, needsOnlySimulator: true,

@@ -1,20 +1,20 @@
 package main
 
 const (
-	holdPath       = "internal/core/txn/hold.go"
-	holdExpiryPath = "internal/core/txn/hold_expiry.go"
+	holdPath       = "internal/core/txn/hold/expansion.go"
+	holdExpiryPath = "internal/core/txn/hold/expiry.go"
 )
 
 var holdMutations = []mutation{
 	{
 		name: "ended-hold-ends-again", promise: 2, path: holdPath, needsOnlySimulator: true,
-		original:    "t.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
-		replacement: "if operation.Kind == kv.OperationConfirmHold {\nt.appendExpansion(index, kv.Put(operation.Key, operation.Value), kv.Delete(activeKey))\nreturn\n}\nt.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
+		original:    "h.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
+		replacement: "if operation.Kind == kv.OperationConfirmHold {\nh.appendExpansion(index, kv.Put(operation.Key, operation.Value), kv.Delete(activeKey))\nreturn\n}\nh.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
 	},
 	{
 		name: "failed-reversal-is-silent", promise: 2, path: holdPath, needsOnlySimulator: true,
-		original:    "t.appendHoldEnd(index, &status, kv.Delete)",
-		replacement: "t.appendHoldEnd(index, &kv.HoldStatus{State: status.State}, kv.Delete)",
+		original:    "h.appendHoldEnd(index, &status, kv.Delete)",
+		replacement: "h.appendHoldEnd(index, &kv.HoldStatus{State: status.State}, kv.Delete)",
 	},
 	{
 		name: "new-leader-forgets-holds", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
@@ -37,9 +37,9 @@ var holdMutations = []mutation{
 		replacement: "e.runningCount--; false",
 	},
 	{
-		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold_lookup.go", needsOnlySimulator: true,
-		original:    "row, hasWriter := r.locks.PeekRow(key)",
-		replacement: "row, hasWriter := *r.locks.GetRow(lookup.active), false",
+		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold/lookup.go", needsOnlySimulator: true,
+		original:    "row, hasWriter := t.locks.PeekRow(key)",
+		replacement: "row, hasWriter := *t.locks.GetRow(query.active), false",
 	},
 	{
 		name: "reversal-credits-replaced-counter", promise: 2, path: holdPath, needsOnlySimulator: true,
@@ -47,13 +47,13 @@ var holdMutations = []mutation{
 		replacement: "index < len(hold.Reversal) && hold.IsUnguarded",
 	},
 	{
-		name: "update-replaces-counter", promise: 2, path: "internal/core/txn/counter_update.go",
+		name: "update-replaces-counter", promise: 2, path: "internal/core/txn/commit/counter_update.go",
 		original:    "operation.IsUpdate = isObserved[operation.Key]",
 		replacement: "operation.IsUpdate = false",
 	},
 	{
 		name: "release-reports-second-reversal", promise: 1, path: holdPath,
-		original:    "case !t.hasReads() && h.reversesKey(failure.Key):",
+		original:    "case !h.hasReads && h.reversesKey(failure.Key):",
 		replacement: "case false:",
 	},
 	{
@@ -63,11 +63,11 @@ var holdMutations = []mutation{
 	},
 	{
 		name: "started-expiry-ignores-extension", promise: 1, path: holdPath,
-		original:    "t.isExpiry() && h.expiry.isCanceled",
+		original:    "h.isExpiry() && h.expiry.isCanceled",
 		replacement: "false",
 	},
 	{
-		name: "backup-omits-holds", promise: 1, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,
+		name: "backup-omits-holds", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey",
 		replacement: "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey && keyspace.GetKeyClass(row.Key) != keyspace.HoldKey",
 	},

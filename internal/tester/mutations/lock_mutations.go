@@ -72,7 +72,7 @@ var lockMutations = []mutation{
 		replacement: "return true",
 	},
 	{
-		name: "decide-before-own-units", promise: 2, path: "internal/core/txn/attempt.go",
+		name: "decide-before-own-units", promise: 2, path: "internal/core/txn/commit/outcome.go",
 		original:    "t.hasOwnVerdict && t.pendingVoteCount == 0",
 		replacement: "t.pendingVoteCount == 0",
 	},

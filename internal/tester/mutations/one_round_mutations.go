@@ -1,18 +1,18 @@
 package main
 
-const intentPath, recoveryPath = "internal/core/txn/intent.go", "internal/core/txn/intent_recovery.go"
+const intentPath, recoveryPath = "internal/core/txn/commit/intent.go", "internal/core/txn/commit/intent_recovery.go"
 
-const commitRecordPath = "internal/core/txn/commit_record.go"
+const commitRecordPath = "internal/core/txn/batchlog/commit_record.go"
 
 var oneRoundMutations = []mutation{
 	{
 		name: "answer-before-intent-is-durable", promise: 1, path: intentPath, needsOneRoundTests: true,
-		original:    "if !c.log.isApplied(t.intent.batch) {\n\t\tc.suspendAttempt",
+		original:    "if !c.log.IsApplied(t.intent.batch) {\n\t\tc.suspendAttempt",
 		replacement: "if false {\n\t\tc.suspendAttempt",
 	},
 	{
 		name: "abort-before-withdrawal-is-durable", promise: 2, path: intentPath, needsOneRoundTests: true,
-		original:    "batch: c.log.open.sequence, resume: resume",
+		original:    "batch: c.log.GetOpenSequence(), resume: resume",
 		replacement: "batch: t.intent.batch, resume: resume",
 	},
 	{
@@ -22,76 +22,76 @@ var oneRoundMutations = []mutation{
 	},
 	{
 		name: "commit-record-keeps-vote-timestamp", promise: 1, path: commitRecordPath, needsOnlySimulator: true,
-		original:    "\t\tintent.outcome.Timestamp = timestamp\n",
+		original:    "intent.Outcome.Timestamp = timestamp",
 		replacement: "",
 	},
 	{
 		name: "commit-record-leaves-no-decision", promise: 2, path: commitRecordPath, needsOnlySimulator: true,
-		original:    "= recordDecision, timestamp",
-		replacement: "= recordForget, 0",
+		original:    "= protocol.RecordDecision, timestamp",
+		replacement: "= protocol.RecordForget, 0",
 	},
 	{
-		name: "commit-record-replaces-every-row", promise: 1, path: "internal/core/txn/write.go", needsOnlySimulator: true,
-		original:    " && isValueStep(write.GetLastOperation())",
+		name: "commit-record-replaces-every-row", promise: 1, path: "internal/core/txn/commit/write.go", needsOnlySimulator: true,
+		original:    " && protocol.IsValueStep(write.GetLastOperation())",
 		replacement: "",
 	},
 	{
-		name: "step-down-denies-intent", promise: 3, path: "internal/core/txn/coordinator.go", needsOneRoundTests: true,
-		original:    "c.sendUnknown(t.replyTo)",
-		replacement: "c.sendNotLeader(t.replyTo)",
+		name: "step-down-denies-intent", promise: 3, path: "internal/core/txn/commit/coordinator.go", needsOneRoundTests: true,
+		original:    "c.SendUnknown(t.replyTo)",
+		replacement: "c.SendNotLeader(t.replyTo)",
 	},
 	{
 		name: "one-round-timestamp-from-clock", promise: 1, path: intentPath, needsOneRoundTests: true,
-		original:    "\tc.counters.OneRoundCommits++\n",
-		replacement: "\ttimestamp = c.log.takeTimestamp()\n",
+		original:    "c.Counters.OneRoundCommits++",
+		replacement: "timestamp = c.log.TakeTimestamp()",
 	},
 	{
 		name: "one-round-decision-is-not-deferred", promise: 1, path: intentPath, needsOneRoundTests: true,
-		original:    "c.barriers.deferDecision(t, timestamp)",
+		original:    "t.deferDecision(timestamp)",
 		replacement: "false",
 	},
 	{
-		name: "cut-ignores-intent", promise: 2, path: intentPath, needsOneRoundTests: true,
+		name: "cut-ignores-intent", promise: 2, path: "internal/core/txn/commit/writers.go", needsOneRoundTests: true,
 		original:    "writers = append(writers, t.id)",
 		replacement: "_ = t",
 	},
 	{
-		name: "barrier-read-ignores-intent", promise: 1, path: barrierReadPath, needsOneRoundTests: true,
-		original:    "isOwn && own.mayCommitBy(read.barrier.timestamp)",
+		name: "barrier-read-ignores-intent", promise: 1, path: "internal/core/txn/commit/writers.go", needsOneRoundTests: true,
+		original:    "isOwn && own.mayCommitBy(timestamp)",
 		replacement: "isOwn && false",
 	},
 	{
 		name: "barrier-is-armed-during-recovery", promise: 1, path: barrierPath, needsOneRoundTests: true,
-		original:    "table.coordinator.recoveries.isRecovering()",
+		original:    "table.manager.IsRecovering()",
 		replacement: "false",
 	},
 	{
 		name: "inquiry-sets-no-fence", promise: 2, path: recoveryPath, needsOneRoundTests: true,
-		original:    "p.log.advanceClock(fence)",
+		original:    "p.log.AdvanceClock(fence)",
 		replacement: "_ = fence",
 	},
 	{
 		name: "inquiry-is-answered-at-once", promise: 2, path: recoveryPath, needsOneRoundTests: true,
-		original:    "p.log.sendVoteAfterBatch(from, id, p.scratch)",
-		replacement: "p.sender.Send(from, appendListElement([]byte{byte(kindVote)}, id, p.scratch))",
+		original:    "p.log.SendVoteAfterBatch(from, id, p.Scratch)",
+		replacement: "p.Sender.Send(from, protocol.AppendListElement([]byte{byte(protocol.KindVote)}, id, p.Scratch))",
 	},
 	{
 		name: "recovery-presumes-abort", promise: 1, path: recoveryPath, needsOneRoundTests: true,
-		original:    "case v.kind == voteAbsent || !mayCommit:",
+		original:    "case v.Kind == protocol.VoteAbsent || !mayCommit:",
 		replacement: "case true || !mayCommit:",
 	},
 	{
 		name: "recovery-commits-absent-participant", promise: 2, path: recoveryPath, needsOneRoundTests: true,
-		original:    "case v.kind == voteAbsent || !mayCommit:",
+		original:    "case v.Kind == protocol.VoteAbsent || !mayCommit:",
 		replacement: "case !mayCommit:",
 	},
 	{
 		name: "recovery-reveals-abort-at-once", promise: 2, path: recoveryPath, needsOneRoundTests: true,
-		original:    "table.log.sendAfterBatch(table.peers.getPeer(p.shard).leader, table.scratch, 0)",
-		replacement: "table.sender.Send(table.peers.getPeer(p.shard).leader, table.scratch)",
+		original:    "table.log.SendAfterBatch(table.peers.GetLeader(p.shard), table.Scratch, 0)",
+		replacement: "table.Sender.Send(table.peers.GetLeader(p.shard), table.Scratch)",
 	},
 	{
-		name: "query-aborts-attempt-in-recovery", promise: 2, path: "internal/core/txn/coordinator.go", needsOneRoundTests: true,
+		name: "query-aborts-attempt-in-recovery", promise: 2, path: "internal/core/txn/commit/coordinator.go", needsOneRoundTests: true,
 		original:    "case attempt != nil:",
 		replacement: "case false:",
 	},

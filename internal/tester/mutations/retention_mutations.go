@@ -1,6 +1,6 @@
 package main
 
-const retentionPath = "internal/core/txn/retention.go"
+const retentionPath = "internal/core/txn/retention/sweeper.go"
 
 var retentionMutations = []mutation{
 	{
@@ -15,8 +15,8 @@ var retentionMutations = []mutation{
 	},
 	{
 		name: "spent-clock-budget-ends-feeds", promise: 3, path: "internal/core/txn/hint.go", needsRetentionTests: true,
-		original:    "l.sendRefusal(request.replyTo, kv.RefusalUnavailable, 0)",
-		replacement: "l.sendInvalid(request.replyTo, kv.ErrInvalid)",
+		original:    "l.SendRefusal(request.ReplyTo, kv.RefusalUnavailable, 0)",
+		replacement: "l.SendInvalid(request.ReplyTo, kv.ErrInvalid)",
 	},
 	{
 		name: "lookup-returns-pending", promise: 3, path: "internal/core/session/exchange/exchange.go",
@@ -24,28 +24,28 @@ var retentionMutations = []mutation{
 		replacement: "isPending := e.IsContinuation && response.Outcome.Status == kv.StatusPending",
 	},
 	{
-		name: "coordinator-accepts-expired-id", promise: 4, path: "internal/core/txn/attempt.go", needsRetentionTests: true,
-		original:    "c.log.ids.expireOutcomeKey(t.locks.OutcomeKey)",
+		name: "coordinator-accepts-expired-id", promise: 4, path: "internal/core/txn/commit/attempt.go", needsRetentionTests: true,
+		original:    "c.ids.ExpireOutcomeKey(t.locks.OutcomeKey)",
 		replacement: "false",
 	},
 	{
-		name: "participant-accepts-expired-id", promise: 4, path: "internal/core/txn/participant.go", needsRetentionTests: true,
-		original:    "p.log.ids.expireOutcomeKey(b.locks.OutcomeKey)",
+		name: "participant-accepts-expired-id", promise: 4, path: "internal/core/txn/commit/participant.go", needsRetentionTests: true,
+		original:    "p.ids.ExpireOutcomeKey(b.locks.OutcomeKey)",
 		replacement: "false",
 	},
 	{
-		name: "expired-id-is-not-found", promise: 3, path: "internal/core/txn/read.go", needsRetentionTests: true,
-		original:    "r.log.ids.expireID(request.TransactionID)",
+		name: "expired-id-is-not-found", promise: 3, path: "internal/core/txn/read/reader.go", needsRetentionTests: true,
+		original:    "r.ids.ExpireID(request.TransactionID)",
 		replacement: "false",
 	},
 	{
-		name: "checkpoint-omits-minimum-id-time", promise: 4, path: "internal/core/txn/state.go", needsRetentionTests: true,
-		original:    "buffer = appendTimeRecord(buffer, recordMinIDTime, s.minIDTime)",
+		name: "checkpoint-omits-minimum-id-time", promise: 4, path: "internal/core/txn/batchlog/state.go", needsRetentionTests: true,
+		original:    "buffer = protocol.AppendTimeRecord(buffer, protocol.RecordMinIDTime, s.minIDTime)",
 		replacement: "",
 	},
 	{
 		name: "sweep-deletes-permanent-outcome", promise: 4, path: retentionPath, needsRetentionTests: true,
-		original:    "row.Key[len(prefix):]; s.log.ids.expireID(transactionID)",
+		original:    "row.Key[len(prefix):]; s.ids.ExpireID(transactionID)",
 		replacement: "row.Key[len(prefix):]; true",
 	},
 	{
@@ -59,18 +59,18 @@ var retentionMutations = []mutation{
 		replacement: "clocks[keyspace.ReplicaCount-1]",
 	},
 	{
-		name: "cutoff-becomes-permanent", promise: 7, path: "internal/core/txn/id_expiry.go", needsRetentionTests: true,
+		name: "cutoff-becomes-permanent", promise: 7, path: "internal/core/txn/retention/id_expiry.go", needsRetentionTests: true,
 		original:    "x.minIDTime = idTime + 1",
 		replacement: "x.minIDTime = x.cutoff",
 	},
 	{
-		name: "expiry-is-not-logged", promise: 4, path: "internal/core/txn/id_expiry.go", needsOnlySimulator: true,
-		original:    "recordMinIDTime, x.minIDTime))",
-		replacement: "recordMinIDTime, 0))",
+		name: "expiry-is-not-logged", promise: 4, path: "internal/core/txn/retention/id_expiry.go", needsOnlySimulator: true,
+		original:    "protocol.RecordMinIDTime, x.minIDTime))",
+		replacement: "protocol.RecordMinIDTime, 0))",
 	},
 	{
-		name: "expiry-vote-precedes-its-batch", promise: 4, path: "internal/core/txn/message.go", needsRetentionTests: true,
-		original:    " || k == voteExpiredID",
+		name: "expiry-vote-precedes-its-batch", promise: 4, path: "internal/core/txn/protocol/message.go", needsRetentionTests: true,
+		original:    " || k == VoteExpiredID",
 		replacement: "",
 	},
 	{

@@ -2,12 +2,12 @@ package main
 
 var scarcityMutations = []mutation{
 	{
-		name: "deferred-vote-is-final", promise: 2, path: "internal/core/txn/unit_wait.go", needsOnlySimulator: true,
+		name: "deferred-vote-is-final", promise: 2, path: "internal/core/txn/commit/unit_wait.go", needsOnlySimulator: true,
 		original:    "t.setState(p, voterDeferred)",
 		replacement: "t.setState(p, voterFinished)",
 	},
 	{
-		name: "resumed-prepare-omits-steps", promise: 2, path: "internal/core/txn/unit_wait.go", needsOnlySimulator: true,
+		name: "resumed-prepare-omits-steps", promise: 2, path: "internal/core/txn/commit/unit_wait.go", needsOnlySimulator: true,
 		original:    "t.sendPrepare(p)",
 		replacement: "failure := t.failure; t.failure.Reason = kv.FailureRowExists; t.sendPrepare(p); t.failure = failure",
 	},
@@ -17,7 +17,7 @@ var scarcityMutations = []mutation{
 		replacement: "t.dequeueRequest(r); t.grantLocks(r); return Granted",
 	},
 	{
-		name: "early-redirect-had-no-effect", promise: 3, path: "internal/core/txn/intent.go", needsOneRoundTests: true,
+		name: "early-redirect-had-no-effect", promise: 3, path: "internal/core/txn/commit/intent.go", needsOneRoundTests: true,
 		original:    "wire.CodeEarlyRedirect",
 		replacement: "wire.CodeRedirect",
 	},

@@ -1,10 +1,8 @@
 package main
 
-const readerCutPath = "internal/core/txn/reader_cut.go"
-
 var snapshotMutations = []mutation{
 	{
-		name: "snapshot-key-read-ignores-preserved-row", promise: 1, path: readerCutPath, needsOnlySimulator: true,
+		name: "snapshot-key-read-ignores-preserved-row", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "view.preserved[position].Key == key",
 		replacement: "false",
 	},
@@ -14,12 +12,12 @@ var snapshotMutations = []mutation{
 		replacement: "false",
 	},
 	{
-		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,
+		name: "snapshot-omits-active-holds", promise: 2, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "selection.EndKey = keyspace.EndedHoldPrefix",
 		replacement: "",
 	},
 	{
-		name: "snapshot-page-exceeds-its-prefix", promise: 1, path: "internal/core/txn/cut_view.go", needsOnlySimulator: true,
+		name: "snapshot-page-exceeds-its-prefix", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "cmp.Or(page.NextKey, selection.EndKey)",
 		replacement: "cmp.Or(page.NextKey, keyspace.SystemPrefix)",
 	},

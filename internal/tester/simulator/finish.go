@@ -87,8 +87,8 @@ func (s *Scenario) checkIdleness(node *simcluster.Node) error {
 		return fmt.Errorf("has %d locks, %d waiters, %d prepare records, %d decision records and %d transactions",
 			status.LockCount, status.WaiterCount, status.PreparedCount, status.DecisionCount, status.ActiveCount+status.QueuedCount)
 	}
-	if status.FeedBlockCount > 0 {
-		return fmt.Errorf("has %d feed blocks, although every feed is acknowledged or expired", status.FeedBlockCount)
+	if status.FeedChunkCount > 0 {
+		return fmt.Errorf("has %d feed chunks, although every feed is acknowledged or expired", status.FeedChunkCount)
 	}
 	return nil
 }

@@ -1,0 +1,308 @@
+// Package admission decides when a leader starts a transaction, and refuses those that it could not run in time.
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/peer"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Fixed limits of one leader. Past them a request waits, or is refused as overloaded before it
+// prepares anything.
+const (
+	// Started transactions that wait for a lock or for the disk use no CPU time, so the adaptive limit
+	// does not count them. These limits do.
+	maxLockWaitCount = 1024
+	MaxDiskWaitCount = batchlog.MaxLoadCount * 4 / 3
+	// The waiters for a sold-out row are rejected together, so their number does not lengthen the wait.
+	maxUnitWaitCount = 8192
+	maxActiveBytes   = 8 << 20
+	// priorityHeadroom multiplies the limits for transactions that go first.
+	priorityHeadroom = 4
+	maxQueuedCount   = 1 << 18
+	maxQueuedBytes   = 64 << 20
+	// maxSealedCount pauses admission while the log is this many full batches behind.
+	maxSealedCount = 4
+)
+
+// timeoutWindow is the period over which a leader remembers the longest timeout of its clients.
+const timeoutWindow = 2 * time.Second
+
+// Controller decides when a transaction starts. It affects no outcome: a queued transaction holds
+// nothing, and a refused one has had no effect.
+//
+// A transaction needs room in the leader's limit, and in that of each participant. Both follow
+// measured latency. One that lacks room at a participant waits in that participant's queue, so it
+// does not delay transactions for other shards.
+type Controller struct {
+	*env.Environment
+	peers *peer.Table
+	log   *batchlog.Log
+
+	// limit counts the transactions of ClassRunning from their start until their answer's batch is applied.
+	limit flow.Limit
+	// classCounts has the number of started transactions of each class.
+	classCounts [ticketClassCount]int
+	// activeBytes sums the payloads of started transactions, and queuedBytes those of the others.
+	activeBytes, queuedBytes int
+	queuedCount              int
+
+	// priority has the transactions that may hold advisory locks or end an earlier request.
+	priority, ordinary, bulk transactionQueue
+	// peerQueues has a queue for each shard, and blockedShards lists those that are not empty.
+	peerQueues    []transactionQueue
+	blockedShards []keyspace.ShardID
+
+	// longestTimeout is that of a request which arrived at longestTimeoutTime.
+	longestTimeout, longestTimeoutTime time.Duration
+	bulkPacer                          *flow.BulkPacer
+
+	// decided has the tickets of the transactions whose decision is not applied, in the order of their batches.
+	decided []decidedTicket
+}
+
+type decidedTicket struct {
+	batch  uint64
+	ticket Ticket
+}
+
+// NewController returns a controller without transactions.
+func NewController(e *env.Environment, peers *peer.Table, log *batchlog.Log, bulkPacer *flow.BulkPacer) *Controller {
+	return &Controller{Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.ShardCount)}
+}
+
+// GetRunningCount returns the number of started transactions, without those in a long wait.
+func (a *Controller) GetRunningCount() int { return a.limit.GetCount() }
+
+// GetQueuedCount returns the number of transactions that have not started.
+func (a *Controller) GetQueuedCount() int { return a.queuedCount }
+
+// GetLimit returns the number of transactions that may currently run at once.
+func (a *Controller) GetLimit() int { return a.limit.GetLimit() }
+
+// GetLatency returns the recent latency of running transactions.
+func (a *Controller) GetLatency() time.Duration { return a.limit.GetLatency() }
+
+// RecordSmallArrival makes bulk work yield, because a small transaction or prepare has arrived.
+func (a *Controller) RecordSmallArrival() { a.bulkPacer.RecordSmallArrival(a.Now) }
+
+// transactionQueue holds transactions that have not started, in arrival order.
+type transactionQueue struct {
+	waiting []Candidate
+	backlog flow.Backlog
+}
+
+// GetTarget returns the latency that the limits aim for, which follows the clients' timeout.
+func (a *Controller) GetTarget() time.Duration { return flow.GetTarget(a.longestTimeout) }
+
+func (a *Controller) hasRoom(headroom int) bool {
+	return a.limit.GetCount() < headroom*a.limit.GetLimit() &&
+		a.classCounts[ClassLockWait] < headroom*maxLockWaitCount && a.classCounts[ClassDiskWait] < headroom*MaxDiskWaitCount &&
+		a.classCounts[ClassUnitWait] < headroom*maxUnitWaitCount &&
+		a.activeBytes < headroom*maxActiveBytes && a.log.CountSealedBatches() < headroom*maxSealedCount
+}
+
+func (a *Controller) hasBulkRoom() bool { return a.hasRoom(1) && a.bulkPacer.HasRoom(a.Now) }
+
+// GetNextBulkTime returns the end of the pause that a queued bulk transaction waits for, or never.
+func (a *Controller) GetNextBulkTime() time.Duration {
+	if nextStart := a.bulkPacer.GetNextStart(); len(a.bulk.waiting) > 0 && nextStart > a.Now {
+		return nextStart
+	}
+	return env.Never
+}
+
+// SubmitTransaction starts t, queues it or refuses it. hasPriority is true if t may hold advisory locks or end an earlier request.
+func (a *Controller) SubmitTransaction(t Candidate, hasPriority bool) {
+	ticket := t.GetTicket()
+	if timeout := ticket.deadline - a.Now; timeout >= a.longestTimeout || a.Now >= a.longestTimeoutTime+timeoutWindow {
+		a.longestTimeout, a.longestTimeoutTime = timeout, a.Now
+	}
+	if ticket.class != ClassBulk {
+		a.RecordSmallArrival()
+	}
+	switch {
+	case hasPriority:
+		a.startOrQueue(t, &a.priority, a.hasRoom(priorityHeadroom))
+	case ticket.class == ClassBulk:
+		a.startOrQueue(t, &a.bulk, a.hasBulkRoom())
+	case len(a.ordinary.waiting) == 0 && a.hasRoom(1):
+		a.passPeerLimits(t)
+	default:
+		a.queueTransaction(t, &a.ordinary)
+	}
+}
+
+// AcceptsInteractiveCall refuses the first fetch of a Transact, and returns false, if the leader
+// could not run its commit in time.
+func (a *Controller) AcceptsInteractiveCall(request *env.Request) bool {
+	retryDelay := max(a.ordinary.backlog.CheckArrival(a.Now, request.Timeout), a.priority.backlog.CheckArrival(a.Now, request.Timeout))
+	if retryDelay > 0 {
+		a.SendOverloaded(request.ReplyTo, retryDelay, false)
+	}
+	return retryDelay == 0
+}
+
+func (a *Controller) startOrQueue(t Candidate, queue *transactionQueue, hasRoom bool) {
+	if hasRoom && len(queue.waiting) == 0 {
+		a.StartTransaction(t)
+	} else {
+		a.queueTransaction(t, queue)
+	}
+}
+
+// HasPeerRoom is true for a silent shard, whose transactions are refused as soon as they start.
+func (a *Controller) HasPeerRoom(shard keyspace.ShardID) bool {
+	return a.peers.GetVoteLimit(shard).HasRoom() || a.peers.GetRefusal(shard) != kv.RefusalNone
+}
+
+// passPeerLimits starts t, unless it must wait for one of its participants.
+func (a *Controller) passPeerLimits(t Candidate) {
+	shard, isBlocked := t.FindBlockedShard()
+	if !isBlocked {
+		a.StartTransaction(t)
+	} else if a.queueTransaction(t, &a.peerQueues[shard]); !slices.Contains(a.blockedShards, shard) {
+		a.blockedShards = append(a.blockedShards, shard)
+	}
+}
+
+// StartTransaction starts t regardless of the limits.
+func (a *Controller) StartTransaction(t Candidate) {
+	ticket := t.GetTicket()
+	a.activeBytes += int(ticket.payloadBytes)
+	a.classCounts[ticket.class]++
+	if ticket.startTime = a.Now; ticket.class == ClassRunning {
+		a.limit.BeginWork()
+	} else {
+		a.bulkPacer.BeginWork(a.Now, int(ticket.bulkBytes), a.limit.GetLatency())
+	}
+	t.HandleAdmission()
+}
+
+func (a *Controller) queueTransaction(t Candidate, queue *transactionQueue) {
+	ticket := t.GetTicket()
+	retryDelay := queue.backlog.CheckArrival(a.Now, ticket.deadline-a.Now)
+	if a.queuedCount >= maxQueuedCount || a.queuedBytes >= maxQueuedBytes {
+		retryDelay = max(retryDelay, a.GetTarget())
+	}
+	if retryDelay > 0 {
+		a.refuseTransaction(t, queue, retryDelay)
+		return
+	}
+	queue.waiting = append(queue.waiting, t)
+	queue.backlog.AddItem(a.Now)
+	a.queuedCount, a.queuedBytes = a.queuedCount+1, a.queuedBytes+int(ticket.payloadBytes)
+}
+
+func (a *Controller) refuseTransaction(t Candidate, queue *transactionQueue, retryDelay time.Duration) {
+	a.SendOverloaded(t.GetReplyAddress(), retryDelay, queue == &a.ordinary)
+	t.HandleRefusal()
+}
+
+// takeTransaction refuses the expired transactions at the head of queue. If hasRoom, it removes and
+// returns the next one.
+func (a *Controller) takeTransaction(queue *transactionQueue, hasRoom bool) Candidate {
+	// A transaction that expires after it has prepared wastes the work of all its shards.
+	usefulTimeout := min(a.limit.GetLatency(), a.GetTarget()) * 3 / 2
+	for len(queue.waiting) > 0 {
+		t := queue.waiting[0]
+		ticket := t.GetTicket()
+		isExpired := a.Now > min(ticket.GetLatestStart(), ticket.deadline-usefulTimeout)
+		if !isExpired && !hasRoom {
+			break
+		}
+		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
+		queue.backlog.RemoveItem(a.Now, !isExpired)
+		a.queuedCount, a.queuedBytes = a.queuedCount-1, a.queuedBytes-int(ticket.payloadBytes)
+		if !isExpired {
+			return t
+		}
+		a.refuseTransaction(t, queue, a.GetTarget())
+	}
+	return nil
+}
+
+// AdmitNext starts or moves one queued transaction, and returns false if none can proceed.
+func (a *Controller) AdmitNext() bool {
+	if t := a.takeTransaction(&a.priority, a.hasRoom(priorityHeadroom)); t != nil {
+		a.StartTransaction(t)
+		return true
+	}
+	if t := a.takeTransaction(&a.bulk, a.hasBulkRoom()); t != nil {
+		a.StartTransaction(t)
+		return true
+	}
+	a.blockedShards = slices.DeleteFunc(a.blockedShards, func(shard keyspace.ShardID) bool { return len(a.peerQueues[shard].waiting) == 0 })
+	for _, shard := range a.blockedShards {
+		if t := a.takeTransaction(&a.peerQueues[shard], a.hasRoom(1) && a.HasPeerRoom(shard)); t != nil {
+			a.passPeerLimits(t)
+			return true
+		}
+	}
+	t := a.takeTransaction(&a.ordinary, a.hasRoom(1))
+	if t != nil {
+		ticket := t.GetTicket()
+		ticket.isCongested = a.Now-ticket.arrivalTime > a.GetTarget()/4
+		a.passPeerLimits(t)
+	}
+	return t != nil
+}
+
+// SuspendTransaction moves a running transaction out of the adaptive limit, to class.
+func (a *Controller) SuspendTransaction(ticket *Ticket, class Class) {
+	if ticket.class == ClassRunning {
+		ticket.class = class
+		a.classCounts[ClassRunning]--
+		a.classCounts[class]++
+		a.limit.EndWork()
+	}
+}
+
+// ReturnTicket ends a transaction that has been answered, or whose decision has been applied.
+func (a *Controller) ReturnTicket(ticket *Ticket, isDecided bool) {
+	if a.classCounts[ticket.class]--; isDecided {
+		a.recordDecision(ticket)
+	}
+	switch latency := a.Now - ticket.startTime; {
+	case ticket.class == ClassBulk:
+		a.bulkPacer.EndWork(a.Now, int(ticket.bulkBytes), latency, ticket.isStaged)
+	case ticket.class != ClassRunning:
+	case isDecided || latency > a.GetTarget() && !a.peers.IsProbing():
+		a.limit.RecordLatency(latency, a.GetTarget())
+		fallthrough
+	default:
+		a.limit.EndWork()
+	}
+}
+
+// ReturnTicketAfterBatch ends a transaction whose decision is in the open batch, once that is applied.
+func (a *Controller) ReturnTicketAfterBatch(ticket *Ticket) {
+	a.decided = append(a.decided, decidedTicket{a.log.GetOpenSequence(), *ticket})
+}
+
+// FinishBatch returns the tickets that wait for a batch which has just been applied.
+func (a *Controller) FinishBatch(sequence uint64) {
+	count := 0
+	for ; count < len(a.decided) && a.decided[count].batch == sequence; count++ {
+		a.ReturnTicket(&a.decided[count].ticket, true)
+	}
+	a.decided = a.decided[:copy(a.decided, a.decided[count:])]
+}
+
+// ReleaseBytes records that a started transaction no longer uses its payload.
+func (a *Controller) ReleaseBytes(ticket *Ticket) { a.activeBytes -= int(ticket.payloadBytes) }
+
+// StepDown sends the clients of all queued transactions to the next leader.
+func (a *Controller) StepDown() {
+	for _, queue := range append([]transactionQueue{a.priority, a.ordinary, a.bulk}, a.peerQueues...) {
+		for _, t := range queue.waiting {
+			a.SendNotLeader(t.GetReplyAddress())
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+)
+
+// Candidate is a transaction that asks for admission.
+type Candidate interface {
+	// GetTicket always returns the same ticket.
+	GetTicket() *Ticket
+	GetReplyAddress() env.ReplyAddress
+	// FindBlockedShard returns a participant for which Controller.HasPeerRoom is false, if there is one.
+	FindBlockedShard() (shard keyspace.ShardID, isBlocked bool)
+	// HandleAdmission starts the transaction, which must later return its ticket and release its bytes.
+	HandleAdmission()
+	// HandleRefusal follows the response that has refused the transaction.
+	HandleRefusal()
+}
+
+// Ticket is what admission knows of a transaction.
+type Ticket struct {
+	arrivalTime, startTime, deadline time.Duration
+	// prepareTime and lastVoteTime divide the latency into StageLatencies.
+	prepareTime, lastVoteTime time.Duration
+	// payloadBytes is the memory of the request.
+	payloadBytes int32
+	// bulkBytes is the size of a transaction of ClassBulk.
+	bulkBytes int32
+	class     Class
+	// isStaged is true if most of its bytes are values that batchlog.Stager paces.
+	isStaged    bool
+	isCongested bool
+}
+
+// Class selects the limit that counts a started transaction.
+type Class uint8
+
+// The classes.
+const (
+	ClassRunning Class = iota
+	// These classes have waited for a lock, for units or for the disk, so their latency says
+	// nothing about the load.
+	ClassLockWait
+	ClassUnitWait
+	ClassDiskWait
+	ClassBulk
+	ticketClassCount
+)
+
+// NewTicket returns the ticket of a request of requestBytes that arrives at now, and keeps payloadBytes of memory.
+func NewTicket(now, timeout time.Duration, requestBytes, payloadBytes int) Ticket {
+	ticket := Ticket{arrivalTime: now, deadline: now + timeout, payloadBytes: int32(payloadBytes)}
+	if requestBytes >= flow.BulkBytes {
+		ticket.class, ticket.bulkBytes = ClassBulk, int32(requestBytes)
+	}
+	return ticket
+}
+
+// GetDeadline returns the end of the client's timeout.
+func (t *Ticket) GetDeadline() time.Duration { return t.deadline }
+
+// GetLatestStart returns the time after which the transaction sends no prepare. With under a quarter
+// of its timeout left it would probably finish too late, and only delay others.
+func (t *Ticket) GetLatestStart() time.Duration {
+	return t.deadline - (t.deadline-t.arrivalTime)/4
+}
+
+// GetClass returns the limit that counts the transaction.
+func (t *Ticket) GetClass() Class { return t.class }
+
+// IsCongested reports whether the transaction waited long for the leader's own limit.
+func (t *Ticket) IsCongested() bool { return t.isCongested }
+
+// MarkStaged records that most of the transaction's bytes are staged values, which have their own pace.
+func (t *Ticket) MarkStaged() { t.isStaged = true }
+
+// SetStartTime excludes the time before now from the transaction's latency.
+func (t *Ticket) SetStartTime(now time.Duration) { t.startTime = now }
+
+// RecordPrepares records that an attempt sends its prepares at now.
+func (t *Ticket) RecordPrepares(now time.Duration) { t.prepareTime = now }
+
+// RecordVote records that a final vote arrives at now.
+func (t *Ticket) RecordVote(now time.Duration) { t.lastVoteTime = now }
+
+// protocol.RecordDecision records the stages of a transaction that is answered now.
+func (a *Controller) recordDecision(ticket *Ticket) {
+	lastVoteTime := max(ticket.lastVoteTime, ticket.prepareTime)
+	a.Stages.Admission.RecordDuration(ticket.prepareTime - ticket.arrivalTime)
+	a.Stages.AllVotes.RecordDuration(lastVoteTime - ticket.prepareTime)
+	a.Stages.Decision.RecordDuration(a.Now - lastVoteTime)
+	a.CommitLatency.RecordDuration(a.Now - ticket.arrivalTime)
+}

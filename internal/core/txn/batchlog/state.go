@@ -1,0 +1,161 @@
+package batchlog
+
+import (
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// reservedTimestampCount is the number of timestamps above the applied clock that a leader may give to reads
+// without a log entry. The clock of every later leader starts above them.
+const reservedTimestampCount = 1 << 16
+
+// Record is the content of a record index. An unused one has the kind protocol.RecordForget.
+type Record struct {
+	Kind protocol.RecordKind
+	Body []byte
+	// commitTimestamp is 0, except in a decision whose body is still that of its intent. GetBody converts it.
+	commitTimestamp uint64
+}
+
+// State is what the applied log holds besides rows, cuts and feeds.
+type State struct {
+	// clock is at least every timestamp that a leader has revealed.
+	clock   uint64
+	records []Record
+	// formatVersion is 0 until the first format record.
+	formatVersion format.Version
+	// minIDTime and highestCutoff are 0 unless outcome retention has been enabled. See retention.IDExpiry.
+	minIDTime, highestCutoff uint64
+	rowScratch               []byte
+	commitScratch            commitScratch
+}
+
+// NewRestoredState returns the state of a shard that is restored from a backup.
+func NewRestoredState(clock, minIDTime uint64) State {
+	return State{clock: clock, formatVersion: format.CurrentVersion, minIDTime: minIDTime}
+}
+
+// GetClock returns the highest clock of an applied batch.
+func (s *State) GetClock() uint64 { return s.clock }
+
+// GetRecords returns the content of each record index. The caller must not change it.
+func (s *State) GetRecords() []Record { return s.records }
+
+// GetMinIDTime returns the time, in Unix milliseconds, below which the shard refuses a UUIDv7.
+func (s *State) GetMinIDTime() uint64 { return s.minIDTime }
+
+// GetHighestCutoff returns the highest logged cutoff of outcome retention, in Unix milliseconds.
+func (s *State) GetHighestCutoff() uint64 { return s.highestCutoff }
+
+// GetFormatVersion returns the version of the last format record.
+func (s *State) GetFormatVersion() format.Version {
+	return max(s.formatVersion, format.Version1)
+}
+
+// ApplyHeader applies the start of a batch.
+func (s *State) ApplyHeader(r *codec.Reader) (term, sequence uint64) {
+	term, sequence = r.ReadFixed(), r.ReadFixed()
+	s.clock = max(s.clock, r.ReadFixed())
+	return term, sequence
+}
+
+// ApplyRecords applies records up to the end of the batch, or up to one of a cut or feed, whose kind it
+// consumes and returns. With nil rows, a record that writes a row is an error.
+func (s *State) ApplyRecords(r *codec.Reader, rows rowstore.Rows) (kind protocol.RecordKind, hasRecord bool, err error) {
+	for r.HasMore() {
+		switch kind := protocol.RecordKind(r.ReadUint8()); {
+		case kind == protocol.RecordPutRow && rows != nil:
+			rows.Put(r.ReadString(), r.ReadBytes())
+		case kind == protocol.RecordDeleteRow && rows != nil:
+			rows.Delete(r.ReadString())
+		case kind == protocol.RecordPrepare || kind == protocol.RecordDecision || kind == protocol.RecordForget:
+			s.applyRecord(kind, r)
+		case kind == protocol.RecordCommit && rows != nil && s.formatVersion >= format.Version3:
+			s.applyCommit(r, rows)
+		case kind == protocol.RecordFormat:
+			if s.formatVersion = max(s.formatVersion, format.Version(r.ReadUint8())); s.formatVersion > format.CurrentVersion {
+				return 0, false, fmt.Errorf("the shard has format version %d, and this build supports up to %d", s.formatVersion, format.CurrentVersion)
+			}
+		case s.formatVersion < format.Version2:
+			r.Fail()
+		case kind == protocol.RecordMinIDTime:
+			s.minIDTime = max(s.minIDTime, r.ReadUint())
+		case kind == protocol.RecordHighestCutoff:
+			s.highestCutoff = max(s.highestCutoff, r.ReadUint())
+		case kind == protocol.RecordValue || kind == protocol.RecordIntent:
+			s.applyRecord(kind, r)
+		case kind == protocol.RecordPutStagedRow && rows != nil:
+			s.applyStagedRow(r, rows)
+		default:
+			return kind, true, nil
+		}
+	}
+	return 0, false, r.Finish()
+}
+
+func (s *State) applyStagedRow(r *codec.Reader, rows rowstore.Rows) {
+	key, timestamp, index := r.ReadString(), r.ReadUint(), r.ReadUint()
+	if index >= uint64(len(s.records)) || s.records[index].Kind != protocol.RecordValue {
+		r.Fail()
+		return
+	}
+	s.putValue(rows, key, s.records[index].Body, timestamp)
+}
+
+func (s *State) putValue(rows rowstore.Rows, key string, value []byte, timestamp uint64) {
+	s.rowScratch = format.AppendRow(s.rowScratch[:0], &kv.Row{Kind: kv.RowBytes, Version: kv.Version{Timestamp: timestamp}, Value: value})
+	rows.Put(key, s.rowScratch)
+}
+
+func (s *State) applyRecord(kind protocol.RecordKind, r *codec.Reader) {
+	index, content := r.ReadBounded(len(s.records)), Record{Kind: kind}
+	if kind != protocol.RecordForget {
+		content.Body = r.ReadBytes()
+	}
+	if index == len(s.records) {
+		s.records = append(s.records, content)
+	} else {
+		s.records[index] = content
+	}
+}
+
+// CountRecords returns the number of records of kind that are not forgotten.
+func (s *State) CountRecords(kind protocol.RecordKind) (count int) {
+	for _, content := range s.records {
+		if content.Kind == kind {
+			count++
+		}
+	}
+	return count
+}
+
+// GetReservedClock returns the highest timestamp that a leader can have revealed without a further batch.
+func (s *State) GetReservedClock() uint64 {
+	if s.clock == 0 {
+		return 0
+	}
+	return s.clock + reservedTimestampCount
+}
+
+// EncodeMetadata returns a batch that recreates the state.
+func (s *State) EncodeMetadata() []byte {
+	buffer := protocol.AppendBatchHeader(nil, 0, 0, s.clock)
+	if s.formatVersion != 0 {
+		buffer = protocol.AppendFormatRecord(buffer, s.formatVersion)
+	}
+	if s.minIDTime != 0 {
+		buffer = protocol.AppendTimeRecord(buffer, protocol.RecordMinIDTime, s.minIDTime)
+	}
+	if s.highestCutoff != 0 {
+		buffer = protocol.AppendTimeRecord(buffer, protocol.RecordHighestCutoff, s.highestCutoff)
+	}
+	for index, content := range s.records {
+		buffer = protocol.AppendRecord(buffer, content.Kind, protocol.RecordIndex(index), content.GetBody())
+	}
+	return buffer
+}

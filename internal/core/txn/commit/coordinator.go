@@ -1,0 +1,122 @@
+package commit
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/hashtable"
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// coordinator runs the commit and resolve requests that this leader receives.
+//
+// With two rounds it logs nothing before a decision, so a crash or a step-down aborts the attempt: no
+// later leader finds a record of it, and a participant that asks is told so. The decision is in the
+// same batch as the coordinator's own writes, and is revealed only once that batch is applied.
+// intent.go describes one round.
+type coordinator struct {
+	services
+
+	// transactions are the undecided transactions, by the ID of their current attempt. An attempt is
+	// in at most one of transactions and decisions.
+	transactions hashtable.Table[transaction]
+	decisions    decisionTable
+	suspensions  []suspension
+	recoveries   recoveryTable
+	// lastSequence is that of the last attempt ID of this term.
+	lastSequence uint64
+	// nextExpiry is no later than the expiry of any active transaction.
+	nextExpiry time.Duration
+
+	pool                             pool.Pool[transaction]
+	outcomeScratch, operationScratch []byte
+	intentScratch                    protocol.IntentRecord
+}
+
+func (c *coordinator) findTransaction(id protocol.AttemptID) *transaction {
+	return c.transactions.Find(id.GetHash(), func(t *transaction) bool { return t.id == id })
+}
+
+func (c *coordinator) takeAttemptID() protocol.AttemptID {
+	c.lastSequence++
+	return protocol.NewAttemptID(c.Shard, c.Term, c.lastSequence)
+}
+
+func (c *coordinator) handleVote(from wire.Address, id protocol.AttemptID, r *codec.Reader) {
+	var v protocol.Vote
+	if v.ReadFrom(r); r.Finish() != nil {
+		return
+	}
+	c.peers.RecordReply(from)
+	t := c.findTransaction(id)
+	if t == nil {
+		if attempt := c.recoveries.findRecovery(id); attempt != nil {
+			c.recoveries.countVote(attempt, from.GetShard(), &v)
+		} else if !c.features.Escrow.HandleVote(from.GetShard(), id, v.Kind, v.Timestamp) && v.Kind == protocol.VotePrepared {
+			c.handleQuery(from, id, false)
+		}
+		return
+	}
+	if p := t.getVoter(from.GetShard()); p != nil && p.isPending() {
+		t.countVote(p, &v)
+	}
+}
+
+// handleQuery tells a participant the result of an attempt, if it is decided or aborted.
+//
+// An attempt of this or an earlier term that is not running, in recovery or recorded can never commit.
+// This leader has applied an entry of its own term, so no other record of an earlier term can
+// commit, and a delivery ends only after its participant has durably applied it. That
+// holds even if this leader has been deposed. An attempt of a later term is not known here.
+func (c *coordinator) handleQuery(from wire.Address, id protocol.AttemptID, isWound bool) {
+	t, attempt, d := c.findTransaction(id), c.recoveries.findRecovery(id), c.decisions.findDelivery(from.GetShard(), id)
+	switch {
+	case id.GetTerm() > c.Term:
+	case t != nil:
+		if isWound {
+			t.HandleWound()
+		}
+	case attempt != nil:
+		// A new leader of the participant has yet to hear of any doubt.
+		c.recoveries.sendInquiry(from, attempt)
+	case c.features.Escrow.HandleQuery(from, id, isWound):
+	case d == nil:
+		c.SendMessage(from, c.BeginMessage(protocol.KindAbort, id))
+	case c.log.IsApplied(d.group.batch):
+		c.Sender.Send(from, d.message)
+	}
+}
+
+// sweepTransactions handles deadlines, silent participants and lost prepares.
+func (c *coordinator) sweepTransactions() {
+	c.nextExpiry = env.Never
+	for _, t := range c.transactions.Select(nil) {
+		expiry := t.ticket.GetDeadline()
+		if !t.hasSentPrepares {
+			expiry = t.ticket.GetLatestStart()
+		}
+		if reason := t.checkVoters(); reason != kv.RefusalNone {
+			t.refuseRequest(reason)
+		} else if c.Now >= expiry {
+			t.refuseRequest(kv.RefusalTimeout)
+		} else {
+			c.nextExpiry = min(c.nextExpiry, expiry)
+		}
+	}
+}
+
+// stepDown sends the client of every undecided transaction to the next leader, and aborts those without an intent.
+func (c *coordinator) stepDown() {
+	for _, t := range c.transactions.Select(nil) {
+		if t.intent != nil {
+			c.SendUnknown(t.replyTo)
+		} else {
+			t.abortVoters(true)
+			c.SendNotLeader(t.replyTo)
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package commit
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/peer"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// maxDeliveryBytes is the size at which a delivery is full. It bounds the cost of answering a query.
+const maxDeliveryBytes = env.MaxPooledBytes / 2
+
+// decisionGroup is the decision records of one batch. They are forgotten together.
+type decisionGroup struct {
+	// batch holds the records. Their results are revealed only after it is applied.
+	batch         uint64
+	recordIndexes []protocol.RecordIndex
+	// deliveries is valid until they are sent.
+	deliveries          []*delivery
+	unacknowledgedCount int
+}
+
+// delivery is the message that tells one participant decisions of one group. Its content never
+// changes once it is sent, and no other leader uses its ID, so one acknowledgement covers all of it.
+type delivery struct {
+	id       protocol.AttemptID
+	shard    keyspace.ShardID
+	group    *decisionGroup
+	message  []byte
+	sendTime time.Duration
+	// No attempt of the message has a sequence outside this range.
+	lowestSequence, highestSequence uint64
+}
+
+func (d *delivery) hasAttempt(id protocol.AttemptID) bool {
+	if id.Sequence < d.lowestSequence || id.Sequence > d.highestSequence {
+		return false
+	}
+	r := codec.NewReader(d.message[1:])
+	for protocol.ReadAttemptID(&r); r.HasMore(); r.ReadBytes() {
+		if protocol.ReadAttemptID(&r) == id {
+			return true
+		}
+	}
+	return false
+}
+
+// decisionTable delivers logged decisions until every prepared participant has acknowledged them.
+//
+// A record is forgotten only after that, so a participant that still holds the attempt's locks
+// always finds it, under this leader or a later one.
+type decisionTable struct {
+	*env.Environment
+	peers *peer.Table
+	log   *batchlog.Log
+
+	// unacknowledged has the deliveries to each shard, oldest first.
+	unacknowledged [][]*delivery
+	// unsentGroups are in the order of their batches, which are not applied.
+	unsentGroups []*decisionGroup
+	// restoredGroup receives the records of earlier terms.
+	restoredGroup *decisionGroup
+	groupCount    int
+	// lastSequence is that of the last delivery ID of this term.
+	lastSequence uint64
+
+	groupPool    pool.Pool[decisionGroup]
+	deliveryPool pool.Pool[delivery]
+}
+
+// findDelivery returns the message that tells shard the result of an attempt, or nil if the shard has
+// acknowledged that result, or is not one of its prepared participants.
+func (table *decisionTable) findDelivery(shard keyspace.ShardID, id protocol.AttemptID) *delivery {
+	for _, d := range table.unacknowledged[shard] {
+		if d.hasAttempt(id) {
+			return d
+		}
+	}
+	return nil
+}
+
+func (table *decisionTable) newGroup(batch uint64) *decisionGroup {
+	group := table.groupPool.Get()
+	*group = decisionGroup{batch: batch, recordIndexes: group.recordIndexes[:0], deliveries: group.deliveries[:0]}
+	table.groupCount++
+	return group
+}
+
+func (table *decisionTable) getOpenGroup() *decisionGroup {
+	if count := len(table.unsentGroups); count == 0 || table.unsentGroups[count-1].batch != table.log.GetOpenSequence() {
+		table.unsentGroups = append(table.unsentGroups, table.newGroup(table.log.GetOpenSequence()))
+		table.log.ScheduleBatch(0)
+	}
+	return table.unsentGroups[len(table.unsentGroups)-1]
+}
+
+// queueResult adds an encoded protocol.DecisionResult to a delivery of the newest group.
+func (table *decisionTable) queueResult(group *decisionGroup, shard keyspace.ShardID, id protocol.AttemptID, result []byte) {
+	var d *delivery
+	if queue := table.unacknowledged[shard]; len(queue) > 0 {
+		d = queue[len(queue)-1]
+	}
+	if d == nil || d.group != group || len(d.message) >= maxDeliveryBytes {
+		d = table.addDelivery(group, shard)
+	}
+	d.message = protocol.AppendListElement(d.message, id, result)
+	d.lowestSequence, d.highestSequence = min(d.lowestSequence, id.Sequence), max(d.highestSequence, id.Sequence)
+}
+
+func (table *decisionTable) addDelivery(group *decisionGroup, shard keyspace.ShardID) *delivery {
+	table.lastSequence++
+	d := table.deliveryPool.Get()
+	d.id, d.shard, d.group = protocol.NewAttemptID(table.Shard, table.Term, table.lastSequence), shard, group
+	d.sendTime, d.lowestSequence, d.highestSequence = table.Now-peer.ResendInterval, math.MaxUint64, 0
+	d.message = d.id.AppendTo(append(d.message[:0], byte(protocol.KindDecision)))
+	table.unacknowledged[shard], group.deliveries = append(table.unacknowledged[shard], d), append(group.deliveries, d)
+	group.unacknowledgedCount++
+	table.peers.BeginWork(shard)
+	return d
+}
+
+// addDecision logs the result for the prepared voters. sendGroup sends it once it is durable.
+func (table *decisionTable) addDecision(id protocol.AttemptID, voters []voter, outcomeShard keyspace.ShardID, result *protocol.DecisionResult) {
+	if !slices.ContainsFunc(voters, func(p voter) bool { return p.state == voterPrepared }) {
+		return
+	}
+	logged := *result
+	if outcomeShard == table.Shard {
+		logged.Outcome = nil
+	}
+	record := id.AppendTo(table.Scratch[:0])
+	idLength := len(record)
+	record = logged.AppendTo(record)
+	group, encodedResult := table.getOpenGroup(), record[idLength:]
+	for _, p := range voters {
+		if p.state == voterPrepared {
+			table.queueResult(group, p.shard, id, encodedResult)
+			record = codec.AppendUint(record, uint64(p.shard))
+		}
+	}
+	group.recordIndexes, table.Scratch = append(group.recordIndexes, table.log.AddRecord(protocol.RecordDecision, record)), record
+}
+
+// commitIntent is addDecision for a commit whose intent record becomes the decision record.
+func (table *decisionTable) commitIntent(id protocol.AttemptID, voters []voter, index protocol.RecordIndex, timestamp uint64) {
+	group, result := table.getOpenGroup(), protocol.DecisionResult{Timestamp: timestamp, IsCommitted: true}
+	table.Scratch = result.AppendTo(table.Scratch[:0])
+	for _, p := range voters {
+		if p.state == voterPrepared {
+			table.queueResult(group, p.shard, id, table.Scratch)
+		}
+	}
+	group.recordIndexes = append(group.recordIndexes, index)
+	table.log.CommitRecord(index, timestamp)
+}
+
+// restoreDecision leaves the sending to sweepDecisions.
+func (table *decisionTable) restoreDecision(index protocol.RecordIndex, body []byte) {
+	if table.restoredGroup == nil {
+		table.restoredGroup = table.newGroup(0)
+	}
+	r, group := codec.NewReader(body), table.restoredGroup
+	id, result := protocol.ReadAttemptID(&r), protocol.DecisionResult{}
+	result.ReadFrom(&r)
+	for table.Scratch = result.AppendTo(table.Scratch[:0]); r.HasMore(); {
+		table.queueResult(group, keyspace.ShardID(r.ReadBounded(table.Shards.ShardCount-1)), id, table.Scratch)
+	}
+	protocol.MustFinishRecord(&r, "decision", id)
+	group.recordIndexes = append(group.recordIndexes, index)
+}
+
+// sendGroup sends the decisions of a batch that has just been applied.
+func (table *decisionTable) sendGroup(batch uint64) {
+	if len(table.unsentGroups) == 0 || table.unsentGroups[0].batch != batch {
+		return
+	}
+	for _, d := range table.unsentGroups[0].deliveries {
+		table.sendDelivery(d)
+	}
+	table.unsentGroups = slices.Delete(table.unsentGroups, 0, 1)
+}
+
+func (table *decisionTable) sendDelivery(d *delivery) {
+	d.sendTime = table.Now
+	table.Sender.Send(table.peers.GetLeader(d.shard), d.message)
+}
+
+func (table *decisionTable) handleAcknowledge(from wire.Address, deliveryID protocol.AttemptID) {
+	table.peers.RecordReply(from)
+	queue := &table.unacknowledged[from.GetShard()]
+	index := slices.IndexFunc(*queue, func(d *delivery) bool { return d.id == deliveryID })
+	if index < 0 {
+		return
+	}
+	d := (*queue)[index]
+	*queue = slices.Delete(*queue, index, index+1)
+	table.peers.EndWork(d.shard)
+	if d.group.unacknowledgedCount--; d.group.unacknowledgedCount == 0 {
+		table.forgetGroup(d.group)
+	}
+	if cap(d.message) <= env.MaxPooledBytes {
+		table.deliveryPool.Put(d)
+	}
+}
+
+func (table *decisionTable) forgetGroup(group *decisionGroup) {
+	for _, index := range group.recordIndexes {
+		table.log.ForgetRecord(index)
+	}
+	table.groupCount--
+	table.groupPool.Put(group)
+}
+
+func (table *decisionTable) sweepDecisions() {
+	for _, queue := range table.unacknowledged {
+		for _, d := range queue {
+			if table.log.IsApplied(d.group.batch) && table.peers.IsResendDue(d.shard, d.sendTime) {
+				table.Counters.Resends++
+				table.sendDelivery(d)
+			}
+		}
+	}
+}

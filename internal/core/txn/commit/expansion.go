@@ -1,0 +1,80 @@
+package commit
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// This file runs the transactions whose operations come from an Expansion.
+
+// getHoldShard returns the shard of a hold operation, before or after its expansion.
+func (t *transaction) getHoldShard(operation *kv.Operation) keyspace.ShardID {
+	switch t.hasHoldOperations = true; {
+	case t.expansion != nil:
+		return t.coordinator.Shards.GetShard(operation.Key)
+	case operation.Kind == kv.OperationHold:
+		return t.outcomeShard
+	default:
+		return t.coordinator.Shards.GetTransactionShard(operation.Key)
+	}
+}
+
+// isInternal reports whether the transaction has no client and no outcome row.
+func (t *transaction) isInternal() bool { return t.replyTo.Method == env.MethodInternal }
+
+// needsTwoRounds reports whether the attempt is a probe, which would withdraw an intent, or has no outcome row.
+func (t *transaction) needsTwoRounds() bool {
+	return t.expansion != nil && (t.expansion.IsProbing() || t.isInternal())
+}
+
+func (t *transaction) mayRetryFailure() bool {
+	return t.expansion != nil && t.expansion.MayRetryFailure()
+}
+
+// expandHolds sets the operations and voters of the next attempt.
+func (t *transaction) expandHolds() {
+	if t.expansion == nil {
+		t.expansion = t.coordinator.features.Holds.NewExpansion(t.getTransactionID(), t.operations, t.hasReads())
+	}
+	t.operations = t.expansion.Expand(t.operations)
+	t.findVoters()
+}
+
+// reviewExpansion precedes the decision. It returns true if it has begun another attempt or ended the transaction instead.
+func (t *transaction) reviewExpansion() (isHandled bool) {
+	review := t.expansion.ReviewAttempt(t.operations, &t.failure, &t.failureTimestamp)
+	//exhaustive:enforce
+	switch review {
+	case ReviewDecide:
+	case ReviewAbandon:
+		t.abortAttempt(true)
+		t.finishRequest()
+	case ReviewRetry:
+		t.abortAttempt(false)
+		if t.expansion.IsProbing() {
+			t.attemptCount--
+		}
+		t.expandHolds()
+		t.beginAttempt()
+	}
+	return review != ReviewDecide
+}
+
+// StartInternalTransaction runs a transaction that has no client and no outcome row. It bypasses the queues of admission.
+func (m *Manager) StartInternalTransaction(transactionID string, timeout time.Duration, expansion Expansion) {
+	c := &m.coordinator
+	t := c.newTransaction(&env.Request{ReplyTo: env.ReplyAddress{Method: env.MethodInternal}, Request: wire.Request{
+		TransactionID: transactionID, Timeout: timeout, IsPinned: true,
+		Owner: lock.Owner{Priority: c.GetWallClock().UnixMicro(), Nonce: cmp.Or(c.lastSequence, 1)},
+	}})
+	t.expansion = expansion
+	t.expandHolds()
+	c.admission.StartTransaction(t)
+	c.locks.DispatchEvents()
+}

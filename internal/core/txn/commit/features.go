@@ -1,0 +1,124 @@
+package commit
+
+import (
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Features is everything that the commit protocol calls in the packages above it. A transaction without reads or holds,
+// on a shard without barriers, feeds or hot counters, takes the same steps as it would without any of them.
+type Features struct {
+	AdvisoryLocks AdvisoryLocks
+	Barriers      DecisionGate
+	// BarrierReads observes the writes to entries with a lock.Entry.BarrierReadCount.
+	BarrierReads writeObserver
+	Feeds        DecisionRecorder
+	Holds        Holds
+	Escrow       Escrow
+	EscrowPolicy EscrowPolicy
+}
+
+// AdvisoryLocks are the locks that the reads of an interactive transaction keep until its commit has its own.
+type AdvisoryLocks interface {
+	// HasFetches reports whether owner has or awaits advisory locks.
+	HasFetches(owner lock.Owner) bool
+	// ReleaseAdvisoryLocks releases those that owner has.
+	ReleaseAdvisoryLocks(owner lock.Owner)
+	// RecordBlockedVote reports that a prepare of this coordinator waits for a lock on another shard.
+	RecordBlockedVote()
+}
+
+// DecisionGate can delay a decision.
+type DecisionGate interface {
+	// DeferDecision reports whether an attempt must not be decided at timestamp yet. If so, the gate later calls
+	// Manager.ResumeDecision, and is asked again with the same timestamp. operations is nil for a rejection.
+	DeferDecision(id protocol.AttemptID, timestamp uint64, operations []kv.Operation) bool
+}
+
+// DecisionRecorder adds this coordinator's decisions to the batches that have them.
+type DecisionRecorder interface {
+	// IsRecording reports whether the recorder needs the other two calls.
+	IsRecording() bool
+	// AddIntent reports that an attempt logs an intent, and so may commit below the clock.
+	AddIntent(id protocol.AttemptID)
+	// AddEntry receives a decision, with the result of format.AppendOperations if it is a commit.
+	AddEntry(transactionID string, operations []byte, result protocol.DecisionResult)
+}
+
+// Holds translates hold operations into operations on rows, and learns of those that commit.
+type Holds interface {
+	// NewExpansion precedes the first attempt of a transaction with hold operations. It copies the slice operations.
+	NewExpansion(transactionID string, operations []kv.Operation, hasReads bool) Expansion
+	// ObserveStep receives each hold operation that commits on this shard.
+	ObserveStep(step *lock.Step)
+	// RestoreTimers follows ObserveStep if the steps were prepared in an earlier term.
+	RestoreTimers(steps []lock.Step)
+}
+
+// Expansion provides the operations of each attempt of one transaction.
+type Expansion interface {
+	// Expand returns the operations of the next attempt, in the memory of buffer.
+	Expand(buffer []kv.Operation) []kv.Operation
+	// IsProbing reports whether those operations only read rows, by failing.
+	IsProbing() bool
+	// MayRetryFailure reports whether ReviewAttempt could answer a failed guard with ReviewRetry.
+	MayRetryFailure() bool
+	// ReviewAttempt precedes the decision of an attempt with operations. It may replace the failure and its timestamp.
+	ReviewAttempt(operations []kv.Operation, failure *kv.Failure, failureTimestamp *uint64) Review
+	// ObserveDecision reports that the open batch decides a transaction of Manager.StartInternalTransaction.
+	ObserveDecision()
+	// Release follows every end of the transaction.
+	Release()
+}
+
+// Review is what happens to an attempt that has all its votes.
+type Review uint8
+
+const (
+	// ReviewDecide commits or rejects the transaction.
+	ReviewDecide Review = iota
+	// ReviewRetry aborts the attempt, and begins another with the next result of Expand.
+	ReviewRetry
+	// ReviewAbandon ends a transaction that has no client, without a decision.
+	ReviewAbandon
+)
+
+// Escrow has units of other shards' counters, which a coordinator spends in place of those shards' votes. They come in
+// blocks, each of which is an attempt whose messages the coordinator passes on.
+type Escrow interface {
+	// ReserveUnits appends a charge for each operation whose element of keyShards is shard, and returns true, or does nothing.
+	ReserveUnits(charges *[]protocol.Charge, shard keyspace.ShardID, operations []kv.Operation, keyShards []keyspace.ShardID) bool
+	// SettleCharges spends the units at timestamp in the open batch if IsCommitted, and otherwise returns them.
+	SettleCharges(charges []protocol.Charge, isCommitted bool, timestamp uint64)
+
+	// HandleOffer reports that shard would grant blocks for its part of operations.
+	HandleOffer(shard keyspace.ShardID, operations []kv.Operation, keyShards []keyspace.ShardID)
+	// HandleVote reports whether id is that of a block.
+	HandleVote(shard keyspace.ShardID, id protocol.AttemptID, kind protocol.VoteKind, timestamp uint64) bool
+	// HandleQuery reports whether id is that of a block which is not closed.
+	HandleQuery(from wire.Address, id protocol.AttemptID, isWound bool) bool
+
+	// RestoreCharges reserves the units of an intent of an earlier term.
+	RestoreCharges(charges []protocol.Charge)
+	// RestoreUsages reports whether a decision record is that of a block of RestoreCharges, which then owns it.
+	RestoreUsages(index protocol.RecordIndex, body []byte) bool
+	// SetDoubt sets the refusal that the block of a restored charge causes on its counter's shard.
+	SetDoubt(charge protocol.Charge, doubt kv.RefusalReason)
+}
+
+// EscrowPolicy says when a participant gives out blocks of its counters. It affects only speed.
+type EscrowPolicy interface {
+	// AllowsOffer reports whether blocks should replace requests like this prepared one.
+	AllowsOffer(request *lock.Request) bool
+	// AllowsGrant reports whether the request for a block leaves the counter enough units.
+	AllowsGrant(request *lock.Request) bool
+}
+
+// writeObserver is told of each change to a row before it happens.
+type writeObserver interface {
+	// ObserveWrite receives the zero write if the row is replaced outside a transaction's steps.
+	ObserveWrite(entry *lock.Entry, write lock.Write, timestamp uint64)
+}

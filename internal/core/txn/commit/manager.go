@@ -1,0 +1,163 @@
+// Package commit is two-phase commit: the coordinator and the participant of one leader.
+//
+// A purchase passes through these functions:
+//
+//	Manager.SubmitRequest       manager.go      the request arrives, and waits for admission
+//	transaction.beginAttempt    attempt.go      the coordinator takes its own locks
+//	transaction.sendPrepares    attempt.go      it asks the other shards, and logs an intent (intent.go)
+//	participant.handlePrepare   participant.go  each of them locks its rows
+//	branch.HandleVerdict        participant.go  it logs a prepare record, and votes once that is durable
+//	transaction.countVote       attempt.go      the coordinator collects the votes
+//	transaction.decideAttempt   outcome.go      it answers, and logs the decision with its own writes
+//	decisionTable.sendGroup     decision.go     it delivers the decision once that is durable
+//	participant.handleDecision  participant.go  each participant writes its rows (write.go), and acknowledges
+//
+// Reads, barriers, feeds, holds and escrow blocks are in packages above this one. It calls them only through
+// the interfaces of features.go. Their own calls are in writers.go, expansion.go and escrow.go.
+package commit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/peer"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/txn/retention"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// sweepInterval is the period of the pass over all attempts, unless a peer needs one. The vote
+// delay extends it, as it does the timeouts that the pass checks.
+const sweepInterval = 100 * time.Millisecond
+
+// Dependencies are the components below the commit protocol.
+type Dependencies struct {
+	Peers     *peer.Table
+	Rows      rowstore.Rows
+	Loader    *batchlog.RowLoader
+	Locks     *lock.Table
+	Log       *batchlog.Log
+	Stager    *batchlog.Stager
+	IDs       *retention.IDExpiry
+	Admission *admission.Controller
+}
+
+// services is what the coordinator and the participant have in common. Each has a copy, which saves a load on every use.
+type services struct {
+	*env.Environment
+	peers     *peer.Table
+	rows      rowstore.Rows
+	loader    *batchlog.RowLoader
+	locks     *lock.Table
+	log       *batchlog.Log
+	stager    *batchlog.Stager
+	ids       *retention.IDExpiry
+	admission *admission.Controller
+	writer    *rowWriter
+	features  *Features
+}
+
+// Manager is the coordinator and the participant of one leader.
+type Manager struct {
+	services
+	coordinator coordinator
+	participant participant
+	inbox       inbox
+	nextSweep   time.Duration
+}
+
+// NewManager returns a manager without attempts. The features need it to exist, so Start follows.
+func NewManager(e *env.Environment, d Dependencies) *Manager {
+	features := &Features{}
+	m := &Manager{services: services{
+		Environment: e, peers: d.Peers, rows: d.Rows, loader: d.Loader, locks: d.Locks, log: d.Log, stager: d.Stager, ids: d.IDs, admission: d.Admission,
+		writer: &rowWriter{locks: d.Locks, log: d.Log, features: features}, features: features,
+	}}
+	c := &m.coordinator
+	c.services, m.participant.services = m.services, m.services
+	c.decisions = decisionTable{Environment: e, peers: d.Peers, log: d.Log, unacknowledged: make([][]*delivery, e.Shards.ShardCount)}
+	c.recoveries = recoveryTable{Environment: e, peers: d.Peers, log: d.Log, participant: &m.participant, decisions: &c.decisions, coordinator: c, features: features}
+	return m
+}
+
+// Start attaches features, and restores the prepared branches, the intents and the unacknowledged decisions of earlier terms.
+func (m *Manager) Start(features Features, records []batchlog.Record) {
+	*m.features = features
+	// The intents say which decision records belong to escrow blocks that are not closed yet.
+	for index, content := range records {
+		if content.Kind == protocol.RecordIntent {
+			m.coordinator.recoveries.restoreIntent(protocol.RecordIndex(index), content.Body)
+		}
+	}
+	for index, content := range slices.Backward(records) {
+		switch content.Kind {
+		case protocol.RecordPrepare:
+			m.participant.restoreBranch(protocol.RecordIndex(index), records)
+		case protocol.RecordDecision:
+			if body := content.GetBody(); !features.Escrow.RestoreUsages(protocol.RecordIndex(index), body) {
+				m.coordinator.decisions.restoreDecision(protocol.RecordIndex(index), body)
+			}
+		default:
+		}
+	}
+	m.participant.releaseUnusedValues(records)
+}
+
+// RestoreLocks gives the restored branches their locks and returns true, unless rows are still being loaded.
+// The leader serves only after that.
+func (m *Manager) RestoreLocks() bool { return m.participant.restoreLocks() }
+
+// SubmitRequest passes a commit or resolve request to admission. It exchanges buffers with request.
+func (m *Manager) SubmitRequest(request *env.Request) {
+	t := m.coordinator.newTransaction(request)
+	hasPriority := t.hasReads() || t.replyTo.Method == wire.MethodResolve
+	if t.ticket.GetClass() == admission.ClassBulk {
+		hasPriority = m.features.AdvisoryLocks.HasFetches(t.owner)
+	}
+	m.admission.SubmitTransaction(t, hasPriority)
+}
+
+// FinishBatch sends the decisions of a batch that has just been applied.
+func (m *Manager) FinishBatch(sequence uint64) {
+	m.coordinator.decisions.sendGroup(sequence)
+	m.coordinator.recoveries.removeAborted(sequence)
+}
+
+// AdvanceAttempts handles the queued messages, and continues the attempts whose batch is applied.
+func (m *Manager) AdvanceAttempts() {
+	m.handleInbox()
+	m.coordinator.resumeAttempts()
+}
+
+// SweepAttempts handles deadlines, silent shards and lost messages. The leader calls it periodically while HasWork.
+func (m *Manager) SweepAttempts() {
+	switch {
+	case m.peers.TakeChange() || m.Now >= m.nextSweep:
+		m.nextSweep = m.Now + sweepInterval + m.peers.GetVoteDelay()
+		m.coordinator.sweepTransactions()
+		m.coordinator.decisions.sweepDecisions()
+		m.coordinator.recoveries.sweepRecoveries()
+		m.participant.sweepBranches()
+	case m.Now >= m.coordinator.nextExpiry:
+		m.coordinator.sweepTransactions()
+	}
+}
+
+// HasWork reports whether a transaction, branch or decision is unfinished.
+func (m *Manager) HasWork() bool {
+	return m.coordinator.transactions.Len()+m.coordinator.decisions.groupCount+m.participant.branches.Len() > 0
+}
+
+// CountTransactions returns the number of started transactions that are not decided.
+func (m *Manager) CountTransactions() int { return m.coordinator.transactions.Len() }
+
+// SetWriteObserver makes observer, which may be nil, see every write.
+func (m *Manager) SetWriteObserver(observer writeObserver) { m.writer.observer = observer }
+
+// StepDown sends the client of every undecided transaction to the next leader.
+func (m *Manager) StepDown() { m.coordinator.stepDown() }

@@ -1,0 +1,82 @@
+package commit
+
+import (
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// An attempt takes the units of a scarce counter last, in up to three steps:
+//
+//  1. Every shard evaluates its guards. One without a scarce counter prepares, and one with such a counter defers.
+//  2. Once no guard has failed, the deferring participants prepare.
+//  3. With all votes in, the coordinator takes its own scarce units and decides at once, so they are never reserved.
+//
+// An attempt that fails in step 1 has thus kept no unit from another. See journal/scarce-units.md.
+
+// waitForUnits prepares the other shards while the coordinator's own request stays in its queue, where it can
+// be rejected at any time.
+func (t *transaction) waitForUnits() {
+	if t.locks.NeedsUnits() {
+		t.beginLongWait(admission.ClassUnitWait)
+	}
+	if t.sendPrepares() {
+		t.decideIfReady()
+	}
+}
+
+// hasTakenUnitsEarly reports whether a first attempt holds units of its coordinator's shard that have become scarce
+// since. It must not keep them through a wait on another shard, and its next attempt takes them last.
+func (t *transaction) hasTakenUnitsEarly() bool {
+	return t.attemptCount == 1 && t.locks.IsHolding() && t.locks.TakesScarceUnits()
+}
+
+// countOpenGuards returns the number of participants with guards whose result is unknown.
+func (t *transaction) countOpenGuards() (count int) {
+	for index := range t.voters {
+		if p := &t.voters[index]; p.hasGuards && p.state < voterDeferred {
+			count++
+		}
+	}
+	return count
+}
+
+// deferVoter handles a protocol.VoteDeferred. After step 1 that is a late answer to the first prepare.
+func (t *transaction) deferVoter(p *voter) {
+	if t.allowsDeferral {
+		t.coordinator.Counters.DeferredPrepares++
+		t.setState(p, voterDeferred)
+		t.hasDeferredVoter = true
+		t.decideIfReady()
+	}
+}
+
+// resumeDeferredVoters begins step 2 if it is due. After a failure it asks only for the votes that the rejection needs.
+func (t *transaction) resumeDeferredVoters() {
+	if t.failure.Reason == kv.FailureNone && t.countOpenGuards() > 0 {
+		return
+	}
+	t.allowsDeferral, t.hasDeferredVoter = false, false
+	for index := range t.voters {
+		switch p := &t.voters[index]; {
+		case p.state != voterDeferred:
+		case t.needsVote(p):
+			t.setState(p, voterAsked)
+			t.sendPrepare(p)
+		default:
+			t.setState(p, voterFinished)
+		}
+	}
+}
+
+// resumeOwnRequest begins step 3 if it is due. It may end the attempt.
+func (t *transaction) resumeOwnRequest() {
+	if t.pendingVoteCount > 0 && (!t.isRejectedWithoutLocks() || t.outcomeShard != t.coordinator.Shard) {
+		return
+	}
+	if verdict := t.coordinator.locks.ResumeRequest(&t.locks); verdict != lock.Waiting {
+		t.HandleVerdict(verdict)
+	} else if t.beginLongWait(admission.ClassUnitWait); t.isWounded {
+		t.HandleWound()
+	}
+}

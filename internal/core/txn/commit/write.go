@@ -1,0 +1,80 @@
+package commit
+
+import (
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// rowWriter is the only component that changes rows. Every change goes to the lock table and to the
+// open batch in one step, so the table always has the rows as they will be once the log is applied.
+type rowWriter struct {
+	locks    *lock.Table
+	log      *batchlog.Log
+	features *Features
+	// observer may be nil.
+	observer writeObserver
+}
+
+// applyDecision applies a decision to the locks that an attempt holds on this shard, and releases them.
+func (w *rowWriter) applyDecision(request *lock.Request, result *protocol.DecisionResult, isOwnDecision bool) {
+	w.log.AdvanceClock(result.Timestamp)
+	if request.OutcomeKey != "" {
+		w.writeOutcome(request, result)
+	}
+	switch {
+	case request.IsBlock:
+		w.settleBlock(request, result)
+	case result.IsCommitted:
+		w.commitSteps(request, result, isOwnDecision)
+	default:
+		w.locks.ReleaseRequest(request)
+	}
+}
+
+func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.DecisionResult, isOwnDecision bool) {
+	for index := range request.Steps {
+		step := &request.Steps[index]
+		if w.log.AddPendingBytes(len(step.Value)); step.Kind.IsHoldKind() {
+			w.features.Holds.ObserveStep(step)
+		}
+	}
+	w.locks.CommitWrites(request, result.Timestamp, func(write lock.Write, timestamp uint64) {
+		entry := write.GetEntry()
+		w.recordWrite(entry, write, timestamp, result.HasCommitRecord && protocol.IsValueStep(write.GetLastOperation()))
+		// A commit in one round was durable before its record.
+		if isOwnDecision && !result.HasCommitRecord {
+			entry.DecisionBatch = w.log.GetOpenSequence()
+		}
+	})
+}
+
+// writeOutcome writes the outcome row that request holds.
+func (w *rowWriter) writeOutcome(request *lock.Request, result *protocol.DecisionResult) {
+	entry := request.GetOutcomeEntry()
+	w.recordWrite(entry, lock.Write{}, result.Timestamp, result.HasCommitRecord)
+	w.locks.SetRow(entry, kv.Row{Kind: kv.RowBytes, Value: result.Outcome})
+	w.log.AddPendingBytes(len(result.Outcome))
+}
+
+// recordWrite logs no row if isDerived, which says that a protocol.RecordCommit has the write.
+func (w *rowWriter) recordWrite(entry *lock.Entry, write lock.Write, timestamp uint64, isDerived bool) {
+	if w.observer != nil {
+		w.observer.ObserveWrite(entry, write, timestamp)
+	}
+	if entry.BarrierReadCount > 0 {
+		w.features.BarrierReads.ObserveWrite(entry, write, timestamp)
+	}
+	if isDerived {
+		w.log.AddDerivedRow(entry)
+	} else {
+		w.log.AddRow(entry)
+	}
+}
+
+// settleBlock applies the usages that result has in place of an outcome.
+func (w *rowWriter) settleBlock(block *lock.Request, result *protocol.DecisionResult) {
+	usages := protocol.MustDecodeBlockUsages(result.Outcome)
+	w.locks.CommitBlock(block, usages, func(write lock.Write, timestamp uint64) { w.recordWrite(write.GetEntry(), write, timestamp, false) })
+}

@@ -1,0 +1,106 @@
+package commit
+
+import (
+	"math"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// This file answers the questions of readers that take no locks: which undecided attempts could change their result.
+
+// WriterList is a set of prepared branches, and of own attempts, that a request waits for.
+type WriterList []protocol.AttemptID
+
+func (p *participant) listWriters(isSelected func(*branch) bool) (writers WriterList) {
+	for _, b := range p.branches.Select(func(b *branch) bool { return b.locks.IsHolding() && isSelected(b) }) {
+		writers = append(writers, b.id)
+	}
+	return writers
+}
+
+// ListWritersUpTo returns the attempts that may still commit at or below timestamp.
+func (m *Manager) ListWritersUpTo(timestamp uint64) WriterList {
+	writers := m.participant.listWriters(func(b *branch) bool { return b.voteTimestamp <= timestamp })
+	for _, t := range m.coordinator.transactions.Select(func(t *transaction) bool { return t.mayCommitBy(timestamp) }) {
+		writers = append(writers, t.id)
+	}
+	return writers
+}
+
+// AppendRowWriters appends the writers of entry that may still commit at or below timestamp, and recalls the escrow blocks among them.
+func (m *Manager) AppendRowWriters(writers WriterList, entry *lock.Entry, timestamp uint64) WriterList {
+	for writer := range entry.ListWriters() {
+		if b, isBranch := writer.Handler.(*branch); isBranch && b.voteTimestamp <= timestamp {
+			writers = append(writers, b.id)
+			b.recallBlock()
+		} else if own, isOwn := writer.Handler.(*transaction); isOwn && own.mayCommitBy(timestamp) {
+			writers = append(writers, own.id)
+		}
+	}
+	return writers
+}
+
+// ListPreparedWriters returns the prepared branches that write a key from startKey up to endKey, and recalls the escrow blocks among them.
+func (m *Manager) ListPreparedWriters(startKey, endKey string) WriterList {
+	writers := m.participant.listWriters(func(b *branch) bool {
+		return slices.ContainsFunc(b.locks.Steps, func(step lock.Step) bool {
+			return step.Kind.IsWrite() && step.Key >= startKey && step.Key < endKey
+		})
+	})
+	for _, id := range writers {
+		m.participant.findBranch(id).recallBlock()
+	}
+	return writers
+}
+
+// RemoveFinished shortens writers up to one that has not finished, and returns the refusal that this one causes if it is in doubt.
+func (m *Manager) RemoveFinished(writers *WriterList) kv.RefusalReason {
+	for ; len(*writers) > 0; *writers = (*writers)[1:] {
+		if b := m.participant.findBranch((*writers)[0]); b != nil {
+			return b.locks.GetDoubt()
+		}
+		if m.coordinator.findTransaction((*writers)[0]) != nil {
+			break
+		}
+	}
+	return kv.RefusalNone
+}
+
+// AreAbortsDurable reports whether the abort of every prepared branch so far is applied.
+func (m *Manager) AreAbortsDurable() bool { return m.log.IsApplied(m.participant.lastAbortBatch) }
+
+// IsRecovering reports whether an intent of an earlier term is undecided. Its client may have been told of a commit
+// whose timestamp is above this leader's clock.
+func (m *Manager) IsRecovering() bool { return len(m.coordinator.recoveries.recoveries) > 0 }
+
+// GetLowestRecoveryVote returns a timestamp that is below the commit of every intent of an earlier term, or math.MaxUint64.
+func (m *Manager) GetLowestRecoveryVote() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for _, attempt := range m.coordinator.recoveries.recoveries {
+		lowest = min(lowest, attempt.outcome.Timestamp)
+	}
+	return lowest
+}
+
+// GetIntentVote returns the coordinator's vote on an attempt of this term, if that is undecided and has an intent.
+func (m *Manager) GetIntentVote(id protocol.AttemptID) (timestamp uint64, hasIntent bool) {
+	if t := m.coordinator.findTransaction(id); t != nil && t.intent != nil {
+		return t.intent.ownVote, true
+	}
+	return 0, false
+}
+
+// ResumeDecision continues an attempt that the DecisionGate has deferred. It does nothing if that has been aborted.
+func (m *Manager) ResumeDecision(id protocol.AttemptID) {
+	if t := m.coordinator.findTransaction(id); t != nil && (t.intent == nil || !t.intent.isSuspended) {
+		t.decideIfReady()
+		m.locks.DispatchEvents()
+	}
+}
+
+func (t *transaction) mayCommitBy(timestamp uint64) bool {
+	return t.intent != nil && t.intent.ownVote <= timestamp || t.decisionTimestamp != 0 && t.decisionTimestamp <= timestamp
+}

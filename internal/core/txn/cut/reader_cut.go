@@ -1,0 +1,62 @@
+package cut
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The read role may take a cut, so the shard limits everything that such a cut costs other clients:
+// their number, their age, the time for which they defer decisions, and the advance of the clock.
+// See journal/snapshots.md.
+const (
+	// readerCutTimeout exceeds kv.SnapshotIdleTimeout by the interval between a session's renewals.
+	readerCutTimeout = kv.SnapshotIdleTimeout + 5*time.Second
+	// ReaderDeferralTimeout limits the deferral of a decision, unless readerDeferralVoteCount vote delays are longer.
+	ReaderDeferralTimeout, readerDeferralVoteCount = 250 * time.Millisecond, 4
+	// readerCutCost is what each cut takes from the budget, so readers take at most two cuts a second.
+	readerCutCost = 500 * time.Millisecond
+	// ReaderDeferralCostRatio multiplies the duration of a cut's deferrals, so these last at most 2% of the time.
+	ReaderDeferralCostRatio = 50
+	// ReaderBudgetBurst is the budget that readers may spend at once.
+	ReaderBudgetBurst = 15 * time.Second
+	// maxViewReadCount limits the reads of keys in the store's queue.
+	maxViewReadCount = 64
+	// storedRowOverheadBytes exceeds the size of a stored row without its value.
+	storedRowOverheadBytes = 64
+)
+
+// readerCutBudget is a token bucket whose tokens are time.
+type readerCutBudget struct{ fullTime time.Duration }
+
+func (b *readerCutBudget) spendTime(now, cost time.Duration) {
+	b.fullTime = max(b.fullTime, now) + cost
+}
+
+func (t *Table) armReaderCut(request *env.Request) {
+	if retryDelay := t.readerBudget.fullTime - ReaderBudgetBurst - t.Now; retryDelay > 0 {
+		t.SendOverloaded(request.ReplyTo, retryDelay, false)
+		return
+	}
+	t.readerBudget.spendTime(t.Now, readerCutCost)
+	request.DeferralTimeout = min(request.DeferralTimeout, max(ReaderDeferralTimeout, readerDeferralVoteCount*t.peers.GetVoteDelay()))
+	t.armCut(request)
+}
+
+// chargeDeferral is called once, after the barrier of cut has ended.
+func (t *Table) chargeDeferral(cut *armedCut) {
+	if wire.IsReaderCut(cut.timestamp) {
+		t.readerBudget.spendTime(t.Now, ReaderDeferralCostRatio*cut.barrier.GetDeferralDuration())
+	}
+}
+
+// DiscardReaderView makes a close take effect before its record arrives.
+func (t *ViewTable) DiscardReaderView(request *env.Request) {
+	if wire.IsReaderCut(request.CutTimestamp) && request.Owner == (lock.Owner{}) {
+		t.discardedTimestamp = request.CutTimestamp
+		t.closeView(request.CutTimestamp)
+	}
+}

@@ -1,0 +1,51 @@
+package cut
+
+import (
+	"math"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+)
+
+// OpenList is replicated state: the timestamps of the cuts that are opened and not closed.
+type OpenList []uint64
+
+// ApplyRecord applies a record of a cut, and fails on any other kind. With nil views it accepts only what metadata has.
+func (list *OpenList) ApplyRecord(kind protocol.RecordKind, r *codec.Reader, views *ViewTable) {
+	switch timestamp := r.ReadUint(); {
+	case kind == protocol.RecordCutRow && views != nil:
+		views.addPreservedRow(timestamp, rowstore.Row{Key: r.ReadString(), Value: r.ReadBytes()})
+	case kind == protocol.RecordCutOpen:
+		*list = append(*list, timestamp)
+		if rowCount := r.ReadBounded(math.MaxInt32); views != nil {
+			views.openView(timestamp, rowCount)
+		}
+	case kind == protocol.RecordCutClose && views != nil:
+		*list = slices.DeleteFunc(*list, func(other uint64) bool { return other == timestamp })
+		views.closeView(timestamp)
+	default:
+		r.Fail()
+	}
+}
+
+// AppendMetadata appends the records that recreate the list.
+func (list *OpenList) AppendMetadata(buffer []byte) []byte {
+	for _, timestamp := range *list {
+		buffer = appendCutOpen(buffer, timestamp, 0)
+	}
+	return buffer
+}
+
+func appendCutRow(buffer []byte, timestamp uint64, key string, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendUint(append(buffer, byte(protocol.RecordCutRow)), timestamp), key), value)
+}
+
+func appendCutOpen(buffer []byte, timestamp uint64, rowCount int) []byte {
+	return codec.AppendCount(codec.AppendUint(append(buffer, byte(protocol.RecordCutOpen)), timestamp), rowCount)
+}
+
+func appendCutClose(buffer []byte, timestamp uint64) []byte {
+	return codec.AppendUint(append(buffer, byte(protocol.RecordCutClose)), timestamp)
+}

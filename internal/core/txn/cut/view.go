@@ -1,0 +1,196 @@
+package cut
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/txn/read"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// ViewTable has the rows of the open cuts on a replica in any role. A view is committed state, so a
+// follower can serve it, and a change of leader does not affect it.
+//
+// Views are not durable. A replica that restarts from a later checkpoint, or installs a snapshot,
+// has none for the cuts that were open, and its peers serve those.
+type ViewTable struct {
+	*env.Environment
+	rows  rowstore.Rows
+	state *batchlog.State
+	open  *OpenList
+	views map[uint64]*cutView
+	// pendingRows are the preserved rows of pendingTimestamp, whose open record has yet to be applied.
+	pendingTimestamp uint64
+	pendingRows      []rowstore.Row
+	// discardedTimestamp is that of the last reader's cut that a client has closed on this replica.
+	discardedTimestamp uint64
+	// These count the pages and the reads of keys in the store's queue.
+	backupPageCount, readerPageCount, readCount int
+}
+
+// NewViewTable returns a table without views. state and open are the applied ones.
+func NewViewTable(e *env.Environment, rows rowstore.Rows, state *batchlog.State, open *OpenList) *ViewTable {
+	return &ViewTable{Environment: e, rows: rows, state: state, open: open, views: map[uint64]*cutView{}}
+}
+
+// CountViews returns the number of cuts that this replica can serve.
+func (t *ViewTable) CountViews() int { return len(t.views) }
+
+// cutView is the store at the cut's open record, corrected by the rows that had changed since the cut.
+type cutView struct {
+	rows rowstore.View
+	// preserved is in key order. An empty value stands for an absent row.
+	preserved []rowstore.Row
+}
+
+func (t *ViewTable) addPreservedRow(timestamp uint64, row rowstore.Row) {
+	if timestamp != t.pendingTimestamp {
+		t.pendingTimestamp, t.pendingRows = timestamp, nil
+	}
+	t.pendingRows = append(t.pendingRows, row)
+}
+
+// openView opens no view if the replica started from a checkpoint among the preserved rows.
+func (t *ViewTable) openView(timestamp uint64, preservedCount int) {
+	if timestamp != t.pendingTimestamp {
+		t.pendingRows = nil
+	}
+	if len(t.pendingRows) == preservedCount && timestamp != t.discardedTimestamp {
+		t.views[timestamp] = &cutView{rows: t.rows.OpenView(), preserved: t.pendingRows}
+	}
+	t.pendingRows = nil
+}
+
+func (t *ViewTable) closeView(timestamp uint64) {
+	if view := t.views[timestamp]; view != nil {
+		view.rows.Close()
+		delete(t.views, timestamp)
+	}
+}
+
+// CloseAllViews follows a replacement of the store.
+func (t *ViewTable) CloseAllViews() {
+	for timestamp := range t.views {
+		t.closeView(timestamp)
+	}
+	t.pendingRows = nil
+}
+
+func (t *ViewTable) handleScan(request *env.Request, view *cutView) {
+	replyTo, isReaderCut, pageCount := request.ReplyTo, wire.IsReaderCut(request.CutTimestamp), &t.backupPageCount
+	selection := rowstore.Range{StartKey: strings.Clone(request.StartKey), EndKey: rowstore.KeyLimit, RowLimit: request.Limit, ByteLimit: env.MaxPageBytes}
+	if isReaderCut {
+		selection, pageCount = read.SelectClientRows(request), &t.readerPageCount
+		if request.Prefix == keyspace.ActiveHoldPrefix {
+			selection.EndKey = keyspace.EndedHoldPrefix
+		}
+	}
+	if *pageCount >= read.MaxReadingPageCount {
+		t.SendRefusal(replyTo, kv.RefusalOverloaded, 0)
+		return
+	}
+	*pageCount++
+	view.rows.BeginScan(selection, func(page rowstore.Page) {
+		*pageCount--
+		page = view.rewindPage(selection, page)
+		t.SendResponse(replyTo, &wire.Response{Timestamp: t.state.GetMinIDTime(), StoredRows: page.Rows, NextKey: page.NextKey})
+	})
+}
+
+// findPreserved returns the index of the first preserved row that is not below key.
+func (v *cutView) findPreserved(key string) int {
+	return sort.Search(len(v.preserved), func(index int) bool { return v.preserved[index].Key >= key })
+}
+
+// rewindPage turns a page of the store's view into a page at the cut's timestamp, without system keys.
+func (v *cutView) rewindPage(selection rowstore.Range, page rowstore.Page) rowstore.Page {
+	endIndex := v.findPreserved(cmp.Or(page.NextKey, selection.EndKey))
+	current, preserved := page.Rows, v.preserved[min(v.findPreserved(selection.StartKey), endIndex):endIndex]
+	if len(preserved) == 0 && selection.EndKey <= keyspace.SystemPrefix {
+		return page
+	}
+	result := rowstore.Page{Rows: make([]rowstore.Row, 0, len(current)), NextKey: page.NextKey}
+	if keyspace.GetKeyClass(page.NextKey) == keyspace.SystemKey {
+		// A feed may retain a gigabyte of system rows.
+		result.NextKey = keyspace.OutcomePrefix
+	}
+	for byteCount := 0; len(current)+len(preserved) > 0; {
+		var row rowstore.Row
+		if len(preserved) == 0 || len(current) > 0 && current[0].Key < preserved[0].Key {
+			row, current = current[0], current[1:]
+		} else if row, preserved = preserved[0], preserved[1:]; len(current) > 0 && current[0].Key == row.Key {
+			current = current[1:]
+		}
+		if len(result.Rows) == selection.RowLimit || byteCount >= 2*selection.ByteLimit {
+			result.NextKey = row.Key
+			break
+		}
+		if len(row.Value) > 0 && keyspace.GetKeyClass(row.Key) != keyspace.SystemKey {
+			result.Rows = append(result.Rows, row)
+			byteCount += len(row.Key) + len(row.Value)
+		}
+	}
+	return result
+}
+
+// HandleViewRequest answers a page or a read of keys, in any role.
+func (t *ViewTable) HandleViewRequest(request *env.Request) {
+	timestamp := request.CutTimestamp
+	switch view := t.views[timestamp]; {
+	case wire.IsReaderCut(timestamp) && t.IsServing && t.state.GetClock() >= timestamp && !slices.Contains(*t.open, timestamp):
+		// A leader whose clock has passed the cut has applied its open record, if any client received the cut.
+		t.SendResponse(request.ReplyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
+	case view == nil:
+		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
+	case t.Sender.GetUnsentBytes(request.ReplyTo.Client) >= batchlog.MaxBacklogBytes:
+		t.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
+	case request.Method == wire.MethodCutRead:
+		t.handleRead(request, view)
+	default:
+		t.handleScan(request, view)
+	}
+}
+
+func (t *ViewTable) handleRead(request *env.Request, view *cutView) {
+	replyTo := request.ReplyTo
+	if t.readCount >= maxViewReadCount {
+		t.SendRefusal(replyTo, kv.RefusalOverloaded, 0)
+		return
+	}
+	// The store has the rows of the keys that are not preserved.
+	fetched := make([]lock.FetchedRow, len(request.Keys))
+	var storedKeys []string
+	var storedIndexes []int
+	valueBytes := 0
+	for index, key := range request.Keys {
+		if position := view.findPreserved(key); position < len(view.preserved) && view.preserved[position].Key == key {
+			value := view.preserved[position].Value
+			fetched[index].Row = protocol.DecodeFoundValue(key, value, len(value) > 0)
+			valueBytes += len(fetched[index].Row.Value)
+		} else {
+			storedKeys, storedIndexes = append(storedKeys, strings.Clone(key)), append(storedIndexes, index)
+		}
+	}
+	t.readCount++
+	view.rows.BeginRead(storedKeys, kv.MaxReadBytes+len(storedKeys)*storedRowOverheadBytes, func(values [][]byte) {
+		t.readCount--
+		for position, value := range values {
+			row := protocol.DecodeFoundValue(storedKeys[position], value, len(value) > 0)
+			fetched[storedIndexes[position]].Row, valueBytes = row, valueBytes+len(row.Value)
+		}
+		if len(values) < len(storedKeys) || valueBytes > kv.MaxReadBytes {
+			t.RejectOversizedRead(replyTo)
+		} else {
+			t.SendResponse(replyTo, &wire.Response{Fetched: fetched})
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package env
+
+// Counters are totals since the process started.
+type Counters struct {
+	// Committed, Rejected and Duplicates count the transactions coordinated here.
+	Committed  uint64 `json:"committed"`
+	Rejected   uint64 `json:"rejected"`
+	Duplicates uint64 `json:"duplicates"`
+	// OneRoundCommits is the part of Committed that was answered after one round, and Withdrawals counts
+	// the attempts that gave that up.
+	OneRoundCommits uint64 `json:"one_round_commits"`
+	Withdrawals     uint64 `json:"withdrawals"`
+	// RecoveredCommits and RecoveredAborts count the intents of earlier leaders that were decided here.
+	RecoveredCommits uint64 `json:"recovered_commits"`
+	RecoveredAborts  uint64 `json:"recovered_aborts"`
+	// Refused counts refusals of every method, and Conflicts those caused by a stale read.
+	Refused   uint64 `json:"refused"`
+	Conflicts uint64 `json:"conflicts"`
+	// Wounds counts attempts that were aborted for an older request and run again.
+	Wounds uint64 `json:"wounds"`
+	// Redirects counts transactions that moved to the shard of a hot key.
+	Redirects uint64 `json:"redirects"`
+	// DeferredPrepares counts the prepares that a participant deferred because they needed scarce units.
+	DeferredPrepares uint64 `json:"deferred_prepares"`
+	Prepares         uint64 `json:"prepares"`
+	Reads            uint64 `json:"reads"`
+	Batches          uint64 `json:"batches"`
+	// BarrierReads counts the barriers that read rows of this shard, each for one or more reads.
+	BarrierReads uint64 `json:"barrier_reads"`
+	// DeferredDecisions counts the times that a barrier made a decision wait.
+	DeferredDecisions uint64 `json:"deferred_decisions"`
+	// Revocations and ExpiredLeases count advisory locks that were taken from their owner.
+	Revocations   uint64 `json:"revocations"`
+	ExpiredLeases uint64 `json:"expired_leases"`
+	// BlockGrants and BlockRecalls count the escrow blocks of this shard's counters. BlockAdditions counts the
+	// additions that this coordinator took from blocks, and RecoveredAdditions those of the intents of earlier leaders.
+	BlockGrants        uint64 `json:"block_grants"`
+	BlockRecalls       uint64 `json:"block_recalls"`
+	BlockAdditions     uint64 `json:"block_additions"`
+	RecoveredAdditions uint64 `json:"recovered_additions"`
+	// BlockFailovers counts the blocks that this shard settled after it or their coordinator had changed its leader.
+	BlockFailovers uint64 `json:"block_failovers"`
+	HoldCounters
+	// Resends counts repeated prepares and decisions.
+	Resends           uint64 `json:"resends"`
+	MalformedMessages uint64 `json:"malformed_messages"`
+	// ForwardedVoteLists counts the vote lists that arrived first from a follower.
+	ForwardedVoteLists uint64 `json:"forwarded_vote_lists"`
+}
+
+// HoldCounters counts the holds with an ID of this shard. An event counts once it is durable, on the replica
+// that proposed it, so the sum over the replicas is exact through changes of the leader.
+type HoldCounters struct {
+	Holds          uint64 `json:"holds"`
+	ExtendedHolds  uint64 `json:"extended_holds"`
+	ConfirmedHolds uint64 `json:"confirmed_holds"`
+	ReleasedHolds  uint64 `json:"released_holds"`
+	ExpiredHolds   uint64 `json:"expired_holds"`
+	// FailedReversals counts the additions that expiries could not reverse.
+	FailedReversals uint64 `json:"failed_reversals"`
+}
+
+// AddCounters adds other to c.
+func (c *HoldCounters) AddCounters(other *HoldCounters) {
+	c.Holds += other.Holds
+	c.ExtendedHolds += other.ExtendedHolds
+	c.ConfirmedHolds += other.ConfirmedHolds
+	c.ReleasedHolds += other.ReleasedHolds
+	c.ExpiredHolds += other.ExpiredHolds
+	c.FailedReversals += other.FailedReversals
+}

@@ -1,0 +1,66 @@
+package env
+
+import "time"
+
+// ConcurrencyMode selects when the reads of a read-write transaction take advisory locks.
+type ConcurrencyMode string
+
+// The concurrency modes. The empty string means ConcurrencyAdaptive.
+const (
+	// ConcurrencyAdaptive locks contended keys, and all keys of a transaction that aborted twice.
+	ConcurrencyAdaptive ConcurrencyMode = "adaptive"
+	// ConcurrencyOptimistic never locks. It gains nothing measurable without contention, and hot
+	// keys then cause abort storms and starvation. Use it to reproduce those (journal/hot-keys.md).
+	ConcurrencyOptimistic ConcurrencyMode = "optimistic"
+	// ConcurrencyLocking always locks. It saves the first abort on a key that is becoming hot, but
+	// a slow client then delays writers of cold keys too. Use it for comparison (journal/hot-keys.md).
+	ConcurrencyLocking ConcurrencyMode = "locking"
+)
+
+// Options are the switches of the transaction layer. The zero value selects the defaults.
+// A field with the tag "test" is a test option, which a cluster file cannot set.
+type Options struct {
+	Concurrency ConcurrencyMode `test:"concurrency"`
+	// DisableInDoubtRefusal makes requests wait for in-doubt holders. They then survive a short
+	// partition without a retry, but one waiting reader stalls all deltas on its row. Turn it on
+	// only to reproduce that stall (journal/hot-keys.md).
+	DisableInDoubtRefusal bool `test:"disable_in_doubt_refusal"`
+	// DisableEarlyHandoff makes each reader in a lock queue wait for the durable decision of the
+	// previous writer. It avoids cascading aborts and reads of undecided values, at a fraction of the
+	// read-then-write rate on one row. Turn it on if most such transactions are rejected
+	// (journal/hot-keys.md).
+	DisableEarlyHandoff bool `yaml:"disable_early_handoff"`
+	// DisableReadGroups lets every exact read of a row with pending deltas start at once. That saves
+	// the reader up to 400 ms, but a few dozen such reads a second then stall the deltas. Turn it on
+	// only if those reads matter more than the writes (journal/read-groups.md).
+	DisableReadGroups bool `yaml:"disable_read_groups"`
+	// DisableBarrierReads makes exact reads of hot rows take locks, in groups. That saves three requests
+	// to every shard for each barrier, but each group stops the deltas for a whole commit. Turn it on
+	// only if clients cannot reach all shards quickly (journal/barrier.md).
+	DisableBarrierReads bool `yaml:"disable_snapshot_reads"`
+	// CommitRounds is 2 if no attempt logs an intent, and otherwise 0 or 1. Two rounds add a sync and a round trip
+	// to a commit. Select them only if a new leader must be able to abort it while a participant is
+	// unreachable (journal/one-round-commit.md).
+	CommitRounds int `yaml:"commit_rounds"`
+	// DisableEscrowBlocks makes every addition wait for the vote of its counter's shard. The bounds of a hot
+	// counter are then narrower, but one leader limits its rate. Turn it on only if those bounds must
+	// be as narrow as possible (journal/escrow-blocks.md).
+	DisableEscrowBlocks bool `yaml:"disable_escrow_blocks"`
+	// OutcomeRetention, unless it is 0, is the age from which a transaction ID that is a UUIDv7 expires, and its
+	// outcome is deleted. It bounds the store's growth. It is off by default because a later retry cannot learn
+	// its outcome (journal/retention.md).
+	OutcomeRetention time.Duration `yaml:"outcome_retention"`
+	// ErasureTime, unless it is 0, is the time after which deleted data is in no file of a replica. It is off
+	// by default because each replica then rewrites all its rows six times in that time (journal/erasure.md).
+	ErasureTime time.Duration `yaml:"erasure_time"`
+	// BlockHolderCount replaces the number of undecided additions from which a counter has escrow blocks, and
+	// makes the blocks and their backoff tiny, so that tests use many.
+	BlockHolderCount int `test:"block_holder_count"`
+	// FeedPageBytes replaces the size of a feed's segments and pages, so that tests have many.
+	FeedPageBytes int `test:"feed_page_bytes"`
+	// DeferAllReads sends every exact read to a barrier, whatever its keys, so that tests take many.
+	DeferAllReads bool `test:"defer_all_reads"`
+	// StagedChunkBytes replaces the size above which a transaction's values are logged in chunks, and the
+	// size of those chunks, so that tests stage small values.
+	StagedChunkBytes int `test:"staged_chunk_bytes"`
+}

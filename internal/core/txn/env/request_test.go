@@ -1,0 +1,27 @@
+package env
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// A transaction takes the buffers of its request.
+func TestSmallRequestDoesNotRetainTheBuffersOfALargeOne(t *testing.T) {
+	operations := make([]kv.Operation, kv.MaxOperationCount)
+	for index := range operations {
+		operations[index] = kv.Delete("key" + strconv.Itoa(index))
+	}
+	var request Request
+	for _, count := range []int{len(operations), 1} {
+		commit := wire.Request{Method: wire.MethodCommit, TransactionID: "a", Operations: operations[:count]}
+		if err := request.DecodePayload(wire.FirstClientAddress, commit.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if cap(request.Payload) > MaxPooledBytes || cap(request.Operations) >= len(operations) {
+		t.Errorf("a small request retains %d payload bytes and capacity for %d operations", cap(request.Payload), cap(request.Operations))
+	}
+}

@@ -1,0 +1,246 @@
+package feed
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// maxReadingFeedPageCount limits the feed pages in the store's queue.
+const maxReadingFeedPageCount = 2 * kv.MaxFeedCount
+
+// HandleRequest answers a request with any of the feed methods.
+func (f *Log) HandleRequest(request *env.Request) {
+	switch request.Method {
+	case wire.MethodFeedRead:
+		f.handleRead(request)
+	case wire.MethodFeedAcknowledge:
+		f.handleAcknowledge(request)
+	case wire.MethodFeedCreate:
+		f.handleCreate(request)
+	case wire.MethodFeedStart:
+		f.handleStart(request)
+	case wire.MethodFeedDelete:
+		f.handleDelete(request)
+	default:
+		f.handleList(request)
+	}
+}
+
+func (f *Log) findFeed(name string) *format.Feed {
+	if index := slices.IndexFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == name }); index >= 0 {
+		return &f.feeds[index]
+	}
+	return nil
+}
+
+// checkFeed returns the started feed of request, or answers with a failure and returns nil.
+func (f *Log) checkFeed(replyTo env.ReplyAddress, request *wire.FeedRequest) *format.Feed {
+	var response wire.FeedResponse
+	switch feed := f.findFeed(request.Name); {
+	case feed == nil:
+		response.Failure = wire.FeedFailureNotFound
+	case feed.HasOutcomes && !request.HasOutcomes:
+		response.Failure = wire.FeedFailureBackup
+	case feed.Start == 0 || feed.Start != request.Start:
+		response.Failure = wire.FeedFailureOtherStart
+	case feed.IsExpired:
+		response.Failure = wire.FeedFailureExpired
+	default:
+		return feed
+	}
+	f.respondAfterBatch(replyTo, response)
+	return nil
+}
+
+func (f *Log) respondAfterBatch(replyTo env.ReplyAddress, response wire.FeedResponse) {
+	f.log.RespondAfterBatch(replyTo, &wire.Response{Feed: &response})
+}
+
+// getIntentLimit returns a timestamp above which no attempt commits through an intent that it has already logged.
+func (f *Log) getIntentLimit() uint64 {
+	return protocol.GetNextTimestamp(f.log.GetClock() + protocol.MaxVoteDistance)
+}
+
+func (f *Log) getEpoch() wire.FeedEpoch {
+	return wire.FeedEpoch{Term: f.Term, DeletionCount: f.deletionCount}
+}
+
+func (f *Log) handleList(request *env.Request) {
+	response := wire.FeedResponse{Timestamp: f.log.GetClock(), Epoch: f.getEpoch()}
+	response.Retention = wire.Retention{MinIDTime: f.state.GetMinIDTime(), OutcomeRetention: f.Options.OutcomeRetention, ErasureTime: f.Options.ErasureTime}
+	if f.manager.IsRecovering() {
+		// The previous leader may have told a client of a commit above this clock.
+		response.Timestamp = f.getIntentLimit()
+	}
+	for index := range f.feeds {
+		response.Feeds = append(response.Feeds, wire.FeedStatus{Feed: f.feeds[index], UnacknowledgedBytes: f.store.countUnacknowledgedBytes(&f.feeds[index])})
+	}
+	f.respondAfterBatch(request.ReplyTo, response)
+}
+
+func (f *Log) handleCreate(request *env.Request) {
+	definition, err := request.Feed.Feed, request.Feed.Validate(f.Shards.ShardCount)
+	feed := f.findFeed(definition.Name)
+	switch {
+	case err != nil:
+	case request.Feed.Epoch != f.getEpoch():
+		f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
+		return
+	case feed != nil && !feed.HasSameDefinition(&definition):
+		err = fmt.Errorf("feed %q exists with prefixes %q, %d partitions and max bytes %d", feed.Name, feed.Prefixes, feed.PartitionCount, feed.MaxBytes)
+	case feed == nil && len(f.feeds) >= kv.MaxFeedCount:
+		err = fmt.Errorf("the cluster has %d feeds, which is the limit", len(f.feeds))
+	case feed == nil:
+		// The intents that are already logged lack their operations.
+		start := f.getIntentLimit()
+		f.feeds = append(f.feeds, format.Feed{Feed: definition.Feed, HasOutcomes: definition.HasOutcomes, RecordingStart: start, Acknowledged: format.FeedCheckpoint{Timestamp: start}})
+		feed = &f.feeds[len(f.feeds)-1]
+		f.logFeeds()
+	}
+	if err != nil {
+		f.log.RespondAfterBatch(request.ReplyTo, env.NewInvalidResponse(err))
+	} else {
+		f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{Timestamp: feed.RecordingStart})
+	}
+}
+
+// handleStart completes a creation. MinTimestamp has advanced the clock, so every later decision is above the start.
+func (f *Log) handleStart(request *env.Request) {
+	feed := f.findFeed(request.Feed.Name)
+	if feed == nil || feed.RecordingStart != request.Feed.RecordingStart {
+		f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{Failure: wire.FeedFailureSuperseded})
+		return
+	}
+	if !f.checkTimestamp(request.ReplyTo, request.Feed.Start) {
+		return
+	}
+	if feed.Start == 0 {
+		feed.Start = request.Feed.Start
+	}
+	if f.checkFeed(request.ReplyTo, request.Feed) != nil {
+		f.acknowledgeCheckpoint(request.ReplyTo, feed, format.FeedCheckpoint{Timestamp: feed.Start})
+	}
+}
+
+func (f *Log) handleAcknowledge(request *env.Request) {
+	if feed := f.checkFeed(request.ReplyTo, request.Feed); feed != nil && f.checkTimestamp(request.ReplyTo, request.Feed.Checkpoint.Timestamp) {
+		f.acknowledgeCheckpoint(request.ReplyTo, feed, request.Feed.Checkpoint)
+	}
+}
+
+// checkTimestamp answers the request and returns false if timestamp is above the clock.
+func (f *Log) checkTimestamp(replyTo env.ReplyAddress, timestamp uint64) bool {
+	if timestamp > f.log.GetClock() {
+		f.log.RespondAfterBatch(replyTo, env.NewInvalidResponse(fmt.Errorf("feed timestamp %d is above the clock %d of shard %d", timestamp, f.log.GetClock(), f.Shard)))
+	}
+	return timestamp <= f.log.GetClock()
+}
+
+func (f *Log) acknowledgeCheckpoint(replyTo env.ReplyAddress, feed *format.Feed, checkpoint format.FeedCheckpoint) {
+	feed.AcknowledgeTime = f.GetWallClock().UnixMilli()
+	if feed.Acknowledged.AdvanceTo(checkpoint); len(f.store.segments) < maxShortSegmentCount {
+		f.segmentBytes = 0
+	}
+	f.logFeeds()
+	f.respondAfterBatch(replyTo, wire.FeedResponse{})
+}
+
+func (f *Log) handleDelete(request *env.Request) {
+	f.deletionCount++
+	if feed := f.findFeed(request.Feed.Name); feed != nil && feed.RecordingStart <= request.Feed.Start {
+		f.feeds = slices.DeleteFunc(f.feeds, func(feed format.Feed) bool { return feed.Name == request.Feed.Name })
+		f.logFeeds()
+	}
+	f.respondAfterBatch(request.ReplyTo, wire.FeedResponse{})
+}
+
+// handleRead answers from the applied chunks, which is correct even if this leader has been deposed. It
+// needs a batch only to resolve a timestamp, so the consumer of an idle cluster causes no log write.
+func (f *Log) handleRead(request *env.Request) {
+	replyTo, arguments, minTimestamp := request.ReplyTo, request.Feed, request.MinTimestamp
+	if minTimestamp <= f.appliedResolved {
+		f.readPage(replyTo, arguments, minTimestamp)
+	} else {
+		f.log.RunAfterBatch(replyTo, func() { f.readPage(replyTo, arguments, minTimestamp) })
+	}
+}
+
+// selectReadFeeds returns copies of the feeds whose entries request reads, or answers it and returns none.
+func (f *Log) selectReadFeeds(replyTo env.ReplyAddress, request *wire.FeedRequest, minTimestamp uint64) []format.Feed {
+	if request.IsBacklogRead() {
+		// An acknowledgement or deletion that is not applied may be lost, and then its entries are needed.
+		feeds := slices.DeleteFunc(slices.Clone(f.store.feeds), func(feed format.Feed) bool { return feed.HasOutcomes || feed.IsExpired })
+		if len(feeds) == 0 {
+			f.respondAfterBatch(replyTo, wire.FeedResponse{Timestamp: minTimestamp})
+		}
+		return feeds
+	}
+	switch feed := f.checkFeed(replyTo, request); {
+	case feed == nil:
+	case request.Checkpoint.IsBefore(feed.Acknowledged):
+		f.respondAfterBatch(replyTo, wire.FeedResponse{Failure: wire.FeedFailureAcknowledged})
+	default:
+		return []format.Feed{*feed}
+	}
+	return nil
+}
+
+func (f *Log) readPage(replyTo env.ReplyAddress, request *wire.FeedRequest, minTimestamp uint64) {
+	feeds, pageBytes := f.selectReadFeeds(replyTo, request, minTimestamp), getPageBytes(&f.Options)
+	if len(feeds) == 0 {
+		return
+	}
+	if f.readingCount >= maxReadingFeedPageCount || !f.log.AcceptsAnswer(replyTo.Client, pageBytes) {
+		f.SendRefusal(replyTo, kv.RefusalUnavailable, 0)
+		return
+	}
+	for index := range feeds {
+		feeds[index].Acknowledged.AdvanceTo(request.Checkpoint)
+	}
+	sequence, _ := f.store.findPosition(getLowestAcknowledged(feeds))
+	sequence = max(sequence, request.Sequence)
+	resolved := f.appliedResolved
+	f.readingCount++
+	f.store.readChunks(sequence, pageBytes, f.rows, func(chunks [][]byte, hasMore bool) {
+		f.readingCount--
+		response := wire.FeedResponse{Entries: f.scratch[:0]}
+		for _, chunk := range chunks {
+			response.Entries, response.Timestamp = appendNeededEntries(response.Entries, chunk, feeds)
+		}
+		if response.NextSequence, response.HasMore = sequence+uint64(len(chunks)), hasMore; !response.HasMore {
+			response.Timestamp = resolved
+		}
+		f.scratch = response.Entries
+		f.SendResponse(replyTo, &wire.Response{Feed: &response})
+	})
+}
+
+// appendNeededEntries appends the entries of chunk that one of feeds needs, and returns the chunk's resolved timestamp.
+func appendNeededEntries(buffer, chunk []byte, feeds []format.Feed) (_ []byte, resolved uint64) {
+	r := codec.NewReader(chunk)
+	for resolved = r.ReadUint(); r.HasMore(); {
+		if entry := format.ReadFeedEntry(&r); isEntryNeeded(&entry, feeds) {
+			buffer = format.AppendFeedEntry(buffer, &entry)
+		}
+	}
+	if err := r.Finish(); err != nil {
+		panic(fmt.Sprintf("feed chunk with resolved timestamp %d: %v", resolved, err))
+	}
+	return buffer, resolved
+}
+
+func isEntryNeeded(entry *format.FeedEntry, feeds []format.Feed) bool {
+	for index := range feeds {
+		if feeds[index].NeedsEntry(entry) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,261 @@
+// Package hold implements holds on top of ordinary transactions: their rows, their expiry, and queries of their state.
+package hold
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/commit"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// usualAdditionCount is the size up to which a reversal is built on the stack.
+const usualAdditionCount = 4
+
+// expansion replaces the hold operations of a transaction with operations on rows, so that the rest of
+// the commit path needs no knowledge of holds. See journal/holds.md.
+//
+// A hold writes an active row, which has its timestamp and reversal. An extension changes only its deadline and
+// timeout. A confirmation, release or expiry writes the hold's end row, which must be absent, and deletes the
+// active row, which must exist. So at most one of them commits.
+//
+// The coordinator learns a reversal from a probe: an attempt whose only operations always fail, with the
+// timestamp and value of the active row if there is one. Any other failure of a probe is the transaction's rejection.
+type expansion struct {
+	expirer       *Expirer
+	transactionID string
+	hasReads      bool
+	// operations is the result of Expand while that runs.
+	operations []kv.Operation
+	// requested are the operations as the client sent them.
+	requested []kv.Operation
+	// requestedIndexes has, for each operation of the transaction, the index in requested that it stems from.
+	requestedIndexes []int
+	// probedHolds are the active rows of the first releases in requested, or that of an expiry.
+	probedHolds []format.ActiveHold
+	isProbing   bool
+	// recheck is nil unless the probes are being repeated.
+	recheck *failureRecheck
+	// expiry is nil for the transaction of a client.
+	expiry          *holdTimer
+	failedReversals []kv.FailedReversal
+	// buffer is the memory of the keys and values of the hold rows in the current expansion.
+	buffer []byte
+}
+
+// takeAppendedBytes replaces h.buffer with extended, and returns the bytes that were appended.
+func (h *expansion) takeAppendedBytes(extended []byte) []byte {
+	appended := slices.Clip(extended[len(h.buffer):])
+	h.buffer = extended
+	return appended
+}
+
+func (h *expansion) formatKey(prefix, holdID string) string {
+	key := h.takeAppendedBytes(append(append(h.buffer, prefix...), holdID...))
+	return unsafe.String(&key[0], len(key))
+}
+
+// failureRecheck is a failure on a key of a reversal. The hold may have ended since its probe, and then the
+// attempt has reversed it a second time. The failure was true if later probes still find all holdCount holds active.
+type failureRecheck struct {
+	failure   kv.Failure
+	timestamp uint64
+	holdCount int
+}
+
+// ValidateOperations checks what kv.ValidateOperations cannot.
+func ValidateOperations(transactionID string, operations []kv.Operation) (err error) {
+	for index := 0; err == nil && index < len(operations); index++ {
+		switch operation := &operations[index]; {
+		case operation.Kind == kv.OperationHold:
+			var reversal [usualAdditionCount]kv.Operation
+			_, err = format.BuildReversal(reversal[:0], operations)
+		case operation.Kind.IsHoldKind() && operation.Key == transactionID:
+			err = fmt.Errorf("operations[%d]: %w: %v names its own transaction_id %q; the request that extends or ends a hold needs another ID than the hold",
+				index, kv.ErrInvalid, operation.Kind, transactionID)
+		}
+	}
+	return err
+}
+
+// NewExpansion implements commit.Holds.
+func (e *Expirer) NewExpansion(transactionID string, operations []kv.Operation, hasReads bool) commit.Expansion {
+	h := e.expansions.Get()
+	h.expirer, h.transactionID, h.hasReads, h.requested = e, transactionID, hasReads, append(h.requested, operations...)
+	return h
+}
+
+// Release ends the use of the expansion's memory.
+func (h *expansion) Release() {
+	e := h.expirer
+	if h.isExpiry() {
+		e.finishExpiry(h.expiry)
+	}
+	if cap(h.buffer) <= env.MaxPooledBytes && max(cap(h.requested), cap(h.requestedIndexes)) <= env.MaxPooledKeyCount {
+		*h = expansion{requested: pool.ResetSlice(h.requested), requestedIndexes: h.requestedIndexes, buffer: h.buffer}
+		e.expansions.Put(h)
+	}
+}
+
+func (h *expansion) isExpiry() bool { return h.expiry != nil }
+
+// IsProbing implements commit.Expansion.
+func (h *expansion) IsProbing() bool { return h.isProbing }
+
+// MayRetryFailure implements commit.Expansion.
+func (h *expansion) MayRetryFailure() bool { return len(h.probedHolds) > 0 }
+
+// ObserveDecision counts the failed reversals of an expiry.
+func (h *expansion) ObserveDecision() {
+	h.expirer.getBatchCounters().FailedReversals += uint64(len(h.failedReversals))
+}
+
+// Expand implements commit.Expansion.
+func (h *expansion) Expand(buffer []kv.Operation) []kv.Operation {
+	probedCount := 0
+	h.operations, h.requestedIndexes, h.buffer, h.isProbing = buffer[:0], h.requestedIndexes[:0], h.buffer[:0], false
+	for index := 0; index < len(h.requested) && h.hasReads; index++ {
+		// The lowest of all failures rejects such a transaction, so an ended hold precedes its second reversal.
+		if operation := &h.requested[index]; operation.Kind == kv.OperationReleaseHold {
+			h.appendExpansion(index, kv.CheckAbsent(keyspace.EndedHoldPrefix+operation.Key))
+		}
+	}
+	for index := 0; index < len(h.requested) && !h.isProbing; index++ {
+		switch operation := &h.requested[index]; {
+		case !operation.Kind.IsHoldKind():
+			h.appendExpansion(index, *operation)
+		case operation.Kind == kv.OperationHold:
+			var buffer [usualAdditionCount]kv.Operation
+			reversal, _ := format.BuildReversal(buffer[:0], h.requested) // ValidateOperations has returned its error.
+			h.appendActiveRow(index, h.transactionID, reversal)
+		case operation.Kind == kv.OperationExtendHold:
+			h.appendExpansion(index, kv.CheckAbsent(keyspace.EndedHoldPrefix+operation.Key))
+			h.appendActiveRow(index, operation.Key, nil)
+		case operation.Kind == kv.OperationConfirmHold:
+			h.appendHoldEnd(index, &kv.HoldStatus{State: kv.HoldConfirmed}, kv.Delete)
+		case probedCount < len(h.probedHolds):
+			h.appendReversal(index, &h.probedHolds[probedCount])
+			probedCount++
+		default:
+			// Without the reversal, the guards of the other operations could fail wrongly.
+			h.operations, h.requestedIndexes, h.isProbing = h.operations[:0], h.requestedIndexes[:0], true
+			h.appendHoldEnd(index, &kv.HoldStatus{State: kv.HoldReleased}, kv.CheckAbsent)
+		}
+	}
+	return h.operations
+}
+
+func (h *expansion) appendExpansion(requestedIndex int, operations ...kv.Operation) {
+	h.operations = append(h.operations, operations...)
+	for range operations {
+		h.requestedIndexes = append(h.requestedIndexes, requestedIndex)
+	}
+}
+
+func (h *expansion) appendActiveRow(index int, holdID string, reversal []kv.Operation) {
+	operation := h.requested[index]
+	hold := format.ActiveHold{Timeout: time.Duration(operation.Number), Reversal: reversal}
+	hold.Deadline = h.expirer.GetWallClock().Add(hold.Timeout)
+	operation.Key = h.formatKey(keyspace.ActiveHoldPrefix, holdID)
+	operation.Value = h.takeAppendedBytes(format.AppendActiveHold(h.buffer, &hold))
+	h.appendExpansion(index, operation)
+}
+
+// appendHoldEnd writes the end row first, so that its failure takes precedence over that of the active row.
+func (h *expansion) appendHoldEnd(index int, status *kv.HoldStatus, newLastOperation func(activeKey string) kv.Operation) {
+	operation := h.requested[index]
+	activeKey := h.formatKey(keyspace.ActiveHoldPrefix, operation.Key)
+	operation.Key = h.formatKey(keyspace.EndedHoldPrefix, operation.Key)
+	operation.Value = h.takeAppendedBytes(format.AppendHoldStatus(h.buffer, status))
+	h.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))
+}
+
+func (h *expansion) appendReversal(index int, hold *format.ActiveHold) {
+	status := kv.HoldStatus{State: kv.HoldReleased}
+	if h.isExpiry() {
+		status = kv.HoldStatus{State: kv.HoldExpired, Deadline: hold.Deadline, ExpiryTime: h.expirer.GetWallClock(), FailedReversals: h.failedReversals}
+	}
+	h.appendHoldEnd(index, &status, kv.Delete)
+	for _, addition := range hold.Reversal {
+		if !slices.ContainsFunc(status.FailedReversals, func(failed kv.FailedReversal) bool { return failed.Key == addition.Key }) {
+			h.appendExpansion(index, addition)
+		}
+	}
+}
+
+// ReviewAttempt restates any failure for the requested operations if it returns commit.ReviewDecide.
+func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure, failureTimestamp *uint64) commit.Review {
+	if h.isExpiry() && h.expiry.isCanceled {
+		// An extension has replaced the timer. None can commit from here on, because the expiry has locked the active row.
+		return commit.ReviewAbandon
+	}
+	if failure.Reason == kv.FailureNone {
+		return commit.ReviewDecide
+	}
+	operation := &operations[failure.OperationIndex]
+	isOnHoldRow := keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey
+	switch failure.OperationIndex = h.requestedIndexes[failure.OperationIndex]; {
+	case failure.Reason == kv.FailureRowExists && strings.HasPrefix(operation.Key, keyspace.ActiveHoldPrefix):
+		if h.addProbedHold(failure.Key); h.recheck != nil && len(h.probedHolds) == h.recheck.holdCount {
+			*failure, *failureTimestamp = h.recheck.failure, h.recheck.timestamp
+			return commit.ReviewDecide
+		}
+	case isOnHoldRow && h.isExpiry():
+		h.expirer.cancelTimer(h.expiry.holdID)
+		return commit.ReviewAbandon
+	case isOnHoldRow:
+		if failure.Reason == kv.FailureRowExists {
+			_, endRow := decodeProbedRow(failure.Key)
+			failure.Reason = kv.HoldState(endRow[0]).GetFailureReason()
+		}
+		failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
+		return commit.ReviewDecide
+	case h.isExpiry():
+		// The expiry returns the other units, and the end row records these.
+		h.failedReversals = append(h.failedReversals, kv.FailedReversal{
+			Key: strings.Clone(failure.Key), Delta: operation.Number, Reason: failure.Reason, Timestamp: *failureTimestamp,
+		})
+	case !h.hasReads && h.reversesKey(failure.Key):
+		h.recheck, h.probedHolds = &failureRecheck{*failure, *failureTimestamp, len(h.probedHolds)}, nil
+	default:
+		return commit.ReviewDecide
+	}
+	return commit.ReviewRetry
+}
+
+// decodeProbedRow decodes the key of the failure of a check_absent on a hold's row.
+func decodeProbedRow(failureKey string) (timestamp uint64, value []byte) {
+	r := codec.NewReader([]byte(failureKey))
+	return r.ReadUint(), r.ReadRest()
+}
+
+func (h *expansion) addProbedHold(failureKey string) {
+	timestamp, value := decodeProbedRow(failureKey)
+	hold := mustDecodeActiveHold(value)
+	for index := 0; index < len(hold.Reversal) && !hold.IsUnguarded; index++ {
+		hold.Reversal[index].Version.Timestamp = timestamp
+	}
+	h.probedHolds = append(h.probedHolds, hold)
+}
+
+func (h *expansion) reversesKey(key string) bool {
+	return slices.ContainsFunc(h.probedHolds, func(hold format.ActiveHold) bool {
+		return slices.ContainsFunc(hold.Reversal, func(addition kv.Operation) bool { return addition.Key == key })
+	})
+}
+
+func mustDecodeActiveHold(value []byte) format.ActiveHold {
+	hold, err := format.DecodeActiveHold(value)
+	if err != nil {
+		panic(fmt.Sprintf("active hold %x: %v", value, err))
+	}
+	return hold
+}

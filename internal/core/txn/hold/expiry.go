@@ -1,0 +1,185 @@
+package hold
+
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/rowstore"
+	"github.com/puckett-rail/puckett/internal/core/txn/admission"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/commit"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	// expiryInterval is the time between two groups of expiries.
+	expiryInterval = 10 * time.Millisecond
+	// A group grows by expiryGroupIncrease while the leader has spare capacity, and otherwise shrinks by an eighth.
+	minExpiryGroupSize, maxExpiryGroupSize, expiryGroupIncrease = 16, 256, 2
+	// A leader has spare capacity while no client is queued, and its transactions take at most minExpiryLatencyTarget,
+	// or half as long again as with the smallest groups.
+	minExpiryLatencyTarget = 10 * time.Millisecond
+	// maxRunningExpiryCount bounds the expiries that have started, whatever the backlog.
+	maxRunningExpiryCount = 2048
+	expiryTimeout         = 5 * time.Second
+	expiryRetryDelay      = 200 * time.Millisecond
+	// holdPageRowCount bounds the timers that one iteration restores.
+	holdPageRowCount = 2000
+)
+
+// Expirer starts the expiry of each active hold of this shard. It decides only when a hold ends: an expiry
+// is an ordinary transaction, which has no effect on a hold that has ended. See journal/holds.md.
+//
+// The timeout of a hold that this leader commits or extends runs on the monotonic clock. Only a hold of an earlier
+// term depends on the wall clock, and then it lasts at most one more timeout.
+type Expirer struct {
+	*env.Environment
+	rows            rowstore.Scanner
+	log             *batchlog.Log
+	admission       *admission.Controller
+	manager         *commit.Manager
+	pendingCounters *PendingCounters
+
+	// holdTimers has every active hold once scanKey is empty, and possibly some that ended during the scan.
+	holdTimers
+	runningCount int
+	expansions   pool.Pool[expansion]
+
+	// The next group starts at nextGroupTime or later. groupSize is the limit of the last one.
+	nextGroupTime time.Duration
+	groupSize     int
+	// baseLatency is that of the leader's transactions when groupSize was last at its minimum.
+	baseLatency time.Duration
+	// newHoldCount counts the holds since the last group. The next one may have as many expiries, so that
+	// lasting overload cannot make the backlog grow.
+	newHoldCount int
+
+	// scanKey is the start of the next page of the active rows of earlier terms.
+	scanKey    string
+	isScanning bool
+}
+
+// NewExpirer returns an expirer that will restore the timers of earlier terms from rows.
+func NewExpirer(e *env.Environment, rows rowstore.Scanner, log *batchlog.Log, controller *admission.Controller, manager *commit.Manager, counters *PendingCounters) *Expirer {
+	return &Expirer{
+		Environment: e, rows: rows, log: log, admission: controller, manager: manager, pendingCounters: counters,
+		holdTimers: newHoldTimers(), scanKey: keyspace.ActiveHoldPrefix,
+	}
+}
+
+// CountHolds returns the number of active holds, and of those among them whose expiry is queued or running.
+func (e *Expirer) CountHolds() (activeCount, overdueCount int) {
+	return len(e.timers), e.dueCount + e.runningCount
+}
+
+// ObserveStep receives each hold operation that commits on this shard.
+func (e *Expirer) ObserveStep(step *lock.Step) {
+	holdID, timeout := keyspace.GetHoldID(step.Key), time.Duration(step.Number)
+	if step.Kind != kv.OperationHold {
+		e.cancelTimer(holdID)
+	}
+	switch counters := e.getBatchCounters(); step.Kind {
+	case kv.OperationHold:
+		counters.Holds++
+		e.newHoldCount++
+		e.addTimer(holdID, timeout, timeout)
+	case kv.OperationExtendHold:
+		counters.ExtendedHolds++
+		e.addTimer(holdID, timeout, timeout)
+	case kv.OperationConfirmHold:
+		counters.ConfirmedHolds++
+	case kv.OperationReleaseHold:
+		counters.ReleasedHolds++
+	default:
+		counters.ExpiredHolds++
+	}
+}
+
+func (e *Expirer) scanActiveRows() {
+	e.isScanning = true
+	selection := rowstore.Range{StartKey: e.scanKey, EndKey: keyspace.EndedHoldPrefix, RowLimit: holdPageRowCount, ByteLimit: env.MaxPageBytes / 4}
+	e.rows.BeginScan(selection, func(page rowstore.Page) {
+		e.isScanning, e.scanKey = false, page.NextKey
+		for _, stored := range page.Rows {
+			e.restoreTimer(stored.Key, protocol.MustDecodeStoredValue(stored.Key, stored.Value).Value)
+		}
+	})
+}
+
+// restoreTimer adds the timer of a hold of an earlier term, from the key and value of its active row or extension.
+func (e *Expirer) restoreTimer(key string, value []byte) {
+	hold := mustDecodeActiveHold(value)
+	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, min(max(hold.Deadline.Sub(e.GetWallClock()), 0), hold.Timeout))
+}
+
+// RestoreTimers follows the commit of a restored branch. Its client may have been answered in an
+// earlier term, so the timeouts of its holds must not start again.
+func (e *Expirer) RestoreTimers(steps []lock.Step) {
+	for index := range steps {
+		if step := &steps[index]; step.Kind.HasTimeout() {
+			e.cancelTimer(keyspace.GetHoldID(step.Key))
+			e.restoreTimer(step.Key, step.Value)
+		}
+	}
+}
+
+// AdvanceExpiries starts the next group of expiries if it is due.
+func (e *Expirer) AdvanceExpiries() {
+	now := e.Now
+	if e.scanKey != "" && !e.isScanning {
+		e.scanActiveRows()
+	}
+	if e.startDelays(now); now < e.GetNextDeadline() {
+		return
+	}
+	e.adjustGroupSize()
+	e.collectDueTimers(now)
+	for count := max(e.groupSize, e.newHoldCount); count > 0 && e.dueCount > 0 && e.runningCount < maxRunningExpiryCount; count-- {
+		e.startExpiry(e.takeDueTimer())
+	}
+	e.nextGroupTime, e.newHoldCount = (now + expiryInterval).Truncate(expiryInterval), 0
+}
+
+func (e *Expirer) adjustGroupSize() {
+	latency := e.admission.GetLatency()
+	switch {
+	case e.dueCount == 0:
+		e.groupSize, e.newHoldCount = e.groupSize-expiryGroupIncrease, 0
+	case e.admission.GetQueuedCount() > 0 || latency > max(minExpiryLatencyTarget, e.baseLatency*3/2):
+		e.groupSize -= e.groupSize / 8
+	default:
+		e.groupSize = min(e.groupSize+expiryGroupIncrease, maxExpiryGroupSize)
+	}
+	// After an interval without a group, the last size says nothing about the present load.
+	if e.groupSize <= minExpiryGroupSize || e.dueCount == 0 && e.Now >= e.nextGroupTime+expiryInterval {
+		e.groupSize, e.baseLatency = minExpiryGroupSize, latency
+	}
+}
+
+// GetNextDeadline returns the time at which AdvanceExpiries is due.
+func (e *Expirer) GetNextDeadline() time.Duration {
+	deadline := max(e.getNextDueTime(), e.nextGroupTime)
+	if len(e.added) > 0 {
+		return min(deadline, e.Now+expiryInterval)
+	}
+	return deadline
+}
+
+// startExpiry bypasses the queues of admission, so that lasting overload cannot keep the units held.
+func (e *Expirer) startExpiry(timer *holdTimer) {
+	e.runningCount++
+	h := e.expansions.Get()
+	h.expirer, h.expiry, h.requested = e, timer, append(h.requested, kv.Operation{Kind: kv.OperationExpireHold, Key: timer.holdID})
+	e.manager.StartInternalTransaction(kv.GetExpiryID(timer.holdID), expiryTimeout, h)
+}
+
+// finishExpiry follows every end of the expiry's transaction.
+func (e *Expirer) finishExpiry(timer *holdTimer) {
+	if e.runningCount--; !timer.isCanceled {
+		e.scheduleTimer(timer, e.Now+expiryRetryDelay)
+	}
+}

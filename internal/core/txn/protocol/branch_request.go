@@ -1,0 +1,71 @@
+package protocol
+
+import (
+	"math"
+
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The elements of a branch request. The numeric values are part of the stored format.
+const (
+	elementStep = iota
+	ElementRead
+	ElementOutcomeRow
+	// ElementStagedValue occurs only in a prepare record. It has the RecordIndex of the value of the
+	// preceding step.
+	ElementStagedValue
+	// ElementBlock follows the only step of an escrow block. It needs format.Version2.
+	ElementBlock
+)
+
+// YoungestOwner is wounded by every waiter. It is the owner in every record, which then compresses better: the
+// age of a holder decides only whether it is wounded, and a wound is always safe.
+var YoungestOwner = lock.Owner{Priority: math.MaxInt64}
+
+// AppendStep appends the element for the operation at index of its transaction.
+func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
+	return format.AppendOperation(codec.AppendCount(append(buffer, elementStep), index), operation)
+}
+
+// ReadBranchRequest fills a reset lock request from a branch request, whose memory it retains. staged
+// is nil for a message, and receives the references of a prepare record.
+func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isPinned bool) {
+	locks.Owner = format.ReadOwner(r)
+	r.ReadFlags(&locks.HoldsOnFailure, &isPinned, &locks.AwaitsVotes)
+	for r.HasMore() {
+		switch r.ReadUint8() {
+		case elementStep:
+			locks.Steps = append(locks.Steps, lock.Step{Index: r.ReadBounded(format.MaxStepCount)})
+			format.ReadOperation(r, &locks.Steps[len(locks.Steps)-1].Operation)
+		case ElementRead:
+			locks.Reads = append(locks.Reads, format.ReadReadStamp(r))
+		case ElementOutcomeRow:
+			locks.OutcomeKey = r.ReadString()
+		case ElementStagedValue:
+			if staged == nil || len(locks.Steps) == 0 {
+				r.Fail()
+				break
+			}
+			*staged = append(*staged, StagedValue{Position: len(locks.Steps) - 1, RecordIndex: RecordIndex(r.ReadUint())})
+		case ElementBlock:
+			if locks.IsBlock = true; len(locks.Steps) != 1 || r.HasMore() {
+				r.Fail()
+			}
+		default:
+			r.Fail()
+		}
+	}
+	return isPinned
+}
+
+// StagedValue is the value of a put that has a record of its own.
+type StagedValue struct {
+	Key   string
+	Value []byte
+	// Position is the index of the put among the steps of a branch.
+	Position    int
+	RecordIndex RecordIndex
+}

@@ -1,0 +1,150 @@
+// Package protocol has the encodings of the transaction layer: the messages between shards, and the records of a
+// shard's log. It has no state. Records are part of the stored format, which docs/storage-format.md describes.
+package protocol
+
+import (
+	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The messages between shards. All but ping, pong and vote start with an AttemptID. Any of them may be
+// lost, duplicated or delayed without harm to safety.
+const (
+	// KindPing has the sender's time.
+	KindPing = wire.FirstShardKind + iota
+	// KindPong has the ping's time, the sender's term, clock and wall clock, its shard's leader, and whether the sender serves.
+	KindPong
+	// KindPrepare has the coordinator's clock, the time until the client's deadline, and a branch request.
+	KindPrepare
+	// KindVote has a list of attempt IDs, each with a length-prefixed vote.
+	KindVote
+	// KindDecision has the ID of a delivery, and then a list of attempt IDs, each with a length-prefixed
+	// DecisionResult that is durable in the coordinator's group.
+	KindDecision
+	// KindAbort says that the attempt can never commit. It may name an owner whose advisory locks end.
+	KindAbort
+	// KindAcknowledge says that the participant has durably applied all decisions of a delivery.
+	KindAcknowledge
+	// KindQuery asks for the result of an attempt, and KindWound also says that an older request waits for it.
+	KindQuery
+	KindWound
+	// KindInquiry asks for the vote on an attempt in recovery. It has the timestamp that every later vote
+	// must exceed, and the refusal that the attempt's locks cause meanwhile.
+	KindInquiry
+	// KindOffer says that the participant would grant escrow blocks for the attempt's additions.
+	KindOffer
+	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
+	KindDeliveryEnd
+)
+
+// TimeoutShift makes the unit of the timeout in a prepare about 17 ms, so that it fits in two bytes.
+const TimeoutShift = 24
+
+// VoteKind is a participant's answer to a prepare or inquiry.
+type VoteKind uint8
+
+// The kinds of votes.
+const (
+	// VotePrepared is durable. With a failure, the participant holds locks for a rejection.
+	VotePrepared VoteKind = iota
+	// VoteFailed reports a failed guard at the vote's timestamp. The participant holds nothing.
+	VoteFailed
+	// VoteDuplicate carries the recorded outcome, and the participant's clock as its timestamp.
+	VoteDuplicate
+	VoteRefused
+	// VoteRedirect asks to coordinate, because the attempt needs a hot key.
+	VoteRedirect
+	// VoteAbsent answers an inquiry about an attempt that is not prepared.
+	VoteAbsent
+	// VoteExpiredID says that the transaction ID has no outcome, and is below the minimum ID time.
+	VoteExpiredID
+	// VoteBlocked and VoteLoading are not final: the prepare waits for a lock, or long for the disk.
+	VoteBlocked
+	VoteLoading
+	// VoteDeferred is not final either. No guard has failed, but the prepare needs scarce units. The participant
+	// keeps nothing, and the coordinator asks again after the other guards.
+	VoteDeferred
+)
+
+// IsFinal reports whether no other vote follows for the same prepare.
+func (k VoteKind) IsFinal() bool { return k < VoteBlocked }
+
+// CanDecideOutcome reports whether a final answer can follow from a vote of this kind.
+func (k VoteKind) CanDecideOutcome() bool {
+	return k == VotePrepared || k == VoteFailed || k == VoteDuplicate || k == VoteExpiredID
+}
+
+// Vote has the fields that its Kind describes.
+type Vote struct {
+	Kind      VoteKind
+	Timestamp uint64
+	Failure   kv.Failure
+	Refusal   kv.RefusalReason
+	Outcome   kv.Outcome
+}
+
+// AppendTo appends the vote.
+func (v *Vote) AppendTo(buffer []byte) []byte {
+	buffer = append(buffer, byte(v.Kind))
+	switch v.Kind {
+	case VotePrepared, VoteFailed:
+		return format.AppendFailure(codec.AppendUint(buffer, v.Timestamp), &v.Failure)
+	case VoteDuplicate:
+		return format.AppendOutcome(codec.AppendUint(buffer, v.Timestamp), &v.Outcome)
+	default:
+		return append(buffer, byte(v.Refusal))
+	}
+}
+
+// ReadFrom decodes the result of AppendTo.
+func (v *Vote) ReadFrom(r *codec.Reader) {
+	switch v.Kind = VoteKind(r.ReadBounded(int(VoteDeferred))); v.Kind {
+	case VotePrepared, VoteFailed:
+		v.Timestamp, v.Failure = r.ReadUint(), format.ReadFailure(r)
+	case VoteDuplicate:
+		v.Timestamp = r.ReadUint()
+		format.ReadOutcome(r, &v.Outcome)
+	default:
+		v.Refusal = kv.RefusalReason(r.ReadUint8())
+	}
+}
+
+// DecisionResult is what a participant needs to know of a decision.
+type DecisionResult struct {
+	// Timestamp is above that of every vote that the decision counted.
+	Timestamp   uint64
+	IsCommitted bool
+	// Outcome is the value of the outcome row. It is empty if the coordinator has that row. An escrow block
+	// has its usages here.
+	Outcome []byte
+	// HasCommitRecord is true if this shard has logged a RecordCommit for the decision. It is not encoded.
+	HasCommitRecord bool
+}
+
+// AppendTo appends the result.
+func (d *DecisionResult) AppendTo(buffer []byte) []byte {
+	return codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.Timestamp), d.IsCommitted), d.Outcome)
+}
+
+// ReadFrom decodes the result of AppendTo, whose memory it retains.
+func (d *DecisionResult) ReadFrom(r *codec.Reader) {
+	d.Timestamp = r.ReadUint()
+	r.ReadFlags(&d.IsCommitted)
+	d.Outcome = r.ReadBytes()
+}
+
+// AppendListElement appends one element of a KindVote or KindDecision message.
+func AppendListElement(message []byte, id AttemptID, body []byte) []byte {
+	return codec.AppendBytes(id.AppendTo(message), body)
+}
+
+var messageNames = map[wire.Kind]string{
+	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
+	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry",
+	KindOffer: "offer", wire.KindForwarded: "forwarded-vote",
+}
+
+// GetMessageName names a message between shards, for traces and scripted tests.
+func GetMessageName(payload []byte) string { return messageNames[wire.Kind(payload[0])] }

@@ -1,0 +1,151 @@
+package read
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+const (
+	maxDeferredReadCount = 1 << 13
+	// LoadStepKeyCount is the number of keys that a read loads at a time, so that others wait behind
+	// few of them, and an oversized fetch fails early.
+	LoadStepKeyCount = 64
+)
+
+// deferredRead is a read request that waits for rows from the disk. It is evaluated only once they
+// are all in memory, so to the protocol the wait is a network delay.
+//
+// A fetch keeps LargeReadBytes of large values. One that has more learns their sizes, waits in the
+// readPacer, and loads them again in one step, so that few such fetches hold memory at a time.
+type deferredRead struct {
+	LoadHandler
+	reader      *Reader
+	request     env.Request
+	arrivalTime time.Duration
+	// stepKeys are being loaded, and remainingKeys follow them.
+	stepKeys, remainingKeys []string
+	// steps keep the loaded rows in the lock table. They take no lock.
+	steps []*lock.Request
+	// valueBytes sums the values of the finished steps.
+	valueBytes int
+}
+
+// listKeys returns the keys whose rows the request reads. The result is valid until the next call.
+func (r *Reader) listKeys(request *env.Request) []string {
+	switch request.Method {
+	case wire.MethodValidate:
+		r.keyScratch = pool.ResetSlice(r.keyScratch)
+		for _, read := range request.Reads {
+			r.keyScratch = append(r.keyScratch, read.Key)
+		}
+		return r.keyScratch
+	case wire.MethodGetOutcome:
+		return append(r.keyScratch[:0], keyspace.OutcomePrefix+request.TransactionID,
+			keyspace.ActiveHoldPrefix+request.TransactionID, keyspace.EndedHoldPrefix+request.TransactionID)
+	default:
+		return request.Keys
+	}
+}
+
+// HandleRead evaluates a fetch, validation, bounds request or outcome query, now or after its rows are loaded.
+func (r *Reader) HandleRead(request *env.Request) {
+	keys := r.listKeys(request)
+	switch valueBytes, residency := r.locks.CountValueBytes(keys); {
+	case residency == lock.ResidencyNone:
+		r.deferRead(request, keys)
+	case request.Method != wire.MethodFetch:
+		r.evaluateRead(request)
+	case valueBytes > kv.MaxReadBytes:
+		r.RejectOversizedRead(request.ReplyTo)
+	case !r.largeReads.admitRead(request, valueBytes):
+	case residency == lock.ResidencyFull:
+		r.evaluateRead(request)
+	default:
+		request.IsPaced = true
+		r.deferRead(request, keys)
+	}
+}
+
+func (r *Reader) deferRead(request *env.Request, keys []string) {
+	if len(r.deferredReads) >= maxDeferredReadCount || !r.loader.AcceptsLoad(request.Timeout) {
+		r.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
+		return
+	}
+	d := &deferredRead{reader: r, request: *request, arrivalTime: r.Now, remainingKeys: slices.Clone(keys)}
+	*request = env.Request{}
+	r.deferredReads = append(r.deferredReads, d)
+	d.beginStep()
+}
+
+// beginStep loads the rows of the next keys.
+func (d *deferredRead) beginStep() {
+	locks, step, keyCount := d.reader.locks, &lock.Request{Handler: d}, min(len(d.remainingKeys), LoadStepKeyCount)
+	if d.request.IsPaced {
+		step.ValueBudget, keyCount = kv.MaxReadBytes, len(d.remainingKeys)
+	} else if d.request.Method == wire.MethodFetch {
+		step.ValueBudget = int32(max(LargeReadBytes-d.valueBytes, 0))
+	}
+	d.stepKeys, d.remainingKeys, d.steps = d.remainingKeys[:keyCount], d.remainingKeys[keyCount:], append(d.steps, step)
+	if locks.BuildLoad(step, d.stepKeys); locks.LoadCachedRows(step) {
+		d.HandleLoaded()
+	} else {
+		locks.BeginLoads(step)
+	}
+}
+
+func (r *Reader) evaluateRead(request *env.Request) {
+	switch request.Method {
+	case wire.MethodFetch:
+		r.handleFetch(request)
+	case wire.MethodValidate:
+		r.handleValidate(request)
+	case wire.MethodBounds:
+		r.bounds.handleRequest(request)
+	case wire.MethodBarrierReadArm:
+		r.barrierReader.HandleArm(request)
+	default:
+		r.handleGetOutcome(request)
+	}
+}
+
+// HandleLoaded begins the next step, or handles the request again while the steps keep its rows.
+func (d *deferredRead) HandleLoaded() {
+	r := d.reader
+	stepBytes, _ := r.locks.CountValueBytes(d.stepKeys)
+	d.valueBytes += stepBytes
+	remainingTimeout := d.request.Timeout - (r.Now - d.arrivalTime)
+	isOversized := d.request.Method == wire.MethodFetch && d.valueBytes > kv.MaxReadBytes
+	if len(d.remainingKeys) > 0 && remainingTimeout > 0 && !isOversized {
+		d.beginStep()
+		return
+	}
+	index := slices.Index(r.deferredReads, d)
+	r.deferredReads = slices.Delete(r.deferredReads, index, index+1)
+	switch d.request.Timeout = remainingTimeout; {
+	case isOversized:
+		r.RejectOversizedRead(d.request.ReplyTo)
+	case remainingTimeout > 0:
+		r.HandleRead(&d.request)
+	default:
+		r.SendRefusal(d.request.ReplyTo, kv.RefusalTimeout, 0)
+	}
+	for _, step := range d.steps {
+		r.locks.ReleaseRequest(step)
+	}
+}
+
+// LoadHandler has the methods of lock.Handler that a request which takes no lock never receives.
+type LoadHandler struct{}
+
+// HandleVerdict does nothing.
+func (LoadHandler) HandleVerdict(lock.Verdict) {}
+
+// HandleWound does nothing.
+func (LoadHandler) HandleWound() {}

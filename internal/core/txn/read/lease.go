@@ -1,0 +1,104 @@
+package read
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+const (
+	// BaseLease is how long an advisory lock lasts. It doubles with each abort after the first, up
+	// to maxLeaseDoublings times, so that a slow client also finishes.
+	BaseLease         = 200 * time.Millisecond
+	maxLeaseDoublings = 4
+
+	// While others wait, the lock of a first attempt lasts only for the mean time that locks are held,
+	// plus leaseDeviationCount mean deviations. See journal/client-isolation.md.
+	leaseDeviationCount = 4
+	minContendedLease   = lock.WoundGrace
+	// Lock times have a long tail, so that lease is lenientLeaseFactor times longer, except during
+	// the strictPeriod that follows the expiry of such a lock.
+	lenientLeaseFactor = 8
+	strictPeriod       = 10 * time.Second
+	// lockTimeWeight is the inverse weight of a sample in the moving averages.
+	lockTimeWeight = 16
+	// minLockTimeSampleCount samples are required to shorten a lease.
+	minLockTimeSampleCount = 4
+)
+
+func getLease(abortCount int) time.Duration {
+	return BaseLease << min(max(abortCount-1, 0), maxLeaseDoublings)
+}
+
+// lockTimeEstimate learns how long clients hold advisory locks. A lock that expires is not a sample, so
+// abandoned locks do not lengthen leases. Slow clients do, through their reruns.
+type lockTimeEstimate struct {
+	mean, deviation time.Duration
+	sampleCount     int
+	strictEnd       time.Duration
+}
+
+func (e *lockTimeEstimate) addSample(lockTime time.Duration) {
+	e.sampleCount = min(e.sampleCount+1, lockTimeWeight)
+	difference := lockTime - e.mean
+	e.mean += difference / time.Duration(e.sampleCount)
+	e.deviation += (difference.Abs() - e.deviation) / time.Duration(e.sampleCount)
+}
+
+// getContendedLease returns the time after which any waiter may revoke a lock.
+func (e *lockTimeEstimate) getContendedLease(now time.Duration, abortCount int) time.Duration {
+	if abortCount > 0 || e.sampleCount < minLockTimeSampleCount {
+		return getLease(abortCount)
+	}
+	lease := max(e.mean+max(leaseDeviationCount*e.deviation, e.mean/2), minContendedLease)
+	if now >= e.strictEnd {
+		lease *= lenientLeaseFactor
+	}
+	return min(lease, BaseLease)
+}
+
+// recordExpiry does not extend a strict period, whose own expiries could otherwise sustain it.
+func (e *lockTimeEstimate) recordExpiry(now time.Duration) {
+	if now >= e.strictEnd {
+		e.strictEnd = now + strictPeriod
+	}
+}
+
+// leaseTracker is what a leader knows of its clients' use of advisory locks.
+type leaseTracker struct {
+	// A fetch from several shards holds its locks longer, because it also waits for the other shards.
+	singleShard, multiShard lockTimeEstimate
+	// expiredTimes sums the leases that each client has let expire since it last released a lock.
+	expiredTimes map[wire.Address]time.Duration
+	// suspects have reached BaseLease since the last takeSilentClients.
+	suspects []wire.Address
+}
+
+func (t *leaseTracker) getEstimate(isMultiShard bool) *lockTimeEstimate {
+	if isMultiShard {
+		return &t.multiShard
+	}
+	return &t.singleShard
+}
+
+// forgetClient notes that client has released a lock or disconnected.
+func (t *leaseTracker) forgetClient(client wire.Address) { delete(t.expiredTimes, client) }
+
+// recordExpiry notes that a lock of client has expired after lockTime.
+func (t *leaseTracker) recordExpiry(client wire.Address, lockTime time.Duration) {
+	if t.expiredTimes[client] += lockTime; t.expiredTimes[client] >= BaseLease && !slices.Contains(t.suspects, client) {
+		t.suspects = append(t.suspects, client)
+	}
+}
+
+// takeSilentClients returns the clients whose expired leases add up to BaseLease, and restarts their sums.
+func (t *leaseTracker) takeSilentClients() []wire.Address {
+	clients := slices.DeleteFunc(t.suspects, func(client wire.Address) bool { return t.expiredTimes[client] < BaseLease })
+	for _, client := range clients {
+		delete(t.expiredTimes, client)
+	}
+	t.suspects = nil
+	return clients
+}

@@ -1,0 +1,201 @@
+package read
+
+import (
+	"slices"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// Copying a large answer blocks the event loop, and many at once overflow the client's connection. So
+// fetches of more than flow.BulkBytes run at a limited rate. Clients take turns, and one that has not
+// read its last answers loses its turn. See journal/client-isolation.md.
+const (
+	// Fetches of more than LargeReadBytes have a slower queue of their own.
+	LargeReadBytes = kv.MaxValueBytes
+	// These rates are in bytes per second. The shared ones apply while small transactions arrive.
+	sharedMediumReadRate, sharedLargeReadRate, idleReadRate = 128 << 20, 32 << 20, 1 << 30
+	// readBurstTime is the unused time that a queue may spend at once.
+	readBurstTime = 2 * time.Millisecond
+	// maxQueuedPayloadBytes limits the requests in one queue.
+	maxQueuedPayloadBytes = 16 << 20
+	// backlogCheckInterval is the period at which blocked clients are checked again.
+	backlogCheckInterval = 2 * time.Millisecond
+)
+
+// readPacer has the queues of the medium and of the large fetches.
+type readPacer [2]readQueue
+
+func newReadPacer(e *env.Environment, log *batchlog.Log, bulkPacer *flow.BulkPacer) readPacer {
+	medium := readQueue{Environment: e, log: log, bulkPacer: bulkPacer, sharedRate: sharedMediumReadRate, backlogLimit: 3 * kv.MaxReadBytes}
+	large := medium
+	large.sharedRate, large.backlogLimit = sharedLargeReadRate, kv.MaxReadBytes
+	return readPacer{medium, large}
+}
+
+// admitRead reports whether a fetch of valueBytes may run now. Otherwise it queues or refuses it.
+func (p *readPacer) admitRead(request *env.Request, valueBytes int) bool {
+	switch {
+	case valueBytes <= flow.BulkBytes || request.IsPaced:
+		return true
+	case valueBytes <= LargeReadBytes:
+		return p[0].admitRead(request, valueBytes)
+	default:
+		return p[1].admitRead(request, valueBytes)
+	}
+}
+
+// takeDueRead returns a read whose turn has come, or nil.
+func (p *readPacer) takeDueRead() *env.Request {
+	if request := p[0].takeDueRead(); request != nil {
+		return request
+	}
+	return p[1].takeDueRead()
+}
+
+func (p *readPacer) getNextStartTime() time.Duration {
+	return min(p[0].getNextStartTime(), p[1].getNextStartTime())
+}
+
+// removeClient discards the reads of a disconnected client.
+func (p *readPacer) removeClient(address wire.Address) {
+	for index := range p {
+		p[index].removeClient(address)
+	}
+}
+
+func (p *readPacer) stepDown() {
+	for _, client := range slices.Concat(p[0].clients, p[1].clients) {
+		for index := range client.reads {
+			p[0].SendNotLeader(client.reads[index].request.ReplyTo)
+		}
+	}
+}
+
+// readQueue holds fetches that wait for their turn. They hold no lock or row.
+type readQueue struct {
+	*env.Environment
+	log        *batchlog.Log
+	bulkPacer  *flow.BulkPacer
+	sharedRate int
+	// A read starts only while the backlog of its client is below backlogLimit.
+	backlogLimit int
+
+	// clients have at least one read each, and are in the order of their turns.
+	clients      []*clientReads
+	payloadBytes int
+	// nextStartTime follows the last read that started, or the last check that found none.
+	nextStartTime time.Duration
+}
+
+// clientReads is the queue of one client.
+type clientReads struct {
+	address    wire.Address
+	reads      []queuedRead
+	valueBytes int
+}
+
+type queuedRead struct {
+	request     env.Request
+	valueBytes  int
+	arrivalTime time.Duration
+}
+
+// getPause returns the time that a read of valueBytes takes at the current rate.
+func (q *readQueue) getPause(valueBytes int) time.Duration {
+	if q.bulkPacer.IsPacing(q.Now) {
+		return time.Duration(valueBytes) * time.Second / time.Duration(q.sharedRate)
+	}
+	return time.Duration(valueBytes) * time.Second / idleReadRate
+}
+
+func (q *readQueue) findClient(address wire.Address) (index int) {
+	return slices.IndexFunc(q.clients, func(client *clientReads) bool { return client.address == address })
+}
+
+func (q *readQueue) chargeRead(valueBytes int) {
+	q.nextStartTime = max(q.nextStartTime, q.Now-readBurstTime) + q.getPause(valueBytes)
+}
+
+func (q *readQueue) admitRead(request *env.Request, valueBytes int) bool {
+	address := request.ReplyTo.Client
+	if len(q.clients) == 0 && q.Now >= q.nextStartTime && q.log.CountBacklogBytes(address) < q.backlogLimit {
+		q.chargeRead(valueBytes)
+		return true
+	}
+	client := &clientReads{address: address}
+	if index := q.findClient(address); index >= 0 {
+		client = q.clients[index]
+	}
+	if waitTime := q.getPause(client.valueBytes); waitTime > request.Timeout/2 || q.payloadBytes >= maxQueuedPayloadBytes {
+		q.refuseRead(request, waitTime)
+		return false
+	}
+	if len(client.reads) == 0 {
+		q.clients = append(q.clients, client)
+	}
+	client.reads, client.valueBytes = append(client.reads, queuedRead{*request, valueBytes, q.Now}), client.valueBytes+valueBytes
+	q.payloadBytes += cap(request.Payload)
+	*request = env.Request{}
+	return false
+}
+
+func (q *readQueue) refuseRead(request *env.Request, waitTime time.Duration) {
+	q.SendOverloaded(request.ReplyTo, min(max(waitTime, flow.MinRetryDelay), flow.MaxRetryDelay), false)
+}
+
+func (q *readQueue) getNextStartTime() time.Duration {
+	if len(q.clients) == 0 {
+		return env.Never
+	}
+	return q.nextStartTime
+}
+
+func (q *readQueue) takeDueRead() *env.Request {
+	if q.Now < q.getNextStartTime() {
+		return nil
+	}
+	q.clients = slices.DeleteFunc(q.clients, q.refuseExpiredReads)
+	index := slices.IndexFunc(q.clients, func(client *clientReads) bool { return q.log.CountBacklogBytes(client.address) < q.backlogLimit })
+	if index < 0 {
+		q.nextStartTime = q.Now + backlogCheckInterval
+		return nil
+	}
+	client := q.clients[index]
+	read := q.takeFirstRead(client)
+	if q.clients = slices.Delete(q.clients, index, index+1); len(client.reads) > 0 {
+		q.clients = append(q.clients, client)
+	}
+	q.chargeRead(read.valueBytes)
+	read.request.IsPaced, read.request.Timeout = true, read.request.Timeout-(q.Now-read.arrivalTime)
+	return &read.request
+}
+
+func (q *readQueue) takeFirstRead(client *clientReads) queuedRead {
+	read := client.reads[0]
+	client.reads[0], client.reads = queuedRead{}, client.reads[1:]
+	client.valueBytes, q.payloadBytes = client.valueBytes-read.valueBytes, q.payloadBytes-cap(read.request.Payload)
+	return read
+}
+
+// refuseExpiredReads refuses the first reads of client that have waited for half of their timeout.
+func (q *readQueue) refuseExpiredReads(client *clientReads) (isEmpty bool) {
+	for len(client.reads) > 0 && q.Now-client.reads[0].arrivalTime > client.reads[0].request.Timeout/2 {
+		read := q.takeFirstRead(client)
+		q.refuseRead(&read.request, q.Now-read.arrivalTime)
+	}
+	return len(client.reads) == 0
+}
+
+func (q *readQueue) removeClient(address wire.Address) {
+	if index := q.findClient(address); index >= 0 {
+		for client := q.clients[index]; len(client.reads) > 0; {
+			q.takeFirstRead(client)
+		}
+		q.clients = slices.Delete(q.clients, index, index+1)
+	}
+}

@@ -1,0 +1,51 @@
+// Package retention expires old transaction IDs, and deletes their outcomes.
+package retention
+
+import (
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
+	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// IDExpiry decides which UUIDv7 can get no outcome any more, so that their outcome rows can be deleted.
+//
+// Clocks can be wrong, so they set only the cutoff, which may fall again. The permanent minimum rises only past
+// an ID whose expiry has an effect: an answer, or the deletion of a row. See journal/retention.md.
+type IDExpiry struct {
+	log *batchlog.Log
+	// minIDTime includes the open batch. Both times are Unix milliseconds.
+	minIDTime, cutoff uint64
+}
+
+// getEndTime returns the time below which an ID expires.
+func (x *IDExpiry) getEndTime() uint64 { return max(x.minIDTime, x.cutoff) }
+
+// ExpireID reports whether transactionID must not get an outcome. The open batch makes that permanent.
+func (x *IDExpiry) ExpireID(transactionID string) (isExpired bool) {
+	if x.getEndTime() == 0 {
+		return false
+	}
+	idTime, isUUIDv7 := format.GetIDTime(transactionID)
+	if isExpired = isUUIDv7 && idTime < x.getEndTime(); isExpired && idTime >= x.minIDTime {
+		x.minIDTime = idTime + 1
+		x.log.AddStateRecord(protocol.AppendTimeRecord(nil, protocol.RecordMinIDTime, x.minIDTime))
+	}
+	return isExpired
+}
+
+// ExpireOutcomeKey is ExpireID for the key of an outcome row, which may be empty.
+func (x *IDExpiry) ExpireOutcomeKey(key string) (isExpired bool) {
+	return key != "" && x.ExpireID(key[len(keyspace.OutcomePrefix):])
+}
+
+// NewExpiredIDResponse returns the answer to a request whose ID has expired.
+func NewExpiredIDResponse() *wire.Response {
+	return &wire.Response{Code: wire.CodeIDExpired, Leader: wire.NoLeader}
+}
+
+// NewIDExpiry returns the expiry of a leader that begins its term with state.
+func NewIDExpiry(log *batchlog.Log, state *batchlog.State) *IDExpiry {
+	return &IDExpiry{log: log, minIDTime: state.GetMinIDTime()}
+}
