@@ -91,6 +91,8 @@ The [manual](../docs/architecture.md) describes the present.
 |---|---|
 | [cluster-supervisor](cluster-supervisor.md) | Supervising node processes |
 | [deployment](deployment.md) | Containers, systemd and spreadsheets |
+| [draining](draining.md) | Stopping a server without an error, and thousands of streams |
+| [alerts](alerts.md) | What pages the engineer on call, and full disks |
 | [buyer-latency](buyer-latency.md) | Measuring the latency that a buyer sees |
 | [credentials](credentials.md) | Rotating tokens and certificates |
 | [clock-independent-tls](clock-independent-tls.md) | TLS without a wall clock |
