@@ -8,7 +8,8 @@
 //	participant.handlePrepare   participant.go  each of them locks its rows
 //	branch.HandleVerdict        participant.go  it logs a prepare record, and votes once that is durable
 //	transaction.countVote       attempt.go      the coordinator collects the votes
-//	transaction.decideAttempt   outcome.go      it answers, and logs the decision with its own writes
+//	transaction.decideAttempt   outcome.go      it has them all. With an intent, commitIntent answers and then logs the decision.
+//	transaction.decideOutcome   outcome.go      without one, it logs the decision and answers once that is durable
 //	decisionTable.sendGroup     decision.go     it delivers the decision once that is durable
 //	participant.handleDecision  participant.go  each participant writes its rows (write.go), and acknowledges
 //
