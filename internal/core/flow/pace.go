@@ -11,6 +11,9 @@ import (
 const (
 	// wakeCost is the time of one core that the wake-up of a leader costs.
 	wakeCost = 750 * time.Microsecond
+	// machineWakeCost is the share of the whole machine that it costs. That limits a machine with many cores, whose
+	// disk completes no more syncs than another's: about 20,000 a second. See journal/one-machine.md.
+	machineWakeCost = 44 * time.Microsecond
 	// packetCost is the wait after a write to one other host.
 	packetCost = 700 * time.Microsecond
 	// wakesPerEntry is the cost of a log entry, which two replicas sync, in wake-ups.
@@ -35,7 +38,7 @@ type Pace struct {
 
 // GetWakeInterval returns the time between two wake-ups of each leader of a machine at full load.
 func GetWakeInterval(leaderCount, coreCount int) time.Duration {
-	return wakeCost * time.Duration(leaderCount) / time.Duration(coreCount)
+	return time.Duration(leaderCount) * max(wakeCost/time.Duration(coreCount), machineWakeCost)
 }
 
 // GetPacketInterval returns the wait after writes to hostCount other hosts. The network's delay grows with
