@@ -88,7 +88,7 @@ func (r *contractRun) runStep() {
 }
 
 func (r *contractRun) drawKey() string {
-	prefix := []string{"\x00", "wallet/", "order/{a-long-common-prefix}/", keyspace.OutcomePrefix}[r.random.IntN(4)]
+	prefix := []string{"\x00", "wallet/", "order/{a-long-common-prefix}/", keyspace.ActiveHoldPrefix, keyspace.EndedHoldPrefix, keyspace.OutcomePrefix}[r.random.IntN(6)]
 	return fmt.Sprint(prefix, r.random.IntN(1<<r.random.IntN(14)))
 }
 

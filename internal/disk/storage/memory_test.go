@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
@@ -97,6 +98,23 @@ func TestLargeRowIsCachedOnceItIsRead(t *testing.T) {
 	}
 	if count := subject.store.GetStatistics().DiskGetCount; count != 1 {
 		t.Errorf("%d lookups read the disk, expected 1", count)
+	}
+}
+
+func TestConfirmationOfAHoldReadsNoTable(t *testing.T) {
+	subject, value := newDiskSubject(t), string(make([]byte, 2*maxWrittenRowBytes))
+	subject.store.Put(keyspace.ActiveHoldPrefix+"active", []byte(value))
+	subject.store.Put(keyspace.EndedHoldPrefix+"ended", []byte("end"))
+	writeCheckpoint(subject, 1)
+	for range 2 {
+		checkValue(t, subject.store, keyspace.ActiveHoldPrefix+"active", value)
+		checkValue(t, subject.store, keyspace.EndedHoldPrefix+"active", "")
+		if statistics := subject.store.GetStatistics(); statistics.DiskGetCount != 0 || statistics.CachedRowCount != 1 {
+			t.Errorf("%d disk lookups and %d cached rows, expected 0 and 1", statistics.DiskGetCount, statistics.CachedRowCount)
+		}
+		checkValue(t, subject.store, keyspace.EndedHoldPrefix+"ended", "end")
+		subject.crashStore()
+		waitForWarmup(t, subject.store)
 	}
 }
 

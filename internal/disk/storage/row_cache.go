@@ -60,10 +60,19 @@ func newRowCache(maxBytes int) *rowCache {
 	}
 }
 
-// isOutcomeKey selects the rows that are never cached, because they are written once and seldom read.
-func isOutcomeKey(key string) bool { return strings.HasPrefix(key, keyspace.OutcomePrefix) }
+// minOutcomeKey starts the rows that are never cached: the ends of holds, feed blocks and the outcomes of
+// transactions. They are written once, and almost every lookup of one finds it absent.
+const minOutcomeKey = keyspace.EndedHoldPrefix
 
-func isCachedOnWrite(key string, value []byte) bool { return len(key)+len(value) <= maxWrittenRowBytes }
+func isOutcomeKey(key string) bool {
+	return keyspace.GetKeyClass(key) != keyspace.ClientKey && key >= minOutcomeKey
+}
+
+// isCachedOnWrite admits larger active holds than other rows, because each is read and then deleted.
+func isCachedOnWrite(key string, value []byte) bool {
+	byteCount := len(key) + len(value)
+	return byteCount <= maxWrittenRowBytes || byteCount <= maxReadRowBytes && strings.HasPrefix(key, keyspace.ActiveHoldPrefix)
+}
 
 func getRowLoad(size uint8) int { return max(int(size), minRowLoad) }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
@@ -55,7 +54,7 @@ func (s *DiskStore) beginWarmup() {
 	if rate := s.config.WarmupBytesPerSecond; rate > 0 {
 		started.minPause = chunkBytes * time.Second / time.Duration(rate)
 	}
-	clientRows, outcomeRows := s.openRangeIterator(minKey, keyspace.OutcomePrefix), s.openRangeIterator(keyspace.OutcomePrefix, rowstore.KeyLimit)
+	clientRows, outcomeRows := s.openRangeIterator(minKey, minOutcomeKey), s.openRangeIterator(minOutcomeKey, rowstore.KeyLimit)
 	started.job = s.startJob("load row cache", func(ctx context.Context) error {
 		return errors.Join(
 			started.readRows(ctx, clientRows, started.filters[clientFilter]), started.readRows(ctx, outcomeRows, started.filters[outcomeFilter]))
@@ -147,7 +146,7 @@ func (s *DiskStore) cacheStoredRows(records recordArena, rows []batchRow) {
 	for _, row := range rows {
 		if !written.mayContain(row.hash) {
 			value, _ := records.getValue(row.offset)
-			s.cache.putRow(row.hash, records.getKey(row.offset), value, maxWrittenRowBytes)
+			s.cache.putRow(row.hash, records.getKey(row.offset), value, maxReadRowBytes)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (s *DiskStore) writeRow(hash uint64, key string, value []byte, isDeleted bo
 	case isDeleted:
 		s.cache.removeRow(hash, key)
 	case isCachedOnWrite(key, value):
-		wasCached := s.cache.putRow(hash, key, value, maxWrittenRowBytes)
+		wasCached := s.cache.putRow(hash, key, value, maxReadRowBytes)
 		if s.isInsertingSmallRows = !wasCached || !isFilterComplete; !s.isInsertingSmallRows {
 			return
 		}
