@@ -134,8 +134,9 @@ func classifyOpenError(err error) error {
 
 func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pebble.Options {
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
+	pacer := writePacer{ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, getBacklogPercent: s.getCompactionBacklogPercent, credits: s.compactionCredits}
 	options := &pebble.Options{
-		FS:                 &pacedFS{FS: s.config.FS, pacer: writePacer{ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, getBacklogPercent: s.getCompactionBacklogPercent}},
+		FS:                 &pacedFS{FS: s.config.FS, pacer: pacer},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,

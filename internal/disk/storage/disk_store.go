@@ -58,6 +58,7 @@ type DiskStore struct {
 	database             *pebble.DB
 	tableMetrics         atomic.Pointer[pebble.Metrics]
 	tableMetricsRequests chan struct{}
+	compactionCredits    chan struct{}
 	tableOptions         sstable.WriterOptions
 	tableWriterCount     atomic.Uint64
 	// readWorkerCount sums the workers of all read queues.
@@ -86,7 +87,7 @@ func Open(config Config) (*DiskStore, error) {
 		return nil, err
 	}
 	store := &DiskStore{config: config.applyDefaults(), memory: memory, checkpointPercent: drawCheckpointPercent()}
-	store.tableMetricsRequests = make(chan struct{}, 1)
+	store.tableMetricsRequests, store.compactionCredits = make(chan struct{}, 1), make(chan struct{}, 1)
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err := store.openDatabase(); err != nil {
 		store.cancel()

@@ -101,7 +101,12 @@ func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) 
 }
 
 func (s *DiskStore) recordDiskGet() {
-	s.counts.DiskGetCount++
+	if s.counts.DiskGetCount++; s.counts.DiskGetCount%lookupsPerCompactionChunk == 0 {
+		select {
+		case s.compactionCredits <- struct{}{}:
+		default:
+		}
+	}
 	if s.warmup != nil {
 		s.warmup.isUrgent.Store(true)
 	}

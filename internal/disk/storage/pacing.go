@@ -13,15 +13,24 @@ const (
 	chunkBytes = 256 << 10
 	// maxWriteDelay is the pause after each chunk of a compaction without backlog, for 2 MB/s.
 	maxWriteDelay = 125 * time.Millisecond
+	// lookupsPerCompactionChunk lookups in the tables end one such pause. Each uncompacted checkpoint adds about
+	// 4 us to a lookup, so a store that serves many of them saves CPU time by compacting faster. See journal/storage.md.
+	lookupsPerCompactionChunk = 128
 	// maxReadDelay bounds the pause after each chunk of a background scan.
 	maxReadDelay = 60 * time.Millisecond
 )
 
 // waitForDelay returns after delay, or earlier with the error of ctx.
 func waitForDelay(ctx context.Context, delay time.Duration) error {
+	return waitForSignal(ctx, nil, delay)
+}
+
+// waitForSignal is waitForDelay, and also returns once it has received from signals.
+func waitForSignal(ctx context.Context, signals <-chan struct{}, delay time.Duration) error {
 	if delay > 0 {
 		select {
 		case <-time.After(delay):
+		case <-signals:
 		case <-ctx.Done():
 		}
 	}
@@ -60,6 +69,8 @@ type writePacer struct {
 	maxDelay   time.Duration
 	// getBacklogPercent returns 0 for the longest pauses, up to 100 or more for none.
 	getBacklogPercent func() int
+	// Each element of credits, which may be nil, ends one pause.
+	credits <-chan struct{}
 }
 
 // newWritebackPacer returns a pacer that never pauses.
@@ -72,7 +83,7 @@ func (p writePacer) wrapFile(file vfs.File) vfs.File {
 }
 
 func (p writePacer) waitAfterChunk() error {
-	return waitForDelay(p.ctx, p.maxDelay*time.Duration(100-max(p.getBacklogPercent(), 0))/100)
+	return waitForSignal(p.ctx, p.credits, p.maxDelay*time.Duration(100-max(p.getBacklogPercent(), 0))/100)
 }
 
 // pacedFile writes in chunks. It starts the writeback of each chunk and then pauses, so that the
