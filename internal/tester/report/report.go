@@ -93,6 +93,8 @@ type Stream struct {
 	Refusals map[string]int64 `json:"refusals,omitempty"`
 	// Skipped counts the refunds that found no committed order. They are not offered.
 	Skipped int64 `json:"skipped,omitempty"`
+	// Holds is the part of Report.Holds that this stream took.
+	Holds Holds `json:"holds,omitzero"`
 }
 
 // Second has the measurements of one stream in one second since the start of the run. Offered and

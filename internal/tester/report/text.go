@@ -113,6 +113,9 @@ func (r *Report) getDetails() [][]string {
 		rows = append(rows, []string{"Holds", r.Holds.String()})
 	}
 	for _, name := range r.getStreamNames() {
+		if holds := r.Streams[name].Holds; holds.Expired > 0 && r.Holds != nil && holds.Expired < r.Holds.Expired {
+			rows = append(rows, []string{"Holds of " + name, holds.String()})
+		}
 		if refusals := r.Streams[name].Refusals; len(refusals) > 0 {
 			rows = append(rows, []string{"Refusals of " + name, formatRefusals(refusals)})
 		}

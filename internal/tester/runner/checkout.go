@@ -31,15 +31,19 @@ func (r *run) hasExactClocks() bool {
 func getLongestHoldTimeout(plan *workload.Plan) (longest time.Duration) {
 	for index := range plan.Streams {
 		if stream := &plan.Streams[index]; stream.Kind == workload.KindCheckout {
-			longest = max(longest, stream.HoldTimeout)
+			longest = max(longest, stream.GetHoldTimeout(stream.Start))
 		}
 	}
 	return longest
 }
 
+func (s *statistics) getHolds(c *call) *report.Holds {
+	return &s.streams[c.request.Number.GetStreamIndex()].Holds
+}
+
 // continueCheckout follows the last answer to a scheduled transaction of a checkout.
 func (w *worker) continueCheckout(c *call) {
-	request, status, totals := &c.request, c.outcome.Status, &w.statistics.holds
+	request, status, totals := &c.request, c.outcome.Status, w.statistics.getHolds(c)
 	if !request.IsHoldEnd() {
 		c.holdArrival = c.dueTime
 	}
@@ -68,7 +72,7 @@ func (w *worker) submitHoldLookups(now time.Duration) error {
 			return err
 		}
 		w.lookupCount++
-		c.holdArrival, c.dueTime = hold.arrival, max(now, hold.arrival+c.request.Stream.HoldTimeout)
+		c.holdArrival, c.dueTime = hold.arrival, max(now, hold.arrival+c.request.Stream.GetHoldTimeout(hold.arrival))
 		w.delayCall(c)
 	}
 	return nil
@@ -90,9 +94,9 @@ func (w *worker) processHoldLookup(c *call) {
 }
 
 func (w *worker) recordHoldEnd(c *call) {
-	hold, totals, earliestExpiry := c.outcome.Hold, &w.statistics.holds, c.holdArrival
+	hold, totals, earliestExpiry := c.outcome.Hold, w.statistics.getHolds(c), c.holdArrival
 	if w.hasExactClocks {
-		earliestExpiry += max(c.request.Stream.HoldTimeout-wallClockTolerance, 0)
+		earliestExpiry += max(c.request.Stream.GetHoldTimeout(c.holdArrival)-wallClockTolerance, 0)
 	}
 	w.recordedRequest = &c.request
 	lookup := history.OutcomeQuery{Interval: c.interval, TransactionID: c.request.ID.String(), Outcome: c.outcome}

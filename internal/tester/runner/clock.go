@@ -13,5 +13,5 @@ func (c *clock) getElapsed() time.Duration { return time.Since(c.origin) }
 
 // getRequestKey returns the key of the request with number, which is scheduled at arrival.
 func (c *clock) getRequestKey(number workload.RequestNumber, arrival time.Duration) workload.RequestKey {
-	return workload.RequestKey{Number: number, ArrivalTime: workload.UnixMilli(c.origin.UnixMilli() + arrival.Milliseconds())}
+	return workload.RequestKey{Number: number, ArrivalTime: workload.UnixMilli(c.origin.UnixMilli() + arrival.Milliseconds()), Arrival: arrival}
 }

@@ -33,13 +33,16 @@ type measuredStream struct {
 }
 
 func (s *statistics) getMeasurements(plan *workload.Plan) measurements {
-	measured := measurements{Seed: uint64(plan.Seed), MaxLag: s.maxLag}
+	measured, holds := measurements{Seed: uint64(plan.Seed), MaxLag: s.maxLag}, &report.Holds{}
 	for index := range plan.Streams {
 		stream := &plan.Streams[index]
 		measured.Streams = append(measured.Streams, measuredStream{stream.Name, stream.Start, stream.Duration, s.streams[index]})
-		if stream.Kind == workload.KindCheckout {
-			ends := measuredStream{stream.Name + holdEndSuffix, stream.Start, stream.Duration, s.streams[len(plan.Streams)+index]}
-			measured.Streams, measured.Holds = append(measured.Streams, ends), &s.holds
+		if stream.Kind != workload.KindCheckout {
+			continue
+		}
+		holds.Add(s.streams[index].Holds)
+		if measured.Holds = holds; stream.HoldDeadline == 0 {
+			measured.Streams = append(measured.Streams, measuredStream{stream.Name + holdEndSuffix, stream.Start, stream.Duration, s.streams[len(plan.Streams)+index]})
 		}
 	}
 	return measured

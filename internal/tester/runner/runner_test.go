@@ -86,6 +86,7 @@ streams:
   - {name: single, kind: purchase, mode: read_modify_write, duration: 2s, count: 20, shards: 1}
   - {name: group, kind: purchase, duration: 2s, count: 20, shards: 6}
   - {name: checkout, kind: checkout, duration: 2s, count: 200, hold_timeout: 1s, payment_delay: 1200ms}
+  - {name: abandoned, kind: checkout, duration: 1s, count: 50, hold_deadline: 2s}
   - {name: early_refund, kind: refund, count: 5}
   - {name: refund, kind: refund, start: 1s, duration: 2s, count: 200}
   - {name: top_up, kind: top_up, duration: 2s, count: 100}
@@ -100,7 +101,11 @@ streams:
 	if early := streams["early_refund"]; early.Skipped != 5 || early.Offered != 0 {
 		t.Errorf("refunds before any order: %+v, expected all to be skipped", early)
 	}
-	if holds := result.Report.Holds; holds.Expired == 0 || holds.Confirmed+holds.Released+holds.Expired != streams["checkout"].Committed {
+	abandoned := streams["abandoned"]
+	if expiredCount := streams["checkout"].Holds.Expired + abandoned.Committed; abandoned.Holds.Expired != abandoned.Committed || result.Report.Holds.Expired != expiredCount {
+		t.Errorf("holds are %v in all and %+v in the stream, expected an expiry for each of its %d", result.Report.Holds, abandoned.Holds, abandoned.Committed)
+	}
+	if holds := streams["checkout"].Holds; holds.Expired == 0 || holds.Confirmed+holds.Released+holds.Expired != streams["checkout"].Committed {
 		t.Errorf("holds are %v, expected an end for each of %d", holds, streams["checkout"].Committed)
 	}
 	delete(streams, "early_refund")

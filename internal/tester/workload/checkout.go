@@ -33,6 +33,14 @@ func (r *Request) BeginHoldEnd() { r.ID = r.Checkout.EndID }
 // IsHoldEnd reports whether BeginHoldEnd has been called.
 func (r *Request) IsHoldEnd() bool { return r.Stream.Kind == KindCheckout && r.ID == r.Checkout.EndID }
 
+// GetHoldTimeout returns the timeout of a hold that arrives at that time since the start of the streams.
+func (s *Stream) GetHoldTimeout(arrival time.Duration) time.Duration {
+	if s.HoldDeadline == 0 {
+		return s.HoldTimeout
+	}
+	return max(s.HoldDeadline-arrival, kv.MinHoldTimeout).Truncate(time.Millisecond)
+}
+
 // CreatesOrder reports whether the request stores an order, with its ID, if it commits.
 func (r *Request) CreatesOrder() bool {
 	return r.Stream.Kind == KindPurchase || r.IsHoldEnd() && r.Checkout.End == EndByConfirmation
@@ -44,22 +52,24 @@ func (g *Generator) drawCheckout() {
 	checkout.PaymentDelay = time.Duration(g.random.Int64N(int64(g.stream.PaymentDelay) + 1))
 	endTime := g.request.ArrivalTime + UnixMilli(checkout.PaymentDelay.Milliseconds())
 	checkout.HoldID, checkout.EndID = g.request.ID, newTransactionID(endTime, g.run, g.request.Number, 1)
-	if g.random.Float64() < g.stream.ConfirmFraction {
+	switch {
+	case g.stream.HoldDeadline != 0:
+	case g.random.Float64() < g.stream.ConfirmFraction:
 		checkout.End = EndByConfirmation
-	} else if g.random.IntN(2) == 0 {
+	case g.random.IntN(2) == 0:
 		checkout.End = EndByRelease
 	}
 }
 
 // BuildHold returns the operations of the hold of a checkout, even after BeginHoldEnd.
 func (b *Builder) BuildHold(request *Request) []kv.Operation {
-	return b.rail.BuildHold(b.buildOrder(request).Legs, request.Stream.HoldTimeout)
+	return b.rail.BuildHold(b.buildOrder(request).Legs, request.Stream.GetHoldTimeout(request.Arrival))
 }
 
 func (b *Builder) buildCheckout(request *Request, transactionID string) []kv.Operation {
 	switch {
 	case !request.IsHoldEnd():
-		return b.rail.BuildHold(b.order.Legs, request.Stream.HoldTimeout)
+		return b.rail.BuildHold(b.order.Legs, request.Stream.GetHoldTimeout(request.Arrival))
 	case request.Checkout.End == EndByConfirmation:
 		return b.rail.BuildConfirmation(transactionID, b.formatID(request.Checkout.HoldID), &b.order, b.layout.OrderBytes)
 	default:
@@ -74,6 +84,11 @@ func (s *Stream) validateCheckout() error {
 	if legCount := s.Legs.getMax(); s.Kind == KindCheckout && legCount > kv.MaxHoldAdditionCount {
 		return fmt.Errorf("legs allows %d legs, but a hold has at most %d", legCount, kv.MaxHoldAdditionCount)
 	}
+	if s.HoldDeadline != 0 {
+		if err := checkRange("hold_deadline", s.HoldDeadline, s.GetEnd()+kv.MinHoldTimeout, maxDuration); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(
 		checkRange("hold_timeout", s.HoldTimeout, kv.MinHoldTimeout, maxDuration),
 		checkRange("payment_delay", s.PaymentDelay, 0, maxDuration),
@@ -83,7 +98,7 @@ func (s *Stream) validateCheckout() error {
 
 // GetCallsPerRequest returns the mean number of calls that one arrival causes, if its hold commits.
 func (s *Stream) GetCallsPerRequest() float64 {
-	if s.Kind != KindCheckout {
+	if s.Kind != KindCheckout || s.HoldDeadline != 0 {
 		return 1
 	}
 	return 1 + (1+s.ConfirmFraction)/2

@@ -35,7 +35,7 @@ func generateRequests(t *testing.T, plan *Plan) []Request {
 	generator := plan.NewGenerator(0)
 	for arrivals := plan.NewArrivals(0, Partition{Count: 1}); arrivals.Time != Never; arrivals.AdvanceToNext() {
 		var request Request
-		if err := generator.GenerateRequest(RequestKey{arrivals.Number, testArrivalTime}, &request); err != nil {
+		if err := generator.GenerateRequest(RequestKey{Number: arrivals.Number, ArrivalTime: testArrivalTime}, &request); err != nil {
 			t.Fatal(err)
 		}
 		requests = append(requests, request)
@@ -264,7 +264,7 @@ func TestPurchaseDoesNotAllocate(t *testing.T) {
 	generator, builder, arrivals := plan.NewGenerator(0), plan.NewBuilder(), plan.NewArrivals(0, Partition{Count: 1})
 	var request Request
 	allocationCount := testing.AllocsPerRun(1000, func() {
-		if err := generator.GenerateRequest(RequestKey{arrivals.Number, testArrivalTime}, &request); err != nil {
+		if err := generator.GenerateRequest(RequestKey{Number: arrivals.Number, ArrivalTime: testArrivalTime}, &request); err != nil {
 			t.Fatal(err)
 		}
 		builder.BuildTransaction(&request)
@@ -284,7 +284,7 @@ func BenchmarkGeneratePurchase(b *testing.B) {
 	generator, builder, arrivals := plan.NewGenerator(0), plan.NewBuilder(), plan.NewArrivals(0, Partition{Count: 1})
 	var request Request
 	for b.Loop() {
-		if err := generator.GenerateRequest(RequestKey{arrivals.Number, testArrivalTime}, &request); err != nil {
+		if err := generator.GenerateRequest(RequestKey{Number: arrivals.Number, ArrivalTime: testArrivalTime}, &request); err != nil {
 			b.Fatal(err)
 		}
 		builder.BuildTransaction(&request)

@@ -16,6 +16,8 @@ type RequestKey struct {
 	Number RequestNumber
 	// ArrivalTime is the scheduled arrival. It affects only the transaction IDs.
 	ArrivalTime UnixMilli
+	// Arrival is that time since the start of the streams. It affects only the holds of a stream with a HoldDeadline.
+	Arrival time.Duration
 }
 
 // Request is the content of one request in numbers. The stream's kind determines which fields apply.

@@ -78,6 +78,8 @@ type Stream struct {
 	HoldTimeout     time.Duration `yaml:"hold_timeout"`
 	PaymentDelay    time.Duration `yaml:"payment_delay"`
 	ConfirmFraction float64       `yaml:"confirm_fraction"`
+	// HoldDeadline, unless it is 0, replaces the three fields above: every hold expires at that time of the run.
+	HoldDeadline time.Duration `yaml:"hold_deadline"`
 }
 
 // Weights maps each possible value to its relative frequency.
