@@ -37,4 +37,4 @@ A replica counts as full only once its log or its write buffers wait. Otherwise 
 
 On a real file system that was full, an idle cluster still committed 25 values of 100 KB into its allocated log files. So the status also looks at the free space. After the space was freed, the first commit took 0.13 s.
 
-A coordinator on a healthy shard still says `unreachable` about a participant with full disks, since only clients send probes.
+A coordinator on a healthy shard learns the cause from the answers to its pings. At 20,000 purchases a second on 4 shards, with all disks full for 6 s, all 120,076 refusals were `disk_full`.

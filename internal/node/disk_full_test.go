@@ -20,7 +20,7 @@ import (
 )
 
 // checkDiskFullRefusals reads a row of shard 0, and writes it with a coordinator on each shard. Shard 0 has full disks.
-func checkDiskFullRefusals(ctx context.Context, store *client.Client, otherRefusal kv.RefusalReason) error {
+func checkDiskFullRefusals(ctx context.Context, store *client.Client) error {
 	drawName := func(shard int) string {
 		for {
 			if name := client.NewTransactionID(); store.GetShard(name) == shard && store.GetTransactionShard(name) == shard {
@@ -29,9 +29,9 @@ func checkDiskFullRefusals(ctx context.Context, store *client.Client, otherRefus
 		}
 	}
 	store = store.WithOptions(client.CallOptions{Timeout: time.Second})
-	for shard, expected := range [shardCount]kv.RefusalReason{kv.RefusalDiskFull, otherRefusal} {
-		if outcome, err := store.Commit(ctx, drawName(shard), kv.Put(drawName(0), nil)); outcome.Refusal != expected {
-			return errors.Join(fmt.Errorf("a commit at shard %d is %v (%v), expected refused (%v)", shard, outcome.Status, outcome.Refusal, expected), err)
+	for shard := range shardCount {
+		if outcome, err := store.Commit(ctx, drawName(shard), kv.Put(drawName(0), nil)); outcome.Refusal != kv.RefusalDiskFull {
+			return errors.Join(fmt.Errorf("a commit at shard %d is %v (%v), expected refused (disk_full)", shard, outcome.Status, outcome.Refusal), err)
 		}
 	}
 	if _, err := store.Read(ctx, drawName(0)); !strings.Contains(fmt.Sprint(err), "disk_full") {
@@ -55,22 +55,16 @@ func TestFullDisksAreNamedAsTheCause(t *testing.T) {
 					f.requireSuccess(f.GetClient(node).SetFaults(f.ctx, admin.Faults{Disk: diskfault.Faults{IsFull: isFull}}))
 				}
 			}
-			otherRefusal := kv.RefusalUnreachable
-			if len(faults.full) == len(f.GetConfig().Nodes) {
-				otherRefusal = kv.RefusalDiskFull
-			}
 			setDisksFull(true)
 			f.requireSuccess(f.Kill(faults.killed...))
 			ctx, cancel := context.WithTimeout(f.ctx, conditionTimeout/2)
 			defer cancel()
-			startTime := time.Now()
 			for _, store := range []*client.Client{f.client, clienttest.Open(t, f.GetConfig().Path)} {
 				// The cause must persist, through exclusions and elections that cannot finish.
 				f.requireSuccess(retry.RunUntilSuccess(ctx, pollInterval, func() (err error) {
 					for endTime := time.Now().Add(3 * time.Second); err == nil && time.Now().Before(endTime); time.Sleep(pollInterval) {
-						err = checkDiskFullRefusals(ctx, store, otherRefusal)
+						err = checkDiskFullRefusals(ctx, store)
 					}
-					t.Log(time.Since(startTime), err)
 					return err
 				}))
 			}

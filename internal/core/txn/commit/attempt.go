@@ -169,7 +169,7 @@ func (t *transaction) sendPrepares() bool {
 	c := t.coordinator
 	for index := range t.voters {
 		p := &t.voters[index]
-		if reason := c.peers.GetRefusal(p.shard); reason != kv.RefusalNone && t.needsVote(p) {
+		if reason := c.peers.GetClientRefusal(p.shard); reason != kv.RefusalNone && t.needsVote(p) {
 			t.refuseRequest(reason)
 			return false
 		}
@@ -328,7 +328,7 @@ func (t *transaction) checkVoters() kv.RefusalReason {
 		if !p.isPending() {
 			continue
 		}
-		if reason := c.peers.GetRefusal(p.shard); reason != kv.RefusalNone {
+		if reason := c.peers.GetClientRefusal(p.shard); reason != kv.RefusalNone {
 			return reason
 		}
 		if c.peers.IsResendDue(p.shard, p.sendTime) {

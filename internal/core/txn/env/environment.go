@@ -29,6 +29,8 @@ type Environment struct {
 	// LeaderReplica is the leader of this shard, or wire.NoLeader.
 	LeaderReplica int
 	IsServing     bool
+	// IsBlockedByFullDisk is true while a full disk keeps this replica from serving or voting.
+	IsBlockedByFullDisk bool
 
 	Counters      Counters
 	CommitLatency histogram.Latency

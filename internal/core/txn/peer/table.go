@@ -105,6 +105,8 @@ type peerWatch struct {
 	probeStart, nextPingTime time.Duration
 	// hasPostponedResend is true if a retransmission became due during the probe.
 	hasPostponedResend bool
+	// hasFullDisk is true if a replica has reported a full disk during the probe.
+	hasFullDisk bool
 	// refusal is the reason to refuse work that needs the shard, or RefusalNone.
 	refusal kv.RefusalReason
 }
@@ -115,6 +117,15 @@ func (t *Table) GetLeader(shard keyspace.ShardID) wire.Address { return t.peers[
 // GetRefusal returns the reason to refuse work that needs shard, or kv.RefusalNone.
 func (t *Table) GetRefusal(shard keyspace.ShardID) kv.RefusalReason {
 	return t.peers[shard].refusal
+}
+
+// GetClientRefusal is GetRefusal with the cause of the silence, if that is known.
+func (t *Table) GetClientRefusal(shard keyspace.ShardID) kv.RefusalReason {
+	p := &t.peers[shard]
+	if p.refusal == kv.RefusalUnreachable && p.hasFullDisk {
+		return kv.RefusalDiskFull
+	}
+	return p.refusal
 }
 
 // BeginWork records that shard owes a vote, decision or acknowledgement.
@@ -232,22 +243,22 @@ func (t *Table) RecordReply(from wire.Address) {
 	}
 	// The next periodic sweep may find the next probe open, and so may every later one.
 	t.hasChanged = t.hasChanged || p.hasPostponedResend
-	p.replyTime, p.isProbed, p.hasPostponedResend, p.refusal = t.Now, false, false, kv.RefusalNone
+	p.replyTime, p.isProbed, p.hasPostponedResend, p.hasFullDisk, p.refusal = t.Now, false, false, false, kv.RefusalNone
 }
 
 // SendPong repeats pingTime, which is 0 if the pong answers no ping.
 func (t *Table) SendPong(to wire.Address, pingTime, clock uint64) {
 	message := codec.AppendUint(codec.AppendUint(append(t.Scratch[:0], byte(protocol.KindPong)), pingTime), t.Term)
 	message = codec.AppendUint(codec.AppendUint(message, clock), t.GetUnixMilliseconds())
-	t.SendMessage(to, codec.AppendFlags(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.IsServing))
+	t.SendMessage(to, codec.AppendFlags(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.IsServing, t.IsBlockedByFullDisk))
 }
 
 // HandlePong returns the sender's clock.
 func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 	pingTime, term, clock, wallClock := time.Duration(r.ReadUint()), r.ReadUint(), r.ReadUint(), r.ReadUint()
 	leaderReplica := r.ReadBounded(keyspace.ReplicaCount) + wire.NoLeader
-	var isServing bool
-	r.ReadFlags(&isServing)
+	var isServing, hasFullDisk bool
+	r.ReadFlags(&isServing, &hasFullDisk)
 	if r.Finish() != nil {
 		return 0
 	}
@@ -256,6 +267,7 @@ func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 		return 0
 	}
 	p := &t.peers[from.GetShard()]
+	p.hasFullDisk = p.hasFullDisk || hasFullDisk && p.isProbed
 	if leaderReplica != wire.NoLeader {
 		t.RecordLeader(wire.GetNodeAddress(from.GetShard(), leaderReplica), term)
 	}
