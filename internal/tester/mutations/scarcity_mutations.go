@@ -8,8 +8,8 @@ var scarcityMutations = []mutation{
 	},
 	{
 		name: "resumed-prepare-omits-steps", promise: 2, path: "internal/core/txn/commit/unit_wait.go", needsOnlySimulator: true,
-		original:    "t.sendPrepare(p)",
-		replacement: "failure := t.failure; t.failure.Reason = kv.FailureRowExists; t.sendPrepare(p); t.failure = failure",
+		original:    "t.setState(p, voterAsked)\n\t\t\tt.sendPrepare(p)",
+		replacement: "t.setState(p, voterAsked); failure := t.failure; t.failure.Reason = kv.FailureRowExists; t.sendPrepare(p); t.failure = failure",
 	},
 	{
 		name: "resumed-request-skips-its-guards", promise: 2, path: "internal/core/lock/scarcity.go", needsOnlySimulator: true,

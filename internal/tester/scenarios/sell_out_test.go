@@ -114,3 +114,32 @@ func TestRedirectBeforeWithdrawalLeavesOutcomeUnknown(t *testing.T) {
 		})
 	}
 }
+
+// A rejection needs the vote of each shard with a read, also of one whose deferral arrives after the failure.
+func TestLateDeferralDelaysNoRejection(t *testing.T) {
+	runScenario(t, newConfig(4), func(f *fixture) {
+		payment := kv.Add(f.createCounter("money/", 3, 0), -1)
+		operations := []kv.Operation{kv.Add(f.createCounter("seats/", 1, 1), -1), kv.Add(f.createCounter("seats/", 2, 1), -1), payment}
+		// Two failing buyers of each seat make its counter scarce.
+		slowVotes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(3))
+		var bots []*call
+		for _, seat := range []kv.Operation{operations[0], operations[0], operations[1], operations[1]} {
+			bots = append(bots, f.client.Commit(f.NewTransactionID(0), seat, payment))
+		}
+		f.RunFor(10 * time.Millisecond)
+		slowVotes.Release()
+		f.AwaitCalls(bots...)
+
+		lateVote := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(1))
+		buyer := f.client.Transact(f.NewTransactionID(0), simulator.Transaction{
+			Rounds: [][]string{{f.NewKey("row/", 1)}}, Decide: func([]kv.Row) []kv.Operation { return operations },
+		})
+		f.RunFor(20 * time.Millisecond)
+		deferralCount := simulator.GetEngineStatus(f.FindLeader(0)).Counters.DeferredPrepares
+		f.requireTrue(deferralCount > 0 && !buyer.IsDone, "%d deferrals and the outcome %+v, expected one and a pending buyer", deferralCount, buyer.Outcome)
+		lateVote.Release()
+		f.RunFor(30 * time.Millisecond)
+		f.requireTrue(buyer.IsDone, "the buyer has no outcome 30 ms after the late deferral")
+		f.requireStatus(buyer, kv.StatusRejected)
+	})
+}

@@ -41,13 +41,16 @@ func (t *transaction) countOpenGuards() (count int) {
 	return count
 }
 
-// deferVoter handles a protocol.VoteDeferred. After step 1 that is a late answer to the first prepare.
+// deferVoter handles a protocol.VoteDeferred. After step 1 it answers the first prepare, and a failure
+// may have ended that step before the participant received another.
 func (t *transaction) deferVoter(p *voter) {
 	if t.allowsDeferral {
 		t.coordinator.Counters.DeferredPrepares++
 		t.setState(p, voterDeferred)
 		t.hasDeferredVoter = true
 		t.decideIfReady()
+	} else {
+		t.sendPrepare(p)
 	}
 }
 
