@@ -36,11 +36,13 @@ type Entry struct {
 
 	hash uint64
 	// shortKey stores Key if it fits, and valueBuffer stores the row's value.
-	shortKey        [48]byte
-	valueBuffer     []byte
-	row             kv.Row
-	isLoaded        bool
-	isHot           bool
+	shortKey    [48]byte
+	valueBuffer []byte
+	row         kv.Row
+	isLoaded    bool
+	isHot       bool
+	// turnCount is the number of exclusive advisory locks since a reader of the key last committed.
+	turnCount       uint8
 	contentionScore float32
 	// writeRate counts writes and decays with a nonzero contentionScore, so it equals writes per second.
 	writeRate float32
@@ -110,7 +112,9 @@ func (e *Entry) getLastHolder() *claim { return e.holders[len(e.holders)-1] }
 
 func (e *Entry) addHolder(c *claim) {
 	if c.request.isAdvisory {
-		e.advisoryHolders = append(e.advisoryHolders, c)
+		if e.advisoryHolders = append(e.advisoryHolders, c); c.mode == ModeExclusive {
+			e.beginTurn()
+		}
 		return
 	}
 	c.holderIndex = int32(len(e.holders))

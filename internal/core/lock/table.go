@@ -261,6 +261,9 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 		if c.mode != ModeShared {
 			entry.lastWriterID = r.id
 		}
+		if c.read != nil {
+			entry.turnCount = 0
+		}
 		if !c.hasWrite {
 			continue
 		}

@@ -172,6 +172,8 @@ type Request struct {
 	IsConfirmed bool
 	// MayDefer allows CodeDefer. It is set in the first fetch of a call, and of the first rerun of a read.
 	MayDefer bool
+	// IsGrouped is set when such a fetch returns with its read group. It allows CodeDefer only after a wait.
+	IsGrouped bool
 	// IsMultiShard is set in a fetch that a transaction sends to several shards.
 	IsMultiShard bool
 	// AbortCount is the number of earlier attempts of this call that ended in a conflict.
@@ -205,7 +207,7 @@ func (q *Request) Append(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, q.ID)
 	buffer = appendTimeout(buffer, q.Timeout)
 	buffer = codec.AppendUint(buffer, q.MinTimestamp)
-	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer, q.IsMultiShard)
+	buffer = codec.AppendFlags(buffer, q.IsInteractive, q.IsPinned, q.IsConfirmed, q.Lock == LockExclusive, q.MayDefer, q.IsMultiShard, q.IsGrouped)
 	if q.Method == MethodBounds {
 		return codec.AppendList(buffer, q.Keys, appendKey)
 	}
@@ -243,7 +245,7 @@ func (q *Request) Decode(payload []byte) error {
 	q.Timeout = readTimeout(&r)
 	q.MinTimestamp = r.ReadUint()
 	var isExclusive bool
-	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive, &q.MayDefer, &q.IsMultiShard)
+	r.ReadFlags(&q.IsInteractive, &q.IsPinned, &q.IsConfirmed, &isExclusive, &q.MayDefer, &q.IsMultiShard, &q.IsGrouped)
 	if isExclusive {
 		q.Lock = LockExclusive
 	}

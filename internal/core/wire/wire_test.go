@@ -29,7 +29,7 @@ func getSampleRequests() []Request {
 				kv.CheckVersion("h", kv.Version{Timestamp: 4, DeltaCount: 5, ClusterID: 6}), kv.SetBounds("i", -1, 1), kv.SetMin("j", 2), kv.SetCounter("k", 3),
 			},
 		},
-		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShard: true},
+		{Method: MethodFetch, Keys: []string{"a", "b"}, Lock: LockExclusive, IsConfirmed: true, AbortCount: 2, MayDefer: true, IsMultiShard: true, IsGrouped: true},
 		{Method: MethodBounds, Keys: []string{"a"}},
 		{Method: MethodFeedRead, MinTimestamp: 3, Feed: &FeedRequest{Feed: sampleFeed, Checkpoint: sampleFeed.Acknowledged, Epoch: FeedEpoch{3, 4}, Sequence: 2}},
 		{Method: MethodCutScan, Prefix: "p", StartKey: "q", Limit: 3, KeyHashes: []uint64{1, math.MaxUint64}, CutTimestamp: 1 << 40, DeferralTimeout: time.Second},

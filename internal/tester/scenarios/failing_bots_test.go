@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -130,6 +131,49 @@ func TestFailingTransactionsStarveNoBuyer(t *testing.T) {
 					})
 				})
 			}
+		}
+	}
+}
+
+// The bots read the rows before they add to them, so they take turns, at a fraction of the rate at which they arrive.
+func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
+	const commitTime = 12 * time.Millisecond
+	for name, c := range map[string]struct {
+		isFailing  bool
+		maxLatency time.Duration
+	}{"empty wallets": {true, 12 * commitTime}, "paying": {false, 50 * commitTime}} {
+		for _, rowCount := range []int{1, 4} {
+			t.Run(fmt.Sprintf("%s/%d rows", name, rowCount), func(t *testing.T) {
+				t.Parallel()
+				config := newConfig(6)
+				config.Cluster.NetworkLatency, config.Cluster.SyncLatency = time.Millisecond, time.Millisecond
+				runOnce(t, config, func(base *fixture) {
+					f := newBotFixture(base, botSale{shardCount: 6, rowCount: rowCount, seatCount: 1 << 20})
+					botClient, botWallets := f.AddClient(0), f.wallets
+					if botClient.Timeout = 2 * time.Second; c.isFailing {
+						botWallets = f.exhausted
+					}
+					bots := f.startPoissonLoad(time.Millisecond, func() *call {
+						legs := f.drawLegs(1)
+						var keys []string
+						for _, leg := range legs {
+							keys = append(keys, leg.Key)
+						}
+						operations := append(legs, kv.Add(f.drawKey(botWallets), -1))
+						return botClient.Transact(f.drawTransactionID(), simulator.Transaction{Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return operations }})
+					})
+					f.RunFor(time.Second)
+					buyers := f.startPoissonLoad(commitTime, func() *call {
+						return f.client.Commit(f.drawTransactionID(), append(f.drawLegs(1), kv.Add(f.drawKey(f.wallets), -1))...)
+					})
+					f.RunFor(2 * time.Second)
+					bots.stopCalls()
+					buyers.stopCalls()
+					f.requireTrue(len(buyers.latencies) >= 100 && buyers.maxLatency <= c.maxLatency,
+						"%d buyers committed, and the slowest took %v, expected at least 100 and at most %v", len(buyers.latencies), buyers.maxLatency, c.maxLatency)
+					f.requireTrue(c.isFailing || len(bots.latencies) >= 100, "%d interactive transactions committed, expected at least 100", len(bots.latencies))
+				})
+			})
 		}
 	}
 }

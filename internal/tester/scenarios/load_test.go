@@ -19,6 +19,8 @@ type load struct {
 	open []openCall
 	// latencies has one element for each committed call.
 	latencies []time.Duration
+	// maxLatency is that of all calls that have ended.
+	maxLatency time.Duration
 	// onEnd, if set, receives each call that has ended.
 	onEnd func(*call)
 }
@@ -67,7 +69,7 @@ func (l *load) pollCalls() {
 	var ended []*call
 	l.open = slices.DeleteFunc(l.open, func(c openCall) bool {
 		if c.IsDone {
-			ended = append(ended, c.call)
+			ended, l.maxLatency = append(ended, c.call), max(l.maxLatency, l.f.GetTime()-c.startTime)
 		}
 		if c.IsDone && c.Outcome.Status == kv.StatusCommitted {
 			l.latencies = append(l.latencies, l.f.GetTime()-c.startTime)

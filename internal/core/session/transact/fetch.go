@@ -92,7 +92,7 @@ func (f *fetchRound) sendRequests(startTime time.Duration, mayDefer bool) {
 	spec := exchange.Spec{Scope: f.scope, Handler: f, StartTime: startTime, IsContinuation: len(f.reads.lockedShards) > 0}
 	request := wire.Request{Method: wire.MethodFetch, Owner: f.reads.owner, Lock: f.policy, AbortCount: f.reads.abortCount, MayDefer: mayDefer}
 	request.IsConfirmed = f.policy == wire.LockShared && len(f.groups) == 1
-	request.IsMultiShard = len(f.groups) > 1
+	request.IsMultiShard, request.IsGrouped = len(f.groups) > 1, startTime > 0
 	spec.RerunsConflicts, f.reads.isConfirmed = !request.IsConfirmed, request.IsConfirmed
 	for groupIndex, group := range f.groups {
 		spec.Shard, spec.GroupIndex = group.Shard, int32(groupIndex)

@@ -1,6 +1,10 @@
 package read
 
-import "time"
+import (
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
 
 // A read that locks a row with pending deltas stops new deltas until those are decided. The stopped
 // transactions hold other hot rows meanwhile, so every such read pauses all hot rows together, and
@@ -43,13 +47,36 @@ func (g *readGrouper) recordPause(sample time.Duration) {
 func (g *readGrouper) getInterval(now, timeout, voteDelay time.Duration) time.Duration {
 	gap := now - g.lastActivityTime
 	g.recordActivity(now)
-	limit := min(maxGroupInterval, timeout/4)
-	if gap >= loneReadGap || limit < minGroupInterval {
+	if gap >= loneReadGap || timeout/4 < minGroupInterval {
 		return 0
 	}
-	interval := minGroupInterval
+	return g.computeInterval(timeout, voteDelay)
+}
+
+// computeInterval returns at least minGroupInterval.
+func (g *readGrouper) computeInterval(timeout, voteDelay time.Duration) time.Duration {
+	interval, limit := minGroupInterval, min(maxGroupInterval, timeout/4)
 	for interval < pausesPerInterval*max(g.pause, minPauseVoteCount*voteDelay) && 2*interval <= limit {
 		interval *= 2
 	}
 	return interval
+}
+
+// deferFetch ends a fetch that holds nothing, and asks its client to join the next read group.
+func (f *fetch) deferFetch(interval time.Duration) {
+	f.reader.SendResponse(f.replyTo, &wire.Response{Code: wire.CodeDefer, Leader: wire.NoLeader, GroupInterval: interval})
+	f.removeFetch()
+}
+
+// yieldToDeltas defers a waiting fetch that delays deltas, once it has waited for a whole interval. It does
+// so at once if the transactions before it have failed to commit.
+func (f *fetch) yieldToDeltas() {
+	if !f.mayRegroup || !f.locks.IsWaiting() {
+		return
+	}
+	r := f.reader
+	interval := r.grouper.computeInterval(f.deadline-f.arrivalTime, r.peers.GetVoteDelay())
+	if isDelaying, followsFailures := f.locks.DelaysDeltas(); followsFailures || isDelaying && r.Now-f.arrivalTime >= interval {
+		f.deferFetch(interval)
+	}
 }

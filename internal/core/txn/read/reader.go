@@ -111,6 +111,9 @@ type fetch struct {
 	grantTime time.Duration
 	// deadline ends the wait, and after the grant the lease.
 	deadline time.Duration
+	// mayRegroup is true if the client can repeat the fetch with a later read group.
+	mayRegroup  bool
+	arrivalTime time.Duration
 	// pauseStart is when the fetch began to stop deltas on a hot key, or 0.
 	pauseStart time.Duration
 	// isAwaited is true if the fetch was granted while another waited for the same exclusive lock.
@@ -144,8 +147,9 @@ func (r *Reader) handleFetch(request *env.Request) {
 		reader: r, replyTo: request.ReplyTo, keys: slices.Clone(request.Keys), isConfirmed: request.IsConfirmed,
 		isExclusive: request.Lock == wire.LockExclusive && !request.IsConfirmed,
 		abortCount:  request.AbortCount, lockTimes: r.leases.getEstimate(request.IsMultiShard),
-		deadline: r.Now + request.Timeout, index: len(r.fetches),
+		deadline: r.Now + request.Timeout, index: len(r.fetches), arrivalTime: r.Now,
 	}
+	f.mayRegroup = f.isExclusive && (request.MayDefer || request.IsGrouped) && !r.Options.DisableReadGroups
 	f.locks.Handler, f.locks.Owner = f, request.Owner
 	f.locks.IsRerun, f.locks.IsMultiShard = f.isExclusive && f.abortCount > 0, request.IsMultiShard
 	// A transaction that keeps aborting reads only decided rows, so no predecessor can abort it again.
@@ -165,8 +169,7 @@ func (r *Reader) handleFetch(request *env.Request) {
 			interval = max(interval, loneReadInterval)
 		}
 		if interval > 0 && request.MayDefer {
-			r.SendResponse(request.ReplyTo, &wire.Response{Code: wire.CodeDefer, Leader: wire.NoLeader, GroupInterval: interval})
-			f.removeFetch()
+			f.deferFetch(interval)
 			return
 		}
 		f.pauseStart = r.Now
@@ -305,6 +308,7 @@ func (r *Reader) cancelFetches(isSelected func(*fetch) bool) {
 func (r *Reader) SweepFetches() {
 	visitFetchesInReverse(r.fetches, func(f *fetch) {
 		if r.Now < f.deadline {
+			f.yieldToDeltas()
 			return
 		}
 		if f.locks.IsHolding() {
