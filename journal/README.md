@@ -20,6 +20,7 @@ The [manual](../docs/architecture.md) describes the present.
 |---|---|
 | [hot-keys](hot-keys.md) | Lock queues, early hand-off and in-doubt holders |
 | [escrow-drain](escrow-drain.md) | True rejections on a sold-out row that keeps receiving seats |
+| [scarce-units](scarce-units.md) | Keeping transactions that will fail from starving those that can commit |
 | [escrow-blocks](escrow-blocks.md) | A counter that outgrows one leader |
 
 ## Reads, snapshots and backups

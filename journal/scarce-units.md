@@ -1,0 +1,76 @@
+# Transactions that will fail must not starve the others
+
+## Problem
+
+In `failing-bots`, 37% of the paying buyers timed out while seats remained, at a median of 1.2 s (commit 242fc60). A bot reserved its seats and
+its wallet's money at once. The reservations lasted until the wallet's rejection had returned, and 50,000 bots a second kept every seat reserved. A buyer of several
+rows needed a free seat on each at the same moment.
+
+## Scarce counters
+
+A counter becomes scarce when an addition has to wait for its units. Its shard then reserves nothing until the transaction's other guards have passed.
+The rule names no cause of failure, so it covers wallets, limits, checks and sold-out legs,
+in purchases and holds. It replaced the rule that sent a blocked buyer to the back of its queues. The numbers of the options that were tried on the way were not recorded.
+
+Single short runs on 144 nodes and an otherwise idle machine, with at most 0.5 stolen cores. Cells are p50 and p99 in ms. Every request had its answer, except in the last row.
+
+| Workload | Buyers | Bots | Other purchases |
+|---|--:|--:|--:|
+| `failing-bots`, 14 s | 29, 46 | 23, 36 | 17, 26 |
+| `bots-one-row` | 23, 33 | 19, 31 | 14, 22 |
+| `bots-sold-out-leg` | 33, 43 | 26, 36 | 20, 27 |
+| `bots-many-rows` | 48, 67 | 39, 51 | 28, 37 |
+| `bots-that-read` | 1,789, 2,000; 87% commit | 2% are answered | 16, 26 |
+
+The load generator has no rider's limit and no check. `TestFailingTransactionsStarveNoBuyer` has those in simulated time, with three delays and row counts.
+
+## Bots that read
+
+A `Transact` on a hot row takes a turn in its lock queue. A turn that fails takes a whole commit, because it aborts the successors that read its result. So 2,000
+such bots a second formed a queue as long as their timeout, and every purchase waited behind all older ones. Paying transactions do the same above their capacity.
+
+| Option | Verdict |
+|---|---|
+| The coordinator gives a long-blocked purchase an older priority | Not built. A steady stream of purchases would then starve the readers. |
+| Each key alternates between readers and additions | Not built. Keys disagree about the order, which [read groups](read-groups.md) found to end in wounds. |
+| Shared locks for readers while most of them fail | Not built. It would answer the bots too, but their commits would have to take the hot locks last as well. |
+| A queued first fetch moves to the next read group | Chosen. The order stays global, and the client releases its other shards. |
+
+The remaining question was when to move it. Simulated time, with commits of 24 ms. Cells are the purchases' p99 in ms.
+
+| A fetch moves after | 1,000 failing readers a second on 4 rows | 150 paying readers a second on one row |
+|---|--:|--:|
+| Never | 1,940, and a quarter time out | 443 |
+| One group interval | 575 | 424 |
+| Half of that | 334 | 248, and a third of the readers time out |
+| Four vote delays | 209 | 123, and a third of the readers time out |
+| One interval, or two vote delays after four failed turns | 193 | 426 |
+| One interval, or at once after four failed turns (chosen) | 174 | 426 |
+
+A short limit takes capacity from readers that would have committed, so only failed turns shorten it. The bots lose little by it, since they were served at
+about 30 a second in every variant. With only 20 failing readers a second, all are answered, and their p99 rises from 372 to 1,454 ms while the purchases' falls from 249 to 174.
+
+## A deferral that arrived after the failure
+
+Single rejections took 500 ms more than the others. A failure ends the step in which participants may defer, and the coordinator took every later deferral for a duplicate. If the rejection
+needed that shard, for its outcome row or a read, only the resend timer asked again. The coordinator now repeats the prepare at once.
+
+## The cost of a long queue
+
+An overloaded leader of `sell-out` spent 40% of its time in passes over its waiters. Each buyer that left the queue caused one, although its removal changes no
+verdict unless units are free. Such a removal now causes none. Simulated latencies did not change.
+
+## Remembering redirects did not pay
+
+A buyer that must wait for the units of a hot row is redirected to that row's shard, after an attempt that has to be withdrawn. The client could remember the key, and
+send the next buyers there directly. Simulated time, with 10,000 buyers and 200 restocks a second on 300 rows; the last column has 20 rows and a round trip of 20 ms.
+
+| The client remembers | p90 ms | p99 ms | p99 on the slow network |
+|---|--:|--:|--:|
+| Nothing (kept) | 50 | 68 | 613 |
+| The key, for 1 s | 42 | 71 | 851 |
+| The key and the direction, for 1 s | 41 | 63 | 871 |
+| The same for 200 ms | 41 | 62 | 1,377 |
+
+The tail is made of buyers with two scarce legs, which wait for one row's pending restock and then for the other's. It is about twice the uncontended p99 of 31 ms, and only shorter
+reservations would lower it. Not tried: telling participants of a one-round commit before its commit record is durable, and a rejection in one round.
