@@ -154,12 +154,12 @@ func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
 						botWallets = f.exhausted
 					}
 					bots := f.startPoissonLoad(time.Millisecond, func() *call {
-						legs := f.drawLegs(1)
+						operations := f.drawLegs(1)
 						var keys []string
-						for _, leg := range legs {
+						for _, leg := range operations {
 							keys = append(keys, leg.Key)
 						}
-						operations := append(legs, kv.Add(f.drawKey(botWallets), -1))
+						operations = append(operations, kv.Add(f.drawKey(botWallets), -1))
 						return botClient.Transact(f.drawTransactionID(), simulator.Transaction{Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return operations }})
 					})
 					f.RunFor(time.Second)
