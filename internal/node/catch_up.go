@@ -15,7 +15,7 @@ const (
 	// catchUpBytesPerCore is the rate that a host's nodes divide for each of its cores. If a third of them
 	// catch up together, that takes about a tenth of the CPU time. See journal/catch-up.md.
 	catchUpBytesPerCore = 8 << 20
-	// minCatchUpBytesPerSecond lets a snapshot chunk arrive within the retransmission timeout.
+	// minCatchUpBytesPerSecond lets a state transfer chunk arrive within the retransmission timeout.
 	minCatchUpBytesPerSecond = 1 << 20
 
 	// recoveryRateFactor multiplies the catch-up rate for the scan of the log, which applies nothing.

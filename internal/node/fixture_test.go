@@ -31,7 +31,7 @@ const (
 	pollInterval     = 10 * time.Millisecond
 )
 
-// smallFileTuning makes a short test recycle log segments, write checkpoints and send snapshots.
+// smallFileTuning makes a short test recycle log segments, write checkpoints and send state transfers.
 var smallFileTuning = map[string]string{
 	"segment_bytes": "262144", "checkpoint_log_bytes": "32768", "retained_log_bytes": "65536", "memory_bytes": "4194304",
 }

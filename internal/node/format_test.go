@@ -86,9 +86,9 @@ func (f *fixture) requireOwnFiles() {
 	for _, node := range f.GetConfig().GetAllNodes() {
 		f.waitUntil("the replicas agree", func() bool { return f.hasEqualDigests(node.GetShard()) })
 		status := f.waitUntilReady(node)
-		if status.CheckpointIndex == 0 || status.Process.Corruptions > 0 || status.SnapshotInstallCount > 0 {
-			f.t.Errorf("node %v has checkpoint index %d, %d corruptions and %d installed snapshots, expected it to use its own files",
-				node, status.CheckpointIndex, status.Process.Corruptions, status.SnapshotInstallCount)
+		if status.CheckpointIndex == 0 || status.Process.Corruptions > 0 || status.StateTransferInstallCount > 0 {
+			f.t.Errorf("node %v has checkpoint index %d, %d corruptions and %d installed state transfers, expected it to use its own files",
+				node, status.CheckpointIndex, status.Process.Corruptions, status.StateTransferInstallCount)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (n *node) runHolder(ctx context.Context) (err error) {
 
 // checkIsLatestHolder fails with ErrMoved if n.locations has a holder that supersedes this one.
 func (n *node) checkIsLatestHolder() error {
-	own, latest := n.getHolder(), n.locations.GetSnapshot().Locations[n.Self]
+	own, latest := n.getHolder(), n.locations.GetRevision().Locations[n.Self]
 	if latest.Generation > own.Generation || n.getMove().Phase.IsDestination() && latest.Generation == own.Generation && latest != own.Location {
 		return fmt.Errorf("%w: node %v has moved to %s", ErrMoved, n.Self, latest.Host)
 	}
@@ -84,12 +84,12 @@ func (n *node) checkIsLatestHolder() error {
 // waitUntilSuperseded returns the error of checkIsLatestHolder, or that of ctx.
 func (n *node) waitUntilSuperseded(ctx context.Context) error {
 	for {
-		snapshot := n.locations.GetSnapshot()
+		revision := n.locations.GetRevision()
 		if err := n.checkIsLatestHolder(); err != nil {
 			return err
 		}
 		select {
-		case <-snapshot.Replaced:
+		case <-revision.Replaced:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -98,7 +98,7 @@ func (n *node) waitUntilSuperseded(ctx context.Context) error {
 
 // saveMoves records the moves that cluster, the current content of the cluster file, lacks.
 func (n *node) saveMoves(cluster *clusterfile.Config) error {
-	if moved := cluster.FilterUnknownEntries(n.locations.GetSnapshot().GetMovedEntries(nil)); len(moved) > 0 {
+	if moved := cluster.FilterUnknownEntries(n.locations.GetRevision().GetMovedEntries(nil)); len(moved) > 0 {
 		return cluster.SaveMoves(moved)
 	}
 	return nil
@@ -107,7 +107,7 @@ func (n *node) saveMoves(cluster *clusterfile.Config) error {
 // newMonitor returns a monitor that knows the moves in n.locations. The caller closes its connections.
 func (n *node) newMonitor() *monitor.Monitor {
 	observer := monitor.New(n.configured, &n.credentials.Credentials)
-	observer.MergeEntries(n.locations.GetSnapshot().GetMovedEntries(nil))
+	observer.MergeEntries(n.locations.GetRevision().GetMovedEntries(nil))
 	return observer
 }
 
@@ -119,7 +119,7 @@ func (n *node) refreshLocations(ctx context.Context, observer *monitor.Monitor) 
 
 // GetPlacement implements admin.Mover.
 func (n *node) GetPlacement(context.Context) (admin.Placement, error) {
-	return admin.Placement{ClusterID: n.Cluster.ClusterID.String(), Entries: n.locations.GetSnapshot().GetMovedEntries(nil)}, nil
+	return admin.Placement{ClusterID: n.Cluster.ClusterID.String(), Entries: n.locations.GetRevision().GetMovedEntries(nil)}, nil
 }
 
 // CancelMove implements admin.Mover.

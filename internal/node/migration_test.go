@@ -87,7 +87,7 @@ func TestMigrationKeepsRowsAndResolvesPreparedTransaction(t *testing.T) {
 			clienttest.RequireCounter(t, f.client, fmt.Sprint("w/", number), int64(number))
 		}
 		for _, node := range f.GetConfig().GetAllNodes() {
-			if status := f.waitUntilReady(node); !f.isMigrated(node) || status.Process.Corruptions > 0 || status.SnapshotInstallCount > 0 {
+			if status := f.waitUntilReady(node); !f.isMigrated(node) || status.Process.Corruptions > 0 || status.StateTransferInstallCount > 0 {
 				t.Errorf("node %v has status %+v, expected it to migrate and use its own files", node, status)
 			}
 		}

@@ -205,7 +205,7 @@ func (d *moveDestination) attemptWithoutSource(ctx context.Context, sourceErr er
 	if err := d.checkIsLatestHolder(); err != nil {
 		return errors.Join(err, d.removeDirectory())
 	}
-	isHolder := d.locations.GetSnapshot().Locations[d.Self] == d.getHolder().Location
+	isHolder := d.locations.GetRevision().Locations[d.Self] == d.getHolder().Location
 	switch source := d.getMove().Source.Host; {
 	case isHolder:
 	case sourceErr == nil:

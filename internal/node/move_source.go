@@ -92,7 +92,7 @@ func (s *moveSource) retireAfterTakeover(ctx context.Context) error {
 		}
 		if err := s.checkIsLatestHolder(); err == nil {
 			lastCurrentTime = time.Now()
-		} else if holder = s.locations.GetSnapshot().GetEntry(s.Self); time.Since(lastCurrentTime) > retirementTimeout {
+		} else if holder = s.locations.GetRevision().GetEntry(s.Self); time.Since(lastCurrentTime) > retirementTimeout {
 			return fmt.Errorf("%w; it has not rejoined, so %s is kept", err, s.directory.getPath())
 		}
 		if err := retry.Sleep(ctx, movePollInterval); err != nil {

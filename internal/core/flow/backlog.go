@@ -20,9 +20,9 @@ const (
 	// sustainedWait is the longest predicted wait under sustained overload. It keeps the queue from
 	// running empty, and lets it drain at once when the overload ends.
 	sustainedWait = 250 * time.Millisecond
-	// advisedWait replaces it in GetAdvice. Half of the difference is for the arrivals that follow one advice,
+	// arrivalLimitWait replaces it in GetArrivalLimit. Half of the difference is for the arrivals that pass one limit,
 	// and the rest for those that are on their way when it is given.
-	advisedWait = 100 * time.Millisecond
+	arrivalLimitWait = 100 * time.Millisecond
 	// WaitsPerTimeout is the least ratio of an item's timeout to its wait while arrivals are refused.
 	WaitsPerTimeout = 3
 )
@@ -100,9 +100,9 @@ func (b *Backlog) CheckArrival(now, timeout time.Duration) (retryDelay time.Dura
 	return b.GetRetryDelay(now)
 }
 
-// Advice lets callers refuse an arrival before they build it. It is stricter than CheckArrival, and
+// ArrivalLimit lets callers refuse an arrival before they build it. It is stricter than CheckArrival, and
 // stays valid however many arrivals follow it.
-type Advice struct {
+type ArrivalLimit struct {
 	// The first arrival needs MinTimeout, and each further one TimeoutPerItem more.
 	MinTimeout, TimeoutPerItem time.Duration
 	// MaxCount is the number of arrivals after which all are refused.
@@ -110,25 +110,25 @@ type Advice struct {
 }
 
 // AcceptsArrival reports whether an arrival with this timeout may follow earlierCount others.
-func (a Advice) AcceptsArrival(earlierCount int, timeout time.Duration) bool {
+func (a ArrivalLimit) AcceptsArrival(earlierCount int, timeout time.Duration) bool {
 	return earlierCount < a.MaxCount && timeout >= a.MinTimeout+time.Duration(max(earlierCount, 0))*a.TimeoutPerItem
 }
 
-// GetAdvice applies while IsRefusing. An item needs serviceTime after it has left the queue.
-func (b *Backlog) GetAdvice(now, serviceTime time.Duration) Advice {
+// GetArrivalLimit applies while IsRefusing. An item needs serviceTime after it has left the queue.
+func (b *Backlog) GetArrivalLimit(now, serviceTime time.Duration) ArrivalLimit {
 	wait := b.predictWait(now)
-	rate := max(b.rate, minRefusalCount/advisedWait.Seconds())
-	advice := Advice{
+	rate := max(b.rate, minRefusalCount/arrivalLimitWait.Seconds())
+	limit := ArrivalLimit{
 		MinTimeout:     max(WaitsPerTimeout*wait, wait+serviceTime),
 		TimeoutPerItem: time.Duration(WaitsPerTimeout*float64(time.Second)/rate) + 1,
 		MaxCount:       math.MaxInt32,
 	}
 	if b.isSustained(now) {
-		if advice.MaxCount = int(rate * (sustainedWait - advisedWait).Seconds() / 2); wait > advisedWait {
-			advice.MaxCount = 0
+		if limit.MaxCount = int(rate * (sustainedWait - arrivalLimitWait).Seconds() / 2); wait > arrivalLimitWait {
+			limit.MaxCount = 0
 		}
 	}
-	return advice
+	return limit
 }
 
 func (b *Backlog) isSustained(now time.Duration) bool { return now-b.refusalStart >= sustainedTime }

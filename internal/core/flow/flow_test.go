@@ -135,27 +135,27 @@ func TestBacklogRefusesTenTimesItsCapacityEarly(t *testing.T) {
 	}
 }
 
-// The callers that arrive until the next advice all follow the last one.
-func TestBacklogAcceptsTheArrivalsThatFollowItsAdvice(t *testing.T) {
+// The callers that arrive until the next limit all follow the last one.
+func TestBacklogAcceptsTheArrivalsThatFollowItsArrivalLimit(t *testing.T) {
 	const timeout, arrivalsPerItem = 2 * time.Second, 10
-	for _, adviceInterval := range []time.Duration{10 * time.Millisecond, 70 * time.Millisecond} {
+	for _, limitInterval := range []time.Duration{10 * time.Millisecond, 70 * time.Millisecond} {
 		var backlog Backlog
-		advice, advisedCount := Advice{MaxCount: math.MaxInt}, 0
+		limit, admittedCount := ArrivalLimit{MaxCount: math.MaxInt}, 0
 		for now := time.Duration(0); now < 10*time.Second; now += time.Millisecond {
-			if now%adviceInterval == 0 && backlog.IsRefusing(now) {
-				advice, advisedCount = backlog.GetAdvice(now, 0), 0
+			if now%limitInterval == 0 && backlog.IsRefusing(now) {
+				limit, admittedCount = backlog.GetArrivalLimit(now, 0), 0
 			}
 			for range arrivalsPerItem {
 				switch {
-				case !advice.AcceptsArrival(advisedCount, timeout):
+				case !limit.AcceptsArrival(admittedCount, timeout):
 					backlog.RecordRefusal(now)
 				case backlog.CheckArrival(now, timeout) == 0:
 					backlog.AddItem(now)
-					advisedCount++
-					if advice.TimeoutPerItem > 0 && backlog.GetCount() > int(timeout/WaitsPerTimeout/time.Millisecond)+minRefusalCount {
+					admittedCount++
+					if limit.TimeoutPerItem > 0 && backlog.GetCount() > int(timeout/WaitsPerTimeout/time.Millisecond)+minRefusalCount {
 						t.Fatalf("at %v: an advised arrival has position %d, expected a wait of at most a third of %v", now, backlog.GetCount(), timeout)
 					}
-				case advice.TimeoutPerItem > 0:
+				case limit.TimeoutPerItem > 0:
 					t.Fatalf("at %v: an advised arrival was refused at length %d", now, backlog.GetCount())
 				}
 			}

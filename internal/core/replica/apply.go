@@ -88,7 +88,7 @@ func (a *applier) applyEntries(commitIndex uint64, afterEntry func()) (next time
 // restoreCheckpoint continues from a checkpoint that has just replaced the store's content.
 func (a *applier) restoreCheckpoint(checkpoint rowstore.Checkpoint) {
 	if err := a.engine.Restore(checkpoint.Metadata); err != nil {
-		panic(fmt.Sprintf("restore snapshot at index %d: %v", checkpoint.Index, err))
+		panic(fmt.Sprintf("restore state transfer at index %d: %v", checkpoint.Index, err))
 	}
 	a.applied = position{term: checkpoint.Term, index: checkpoint.Index}
 }

@@ -36,7 +36,7 @@ func (m *writeRateMeter) updateRate(now time.Duration) {
 	m.byteCount, m.updateTime = 0, now
 }
 
-// catchUpPacer limits the bytes of old entries and of snapshots that a follower handles while its
+// catchUpPacer limits the bytes of old entries and of state transfers that a follower handles while its
 // leader serves clients. The limit is the leader's write rate plus at least as much again, or half of
 // that while CPU time is short, so the follower catches up under any load. See journal/catch-up.md.
 type catchUpPacer struct {

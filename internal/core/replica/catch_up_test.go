@@ -126,8 +126,8 @@ func TestFollowerWarmsUpAfterItsCatchUp(t *testing.T) {
 
 func TestPacingEndsWhenCommitsNeedTheFollower(t *testing.T) {
 	configs := map[string]simcluster.Config{
-		"log":      {},
-		"snapshot": {CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 500_000}},
+		"log":            {},
+		"state transfer": {CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 500_000}},
 	}
 	for name, config := range configs {
 		for failedReplica := range 2 {
@@ -144,17 +144,17 @@ func TestPacingEndsWhenCommitsNeedTheFollower(t *testing.T) {
 	}
 }
 
-func TestSnapshotIsPacedAndSentOnce(t *testing.T) {
+func TestStateTransferIsPacedAndSentOnce(t *testing.T) {
 	g, _ := startLaggingGroup(t, simcluster.Config{CheckpointWriteCount: 100, Options: replica.Options{RetainedLogBytes: 500_000}})
 	node := g.nodes[2]
 	node.Start()
-	g.waitUntil("the snapshot begins", time.Second, func() bool { return g.nodes[0].GetStatus().SnapshotSendCount > 0 })
-	if g.RunUntil(2*time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 }) {
-		t.Error("the snapshot was installed within 2s, expected pacing")
+	g.waitUntil("the state transfer begins", time.Second, func() bool { return g.nodes[0].GetStatus().StateTransferSendCount > 0 })
+	if g.RunUntil(2*time.Second, func() bool { return node.GetStatus().StateTransferInstallCount > 0 }) {
+		t.Error("the state transfer was installed within 2s, expected pacing")
 	}
 	g.measureCatchUp()
-	if count := g.nodes[0].GetStatus().SnapshotSendCount; count != 1 {
-		t.Errorf("%d snapshots, expected 1", count)
+	if count := g.nodes[0].GetStatus().StateTransferSendCount; count != 1 {
+		t.Errorf("%d state transfers, expected 1", count)
 	}
 }
 

@@ -9,9 +9,9 @@ import (
 // DefaultCheckpointInterval is the default of Options.CheckpointInterval.
 const DefaultCheckpointInterval = 5 * time.Minute
 
-// snapshotRetentionFactor multiplies Options.RetainedLogBytes while a follower receives a snapshot
+// stateTransferRetentionFactor multiplies Options.RetainedLogBytes while a follower receives a state transfer
 // and the entries after it, so that it does not need another one when it has finished.
-const snapshotRetentionFactor = 8
+const stateTransferRetentionFactor = 8
 
 // checkpointer schedules the store's checkpoints, and truncates the log behind them. It never
 // truncates beyond a durable checkpoint, so the two together hold every entry after a crash.
@@ -69,7 +69,7 @@ func (c *checkpointer) trimLog(retention logRetention) {
 	}
 	retainedBytes := c.options.RetainedLogBytes
 	if retention.isFollowerCatchingUp {
-		retainedBytes *= snapshotRetentionFactor
+		retainedBytes *= stateTransferRetentionFactor
 	}
 	unneededIndex := max(retention.retainIndex, log.findIndexWithin(log.countBytesAfter(checkpointIndex)+retainedBytes))
 	log.truncatePrefix(min(unneededIndex, checkpointIndex, retention.syncedIndex))

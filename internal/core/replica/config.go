@@ -97,7 +97,7 @@ type Config struct {
 	Store     rowstore.Store
 	Engine    Engine
 	Sender    wire.Sender
-	// Logger receives role changes, rejoin progress and snapshots. Nil discards them.
+	// Logger receives role changes, rejoin progress and state transfers. Nil discards them.
 	Logger *slog.Logger
 }
 
@@ -130,15 +130,15 @@ type Options struct {
 	// CheckpointLogBytes bounds the log that a restart applies again. It defaults to 64 MiB.
 	CheckpointLogBytes int `yaml:"checkpoint_log_bytes"`
 	// RetainedLogBytes is how much of the log before the checkpoint stays on disk for a replica
-	// that still needs it. A replica further behind receives a snapshot. It defaults to 128 MiB.
+	// that still needs it. A replica further behind receives a state transfer. It defaults to 128 MiB.
 	RetainedLogBytes int `yaml:"retained_log_bytes"`
 	// CachedLogBytes bounds the synced entries that stay in memory for a replica that lacks them.
 	// Older ones are read from the disk. It defaults to 4 MiB.
 	CachedLogBytes int `yaml:"cached_log_bytes"`
-	// MessageBytes is the target size of a catch-up append or snapshot chunk. It defaults to 256 KiB.
+	// MessageBytes is the target size of a catch-up append or state transfer chunk. It defaults to 256 KiB.
 	MessageBytes int `yaml:"message_bytes"`
 	// CatchUpBytesPerSecond is the least rate at which a follower of a busy leader reduces its backlog
-	// of entries, or stages a snapshot. It defaults to 16 MiB, but a node derives it from its host.
+	// of entries, or stages a state transfer. It defaults to 16 MiB, but a node derives it from its host.
 	CatchUpBytesPerSecond int `yaml:"catch_up_bytes_per_second"`
 }
 

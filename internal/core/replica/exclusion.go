@@ -143,9 +143,9 @@ func (e *exclusion) sendReport(to int) {
 	if floor := e.rejoin.getFloor(); report.last.isBefore(floor) {
 		report.last = floor
 	}
-	held := heldMessage{to: to, receiverIncarnation: e.state.incarnations[to].number, kind: kindExclusionReport, payload: report.encodeBody()}
-	if !e.writer.holdUntilSynced(held) {
-		e.sender.sendBody(to, held.kind, held.payload)
+	deferred := deferredMessage{to: to, receiverIncarnation: e.state.incarnations[to].number, kind: kindExclusionReport, payload: report.encodeBody()}
+	if !e.writer.deferUntilSynced(deferred) {
+		e.sender.sendBody(to, deferred.kind, deferred.payload)
 	}
 }
 

@@ -175,7 +175,7 @@ func TestConfirmedExclusionIsInsufficientWithOlderStore(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
 	leader, lagging := g.nodes[0], g.nodes[1]
 	disk := leader.CopyDisk()
-	g.DropMessages(matchTo(lagging), simcluster.MatchName("MsgApp", "snapshot-chunk"))
+	g.DropMessages(matchTo(lagging), simcluster.MatchName("MsgApp", "state-transfer-chunk"))
 	g.commitKeys(40)
 	g.nodes[2].LosePower()
 	g.RunFor(promisedSilence)
@@ -441,7 +441,7 @@ func TestHandshakeIgnoresReplyThatReliesOnDroppedFence(t *testing.T) {
 	g.RunFor(promisedSilence)
 	g.DropMessages(matchExclusionReport)
 	third.Start()
-	replies := g.HoldMessages(matchTo(node), simcluster.MatchName("handshake-reply"))
+	replies := g.DeferMessages(matchTo(node), simcluster.MatchName("handshake-reply"))
 	node.LosePower()
 	node.Start()
 	g.RunFor(100 * time.Millisecond)

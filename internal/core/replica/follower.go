@@ -21,9 +21,9 @@ type follower struct {
 	// eligibleSince is the time since which it has been eligible to lead at every heartbeat, or never.
 	eligibleSince time.Duration
 	// needsProbe is true if the next append to it must be sent even if it is empty.
-	needsProbe bool
-	snapshots  snapshotSender
-	gate       catchUpGate
+	needsProbe     bool
+	stateTransfers stateTransferSender
+	gate           catchUpGate
 }
 
 func (f *follower) sendRequest(message *raftpb.Message) {
@@ -51,9 +51,9 @@ func (f *follower) needsHeartbeat() bool {
 	return f.now-min(f.lastRequestTime, f.lastResponseTime) >= f.options.HeartbeatInterval/2
 }
 
-// isCatchingUp is true while the follower depends on a snapshot, or is paced.
+// isCatchingUp is true while the follower depends on a state transfer, or is paced.
 func (f *follower) isCatchingUp() bool {
-	return f.snapshots.isCatchingUp || f.gate.heldIndex == f.matchIndex && f.matchIndex > 0 && !f.isSilent(f.getSnapshotTimeout())
+	return f.stateTransfers.isCatchingUp || f.gate.deferredIndex == f.matchIndex && f.matchIndex > 0 && !f.isSilent(f.getStateTransferTimeout())
 }
 
 // followerPair has the followers in the order of environment.getPeers.

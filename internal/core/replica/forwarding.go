@@ -37,8 +37,8 @@ func (r *Replica) handleForwardRequest(from int, reader *codec.Reader) {
 	if reader.Finish() != nil || !r.hasEntryOfCurrentTerm(entry) {
 		return
 	}
-	held := heldMessage{to: from, receiverIncarnation: r.state.incarnations[from].number, kind: kindForwardRequest, payload: bytes.Clone(messages)}
-	if !r.writer.holdUntilSynced(held) {
+	deferred := deferredMessage{to: from, receiverIncarnation: r.state.incarnations[from].number, kind: kindForwardRequest, payload: bytes.Clone(messages)}
+	if !r.writer.deferUntilSynced(deferred) {
 		r.forwardMessages(from, messages)
 	}
 }

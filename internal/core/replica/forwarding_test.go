@@ -78,7 +78,7 @@ func TestFollowerForwardsOnlyTheEntriesThatItHas(t *testing.T) {
 // The request arrives after the next leader has written another entry at its index.
 func TestFollowerIgnoresForwardRequestForReplacedEntry(t *testing.T) {
 	g := startForwardingGroup(t)
-	requests := g.HoldMessages(matchForwardRequest, simcluster.MatchFrom(g.nodes[0].Address))
+	requests := g.DeferMessages(matchForwardRequest, simcluster.MatchFrom(g.nodes[0].Address))
 	g.IsolateNodes(g.nodes[0].Address)
 	key := g.proposeKey(g.nodes[0])
 	g.waitUntil("another node leads", 5*time.Second, func() bool {
@@ -91,7 +91,7 @@ func TestFollowerIgnoresForwardRequestForReplacedEntry(t *testing.T) {
 // A leader that has lost its disk rejoins with a floor that lacks the entry.
 func TestFollowerIgnoresForwardRequestOfEarlierIncarnation(t *testing.T) {
 	g := startForwardingGroup(t)
-	delayed := g.HoldMessages(simcluster.MatchName("MsgApp", "forward-request"), simcluster.MatchFrom(g.nodes[0].Address))
+	delayed := g.DeferMessages(simcluster.MatchName("MsgApp", "forward-request"), simcluster.MatchFrom(g.nodes[0].Address))
 	key := g.proposeKey(g.nodes[0])
 	g.requireAcknowledgement(key, false)
 	delayed.Remove()

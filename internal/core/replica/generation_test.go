@@ -27,8 +27,8 @@ func TestMoveOfFollowerKeepsTheTerm(t *testing.T) {
 	g.nodes[1].Start()
 	g.RunFor(time.Second)
 	g.expectConvergence()
-	if status := g.nodes[1].GetStatus(); status.Term != term || status.SnapshotInstallCount > 0 {
-		t.Errorf("status is %+v, expected term %d and no snapshot", status, term)
+	if status := g.nodes[1].GetStatus(); status.Term != term || status.StateTransferInstallCount > 0 {
+		t.Errorf("status is %+v, expected term %d and no state transfer", status, term)
 	}
 }
 

@@ -12,18 +12,18 @@ const (
 	slowStallPercent = 35
 	// A host with less than healthyStallPercent has recovered. The gap prevents oscillation.
 	healthyStallPercent = 15
-	// A host with less than crowdedSparePercent is crowded, and one with recoveredSparePercent has recovered.
-	crowdedSparePercent   = 25
+	// A host with less than saturatedSparePercent is saturated, and one with recoveredSparePercent has recovered.
+	saturatedSparePercent = 25
 	recoveredSparePercent = 35
 	// minSpareGainPercent is how much more the target of a transfer must have to spare, after the transfer.
 	minSpareGainPercent = 10
 
 	// A leader leaves a slow host after slowHostDelay, plus up to slowHostSpread.
 	slowHostDelay, slowHostSpread = 150 * time.Millisecond, 150 * time.Millisecond
-	// It leaves a crowded one after crowdedHostDelay, plus up to crowdedHostSpread, plus a part of
+	// It leaves a saturated one after saturatedHostDelay, plus up to saturatedHostSpread, plus a part of
 	// coldLeaderDelay that shrinks with its own CPU use. So the hottest leaves first, and the others
 	// see the effect before they decide.
-	crowdedHostDelay, crowdedHostSpread, coldLeaderDelay = 2 * time.Second, 4 * time.Second, 12 * time.Second
+	saturatedHostDelay, saturatedHostSpread, coldLeaderDelay = 2 * time.Second, 4 * time.Second, 12 * time.Second
 
 	// A replica that has left does not ask to lead for minAvoidance. That doubles up to maxAvoidance
 	// each time that it leaves within maxAvoidance of the end of the last period.
@@ -98,17 +98,17 @@ func (h *hostTracker) beginAvoidance(now time.Duration, requiredSparePercent int
 	h.avoidanceEnd, h.requiredSparePercent, h.report.avoidsLeadership = now+h.avoidance, requiredSparePercent, true
 }
 
-// relievesSlowHost reports whether a transfer to a follower with the given report ends a stall.
-func (h *hostTracker) relievesSlowHost(other hostReport) bool {
+// reducesStalls reports whether a transfer to a follower with the given report ends a stall.
+func (h *hostTracker) reducesStalls(other hostReport) bool {
 	return h.report.isSlowerThan(other) && other.sparePercent > h.load.getLeadershipPercent()
 }
 
-// relievesCrowdedHost requires that the other host is still the less crowded one after the transfer,
+// reducesCPUContention requires that the other host is still the less loaded one after the transfer,
 // so that no transfer has a reason to be undone.
-func (h *hostTracker) relievesCrowdedHost(other hostReport) bool {
+func (h *hostTracker) reducesCPUContention(other hostReport) bool {
 	movedPercent := h.load.getLeadershipPercent()
-	return h.report.sparePercent < crowdedSparePercent && !other.avoidsLeadership && other.stallPercent < healthyStallPercent &&
-		other.sparePercent-movedPercent >= max(crowdedSparePercent, h.report.sparePercent+movedPercent+minSpareGainPercent)
+	return h.report.sparePercent < saturatedSparePercent && !other.avoidsLeadership && other.stallPercent < healthyStallPercent &&
+		other.sparePercent-movedPercent >= max(saturatedSparePercent, h.report.sparePercent+movedPercent+minSpareGainPercent)
 }
 
 // allowsReturn reports whether the host of the preferred leader, with the given report, can have leadership back.
@@ -116,45 +116,45 @@ func (h *hostTracker) allowsReturn(preferred hostReport) bool {
 	return !preferred.avoidsLeadership && preferred.stallPercent < h.report.stallPercent+healthyStallPercent
 }
 
-// hostRelief moves leadership away from a slow or crowded host during one term.
-type hostRelief struct {
+// hostBalancer moves leadership away from a slow or saturated host during one term.
+type hostBalancer struct {
 	*environment
 	transfer *leaderTransfer
-	// slowSince and crowdedSince are when a follower's host became better for that reason, or never.
-	slowSince, crowdedSince time.Duration
+	// slowSince and saturatedSince are when a follower's host became better for that reason, or never.
+	slowSince, saturatedSince time.Duration
 	// position, from 0 to 1, places this leader's delays within their spread.
 	position float64
 }
 
-func newHostRelief(env *environment, transfer *leaderTransfer) hostRelief {
-	return hostRelief{environment: env, transfer: transfer, slowSince: never, crowdedSince: never, position: env.random.Float64()}
+func newHostBalancer(env *environment, transfer *leaderTransfer) hostBalancer {
+	return hostBalancer{environment: env, transfer: transfer, slowSince: never, saturatedSince: never, position: env.random.Float64()}
 }
 
 func scaleDuration(duration time.Duration, factor float64) time.Duration {
 	return time.Duration(float64(duration) * factor)
 }
 
-// considerRelief runs at every heartbeat. ownLatency is the sync latency of the leader.
-func (r *hostRelief) considerRelief(ownLatency time.Duration) {
+// considerTransfer runs at every heartbeat. ownLatency is the sync latency of the leader.
+func (r *hostBalancer) considerTransfer(ownLatency time.Duration) {
 	if r.host.load == (HostLoad{}) {
 		return
 	}
 	// A slow leader reads the responses of its followers late, so they are eligible only at times.
-	followers, target := r.transfer.followers, r.findTarget(r.host.relievesSlowHost, ownLatency)
-	isSlow := r.host.relievesSlowHost(followers[0].report.host) || r.host.relievesSlowHost(followers[1].report.host)
+	followers, target := r.transfer.followers, r.findTarget(r.host.reducesStalls, ownLatency)
+	isSlow := r.host.reducesStalls(followers[0].report.host) || r.host.reducesStalls(followers[1].report.host)
 	if r.transfer.trackCondition(&r.slowSince, isSlow, slowHostDelay+scaleDuration(slowHostSpread, r.position)) && target != nil {
 		r.leaveHost(target, "the host is slow", 0)
 	}
-	target = r.findTarget(r.host.relievesCrowdedHost, ownLatency)
-	delay := crowdedHostDelay + scaleDuration(crowdedHostSpread, r.position) + scaleDuration(coldLeaderDelay, max(1-r.host.load.UsedCores, 0))
-	if r.transfer.trackCondition(&r.crowdedSince, target != nil, delay) {
-		r.leaveHost(target, "the host is crowded", min(recoveredSparePercent+r.host.load.getLeadershipPercent(), 100-crowdedSparePercent))
+	target = r.findTarget(r.host.reducesCPUContention, ownLatency)
+	delay := saturatedHostDelay + scaleDuration(saturatedHostSpread, r.position) + scaleDuration(coldLeaderDelay, max(1-r.host.load.UsedCores, 0))
+	if r.transfer.trackCondition(&r.saturatedSince, target != nil, delay) {
+		r.leaveHost(target, "the host is saturated", min(recoveredSparePercent+r.host.load.getLeadershipPercent(), 100-saturatedSparePercent))
 	}
 }
 
 // findTarget draws among the suitable followers in proportion to their spare CPU time. The leaders
 // of a host decide together, so they would otherwise all choose the same other host.
-func (r *hostRelief) findTarget(isSuitable func(hostReport) bool, ownLatency time.Duration) (target *follower) {
+func (r *hostBalancer) findTarget(isSuitable func(hostReport) bool, ownLatency time.Duration) (target *follower) {
 	totalSparePercent := 0
 	for _, follower := range r.transfer.followers {
 		report := &follower.report
@@ -167,7 +167,7 @@ func (r *hostRelief) findTarget(isSuitable func(hostReport) bool, ownLatency tim
 	return target
 }
 
-func (r *hostRelief) leaveHost(target *follower, reason string, requiredSparePercent int) {
+func (r *hostBalancer) leaveHost(target *follower, reason string, requiredSparePercent int) {
 	if r.transfer.beginTransfer(target, reason) {
 		r.logger.Info("leaving the host", "load", r.host.load, "target_spare_percent", target.report.host.sparePercent, "target_stall_percent", target.report.host.stallPercent)
 		r.host.beginAvoidance(r.now, requiredSparePercent)

@@ -10,9 +10,9 @@ import (
 )
 
 var (
-	healthyLoad = replica.HostLoad{SparePercent: 55, StallPercent: 3, UsedCores: 0.4, CoreCount: 8}
-	slowLoad    = replica.HostLoad{SparePercent: 70, StallPercent: 60, UsedCores: 0.2, CoreCount: 8}
-	crowdedLoad = replica.HostLoad{SparePercent: 10, StallPercent: 5, UsedCores: 0.4, CoreCount: 8}
+	healthyLoad   = replica.HostLoad{SparePercent: 55, StallPercent: 3, UsedCores: 0.4, CoreCount: 8}
+	slowLoad      = replica.HostLoad{SparePercent: 70, StallPercent: 60, UsedCores: 0.2, CoreCount: 8}
+	saturatedLoad = replica.HostLoad{SparePercent: 10, StallPercent: 5, UsedCores: 0.4, CoreCount: 8}
 )
 
 // startHostLoads reports the result of getLoad to every running node five times a second.
@@ -85,7 +85,7 @@ func TestHostThatIsSlowAtIntervalsLeadsEverMoreRarely(t *testing.T) {
 }
 
 func TestEqualHostsMoveNoLeader(t *testing.T) {
-	for _, load := range []replica.HostLoad{healthyLoad, slowLoad, crowdedLoad, {SparePercent: 24, CoreCount: 8}, {StallPercent: 25, SparePercent: 30, CoreCount: 8}} {
+	for _, load := range []replica.HostLoad{healthyLoad, slowLoad, saturatedLoad, {SparePercent: 24, CoreCount: 8}, {StallPercent: 25, SparePercent: 30, CoreCount: 8}} {
 		g, random := startGroup(t, simcluster.Config{}), rand.New(rand.NewPCG(1, 0))
 		g.startLoad(20 * time.Millisecond)
 		g.startHostLoads(func(*simcluster.Node) replica.HostLoad {
@@ -99,7 +99,7 @@ func TestEqualHostsMoveNoLeader(t *testing.T) {
 
 func TestLeaderStaysUnlessAnotherHostHasRoom(t *testing.T) {
 	busyLoad := replica.HostLoad{SparePercent: 26, CoreCount: 8}
-	for _, loads := range [][]replica.HostLoad{{slowLoad, {CoreCount: 8}, {}}, {crowdedLoad, busyLoad, slowLoad}} {
+	for _, loads := range [][]replica.HostLoad{{slowLoad, {CoreCount: 8}, {}}, {saturatedLoad, busyLoad, slowLoad}} {
 		startGroupOnHosts(t, loads).expectTransferCount(time.Minute, 0)
 	}
 }
@@ -128,7 +128,7 @@ func TestHotLeadersSpreadOverHostsAndStay(t *testing.T) {
 		}
 		g.RunFor(time.Second)
 		if actual := getSparePercent(0); actual > 20 {
-			t.Fatalf("zone 0 starts with %d%% spare, expected it to be crowded", actual)
+			t.Fatalf("zone 0 starts with %d%% spare, expected it to be saturated", actual)
 		}
 		g.startHostLoads(func(node *simcluster.Node) replica.HostLoad {
 			return replica.HostLoad{SparePercent: getSparePercent(node.Address.GetReplica()), UsedCores: getUsedCores(node), CoreCount: 8}
@@ -166,7 +166,7 @@ func TestFailedTransferCausesNoLongStall(t *testing.T) {
 	g := startGroupOnHosts(t, loads)
 	var requests *simcluster.Rule
 	g.AddTrigger(func(*simcluster.Message) bool {
-		requests = g.HoldMessages(matchFrom(g.nodes[2]))
+		requests = g.DeferMessages(matchFrom(g.nodes[2]))
 		return true
 	}, simcluster.MatchName("MsgTimeoutNow"))
 	g.startStarvation(g.nodes[0], 150*time.Millisecond)

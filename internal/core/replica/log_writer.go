@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// maxUnsyncedBytes and maxHeldMessages bound the memory of a replica whose disk has stalled.
+	// maxUnsyncedBytes and maxDeferredMessages bound the memory of a replica whose disk has stalled.
 	// At either limit it neither proposes nor accepts entries.
-	maxUnsyncedBytes = 32 << 20
-	maxHeldMessages  = 4096
+	maxUnsyncedBytes    = 32 << 20
+	maxDeferredMessages = 4096
 	// stalledSyncLatency is the latency from which a disk counts as stalled.
 	stalledSyncLatency = time.Second
 	// syncLatencyLifetime is how long a measured latency, or a stall, describes a disk.
@@ -31,10 +31,10 @@ type pendingSync struct {
 	startTime time.Duration
 }
 
-// heldMessage waits for the sync with the given sequence. It is a Raft message, or else a
+// deferredMessage waits for the sync with the given sequence. It is a Raft message, or else a
 // payload of the given kind: a whole handshake reply, the messages of a forward request from to, or the
 // body of a message with a header.
-type heldMessage struct {
+type deferredMessage struct {
 	sequence            uint64
 	to                  int
 	receiverIncarnation uint64
@@ -43,7 +43,7 @@ type heldMessage struct {
 	payload             []byte
 }
 
-// logWriter writes entries and state records, and holds the messages that wait for their sync.
+// logWriter writes entries and state records, and keeps the messages that wait for their sync.
 //
 // A crash keeps a prefix of the writes, and every write ends with a state record. So a recovered
 // state record never describes entries that the recovered log lacks.
@@ -58,9 +58,9 @@ type logWriter struct {
 	marker     restartMarker
 	// isDirty is true if the log or the state record has changes for which no sync has started.
 	isDirty bool
-	// pending and held are in order of sequence, and above syncedSequence.
-	pending []pendingSync
-	held    []heldMessage
+	// pending and deferred are in order of sequence, and above syncedSequence.
+	pending  []pendingSync
+	deferred []deferredMessage
 	// joinSequence is the first write after startRaft. No Raft message precedes its sync.
 	joinSequence uint64
 	// floorSequence is the write in which the log last reached a floor.
@@ -141,7 +141,7 @@ func (w *logWriter) resetLog(base position) {
 func (w *logWriter) beginJoin() { w.isDirty, w.joinSequence = true, w.state.sequence+1 }
 
 func (w *logWriter) isBacklogged() bool {
-	return len(w.held) >= maxHeldMessages || w.log.countBytesAfter(w.syncedIndex) >= maxUnsyncedBytes
+	return len(w.deferred) >= maxDeferredMessages || w.log.countBytesAfter(w.syncedIndex) >= maxUnsyncedBytes
 }
 
 // startSync ends the writes so far with a state record. A change of the commit index alone causes
@@ -160,18 +160,18 @@ func (w *logWriter) startSync() {
 	w.log.file.Sync(w.state.sequence)
 }
 
-// holdUntilSynced returns false if all writes so far are durable, and the caller must send the
+// deferUntilSynced returns false if all writes so far are durable, and the caller must send the
 // message itself. A full queue drops the messages for peers.
-func (w *logWriter) holdUntilSynced(held heldMessage) (isHeld bool) {
+func (w *logWriter) deferUntilSynced(deferred deferredMessage) (isDeferred bool) {
 	if w.isSynced() {
 		return false
 	}
-	held.sequence = w.state.sequence
+	deferred.sequence = w.state.sequence
 	if w.isDirty {
-		held.sequence++
+		deferred.sequence++
 	}
-	if held.to == w.self || len(w.held) < 2*maxHeldMessages {
-		w.held = append(w.held, held)
+	if deferred.to == w.self || len(w.deferred) < 2*maxDeferredMessages {
+		w.deferred = append(w.deferred, deferred)
 	}
 	return true
 }
@@ -187,12 +187,12 @@ func (w *logWriter) completeSync(sequence uint64) {
 	w.syncedSequence = sequence
 }
 
-func (w *logWriter) releaseSyncedMessages(releaseMessage func(heldMessage)) {
+func (w *logWriter) releaseSyncedMessages(releaseMessage func(deferredMessage)) {
 	count := 0
-	for ; count < len(w.held) && w.held[count].sequence <= w.syncedSequence; count++ {
-		releaseMessage(w.held[count])
+	for ; count < len(w.deferred) && w.deferred[count].sequence <= w.syncedSequence; count++ {
+		releaseMessage(w.deferred[count])
 	}
-	w.held = slices.Delete(w.held, 0, count)
+	w.deferred = slices.Delete(w.deferred, 0, count)
 }
 
 func (w *logWriter) storeMarker(marker restartMarker) {

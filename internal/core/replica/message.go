@@ -21,8 +21,8 @@ const (
 	kindHandshake
 	kindRaft
 	kindStepDown
-	kindSnapshotChunk
-	kindSnapshotAck
+	kindStateTransferChunk
+	kindStateTransferAck
 	kindProbeRequest
 	kindProbeSuccess
 	kindExclusionReport

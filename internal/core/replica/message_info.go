@@ -8,8 +8,8 @@ import (
 // MessageInfo describes a message between replicas, for traces and scripted tests.
 type MessageInfo struct {
 	// Name is the type of a Raft message, such as "MsgApp", or one of "ping", "pong",
-	// "handshake-request", "handshake-reply", "handshake-notice", "step-down", "snapshot-chunk",
-	// "snapshot-ack", "probe-request", "probe-success", "exclusion-report", "progress-notice", "leadership-check",
+	// "handshake-request", "handshake-reply", "handshake-notice", "step-down", "state-transfer-chunk",
+	// "state-transfer-ack", "probe-request", "probe-success", "exclusion-report", "progress-notice", "leadership-check",
 	// "leadership-confirmation", "forward-request" and "malformed".
 	Name string
 	// The remaining fields belong to Raft messages.
@@ -45,7 +45,7 @@ func DescribeMessage(payload []byte) MessageInfo {
 
 var kindNames = map[wire.Kind]string{
 	kindPing: "ping", kindPong: "pong", kindFollowerPong: "follower-pong", kindStepDown: "step-down",
-	kindSnapshotChunk: "snapshot-chunk", kindSnapshotAck: "snapshot-ack",
+	kindStateTransferChunk: "state-transfer-chunk", kindStateTransferAck: "state-transfer-ack",
 	kindProbeRequest: "probe-request", kindProbeSuccess: "probe-success",
 	kindExclusionReport: "exclusion-report", kindProgressNotice: "progress-notice",
 	kindLeadershipCheck: "leadership-check", kindLeadershipConfirmation: "leadership-confirmation", kindForwardRequest: "forward-request",

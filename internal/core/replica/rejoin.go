@@ -165,7 +165,7 @@ func (r *rejoin) revokeInsufficientExclusion(from int, requested exclusionState)
 }
 
 func (r *rejoin) answerRequest(from int) {
-	if reply := r.encodeHandshake(handshakeMessage{isReply: true}); !r.writer.holdUntilSynced(heldMessage{to: from, kind: kindHandshake, payload: reply}) {
+	if reply := r.encodeHandshake(handshakeMessage{isReply: true}); !r.writer.deferUntilSynced(deferredMessage{to: from, kind: kindHandshake, payload: reply}) {
 		r.sender.sendPayload(from, reply)
 	}
 	if r.handshake != nil && r.handshake.replies[from] == nil {

@@ -152,7 +152,7 @@ func TestAcknowledgementOfEarlierIncarnationIsDiscarded(t *testing.T) {
 	leader, node := g.nodes[0], g.nodes[1]
 	disk := node.CopyDisk()
 	g.DropMessages(matchTo(g.nodes[2]), matchAppend)
-	acknowledgements := g.HoldMessages(matchFrom(node), simcluster.MatchName("MsgAppResp"))
+	acknowledgements := g.DeferMessages(matchFrom(node), simcluster.MatchName("MsgAppResp"))
 	key := g.proposeKey(leader)
 	g.waitUntil("the follower acknowledges", time.Second, func() bool { return len(acknowledgements.Messages) > 0 })
 
@@ -170,8 +170,8 @@ func TestAcknowledgementOfEarlierIncarnationIsDiscarded(t *testing.T) {
 func TestMessageForEarlierIncarnationIsDiscarded(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	node := g.nodes[1]
-	heartbeats := g.HoldMessages(matchTo(node), simcluster.MatchName("MsgHeartbeat"))
-	g.waitUntil("a heartbeat is held", time.Second, func() bool { return len(heartbeats.Messages) > 0 })
+	heartbeats := g.DeferMessages(matchTo(node), simcluster.MatchName("MsgHeartbeat"))
+	g.waitUntil("a heartbeat is deferred", time.Second, func() bool { return len(heartbeats.Messages) > 0 })
 	g.DropMessages(matchTo(node), matchRaft)
 	node.WipeDisk()
 	g.startAndAwaitHandshake(node)
@@ -191,7 +191,7 @@ func TestReplyOfSupersededIncarnationIsDiscarded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := startGroup(t, simcluster.Config{})
 			node, peer := g.nodes[1], g.nodes[2]
-			replies := g.HoldMessages(matchTo(node), simcluster.MatchName("handshake-reply"))
+			replies := g.DeferMessages(matchTo(node), simcluster.MatchName("handshake-reply"))
 			node.LosePower()
 			node.Start()
 			g.RunFor(20 * time.Millisecond)
@@ -235,7 +235,7 @@ func TestRejoinedReplicaNeverVotesInReportedTerm(t *testing.T) {
 	g.DropMessages(matchRaft, matchFrom(first), matchTo(second))
 	g.DropMessages(simcluster.MatchName("MsgPreVote"), matchFrom(voter))
 	droppedPreVotes := g.DropMessages(simcluster.MatchName("MsgPreVote"), matchFrom(second))
-	votes := g.HoldMessages(simcluster.MatchName("MsgVoteResp"), matchTo(first))
+	votes := g.DeferMessages(simcluster.MatchName("MsgVoteResp"), matchTo(first))
 	first.Crash()
 	first.Start()
 	g.waitUntil("the voter votes", time.Second, func() bool { return len(votes.Messages) > 0 })

@@ -87,16 +87,16 @@ func TestFollowerWithFullWindowCatchesUpUnderLoad(t *testing.T) {
 	g.waitUntil("the follower catches up", 3*time.Second, func() bool { return g.nodes[2].GetStatus().LastIndex >= index })
 }
 
-func TestFollowerCatchesUpFromLogOrSnapshot(t *testing.T) {
+func TestFollowerCatchesUpFromLogOrStateTransfer(t *testing.T) {
 	cases := []struct {
-		name                  string
-		retainedBytes         int
-		expectedSnapshotCount uint64
+		name                       string
+		retainedBytes              int
+		expectedStateTransferCount uint64
 	}{{"retained log", 1 << 20, 0}, {"truncated log", 20_000, 1}}
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			options := replica.Options{RetainedLogBytes: c.retainedBytes, CachedLogBytes: 1000, MessageBytes: 400}
-			// The snapshot takes longer than the ordinary retention covers.
+			// The state transfer takes longer than the ordinary retention covers.
 			g := startGroup(t, simcluster.Config{CheckpointWriteCount: 50, NetworkLatency: 10 * time.Millisecond, Options: options})
 			leader, node := g.nodes[0], g.nodes[2]
 			g.startLoad(4 * time.Millisecond)
@@ -106,7 +106,7 @@ func TestFollowerCatchesUpFromLogOrSnapshot(t *testing.T) {
 				t.Errorf("the leader's log exceeds its limits: %+v", status)
 			}
 			lossCount := 0
-			g.DropMessages(simcluster.MatchName("snapshot-chunk", "snapshot-ack"), func(*simcluster.Message) bool {
+			g.DropMessages(simcluster.MatchName("state-transfer-chunk", "state-transfer-ack"), func(*simcluster.Message) bool {
 				lossCount++
 				return lossCount%20 == 0
 			})
@@ -114,8 +114,8 @@ func TestFollowerCatchesUpFromLogOrSnapshot(t *testing.T) {
 			g.waitUntil("the follower catches up", 60*time.Second, func() bool {
 				return node.Replica.GetAppliedIndex()+5 >= leader.Replica.GetAppliedIndex()
 			})
-			if actual := node.GetStatus().SnapshotInstallCount; actual != c.expectedSnapshotCount {
-				t.Errorf("%d snapshots, expected %d", actual, c.expectedSnapshotCount)
+			if actual := node.GetStatus().StateTransferInstallCount; actual != c.expectedStateTransferCount {
+				t.Errorf("%d state transfers, expected %d", actual, c.expectedStateTransferCount)
 			}
 			g.RunFor(time.Second)
 			if status := leader.GetStatus(); status.LogBytes > 20_000 {
@@ -126,18 +126,18 @@ func TestFollowerCatchesUpFromLogOrSnapshot(t *testing.T) {
 	}
 }
 
-func TestCrashBetweenSnapshotInstallAndLogReset(t *testing.T) {
+func TestCrashBetweenStateTransferInstallAndLogReset(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
 	node := g.nodes[2]
 	node.Crash()
 	g.commitKeys(30)
 	node.Start()
-	g.waitUntil("the snapshot is installed", time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
+	g.waitUntil("the state transfer is installed", time.Second, func() bool { return node.GetStatus().StateTransferInstallCount > 0 })
 	node.LosePower()
 	g.expectConvergence()
 }
 
-func TestSlowSnapshotInstallCausesNoElection(t *testing.T) {
+func TestSlowStateTransferInstallCausesNoElection(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
 	leader, node := g.nodes[0], g.nodes[2]
 	node.Crash()
@@ -149,8 +149,8 @@ func TestSlowSnapshotInstallCausesNoElection(t *testing.T) {
 	g.nodes[1].Crash()
 	before := leader.GetStatus()
 	g.RunFor(10 * time.Second)
-	if after := leader.GetStatus(); after.Role != before.Role || after.SnapshotSendCount != before.SnapshotSendCount || !node.Store.IsInstalling() {
-		t.Fatalf("leader status %+v during the installation, expected the role and the snapshot of %+v", after, before)
+	if after := leader.GetStatus(); after.Role != before.Role || after.StateTransferSendCount != before.StateTransferSendCount || !node.Store.IsInstalling() {
+		t.Fatalf("leader status %+v during the installation, expected the role and the state transfer of %+v", after, before)
 	}
 	node.SetDiskStalled(false)
 	g.commitKeys(1)
@@ -158,7 +158,7 @@ func TestSlowSnapshotInstallCausesNoElection(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestSnapshotMetadataAboveTheMessageLimit(t *testing.T) {
+func TestStateTransferMetadataAboveTheMessageLimit(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 1}})
 	leader, node := g.nodes[0], g.nodes[2]
 	expected := bytes.Repeat([]byte("prepare"), wire.MaxMessageBytes/6)
@@ -167,30 +167,30 @@ func TestSnapshotMetadataAboveTheMessageLimit(t *testing.T) {
 	node.Crash()
 	g.commitKeys(30)
 	node.Start()
-	g.waitUntil("the snapshot is installed", 5*time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
+	g.waitUntil("the state transfer is installed", 5*time.Second, func() bool { return node.GetStatus().StateTransferInstallCount > 0 })
 	if actual := getEngine(node).metadata; !bytes.Equal(actual, expected) {
 		t.Errorf("restored %d bytes of metadata that differ from the leader's %d", len(actual), len(expected))
 	}
 	g.expectConvergence()
 }
 
-func TestLostAcknowledgementDoesNotRepeatSnapshot(t *testing.T) {
+func TestLostAcknowledgementDoesNotRepeatStateTransfer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 500}})
 	node := g.nodes[2]
 	node.Crash()
 	g.commitKeys(30)
 	node.Start()
-	g.waitUntil("the snapshot is installed", time.Second, func() bool { return node.GetStatus().SnapshotInstallCount > 0 })
-	expected := g.nodes[0].GetStatus().SnapshotSendCount
+	g.waitUntil("the state transfer is installed", time.Second, func() bool { return node.GetStatus().StateTransferInstallCount > 0 })
+	expected := g.nodes[0].GetStatus().StateTransferSendCount
 	g.AddTrigger(func(*simcluster.Message) bool { return false }, matchFrom(node), simcluster.MatchName("MsgAppResp"))
 	g.RunFor(100 * time.Millisecond)
 	g.expectConvergence()
-	if actual := g.nodes[0].GetStatus().SnapshotSendCount; actual != expected {
-		t.Errorf("%d snapshots began, expected %d", actual, expected)
+	if actual := g.nodes[0].GetStatus().StateTransferSendCount; actual != expected {
+		t.Errorf("%d state transfers began, expected %d", actual, expected)
 	}
 }
 
-func TestResponseToEarlierTermCausesNoSnapshot(t *testing.T) {
+func TestResponseToEarlierTermCausesNoStateTransfer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5})
 	leader, node := g.nodes[0], g.nodes[2]
 	oldAppends := g.ObserveMessages(matchTo(node), matchAppend)
@@ -199,7 +199,7 @@ func TestResponseToEarlierTermCausesNoSnapshot(t *testing.T) {
 	oldAppends.Remove()
 
 	// The follower learns the new term, and then gets an append of the old one before the first probe.
-	probes := g.HoldMessages(matchTo(node), matchAppend)
+	probes := g.DeferMessages(matchTo(node), matchAppend)
 	leader.Crash()
 	leader.Start()
 	g.waitForLeader(leader, time.Second)
@@ -207,7 +207,7 @@ func TestResponseToEarlierTermCausesNoSnapshot(t *testing.T) {
 	g.RunFor(20 * time.Millisecond)
 	probes.Release()
 	g.expectConvergence()
-	if count := leader.GetStatus().SnapshotSendCount; count > 0 {
-		t.Errorf("%d snapshots, expected none", count)
+	if count := leader.GetStatus().StateTransferSendCount; count > 0 {
+		t.Errorf("%d state transfers, expected none", count)
 	}
 }

@@ -70,7 +70,7 @@ func TestLatePongsCauseNoTransferDuringCPUStarvation(t *testing.T) {
 	// The answers of shard 1 reach the leader in bursts that are more than two normal rounds apart.
 	getEngine(g.nodes[0]).unreachableShards = []keyspace.ShardID{1}
 	for range 20 {
-		pongs := g.HoldMessages(matchFrom(g.FindLeader(1)), matchTo(g.nodes[0]))
+		pongs := g.DeferMessages(matchFrom(g.FindLeader(1)), matchTo(g.nodes[0]))
 		g.RunFor(1500 * time.Millisecond)
 		pongs.Release()
 	}

@@ -33,10 +33,10 @@ type Counters struct {
 	TransferCount   uint64 `json:"transfer_count"`
 	// EarlyLazyAppendCount counts the appends that a late commit sent to the lazy follower, and
 	// FollowerSwapCount the times that it became the eager one.
-	EarlyLazyAppendCount uint64 `json:"early_lazy_append_count"`
-	FollowerSwapCount    uint64 `json:"follower_swap_count"`
-	SnapshotSendCount    uint64 `json:"snapshot_send_count"`
-	SnapshotInstallCount uint64 `json:"snapshot_install_count"`
+	EarlyLazyAppendCount      uint64 `json:"early_lazy_append_count"`
+	FollowerSwapCount         uint64 `json:"follower_swap_count"`
+	StateTransferSendCount    uint64 `json:"state_transfer_send_count"`
+	StateTransferInstallCount uint64 `json:"state_transfer_install_count"`
 	// ExclusionCount counts the exclusions of a peer that this replica started or joined.
 	ExclusionCount uint64 `json:"exclusion_count"`
 	// ForwardedMessageCount counts the messages that this replica has sent for a leader.
@@ -141,7 +141,7 @@ func (r *Replica) explainWait() string {
 		partner := r.getThirdReplica(r.state.exclusion.getExcludedReplica())
 		return fmt.Sprintf("%s is excluded, so an election or its readmission needs %v", r.formatExcludedPeer(), r.getPeerAddress(partner))
 	case r.receiver.current != nil:
-		return fmt.Sprintf("receiving a snapshot at index %d", r.receiver.current.checkpoint.Index)
+		return fmt.Sprintf("receiving a state transfer at index %d", r.receiver.current.checkpoint.Index)
 	case !r.rejoin.hasReachedFloors():
 		return r.rejoin.explainFloor()
 	case r.leader == wire.NoLeader:

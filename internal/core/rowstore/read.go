@@ -65,6 +65,6 @@ type Rows interface {
 	// Delete removes key if it exists.
 	Delete(key string)
 	Scanner
-	// OpenView returns the current rows. Later writes, checkpoints and snapshots do not affect it.
+	// OpenView returns the current rows. Later writes, checkpoints and state transfers do not affect it.
 	OpenView() View
 }

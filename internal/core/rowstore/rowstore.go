@@ -4,8 +4,8 @@
 // checkpoint makes all of them durable at once, together with the log position that they reflect.
 // After a crash a Store holds exactly one checkpoint, and the replica applies the log from there.
 //
-// One goroutine calls all methods of a Store and of its snapshot readers and writers. None of them
-// waits for the disk, except as Rows.Get and SnapshotWriter.CanWrite describe.
+// One goroutine calls all methods of a Store and of its state transfer readers and writers. None of them
+// waits for the disk, except as Rows.Get and StateTransferWriter.CanWrite describe.
 package rowstore
 
 import "errors"
@@ -14,8 +14,8 @@ import "errors"
 // because the byte 0xff does not occur in UTF-8.
 const KeyLimit = "\xff\xff"
 
-// ErrMalformedChunk is wrapped by errors that report an invalid snapshot chunk.
-var ErrMalformedChunk = errors.New("malformed snapshot chunk")
+// ErrMalformedChunk is wrapped by errors that report an invalid state transfer chunk.
+var ErrMalformedChunk = errors.New("malformed state transfer chunk")
 
 // Checkpoint identifies a durable state of the rows. The zero value belongs to a new store.
 type Checkpoint struct {
@@ -46,23 +46,23 @@ type Store interface {
 	// succeed, but the caller should apply no more entries until it is false.
 	IsFull() bool
 
-	// OpenSnapshot returns a reader of the latest durable checkpoint, which is GetCheckpoint or a
+	// OpenStateTransfer returns a reader of the latest durable checkpoint, which is GetCheckpoint or a
 	// later one. Later writes and checkpoints do not affect it.
-	OpenSnapshot() SnapshotReader
-	// StageSnapshot returns a writer that receives the rows of another store's checkpoint. The
-	// store is unaffected until SnapshotWriter.BeginInstall.
-	StageSnapshot(checkpoint Checkpoint) SnapshotWriter
+	OpenStateTransfer() StateTransferReader
+	// StageStateTransfer returns a writer that receives the rows of another store's checkpoint. The
+	// store is unaffected until StateTransferWriter.BeginInstall.
+	StageStateTransfer(checkpoint Checkpoint) StateTransferWriter
 
 	// BeginDigest starts to hash the current rows, and labels the result with appliedIndex. During
-	// the installation of a snapshot it hashes the snapshot instead, with its index.
+	// the installation of a state transfer it hashes the state transfer instead, with its index.
 	// onDone may be called on any goroutine, or before BeginDigest returns, and must not block.
 	// The digest may need further calls of Poll. onDone is not called if the store closes or fails first.
 	BeginDigest(appliedIndex uint64, onDone func(Digest))
 }
 
-// SnapshotReader exports one checkpoint as a sequence of chunks. It must be closed before the
+// StateTransferReader exports one checkpoint as a sequence of chunks. It must be closed before the
 // store is.
-type SnapshotReader interface {
+type StateTransferReader interface {
 	// GetCheckpoint returns the checkpoint that the chunks belong to.
 	GetCheckpoint() Checkpoint
 	// BeginChunk starts to append the next chunk to buffer. Store.Poll calls onDone, and only then may
@@ -73,9 +73,9 @@ type SnapshotReader interface {
 	Close()
 }
 
-// SnapshotWriter stages the chunks of a SnapshotReader. Exactly one of BeginInstall and Abort ends
+// StateTransferWriter stages the chunks of a StateTransferReader. Exactly one of BeginInstall and Abort ends
 // it, before the store is closed. A crash before BeginInstall discards the staged rows.
-type SnapshotWriter interface {
+type StateTransferWriter interface {
 	// CanWrite reports whether WriteChunk would return without waiting for the disk.
 	CanWrite() bool
 	// WriteChunk copies the next chunk. After an error, which wraps ErrMalformedChunk, or a chunk

@@ -25,7 +25,7 @@ func (q *requestQueue) Send(to wire.Address, payload []byte) {
 	q.responses = append(q.responses, wire.Response{Method: wire.Method(r.ReadUint8()), ID: r.ReadUint()})
 }
 
-// answerRequests empties the queue. The answer to a probe adds the shard's parked requests to it.
+// answerRequests empties the queue. The answer to a probe adds the shard's waiting requests to it.
 func (q *requestQueue) answerRequests(s *Session) (requestCount int) {
 	bounds := make([]kv.Bounds, 1)
 	for ; requestCount < len(q.responses); requestCount++ {

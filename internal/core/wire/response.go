@@ -37,7 +37,7 @@ const (
 	// CodeDenied means that the connection's role is too low for the method.
 	CodeDenied
 	// CodeDefer asks the caller to release the locks of its fetch, and to repeat it with a new priority
-	// at the next multiple of GroupInterval on its wall clock. A read-only caller may take a snapshot instead.
+	// at the next multiple of GroupInterval on its wall clock. A read-only caller may take a barrier read instead.
 	CodeDefer
 	// CodeLoading is not final. It tells the caller that its commit waits in a long queue for the disk, or for units.
 	CodeLoading

@@ -80,7 +80,7 @@ type Config struct {
 	// Logger receives background events. Nil discards them.
 	Logger *slog.Logger
 	// Wake, if set, is called from any goroutine when Poll has work, or when the result of
-	// SnapshotWriter.CanWrite or IsStaged may have changed. It must not block.
+	// StateTransferWriter.CanWrite or IsStaged may have changed. It must not block.
 	Wake func()
 	// ReserveProcessors, if set, receives the number of goroutines that read for the caller, whenever a read begins.
 	ReserveProcessors func(workerCount int)

@@ -79,7 +79,7 @@ func (r *contractRun) runStep() {
 	case 11:
 		r.replaceView()
 	case 9:
-		r.installSnapshot()
+		r.installStateTransfer()
 	case 10:
 		if actual, expected := computeDigest(r.t, store, 7), computeDigest(r.t, newFilledStore(r.current), 7); actual != expected {
 			r.t.Fatalf("digest is %+v, expected %+v", actual, expected)
@@ -183,13 +183,13 @@ func (r *contractRun) observeCheckpoint() {
 	}
 }
 
-func (r *contractRun) installSnapshot() {
+func (r *contractRun) installStateTransfer() {
 	source := modelState{rows: map[string]string{}, checkpoint: r.drawCheckpoint()}
 	for range r.random.IntN(2) * 2000 {
-		source.rows[r.drawKey()] = fmt.Sprint("snapshot", r.index)
+		source.rows[r.drawKey()] = fmt.Sprint("state transfer", r.index)
 	}
 	sourceStore := newFilledStore(source)
-	writer := stageSnapshot(r.t, sourceStore, sourceStore.OpenSnapshot(), r.subject.getStore())
+	writer := stageStateTransfer(r.t, sourceStore, sourceStore.OpenStateTransfer(), r.subject.getStore())
 	if r.random.IntN(3) == 0 {
 		writer.Abort()
 		return
@@ -199,7 +199,7 @@ func (r *contractRun) installSnapshot() {
 	if actual, expected := computeDigest(r.t, store, 0), computeDigest(r.t, sourceStore, source.checkpoint.Index); actual != expected {
 		r.t.Fatalf("digest during the installation is %+v, expected %+v", actual, expected)
 	}
-	waitUntil(r.t, "the installed snapshot", func() bool { store.Poll(); return isInstalled })
+	waitUntil(r.t, "the installed state transfer", func() bool { store.Poll(); return isInstalled })
 	r.observeCheckpoint()
 }
 
@@ -213,17 +213,17 @@ func newFilledStore(state modelState) *MemoryStore {
 	return store
 }
 
-func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
+func TestStateTransferIsUnaffectedByLaterCheckpoints(t *testing.T) {
 	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
 		source, target := newSubject(t), newSubject(t)
 		putRows(source.getStore(), 3000, "first")
 		expectedDigest := computeDigest(t, source.getStore(), 1)
 		expectedCheckpoint := writeCheckpoint(source, 1)
-		reader := source.getStore().OpenSnapshot()
+		reader := source.getStore().OpenStateTransfer()
 		putRows(source.getStore(), 4000, "second")
 		writeCheckpoint(source, 2)
 
-		installSnapshot(t, target.getStore(), stageSnapshot(t, source.getStore(), reader, target.getStore()))
+		installStateTransfer(t, target.getStore(), stageStateTransfer(t, source.getStore(), reader, target.getStore()))
 		target.crashStore()
 		if actual := target.getStore().GetCheckpoint(); !reflect.DeepEqual(actual, expectedCheckpoint) {
 			t.Errorf("checkpoint is %+v, expected %+v", actual, expectedCheckpoint)
@@ -234,13 +234,13 @@ func TestSnapshotIsUnaffectedByLaterCheckpoints(t *testing.T) {
 	})
 }
 
-func TestClosedSnapshotReaderDeliversNoChunk(t *testing.T) {
+func TestClosedStateTransferReaderDeliversNoChunk(t *testing.T) {
 	forEachSubject(t, func(t *testing.T, newSubject func(*testing.T) testSubject) {
 		subject := newSubject(t)
 		store := subject.getStore()
 		putRows(store, 100, "value")
 		writeCheckpoint(subject, 1)
-		closed, open, isDelivered := store.OpenSnapshot(), store.OpenSnapshot(), false
+		closed, open, isDelivered := store.OpenStateTransfer(), store.OpenStateTransfer(), false
 		defer open.Close()
 		closed.BeginChunk(nil, 1, func([]byte, bool) { t.Error("onDone was called after Close") })
 		closed.Close()
@@ -280,10 +280,10 @@ func TestMalformedChunkIsRefused(t *testing.T) {
 			"repeated key": validChunk,
 			"reserved key": appendRow(nil, checkpointKey, nil),
 		} {
-			writer := newSubject(t).getStore().StageSnapshot(rowstore.Checkpoint{Index: 1})
+			writer := newSubject(t).getStore().StageStateTransfer(rowstore.Checkpoint{Index: 1})
 			requireNoError(t, writer.WriteChunk(validChunk, false))
 			if err := writer.WriteChunk(chunk, true); !errors.Is(err, rowstore.ErrMalformedChunk) || writer.IsStaged() {
-				t.Errorf("%s: error is %v, expected rowstore.ErrMalformedChunk and no staged snapshot", name, err)
+				t.Errorf("%s: error is %v, expected rowstore.ErrMalformedChunk and no staged state transfer", name, err)
 			}
 			writer.Abort()
 		}

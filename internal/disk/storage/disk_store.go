@@ -46,8 +46,8 @@ type DiskStore struct {
 	pendingCheckpoint rowstore.Checkpoint
 	// previousTables has the rows of checkpoint while checkpointJob may replace them, and is otherwise nil.
 	previousTables *pebble.Iterator
-	// install is nil unless a snapshot is being installed.
-	install *snapshotInstall
+	// install is nil unless a state transfer is being installed.
+	install *stateTransferInstall
 	// checkpointPercent is the fill of the active buffer at which a checkpoint is needed.
 	checkpointPercent  int
 	lastCheckpointTime time.Time
@@ -99,7 +99,7 @@ func Open(config Config) (*DiskStore, error) {
 	store.cache, store.filters = newRowCache(memory.cacheBytes), newKeyFilters(memory)
 	store.gets = readQueue{store: store, action: "read row", maxWorkerCount: maxGetWorkerCount}
 	store.outcomeGets = readQueue{store: store, action: "read outcome", maxWorkerCount: maxGetWorkerCount}
-	store.chunks = readQueue{store: store, action: "read snapshot", maxWorkerCount: 1}
+	store.chunks = readQueue{store: store, action: "read state transfer", maxWorkerCount: 1}
 	store.scans = readQueue{store: store, action: "scan", maxWorkerCount: 1}
 	metrics := store.database.Metrics()
 	store.tableMetrics.Store(metrics)
@@ -151,7 +151,7 @@ func (s *DiskStore) Poll() {
 	if s.warmup != nil && s.install == nil {
 		s.pollWarmup()
 	}
-	// During an installation a lookup may have read the snapshot's rows, which are not current yet.
+	// During an installation a lookup may have read the state transfer's rows, which are not current yet.
 	if s.install == nil {
 		s.outcomeGets.runCompletions()
 		s.gets.runCompletions()

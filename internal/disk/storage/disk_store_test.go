@@ -141,16 +141,16 @@ func TestNoCallWaitsForAStalledDisk(t *testing.T) {
 	store.BeginCheckpoint(rowstore.Checkpoint{Index: 1})
 	waitForCheckpoint(t, store)
 	source := newFilledStore(modelState{map[string]string{"only": "row"}, rowstore.Checkpoint{Index: 3}})
-	aborted, installed := stageSnapshot(t, source, source.OpenSnapshot(), store), stageSnapshot(t, source, source.OpenSnapshot(), store)
+	aborted, installed := stageStateTransfer(t, source, source.OpenStateTransfer(), store), stageStateTransfer(t, source, source.OpenStateTransfer(), store)
 	isInstalled := false
 	stall.Lock()
 	for _, call := range []struct {
 		name string
 		run  func()
 	}{
-		{"OpenSnapshot", func() { store.OpenSnapshot().Close() }},
+		{"OpenStateTransfer", func() { store.OpenStateTransfer().Close() }},
 		{"BeginCheckpoint", func() { putRows(store, 1000, "second"); store.BeginCheckpoint(rowstore.Checkpoint{Index: 2}) }},
-		{"OpenSnapshot during a checkpoint", func() { store.OpenSnapshot().Close() }},
+		{"OpenStateTransfer during a checkpoint", func() { store.OpenStateTransfer().Close() }},
 		{"OpenView", func() { store.OpenView().Close() }},
 		{"GetStatistics", func() { store.GetStatistics() }},
 		{"Abort", aborted.Abort},
@@ -164,13 +164,13 @@ func TestNoCallWaitsForAStalledDisk(t *testing.T) {
 		}
 	}
 	stall.Unlock()
-	waitUntil(t, "the installed snapshot", func() bool { store.Poll(); return isInstalled })
+	waitUntil(t, "the installed state transfer", func() bool { store.Poll(); return isInstalled })
 	if actual, expected := computeDigest(t, store, 3), computeDigest(t, source, 3); actual != expected {
 		t.Errorf("digest is %+v, expected %+v", actual, expected)
 	}
 }
 
-// TestCrashAtEveryFileOperation cuts the power before each write of two checkpoints and a snapshot.
+// TestCrashAtEveryFileOperation cuts the power before each write of two checkpoints and a state transfer.
 func TestCrashAtEveryFileOperation(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	type crash struct {
@@ -194,7 +194,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	for index := uint64(1); index <= 3; index++ {
 		if index == 2 {
 			source := newFilledStore(modelState{map[string]string{"only": "row"}, rowstore.Checkpoint{Index: index}})
-			installSnapshot(t, store, stageSnapshot(t, source, source.OpenSnapshot(), store))
+			installStateTransfer(t, store, stageStateTransfer(t, source, source.OpenStateTransfer(), store))
 		} else {
 			putRows(store, 1000, fmt.Sprint(index))
 			store.BeginCheckpoint(rowstore.Checkpoint{Index: index})

@@ -8,19 +8,19 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
-func FuzzSnapshotChunk(f *testing.F) {
+func FuzzStateTransferChunk(f *testing.F) {
 	f.Add(appendRow(appendRow(nil, "a", nil), "b", []byte("value")))
 	f.Add([]byte{1, 'a'})
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		store := NewMemoryStore(1)
-		writer := store.StageSnapshot(rowstore.Checkpoint{Index: 1})
+		writer := store.StageStateTransfer(rowstore.Checkpoint{Index: 1})
 		if err := writer.WriteChunk(chunk, true); err != nil {
 			if !errors.Is(err, rowstore.ErrMalformedChunk) {
 				t.Fatalf("error is %v, expected rowstore.ErrMalformedChunk", err)
 			}
 			return
 		}
-		installSnapshot(t, store, writer)
+		installStateTransfer(t, store, writer)
 		var expected rowstore.Digest
 		requireNoError(t, visitRows(chunk, func(key string, value []byte) bool {
 			addRowToDigest(&expected, key, value)

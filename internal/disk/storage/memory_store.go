@@ -29,7 +29,7 @@ type memoryState struct {
 }
 
 // MemoryStore is a deterministic Store without I/O or goroutines. A checkpoint becomes durable
-// when its owner calls CompleteCheckpoint. Checkpoints, snapshots and crashes take constant time,
+// when its owner calls CompleteCheckpoint. Checkpoints, state transfers and crashes take constant time,
 // because they share copy-on-write trees.
 type MemoryStore struct {
 	Disk MemoryDisk
@@ -40,7 +40,7 @@ type MemoryStore struct {
 	durable memoryState
 	// pending is the checkpoint in progress, or nil.
 	pending *memoryState
-	// installing is the snapshot that is being installed, or nil.
+	// installing is the state transfer that is being installed, or nil.
 	installing *memoryState
 	// writeCount is the number of writes since the last checkpoint began.
 	writeCount           int
@@ -106,7 +106,7 @@ func (s *MemoryStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.writeCount = 0
 }
 
-// IsInstalling reports whether a snapshot is being installed.
+// IsInstalling reports whether a state transfer is being installed.
 func (s *MemoryStore) IsInstalling() bool { return s.installing != nil }
 
 // IsCheckpointing implements Store.
@@ -133,26 +133,26 @@ func (s *MemoryStore) BeginDigest(appliedIndex uint64, onDone func(rowstore.Dige
 	onDone(digest)
 }
 
-// OpenSnapshot implements Store.
-func (s *MemoryStore) OpenSnapshot() rowstore.SnapshotReader {
-	return &memorySnapshotReader{store: s, state: s.durable}
+// OpenStateTransfer implements Store.
+func (s *MemoryStore) OpenStateTransfer() rowstore.StateTransferReader {
+	return &memoryStateTransferReader{store: s, state: s.durable}
 }
 
-// StageSnapshot implements Store.
-func (s *MemoryStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.SnapshotWriter {
-	return &memorySnapshotWriter{store: s, state: memoryState{rows: newMemoryTree(), checkpoint: checkpoint}}
+// StageStateTransfer implements Store.
+func (s *MemoryStore) StageStateTransfer(checkpoint rowstore.Checkpoint) rowstore.StateTransferWriter {
+	return &memoryStateTransferWriter{store: s, state: memoryState{rows: newMemoryTree(), checkpoint: checkpoint}}
 }
 
-type memorySnapshotReader struct {
+type memoryStateTransferReader struct {
 	store    *MemoryStore
 	state    memoryState
 	nextKey  string
 	isClosed bool
 }
 
-func (r *memorySnapshotReader) GetCheckpoint() rowstore.Checkpoint { return r.state.checkpoint }
+func (r *memoryStateTransferReader) GetCheckpoint() rowstore.Checkpoint { return r.state.checkpoint }
 
-func (r *memorySnapshotReader) BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool)) {
+func (r *memoryStateTransferReader) BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool)) {
 	targetLength, isLast := len(buffer)+targetBytes, true
 	r.state.rows.AscendGreaterOrEqual(memoryRow{key: r.nextKey}, func(row memoryRow) bool {
 		buffer = appendRow(buffer, row.key, row.value)
@@ -167,18 +167,18 @@ func (r *memorySnapshotReader) BeginChunk(buffer []byte, targetBytes int, onDone
 	})
 }
 
-func (r *memorySnapshotReader) Close() { r.isClosed = true }
+func (r *memoryStateTransferReader) Close() { r.isClosed = true }
 
-type memorySnapshotWriter struct {
+type memoryStateTransferWriter struct {
 	store     *MemoryStore
 	state     memoryState
 	validator chunkValidator
 	isStaged  bool
 }
 
-func (w *memorySnapshotWriter) CanWrite() bool { return true }
+func (w *memoryStateTransferWriter) CanWrite() bool { return true }
 
-func (w *memorySnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
+func (w *memoryStateTransferWriter) WriteChunk(chunk []byte, isLast bool) error {
 	if err := w.validator.validateChunk(chunk); err != nil {
 		return err
 	}
@@ -189,9 +189,9 @@ func (w *memorySnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
 	})
 }
 
-func (w *memorySnapshotWriter) IsStaged() bool { return w.isStaged }
+func (w *memoryStateTransferWriter) IsStaged() bool { return w.isStaged }
 
-func (w *memorySnapshotWriter) BeginInstall(onDone func()) {
+func (w *memoryStateTransferWriter) BeginInstall(onDone func()) {
 	checkCanInstall(w, w.state.checkpoint)
 	s := w.store
 	s.pending, s.installing = nil, &w.state
@@ -201,4 +201,4 @@ func (w *memorySnapshotWriter) BeginInstall(onDone func()) {
 	})
 }
 
-func (w *memorySnapshotWriter) Abort() { w.isStaged = false }
+func (w *memoryStateTransferWriter) Abort() { w.isStaged = false }

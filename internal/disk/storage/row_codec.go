@@ -11,7 +11,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
 
-// appendRow appends one row in the encoding of snapshot chunks: the key and the value, each with
+// appendRow appends one row in the encoding of state transfer chunks: the key and the value, each with
 // a length prefix.
 func appendRow(buffer []byte, key string, value []byte) []byte {
 	return codec.AppendBytes(codec.AppendBytes(buffer, key), value)
@@ -33,7 +33,7 @@ func visitRows(data []byte, visit func(key string, value []byte) bool) error {
 	return reader.Finish()
 }
 
-// chunkValidator checks that the chunks of one snapshot decode, and that their keys ascend.
+// chunkValidator checks that the chunks of one state transfer decode, and that their keys ascend.
 type chunkValidator struct{ lastKey string }
 
 func (v *chunkValidator) validateChunk(chunk []byte) error {

@@ -36,8 +36,8 @@ func checkCanBeginCheckpoint(store rowstore.Store, checkpoint rowstore.Checkpoin
 	}
 }
 
-func checkCanInstall(writer rowstore.SnapshotWriter, checkpoint rowstore.Checkpoint) {
+func checkCanInstall(writer rowstore.StateTransferWriter, checkpoint rowstore.Checkpoint) {
 	if !writer.IsStaged() {
-		panic(fmt.Sprintf("storage: install snapshot at index %d before it is staged", checkpoint.Index))
+		panic(fmt.Sprintf("storage: install state transfer at index %d before it is staged", checkpoint.Index))
 	}
 }

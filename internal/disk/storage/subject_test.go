@@ -124,10 +124,10 @@ func computeDigest(tb testing.TB, store rowstore.Store, appliedIndex uint64) row
 	return <-result
 }
 
-// stageSnapshot copies reader, which belongs to source, to a staged snapshot of target, and closes it.
-func stageSnapshot(tb testing.TB, source rowstore.Store, reader rowstore.SnapshotReader, target rowstore.Store) rowstore.SnapshotWriter {
+// stageStateTransfer copies reader, which belongs to source, to a staged state transfer of target, and closes it.
+func stageStateTransfer(tb testing.TB, source rowstore.Store, reader rowstore.StateTransferReader, target rowstore.Store) rowstore.StateTransferWriter {
 	defer reader.Close()
-	writer := target.StageSnapshot(reader.GetCheckpoint())
+	writer := target.StageStateTransfer(reader.GetCheckpoint())
 	isComplete := false
 	var writeChunk func(chunk []byte, isLast bool)
 	writeChunk = func(chunk []byte, isLast bool) {
@@ -138,14 +138,14 @@ func stageSnapshot(tb testing.TB, source rowstore.Store, reader rowstore.Snapsho
 	}
 	reader.BeginChunk(nil, 4<<10, writeChunk)
 	waitUntil(tb, "the last chunk", func() bool { source.Poll(); return isComplete })
-	waitUntil(tb, "the staged snapshot", writer.IsStaged)
+	waitUntil(tb, "the staged state transfer", writer.IsStaged)
 	return writer
 }
 
-func installSnapshot(tb testing.TB, store rowstore.Store, writer rowstore.SnapshotWriter) {
+func installStateTransfer(tb testing.TB, store rowstore.Store, writer rowstore.StateTransferWriter) {
 	isInstalled := false
 	writer.BeginInstall(func() { isInstalled = true })
-	waitUntil(tb, "the installed snapshot", func() bool { store.Poll(); return isInstalled })
+	waitUntil(tb, "the installed state transfer", func() bool { store.Poll(); return isInstalled })
 }
 
 func readPage(tb testing.TB, store rowstore.Store, scanner rowstore.Scanner, selection rowstore.Range) rowstore.Page {

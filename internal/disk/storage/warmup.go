@@ -24,7 +24,7 @@ const (
 )
 
 // warmup loads the row cache and the key filter from the checkpoint on disk, after Open or after
-// a snapshot is installed. The store works meanwhile, with more reads from Pebble.
+// a state transfer is installed. The store works meanwhile, with more reads from Pebble.
 type warmup struct {
 	job *job
 	// pages carries cacheable rows to the event loop.

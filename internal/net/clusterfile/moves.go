@@ -53,7 +53,7 @@ func (c *Config) SaveMoves(entries []placement.Entry) error {
 	}
 	table := c.Reload().NewPlacementTable()
 	table.MergeEntries(entries)
-	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: table.GetSnapshot().GetMovedEntries(nil)})
+	content, err := json.Marshal(moveCache{ClusterID: c.ClusterID.String(), Entries: table.GetRevision().GetMovedEntries(nil)})
 	if err != nil {
 		return fmt.Errorf("encode moves: %w", err)
 	}

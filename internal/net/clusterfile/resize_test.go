@@ -90,7 +90,7 @@ func TestRandomResizesStayBalanced(t *testing.T) {
 			}
 		}
 		for _, earlier := range history {
-			merged := requireValue(earlier.MergeEntries(config.NewPlacementTable().GetSnapshot().GetMovedEntries(nil)))
+			merged := requireValue(earlier.MergeEntries(config.NewPlacementTable().GetRevision().GetMovedEntries(nil)))
 			if !slices.Equal(merged.Nodes, config.Nodes) || len(merged.Incoming) > 0 {
 				t.Fatalf("seed %d: an earlier file has the nodes %v after the merge, expected %v", seed, merged.Nodes, config.Nodes)
 			}

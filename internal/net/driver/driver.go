@@ -45,7 +45,7 @@ func Open(cluster *clusterfile.Config, config Config) (*Pool, error) {
 	}
 	pool, locations := &Pool{}, cluster.NewPlacementTable()
 	loopCount := min(max(config.LoopCount, 1), cluster.ShardCount)
-	pool.loopIndexes = divideShards(locations.GetSnapshot().Locations, loopCount)
+	pool.loopIndexes = divideShards(locations.GetRevision().Locations, loopCount)
 	for range loopCount {
 		network, err := transport.New(transport.Config{
 			ClusterID: cluster.ClusterID.String(),

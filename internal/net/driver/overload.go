@@ -43,10 +43,10 @@ func (l *Loop) CheckOverload(shard keyspace.ShardID, timeout time.Duration) time
 	if retryDelay == 0 || timeout < 0 {
 		return 0
 	}
-	advice := flow.Advice{
+	limit := flow.ArrivalLimit{
 		MinTimeout: time.Duration(gate.minTimeout.Load()), TimeoutPerItem: time.Duration(gate.timeoutPerItem.Load()), MaxCount: int(gate.maxCount.Load()),
 	}
-	if advice.AcceptsArrival(int(gate.queuedCount.Load()), cmp.Or(timeout, session.DefaultTimeout)) {
+	if limit.AcceptsArrival(int(gate.queuedCount.Load()), cmp.Or(timeout, session.DefaultTimeout)) {
 		return 0
 	}
 	if !gate.hasRefused.Load() {

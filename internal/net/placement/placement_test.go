@@ -12,14 +12,14 @@ func TestOnlyAHigherGenerationOrAnEditReplacesALocation(t *testing.T) {
 	first, edited := placement.Location{Host: "a"}, placement.Location{Host: "b"}
 	moved, rival := placement.Location{Generation: 1, Host: "c"}, placement.Location{Generation: 1, Host: "d"}
 	table := placement.NewTable([]placement.Location{first, first})
-	initial := table.GetSnapshot()
+	initial := table.GetRevision()
 	table.MergeEntries([]placement.Entry{{Node: 0, Location: moved}, {Node: 0, Location: rival}, {Node: 1, Location: edited}, {Node: 2, Location: moved}})
-	if actual := table.GetSnapshot(); !slices.Equal(actual.Locations, []placement.Location{moved, first}) || actual.Digest == initial.Digest {
-		t.Errorf("snapshot is %+v, expected only the move of node 0, and a new digest", actual)
+	if actual := table.GetRevision(); !slices.Equal(actual.Locations, []placement.Location{moved, first}) || actual.Digest == initial.Digest {
+		t.Errorf("revision is %+v, expected only the move of node 0, and a new digest", actual)
 	}
 	<-initial.Replaced
 	table.MergeConfigured([]placement.Location{edited, edited})
-	if actual := table.GetSnapshot().Locations; !slices.Equal(actual, []placement.Location{moved, edited}) {
+	if actual := table.GetRevision().Locations; !slices.Equal(actual, []placement.Location{moved, edited}) {
 		t.Errorf("locations are %+v, expected only the edit of node 1", actual)
 	}
 }

@@ -11,31 +11,31 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// Snapshot is the content of a Table at one time. It must not be modified.
-type Snapshot struct {
+// Revision is the content of a Table at one time. It must not be modified.
+type Revision struct {
 	// Locations is indexed by wire.Address.
 	Locations []Location
 	// Digest is a hash of the generations. Two processes with the same digest have no entry to exchange.
 	Digest uint64
-	// Replaced is closed once the table has a later snapshot.
+	// Replaced is closed once the table has a later revision.
 	Replaced chan struct{}
 }
 
-func newSnapshot(locations []Location) *Snapshot {
+func newRevision(locations []Location) *Revision {
 	var generations []byte
 	for _, location := range locations {
 		generations = codec.AppendUint(generations, uint64(location.Generation))
 	}
-	return &Snapshot{Locations: locations, Digest: xxhash.Sum64(generations), Replaced: make(chan struct{})}
+	return &Revision{Locations: locations, Digest: xxhash.Sum64(generations), Replaced: make(chan struct{})}
 }
 
 // GetEntry returns the entry of node.
-func (s *Snapshot) GetEntry(node wire.Address) Entry {
+func (s *Revision) GetEntry(node wire.Address) Entry {
 	return Entry{Node: node, Location: s.Locations[node]}
 }
 
 // GetMovedEntries returns the entries whose generation is above that in previous, or above 0 if previous is nil.
-func (s *Snapshot) GetMovedEntries(previous *Snapshot) []Entry {
+func (s *Revision) GetMovedEntries(previous *Revision) []Entry {
 	entries := []Entry{}
 	for node, location := range s.Locations {
 		if location.Generation > 0 && (previous == nil || location.Generation > previous.Locations[node].Generation) {
@@ -49,18 +49,18 @@ func (s *Snapshot) GetMovedEntries(previous *Snapshot) []Entry {
 type Table struct {
 	// mutex serializes the changes of current.
 	mutex   sync.Mutex
-	current atomic.Pointer[Snapshot]
+	current atomic.Pointer[Revision]
 }
 
 // NewTable returns a table with a copy of locations, which is indexed by wire.Address.
 func NewTable(locations []Location) *Table {
 	table := &Table{}
-	table.current.Store(newSnapshot(slices.Clone(locations)))
+	table.current.Store(newRevision(slices.Clone(locations)))
 	return table
 }
 
-// GetSnapshot returns the current content.
-func (t *Table) GetSnapshot() *Snapshot { return t.current.Load() }
+// GetRevision returns the current content.
+func (t *Table) GetRevision() *Revision { return t.current.Load() }
 
 // MergeEntries adopts those of entries that have a higher generation. It ignores unknown nodes.
 func (t *Table) MergeEntries(entries []Entry) {
@@ -92,7 +92,7 @@ func (t *Table) updateLocations(entries []Entry, isAdopted func(known, other Loc
 		locations[entry.Node] = entry.Location
 	}
 	if isChanged {
-		t.current.Store(newSnapshot(locations))
+		t.current.Store(newRevision(locations))
 		close(previous.Replaced)
 	}
 }

@@ -90,7 +90,7 @@ type Options struct {
 
 func (c *Config) isClient() bool { return c.Listener == nil }
 
-func (c *Config) countNodes() int { return len(c.Placement.GetSnapshot().Locations) }
+func (c *Config) countNodes() int { return len(c.Placement.GetRevision().Locations) }
 
 func (c *Config) validateFields() error {
 	nodeCount := c.countNodes()

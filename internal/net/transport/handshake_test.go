@@ -40,7 +40,7 @@ func TestTokenDeterminesRole(t *testing.T) {
 
 func editAddresses(config *Config, edit func(addresses []string) []string) {
 	var addresses []string
-	for _, location := range config.Placement.GetSnapshot().Locations {
+	for _, location := range config.Placement.GetRevision().Locations {
 		addresses = append(addresses, location.GetBinaryAddress())
 	}
 	config.Placement = makeTable(edit(addresses)...)

@@ -33,7 +33,7 @@ func (c *Config) openLocalListener() net.Listener {
 		return nil
 	}
 	_, port, _ := net.SplitHostPort(c.Listener.Addr().String()) // A TCP listener's address has a port.
-	listener, err := net.Listen("unix", c.getLocalSocketName(net.JoinHostPort(c.Placement.GetSnapshot().Locations[c.Self].Host, port)))
+	listener, err := net.Listen("unix", c.getLocalSocketName(net.JoinHostPort(c.Placement.GetRevision().Locations[c.Self].Host, port)))
 	if err != nil {
 		c.Logger.Warn("processes on this machine will connect through TCP", "error", err)
 	}

@@ -23,14 +23,14 @@ const (
 )
 
 // followPlacement applies each change of Config.Placement after initial, until Close.
-func (t *Transport) followPlacement(initial *placement.Snapshot) {
-	for snapshot := initial; ; {
+func (t *Transport) followPlacement(initial *placement.Revision) {
+	for revision := initial; ; {
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-snapshot.Replaced:
+		case <-revision.Replaced:
 		}
-		snapshot = t.config.Placement.GetSnapshot()
+		revision = t.config.Placement.GetRevision()
 		t.endpoint.postTask(t.router.updateTopology)
 		t.postToEndpoints((*endpoint).applyPlacement)
 	}
@@ -51,7 +51,7 @@ func (t *Transport) StayConnected() {
 // applyPlacement closes the connections to the former locations of nodes, and announces the moves.
 func (e *endpoint) applyPlacement() {
 	previous := e.announced
-	e.announced = e.config.Placement.GetSnapshot()
+	e.announced = e.config.Placement.GetRevision()
 	moved := e.announced.GetMovedEntries(previous)
 	for address, p := range e.peers {
 		switch {
@@ -66,7 +66,7 @@ func (e *endpoint) applyPlacement() {
 
 // isOutdated reports whether the node at the other end of h has moved since the handshake.
 func (h *handshake) isOutdated() bool {
-	return !h.remote.IsClient() && h.remoteLocation != h.config.Placement.GetSnapshot().Locations[getNode(h.remote)]
+	return !h.remote.IsClient() && h.remoteLocation != h.config.Placement.GetRevision().Locations[getNode(h.remote)]
 }
 
 func (e *endpoint) announceEntries(p *peer, entries []placement.Entry) {

@@ -20,7 +20,7 @@ func (c *testCluster) startSuccessor(node wire.Address) *testMember {
 
 func (c *testCluster) waitForMove(member *testMember, node wire.Address) {
 	c.t.Helper()
-	c.waitUntil("the member knows of the move", func() bool { return member.config.Placement.GetSnapshot().Locations[node].Generation == 1 })
+	c.waitUntil("the member knows of the move", func() bool { return member.config.Placement.GetRevision().Locations[node].Generation == 1 })
 }
 
 // sendUntilReceived repeats a message as a caller does after each disconnection.
@@ -94,11 +94,11 @@ func TestReusedPortIsNoRefusal(t *testing.T) {
 	c.stopMember(c.nodes[1])
 	c.startNode(1, openListener(t, c.addresses[0]))
 	other := c.members[len(c.members)-1]
-	other.config.Placement.MergeEntries(c.startSuccessor(0).config.Placement.GetSnapshot().GetMovedEntries(nil))
+	other.config.Placement.MergeEntries(c.startSuccessor(0).config.Placement.GetRevision().GetMovedEntries(nil))
 	client := c.startClient()
 	client.Send(0, makeMessage(wire.KindRequest, 1))
 	c.waitForDisconnect(client, 0)
-	if generation := client.config.Placement.GetSnapshot().Locations[0].Generation; generation != 1 || client.GetRefusal(0) != nil {
+	if generation := client.config.Placement.GetRevision().Locations[0].Generation; generation != 1 || client.GetRefusal(0) != nil {
 		t.Errorf("generation %d and refusal %v, expected generation 1 and no refusal", generation, client.GetRefusal(0))
 	}
 }
@@ -108,7 +108,7 @@ func TestMoveResetsOnlyChangedRoutes(t *testing.T) {
 	r := newRelayTest(t, Config{}, "127.0.0.1", "127.0.0.1", "localhost")
 	// The members no longer poll, so only updateTopology changes a window.
 	moveNode := func(node wire.Address, host string) {
-		entry := r.source.config.Placement.GetSnapshot().GetEntry(node)
+		entry := r.source.config.Placement.GetRevision().GetEntry(node)
 		entry.Host, entry.Generation = host, 1
 		r.source.config.Placement.MergeEntries([]placement.Entry{entry})
 		r.source.router.updateTopology()

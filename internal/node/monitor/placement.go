@@ -23,7 +23,7 @@ func (m *Monitor) MergeEntries(entries []placement.Entry) {
 	config := m.GetConfig()
 	table := config.NewPlacementTable()
 	table.MergeEntries(entries)
-	if merged, err := config.Reload().MergeEntries(table.GetSnapshot().GetMovedEntries(nil)); err == nil {
+	if merged, err := config.Reload().MergeEntries(table.GetRevision().GetMovedEntries(nil)); err == nil {
 		m.config.Store(merged)
 	}
 }
@@ -50,5 +50,5 @@ func (m *Monitor) RefreshPlacement(ctx context.Context) {
 		})
 	}
 	group.Wait()
-	m.MergeEntries(table.GetSnapshot().GetMovedEntries(nil))
+	m.MergeEntries(table.GetRevision().GetMovedEntries(nil))
 }

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// onsetDuration is the start of a careless client's run, which is reported by itself.
+	// onsetDuration is the start of a heavy client's run, which is reported by itself.
 	onsetDuration    = time.Second
 	purchaseInterval = 2 * time.Millisecond
 	largeWriterCount = 8
@@ -36,12 +36,12 @@ func getPhaseDuration() time.Duration {
 	return 5 * time.Second
 }
 
-// carelessClient runs until ctx ends, and adds the bytes that it has transferred to byteCount.
-type carelessClient func(ctx context.Context, c *isolationCluster, byteCount *atomic.Int64)
+// heavyClient runs until ctx ends, and adds the bytes that it has transferred to byteCount.
+type heavyClient func(ctx context.Context, c *isolationCluster, byteCount *atomic.Int64)
 
-var carelessClients = []struct {
+var heavyClients = []struct {
 	name string
-	run  carelessClient
+	run  heavyClient
 }{
 	{"unread-http", func(_ context.Context, c *isolationCluster, _ *atomic.Int64) { c.startUnreadResponses(100) }},
 	{"unread-binary", func(_ context.Context, c *isolationCluster, _ *atomic.Int64) { c.startUnreadBinaryResponses(100) }},
@@ -215,21 +215,21 @@ func runInBackground(ctx context.Context, run func(context.Context)) (stop func(
 	}
 }
 
-// BenchmarkCarelessClient reports the latency of purchases before and during each careless client's
+// BenchmarkHeavyClient reports the latency of purchases before and during each heavy client's
 // run, and the memory and Raft term of the node that it uses. Run it with -benchtime 1x.
-func BenchmarkCarelessClient(b *testing.B) {
-	for _, careless := range carelessClients {
-		b.Run(careless.name, func(b *testing.B) {
+func BenchmarkHeavyClient(b *testing.B) {
+	for _, heavy := range heavyClients {
+		b.Run(heavy.name, func(b *testing.B) {
 			c := startIsolationCluster(b)
 			c.httpClient.Timeout = 10 * time.Second
 			measurePurchases(b, c, "normal", getPhaseDuration())
 			initialTerm := c.getMetric(1, "puckett_raft_term")
 			var byteCount atomic.Int64
-			stop := runInBackground(b.Context(), func(ctx context.Context) { careless.run(ctx, c, &byteCount) })
+			stop := runInBackground(b.Context(), func(ctx context.Context) { heavy.run(ctx, c, &byteCount) })
 			measurePurchases(b, c, "onset", onsetDuration)
 			byteCount.Store(0)
 			measurePurchases(b, c, "shared", getPhaseDuration())
-			b.ReportMetric(float64(byteCount.Load())/(1<<20)/getPhaseDuration().Seconds(), "careless-MiB/s")
+			b.ReportMetric(float64(byteCount.Load())/(1<<20)/getPhaseDuration().Seconds(), "heavy-MiB/s")
 			b.ReportMetric(c.getMetric(0, "process_resident_memory_bytes")/(1<<20), "node-MiB")
 			stop()
 			b.ReportMetric(c.getMetric(1, "puckett_raft_term")-initialTerm, "elections")
@@ -239,14 +239,14 @@ func BenchmarkCarelessClient(b *testing.B) {
 
 // BenchmarkIdleLoad reports the rate of each large writer without purchases.
 func BenchmarkIdleLoad(b *testing.B) {
-	for _, careless := range carelessClients {
-		if !slices.Contains([]string{"large-sdk", "large-http", "import"}, careless.name) {
+	for _, heavy := range heavyClients {
+		if !slices.Contains([]string{"large-sdk", "large-http", "import"}, heavy.name) {
 			continue
 		}
-		b.Run(careless.name, func(b *testing.B) {
+		b.Run(heavy.name, func(b *testing.B) {
 			c := startIsolationCluster(b)
 			var byteCount atomic.Int64
-			defer runInBackground(b.Context(), func(ctx context.Context) { careless.run(ctx, c, &byteCount) })()
+			defer runInBackground(b.Context(), func(ctx context.Context) { heavy.run(ctx, c, &byteCount) })()
 			time.Sleep(getPhaseDuration())
 			b.ReportMetric(float64(byteCount.Load())/(1<<20)/getPhaseDuration().Seconds(), "MiB/s")
 		})

@@ -21,7 +21,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 )
 
-// maxNodeBytes is well above the pools with their garbage, and far below the careless clients' data.
+// maxNodeBytes is well above the pools with their garbage, and far below the heavy clients' data.
 const maxNodeBytes = 900 << 20
 
 // expectBoundedMemory samples the memory of node 0.0 for duration.

@@ -71,8 +71,8 @@ func (s metricSink) addReplicaMetrics(status *admin.Status) {
 	s.addGauge("raft_commit_index", status.CommitIndex, "Highest committed log index.")
 	s.addGauge("raft_applied_index", status.AppliedIndex, "Highest applied log index.")
 	s.addCounter("raft_leaderships", status.LeadershipCount, "Terms that this replica has won.")
-	s.addCounter("snapshots_sent", status.SnapshotSendCount, "Snapshots sent to peers.")
-	s.addCounter("snapshots_installed", status.SnapshotInstallCount, "Snapshots received from peers.")
+	s.addCounter("state_transfers_sent", status.StateTransferSendCount, "State transfers sent to peers.")
+	s.addCounter("state_transfers_installed", status.StateTransferInstallCount, "State transfers received from peers.")
 }
 
 func (s metricSink) addTransactionMetrics(status *admin.Status) {

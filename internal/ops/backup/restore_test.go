@@ -125,7 +125,7 @@ func TestFormat1BackupIsRestoredWhole(t *testing.T) {
 	}
 }
 
-// The restored rows are in no log, so an empty replica must receive them as a snapshot.
+// The restored rows are in no log, so an empty replica must receive them as a state transfer.
 func TestRestoredRowsSurviveTheLossOfEachDisk(t *testing.T) {
 	supervisor := startRestored(t, openFixture(t), 1)
 	config := supervisor.GetConfig()

@@ -321,7 +321,7 @@ func TestSealedMoveFinishesWithoutTheCommand(t *testing.T) {
 	requireNoError(t, m.processes.Kill(m.config.GetAllNodes()...))
 	requireNoError(t, m.processes.RemoveMarkers(m.config.GetAllNodes()...))
 	m.requireCommand("up")
-	if status := m.waitForTakeover(); status.Process.StartedEmpty || status.SnapshotInstallCount > 0 {
+	if status := m.waitForTakeover(); status.Process.StartedEmpty || status.StateTransferInstallCount > 0 {
 		t.Errorf("status is %+v, expected a start on the files of the source", status)
 	}
 	m.expectOutput("The cluster has 4 hosts", "add-hosts", "--hosts", "127.0.0.4")

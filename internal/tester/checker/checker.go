@@ -55,8 +55,8 @@ type check struct {
 	// deadlines has those of each generator in order of time.
 	deadlines           [][]deadline
 	totalBacktrackCount int
-	// snapshotRanks are those of backups, and then finalRank if the history has a final state.
-	snapshotRanks []rank
+	// listingRanks are those of backups, and then finalRank if the history has a final state.
+	listingRanks []rank
 
 	inconclusiveReasons []string
 }

@@ -204,7 +204,7 @@ func TestCollidingNamesAreSeparated(t *testing.T) {
 	c := newCheck(b.finishHistory(), Options{})
 	c.loadNodes()
 	c.rankNodes(c.loadAccesses())
-	c.snapshotRanks = []rank{finalRank}
+	c.listingRanks = []rank{finalRank}
 	var events []event
 	w := c.workers[0]
 	collide := newReplayGrouping()

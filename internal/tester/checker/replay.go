@@ -17,10 +17,10 @@ type keyReplay struct {
 	initial, row history.Row
 	// initialAssets are those of initial.
 	initialAssets history.Assets
-	// snapshotRows has the recorded row for each of check.snapshotRanks. Those before
-	// nextSnapshot have been compared.
-	snapshotRows []history.Row
-	nextSnapshot int
+	// listingRows has the recorded row for each of check.listingRanks. Those before
+	// nextListing have been compared.
+	listingRows []history.Row
+	nextListing int
 	// recentWrites is a ring buffer of the last of writeCount writes.
 	recentWrites [recentWriteCount]history.Position
 	writeCount   int
@@ -33,10 +33,10 @@ type keyReplay struct {
 // replayKeys replays the steps of each key in serial order, and compares every observation of the key.
 func (c *check) replayKeys() {
 	for _, n := range c.nodes[c.firstBackupNode:] {
-		c.snapshotRanks = append(c.snapshotRanks, n.rank)
+		c.listingRanks = append(c.listingRanks, n.rank)
 	}
 	if c.metadata.HasFinalState {
-		c.snapshotRanks = append(c.snapshotRanks, finalRank)
+		c.listingRanks = append(c.listingRanks, finalRank)
 	}
 	c.groupEvents(newReplayGrouping())
 }
@@ -101,24 +101,24 @@ func (w *worker) visitKeyEvents(events []event, begin func(key string), visitRow
 
 func (w *worker) replayKey(events []event) (collisions []event) {
 	collisions = w.visitKeyEvents(events, w.beginReplay, w.loadRow, func(s step, e event) {
-		w.compareSnapshots(rank(e.sortKey), events)
+		w.compareListings(rank(e.sortKey), events)
 		w.replayStep(s, e.getItem())
 	})
-	w.compareAllSnapshots(events)
+	w.compareAllListings(events)
 	w.checkScans()
 	return collisions
 }
 
 func (w *worker) beginReplay(key string) {
 	r := &w.replay
-	r.key, r.nextSnapshot, r.writeCount, r.changes, r.hasFailed = key, 0, 0, r.changes[:0], false
+	r.key, r.nextListing, r.writeCount, r.changes, r.hasFailed = key, 0, 0, r.changes[:0], false
 	r.initial, r.initialAssets = history.Row{}, history.Assets{}
 	if initial, index := w.findInitialRange(key); initial != nil {
 		initial.markSeen(index)
 		r.initial, r.initialAssets = initial.row, initial.assets
 	}
 	r.row = r.initial
-	r.snapshotRows = append(r.snapshotRows[:0], make([]history.Row, len(w.snapshotRanks))...)
+	r.listingRows = append(r.listingRows[:0], make([]history.Row, len(w.listingRanks))...)
 }
 
 func (w *worker) replayStep(s step, item int) {

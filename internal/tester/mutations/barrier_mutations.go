@@ -14,7 +14,7 @@ var barrierMutations = []mutation{
 		replacement: "request.Method == wire.MethodBarrierArm || wire.IsReaderCut(request.CutTimestamp)",
 	},
 	{
-		name: "snapshot-defers-no-decision", promise: 1, path: barrierPath, needsOnlySimulator: true,
+		name: "full-barrier-defers-no-decision", promise: 1, path: barrierPath, needsOnlySimulator: true,
 		original:    "request.Method != wire.MethodBarrierReadArm",
 		replacement: "request.Method != wire.MethodBarrierReadArm && !wire.IsReaderCut(request.CutTimestamp)",
 	},

@@ -39,7 +39,7 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "report-before-sync", promise: 1, path: "internal/core/replica/exclusion.go", needsRejoinTests: true,
-		original:    "if !e.writer.holdUntilSynced(held) {",
+		original:    "if !e.writer.deferUntilSynced(deferred) {",
 		replacement: "if true {",
 	},
 	{

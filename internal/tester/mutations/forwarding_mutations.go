@@ -11,8 +11,8 @@ var forwardingMutations = []mutation{
 	},
 	{
 		name: "forward-before-follower-sync", promise: 1, path: forwardingPath, needsRejoinTests: true,
-		original:    "if !r.writer.holdUntilSynced(held) {",
-		replacement: "if held.payload != nil {",
+		original:    "if !r.writer.deferUntilSynced(deferred) {",
+		replacement: "if deferred.payload != nil {",
 	},
 	{
 		name: "forward-without-entry", promise: 1, path: forwardingPath, needsRejoinTests: true,

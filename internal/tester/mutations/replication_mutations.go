@@ -4,7 +4,7 @@ var replicationMutations = []mutation{
 	{
 		name: "acknowledge-before-sync", promise: 1, path: "internal/core/replica/log_writer.go",
 		original:    "if w.isSynced() {",
-		replacement: "if w.isSynced() || held.message.GetType() == raftpb.MsgAppResp {",
+		replacement: "if w.isSynced() || deferred.message.GetType() == raftpb.MsgAppResp {",
 	},
 	{
 		name: "vote-with-empty-disk", promise: 1, path: "internal/core/replica/raft.go",

@@ -12,7 +12,7 @@ var storageMutations = []mutation{
 		replacement: "err = nil",
 	},
 	{
-		name: "snapshot-forgets-ids", promise: 4, path: "internal/disk/storage/row_codec.go",
+		name: "state-transfer-forgets-ids", promise: 4, path: "internal/disk/storage/row_codec.go",
 		original:    "if !visit(key, value) {",
 		replacement: `if (key == "" || key[0] != 0xff) && !visit(key, value) {`,
 	},

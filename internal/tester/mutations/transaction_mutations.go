@@ -2,12 +2,12 @@ package main
 
 var transactionMutations = []mutation{
 	{
-		name: "snapshot-forgets-prepares", promise: 2, path: "internal/core/txn/batchlog/state.go",
+		name: "state-transfer-forgets-prepares", promise: 2, path: "internal/core/txn/batchlog/state.go",
 		original:    "buffer = protocol.AppendRecord(buffer, content.Kind,",
 		replacement: "if content.Kind == protocol.RecordPrepare { content.Kind = protocol.RecordForget }; buffer = protocol.AppendRecord(buffer, content.Kind,",
 	},
 	{
-		name: "snapshot-forgets-decisions", promise: 2, path: "internal/core/txn/batchlog/state.go",
+		name: "state-transfer-forgets-decisions", promise: 2, path: "internal/core/txn/batchlog/state.go",
 		original:    "buffer = protocol.AppendRecord(buffer, content.Kind,",
 		replacement: "if content.Kind == protocol.RecordDecision { content.Kind = protocol.RecordForget }; buffer = protocol.AppendRecord(buffer, content.Kind,",
 	},

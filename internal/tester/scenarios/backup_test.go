@@ -16,7 +16,7 @@ func TestRuleBackupKeepsTheOrderOfOneClient(t *testing.T) {
 	for _, lateness := range []time.Duration{30 * time.Millisecond, 2 * time.Second} {
 		runScenario(t, newConfig(2), func(f *fixture) {
 			first, second := f.NewKey("note", 0), f.NewKey("note", 1)
-			lateAdvances := f.HoldMessages(simcluster.MatchName("barrier-advance-request"), matchToShard(1))
+			lateAdvances := f.DeferMessages(simcluster.MatchName("barrier-advance-request"), matchToShard(1))
 			backup := f.AddClient(0).Backup()
 			f.waitForMessage(lateAdvances)
 			f.RunFor(10 * time.Millisecond)
@@ -38,7 +38,7 @@ func TestRuleBackupKeepsTheOrderOfOneClient(t *testing.T) {
 func TestRuleBackupSurvivesTheLossOfALeader(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seats, wallet := f.createStock(1, 10), f.createWallet(0)
-		pages := f.HoldMessages(simcluster.MatchName("cut-scan-request"))
+		pages := f.DeferMessages(simcluster.MatchName("cut-scan-request"))
 		backup := f.AddClient(0).Backup()
 		f.waitForMessage(pages)
 		f.FindLeader(1).Crash()
@@ -57,8 +57,8 @@ func TestRuleConcurrentBackupsDeferDecisionsIndependently(t *testing.T) {
 		matchFrom := func(client *simulator.Client) simcluster.Filter {
 			return func(m *simcluster.Message) bool { return m.From == client.Address }
 		}
-		releases := f.HoldMessages(simcluster.MatchName("barrier-release-request"), matchFrom(lowerClient))
-		lateAdvances := f.HoldMessages(simcluster.MatchName("barrier-advance-request"), matchFrom(higherClient), matchToShard(1))
+		releases := f.DeferMessages(simcluster.MatchName("barrier-release-request"), matchFrom(lowerClient))
+		lateAdvances := f.DeferMessages(simcluster.MatchName("barrier-advance-request"), matchFrom(higherClient), matchToShard(1))
 		lower := lowerClient.Backup()
 		f.waitForMessage(releases)
 		higher := higherClient.Backup()

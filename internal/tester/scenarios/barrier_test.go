@@ -48,7 +48,7 @@ func TestExactReadOfHotRowStopsNoAddition(t *testing.T) {
 			calls = append(calls, buy(1))
 		}
 		f.AwaitCalls(calls...)
-		slowDecision := f.HoldMessages(simcluster.MatchName("decision"), matchFromShard(2))
+		slowDecision := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(2))
 		f.requireStatus(buy(2), kv.StatusCommitted)
 
 		read := reader.Read(stock)
@@ -68,7 +68,7 @@ func TestExactReadOfHotRowStopsNoAddition(t *testing.T) {
 func TestRuleBarrierReadHasNoCommitWithoutAnEarlierOne(t *testing.T) {
 	runScenario(t, withBarrierReads(newConfig(2)), func(f *fixture) {
 		first, second := f.createCounter("counter/", 0, 0), f.createCounter("counter/", 1, 0)
-		lateRequests := f.HoldMessages(simcluster.MatchName("barrier-advance-request", "barrier-read-request"), matchToShard(1))
+		lateRequests := f.DeferMessages(simcluster.MatchName("barrier-advance-request", "barrier-read-request"), matchToShard(1))
 		advances := f.ObserveMessages(simcluster.MatchName("barrier-advance-response"))
 		read := f.addBarrierClient().Read(first, second)
 		f.waitForMessage(advances)
@@ -110,7 +110,7 @@ func TestRuleDeposedLeaderAnswersNoBarrierReadAfterAnAbort(t *testing.T) {
 		counter, reader, leader := f.createCounter("counter/", 0, 0), f.addBarrierClient(), f.FindLeader(0)
 		f.DropMessages(simcluster.MatchName("decision"), simcluster.MatchTo(leader.Address))
 		f.commitOperations(1, kv.Add(counter, 1))
-		queries := f.HoldMessages(simcluster.MatchName("query"), simcluster.MatchFrom(leader.Address))
+		queries := f.DeferMessages(simcluster.MatchName("query"), simcluster.MatchFrom(leader.Address))
 		f.waitForMessage(queries)
 		confirmations := f.ObserveMessages(simcluster.MatchName("barrier-release-response"), simcluster.MatchFrom(leader.Address))
 		read := reader.Read(counter)
@@ -208,7 +208,7 @@ func TestOversizedExactReadLeavesItsBarrier(t *testing.T) {
 // startStalledRead returns a read whose barrier has not reached lateShard's clock, and the rule that delays it.
 func (f *fixture) startStalledRead(lateShard keyspace.ShardID, keys ...string) (*call, *simcluster.Rule) {
 	reader := f.addBarrierClient()
-	lateAdvance := f.HoldMessages(simcluster.MatchName("barrier-advance-request"), simcluster.MatchFrom(reader.Address), matchToShard(lateShard))
+	lateAdvance := f.DeferMessages(simcluster.MatchName("barrier-advance-request"), simcluster.MatchFrom(reader.Address), matchToShard(lateShard))
 	read := reader.Read(keys...)
 	f.waitForMessage(lateAdvance)
 	f.RunFor(time.Millisecond)
@@ -271,7 +271,7 @@ func TestRuleLaterBarrierIncludesADeferredDecision(t *testing.T) {
 				return
 			}
 			buyer.Kill(true)
-			f.HoldMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
+			f.DeferMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
 			lateAdvance.Release()
 			f.RunFor(10 * time.Millisecond)
 			f.crashLeader(0)

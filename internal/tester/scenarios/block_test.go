@@ -99,7 +99,7 @@ func TestHotCounterUsesBlocksUnlessItIsRead(t *testing.T) {
 // A stalled participant makes many additions overlap, but the counter's rate is too low to pay for blocks.
 func TestSlowAdditionsGetNoBlocks(t *testing.T) {
 	runOnce(t, newConfig(4), func(f *fixture) {
-		counter, votes := f.createCounter("counter/", 0, 1_000_000), f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(3))
+		counter, votes := f.createCounter("counter/", 0, 1_000_000), f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(3))
 		var calls []*call
 		for index := range keyspace.ShardID(100) {
 			calls = append(calls, f.client.Commit(f.NewTransactionID(1+index%2), kv.Add(counter, -1), kv.Put(f.NewKey("note", 3), nil)))
@@ -156,7 +156,7 @@ func TestRuleExactAccessRecallsBlocks(t *testing.T) {
 	}
 	for name, access := range accesses {
 		for _, c := range []config{newBlockConfig(3), withBarrierReads(newBlockConfig(3))} {
-			t.Run(fmt.Sprint(name, " with snapshots ", c.Transaction.DeferAllReads), func(t *testing.T) {
+			t.Run(fmt.Sprint(name, " with barrier reads ", c.Transaction.DeferAllReads), func(t *testing.T) {
 				runOnce(t, c, func(f *fixture) {
 					counter := f.openBlock()
 					f.spendBlock(counter)
@@ -183,7 +183,7 @@ func (f *fixture) startChargedIntent(client *simulator.Client, counter string) *
 func TestRuleRecallWaitsForReservations(t *testing.T) {
 	runScenario(t, newBlockConfig(3), func(f *fixture) {
 		counter := f.openBlock()
-		votes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(2))
+		votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(2))
 		addition := f.startChargedIntent(f.client, counter)
 		read := f.AddClient(0).Read(counter)
 		f.RunFor(30 * time.Millisecond)
@@ -201,7 +201,7 @@ func TestRuleRecallWaitsForReservations(t *testing.T) {
 func TestRuleRecallWoundsBlockedIntent(t *testing.T) {
 	runScenario(t, newBlockConfig(3), func(f *fixture) {
 		counter, note := f.openBlock(), f.NewKey("note", 2)
-		prepares := f.HoldMessages(simcluster.MatchName("prepare"), matchFromShard(2))
+		prepares := f.DeferMessages(simcluster.MatchName("prepare"), matchFromShard(2))
 		older := f.client.Commit(f.NewTransactionID(2), kv.Put(note, nil), kv.SetCounter(counter, 50))
 		f.waitForMessage(prepares)
 		addition := f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -1), kv.Put(note, nil))
@@ -228,7 +228,7 @@ func TestRuleRecoverySettlesReservations(t *testing.T) {
 					f.startChargedIntent(f.addClientOf(f.FindLeader(1)), counter)
 					f.RunFor(20 * time.Millisecond)
 					f.DropMessages(simcluster.MatchName("commit-request"))
-					inquiries := f.HoldMessages(simcluster.MatchName("inquiry"), matchToShard(2))
+					inquiries := f.DeferMessages(simcluster.MatchName("inquiry"), matchToShard(2))
 					successor := f.crashLeader(1)
 					lost.Remove()
 					f.RunFor(time.Second)
@@ -344,7 +344,7 @@ func TestRuleBarrierReadDividesABlock(t *testing.T) {
 	runScenario(t, withBarrierReads(newBlockConfig(2)), func(f *fixture) {
 		reader, counter := f.addBarrierClient(), f.openBlock()
 		f.spendBlock(counter)
-		recalls, confirmations := f.HoldMessages(simcluster.MatchName("wound")), f.ObserveMessages(simcluster.MatchName("barrier-release-response"))
+		recalls, confirmations := f.DeferMessages(simcluster.MatchName("wound")), f.ObserveMessages(simcluster.MatchName("barrier-release-response"))
 		read := reader.Read(counter)
 		f.waitForMessage(confirmations)
 		f.spendBlock(counter)
@@ -362,7 +362,7 @@ func TestRuleBlockOrdersItsAdditionsAfterItsVote(t *testing.T) {
 		offers := f.ObserveMessages(simcluster.MatchName("offer"))
 		first := f.client.Commit(f.NewTransactionID(1), kv.Add(counter, -2))
 		f.waitForMessage(offers)
-		requests := f.HoldMessages(simcluster.MatchName("prepare"))
+		requests := f.DeferMessages(simcluster.MatchName("prepare"))
 		f.requireStatus(first, kv.StatusCommitted)
 		writer := f.AddClient(0)
 		writer.MinTimestamp = 1000

@@ -32,7 +32,7 @@ func TestBoundsNeedOneFollowerAndNoLogEntry(t *testing.T) {
 func TestRuleBoundsWaitForAnOwnDecision(t *testing.T) {
 	runScenario(t, newConfig(1), func(f *fixture) {
 		counter, leader := f.createCounter("counter/", 0, 5), f.FindLeader(0)
-		appends := f.HoldMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(leader.Address))
+		appends := f.DeferMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(leader.Address))
 		buyer := f.AddClient(0)
 		buyer.Commit(f.NewTransactionID(0), kv.Add(counter, -1))
 		f.waitForMessage(appends)
@@ -71,7 +71,7 @@ func TestRuleDeposedLeaderPassesNoLeadershipCheck(t *testing.T) {
 		counter, leader := f.createCounter("counter/", 0, 5), f.FindLeader(0)
 		reader := f.addClientOf(leader)
 		f.RunFor(50 * time.Millisecond)
-		confirmations := f.HoldMessages(simcluster.MatchName("leadership-confirmation"), simcluster.MatchTo(leader.Address))
+		confirmations := f.DeferMessages(simcluster.MatchName("leadership-confirmation"), simcluster.MatchTo(leader.Address))
 		checks := f.ObserveMessages(simcluster.MatchName("leadership-check"), simcluster.MatchFrom(leader.Address))
 		earlier := reader.GetBounds(counter)
 		oldConfirmation := f.waitForMessage(confirmations)

@@ -20,14 +20,14 @@ func TestRuleAcknowledgementWaitsForAnEntry(t *testing.T) {
 			runScenario(t, newDualLeaderConfig(2), func(f *fixture) {
 				seat, wallet := f.createStock(1, 1), f.createWallet(0)
 				sale := newPurchase(f.NewTransactionID(0), wallet, seat)
-				decisions := f.HoldMessages(simcluster.MatchName("decision"))
+				decisions := f.DeferMessages(simcluster.MatchName("decision"))
 				var deposed, successor *simcluster.Node
 				if isPreparedBefore {
 					f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
 					deposed, _ = f.deposeLeader(1)
 				} else {
 					deposed, successor = f.deposeLeader(1)
-					prepares := f.HoldMessages(simcluster.MatchName("prepare"))
+					prepares := f.DeferMessages(simcluster.MatchName("prepare"))
 					started := sale.startCommit(f.client)
 					f.deliverTo(f.waitForMessage(prepares), successor)
 					f.requireStatus(started, kv.StatusCommitted)
@@ -67,7 +67,7 @@ func TestRuleEscrowCoversPutsAndDeletes(t *testing.T) {
 			t.Run(c.name+" and "+name, func(t *testing.T) {
 				runScenario(t, newConfig(2), func(f *fixture) {
 					counter, writer := f.createCounter("counter/", 1, c.value), f.AddClient(0)
-					votes := f.HoldMessages(simcluster.MatchName("vote"))
+					votes := f.DeferMessages(simcluster.MatchName("vote"))
 					writer.Timeout = time.Second
 					write := writer.Commit(f.NewTransactionID(0), c.getWrite(counter))
 					f.waitForMessage(votes)

@@ -20,7 +20,7 @@ func (f *fixture) beginDeletion(prefix string) (deletion session.Deletion) {
 func TestLateDeletionKeepsANewerRow(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		key, slowClient := f.createCounter("deleted/", 0, 1), f.AddClient(0)
-		commits := f.HoldMessages(simcluster.MatchName("commit-request"), simcluster.MatchFrom(slowClient.Address))
+		commits := f.DeferMessages(simcluster.MatchName("commit-request"), simcluster.MatchFrom(slowClient.Address))
 		slowClient.Timeout = time.Second
 		latePage := slowClient.DeletePage(f.NewTransactionID(1), f.beginDeletion("deleted/"))
 		f.requireTrue(f.countStatus([]*call{latePage}, kv.StatusUnknown) == 1, "the delayed page ended with %+v, expected unknown", latePage.Outcome)

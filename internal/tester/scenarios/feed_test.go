@@ -19,7 +19,7 @@ func (f *fixture) createFeed() *simulator.Feed {
 // Rule: an intent from before a feed lacks its operations, so it cannot commit after the feed's start.
 func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
-		prepares := f.HoldMessages(simcluster.MatchName("prepare"))
+		prepares := f.DeferMessages(simcluster.MatchName("prepare"))
 		f.DropMessages(simcluster.MatchName("vote"), simcluster.MatchTo(f.FindLeader(0).Address))
 		f.startDebit(f.client)
 		f.createFeed()
@@ -37,17 +37,17 @@ func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
 		consumer := f.createFeed().Consumers[0]
 		// The commit's timestamp is then above every clock.
 		f.advanceClock(1, 1<<20+1000)
-		votes := f.HoldMessages(simcluster.MatchName("vote"))
+		votes := f.DeferMessages(simcluster.MatchName("vote"))
 		debit := f.startDebit(f.client)
 		f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
 		votes.Release()
 		answered := f.requireStatus(debit, kv.StatusCommitted)
-		inquiries := f.HoldMessages(simcluster.MatchName("inquiry"))
+		inquiries := f.DeferMessages(simcluster.MatchName("inquiry"))
 		leader := f.crashLeader(0)
 		f.AwaitStep(consumer.Poll)
 
 		// The participants answer before the recovery, with a resolved timestamp just below the commit's.
-		read := f.HoldMessages(simcluster.MatchName("feed-read-request"), simcluster.MatchTo(leader.Address))
+		read := f.DeferMessages(simcluster.MatchName("feed-read-request"), simcluster.MatchTo(leader.Address))
 		f.AwaitStep(func(done func()) {
 			consumer.Poll(done)
 			f.RunFor(20 * time.Millisecond)

@@ -37,7 +37,7 @@ func TestSecondCopyOfForwardedVoteCausesNoMessage(t *testing.T) {
 		for _, participant := range []*simcluster.Node{f.FindLeader(1), f.FindLeader(2)} {
 			f.DelayMessages(10*time.Millisecond, simcluster.MatchName("MsgAppResp"), simcluster.MatchTo(participant.Address))
 		}
-		votes := f.HoldMessages(simcluster.MatchName("vote"))
+		votes := f.DeferMessages(simcluster.MatchName("vote"))
 		f.requireStatus(f.startDebit(f.client), kv.StatusCommitted)
 		f.RunFor(200 * time.Millisecond)
 		f.requireTrue(len(votes.Messages) == 2, "the leaders sent %d votes, expected 2", len(votes.Messages))

@@ -40,7 +40,7 @@ func TestExtendedHoldIsConfirmedUnderItsID(t *testing.T) {
 func TestPreparedExtensionOfHoldExcludesExpiry(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		runHoldScenario(t, func(f *holdFixture) {
-			firstDeadline, decisions := f.requireState(kv.HoldActive).Deadline, f.HoldMessages(simcluster.MatchName("decision"))
+			firstDeadline, decisions := f.requireState(kv.HoldActive).Deadline, f.DeferMessages(simcluster.MatchName("decision"))
 			f.extendHold(4 * holdTimeout)
 			if hasFailover {
 				f.FindLeader(0).Crash()

@@ -21,7 +21,7 @@ func TestReleaseThatLosesARaceReportsTheEndOfItsHold(t *testing.T) {
 					f.commitOperations(1, kv.PutCounter(key, 2, 0, 2))
 					f.requireStatus(f.client.Commit(holdID, kv.Add(key, -2), kv.Hold(time.Hour)), kv.StatusCommitted)
 
-					votes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(0))
+					votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(0))
 					transactionID, operations := f.NewTransactionID(coordinator+1), []kv.Operation{kv.ReleaseHold(holdID)}
 					var release *call
 					if hasReads {
@@ -35,7 +35,7 @@ func TestReleaseThatLosesARaceReportsTheEndOfItsHold(t *testing.T) {
 					if hasReads {
 						// A probe with reads locks the hold's rows until its abort.
 						votes.Release()
-						votes = f.HoldMessages(simcluster.MatchName("prepare"), matchFromShard(coordinator+1))
+						votes = f.DeferMessages(simcluster.MatchName("prepare"), matchFromShard(coordinator+1))
 						f.waitForMessage(votes)
 					}
 					f.commitOperations(0, kv.ReleaseHold(holdID))

@@ -133,7 +133,7 @@ func TestFailedReversalOfHoldIsRecorded(t *testing.T) {
 // The client has heard of the confirmation, which the hold's shard has only prepared when the timeout ends.
 func TestPreparedConfirmationOfHoldExcludesExpiry(t *testing.T) {
 	runHoldScenario(t, func(f *holdFixture) {
-		decisions := f.HoldMessages(simcluster.MatchName("decision"))
+		decisions := f.DeferMessages(simcluster.MatchName("decision"))
 		f.commitOperations(1, kv.ConfirmHold(f.holdID))
 		f.requireState(kv.HoldEnding)
 		f.RunFor(holdTimeout + maxExpiryDelay)
@@ -188,7 +188,7 @@ func TestLargestHoldIsReleased(t *testing.T) {
 func TestPauseOfTheLeaderDoesNotShortenAHold(t *testing.T) {
 	runScenario(t, newConfig(1), func(base *fixture) {
 		f := &holdFixture{fixture: base, holdID: "hold", keys: []string{base.createCounter("seats/", 0, 2)}}
-		leader, requests := f.FindLeader(0), f.HoldMessages(simcluster.MatchName("bounds-request"))
+		leader, requests := f.FindLeader(0), f.DeferMessages(simcluster.MatchName("bounds-request"))
 		f.client.GetBounds(f.keys...)
 		request := f.waitForMessage(requests)
 		requests.Release()
@@ -208,7 +208,7 @@ func TestPauseOfTheLeaderDoesNotShortenAHold(t *testing.T) {
 func TestLookupOfAPreparedHoldWaitsForItsDecision(t *testing.T) {
 	runScenario(t, newConfig(2), func(base *fixture) {
 		f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 1, 2)}}
-		decisions := f.HoldMessages(simcluster.MatchName("decision"))
+		decisions := f.DeferMessages(simcluster.MatchName("decision"))
 		f.deadline = f.GetTime() + holdTimeout
 		f.requireStatus(f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Put(f.NewKey("cart/", 1), make([]byte, 32<<10)), kv.Hold(holdTimeout)), kv.StatusCommitted)
 		f.waitForMessage(decisions)

@@ -50,7 +50,7 @@ func (f *fixture) waitForRecovery(leader *simcluster.Node, commitCount, abortCou
 // The coordinator answers without logging anything after its intent. Its successor derives the same outcome.
 func TestOneRoundCommitSurvivesTheLossOfItsDecision(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
-		votes := f.HoldMessages(simcluster.MatchName("vote"))
+		votes := f.DeferMessages(simcluster.MatchName("vote"))
 		debit := f.startDebit(f.client)
 		// The successor does not have this clock.
 		f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
@@ -69,7 +69,7 @@ func TestOneRoundCommitSurvivesTheLossOfItsDecision(t *testing.T) {
 // Rule: a commit in one round waits for the coordinator's intent as for a vote.
 func TestRuleAnswerWaitsForTheIntent(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
-		appends := f.HoldMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
+		appends := f.DeferMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
 		votes := f.ObserveMessages(simcluster.MatchName("vote"))
 		debit := f.client.Commit(f.transactionID, kv.Add(f.keys[0], -1), kv.Add(f.keys[1], -1))
 		f.waitForMessage(votes)
@@ -88,9 +88,9 @@ func TestRuleRecoveryFencesUnpreparedParticipant(t *testing.T) {
 	for name, isDeposed := range map[string]bool{"current participant": false, "deposed participant": true} {
 		t.Run(name, func(t *testing.T) {
 			runIntentScenario(t, newDualLeaderConfig(3), func(f *intentFixture) {
-				prepares := f.HoldMessages(simcluster.MatchName("prepare"), matchToShard(2))
+				prepares := f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(2))
 				debit := f.startDebit(f.addClientOf(f.FindLeader(0)))
-				inquiries := f.HoldMessages(simcluster.MatchName("inquiry"), matchToShard(2))
+				inquiries := f.DeferMessages(simcluster.MatchName("inquiry"), matchToShard(2))
 				deposed, successor := f.deposeLeader(0)
 				inquiry := f.waitForMessage(inquiries)
 				if isDeposed {
@@ -131,14 +131,14 @@ func TestRuleAbortWaitsForTheWithdrawal(t *testing.T) {
 				f.commitOperations(2, kv.Add(f.keys[2], -5))
 				client := f.addClientOf(f.FindLeader(0))
 				client.Timeout = 2 * time.Second
-				votes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(2), simcluster.MatchTo(f.FindLeader(0).Address))
+				votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(2), simcluster.MatchTo(f.FindLeader(0).Address))
 				prepares := f.ObserveMessages(simcluster.MatchName("prepare"), matchToShard(2))
 				debit := f.startDebit(client)
 				failedVote := f.waitForMessage(votes)
 				f.commitOperations(2, kv.Add(f.keys[2], 5))
 				f.DeliverMessage(prepares.Messages[0])
 
-				inquiries := f.HoldMessages(simcluster.MatchName("inquiry"), matchToShard(2))
+				inquiries := f.DeferMessages(simcluster.MatchName("inquiry"), matchToShard(2))
 				deposed, successor := f.deposeLeader(0)
 				f.RunFor(20 * time.Millisecond)
 				causeAbort(f, deposed, failedVote)
@@ -178,7 +178,7 @@ func TestRuleDeposedRecoveryAbortsNothing(t *testing.T) {
 		first := f.FindLeader(0)
 		votes := f.DropMessages(simcluster.MatchName("vote"))
 		f.startDebit(f.client)
-		inquiries := f.HoldMessages(simcluster.MatchName("inquiry"), matchToShard(2))
+		inquiries := f.DeferMessages(simcluster.MatchName("inquiry"), matchToShard(2))
 		f.RunFor(40 * time.Millisecond)
 		first.Replica.BeginHandOver()
 		first.Wake()
@@ -236,7 +236,7 @@ func TestRuleCutAndBarrierReadWaitForAnIntent(t *testing.T) {
 	for name, startObserver := range observers {
 		t.Run(name, func(t *testing.T) {
 			runIntentScenario(t, withBarrierReads(newConfig(3)), func(f *intentFixture) {
-				client, votes := f.addBarrierClient(), f.HoldMessages(simcluster.MatchName("vote"))
+				client, votes := f.addBarrierClient(), f.DeferMessages(simcluster.MatchName("vote"))
 				debit := f.startDebit(f.client)
 				f.RunFor(20 * time.Millisecond)
 				observer := startObserver(f, client)
@@ -260,16 +260,16 @@ func TestRuleBarrierReadHasNoCommitWithoutAnEarlierOneRoundCommit(t *testing.T) 
 	for name, isDeposed := range map[string]bool{"same leader": false, "deposed leader": true} {
 		t.Run(name, func(t *testing.T) {
 			runIntentScenario(t, withBarrierReads(newDualLeaderConfig(3)), func(f *intentFixture) {
-				prepares := f.HoldMessages(simcluster.MatchName("prepare"))
+				prepares := f.DeferMessages(simcluster.MatchName("prepare"))
 				earlier := f.addClientOf(f.FindLeader(0)).Commit(f.transactionID, kv.Add(f.keys[1], -1))
 				f.waitForMessage(prepares)
-				inquiries := f.HoldMessages(simcluster.MatchName("inquiry"))
+				inquiries := f.DeferMessages(simcluster.MatchName("inquiry"))
 				if isDeposed {
 					f.deposeLeader(0)
 				}
 				reader := f.addClientOf(f.FindLeader(0))
 				f.AwaitCalls(reader.GetBounds(f.keys...))
-				lateRequests := f.HoldMessages(simcluster.MatchName("barrier-advance-request", "barrier-read-request"), matchToShard(2))
+				lateRequests := f.DeferMessages(simcluster.MatchName("barrier-advance-request", "barrier-read-request"), matchToShard(2))
 				read := reader.Read(f.keys[1:]...)
 				f.RunFor(10 * time.Millisecond)
 				prepares.Release()

@@ -20,7 +20,7 @@ func TestCase10PausedLeaderServesNoStaleRead(t *testing.T) {
 		paused := f.FindLeader(0)
 		reader := f.addClientOf(paused)
 		f.AwaitCalls(reader.Read(wallet))
-		delayedAcknowledgements := f.HoldMessages(simcluster.MatchTo(paused.Address), simcluster.MatchName("MsgAppResp", "MsgHeartbeatResp"))
+		delayedAcknowledgements := f.DeferMessages(simcluster.MatchTo(paused.Address), simcluster.MatchName("MsgAppResp", "MsgHeartbeatResp"))
 		inFlight := reader.Read(wallet)
 		f.waitForMessage(delayedAcknowledgements)
 		f.RunFor(150 * time.Millisecond)
@@ -124,7 +124,7 @@ func (f *fixture) runClockJumps(skewed *simcluster.Node, jumps ...time.Duration)
 func TestRuleInDoubtHolderBlocksOnlyItsOwnUnits(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seats, wallet := f.createStock(1, 3), f.createWallet(1)
-		votes := f.HoldMessages(simcluster.MatchName("vote"))
+		votes := f.DeferMessages(simcluster.MatchName("vote"))
 		newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.AddClient(0))
 		f.waitForMessage(votes)
 		votes.Remove()

@@ -22,8 +22,8 @@ func TestRuleAbsentRowHasAVersion(t *testing.T) {
 			runScenario(t, newConfig(2), func(f *fixture) {
 				left, right := f.NewKey("token/", 0), f.NewKey("token/", 1)
 				f.commitOperations(0, kv.Put(right, nil))
-				delayedFetch := f.HoldMessages(simcluster.MatchName("fetch-request"), matchToShard(1))
-				delayedValidation := f.HoldMessages(simcluster.MatchName("validate-request"), matchToShard(0))
+				delayedFetch := f.DeferMessages(simcluster.MatchName("fetch-request"), matchToShard(1))
+				delayedValidation := f.DeferMessages(simcluster.MatchName("validate-request"), matchToShard(0))
 				answers := f.ObserveMessages(simcluster.MatchName("fetch-response"))
 				read := f.AddClient(0).Read(left, right)
 				f.waitForMessage(answers)
@@ -53,7 +53,7 @@ func TestRuleAbsentRowHasAVersion(t *testing.T) {
 func TestRuleReadIsConfirmedAfterItsEvaluation(t *testing.T) {
 	runScenario(t, newDualLeaderConfig(3), func(f *fixture) {
 		late, early, shared := f.NewKey("late/", 1), f.NewKey("early/", 1), f.NewKey("shared/", 2)
-		delayedPrepare := f.HoldMessages(simcluster.MatchName("prepare"), matchFromShard(0), matchToShard(2))
+		delayedPrepare := f.DeferMessages(simcluster.MatchName("prepare"), matchFromShard(0), matchToShard(2))
 		votes := f.ObserveMessages(simcluster.MatchName("vote"), matchFromShard(1))
 		lateWrite := f.client.Commit(f.NewTransactionID(0), kv.Put(late, nil), kv.Put(shared, []byte("late")))
 		f.waitForMessage(votes)

@@ -14,7 +14,7 @@ import (
 func TestCase04PrepareAfterAbort(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seats, wallet := f.createStock(1, 2), f.createWallet(2)
-		delayed := f.HoldMessages(simcluster.MatchName("prepare"), matchToShard(1))
+		delayed := f.DeferMessages(simcluster.MatchName("prepare"), matchToShard(1))
 		aborts := f.ObserveMessages(simcluster.MatchName("abort"), matchToShard(1))
 		shortTimeoutClient := f.AddClient(0)
 		shortTimeoutClient.Timeout = 500 * time.Millisecond
@@ -34,9 +34,9 @@ func TestCase04PrepareAfterAbort(t *testing.T) {
 	})
 }
 
-// A replica receives an outcome row, a prepare record and a decision record only from a snapshot, and
+// A replica receives an outcome row, a prepare record and a decision record only from a state transfer, and
 // then leads.
-func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
+func TestCase05StateTransferCarriesTransactionState(t *testing.T) {
 	c := newConfig(3)
 	c.Cluster.Options.CheckpointInterval, c.Cluster.Options.RetainedLogBytes = 100*time.Millisecond, 1
 	runScenario(t, c, func(f *fixture) {
@@ -56,9 +56,9 @@ func TestCase05SnapshotCarriesTransactionState(t *testing.T) {
 		}
 
 		follower.Start()
-		f.waitUntil("the follower has caught up from a snapshot", func() bool {
+		f.waitUntil("the follower has caught up from a state transfer", func() bool {
 			status := follower.GetStatus()
-			return status.SnapshotInstallCount > 0 && status.AppliedIndex == leader.GetStatus().LastIndex
+			return status.StateTransferInstallCount > 0 && status.AppliedIndex == leader.GetStatus().LastIndex
 		})
 		f.DropMessages(simcluster.MatchFrom(other.Address), simcluster.MatchName("MsgPreVote", "MsgVote"))
 		f.requireTrue(f.crashLeader(1) == follower, "node %v did not become leader", follower.Address)

@@ -13,7 +13,7 @@ func TestCase01AmbiguousCommitIsNeverReportedAsFailure(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(2)
 		sale := newPurchase(f.NewTransactionID(0), wallet, seat)
-		lostAnswers := f.HoldMessages(simcluster.MatchName("commit-response"))
+		lostAnswers := f.DeferMessages(simcluster.MatchName("commit-response"))
 		f.client.Timeout = time.Second
 		first := sale.startCommit(f.client)
 		f.waitForMessage(lostAnswers)
@@ -41,7 +41,7 @@ func TestCase02QueryThatOvertakesItsTransaction(t *testing.T) {
 	overtake := func(f *fixture) (sale *purchase, seat string, delayed *simcluster.Rule) {
 		seat = f.createStock(1, 1)
 		sale = newPurchase(f.NewTransactionID(0), f.createWallet(2), seat)
-		delayed = f.HoldMessages(simcluster.MatchName("commit-request"))
+		delayed = f.DeferMessages(simcluster.MatchName("commit-request"))
 		f.client.Timeout = time.Second
 		f.requireStatus(sale.startCommit(f.client), kv.StatusUnknown)
 		f.requireStatus(f.client.GetOutcome(sale.id), kv.StatusNotFound)

@@ -19,7 +19,7 @@ func TestBlockedBuyerYieldsItsLastSeat(t *testing.T) {
 		buy := func(coordinator keyspace.ShardID, keys ...string) *call {
 			return newPurchase(f.NewTransactionID(coordinator), wallet, keys...).startCommit(f.client)
 		}
-		slowVote := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(1), matchToShard(2))
+		slowVote := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1), matchToShard(2))
 		slowBuyer := buy(2, second)
 		f.waitForMessage(slowVote)
 		journeyBuyer, singleBuyer := buy(0, first, second), buy(0, first)
@@ -37,7 +37,7 @@ func TestWaitersForSoldOutRowDelayNoOtherRow(t *testing.T) {
 	const buyerCount = 1500
 	runOnce(t, newConfig(2), func(f *fixture) {
 		stock, other := f.createStock(0, 1), f.createCounter("counter/", 0, 0)
-		slowDecision := f.HoldMessages(simcluster.MatchName("decision"), matchFromShard(1))
+		slowDecision := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(1))
 		f.requireStatus(newPurchase(f.NewTransactionID(1), f.createWallet(1), stock).startCommit(f.client), kv.StatusCommitted)
 		var buyers []*call
 		for range buyerCount {
@@ -62,8 +62,8 @@ func TestWaiterForUnitsNeedsNoVoteAfterItsVerdict(t *testing.T) {
 				if expected == kv.StatusCommitted {
 					firstWallet = f.createCounter(rail.WalletPrefix, 1, 0)
 				}
-				slowVotes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(0), matchToShard(2))
-				slowAborts := f.HoldMessages(simcluster.MatchName("abort"), matchFromShard(2))
+				slowVotes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(0), matchToShard(2))
+				slowAborts := f.DeferMessages(simcluster.MatchName("abort"), matchFromShard(2))
 				newPurchase(f.NewTransactionID(2), firstWallet, stock).startCommit(f.client)
 				f.waitForMessage(slowVotes)
 				buyer := newPurchase(f.NewTransactionID(0), wallet, stock).startCommit(f.client)
@@ -87,17 +87,17 @@ func TestRedirectBeforeWithdrawalLeavesOutcomeUnknown(t *testing.T) {
 			runScenario(t, newConfig(3), func(f *fixture) {
 				const seatCount = 32
 				stock := f.createCounter("seats/", 1, seatCount)
-				slowDecisions := f.HoldMessages(simcluster.MatchName("decision"), matchFromShard(2))
+				slowDecisions := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(2))
 				for range seatCount {
 					f.client.Commit(f.NewTransactionID(2), kv.Add(stock, -1))
 				}
 				f.RunFor(20 * time.Millisecond)
-				redirectVote := f.HoldMessages(simcluster.MatchName("vote"), matchToShard(0))
+				redirectVote := f.DeferMessages(simcluster.MatchName("vote"), matchToShard(0))
 				f.client.Timeout = 100 * time.Millisecond
 				buyer := f.client.Commit(f.NewTransactionID(0), kv.Add(stock, -1))
 				f.RunFor(10 * time.Millisecond)
 
-				withdrawal := f.HoldMessages(matchFromShard(0), matchToShard(0))
+				withdrawal := f.DeferMessages(matchFromShard(0), matchToShard(0))
 				if expected == kv.StatusRefused {
 					withdrawal.Release()
 				}

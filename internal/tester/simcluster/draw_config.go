@@ -11,7 +11,7 @@ import (
 func DrawOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 // DrawConfig returns the latencies and replica options that seed selects. The limits are often
-// tiny, so that a short run truncates logs, fills stores and sends snapshots of many chunks.
+// tiny, so that a short run truncates logs, fills stores and sends state transfers of many chunks.
 func DrawConfig(seed uint64) Config {
 	random := rand.New(rand.NewPCG(seed, 1))
 	return Config{

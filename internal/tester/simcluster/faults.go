@@ -248,9 +248,9 @@ func (f *faultInjector) partitionShards() func() {
 // holdMessages delays what one node sends, or one protocol step, possibly across several terms.
 func (f *faultInjector) holdMessages() func() {
 	if f.random.IntN(2) == 0 {
-		return f.HoldMessages(MatchFrom(f.drawNode().Address)).Release
+		return f.DeferMessages(MatchFrom(f.drawNode().Address)).Release
 	}
-	rule := f.HoldMessages(f.matchRandomStep())
+	rule := f.DeferMessages(f.matchRandomStep())
 	return func() {
 		rule.Remove()
 		f.scheduleUndo(rule.Release)
@@ -287,7 +287,7 @@ func (f *faultInjector) deposeCoordinator() func() {
 			coordinator, participant = participant, coordinator
 		}
 		group := append(participant.ListPeers(), participant)
-		delayed := f.HoldMessages(MatchBetween([]wire.Address{coordinator}, group), MatchName("prepare", "vote", "forwarded-vote"))
+		delayed := f.DeferMessages(MatchBetween([]wire.Address{coordinator}, group), MatchName("prepare", "vote", "forwarded-vote"))
 		delayed.Messages = append(delayed.Messages, m)
 		peers := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == coordinator.GetShard() && a != coordinator })
 		f.scheduleUndoAfter(f.drawDuration(30*time.Millisecond), func() {
@@ -400,9 +400,9 @@ func (f *faultInjector) loseDataDuringFailover() func() {
 	}
 	follower := f.GetGroup(shard)[(leader.Address.GetReplica()+1+f.random.IntN(2))%keyspace.ReplicaCount]
 	f.copyDisk(follower)
-	matchAppends := MatchName("MsgApp", "snapshot-chunk")
+	matchAppends := MatchName("MsgApp", "state-transfer-chunk")
 	lag := f.DropMessages(func(m *Message) bool { return m.From == leader.Address && m.To != follower.Address }, matchAppends)
-	acknowledgements := f.HoldMessages(MatchFrom(follower.Address), func(*Message) bool { return f.random.IntN(8) == 0 })
+	acknowledgements := f.DeferMessages(MatchFrom(follower.Address), func(*Message) bool { return f.random.IntN(8) == 0 })
 	f.scheduleUndoAfter(time.Duration(f.random.IntN(200))*time.Millisecond, func() {
 		acknowledgements.Remove()
 		catchUp := f.DropMessages(MatchFrom(leader.Address), matchAppends)

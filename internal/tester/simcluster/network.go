@@ -70,7 +70,7 @@ func MatchBetween(left, right []wire.Address) Filter {
 // Rule intercepts the messages that pass all its filters, as they are sent. Rules apply in the
 // order of their creation.
 type Rule struct {
-	// Messages has what a rule from Hold or Observe has intercepted.
+	// Messages has what a rule of DeferMessages or ObserveMessages has intercepted.
 	Messages []*Message
 	cluster  *Cluster
 	filters  []Filter
@@ -90,8 +90,8 @@ func (c *Cluster) DropMessages(filters ...Filter) *Rule {
 	return c.addRule(filters, func(*Rule, *Message) bool { return false })
 }
 
-// HoldMessages keeps messages in Rule.Messages, for Rule.Release or Cluster.Deliver.
-func (c *Cluster) HoldMessages(filters ...Filter) *Rule {
+// DeferMessages keeps messages in Rule.Messages, for Rule.Release or Cluster.Deliver.
+func (c *Cluster) DeferMessages(filters ...Filter) *Rule {
 	return c.addRule(filters, func(rule *Rule, m *Message) bool {
 		rule.Messages = append(rule.Messages, m)
 		return false
@@ -129,7 +129,7 @@ func (c *Cluster) IsolateNodes(side ...wire.Address) *Rule {
 	return c.DropMessages(func(m *Message) bool { return slices.Contains(side, m.From) != slices.Contains(side, m.To) })
 }
 
-// Remove ends the rule. Held messages stay in Messages.
+// Remove ends the rule. Deferred messages stay in Messages.
 func (r *Rule) Remove() {
 	// A new slice keeps an iteration in progress valid.
 	r.cluster.rules = slices.DeleteFunc(slices.Clone(r.cluster.rules), func(other *Rule) bool { return other == r })

@@ -93,14 +93,14 @@ func TestLossOutsideTheFaultModelFails(t *testing.T) {
 func TestDeclinedTransactionNeverSeesHalfOfAnother(t *testing.T) {
 	s, writer, keys := startScenario(t)
 	// The writer holds the first key, and its prepare has not reached the shard of the second.
-	prepares := s.HoldMessages(simcluster.MatchName("prepare"))
+	prepares := s.DeferMessages(simcluster.MatchName("prepare"))
 	write := writer.Transact(s.NewTransactionID(0), Transaction{
 		Rounds: [][]string{keys[:1]},
 		Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.Add(keys[0], -1), kv.Add(keys[1], 1)} },
 	})
 	s.RunFor(5 * time.Millisecond)
 
-	validations := s.HoldMessages(simcluster.MatchName("validate-request"), simcluster.MatchTo(s.FindLeader(0).Address))
+	validations := s.DeferMessages(simcluster.MatchName("validate-request"), simcluster.MatchTo(s.FindLeader(0).Address))
 	read := s.AddClient(0).Transact(s.NewTransactionID(0), Transaction{
 		Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return nil },
 	})
@@ -121,7 +121,7 @@ func TestWoundedIncreaseDoesNotOvertakeOlderDecrease(t *testing.T) {
 	s, older, keys := startScenario(t)
 	// The older transaction holds the second key. Whether it can take 4 from the first depends on
 	// the younger one, which waits for the second key.
-	prepares := s.HoldMessages(simcluster.MatchName("prepare"))
+	prepares := s.DeferMessages(simcluster.MatchName("prepare"))
 	first := older.Commit(s.NewTransactionID(1), kv.PutCounter(keys[1], 5, 0, 100), kv.Add(keys[0], -4))
 	s.RunFor(5 * time.Millisecond)
 	second := s.AddClient(0).Commit(s.NewTransactionID(0), kv.Add(keys[0], 2), kv.Add(keys[1], 1))

@@ -94,8 +94,8 @@ func (r *Router) enqueueNewExchange(route *route, e *exchange) {
 
 // Overload describes the commits that a caller should refuse at one shard. The zero value refuses none.
 type Overload struct {
-	flow.Advice
-	// FreeCount commits would be sent at once. They do not count toward Advice.
+	flow.ArrivalLimit
+	// FreeCount commits would be sent at once. They do not count toward ArrivalLimit.
 	FreeCount  int
 	RetryDelay time.Duration
 }
@@ -110,7 +110,7 @@ func (r *Router) GetOverload(shard keyspace.ShardID, hasRefused bool) Overload {
 	if !route.backlog.IsRefusing(now) || r.isClosed || route.isBlockedByFullDisks() {
 		return Overload{}
 	}
-	overload := Overload{Advice: route.backlog.GetAdvice(now, route.getUsefulTimeout(now)), RetryDelay: route.backlog.GetRetryDelay(now)}
+	overload := Overload{ArrivalLimit: route.backlog.GetArrivalLimit(now, route.getUsefulTimeout(now)), RetryDelay: route.backlog.GetRetryDelay(now)}
 	if route.commits.first == nil {
 		overload.FreeCount = route.window.GetFreeCount()
 	}

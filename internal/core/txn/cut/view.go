@@ -20,7 +20,7 @@ import (
 // ViewTable has the rows of the open cuts on a replica in any role. A view is committed state, so a
 // follower can serve it, and a change of leader does not affect it.
 //
-// Views are not durable. A replica that restarts from a later checkpoint, or installs a snapshot,
+// Views are not durable. A replica that restarts from a later checkpoint, or installs a state transfer,
 // has none for the cuts that were open, and its peers serve those.
 type ViewTable struct {
 	*env.Environment

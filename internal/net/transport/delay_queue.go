@@ -5,32 +5,32 @@ import (
 	"time"
 )
 
-// maxHeldBytes limits a holdQueue.
-const maxHeldBytes = 256 << 20
+// maxDelayedBytes limits a delayQueue.
+const maxDelayedBytes = 256 << 20
 
-// heldFrame is a received frame that injected latency makes due later.
-type heldFrame struct {
+// delayedFrame is a received frame that injected latency makes due later.
+type delayedFrame struct {
 	dueTime    time.Duration
 	source     *link
 	connection *connection
 	body       buffer
 }
 
-// holdQueue orders frames by due time, and keeps the order of each source.
-type holdQueue struct {
-	frames    []heldFrame
+// delayQueue orders frames by due time, and keeps the order of each source.
+type delayQueue struct {
+	frames    []delayedFrame
 	byteCount int
 }
 
-// addFrame copies body, and reports whether the queue was below maxHeldBytes.
-func (q *holdQueue) addFrame(dueTime time.Duration, source *link, from *connection, body []byte) bool {
-	if q.byteCount >= maxHeldBytes {
+// addFrame copies body, and reports whether the queue was below maxDelayedBytes.
+func (q *delayQueue) addFrame(dueTime time.Duration, source *link, from *connection, body []byte) bool {
+	if q.byteCount >= maxDelayedBytes {
 		return false
 	}
-	frame := heldFrame{dueTime: max(dueTime, source.lastDueTime), source: source, connection: from}
+	frame := delayedFrame{dueTime: max(dueTime, source.lastDueTime), source: source, connection: from}
 	frame.body.appendBytes(body)
 	source.lastDueTime = frame.dueTime
-	source.heldCount++
+	source.delayedCount++
 	q.byteCount += cap(frame.body.data)
 	index := len(q.frames)
 	for index > 0 && q.frames[index-1].dueTime > frame.dueTime { // frames arrive nearly in order
@@ -40,7 +40,7 @@ func (q *holdQueue) addFrame(dueTime time.Duration, source *link, from *connecti
 	return true
 }
 
-func (q *holdQueue) getNextDueTime() time.Duration {
+func (q *delayQueue) getNextDueTime() time.Duration {
 	if len(q.frames) == 0 {
 		return never
 	}
@@ -48,12 +48,12 @@ func (q *holdQueue) getNextDueTime() time.Duration {
 }
 
 // releaseDueFrames removes the frames that are due, and passes each to deliver.
-func (q *holdQueue) releaseDueFrames(now time.Duration, deliver func(*heldFrame)) {
+func (q *delayQueue) releaseDueFrames(now time.Duration, deliver func(*delayedFrame)) {
 	dueCount := 0
 	for ; dueCount < len(q.frames) && q.frames[dueCount].dueTime <= now; dueCount++ {
 		frame := &q.frames[dueCount]
 		deliver(frame)
-		frame.source.heldCount--
+		frame.source.delayedCount--
 		q.byteCount -= cap(frame.body.data)
 		frame.body.releaseStorage()
 	}

@@ -26,7 +26,7 @@ import (
 // largeRowCount rows of kv.MaxValueBytes are the most that one shard returns for one read.
 const largeRowCount = kv.MaxReadBytes / kv.MaxValueBytes
 
-// isolationCluster has two shards. Its careless clients all use node 0.0, the leader of shard 0.
+// isolationCluster has two shards. Its heavy clients all use node 0.0, the leader of shard 0.
 type isolationCluster struct {
 	tb         testing.TB
 	config     *clusterfile.Config

@@ -8,7 +8,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// A snapshot is a complete listing of the rows at one rank: a backup, or the final state.
+// A listing has all rows at one rank: a backup, a snapshot or the final state.
 
 // loadRow takes note of an initial, final or backup row of the current key.
 func (w *worker) loadRow(record *history.Record) {
@@ -20,10 +20,10 @@ func (w *worker) loadRow(record *history.Record) {
 		r.initial, r.row, r.initialAssets = row, row, record.Assets
 	case history.KindBackupRow:
 		if index := slices.IndexFunc(w.backups, func(b backup) bool { return b.Timestamp == record.Timestamp }); index >= 0 {
-			w.loadSnapshotRow(index, row)
+			w.loadListingRow(index, row)
 		}
 	case history.KindFinalRow:
-		if !w.metadata.HasFinalState || !w.loadSnapshotRow(len(w.backups), row) || history.IsHoldKey(r.key) {
+		if !w.metadata.HasFinalState || !w.loadListingRow(len(w.backups), row) || history.IsHoldKey(r.key) {
 			return
 		}
 		w.finalRowCount++
@@ -35,9 +35,9 @@ func (w *worker) loadRow(record *history.Record) {
 	}
 }
 
-// loadSnapshotRow reports whether row is the first of the current key in the snapshot at index.
-func (w *worker) loadSnapshotRow(index int, row history.Row) bool {
-	previous := &w.replay.snapshotRows[index]
+// loadListingRow reports whether row is the first of the current key in the listing at index.
+func (w *worker) loadListingRow(index int, row history.Row) bool {
+	previous := &w.replay.listingRows[index]
 	if previous.Kind == kv.RowAbsent {
 		*previous = row
 		return true
@@ -50,23 +50,23 @@ func (w *worker) loadSnapshotRow(index int, row history.Row) bool {
 	return false
 }
 
-// compareSnapshots compares the current row with each remaining snapshot below stepRank.
-func (w *worker) compareSnapshots(stepRank rank, events []event) {
-	for r := &w.replay; r.nextSnapshot < len(r.snapshotRows) && w.snapshotRanks[r.nextSnapshot] < stepRank; {
-		w.compareNextSnapshot(events)
+// compareListings compares the current row with each remaining listing below stepRank.
+func (w *worker) compareListings(stepRank rank, events []event) {
+	for r := &w.replay; r.nextListing < len(r.listingRows) && w.listingRanks[r.nextListing] < stepRank; {
+		w.compareNextListing(events)
 	}
 }
 
-func (w *worker) compareAllSnapshots(events []event) {
-	for w.replay.nextSnapshot < len(w.replay.snapshotRows) {
-		w.compareNextSnapshot(events)
+func (w *worker) compareAllListings(events []event) {
+	for w.replay.nextListing < len(w.replay.listingRows) {
+		w.compareNextListing(events)
 	}
 }
 
-func (w *worker) compareNextSnapshot(events []event) {
+func (w *worker) compareNextListing(events []event) {
 	r := &w.replay
-	index, observed := r.nextSnapshot, r.snapshotRows[r.nextSnapshot]
-	r.nextSnapshot++
+	index, observed := r.nextListing, r.listingRows[r.nextListing]
+	r.nextListing++
 	if index == len(w.backups) && history.IsHoldKey(r.key) {
 		w.checkHoldEnd(observed)
 		return

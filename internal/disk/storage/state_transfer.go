@@ -13,17 +13,17 @@ import (
 // stagingQueueLength is the number of chunks that may wait for the staging job.
 const stagingQueueLength = 8
 
-// OpenSnapshot implements Store. The reader keeps the tables of its checkpoint on disk.
-func (s *DiskStore) OpenSnapshot() rowstore.SnapshotReader {
+// OpenStateTransfer implements Store. The reader keeps the tables of its checkpoint on disk.
+func (s *DiskStore) OpenStateTransfer() rowstore.StateTransferReader {
 	if s.previousTables == nil {
-		return &diskSnapshotReader{store: s, iterator: s.openRangeIterator(minKey, rowstore.KeyLimit), checkpoint: s.checkpoint}
+		return &diskStateTransferReader{store: s, iterator: s.openRangeIterator(minKey, rowstore.KeyLimit), checkpoint: s.checkpoint}
 	}
 	iterator, err := s.previousTables.Clone(pebble.CloneOptions{})
-	s.requireSuccess("open snapshot", err)
-	return &diskSnapshotReader{store: s, iterator: iterator, checkpoint: s.checkpoint}
+	s.requireSuccess("open state transfer", err)
+	return &diskStateTransferReader{store: s, iterator: iterator, checkpoint: s.checkpoint}
 }
 
-type diskSnapshotReader struct {
+type diskStateTransferReader struct {
 	store      *DiskStore
 	checkpoint rowstore.Checkpoint
 	isClosed   bool
@@ -32,9 +32,9 @@ type diskSnapshotReader struct {
 	isPositioned bool
 }
 
-func (r *diskSnapshotReader) GetCheckpoint() rowstore.Checkpoint { return r.checkpoint }
+func (r *diskStateTransferReader) GetCheckpoint() rowstore.Checkpoint { return r.checkpoint }
 
-func (r *diskSnapshotReader) BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool)) {
+func (r *diskStateTransferReader) BeginChunk(buffer []byte, targetBytes int, onDone func(extended []byte, isLast bool)) {
 	r.store.chunks.submitTask(func(context.Context) (func(), error) {
 		extended, err := r.appendRows(buffer, len(buffer)+max(targetBytes, 1))
 		isLast := !r.iterator.Valid()
@@ -46,7 +46,7 @@ func (r *diskSnapshotReader) BeginChunk(buffer []byte, targetBytes int, onDone f
 	})
 }
 
-func (r *diskSnapshotReader) appendRows(buffer []byte, targetLength int) ([]byte, error) {
+func (r *diskStateTransferReader) appendRows(buffer []byte, targetLength int) ([]byte, error) {
 	if !r.isPositioned {
 		r.iterator.First()
 		r.isPositioned = true
@@ -61,7 +61,7 @@ func (r *diskSnapshotReader) appendRows(buffer []byte, targetLength int) ([]byte
 	return buffer, r.iterator.Error()
 }
 
-func (r *diskSnapshotReader) Close() {
+func (r *diskStateTransferReader) Close() {
 	r.isClosed = true
 	r.store.closeIterator(r.iterator)
 }
@@ -72,10 +72,10 @@ func (s *DiskStore) closeIterator(iterator *pebble.Iterator) {
 	s.chunks.submitTask(func(context.Context) (func(), error) { return func() {}, iterator.Close() })
 }
 
-// StageSnapshot implements Store. A background job writes the chunks to tables.
-func (s *DiskStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.SnapshotWriter {
-	writer := &diskSnapshotWriter{store: s, checkpoint: checkpoint, chunks: make(chan []byte, stagingQueueLength)}
-	writer.job = s.startJob("stage snapshot", func(ctx context.Context) error {
+// StageStateTransfer implements Store. A background job writes the chunks to tables.
+func (s *DiskStore) StageStateTransfer(checkpoint rowstore.Checkpoint) rowstore.StateTransferWriter {
+	writer := &diskStateTransferWriter{store: s, checkpoint: checkpoint, chunks: make(chan []byte, stagingQueueLength)}
+	writer.job = s.startJob("stage state transfer", func(ctx context.Context) error {
 		// The sender sets the pace, and a replica that catches up is urgent.
 		writer.tables = s.newTableWriter(newWritebackPacer(ctx))
 		return writer.stageChunks(ctx)
@@ -83,7 +83,7 @@ func (s *DiskStore) StageSnapshot(checkpoint rowstore.Checkpoint) rowstore.Snaps
 	return writer
 }
 
-type diskSnapshotWriter struct {
+type diskStateTransferWriter struct {
 	store      *DiskStore
 	checkpoint rowstore.Checkpoint
 	validator  chunkValidator
@@ -94,7 +94,7 @@ type diskSnapshotWriter struct {
 	tables *tableWriter
 }
 
-func (w *diskSnapshotWriter) stageChunks(ctx context.Context) error {
+func (w *diskStateTransferWriter) stageChunks(ctx context.Context) error {
 	for {
 		select {
 		case chunk, isOpen := <-w.chunks:
@@ -111,7 +111,7 @@ func (w *diskSnapshotWriter) stageChunks(ctx context.Context) error {
 	}
 }
 
-func (w *diskSnapshotWriter) stageChunk(chunk []byte) error {
+func (w *diskStateTransferWriter) stageChunk(chunk []byte) error {
 	var writeError error
 	err := visitRows(chunk, func(key string, value []byte) bool {
 		writeError = w.tables.writeRow(key, value, false)
@@ -120,15 +120,15 @@ func (w *diskSnapshotWriter) stageChunk(chunk []byte) error {
 	return errors.Join(err, writeError)
 }
 
-func (w *diskSnapshotWriter) CanWrite() bool { return len(w.chunks) < cap(w.chunks) }
+func (w *diskStateTransferWriter) CanWrite() bool { return len(w.chunks) < cap(w.chunks) }
 
-func (w *diskSnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
+func (w *diskStateTransferWriter) WriteChunk(chunk []byte, isLast bool) error {
 	if err := w.validator.validateChunk(chunk); err != nil {
 		return err
 	}
 	select {
 	case w.chunks <- bytes.Clone(chunk):
-	case <-w.job.done: // The job has reported its error, and the snapshot is never staged.
+	case <-w.job.done: // The job has reported its error, and the state transfer is never staged.
 	}
 	if isLast {
 		close(w.chunks)
@@ -136,34 +136,34 @@ func (w *diskSnapshotWriter) WriteChunk(chunk []byte, isLast bool) error {
 	return nil
 }
 
-func (w *diskSnapshotWriter) IsStaged() bool { return w.job.hasSucceeded.Load() }
+func (w *diskStateTransferWriter) IsStaged() bool { return w.job.hasSucceeded.Load() }
 
-func (w *diskSnapshotWriter) Abort() {
+func (w *diskStateTransferWriter) Abort() {
 	w.job.cancel()
-	w.store.startJob("discard snapshot", func(context.Context) error {
+	w.store.startJob("discard state transfer", func(context.Context) error {
 		<-w.job.done
 		return w.tables.discardTables()
 	})
 }
 
-// snapshotInstall replaces the database with staged tables in the background.
-type snapshotInstall struct {
+// stateTransferInstall replaces the database with staged tables in the background.
+type stateTransferInstall struct {
 	job        *job
 	checkpoint rowstore.Checkpoint
-	// callbacks run once the store has the snapshot.
+	// callbacks run once the store has the state transfer.
 	callbacks []func()
 }
 
-func (w *diskSnapshotWriter) BeginInstall(onDone func()) {
+func (w *diskStateTransferWriter) BeginInstall(onDone func()) {
 	checkCanInstall(w, w.checkpoint)
 	s := w.store
-	// An older checkpoint that was ingested after the snapshot would overwrite its rows.
+	// An older checkpoint that was ingested after the state transfer would overwrite its rows.
 	supersededJobs := []*job{s.checkpointJob}
 	if s.warmup != nil {
 		supersededJobs = append(supersededJobs, s.warmup.job)
 	}
-	s.install = &snapshotInstall{checkpoint: w.checkpoint, callbacks: []func(){onDone}}
-	s.install.job = s.startJob("install snapshot", func(ctx context.Context) error {
+	s.install = &stateTransferInstall{checkpoint: w.checkpoint, callbacks: []func(){onDone}}
+	s.install.job = s.startJob("install state transfer", func(ctx context.Context) error {
 		for _, superseded := range supersededJobs {
 			if superseded != nil {
 				superseded.stopJob()
@@ -175,7 +175,7 @@ func (w *diskSnapshotWriter) BeginInstall(onDone func()) {
 	})
 }
 
-// pollInstall discards all state in memory once the snapshot is durable.
+// pollInstall discards all state in memory once the state transfer is durable.
 func (s *DiskStore) pollInstall() {
 	install := s.install
 	if !install.job.hasSucceeded.Load() {
