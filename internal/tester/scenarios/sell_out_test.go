@@ -121,7 +121,7 @@ func TestLateDeferralDelaysNoRejection(t *testing.T) {
 		payment := kv.Add(f.createCounter("money/", 3, 0), -1)
 		operations := []kv.Operation{kv.Add(f.createCounter("seats/", 1, 1), -1), kv.Add(f.createCounter("seats/", 2, 1), -1), payment}
 		// Two failing buyers of each seat make its counter scarce.
-		slowVotes := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(3))
+		slowVotes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(3))
 		var bots []*call
 		for _, seat := range []kv.Operation{operations[0], operations[0], operations[1], operations[1]} {
 			bots = append(bots, f.client.Commit(f.NewTransactionID(0), seat, payment))
@@ -130,7 +130,7 @@ func TestLateDeferralDelaysNoRejection(t *testing.T) {
 		slowVotes.Release()
 		f.AwaitCalls(bots...)
 
-		lateVote := f.HoldMessages(simcluster.MatchName("vote"), matchFromShard(1))
+		lateVote := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1))
 		buyer := f.client.Transact(f.NewTransactionID(0), simulator.Transaction{
 			Rounds: [][]string{{f.NewKey("row/", 1)}}, Decide: func([]kv.Row) []kv.Operation { return operations },
 		})
