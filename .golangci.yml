@@ -48,6 +48,7 @@ linters:
             - bytes$
             - cmp$
             - container/heap$
+            - crypto/sha256$
             - encoding/binary$
             - errors$
             - fmt$

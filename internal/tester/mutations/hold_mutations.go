@@ -33,8 +33,8 @@ var holdMutations = []mutation{
 	},
 	{
 		name: "refused-expiry-is-not-repeated", promise: 2, path: holdExpiryPath, needsOnlySimulator: true,
-		original:    "e.runningCount--; !timer.isCanceled",
-		replacement: "e.runningCount--; false",
+		original:    "e.scheduleTimer(timer, e.Now+expiryRetryDelay)",
+		replacement: "",
 	},
 	{
 		name: "hold-lookup-ignores-prepared-end", promise: 1, path: "internal/core/txn/hold/lookup.go", needsOnlySimulator: true,

@@ -209,7 +209,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 			return commit.ReviewDecide
 		}
 	case isOnHoldRow && h.isExpiry():
-		h.expirer.cancelTimer(h.expiry.holdID)
+		h.expirer.cancelTimer(h.expirer.getHoldID(h.expiry))
 		return commit.ReviewAbandon
 	case isOnHoldRow:
 		if failure.Reason == kv.FailureRowExists {

@@ -73,7 +73,7 @@ func NewExpirer(e *env.Environment, rows rowstore.Scanner, log *batchlog.Log, co
 
 // CountHolds returns the number of active holds, and of those among them whose expiry is queued or running.
 func (e *Expirer) CountHolds() (activeCount, overdueCount int) {
-	return len(e.timers), e.dueCount + e.runningCount
+	return len(e.numbers), e.dueCount + e.runningCount
 }
 
 // ObserveStep receives each hold operation that commits on this shard.
@@ -172,14 +172,13 @@ func (e *Expirer) GetNextDeadline() time.Duration {
 // startExpiry bypasses the queues of admission, so that lasting overload cannot keep the units held.
 func (e *Expirer) startExpiry(timer *holdTimer) {
 	e.runningCount++
-	h := e.expansions.Get()
-	h.expirer, h.expiry, h.requested = e, timer, append(h.requested, kv.Operation{Kind: kv.OperationExpireHold, Key: timer.holdID})
-	e.manager.StartInternalTransaction(kv.GetExpiryID(timer.holdID), expiryTimeout, h)
+	h, holdID := e.expansions.Get(), e.getHoldID(timer)
+	h.expirer, h.expiry, h.requested = e, timer, append(h.requested, kv.Operation{Kind: kv.OperationExpireHold, Key: holdID})
+	e.manager.StartInternalTransaction(kv.GetExpiryID(holdID), expiryTimeout, h)
 }
 
 // finishExpiry follows every end of the expiry's transaction.
 func (e *Expirer) finishExpiry(timer *holdTimer) {
-	if e.runningCount--; !timer.isCanceled {
-		e.scheduleTimer(timer, e.Now+expiryRetryDelay)
-	}
+	e.runningCount--
+	e.scheduleTimer(timer, e.Now+expiryRetryDelay)
 }

@@ -3,7 +3,6 @@ package hold
 import (
 	"container/heap"
 	"math/bits"
-	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/pool"
@@ -19,29 +18,18 @@ const timeoutClassCount = 33
 // Timeouts within a factor of two form a class, and the classes take turns. So a backlog delays only
 // the holds with a similar timeout.
 type holdTimers struct {
-	// timers has each timer until it is canceled, also while it is in no bucket.
-	timers map[string]*holdTimer
+	timerTable
 	// added are the timers whose delay has yet to start. The time of an input is that of its iteration's first
 	// input, which a pause of the process can precede by any duration. So only startDelays starts a delay.
 	added []*holdTimer
-	// waiting and waitingHeap have the buckets that are not due. None is empty.
-	waiting     map[timerBucketKey]*timerBucket
+	// buckets has all that are not empty, and waitingHeap those among them that are not due.
+	buckets     map[timerBucketKey]*timerBucket
 	waitingHeap timerBucketHeap
 	// due has the due buckets of each class, oldest first, and dueCount counts their timers.
 	due      [timeoutClassCount][]*timerBucket
 	dueCount int
 	// lastClass is that of the last result of takeDueTimer.
 	lastClass uint8
-}
-
-type holdTimer struct {
-	holdID string
-	delay  time.Duration
-	// Unless bucket is nil, the timer is at index in its timers.
-	bucket     *timerBucket
-	index      int32
-	class      uint8
-	isCanceled bool
 }
 
 // timerBucketKey has a dueTime that is a multiple of expiryInterval.
@@ -52,7 +40,7 @@ type timerBucketKey struct {
 
 type timerBucket struct {
 	timerBucketKey
-	timers []*holdTimer
+	timers []timerNumber
 	// heapIndex is -1 once the bucket is due.
 	heapIndex int
 }
@@ -81,61 +69,67 @@ func (h *timerBucketHeap) Pop() any {
 }
 
 func newHoldTimers() holdTimers {
-	return holdTimers{timers: map[string]*holdTimer{}, waiting: map[timerBucketKey]*timerBucket{}}
+	return holdTimers{
+		timerTable: timerTable{numbers: map[timerKey]timerNumber{}, longIDs: map[timerNumber]string{}},
+		buckets:    map[timerBucketKey]*timerBucket{},
+	}
 }
 
 // addTimer does nothing if the hold has a timer.
 func (h *holdTimers) addTimer(holdID string, timeout, delay time.Duration) {
-	if h.timers[holdID] == nil {
-		timer := &holdTimer{holdID: strings.Clone(holdID), delay: delay, class: uint8(bits.Len64(uint64(timeout.Milliseconds())))}
-		h.timers[timer.holdID], h.added = timer, append(h.added, timer)
+	if timer := h.allocateTimer(holdID); timer != nil {
+		timer.time, timer.class, h.added = delay, uint8(bits.Len64(uint64(timeout.Milliseconds()))), append(h.added, timer)
 	}
 }
 
 func (h *holdTimers) startDelays(now time.Duration) {
 	for len(h.added) > 0 {
-		if timer := pool.TakeLast(&h.added); !timer.isCanceled {
-			h.scheduleTimer(timer, now+timer.delay)
-		}
+		timer := pool.TakeLast(&h.added)
+		h.scheduleTimer(timer, now+timer.time)
 	}
 }
 
-// scheduleTimer takes a timer that is in no bucket.
+// scheduleTimer takes a timer that is in no bucket. It frees one that has been canceled.
 func (h *holdTimers) scheduleTimer(timer *holdTimer, dueTime time.Duration) {
-	key := timerBucketKey{(dueTime + expiryInterval - 1).Truncate(expiryInterval), int(timer.class)}
-	bucket := h.waiting[key]
+	if timer.isCanceled {
+		h.freeTimer(timer)
+		return
+	}
+	timer.time = (dueTime + expiryInterval - 1).Truncate(expiryInterval)
+	key := timerBucketKey{timer.time, int(timer.class)}
+	bucket := h.buckets[key]
 	if bucket == nil {
 		bucket = &timerBucket{timerBucketKey: key}
-		h.waiting[key] = bucket
+		h.buckets[key] = bucket
 		heap.Push(&h.waitingHeap, bucket)
+	} else if bucket.heapIndex < 0 {
+		h.dueCount++
 	}
-	timer.bucket, timer.index, bucket.timers = bucket, int32(len(bucket.timers)), append(bucket.timers, timer)
+	timer.isInBucket, timer.index, bucket.timers = true, int32(len(bucket.timers)), append(bucket.timers, timer.number)
 }
 
 func (h *holdTimers) cancelTimer(holdID string) {
-	if timer := h.timers[holdID]; timer != nil {
-		delete(h.timers, holdID)
-		if timer.isCanceled = true; timer.bucket != nil {
+	if timer := h.removeTimer(holdID); timer != nil {
+		if timer.isCanceled = true; timer.isInBucket {
 			h.removeFromBucket(timer)
+			h.freeTimer(timer)
 		}
 	}
 }
 
 func (h *holdTimers) removeFromBucket(timer *holdTimer) {
-	bucket := timer.bucket
-	if last := pool.TakeLast(&bucket.timers); last != timer {
-		bucket.timers[timer.index], last.index = last, timer.index
+	bucket := h.buckets[timerBucketKey{timer.time, int(timer.class)}]
+	if last := pool.TakeLast(&bucket.timers); last != timer.number {
+		bucket.timers[timer.index], h.getTimer(last).index = last, timer.index
 	}
-	if timer.bucket = nil; bucket.heapIndex < 0 {
+	if timer.isInBucket = false; len(bucket.timers) == 0 {
+		delete(h.buckets, bucket.timerBucketKey)
+	}
+	if bucket.heapIndex < 0 {
 		h.dueCount--
 	} else if len(bucket.timers) == 0 {
-		h.endWait(bucket)
+		heap.Remove(&h.waitingHeap, bucket.heapIndex)
 	}
-}
-
-func (h *holdTimers) endWait(bucket *timerBucket) {
-	delete(h.waiting, bucket.timerBucketKey)
-	heap.Remove(&h.waitingHeap, bucket.heapIndex)
 }
 
 // getNextDueTime is 0 if a timer is due.
@@ -153,18 +147,18 @@ func (h *holdTimers) getNextDueTime() time.Duration {
 func (h *holdTimers) collectDueTimers(now time.Duration) {
 	for len(h.waitingHeap) > 0 && h.waitingHeap[0].dueTime <= now {
 		bucket := h.waitingHeap[0]
-		h.endWait(bucket)
+		heap.Pop(&h.waitingHeap)
 		h.due[bucket.class], h.dueCount = append(h.due[bucket.class], bucket), h.dueCount+len(bucket.timers)
 	}
 }
 
-// takeDueTimer requires that dueCount is positive. The caller cancels the timer or schedules it again.
+// takeDueTimer requires that dueCount is positive. The caller must pass the result to scheduleTimer.
 func (h *holdTimers) takeDueTimer() *holdTimer {
 	for {
 		h.lastClass = (h.lastClass + 1) % timeoutClassCount
 		for queue := &h.due[h.lastClass]; len(*queue) > 0; (*queue)[0], *queue = nil, (*queue)[1:] {
 			if timers := (*queue)[0].timers; len(timers) > 0 {
-				timer := timers[len(timers)-1]
+				timer := h.getTimer(timers[len(timers)-1])
 				h.removeFromBucket(timer)
 				return timer
 			}
