@@ -20,9 +20,9 @@ const (
 	expiryInterval = 10 * time.Millisecond
 	// A group grows by expiryGroupIncrease while the leader has spare capacity, and otherwise shrinks by an eighth.
 	minExpiryGroupSize, maxExpiryGroupSize, expiryGroupIncrease = 16, 256, 2
-	// A leader has spare capacity while no client is queued, and its transactions take at most minExpiryLatencyTarget,
-	// or half as long again as with the smallest groups.
-	minExpiryLatencyTarget = 10 * time.Millisecond
+	// A leader has spare capacity while no client is queued, and its transactions take at most toleratedLatencyIncrease
+	// longer, or half as long again, as with the smallest groups.
+	toleratedLatencyIncrease = 15 * time.Millisecond
 	// maxRunningExpiryCount bounds the expiries that have started, whatever the backlog.
 	maxRunningExpiryCount = 2048
 	expiryTimeout         = 5 * time.Second
@@ -149,7 +149,7 @@ func (e *Expirer) adjustGroupSize() {
 	switch {
 	case e.dueCount == 0:
 		e.groupSize, e.newHoldCount = e.groupSize-expiryGroupIncrease, 0
-	case e.admission.GetQueuedCount() > 0 || latency > max(minExpiryLatencyTarget, e.baseLatency*3/2):
+	case e.admission.GetQueuedCount() > 0 || latency > e.baseLatency+max(toleratedLatencyIncrease, e.baseLatency/2):
 		e.groupSize -= e.groupSize / 8
 	default:
 		e.groupSize = min(e.groupSize+expiryGroupIncrease, maxExpiryGroupSize)
