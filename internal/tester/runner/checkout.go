@@ -53,11 +53,8 @@ func (w *worker) continueCheckout(c *call) {
 	case request.IsHoldEnd() && status == kv.StatusCommitted:
 		totals.Released++
 	case !request.IsHoldEnd() && status == kv.StatusCommitted && request.Checkout.End != workload.EndByExpiry:
-		end := w.copyCall(c, roleScheduled, c.interval.Completed+request.Checkout.PaymentDelay)
-		end.request.BeginHoldEnd()
 		w.unansweredCount++
-		w.delayCall(end)
-		w.scheduleDuplicate(end)
+		w.pendingEnds.addEnd(unendedHold{request.Number, c.holdArrival}, c.interval.Completed+request.Checkout.PaymentDelay)
 	case request.IsHoldEnd(), status == kv.StatusCommitted, status == kv.StatusUnknown, status == kv.StatusRefused && request.IsDuplicated:
 		w.unendedHolds.PushBack(unendedHold{request.Number, c.holdArrival})
 	}

@@ -46,9 +46,9 @@ type worker struct {
 	idBuffer []byte
 
 	freeCalls []*call
-	// liveCount counts the calls that are not free, and unansweredCount the scheduled requests among them.
+	// liveCount counts the calls that are not free, and unansweredCount the scheduled requests among them and in pendingEnds.
 	liveCount, unansweredCount int
-	// delayedCalls has duplicates, the ends of holds and repeated queries until their dueTime.
+	// delayedCalls has duplicates and repeated queries until their dueTime.
 	delayedCalls *btree.BTreeG[delayedCall]
 	delayCount   uint64
 	// unresolvedCalls wait until resolvingCount is below maxResolvingCount.
@@ -56,6 +56,7 @@ type worker struct {
 	resolvingCount  int
 	shards          []keyspace.ShardID
 
+	pendingEnds endSchedule
 	// unendedHolds wait for a lookup, and lookupCount counts the calls of roleHoldLookup.
 	unendedHolds deque.Deque[unendedHold]
 	lookupCount  int
@@ -86,6 +87,7 @@ func newWorker(shared *load, partition workload.Partition, recorder *history.Rec
 		recorder:    recorder,
 		random:      shared.plan.NewRandom(workload.PurposeRefunds, uint64(partition.Index)),
 		statistics:  newStatistics(shared.plan),
+		pendingEnds: endSchedule{ticks: map[time.Duration][]pendingEnd{}},
 		delayedCalls: btree.NewG(treeDegree, func(a, b delayedCall) bool {
 			return a.dueTime < b.dueTime || a.dueTime == b.dueTime && a.number < b.number
 		}),
@@ -118,7 +120,11 @@ func (w *worker) runLoop(ctx context.Context) error {
 			return err
 		}
 		nextArrival = min(nextArrival, nextRetry)
-		nextDelayed := w.submitDelayedCalls(now)
+		nextEnd, err := w.submitHoldEnds(now)
+		if err != nil {
+			return err
+		}
+		nextDelayed := min(w.submitDelayedCalls(now), nextEnd)
 		if nextArrival == workload.Never && w.unansweredCount == 0 {
 			markAnswered()
 			if err := w.submitHoldLookups(now); err != nil || w.liveCount == 0 {
