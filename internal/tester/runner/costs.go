@@ -1,13 +1,10 @@
 package runner
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"syscall"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/tester/report"
@@ -53,7 +50,8 @@ func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []
 	} else {
 		r.report.PeakMemoryBytes = int64(peakMemoryBytes)
 	}
-	r.report.LeaderChanges = countNewTerms(before.statuses, after.statuses)
+	r.terms = termSpan{before.statuses, after.statuses}
+	r.report.LeaderChanges = r.terms.countNewTerms(after.statuses)
 	r.report.Breakdown = computeBreakdown(r.supervisor.GetConfig().Nodes, before.statuses, after.statuses)
 	generatorCPUTime := after.generatorCPUTime - before.generatorCPUTime
 	r.report.RunSeconds, r.report.CPUSeconds, r.report.GeneratorCPUSeconds = elapsed.Seconds(), nodeCPUTime.Seconds(), generatorCPUTime.Seconds()
@@ -77,19 +75,6 @@ func (r *run) reportCosts(before, after usage, elapsed time.Duration, workers []
 		addCounters(roleCosts, &before.statuses[index], -1/float64(nodeCommitCount))
 	}
 	r.report.Costs = costs
-}
-
-// countNewTerms sums the growth of each shard's highest term. It skips a shard that has no status in before.
-func countNewTerms(before, after []admin.Status) (termCount int) {
-	getTerm := func(statuses []admin.Status, start int) uint64 {
-		return slices.MaxFunc(statuses[start:start+keyspace.ReplicaCount], func(a, b admin.Status) int { return cmp.Compare(a.Term, b.Term) }).Term
-	}
-	for start := 0; start < len(after); start += keyspace.ReplicaCount {
-		if first, last := getTerm(before, start), getTerm(after, start); first > 0 && last > first {
-			termCount += int(last - first)
-		}
-	}
-	return termCount
 }
 
 // addCounters adds the counters of status, multiplied by weight, to costs.

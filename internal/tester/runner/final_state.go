@@ -42,6 +42,7 @@ const (
 func (r *run) recordFinalState(ctx context.Context) error {
 	start := time.Now()
 	statuses := r.waitUntilIdle(ctx)
+	r.report.LeaderChanges = r.terms.countNewTerms(statuses)
 	if err := r.recordIdleBounds(ctx); err != nil {
 		return fmt.Errorf("read the final bounds: %w", err)
 	}

@@ -87,6 +87,7 @@ type run struct {
 	nemesis            *nemesis.Nemesis
 	clock              clock
 	measured           measurements
+	terms              termSpan
 }
 
 // Run executes the workload and checks its history. If it returns an error, the result is nil unless

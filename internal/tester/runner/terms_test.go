@@ -1,0 +1,20 @@
+package runner
+
+import (
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/node/admin"
+)
+
+func TestLeaderChangesIncludeShardsThatAreDownAtTheEnd(t *testing.T) {
+	newStatuses := func(terms ...uint64) []admin.Status {
+		statuses := make([]admin.Status, 3*len(terms))
+		for shard, term := range terms {
+			statuses[3*shard].Term, statuses[3*shard].IsServing = term, term > 0
+		}
+		return statuses
+	}
+	if count := (termSpan{newStatuses(1, 1, 0), newStatuses(2, 0, 5)}).countNewTerms(newStatuses(9, 3, 9)); count != 3 {
+		t.Errorf("%d new terms, expected 1 of shard 0 and 2 of shard 1", count)
+	}
+}
