@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
 )
 
@@ -90,6 +91,17 @@ func replaceDirectory(directory, replacement string) error {
 		return err
 	}
 	return os.Rename(replacement, directory)
+}
+
+func getQuarantinePath(directory string) string {
+	return filepath.Join(directory, node.CorruptDirectoryName)
+}
+
+// hasQuarantinedFiles reports whether a node has detected a corruption. Unlike the counter in its
+// status, this outlasts another fault that kills the node before the status is read.
+func hasQuarantinedFiles(directory string) bool {
+	_, err := os.Stat(getQuarantinePath(directory))
+	return err == nil
 }
 
 // corruptDirectory flips bits in every file below directory, or unless includesAllFiles in a random

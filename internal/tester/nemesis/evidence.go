@@ -103,7 +103,7 @@ func (i *injection) checkReadiness(ctx context.Context, node *nodeController) er
 		return err
 	}
 	i.addEvidence(i.Kind == workload.FaultWipeDisk && status.Process.StartedEmpty)
-	i.addEvidence(i.Kind == workload.FaultCorruptDisk && status.Process.Corruptions > 0)
+	i.addEvidence(i.Kind == workload.FaultCorruptDisk && hasQuarantinedFiles(node.getDataDirectory()))
 	if !status.IsReady || !status.HasRejoined {
 		return errors.New("not ready: " + status.Reason)
 	}

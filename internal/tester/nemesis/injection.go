@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -140,6 +141,9 @@ func (i *injection) applyOneTimeEffect(ctx context.Context, node *nodeController
 		i.addEvidence(target.baseline.LastIndex > target.copiedIndex)
 		return replaceDirectory(node.getDataDirectory(), target.copyDirectory)
 	case workload.FaultCorruptDisk:
+		if err := os.RemoveAll(getQuarantinePath(node.getDataDirectory())); err != nil {
+			return err
+		}
 		// The first node has every file damaged, so that at least one must detect the corruption.
 		return corruptDirectory(node.getDataDirectory(), target.damageSeed, node == i.nodes[0])
 	case workload.FaultResetConnections:
