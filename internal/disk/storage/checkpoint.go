@@ -33,6 +33,12 @@ func drawCheckpointPercent() int {
 	return minCheckpointPercent + rand.IntN(maxCheckpointPercent-minCheckpointPercent+1)
 }
 
+// getPopulatePercent returns the fill at which the second buffer becomes resident. It spreads the random
+// checkpointPercent over 10 to 60, because the page faults of all replicas at once stall their host.
+func getPopulatePercent(checkpointPercent int) int {
+	return 10 + 50*(checkpointPercent-minCheckpointPercent)/(maxCheckpointPercent-minCheckpointPercent)
+}
+
 // GetCheckpoint implements Store.
 func (s *DiskStore) GetCheckpoint() rowstore.Checkpoint { return s.checkpoint }
 

@@ -139,7 +139,7 @@ func (s *DiskStore) Close() error {
 func (s *DiskStore) Poll() {
 	if len(s.active.records) >= populateThresholdBytes {
 		s.active.beginPopulate(len(s.active.records))
-		if s.active.getFillPercent() >= minCheckpointPercent/2 {
+		if s.active.getFillPercent() >= getPopulatePercent(s.checkpointPercent) {
 			s.immutable.beginPopulate(0)
 		}
 	}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math/rand/v2"
 	"unsafe"
 
 	"github.com/puckett-rail/puckett/internal/base/prefetch"
@@ -152,14 +153,14 @@ func (f *keyFilter) addHash(hash uint64) {
 	}
 }
 
-// expandSegments allocates the next segment when the last is three quarters full, and starts to use
-// it when the last is full.
+// expandSegments allocates the next segment when the last is at least half full, and starts to use it when the
+// last is full. The first point is random, so that the replicas of a host do not fault in their segments together.
 func (f *keyFilter) expandSegments() {
 	last := f.getLastSegment()
 	capacity := len(last.mapping) * 8 / segmentBitsPerKey
 	switch {
-	case last.keyCount <= capacity*3/4:
-		f.expansionKeyCount = capacity * 3 / 4
+	case last.keyCount <= capacity/2:
+		f.expansionKeyCount = capacity/2 + rand.IntN(capacity*3/8+1)
 	case f.next.mapping == nil && f.remainingBytes == 0:
 		f.expansionKeyCount = last.keyCount + capacity
 	case f.next.mapping == nil:
