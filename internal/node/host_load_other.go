@@ -9,6 +9,4 @@ import (
 
 func readCPUTimes() (cpuTimes, error) { return cpuTimes{}, errors.ErrUnsupported }
 
-func measureSleeps(sleeps [probeSleepCount]time.Duration) [probeSleepCount]time.Duration {
-	return sleeps
-}
+func measureSleeps([probeSleepCount]time.Duration, time.Duration) []time.Duration { return nil }

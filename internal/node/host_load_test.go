@@ -39,3 +39,18 @@ func TestHostLoadSeparatesAStallFromABusyHost(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeIsSparseOnlyWhileWakeUpsArePunctual(t *testing.T) {
+	var meter hostLoadMeter
+	for index, step := range []struct {
+		delay    time.Duration
+		isSparse bool
+	}{{0, false}, {0, true}, {2 * lateWakeDelay, true}, {2 * lateWakeDelay, false}, {0, false}, {0, true}} {
+		meter.probeWakeDelays(func(sleeps [probeSleepCount]time.Duration, maxDelay time.Duration) []time.Duration {
+			if isSparse := sleeps[0] >= sparseProbeFactor*minProbeSleep && maxDelay == lateWakeDelay; isSparse != step.isSparse {
+				t.Errorf("series %d has sleeps %v and maxDelay %v, expected isSparse %t", index, sleeps, maxDelay, step.isSparse)
+			}
+			return []time.Duration{step.delay}
+		})
+	}
+}

@@ -16,35 +16,36 @@ func enterBlockingSyscall()
 //go:linkname exitSyscall runtime.exitsyscall
 func exitSyscall()
 
-// measureSleeps performs the sleeps one after another, and returns how long each took.
+// measureSleeps performs the sleeps one after another, and returns how late each ended. It stops after a delay above maxDelay.
 //
 // The thread gives up its P for the whole series, so only the kernel can delay it. With time.Sleep,
 // half of the wake-ups in a busy leader wait for its event loop. See journal/leader-placement.md.
-func measureSleeps(sleeps [probeSleepCount]time.Duration) (durations [probeSleepCount]time.Duration) {
+func measureSleeps(sleeps [probeSleepCount]time.Duration, maxDelay time.Duration) (delays []time.Duration) {
 	var timeouts [probeSleepCount]unix.Timespec
 	var clockReadings [probeSleepCount + 1]unix.Timespec
 	for index, sleep := range sleeps {
 		timeouts[index] = unix.NsecToTimespec(int64(sleep))
 	}
-	sleepWithoutProcessor(&timeouts, &clockReadings)
-	for index := range durations {
-		durations[index] = time.Duration(clockReadings[index+1].Nano() - clockReadings[index].Nano())
+	for index := range sleepWithoutProcessor(&timeouts, &clockReadings, maxDelay) {
+		delays = append(delays, time.Duration(clockReadings[index+1].Nano()-clockReadings[index].Nano())-sleeps[index])
 	}
-	return durations
+	return delays
 }
 
 // sleepWithoutProcessor must not grow the stack, allocate or write a pointer, as in package syscall.
 //
 //go:nosplit
 //go:norace
-func sleepWithoutProcessor(timeouts *[probeSleepCount]unix.Timespec, clockReadings *[probeSleepCount + 1]unix.Timespec) {
+func sleepWithoutProcessor(timeouts *[probeSleepCount]unix.Timespec, clockReadings *[probeSleepCount + 1]unix.Timespec, maxDelay time.Duration) (sleepCount int) {
 	enterBlockingSyscall()
-	for index := range clockReadings {
-		// Neither call fails with these arguments. A signal shortens a sleep, which then counts as punctual.
-		_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&clockReadings[index])), 0)
-		if index < len(timeouts) {
-			_, _, _ = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeouts[index])), 0, 0)
-		}
+	// Neither call fails with these arguments. A signal shortens a sleep, which then counts as punctual.
+	_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&clockReadings[0])), 0)
+	for isPunctual := true; isPunctual && sleepCount < len(timeouts); sleepCount++ {
+		timeout, start, end := &timeouts[sleepCount], &clockReadings[sleepCount], &clockReadings[sleepCount+1]
+		_, _, _ = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(timeout)), 0, 0)
+		_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(end)), 0)
+		isPunctual = time.Duration(end.Sec-start.Sec-timeout.Sec)*time.Second+time.Duration(end.Nsec-start.Nsec-timeout.Nsec) <= maxDelay
 	}
 	exitSyscall()
+	return sleepCount
 }

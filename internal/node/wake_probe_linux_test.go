@@ -24,10 +24,17 @@ func TestSleepsAreMeasuredWithoutTheGoScheduler(t *testing.T) {
 	}
 	shortest := time.Hour
 	for range 5 {
-		durations := measureSleeps(sleeps)
-		shortest = min(shortest, slices.Min(durations[:]))
+		shortest = min(shortest, time.Millisecond+slices.Min(measureSleeps(sleeps, time.Hour)))
 	}
 	if shortest < time.Millisecond || shortest >= 10*time.Millisecond {
 		t.Errorf("the shortest sleep took %v, expected 1ms to 10ms", shortest)
+	}
+}
+
+func TestSleepsEndAtFirstDelayAboveMaxDelay(t *testing.T) {
+	for maxDelay, expected := range map[time.Duration]int{-1: 1, time.Hour: probeSleepCount} {
+		if delays := measureSleeps([probeSleepCount]time.Duration{}, maxDelay); len(delays) != expected {
+			t.Errorf("%d sleeps with maxDelay %v, expected %d", len(delays), maxDelay, expected)
+		}
 	}
 }
