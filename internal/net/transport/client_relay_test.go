@@ -19,8 +19,8 @@ type clientRelayTest struct {
 	echoCounts map[wire.Address]int
 }
 
-func makeCommitMessage(kind wire.Kind, number int) []byte {
-	return binary.LittleEndian.AppendUint32([]byte{byte(kind), byte(wire.MethodCommit)}, uint32(number))
+func makeCommitMessage(number int) []byte {
+	return binary.LittleEndian.AppendUint32([]byte{byte(wire.KindRequest), byte(wire.MethodCommit)}, uint32(number))
 }
 
 func getCommitNumbers(member *testMember, matches func(from wire.Address) bool) (numbers []int) {
@@ -47,7 +47,7 @@ func newClientRelayTest(t *testing.T, config Config) *clientRelayTest {
 
 func (r *clientRelayTest) sendRound() {
 	for _, leader := range r.leaders {
-		r.client.Send(leader, makeCommitMessage(wire.KindRequest, r.roundCount))
+		r.client.Send(leader, makeCommitMessage(r.roundCount))
 	}
 	r.roundCount++
 	r.client.FlushPaced()
@@ -125,10 +125,10 @@ func TestClientReachesAllLeadersOfHostWithOneWrite(t *testing.T) {
 func TestLoneCommitAndUnpacedFlushBypassRelay(t *testing.T) {
 	r := newClientRelayTest(t, Config{})
 	before := r.client.GetStatistics().RelayedSegments
-	r.client.Send(r.leaders[0], makeCommitMessage(wire.KindRequest, 0))
+	r.client.Send(r.leaders[0], makeCommitMessage(0))
 	r.client.FlushPaced()
 	for _, leader := range r.leaders {
-		r.client.Send(leader, makeCommitMessage(wire.KindRequest, 0))
+		r.client.Send(leader, makeCommitMessage(0))
 	}
 	r.client.Flush()
 	if after := r.client.GetStatistics().RelayedSegments; after != before {
@@ -187,7 +187,7 @@ func TestRelayedSegmentNeedsKeyOfOpenConnection(t *testing.T) {
 	other := r.nodes[r.leaders[1]]
 	other.messages = nil
 	var body buffer
-	appendMessage(&body, makeCommitMessage(wire.KindRequest, 0))
+	appendMessage(&body, makeCommitMessage(0))
 	relay := r.client.endpoint.getPeer(path.offeredRelay)
 	for _, key := range []clientKey{path.key, path.key + 1} {
 		header := frameHeader{flags: flagClient | flagSequenced | flagOldest, destination: l.address, sequence: sequence}
