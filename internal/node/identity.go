@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/node/format1"
 )
 
 // hostFileName is the file of a data directory with the host on which a node last used it.
@@ -28,11 +30,7 @@ func formatIdentity(cluster *clusterfile.Config, self wire.Address) string {
 }
 
 func formatFormat2Identity(cluster *clusterfile.Config, self wire.Address) string {
-	return fmt.Sprintf("%s, with shard_count %d in format 2", formatFormat1Identity(cluster, self), cluster.ShardCount)
-}
-
-func formatFormat1Identity(cluster *clusterfile.Config, self wire.Address) string {
-	return fmt.Sprintf("node %v of cluster %v", self, cluster.ClusterID)
+	return fmt.Sprintf("%s, with shard_count %d in format 2", format1.FormatIdentity(cluster, self), cluster.ShardCount)
 }
 
 // CheckStart verifies the tuning, the descriptor limit, the credentials and the data directories
@@ -88,7 +86,7 @@ func inspectDirectory(cluster *clusterfile.Config, self wire.Address) (format.Ve
 		return version, nil // The start quarantines corrupt files, and creates missing ones.
 	case err != nil:
 		return 0, err
-	case identity == formatFormat1Identity(cluster, self):
+	case identity == format1.FormatIdentity(cluster, self):
 		version = format.Version1
 	case identity == formatFormat2Identity(cluster, self):
 		version = format.Version2
@@ -132,7 +130,7 @@ func wasUsedOnAnotherHost(cluster *clusterfile.Config, node *clusterfile.Node) b
 	}
 	// Format 1 records no host, so all that is known is that it was this machine.
 	identity, _, err := wal.ReadIdentity(filepath.Join(node.DataDirectory, LogDirectoryName))
-	if err != nil || identity != formatFormat1Identity(cluster, node.Address) || !hasEntry(node.DataDirectory, StoreDirectoryName) {
+	if err != nil || identity != format1.FormatIdentity(cluster, node.Address) || !hasEntry(node.DataDirectory, StoreDirectoryName) {
 		return false
 	}
 	return !IsLocalHost(node.Host)
@@ -145,4 +143,24 @@ func (n *node) recordHost() error {
 		return nil
 	}
 	return n.fs.retryOperation(func() error { return fileutil.WriteFile(path, []byte(content), 0o600) })
+}
+
+// prepareDirectory checks the identity of the data directory, and migrates one of an earlier format.
+func (n *node) prepareDirectory(ctx context.Context) error {
+	version, err := inspectDirectory(n.Cluster, n.Self)
+	if err != nil {
+		return err
+	}
+	if err := n.recordHost(); err != nil || version == format.CurrentVersion {
+		return err
+	}
+	if version == format.Version1 {
+		defer n.migrationReason.Store(nil)
+		return format1.MigrateDirectory(ctx, format1.Config{
+			Cluster: n.Cluster, Self: n.Self, Credentials: &n.credentials.Credentials, Logger: n.Logger,
+			FS: n.fs, LogDirectory: n.directory.getPath(LogDirectoryName), StoreDirectory: n.directory.getPath(StoreDirectoryName), LogOptions: n.tuning.Log,
+			NewIdentity: formatIdentity(n.Cluster, n.Self), SetReason: func(reason string) { n.migrationReason.Store(&reason) },
+		})
+	}
+	return wal.ReplaceIdentity(n.fs, n.directory.getPath(LogDirectoryName), formatIdentity(n.Cluster, n.Self))
 }

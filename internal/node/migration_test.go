@@ -14,6 +14,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/node/format1"
 	"github.com/puckett-rail/puckett/internal/tester/clienttest"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -120,7 +121,7 @@ func TestMigrationRefusesRaisedShardCountByLastShard(t *testing.T) {
 }
 
 func TestConfirmedShardCountMigratesWithoutTheLastShard(t *testing.T) {
-	t.Setenv(node.ShardCountVariable, "2")
+	t.Setenv(format1.ShardCountVariable, "2")
 	f := createMigrationFixture(t, 2, 1)
 	f.requireSuccess(f.Start(0, 1, 2))
 	f.requireSuccess(f.WaitUntilServing(f.ctx, 0, 1, 2))

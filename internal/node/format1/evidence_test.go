@@ -1,4 +1,4 @@
-package node
+package format1
 
 import (
 	"math/rand/v2"

@@ -1,12 +1,12 @@
-package txn
+package format1
 
 import (
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
 
-// VisitFormat1EntryKeys visits the key of every row that a log entry of format 1 writes or deletes.
-func VisitFormat1EntryKeys(data []byte, visit func(key string)) error {
+// visitEntryKeys visits the key of every row that a log entry of format 1 writes or deletes.
+func visitEntryKeys(data []byte, visit func(key string)) error {
 	r := codec.NewReader(data)
 	_, _, _ = r.ReadFixed(), r.ReadFixed(), r.ReadFixed() // The term, the sequence number and the clock.
 	for r.HasMore() {

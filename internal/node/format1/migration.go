@@ -1,10 +1,12 @@
-package node
+// Package format1 migrates a data directory of format 1, which does not record the shard count.
+package format1
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math"
 	"os"
@@ -13,11 +15,11 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/puckett-rail/puckett/internal/base/retry"
-	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
-	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
@@ -37,77 +39,78 @@ const (
 	peerPollInterval     = 100 * time.Millisecond
 )
 
-// prepareDirectory checks the identity of the data directory, and migrates one of an earlier format.
-func (n *node) prepareDirectory(ctx context.Context) error {
-	version, err := inspectDirectory(n.Cluster, n.Self)
-	if err != nil {
-		return err
-	}
-	if err := n.recordHost(); err != nil || version == format.CurrentVersion {
-		return err
-	}
-	if version == format.Version1 {
-		return n.migrateDirectory(ctx)
-	}
-	return n.recordCurrentFormat()
+// Config describes the directory of one node.
+type Config struct {
+	Cluster     *clusterfile.Config
+	Self        wire.Address
+	Credentials *clusterfile.Credentials
+	Logger      *slog.Logger
+
+	FS                           vfs.FS
+	LogDirectory, StoreDirectory string
+	LogOptions                   wal.Options
+	// NewIdentity is that of the current format.
+	NewIdentity string
+	// SetReason receives the current reason for which the node is not ready.
+	SetReason func(reason string)
 }
 
-func (n *node) recordCurrentFormat() error {
-	return wal.ReplaceIdentity(n.fs, n.directory.getPath(LogDirectoryName), formatIdentity(n.Cluster, n.Self))
+// FormatIdentity returns the owner that a log of format 1 records.
+func FormatIdentity(cluster *clusterfile.Config, self wire.Address) string {
+	return fmt.Sprintf("node %v of cluster %v", self, cluster.ClusterID)
 }
 
-// migrateDirectory records the shard count in a directory of format 1. The cluster file may have
+// MigrateDirectory records the shard count in a directory of format 1. The cluster file may have
 // been edited, and a wrong count would be permanent, so the count first has to agree with the
 // directory's rows, its sibling directories and the last shard. Until then the directory remains
 // valid for the previous release. See journal/placement-identity.md.
-func (n *node) migrateDirectory(ctx context.Context) error {
-	defer n.migrationReason.Store(nil)
-	n.migrationReason.Store(new("migrating the data directory from format 1"))
+func MigrateDirectory(ctx context.Context, c Config) error {
+	c.SetReason("migrating the data directory from format 1")
 	// This also verifies the identity of the store, and creates a missing log.
-	slots, err := n.readUsedSlots()
+	slots, err := c.readUsedSlots()
 	if err != nil {
 		return err
 	}
-	if os.Getenv(ShardCountVariable) != strconv.Itoa(n.Cluster.ShardCount) {
-		err := cmp.Or(checkSiblingDirectories(n.Cluster, n.Self), checkUsedSlots(slots, n.Self.GetShard(), n.Cluster.ShardCount))
+	if os.Getenv(ShardCountVariable) != strconv.Itoa(c.Cluster.ShardCount) {
+		err := cmp.Or(c.checkSiblingDirectories(), checkUsedSlots(slots, c.Self.GetShard(), c.Cluster.ShardCount))
 		if err == nil {
-			err = n.waitForLastShard(ctx)
+			err = c.waitForLastShard(ctx)
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if err != nil {
 			return fmt.Errorf("%s has shard_count %d, but %w; restore the original file or, if the count is right, start once with %s=%d",
-				n.Cluster.Path, n.Cluster.ShardCount, err, ShardCountVariable, n.Cluster.ShardCount)
+				c.Cluster.Path, c.Cluster.ShardCount, err, ShardCountVariable, c.Cluster.ShardCount)
 		}
 	}
-	if err := n.recordCurrentFormat(); err != nil {
+	if err := wal.ReplaceIdentity(c.FS, c.LogDirectory, c.NewIdentity); err != nil {
 		return err
 	}
-	n.Logger.Info("migrated the data directory from format 1", "shard_count", n.Cluster.ShardCount, "verified_slot_count", len(slots))
+	c.Logger.Info("migrated the data directory from format 1", "shard_count", c.Cluster.ShardCount, "verified_slot_count", len(slots))
 	return nil
 }
 
 // readUsedSlots returns, in ascending order, the slots of the rows in the log and of a sample of
 // those in the checkpoint.
-func (n *node) readUsedSlots() ([]keyspace.Slot, error) {
+func (c *Config) readUsedSlots() ([]keyspace.Slot, error) {
 	slots := map[keyspace.Slot]struct{}{}
 	addKey := func(key string) {
 		if keyspace.GetKeyClass(key) != keyspace.SystemKey {
 			slots[keyspace.GetSlot(key)] = struct{}{}
 		}
 	}
-	if err := n.visitCheckpointKeys(addKey); err != nil {
+	if err := c.visitCheckpointKeys(addKey); err != nil {
 		return nil, err
 	}
-	if err := n.visitLogKeys(addKey); err != nil {
+	if err := c.visitLogKeys(addKey); err != nil {
 		return nil, err
 	}
 	return slices.Sorted(maps.Keys(slots)), nil
 }
 
-func (n *node) visitCheckpointKeys(visit func(key string)) error {
+func (c *Config) visitCheckpointKeys(visit func(key string)) error {
 	store, err := storage.Open(storage.Config{
-		FS: n.fs, Directory: n.directory.getPath(StoreDirectoryName), Identity: formatIdentity(n.Cluster, n.Self), Logger: n.Logger,
+		FS: c.FS, Directory: c.StoreDirectory, Identity: c.NewIdentity, Logger: c.Logger,
 		Options: storage.Options{MemoryBytes: storage.MinMemoryBytes},
 		OnFatal: func(error) {}, // Only background work calls it, and that is repeated after the migration.
 	})
@@ -121,10 +124,10 @@ func (n *node) visitCheckpointKeys(visit func(key string)) error {
 	)
 }
 
-func (n *node) visitLogKeys(visit func(key string)) (err error) {
+func (c *Config) visitLogKeys(visit func(key string)) (err error) {
 	log, err := wal.Open(wal.Config{
-		FS: n.fs, Directory: n.directory.getPath(LogDirectoryName), Identity: formatFormat1Identity(n.Cluster, n.Self),
-		Options: n.tuning.Log, Wake: func() {},
+		FS: c.FS, Directory: c.LogDirectory, Identity: FormatIdentity(c.Cluster, c.Self),
+		Options: c.LogOptions, Wake: func() {},
 	})
 	if err != nil {
 		return err
@@ -139,7 +142,7 @@ func (n *node) visitLogKeys(visit func(key string)) (err error) {
 		if len(data) == 0 {
 			continue
 		}
-		if err := txn.VisitFormat1EntryKeys(data, visit); err != nil {
+		if err := visitEntryKeys(data, visit); err != nil {
 			return fmt.Errorf("decode log entry %d as format 1: %w", index, err)
 		}
 	}
@@ -170,10 +173,10 @@ func checkUsedSlots(slots []keyspace.Slot, shard keyspace.ShardID, shardCount in
 	return fmt.Errorf("the rows of shard %d are in slots %d to %d, which no single shard count explains", shard, slots[0], slots[len(slots)-1])
 }
 
-// checkSiblingDirectories fails if a directory beside that of self has data of a shard that the
+// checkSiblingDirectories fails if a directory beside that of c.Self has data of a shard that the
 // cluster file omits.
-func checkSiblingDirectories(cluster *clusterfile.Config, self wire.Address) error {
-	parentDirectory := filepath.Dir(cluster.Nodes[self].DataDirectory)
+func (c *Config) checkSiblingDirectories() error {
+	cluster, parentDirectory := c.Cluster, filepath.Dir(c.Cluster.Nodes[c.Self].DataDirectory)
 	entries, _ := os.ReadDir(parentDirectory) // An unreadable directory is no evidence.
 	var highestShard int
 	var evidence string
@@ -182,9 +185,9 @@ func checkSiblingDirectories(cluster *clusterfile.Config, self wire.Address) err
 		if slices.ContainsFunc(cluster.Nodes, func(node clusterfile.Node) bool { return node.DataDirectory == directory }) {
 			continue
 		}
-		identity, isInitialized, err := wal.ReadIdentity(filepath.Join(directory, LogDirectoryName))
+		identity, isInitialized, err := wal.ReadIdentity(filepath.Join(directory, filepath.Base(c.LogDirectory)))
 		// A node that an earlier edit added has left a directory that is neither initialized nor filled.
-		if err != nil || !isInitialized && !storage.HasTables(filepath.Join(directory, StoreDirectoryName)) {
+		if err != nil || !isInitialized && !storage.HasTables(filepath.Join(directory, filepath.Base(c.StoreDirectory))) {
 			continue
 		}
 		var shard, replica int
@@ -201,16 +204,16 @@ func checkSiblingDirectories(cluster *clusterfile.Config, self wire.Address) err
 // waitForLastShard waits until the last shard has confirmed the count by becoming ready. That shard
 // is the best evidence: under a raised count it has no data, and under a lowered one few of its rows
 // fit. Its own replicas wait only until none of them runs the previous release.
-func (n *node) waitForLastShard(ctx context.Context) error {
-	observer := monitor.New(n.Cluster, &n.credentials.Credentials)
+func (c *Config) waitForLastShard(ctx context.Context) error {
+	observer := monitor.New(c.Cluster, c.Credentials)
 	defer observer.CloseConnections()
 	for isFirstWait := true; ; isFirstWait = false {
-		reason, err := n.pollLastShard(ctx, observer)
+		reason, err := c.pollLastShard(ctx, observer)
 		if reason == "" || err != nil {
 			return err
 		}
-		if n.migrationReason.Store(&reason); isFirstWait {
-			n.Logger.Info("waiting to migrate the data directory from format 1", "reason", reason)
+		if c.SetReason(reason); isFirstWait {
+			c.Logger.Info("waiting to migrate the data directory from format 1", "reason", reason)
 		}
 		if err := retry.Sleep(ctx, peerPollInterval); err != nil {
 			return err
@@ -221,15 +224,15 @@ func (n *node) waitForLastShard(ctx context.Context) error {
 
 // pollLastShard returns the reason to keep waiting, which is empty if there is none, or an error if
 // the last shard contradicts the shard count.
-func (n *node) pollLastShard(ctx context.Context, observer *monitor.Monitor) (reason string, err error) {
-	lastShard := keyspace.ShardID(n.Cluster.ShardCount - 1)
-	if n.Self.GetShard() != lastShard {
+func (c *Config) pollLastShard(ctx context.Context, observer *monitor.Monitor) (reason string, err error) {
+	lastShard := keyspace.ShardID(c.Cluster.ShardCount - 1)
+	if c.Self.GetShard() != lastShard {
 		reason = fmt.Sprintf("the data directory is of format 1, and no replica of shard %d is ready to confirm the shard count", lastShard)
 	}
 	emptyCount := 0
-	for _, peer := range n.Cluster.GetLastShardNodes() {
+	for _, peer := range c.Cluster.GetLastShardNodes() {
 		switch status, err := observer.GetStatus(ctx, peer); {
-		case errors.Is(err, monitor.ErrIncompatible) && status.HasData && status.ShardCount != n.Cluster.ShardCount:
+		case errors.Is(err, monitor.ErrIncompatible) && status.HasData && status.ShardCount != c.Cluster.ShardCount:
 			return "", fmt.Errorf("node %v has recorded shard_count %d", peer, status.ShardCount)
 		case errors.Is(err, monitor.ErrIncompatible):
 			reason = err.Error()
