@@ -21,6 +21,7 @@ type Engine interface {
 	HandleDisconnect(now time.Duration, peer wire.Address)
 	Advance(now time.Duration) (next time.Duration)
 	HasBatch() bool
+	// TakeBatch may overwrite its previous result.
 	TakeBatch() []byte
 	AppendVotes(buffer []byte, batchOffset int) []byte
 	NeedsLeadershipCheck() bool

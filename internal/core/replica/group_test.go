@@ -27,6 +27,7 @@ type keyEngine struct {
 	unreachableShards []keyspace.ShardID
 	metadata          []byte
 	supportedFormat   format.Version
+	batchBuffer       []byte
 }
 
 func (e *keyEngine) Apply(_ time.Duration, data []byte) {
@@ -40,10 +41,12 @@ func (e *keyEngine) SetLeader(_ time.Duration, _ uint64, _ int, isServing bool) 
 	e.isServing, e.queue, e.proposed = isServing, nil, nil
 }
 
+// TakeBatch overwrites its previous result, as txn.Engine does.
 func (e *keyEngine) TakeBatch() []byte {
 	key := e.queue[0]
 	e.queue, e.proposed = e.queue[1:], append(e.proposed, key)
-	return []byte(key)
+	e.batchBuffer = append(e.batchBuffer[:0], key...)
+	return e.batchBuffer
 }
 
 // AppendVotes returns the batch's key as a message for node 0.

@@ -211,3 +211,19 @@ func TestResponseToEarlierTermCausesNoStateTransfer(t *testing.T) {
 		t.Errorf("%d state transfers, expected none", count)
 	}
 }
+
+// The engine compresses every batch into one buffer, so the log depends on the Raft library to copy each proposal.
+func TestProposalsSurviveTheReuseOfTheEnginesBuffer(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	keys := []string{"first", "other", "third"}
+	engine := getEngine(g.nodes[0])
+	engine.queue = append(engine.queue, keys...)
+	g.RunFor(time.Second)
+	for _, node := range g.nodes {
+		for _, key := range keys {
+			if _, found := node.Store.Get(key); !found {
+				t.Errorf("node %v has not applied the batch %q", node.Address, key)
+			}
+		}
+	}
+}
