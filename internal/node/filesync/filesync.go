@@ -14,10 +14,11 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
-	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 )
 
@@ -89,11 +90,16 @@ type Copier struct {
 	BytesPerSecond int64
 	// OnChunk is called with the size of each chunk that was written.
 	OnChunk func(byteCount int)
+
+	limiter *rate.Limiter
 }
 
 // CopyFiles makes Subdirectories contain exactly files, durably. If files have changed at the source,
 // it still copies the others, and then returns ErrFileChanged.
 func (c *Copier) CopyFiles(ctx context.Context, files []File) (err error) {
+	// The limiter starts empty, so that a copy of less than ChunkBytes has the same rate.
+	c.limiter = rate.NewLimiter(rate.Limit(c.BytesPerSecond), ChunkBytes)
+	c.limiter.AllowN(time.Now(), ChunkBytes)
 	if err := c.removeOtherFiles(files); err != nil {
 		return err
 	}
@@ -166,7 +172,6 @@ func (c *Copier) copyFile(ctx context.Context, file File) error {
 	}
 	return fileutil.ReplaceFile(path, 0o600, func(output io.Writer) error {
 		for offset := int64(0); offset < file.Size; {
-			startTime := time.Now()
 			chunk, err := c.ReadChunk(ctx, file.Path, offset)
 			if err != nil {
 				return err
@@ -179,7 +184,7 @@ func (c *Copier) copyFile(ctx context.Context, file File) error {
 			}
 			offset += int64(len(chunk))
 			c.OnChunk(len(chunk))
-			if err := c.paceChunk(ctx, output, len(chunk), startTime); err != nil {
+			if err := c.paceChunk(ctx, output, len(chunk)); err != nil {
 				return err
 			}
 		}
@@ -188,12 +193,12 @@ func (c *Copier) copyFile(ctx context.Context, file File) error {
 }
 
 // paceChunk syncs each chunk, because the sync of a whole table would delay the logs on the same disk.
-func (c *Copier) paceChunk(ctx context.Context, output io.Writer, byteCount int, startTime time.Time) error {
+func (c *Copier) paceChunk(ctx context.Context, output io.Writer, byteCount int) error {
 	if c.BytesPerSecond == 0 {
 		return nil
 	}
 	if err := output.(*os.File).Sync(); err != nil {
 		return err
 	}
-	return retry.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(c.BytesPerSecond)-time.Since(startTime))
+	return c.limiter.WaitN(ctx, byteCount)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
@@ -122,14 +123,15 @@ func (c *creation) runAttempt(ctx context.Context, failedAttemptCount int) error
 }
 
 func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspace.ShardID, writePage func([]wire.StoredRow) error) error {
-	rowLimit, rowInterval := pageRowCount, time.Duration(0)
-	if rate := c.options.MaxRowsPerSecond; rate > 0 {
-		rowInterval = time.Duration(len(c.manifest.Shards)) * time.Second / time.Duration(rate)
+	rowLimit, shardRate := pageRowCount, rate.Inf
+	if c.options.MaxRowsPerSecond > 0 {
+		shardRate = rate.Limit(c.options.MaxRowsPerSecond) / rate.Limit(len(c.manifest.Shards))
 		// At least one page a second keeps the cut from expiring.
-		rowLimit = max(min(pageRowCount, rate/len(c.manifest.Shards)), 1)
+		rowLimit = max(min(pageRowCount, int(shardRate)), 1)
 	}
+	limiter := rate.NewLimiter(shardRate, rowLimit)
+	limiter.AllowN(time.Now(), rowLimit) // It starts empty, because each wait follows its page.
 	for {
-		startTime := time.Now()
 		page, err := driver.Call(ctx, c.loop, func(_ *session.Session, done func(session.CutPage, error)) {
 			cut.ReadPage(session.Options{Timeout: requestTimeout}, shard, rowLimit, done)
 		})
@@ -142,7 +144,7 @@ func (c *creation) scanShard(ctx context.Context, cut *session.Cut, shard keyspa
 		if err := writePage(page.Rows); err != nil || !page.HasMore {
 			return err
 		}
-		if err := retry.Sleep(ctx, rowInterval*time.Duration(len(page.Rows))-time.Since(startTime)); err != nil {
+		if err := limiter.WaitN(ctx, len(page.Rows)); err != nil {
 			return err
 		}
 	}
