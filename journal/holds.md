@@ -92,4 +92,5 @@ In the overloaded runs above, the latest expiry began after 3.7 and 7.5 s: the 2
 ## A pause shortened a timeout
 
 Seed 98574, one of 100,000, expired a hold 100 ms before its deadline. The leader had paused within an iteration, so the hold's timer started from the time
-before the pause. A timer's delay now starts in the next `advanceExpiries`, whose time follows all inputs. That adds at most 10 ms to a timeout.
+before the pause. The first fix started a timer's delay in the next `AdvanceExpiries`, whose time follows all inputs. That needed a list of timers that had not started, and added up to 10 ms
+to a timeout. Now the event loop gives the engine its clock, and a hold reads it once. A read for every message would also have worked, but every purchase would pay for it.

@@ -66,7 +66,9 @@ func newHarness(t *testing.T) *harness {
 	for shard := range keyspace.ShardID(testShardCount) {
 		self := wire.GetNodeAddress(shard, keyspace.GetPreferredLeader(shard))
 		h.stores = append(h.stores, storage.NewMemoryStore(1<<20))
-		engine := NewEngine(Config{Self: self, Keyspace: testShards, GetWallClock: func() time.Time { return time.Unix(0, int64(h.now)) }}, h.stores[shard], harnessSender{h, self})
+		engine := NewEngine(Config{
+			Self: self, Keyspace: testShards, GetTime: func() time.Duration { return h.now }, GetWallClock: func() time.Time { return time.Unix(0, int64(h.now)) },
+		}, h.stores[shard], harnessSender{h, self})
 		engine.SetLeader(h.now, 1, self.GetReplica(), true)
 		h.engines = append(h.engines, engine)
 	}

@@ -57,6 +57,11 @@ var holdMutations = []mutation{
 		replacement: "case false:",
 	},
 	{
+		name: "pause-shortens-hold", promise: 1, path: holdExpiryPath,
+		original:    "e.newHoldCount++\n\t\te.addTimer(holdID, timeout, e.GetTime()+timeout)",
+		replacement: "e.newHoldCount++\n\t\te.addTimer(holdID, timeout, e.Now+timeout)",
+	},
+	{
 		name: "extension-keeps-timer", promise: 1, path: holdExpiryPath, needsOnlySimulator: true,
 		original:    "if step.Kind != kv.OperationHold {",
 		replacement: "if !step.Kind.HasTimeout() {",

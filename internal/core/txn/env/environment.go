@@ -23,6 +23,9 @@ type Environment struct {
 	Shards       keyspace.Map
 	Options      Options
 	GetWallClock func() time.Time
+	// GetTime reads the clock of Now. A pause of the process can put Now any duration before the event that is being
+	// handled, so a timer that must never fire early starts from GetTime.
+	GetTime func() time.Duration
 
 	Now  time.Duration
 	Term uint64

@@ -86,10 +86,10 @@ func (e *Expirer) ObserveStep(step *lock.Step) {
 	case kv.OperationHold:
 		counters.Holds++
 		e.newHoldCount++
-		e.addTimer(holdID, timeout, timeout)
+		e.addTimer(holdID, timeout, e.GetTime()+timeout)
 	case kv.OperationExtendHold:
 		counters.ExtendedHolds++
-		e.addTimer(holdID, timeout, timeout)
+		e.addTimer(holdID, timeout, e.GetTime()+timeout)
 	case kv.OperationConfirmHold:
 		counters.ConfirmedHolds++
 	case kv.OperationReleaseHold:
@@ -113,7 +113,7 @@ func (e *Expirer) scanActiveRows() {
 // restoreTimer adds the timer of a hold of an earlier term, from the key and value of its active row or extension.
 func (e *Expirer) restoreTimer(key string, value []byte) {
 	hold := mustDecodeActiveHold(value)
-	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, min(max(hold.Deadline.Sub(e.GetWallClock()), 0), hold.Timeout))
+	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, e.GetTime()+min(max(hold.Deadline.Sub(e.GetWallClock()), 0), hold.Timeout))
 }
 
 // RestoreTimers follows the commit of a restored branch. Its client may have been answered in an
@@ -133,7 +133,7 @@ func (e *Expirer) AdvanceExpiries() {
 	if e.scanKey != "" && !e.isScanning {
 		e.scanActiveRows()
 	}
-	if e.startDelays(now); now < e.GetNextDeadline() {
+	if now < e.GetNextDeadline() {
 		return
 	}
 	e.adjustGroupSize()
@@ -162,11 +162,7 @@ func (e *Expirer) adjustGroupSize() {
 
 // GetNextDeadline returns the time at which AdvanceExpiries is due.
 func (e *Expirer) GetNextDeadline() time.Duration {
-	deadline := max(e.getNextDueTime(), e.nextGroupTime)
-	if len(e.added) > 0 {
-		return min(deadline, e.Now+expiryInterval)
-	}
-	return deadline
+	return max(e.getNextDueTime(), e.nextGroupTime)
 }
 
 // startExpiry bypasses the queues of admission, so that lasting overload cannot keep the units held.

@@ -37,9 +37,9 @@ type timerNumber int32
 
 type holdTimer struct {
 	key timerKey
-	// time is the delay until that starts, and then the due time of the timer's bucket.
-	time   time.Duration
-	number timerNumber
+	// dueTime is that of the timer's bucket.
+	dueTime time.Duration
+	number  timerNumber
 	// While isInBucket is true, the timer is at index in its bucket.
 	index                  int32
 	class                  uint8

@@ -19,9 +19,6 @@ const timeoutClassCount = 33
 // the holds with a similar timeout.
 type holdTimers struct {
 	timerTable
-	// added are the timers whose delay has yet to start. The time of an input is that of its iteration's first
-	// input, which a pause of the process can precede by any duration. So only startDelays starts a delay.
-	added []*holdTimer
 	// buckets has all that are not empty, and waitingHeap those among them that are not due.
 	buckets     map[timerBucketKey]*timerBucket
 	waitingHeap timerBucketHeap
@@ -76,16 +73,10 @@ func newHoldTimers() holdTimers {
 }
 
 // addTimer does nothing if the hold has a timer.
-func (h *holdTimers) addTimer(holdID string, timeout, delay time.Duration) {
+func (h *holdTimers) addTimer(holdID string, timeout, dueTime time.Duration) {
 	if timer := h.allocateTimer(holdID); timer != nil {
-		timer.time, timer.class, h.added = delay, uint8(bits.Len64(uint64(timeout.Milliseconds()))), append(h.added, timer)
-	}
-}
-
-func (h *holdTimers) startDelays(now time.Duration) {
-	for len(h.added) > 0 {
-		timer := pool.TakeLast(&h.added)
-		h.scheduleTimer(timer, now+timer.time)
+		timer.class = uint8(bits.Len64(uint64(timeout.Milliseconds())))
+		h.scheduleTimer(timer, dueTime)
 	}
 }
 
@@ -95,8 +86,8 @@ func (h *holdTimers) scheduleTimer(timer *holdTimer, dueTime time.Duration) {
 		h.freeTimer(timer)
 		return
 	}
-	timer.time = (dueTime + expiryInterval - 1).Truncate(expiryInterval)
-	key := timerBucketKey{timer.time, int(timer.class)}
+	timer.dueTime = (dueTime + expiryInterval - 1).Truncate(expiryInterval)
+	key := timerBucketKey{timer.dueTime, int(timer.class)}
 	bucket := h.buckets[key]
 	if bucket == nil {
 		bucket = &timerBucket{timerBucketKey: key}
@@ -118,7 +109,7 @@ func (h *holdTimers) cancelTimer(holdID string) {
 }
 
 func (h *holdTimers) removeFromBucket(timer *holdTimer) {
-	bucket := h.buckets[timerBucketKey{timer.time, int(timer.class)}]
+	bucket := h.buckets[timerBucketKey{timer.dueTime, int(timer.class)}]
 	if last := pool.TakeLast(&bucket.timers); last != timer.number {
 		bucket.timers[timer.index], h.getTimer(last).index = last, timer.index
 	}

@@ -21,12 +21,11 @@ func TestTimersFireOnceAtTheirDueTimeUnlessCanceled(t *testing.T) {
 			if _, exists := dueTimes[holdID]; !exists {
 				dueTimes[holdID] = now + delay
 			}
-			timers.addTimer(holdID, delay, delay)
+			timers.addTimer(holdID, delay, now+delay)
 			canceledID := drawID()
 			timers.cancelTimer(canceledID)
 			delete(dueTimes, canceledID)
 		}
-		timers.startDelays(now)
 		for timers.collectDueTimers(now); timers.dueCount > 0; firedCount++ {
 			timer := timers.takeDueTimer()
 			holdID := strings.Clone(timers.getHoldID(timer))
