@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
 	"time"
 
@@ -50,13 +49,11 @@ func RunGateway(ctx context.Context, config GatewayConfig) error {
 	if err != nil {
 		return err
 	}
-	if os.Getenv("GOGC") == "" {
-		hostBytes, err := hostmemory.ReadLimit()
-		if err != nil {
-			return fmt.Errorf("%w; set GOGC", err)
-		}
-		defer runtime.KeepAlive(hostmemory.AllocateBallast(min(ballastBytesPerCore*runtime.GOMAXPROCS(0), int(hostBytes)/gatewayBallastDivisor)))
+	ballast, err := hostmemory.AllocateBallast(ballastBytesPerCore*runtime.GOMAXPROCS(0), gatewayBallastDivisor)
+	if err != nil {
+		return err
 	}
+	defer runtime.KeepAlive(ballast)
 	syncConfiguration(ctx, config.Cluster, config.Logger, config.CertificatePath, config.KeyPath)
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 )
@@ -19,8 +18,6 @@ const (
 	maxLinkCount = 64
 	// httpRatePerProcessor sets the processors of a generator that uses HTTP/1.1.
 	httpRatePerProcessor = 12_000
-	// httpGarbageBytes is the extra heap for each call a second.
-	httpGarbageBytes, maxHTTPBallastBytes = 16 << 10, 1 << 30
 )
 
 // apiRates are the request rates that a gateway, one of its cores and one link of the client are given.
@@ -94,14 +91,11 @@ func (r *run) openAPIClient(ctx context.Context, shared *load) (closeClient func
 	if err != nil || r.Protocol != apiclient.ProtocolHTTP {
 		return apiClient.Close, err
 	}
-	// Each response makes a goroutine runnable, for which the runtime wakes any idle processor. And the
-	// garbage of the calls would cause a collection, which scans those goroutines, several times a second.
+	// Each response makes a goroutine runnable, for which the runtime wakes any idle processor.
 	processorCount := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), r.WorkerCount+1+countUnits(rate, httpRatePerProcessor)))
-	ballast := hostmemory.AllocateBallast(min(int(rate*httpGarbageBytes), maxHTTPBallastBytes))
 	return func() {
 		apiClient.Close()
 		runtime.GOMAXPROCS(processorCount)
-		runtime.KeepAlive(ballast)
 	}, nil
 }
 

@@ -135,6 +135,10 @@ func (s *Stream) setDuration(duration time.Duration) {
 // GetRelativeSize returns the work of generating one call of stream, as a multiple of that for a purchase
 // with the default legs and order size. It is at least 1.
 func (w *Workload) GetRelativeSize(stream *Stream) float64 {
+	if stream.Kind == KindAvailability {
+		// The SDK sends one request for each leg.
+		return stream.Legs.getMean()
+	}
 	// The unit is one operation. A purchase has 3 besides its legs, and is of the default size up to maxDefaultCount.
 	const otherOperationCount, orderBytesPerOperation, maxDefaultCount = 3, 64, 6.5
 	operationCount := otherOperationCount + stream.Legs.getMean()
