@@ -143,3 +143,25 @@ func TestLateDeferralDelaysNoRejection(t *testing.T) {
 		f.requireStatus(buyer, kv.StatusRejected)
 	})
 }
+
+// A buyer waits for an undecided addition. A stream of expiries would keep its rejection uncertain, so they wait for it.
+func TestExpiryWaitsForTheDrainOfItsRow(t *testing.T) {
+	runHoldScenario(t, func(f *holdFixture) {
+		const margin = 30 * time.Millisecond
+		stock := f.keys[0]
+		f.RunFor(f.deadline - margin - f.GetTime())
+		slowDecision := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(2))
+		f.client.Commit(f.NewTransactionID(2), kv.Add(stock, 1))
+		f.waitForMessage(slowDecision)
+		buyers := []*call{f.client.Commit(f.NewTransactionID(1), kv.Add(stock, -1)), f.client.Commit(f.NewTransactionID(1), kv.Add(stock, -1))}
+		expiryPrepare := f.ObserveMessages(simcluster.MatchName("prepare"), matchFromShard(0), matchToShard(1))
+		f.waitForMessage(expiryPrepare)
+		f.RunFor(5 * time.Millisecond)
+		f.requireBounds(stock, 0, 1)
+		slowDecision.Release()
+		committedCount := f.countStatus(buyers, kv.StatusCommitted)
+		f.requireTrue(committedCount == 1, "%d buyers committed, expected only the buyer of the added seat", committedCount)
+		f.RunFor(maxExpiryDelay)
+		f.requireBounds(stock, 2, 2)
+	})
+}

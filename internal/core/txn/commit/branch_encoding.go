@@ -11,7 +11,7 @@ import (
 // appendBranchRequest appends what shard must lock: the owner, flags, and a list of elements that runs to
 // the end of the message. protocol.ReadBranchRequest decodes it.
 func (t *transaction) appendBranchRequest(buffer []byte, shard keyspace.ShardID, owner lock.Owner) []byte {
-	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned, t.allowsDeferral)
+	buffer = codec.AppendFlags(format.AppendOwner(buffer, owner), t.hasReads(), t.isPinned, t.allowsDeferral, t.isInternal())
 	if shard == t.outcomeShard {
 		buffer = codec.AppendBytes(append(buffer, protocol.ElementOutcomeRow), t.outcomeKey)
 	}

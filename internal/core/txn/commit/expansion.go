@@ -70,7 +70,7 @@ func (t *transaction) reviewExpansion() (isHandled bool) {
 func (m *Manager) StartInternalTransaction(transactionID string, timeout time.Duration, expansion Expansion) {
 	c := &m.coordinator
 	t := c.newTransaction(&env.Request{ReplyTo: env.ReplyAddress{Method: env.MethodInternal}, Request: wire.Request{
-		TransactionID: transactionID, Timeout: timeout, IsPinned: true,
+		TransactionID: transactionID, Timeout: timeout,
 		Owner: lock.Owner{Priority: c.GetWallClock().UnixMicro(), Nonce: cmp.Or(c.lastSequence, 1)},
 	}})
 	t.expansion = expansion

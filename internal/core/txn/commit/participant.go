@@ -54,6 +54,8 @@ type branch struct {
 	// reportedDoubt is that of the attempt's recovery.
 	reportedDoubt        kv.RefusalReason
 	startTime, queryTime time.Duration
+	// isInternal is true if the transaction has no client that could follow a redirect.
+	isInternal bool
 	// isRecalled and isRestored matter only for an escrow block.
 	isRecalled, isRestored bool
 	// staged is nil unless the values of the branch have records of their own.
@@ -72,7 +74,7 @@ func (p *participant) newBranch(id protocol.AttemptID, request []byte, staged *[
 	b.locks.Reset()
 	b.locks.Handler, b.locks.Tiebreak = b, [2]uint64{id.Origin, id.Sequence}
 	r := codec.NewReader(b.request)
-	b.locks.IsPinnedElsewhere = protocol.ReadBranchRequest(&r, &b.locks, staged)
+	b.isInternal = protocol.ReadBranchRequest(&r, &b.locks, staged)
 	return b, r.Finish()
 }
 
@@ -137,7 +139,7 @@ func (b *branch) loadRows() {
 // HandleLoaded asks for the locks of a new branch.
 func (b *branch) HandleLoaded() {
 	p := b.participant
-	mayRedirect := !b.locks.IsPinnedElsewhere && p.Options.Concurrency != env.ConcurrencyOptimistic
+	mayRedirect := !b.locks.IsPinnedElsewhere && !b.isInternal && p.Options.Concurrency != env.ConcurrencyOptimistic
 	switch {
 	case b.locks.IsBlock:
 		b.grantBlock()

@@ -31,10 +31,10 @@ func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 }
 
 // ReadBranchRequest fills a reset lock request from a branch request, whose memory it retains. staged
-// is nil for a message, and receives the references of a prepare record.
-func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isPinned bool) {
+// is nil for a message, and receives the references of a prepare record. It reports whether the transaction has no client.
+func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isInternal bool) {
 	locks.Owner = format.ReadOwner(r)
-	r.ReadFlags(&locks.HoldsOnFailure, &isPinned, &locks.AwaitsVotes)
+	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal)
 	for r.HasMore() {
 		switch r.ReadUint8() {
 		case elementStep:
@@ -58,7 +58,7 @@ func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedVal
 			r.Fail()
 		}
 	}
-	return isPinned
+	return isInternal
 }
 
 // StagedValue is the value of a put that has a record of its own.
