@@ -76,6 +76,16 @@ var oneRoundMutations = []mutation{
 		replacement: "p.Sender.Send(from, protocol.AppendListElement([]byte{byte(protocol.KindVote)}, id, p.Scratch))",
 	},
 	{
+		name: "inquiry-ignores-failed-guard", promise: 2, path: recoveryPath, needsOneRoundTests: true,
+		original:    " && !b.locks.HasFailed()",
+		replacement: "",
+	},
+	{
+		name: "recovery-counts-vote-with-failure", promise: 2, path: recoveryPath, needsOneRoundTests: true,
+		original:    " || v.Failure.Reason != kv.FailureNone",
+		replacement: "",
+	},
+	{
 		name: "recovery-presumes-abort", promise: 1, path: recoveryPath, needsOneRoundTests: true,
 		original:    "case v.Kind == protocol.VoteAbsent || !mayCommit:",
 		replacement: "case true || !mayCommit:",

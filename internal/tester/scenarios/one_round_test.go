@@ -153,6 +153,53 @@ func TestRuleAbortWaitsForTheWithdrawal(t *testing.T) {
 	}
 }
 
+// Rule: a recovery commits a transaction with reads only if no guard has failed. A participant with a failed
+// guard is prepared too, because it keeps the reads locked.
+func TestRuleRecoveryCommitsNoFailedGuard(t *testing.T) {
+	for debit, commitCount := range map[int64]uint64{1: 1, 6: 0} {
+		runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+			votes := f.DeferMessages(simcluster.MatchName("vote"))
+			f.client.Transact(f.transactionID, simulator.Transaction{
+				Rounds: [][]string{{f.keys[1]}},
+				Decide: func([]kv.Row) []kv.Operation {
+					return []kv.Operation{kv.Add(f.keys[0], -1), kv.Add(f.keys[1], -1), kv.Add(f.keys[2], -debit)}
+				},
+			})
+			f.waitForMessage(votes)
+			f.RunFor(20 * time.Millisecond)
+			successor := f.crashLeader(0)
+			votes.Remove()
+			f.waitForRecovery(successor, commitCount, 1-commitCount)
+			f.requireAllCounters(5 - int64(commitCount))
+		})
+	}
+}
+
+// Rule: a recovery does not count the vote on the original prepare if that reports a failed guard. Such a
+// vote reaches a recovery if the same replica is elected again.
+func TestRuleRecoveryIgnoresLateVoteWithFailure(t *testing.T) {
+	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+		votes := f.DeferMessages(simcluster.MatchName("vote"), simcluster.MatchFrom(f.FindLeader(2).Address))
+		f.client.Transact(f.transactionID, simulator.Transaction{
+			Rounds: [][]string{{f.keys[1]}},
+			Decide: func([]kv.Row) []kv.Operation {
+				return []kv.Operation{kv.Add(f.keys[0], -1), kv.Add(f.keys[1], -1), kv.Add(f.keys[2], -6)}
+			},
+		})
+		f.waitForMessage(votes)
+		f.RunFor(20 * time.Millisecond)
+		successor := f.crashLeader(0)
+		f.RunFor(20 * time.Millisecond)
+		lateVote := *votes.Messages[0]
+		lateVote.To = successor.Address
+		f.DeliverMessage(&lateVote)
+		f.RunFor(20 * time.Millisecond)
+		votes.Release()
+		f.waitForRecovery(successor, 0, 1)
+		f.requireAllCounters(5)
+	})
+}
+
 // Rule: a leader that steps down with an intent reports that the request may still commit.
 func TestRuleStepDownWithAnIntentIsUnknown(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {

@@ -130,7 +130,7 @@ func (p *participant) handleInquiry(from wire.Address, id protocol.AttemptID, r 
 	}
 	p.log.AdvanceClock(fence)
 	answer := protocol.Vote{Kind: protocol.VoteAbsent}
-	if b := p.findBranch(id); b != nil && b.locks.IsHolding() {
+	if b := p.findBranch(id); b != nil && b.locks.IsHolding() && !b.locks.HasFailed() {
 		answer, b.reportedDoubt = protocol.Vote{Kind: protocol.VotePrepared, Timestamp: b.voteTimestamp}, doubt
 	}
 	p.Scratch = answer.AppendTo(p.Scratch[:0])
@@ -139,8 +139,8 @@ func (p *participant) handleInquiry(from wire.Address, id protocol.AttemptID, r 
 
 func (table *recoveryTable) countVote(attempt *recovery, shard keyspace.ShardID, v *protocol.Vote) {
 	index := slices.IndexFunc(attempt.voters, func(p voter) bool { return p.shard == shard && p.isPending() })
-	// Any other kind answers the original prepare, a late copy of which may have been granted since.
-	if index < 0 || v.Kind != protocol.VotePrepared && v.Kind != protocol.VoteAbsent {
+	// Any other vote answers the original prepare, a late copy of which may have been granted since.
+	if index < 0 || v.Kind != protocol.VotePrepared && v.Kind != protocol.VoteAbsent || v.Failure.Reason != kv.FailureNone {
 		return
 	}
 	table.finishVoter(&attempt.voters[index], voterPrepared)

@@ -27,6 +27,11 @@ func (t *transaction) decideAttempt() {
 		t.commitIntent()
 		return
 	}
+	if t.intent != nil && t.hasReads() {
+		// The participants keep the reads locked until they receive the rejection as a decision.
+		t.withdrawIntent((*transaction).decideAttempt)
+		return
+	}
 	switch err := kv.ValidateUnusedTransactionID(t.getTransactionID()); {
 	case err != nil && !t.isInternal():
 		t.answerWithoutDecision(env.NewInvalidResponse(err))

@@ -57,7 +57,7 @@ const (
 	VoteRefused
 	// VoteRedirect asks to coordinate, because the attempt needs a hot key.
 	VoteRedirect
-	// VoteAbsent answers an inquiry about an attempt that is not prepared.
+	// VoteAbsent answers an inquiry about an attempt that is not prepared to commit.
 	VoteAbsent
 	// VoteExpiredID says that the transaction ID has no outcome, and is below the minimum ID time.
 	VoteExpiredID
