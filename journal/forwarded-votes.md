@@ -16,7 +16,7 @@ With `h` for a crossing and `s` for a sync, the ordinary path takes `3h + s`.
 | The leader syncs first, and sends the votes with the entry | `2h + 2s` | Every commit gets slower by a sync, also the coordinator's intent. |
 | **The leader sends the votes to the follower after its own sync** | `2h + s` | One more packet for each entry, and a second copy of each vote. |
 
-The third is in `internal/core/replica/forwarding.go`, behind `forward_votes`. Only the third was built.
+Only the third was built. Commit d3efe2d has it behind the test option `forward_votes`. It [lost](#result), and was removed.
 
 The leader still sends every vote when it applies the entry. Without that copy, a follower that died or could not reach one
 coordinator would cost each of its transactions the 500 ms of a repeated prepare. With it, forwarding needs no acknowledgement,
@@ -55,3 +55,20 @@ ahead of its log anyway, so the decision's records follow the prepare's in a lat
 
 Half of the simulator's seeds forward. The fault `interruptForwarding` slows one disk, cuts the leader off at the moment of a forwarded vote,
 and then stops it or the follower, with or without the loss of a disk. The replica's own random test counts every forwarded entry as acknowledged.
+1,500 seeds passed. Of six mutations, the simulator detected three within 2,000 seeds. Only scripted tests detected a request before the leader's sync, a request to an
+excluded follower, and the votes of the wrong batch.
+
+## Result
+
+Servers of 8 vCPUs, with the option switched on and off in alternating windows of 2 s. A cell is p50 / p99 in ms.
+
+| | Off | On |
+|---|---|---|
+| 3 servers, 70,000 a second | 25.5 / 41 | 25.8 / 41 |
+| 12 servers, 400,000 | 23.7 / 39 | 22.6 / 38 |
+| The same on noisy hosts | 31.8 / 68 | 29.6 / 83 |
+| 12 servers, 800,000 | 39.9 / 82 | 37.8 / 84 |
+
+It takes 1 to 2 ms off the median on twelve servers, nothing off the p99, and sends about 8% more bytes. I expected the prototype's 4 ms. The likely causes, not measured: this
+design adds packets where the prototype added none, and the slowest purchases wait for a late follower or relay, which forwarding does not avoid. That does not pay for a second
+way in which a commit becomes visible.

@@ -23,7 +23,6 @@ type Engine interface {
 	HasBatch() bool
 	// TakeBatch may overwrite its previous result.
 	TakeBatch() []byte
-	AppendVotes(buffer []byte, batchOffset int) []byte
 	NeedsLeadershipCheck() bool
 	BeginLeadershipCheck() (sequence uint64)
 	ConfirmLeadership(sequence uint64)
@@ -121,9 +120,6 @@ type Options struct {
 	// faster of them. It is off because it adds up to half as many syncs and wake-ups again. Turn
 	// it on where each replica has its own disk and spare cores. See journal/replication.md.
 	ThreeEagerSyncs bool `yaml:"three_eager_syncs"`
-	// ForwardsVotes lets the eager follower send a batch's votes, which saves a network hop and adds a packet
-	// for each entry. It is off until it has been measured between machines. See journal/forwarded-votes.md.
-	ForwardsVotes bool `test:"forward_votes"`
 	// CheckpointInterval is the longest time for which applied entries stay without a checkpoint.
 	// Each interval is drawn between a third of it and all of it. It defaults to 5 minutes,
 	// because every checkpoint adds compaction work. Under load the store asks for one sooner.

@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
-	"github.com/puckett-rail/puckett/internal/core/txn"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 )
@@ -19,9 +17,8 @@ import (
 // keyEngine is a state machine whose batches each add one key to the store.
 type keyEngine struct {
 	store rowstore.Store
-	// queue has the keys to propose, and proposed those that are not yet applied.
-	queue, proposed []string
-	// acknowledged collects the keys that any replica applied while it was serving, or forwarded.
+	queue []string
+	// acknowledged collects the keys that any replica applied while it was serving.
 	acknowledged      map[string]bool
 	isServing         bool
 	unreachableShards []keyspace.ShardID
@@ -33,25 +30,19 @@ type keyEngine struct {
 func (e *keyEngine) Apply(_ time.Duration, data []byte) {
 	e.store.Put(string(data), nil)
 	if e.isServing {
-		e.acknowledged[string(data)], e.proposed = true, e.proposed[1:]
+		e.acknowledged[string(data)] = true
 	}
 }
 
 func (e *keyEngine) SetLeader(_ time.Duration, _ uint64, _ int, isServing bool) {
-	e.isServing, e.queue, e.proposed = isServing, nil, nil
+	e.isServing, e.queue = isServing, nil
 }
 
 // TakeBatch overwrites its previous result, as txn.Engine does.
 func (e *keyEngine) TakeBatch() []byte {
 	key := e.queue[0]
-	e.queue, e.proposed = e.queue[1:], append(e.proposed, key)
-	e.batchBuffer = append(e.batchBuffer[:0], key...)
+	e.queue, e.batchBuffer = e.queue[1:], append(e.batchBuffer[:0], key...)
 	return e.batchBuffer
-}
-
-// AppendVotes returns the batch's key as a message for node 0.
-func (e *keyEngine) AppendVotes(buffer []byte, batchOffset int) []byte {
-	return codec.AppendBytes(codec.AppendUint(buffer, 0), e.proposed[batchOffset])
 }
 
 func (e *keyEngine) HasBatch() bool { return len(e.queue) > 0 }
@@ -97,9 +88,7 @@ func newGroup(t *testing.T, config simcluster.Config) *group {
 	if os.Getenv("PUCKETT_TRACE") != "" {
 		config.Trace = t.Output()
 	}
-	config.NameMessage = txn.GetMessageName
 	g.Cluster = simcluster.New(config)
-	g.observeForwardedKeys()
 	g.nodes = g.GetGroup(0)
 	t.Cleanup(func() {
 		if err := g.Err(); err != nil {
@@ -107,15 +96,6 @@ func newGroup(t *testing.T, config simcluster.Config) *group {
 		}
 	})
 	return g
-}
-
-// observeForwardedKeys counts forwarded keys as acknowledged, until the next HealFaults.
-func (g *group) observeForwardedKeys() {
-	g.ObserveMessages(simcluster.MatchName("forwarded-vote"), func(m *simcluster.Message) bool {
-		_, key := wire.DecodeForwarded(m.From, m.Payload)
-		g.acknowledged[string(key)] = true
-		return false
-	})
 }
 
 // startGroup returns a group whose replicas all have one key.
@@ -210,7 +190,6 @@ func (g *group) expectConvergence() {
 	g.t.Helper()
 	g.isLoadActive = false
 	g.HealFaults()
-	g.observeForwardedKeys()
 	g.waitUntil("all replicas have applied the same log", 10*time.Second, func() bool {
 		leader := g.FindLeader(0)
 		for _, node := range g.nodes {

@@ -32,8 +32,7 @@ type pendingSync struct {
 }
 
 // deferredMessage waits for the sync with the given sequence. It is a Raft message, or else a
-// payload of the given kind: a whole handshake reply, the messages of a forward request from to, or the
-// body of a message with a header.
+// payload of the given kind: a whole handshake reply, or the body of a message with a header.
 type deferredMessage struct {
 	sequence            uint64
 	to                  int

@@ -31,8 +31,6 @@ const (
 	kindProgressNotice
 	kindLeadershipCheck
 	kindLeadershipConfirmation
-	// kindForwardRequest has the position of an entry that the leader has synced, and the result of Engine.AppendVotes.
-	kindForwardRequest
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.

@@ -39,8 +39,6 @@ type Counters struct {
 	StateTransferInstallCount uint64 `json:"state_transfer_install_count"`
 	// ExclusionCount counts the exclusions of a peer that this replica started or joined.
 	ExclusionCount uint64 `json:"exclusion_count"`
-	// ForwardedMessageCount counts the messages that this replica has sent for a leader.
-	ForwardedMessageCount uint64 `json:"forwarded_message_count"`
 }
 
 // Status describes a replica.

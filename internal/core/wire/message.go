@@ -65,8 +65,6 @@ const (
 	FirstGroupKind Kind = 1
 	// FirstShardKind starts the kinds that package txn defines for messages between shards.
 	FirstShardKind Kind = 32
-	// KindForwarded is a copy of a message between shards, which a follower sends for its leader. Its loss costs only time.
-	KindForwarded Kind = 63
 	// KindRequest is a Request from a client.
 	KindRequest Kind = 64
 	// KindResponse is a Response to a client.

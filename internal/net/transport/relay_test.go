@@ -97,18 +97,6 @@ func TestRelayMergesFramesIntoOneWrite(t *testing.T) {
 	})
 }
 
-func TestForwardedMessageIsRelayedWithoutAcknowledgement(t *testing.T) {
-	runWithEachConfig(t, func(t *testing.T, config Config) {
-		r := newRelayTest(t, config)
-		follower, destination := r.nodes[4], r.nodes[r.destinations[1]]
-		follower.Send(r.destinations[1], makeMessage(wire.KindForwarded, len(r.sendTimes)))
-		r.waitUntil("the message arrives", func() bool { return slices.Contains(destination.getNumbers(), len(r.sendTimes)) })
-		if l := follower.getLink(r.destinations[1]); l.peer.current != nil || follower.GetStatistics().RelayedSegments > 0 {
-			t.Errorf("the follower has connection %v and %d sequenced segments, expected neither", l.peer.current, follower.GetStatistics().RelayedSegments)
-		}
-	})
-}
-
 func TestRelayFailureLosesNoMessage(t *testing.T) {
 	for _, hasMesh := range []bool{true, false} {
 		t.Run(fmt.Sprintf("mesh %t", hasMesh), func(t *testing.T) { checkRelayFailures(t, hasMesh) })

@@ -25,4 +25,4 @@ type mutation struct {
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, forwardingMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, scarcityMutations, barrierMutations, boundsMutations, snapshotMutations, retentionMutations, deletionMutations, blockMutations, holdMutations, sessionMutations, feedMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, scarcityMutations, barrierMutations, boundsMutations, snapshotMutations, retentionMutations, deletionMutations, blockMutations, holdMutations, sessionMutations, feedMutations)

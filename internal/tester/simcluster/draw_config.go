@@ -31,7 +31,6 @@ func DrawConfig(seed uint64) Config {
 			CachedLogBytes:        DrawOne(random, 0, 1, 2000),
 			MessageBytes:          DrawOne(random, 0, 300, 2000),
 			CatchUpBytesPerSecond: DrawOne(random, 0, 1, 100_000),
-			ForwardsVotes:         random.IntN(2) == 0,
 		},
 		WarmupDuration:  DrawOne(random, 0, 0, 150*time.Millisecond),
 		ReadLatency:     DrawOne(random, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond),

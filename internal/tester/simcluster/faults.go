@@ -22,7 +22,6 @@ var faultKinds = []faultKind{
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 	(*faultInjector).rebootDuringExclusion, (*faultInjector).rebootDuringExclusion, (*faultInjector).rollBackMachine,
 	(*faultInjector).moveReplica, (*faultInjector).deposeCoordinator, (*faultInjector).deposeCoordinator,
-	(*faultInjector).interruptForwarding,
 }
 
 // faultInjector starts overlapping random faults within the fault model.
@@ -283,11 +282,10 @@ func (f *faultInjector) deposeLeader() func() {
 func (f *faultInjector) deposeCoordinator() func() {
 	return f.AddTrigger(func(m *Message) bool {
 		coordinator, participant := m.From, m.To
-		if !MatchName("prepare")(m) {
+		if MatchName("vote")(m) {
 			coordinator, participant = participant, coordinator
 		}
-		group := append(participant.ListPeers(), participant)
-		delayed := f.DeferMessages(MatchBetween([]wire.Address{coordinator}, group), MatchName("prepare", "vote", "forwarded-vote"))
+		delayed := f.DeferMessages(MatchBetween([]wire.Address{coordinator}, []wire.Address{participant}), MatchName("prepare", "vote"))
 		delayed.Messages = append(delayed.Messages, m)
 		peers := f.selectAddresses(func(a wire.Address) bool { return a.GetShard() == coordinator.GetShard() && a != coordinator })
 		f.scheduleUndoAfter(f.drawDuration(30*time.Millisecond), func() {
@@ -301,32 +299,7 @@ func (f *faultInjector) deposeCoordinator() func() {
 			})
 		})
 		return false
-	}, DrawOne(f.random, MatchName("prepare"), MatchName("vote", "forwarded-vote"))).Remove
-}
-
-// interruptForwarding lets a follower forward votes while its leader learns nothing, and then stops the
-// follower, the leader or both. One of their disks is slow meanwhile, and one may be lost.
-func (f *faultInjector) interruptForwarding() func() {
-	leader := f.drawNode()
-	slowDisk := DrawOne(f.random, f.GetGroup(leader.Address.GetShard())...)
-	slowDisk.SetSyncDelay(f.drawDuration(50 * time.Millisecond))
-	trigger := f.AddTrigger(func(m *Message) bool {
-		follower := f.nodes[m.From]
-		cut := f.DropMessages(MatchBetween([]wire.Address{leader.Address}, leader.Address.ListPeers()))
-		f.scheduleUndoAfter(f.drawDuration(3*time.Millisecond), func() {
-			if lost := DrawOne(f.random, leader, follower, nil); lost != nil {
-				f.replaceDisk(lost)
-				f.scheduleUndo(lost.Start)
-			}
-			f.stopNodes(DrawOne(f.random, leader, follower).Address)
-			f.scheduleUndo(cut.Remove)
-		})
-		return true
-	}, MatchFrom(leader.Address.ListPeers()...), MatchName("forwarded-vote"))
-	return func() {
-		trigger.Remove()
-		slowDisk.SetSyncDelay(0)
-	}
+	}, MatchName(DrawOne(f.random, "prepare", "vote"))).Remove
 }
 
 func (f *faultInjector) dropMessageName() func() { return f.DropMessages(f.matchRandomStep()).Remove }

@@ -28,8 +28,6 @@ type Totals struct {
 	CommitCount   uint64 `json:"commit_count"`
 	OneRoundCount uint64 `json:"one_round_count"`
 	RecoveryCount uint64 `json:"recovery_count"`
-	// ForwardedListCount is the number of vote lists that reached their coordinator first from a follower.
-	ForwardedListCount uint64 `json:"forwarded_list_count"`
 	// DeferredPrepareCount is the number of prepares that were deferred because they needed scarce units.
 	DeferredPrepareCount uint64      `json:"deferred_prepare_count"`
 	Blocks               BlockTotals `json:"blocks"`
@@ -46,7 +44,6 @@ func (t *Totals) addTotals(other Totals) {
 	t.OneRoundCount += other.OneRoundCount
 	t.RecoveryCount += other.RecoveryCount
 	t.DeferredPrepareCount += other.DeferredPrepareCount
-	t.ForwardedListCount += other.ForwardedListCount
 	t.Blocks.addTotals(other.Blocks)
 	t.Holds.addTotals(other.Holds)
 }
@@ -110,7 +107,6 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		c := engine.GetCounters()
 		r.totals.addTotals(Totals{CommitCount: c.Committed, OneRoundCount: c.OneRoundCommits, RecoveryCount: c.RecoveredCommits + c.RecoveredAborts})
 		r.totals.DeferredPrepareCount += c.DeferredPrepares
-		r.totals.ForwardedListCount += c.ForwardedVoteLists
 		r.totals.Holds.addTotals(HoldTotals{c.ExtendedHolds, c.ConfirmedHolds, c.ReleasedHolds, c.ExpiredHolds, c.FailedReversals})
 	}
 	r.totals.Blocks = r.GetBlockTotals()

@@ -110,11 +110,3 @@ func (log *Log) RetractAnswer(client wire.Address, payload []byte, wasProposed b
 		log.SendNotLeader(to)
 	}
 }
-
-// AppendVotes appends the address and payload pairs of the votes in a sealed batch. batchOffset is 0 for the oldest.
-func (log *Log) AppendVotes(buffer []byte, batchOffset int) []byte {
-	for _, votes := range log.sealed[batchOffset].votes {
-		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(votes.coordinator)), votes.message)
-	}
-	return buffer
-}

@@ -44,8 +44,6 @@ type Counters struct {
 	// Resends counts repeated prepares and decisions.
 	Resends           uint64 `json:"resends"`
 	MalformedMessages uint64 `json:"malformed_messages"`
-	// ForwardedVoteLists counts the vote lists that arrived first from a follower.
-	ForwardedVoteLists uint64 `json:"forwarded_vote_lists"`
 }
 
 // HoldCounters counts the holds with an ID of this shard. An event counts once it is durable, on the replica

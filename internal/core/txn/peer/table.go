@@ -40,8 +40,6 @@ type Table struct {
 	// wallClocks has the Unix milliseconds of the last pong from each other replica of this shard.
 	wallClocks [keyspace.ReplicaCount]uint64
 	peers      []peer
-	// copyFilters has one filter for each shard, or is nil until the first forwarded message.
-	copyFilters []copyFilter
 	// hasChanged is true if the unfinished work must be checked against the state of the peers.
 	hasChanged bool
 	// isProbing is true while some shard has not answered a probe.

@@ -144,7 +144,7 @@ func AppendListElement(message []byte, id AttemptID, body []byte) []byte {
 var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry",
-	KindOffer: "offer", wire.KindForwarded: "forwarded-vote",
+	KindOffer: "offer",
 }
 
 // GetMessageName names a message between shards, for traces and scripted tests.
