@@ -113,14 +113,14 @@ func (s *State) putValue(rows rowstore.Rows, key string, value []byte, timestamp
 }
 
 func (s *State) applyRecord(kind protocol.RecordKind, r *codec.Reader) {
-	index, content := r.ReadBounded(len(s.records)), Record{Kind: kind}
-	if kind != protocol.RecordForget {
-		content.Body = r.ReadBytes()
-	}
+	index := r.ReadBounded(len(s.records))
 	if index == len(s.records) {
-		s.records = append(s.records, content)
-	} else {
-		s.records[index] = content
+		s.records = append(s.records, Record{})
+	}
+	// The copy of a whole Record from the stack would wait for the cache miss of the previous one.
+	content := &s.records[index]
+	if content.Kind, content.Body, content.commitTimestamp = kind, nil, 0; kind != protocol.RecordForget {
+		content.Body = r.ReadBytes()
 	}
 }
 
