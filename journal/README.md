@@ -129,3 +129,4 @@ The [manual](../docs/architecture.md) describes the present.
 | Entry | Subject |
 |---|---|
 | [layout](layout.md) | Layers, and the division of the leader and the session |
+| [transaction-packages](transaction-packages.md) | Acyclic packages for the transaction layer, and the interfaces through which features attach to two-phase commit |

@@ -17,7 +17,7 @@ var faultKinds = []faultKind{
 	(*faultInjector).pauseNode, (*faultInjector).jumpClock,
 	(*faultInjector).isolateNode, (*faultInjector).isolateFromGroup, (*faultInjector).isolateFromShards,
 	(*faultInjector).partitionOneWay, (*faultInjector).partitionNodes, (*faultInjector).partitionShards,
-	(*faultInjector).holdMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
+	(*faultInjector).deferMessages, (*faultInjector).dropMessageName, (*faultInjector).addNoise,
 	(*faultInjector).stallDisk, (*faultInjector).delaySyncs, (*faultInjector).loseData, (*faultInjector).loseData,
 	(*faultInjector).loseDataDuringFailover, (*faultInjector).replayMessages, (*faultInjector).deposeLeader,
 	(*faultInjector).rebootDuringExclusion, (*faultInjector).rebootDuringExclusion, (*faultInjector).rollBackMachine,
@@ -244,8 +244,8 @@ func (f *faultInjector) partitionShards() func() {
 	}).Remove
 }
 
-// holdMessages delays what one node sends, or one protocol step, possibly across several terms.
-func (f *faultInjector) holdMessages() func() {
+// deferMessages delays what one node sends, or one protocol step, possibly across several terms.
+func (f *faultInjector) deferMessages() func() {
 	if f.random.IntN(2) == 0 {
 		return f.DeferMessages(MatchFrom(f.drawNode().Address)).Release
 	}
