@@ -87,6 +87,27 @@ Tiered compaction would help there, and Pebble has none.
 Every checkpoint adds a sublevel, however small it is. A 30 s checkpoint timer would make an almost idle node
 rewrite its base level every few minutes, so the timer is 5 minutes.
 
+## Latency grew during a long sale
+
+On 4 shards of 256 MiB, 600 s at 65% of the peak raised the p99 from under 75 to over 300 ms. The suspects were compactions, lookups of new IDs in a
+filling filter, and the garbage collector. One such shard (9.5M rows, 22,000 purchases a second, on 8 shared cores) showed something else.
+Lookups in the tables stayed at 12,500 a second, and collections at 1.2 a second. But compactions were paced to 2 MB/s until 14 sublevels, and
+the shard needed more, so the count settled where the pauses had nearly ended. `pebble.DB.Get` opens a table in every sublevel, at about 4 us each.
+
+| Tables that a lookup may read, after | 30 s | 60 | 90 | 120 | 150 | 180 | 210 | 240 | 270 | 300 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Paced by the sublevel count alone | 5 | 10 | 16 | 21 | 14 | 18 | 22 | | | |
+| 128 lookups also end a pause (kept) | 6 | 10 | 14 | 7 | 12 | 7 | 12 | 6 | 11 | 16 |
+
+The second run often got too little CPU time to commit the whole rate. At 20 tables and more a lookup took 122 us, and lookups were 60% of the leader's CPU time.
+The pace had been chosen for stores that fit in memory, where a sublevel costs nothing. Those, and all followers, keep it.
+
+| Option | Result |
+|---|---|
+| A pool of open iterators with `SeekPrefixGE`, in place of `Get` | 90 us instead of 122 in that run, and 44 instead of 53 in `BenchmarkColdGet`. But an iterator reads every level, where `Get` stops at the first hit: with 21 large checkpoints it took 95 us against 83. I had expected a flat cost. Not kept. |
+| Compaction from 4 to 6 sublevels | By calculation it costs the three replicas as much as it saves the leader. Not tried. |
+| Separate tables for orders and outcomes, which UUIDv7 IDs only append | They are most of the bytes, and would need no compaction. Consecutive checkpoints overlap at their edges, so each would need a further split. Not tried. |
+
 ## Wrong guess: huge pages are free
 
 Timing each `Put` showed pauses of 8 to 15 ms, and one of 265 ms when the row cache grew. This virtual
