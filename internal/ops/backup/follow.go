@@ -27,6 +27,8 @@ const (
 	maxSyncInterval = 2 * restorePointInterval
 	// followTimeout limits one request to all shards.
 	followTimeout = 3 * time.Second
+	// maxPendingFrameCount frames are compressed and written while the next ones are read.
+	maxPendingFrameCount = 4
 )
 
 var followOptions = session.Options{Timeout: followTimeout}
@@ -134,11 +136,20 @@ func (f *follower) followFeed(ctx context.Context) error {
 	if f.lastCopy.Load().number < f.generation.number {
 		f.uncopied <- f.generation
 	}
+	idleEncoders, frames := make(chan *frameEncoder, maxPendingFrameCount), make(chan pendingFrame, maxPendingFrameCount)
+	for range maxPendingFrameCount {
+		encoder, err := newFrameEncoder(0)
+		if err != nil {
+			return err
+		}
+		idleEncoders <- encoder
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.takeRestorePoints(ctx) })
 	group.Go(func() error { return f.acknowledgeCursors(ctx) })
 	group.Go(func() error { return f.takeFullCopies(ctx) })
-	group.Go(func() error { return f.copyEntries(ctx, stream) })
+	group.Go(func() error { return f.readFrames(ctx, stream, idleEncoders, frames) })
+	group.Go(func() error { return f.writeFrames(ctx, frames, idleEncoders) })
 	return group.Wait()
 }
 
@@ -242,12 +253,18 @@ func (f *follower) acknowledgeCursors(ctx context.Context) error {
 	}
 }
 
-func (f *follower) copyEntries(ctx context.Context, stream *driver.FeedStream) error {
-	encoder, err := newFrameEncoder(stream.GetTimestamp())
-	if err != nil {
-		return err
-	}
-	for {
+// pendingFrame is a frame that a goroutine encodes.
+type pendingFrame struct {
+	// encoder is in use until the bytes from encoded are written.
+	encoder *frameEncoder
+	encoded chan []byte
+	cursor  string
+	points  []loggedPoint
+}
+
+// readFrames starts to encode each batch of stream with an encoder from idleEncoders.
+func (f *follower) readFrames(ctx context.Context, stream *driver.FeedStream, idleEncoders <-chan *frameEncoder, frames chan<- pendingFrame) error {
+	for previousTimestamp := stream.GetTimestamp(); ; {
 		var entries []format.FeedEntry
 		err := driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
 			entries, _, err = stream.Poll(ctx, followOptions, frameEntryBytes)
@@ -256,12 +273,32 @@ func (f *follower) copyEntries(ctx context.Context, stream *driver.FeedStream) e
 		if err != nil {
 			return err
 		}
-		points := f.removePoints(stream.GetTimestamp())
-		if len(entries)+len(points) == 0 {
+		timestamp := stream.GetTimestamp()
+		pending := pendingFrame{encoded: make(chan []byte, 1), cursor: stream.GetCursor(), points: f.removePoints(timestamp)}
+		if len(entries)+len(pending.points) == 0 {
 			continue
 		}
-		if err := f.writeFrame(encoder.encodeFrame(entries, stream.GetTimestamp(), points), stream.GetCursor(), points); err != nil {
-			return err
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case pending.encoder = <-idleEncoders:
+		}
+		pending.encoder.timestamp, previousTimestamp = previousTimestamp, timestamp
+		go func() { pending.encoded <- pending.encoder.encodeFrame(entries, timestamp, pending.points) }()
+		frames <- pending
+	}
+}
+
+func (f *follower) writeFrames(ctx context.Context, frames <-chan pendingFrame, idleEncoders chan<- *frameEncoder) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case pending := <-frames:
+			if err := f.writeFrame(<-pending.encoded, pending.cursor, pending.points); err != nil {
+				return err
+			}
+			idleEncoders <- pending.encoder
 		}
 	}
 }
