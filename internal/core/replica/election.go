@@ -4,11 +4,16 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
 // maxTimeoutDoublings is how often failed terms double the election timeout. It then grows linearly,
 // because the last timeout also delays the recovery after a fault.
 const maxTimeoutDoublings = 3
+
+// busyTimeoutPercent is the share of the election timeout for which a follower waits for a busy leader,
+// whose every millisecond of absence adds to a backlog. By default that outlasts one TCP retransmission.
+const busyTimeoutPercent = 60
 
 // delaySamplesPerHeartbeat is how often in a heartbeat interval a follower wakes while its leader is overdue.
 const delaySamplesPerHeartbeat = 10
@@ -29,15 +34,22 @@ type electionTimer struct {
 	// overdueTime is when the leader's next message is late. It is 0 unless the deadline and the lease
 	// are those of a leader's message, to which the delay allowance is added.
 	overdueTime time.Duration
+	// These are the times of the leader's last two messages with entries. It is busy while both are within a heartbeat interval.
+	appendTime, previousAppendTime time.Duration
 	// isExtended is true if deadline was postponed because this process did not run.
 	isExtended bool
 }
 
-// drawCampaignDelay separates the campaigns of the replicas, the preferred leader first, so that
+// drawCampaignDelay separates the campaigns of the replicas other than failedLeader, the preferred leader first, so that
 // they rarely split the vote. The result is at most 1.25 heartbeat intervals.
-func (t *electionTimer) drawCampaignDelay() time.Duration {
-	rank := (t.self + keyspace.ReplicaCount - t.getPreferredLeader()) % keyspace.ReplicaCount
-	spacing := t.options.HeartbeatInterval / 2
+func (t *electionTimer) drawCampaignDelay(failedLeader int) time.Duration {
+	getRank := func(replica int) int {
+		return (replica + keyspace.ReplicaCount - t.getPreferredLeader()) % keyspace.ReplicaCount
+	}
+	rank, spacing := getRank(t.self), t.options.HeartbeatInterval/2
+	if failedLeader != wire.NoLeader && getRank(failedLeader) < rank {
+		rank--
+	}
 	return time.Duration(rank)*spacing + t.drawDuration(spacing/2)
 }
 
@@ -45,7 +57,7 @@ func (t *electionTimer) drawCampaignDelay() time.Duration {
 func (t *electionTimer) scheduleFirstElection() {
 	*t = electionTimer{environment: t.environment, deadline: t.now}
 	if t.self != t.getPreferredLeader() {
-		t.deadline += 2*t.options.HeartbeatInterval + t.drawCampaignDelay()
+		t.deadline += 2*t.options.HeartbeatInterval + t.drawCampaignDelay(wire.NoLeader)
 	}
 }
 
@@ -55,16 +67,23 @@ func (t *electionTimer) recordNewTerm() {
 	t.termCount++
 	t.termStartTime, t.overdueTime = t.now, 0
 	factor := max(t.termCount, 1<<min(t.termCount-1, maxTimeoutDoublings))
-	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay()) + t.timeoutExtension + t.getDelayAllowance()
+	t.deadline = t.now + time.Duration(factor)*(t.options.ElectionTimeout+t.drawCampaignDelay(wire.NoLeader)) + t.timeoutExtension + t.getDelayAllowance()
 	t.termDeadline = t.deadline
 }
 
-func (t *electionTimer) recordLeaderContact(timeoutExtension time.Duration) {
-	timeout := t.options.ElectionTimeout + timeoutExtension
+func (t *electionTimer) recordLeaderContact(leader int, timeoutExtension time.Duration, hasEntries bool) {
+	if hasEntries {
+		t.appendTime, t.previousAppendTime = t.now, t.appendTime
+	}
+	timeout := t.options.ElectionTimeout
+	if t.previousAppendTime != 0 && t.now-t.previousAppendTime < t.options.HeartbeatInterval {
+		timeout = max(timeout*busyTimeoutPercent/100, min(timeout, 3*t.options.HeartbeatInterval))
+	}
+	timeout += timeoutExtension
 	// The lease ends first, so that the other follower's campaign is not ignored.
 	*t = electionTimer{
-		environment: t.environment, timeoutExtension: timeoutExtension,
-		deadline:    t.now + timeout + t.drawCampaignDelay(),
+		environment: t.environment, timeoutExtension: timeoutExtension, appendTime: t.appendTime, previousAppendTime: t.previousAppendTime,
+		deadline:    t.now + timeout + t.drawCampaignDelay(leader),
 		leaseExpiry: t.now + timeout - t.options.HeartbeatInterval,
 		overdueTime: t.now + timeoutExtension + 3*t.options.HeartbeatInterval/2,
 	}
@@ -87,7 +106,7 @@ func (t *electionTimer) campaignNow() { t.deadline, t.overdueTime = t.now, 0 }
 // shortenTimeout ends the lease and campaigns soon. The campaign succeeds only if the other
 // follower has lost the leader too.
 func (t *electionTimer) shortenTimeout() {
-	t.deadline = min(t.deadline+t.getLeaderAllowance(), t.now+t.options.HeartbeatInterval/4+t.drawCampaignDelay())
+	t.deadline = min(t.deadline+t.getLeaderAllowance(), t.now+t.options.HeartbeatInterval/4+t.drawCampaignDelay(wire.NoLeader))
 	t.leaseExpiry, t.overdueTime = t.now, 0
 }
 

@@ -84,6 +84,16 @@ func TestShortPausesCauseNoElection(t *testing.T) {
 	}
 }
 
+func TestBusyLeaderIsReplacedBeforeElectionTimeout(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	g.startLoad(4 * time.Millisecond)
+	g.RunFor(time.Second)
+	g.nodes[0].Pause()
+	if stall := g.measureLongestStall(2 * time.Second); stall > 450*time.Millisecond {
+		t.Errorf("longest stall is %v of simulated time, expected at most 450ms", stall)
+	}
+}
+
 func TestFollowerThatCannotReceiveDoesNotDisruptLeader(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
 	g.startLoad(4 * time.Millisecond)
