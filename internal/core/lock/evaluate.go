@@ -104,7 +104,7 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 		failure = c.applySteps(&row, kv.UndecidedTimestamp)
 	case c.mode == ModeDelta && entry.getHolderMode() != ModeExclusive && t.GetRow(entry).Kind == kv.RowCounter:
 		failure = t.evaluateEscrow(c)
-	case !entry.hasWriter():
+	case !entry.hasWriter(), entry.getHolderMode() == ModeDelta && c.failsAfterAnyDeltas(t.GetRow(entry)):
 		row = *t.GetRow(entry)
 		failure = c.applySteps(&row, kv.UndecidedTimestamp)
 		if c.mode == ModeDelta && failure.Reason == kv.FailureNone {
@@ -126,6 +126,14 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 		t.raiseMode(c)
 	}
 	return Granted
+}
+
+// failsAfterAnyDeltas reports whether the claim's first step is a check that counter fails, and that no
+// addition can make true.
+func (c *claim) failsAfterAnyDeltas(counter *kv.Row) bool {
+	step := &c.request.Steps[c.firstStep]
+	isStale := step.Version.Timestamp != counter.Version.Timestamp || step.Version.DeltaCount < counter.Version.DeltaCount
+	return step.Kind == kv.OperationCheckAbsent || step.Kind == kv.OperationCheckVersion && isStale
 }
 
 // waitForHolders returns the verdict of a claim that needs the entry's holders to finish.

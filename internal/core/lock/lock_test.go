@@ -305,12 +305,12 @@ type modelTest struct {
 }
 
 // applyRequest runs those operations of r that name key, and returns the first failure.
-func applyRequest(r *testRequest, key string, row *kv.Row) kv.Failure {
+func applyRequest(r *testRequest, key string, row *kv.Row, timestamp uint64) kv.Failure {
 	for _, step := range r.Steps {
 		if step.Key != key {
 			continue
 		}
-		if reason := row.Apply(&step.Operation, 1); reason != kv.FailureNone {
+		if reason := row.Apply(&step.Operation, timestamp); reason != kv.FailureNone {
 			return kv.Failure{Reason: reason, OperationIndex: step.Index, Key: key}
 		}
 	}
@@ -321,7 +321,7 @@ func (m *modelTest) visitOutcomes(t *rapid.T, key string, visit func(kv.Row)) {
 	for subset := range 1 << len(m.holders) {
 		row := m.rows[key]
 		for index, holder := range m.holders {
-			if subset>>index&1 == 1 && applyRequest(holder, key, &row).Reason != kv.FailureNone {
+			if subset>>index&1 == 1 && applyRequest(holder, key, &row, kv.UndecidedTimestamp).Reason != kv.FailureNone {
 				t.Fatalf("holder %d fails on key %q in outcome %b", index, key, subset)
 			}
 		}
@@ -334,7 +334,7 @@ func (m *modelTest) checkState(t *rapid.T) {
 	m.waiters = slices.DeleteFunc(m.waiters, func(r *testRequest) bool {
 		if r.verdict == Failed {
 			m.visitOutcomes(t, r.Failure.Key, func(row kv.Row) {
-				if failure := applyRequest(r, r.Failure.Key, &row); failure != r.Failure {
+				if failure := applyRequest(r, r.Failure.Key, &row, kv.UndecidedTimestamp); failure != r.Failure {
 					t.Fatalf("rejected with %+v, but one outcome gives %+v", r.Failure, failure)
 				}
 			})
@@ -373,6 +373,7 @@ func drawOperation(t *rapid.T) kv.Operation {
 	return rapid.SampledFrom([]kv.Operation{
 		kv.Add(key, number), kv.Add(key, number), kv.Add(key, -1), kv.AddOrCreate(key, number, 0, 8),
 		kv.PutCounter(key, number, 0, 8), kv.Delete(key), kv.CheckExists(key), kv.Put(key, nil),
+		kv.CheckAbsent(key), kv.CheckVersion(key, kv.Version{Timestamp: 1, DeltaCount: uint64(number+4) / 3}),
 		kv.SetMin(key, number), kv.SetMax(key, number+4), kv.SetCounter(key, number+4),
 	}).Draw(t, "operation")
 }
@@ -402,7 +403,7 @@ func TestTableMatchesBruteForceModel(t *testing.T) {
 					return
 				}
 				for key, row := range m.rows {
-					applyRequest(holder, key, &row)
+					applyRequest(holder, key, &row, m.clock+1)
 					m.rows[key] = row
 				}
 				m.commitRequest(holder)

@@ -92,6 +92,9 @@ func (t *Table) enqueueRequest(r *Request) {
 			c.entry.queue = &waitQueue{entry: c.entry, tableIndex: len(t.queues)}
 			t.queues = append(t.queues, c.entry.queue)
 		}
+		if c.mode != ModeDelta && len(c.entry.holders) > 0 && !r.isAdvisory && c.entry.Key != r.OutcomeKey {
+			t.addContention(c.entry, waitWeight)
+		}
 		c.bypassesQueue = c.hasAdvisoryLock()
 		c.entry.queue.insertWaiter(c)
 	}

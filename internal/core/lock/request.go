@@ -55,6 +55,8 @@ type requestState uint8
 const (
 	stateIdle requestState = iota
 	stateLoading
+	// stateDeferred waits for ResumeRequest outside the queues.
+	stateDeferred
 	stateWaiting
 	stateHolding
 )
@@ -83,8 +85,9 @@ type Request struct {
 	ValueBudget int32
 	// IsPinnedElsewhere is true if the transaction needs a hot key of another shard, which coordinates it.
 	IsPinnedElsewhere bool
-	// AwaitsVotes defers the request if it needs the units of a scarce counter.
-	AwaitsVotes bool
+	// AwaitsVotes defers the request if it needs the units of a scarce counter. With MayFailElsewhere, which
+	// means that another shard has guards, it also defers a shared or exclusive lock on a contended key.
+	AwaitsVotes, MayFailElsewhere bool
 	// IsBlock is true if the request's only step reserves units that CommitBlock applies in part.
 	IsBlock bool
 	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.

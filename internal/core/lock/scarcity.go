@@ -1,10 +1,13 @@
 package lock
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A counter is scarce once a delta has had to wait for its units. A request with AwaitsVotes is then deferred: it
 // reserves none of them and delays no other delta, so a transaction that fails on another shard costs the
-// counter's other buyers nothing. See journal/scarce-units.md.
+// counter's other buyers nothing. So is a request with a shared or exclusive lock on a contended key. See journal/scarce-units.md.
 type scarcity struct {
 	isScarce bool
 	// isScarceForDecreases is the direction of the deltas that are deferred.
@@ -45,7 +48,22 @@ func (e *Entry) getHeadroom(isDecrease bool) uint64 {
 }
 
 // IsDeferred reports whether the request cannot be granted before ResumeRequest.
-func (r *Request) IsDeferred() bool { return r.AwaitsVotes && r.TakesScarceUnits() && !r.HasFailed() }
+func (r *Request) IsDeferred() bool {
+	return r.state == stateDeferred || r.AwaitsVotes && r.TakesScarceUnits() && !r.HasFailed()
+}
+
+// defersContendedLocks is false for a transaction with reads, which has had its turn and must validate them at once.
+func (r *Request) defersContendedLocks() bool {
+	if !r.AwaitsVotes || !r.MayFailElsewhere || r.HoldsOnFailure || r.HasFailed() {
+		return false
+	}
+	for index := range r.claims {
+		if c := &r.claims[index]; c.entry.contentionScore > 0 && c.mode != ModeDelta {
+			return true
+		}
+	}
+	return false
+}
 
 // TakesScarceUnits reports whether the request needs or holds the units of a scarce counter.
 func (r *Request) TakesScarceUnits() bool {
@@ -57,8 +75,17 @@ func (r *Request) TakesScarceUnits() bool {
 	return false
 }
 
-// ResumeRequest clears AwaitsVotes of a waiting request, and returns its verdict as AcquireLocks does.
-func (t *Table) ResumeRequest(r *Request) Verdict {
-	r.AwaitsVotes = false
-	return t.evaluateWaiter(r)
+// ResumeRequest clears AwaitsVotes of a waiting request, and returns its verdict as AcquireLocks does. If
+// isRejected, its transaction has failed elsewhere and has no reads, so it needs only its outcome row.
+func (t *Table) ResumeRequest(r *Request, isRejected bool, now time.Duration) Verdict {
+	if r.AwaitsVotes = false; r.state != stateDeferred {
+		return t.evaluateWaiter(r)
+	}
+	for index := range r.claims {
+		if c := &r.claims[index]; isRejected && c.entry.Key != r.OutcomeKey {
+			c.mode = ModeNone
+		}
+	}
+	r.state = stateIdle
+	return t.AcquireLocks(r, now)
 }

@@ -37,7 +37,7 @@ func TestDeferredRequestDelaysNoDelta(t *testing.T) {
 		f.abortRequest(opposite)
 		f.commitRequest(first)
 		expectVerdict(t, Failed, large)
-		small.verdict = f.ResumeRequest(&small.Request)
+		small.verdict = f.ResumeRequest(&small.Request, false, 0)
 		expectVerdict(t, Granted, small)
 	}
 }
@@ -54,4 +54,29 @@ func TestScarcityLastsWhileRequestsExceedTheUnits(t *testing.T) {
 	}
 	f.DecayContention(5 * DecayInterval)
 	expectVerdict(t, Granted, f.prepareBeforeVotes(1, -1))
+}
+
+func TestDeferredLockOnContendedKeyDelaysNoDelta(t *testing.T) {
+	for isRejected, expected := range map[bool]Verdict{false: Waiting, true: Granted} {
+		f := newFixture(10, 20)
+		f.prepareRequest(1, kv.Add("a", -1))
+		f.abortRequest(f.prepareRequest(2, kv.CheckExists("a")))
+		deferred := newTestRequest(2, kv.CheckExists("a"))
+		deferred.AwaitsVotes, deferred.MayFailElsewhere = true, true
+		expectVerdict(t, Waiting, f.submitRequest(deferred))
+		expectVerdict(t, Granted, f.prepareRequest(3, kv.Add("a", -1)))
+		deferred.verdict = f.ResumeRequest(&deferred.Request, isRejected, 0)
+		expectVerdict(t, expected, deferred, f.prepareRequest(4, kv.Add("a", -1)))
+	}
+}
+
+func TestCheckThatNoDeltaCanSatisfyFailsAtOnce(t *testing.T) {
+	f := newFixture(10, 20)
+	f.commitRequest(f.prepareRequest(1, kv.Add("a", -1)))
+	f.prepareRequest(2, kv.Add("a", -1))
+	checkVersion := func(timestamp, deltaCount uint64) *testRequest {
+		return f.prepareRequest(3, kv.CheckVersion("a", kv.Version{Timestamp: timestamp, DeltaCount: deltaCount}))
+	}
+	expectVerdict(t, Failed, checkVersion(1, 0), checkVersion(2, 1), f.prepareRequest(3, kv.CheckAbsent("a")))
+	expectVerdict(t, Waiting, checkVersion(1, 1), checkVersion(1, 2))
 }

@@ -181,13 +181,14 @@ func (t *Table) getClaim(r *Request, key string) *claim {
 // AcquireLocks evaluates a built request for the first time.
 func (t *Table) AcquireLocks(r *Request, now time.Duration) Verdict {
 	verdict := t.evaluateRequest(r)
-	switch verdict {
-	case Granted:
+	switch {
+	case verdict <= Waiting && r.defersContendedLocks():
+		r.state, verdict = stateDeferred, Waiting
+	case verdict == Granted:
 		t.grantLocks(r)
-	case Waiting:
+	case verdict == Waiting:
 		r.waitingSince = now
 		t.enqueueRequest(r)
-	default:
 	}
 	return verdict
 }

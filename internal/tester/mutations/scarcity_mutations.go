@@ -17,6 +17,16 @@ var scarcityMutations = []mutation{
 		replacement: "t.dequeueRequest(r); t.grantLocks(r); return Granted",
 	},
 	{
+		name: "resumed-request-drops-its-contended-keys", promise: 1, path: "internal/core/lock/scarcity.go", needsOnlySimulator: true,
+		original:    "isRejected && c.entry.Key != r.OutcomeKey",
+		replacement: "c.entry.contentionScore > 0",
+	},
+	{
+		name: "check-ignores-pending-deltas", promise: 1, path: "internal/core/lock/evaluate.go", needsOnlySimulator: true,
+		original:    "return step.Kind == kv.OperationCheckAbsent ||",
+		replacement: "return step.Kind == kv.OperationAdd || step.Kind == kv.OperationCheckAbsent ||",
+	},
+	{
 		name: "early-redirect-had-no-effect", promise: 3, path: "internal/core/txn/commit/intent.go", needsOneRoundTests: true,
 		original:    "wire.CodeEarlyRedirect",
 		replacement: "wire.CodeRedirect",

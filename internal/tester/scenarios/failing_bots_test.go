@@ -77,6 +77,12 @@ var botCauses = map[string]botCause{
 	"rider limit":                  failByOperation(func(f *botFixture) kv.Operation { return kv.AddOrCreate(f.drawKey(f.exhausted), 1, 0, 4) }),
 	"failed check":                 failByOperation(func(f *botFixture) kv.Operation { return kv.CheckExists("account/" + f.drawTransactionID()) }),
 	"impossible quantity":          failByOperation(func(f *botFixture) kv.Operation { return kv.Add(f.drawKey(f.stock), -1-f.seatCount) }),
+	"stale version of a leg": func(f *botFixture, operations []kv.Operation) *call {
+		return f.client.Commit(f.drawTransactionID(), slices.Insert(operations, 0, kv.CheckVersion(operations[0].Key, kv.Version{Timestamp: 1 << 40}))...)
+	},
+	"check of a leg and empty wallet": func(f *botFixture, operations []kv.Operation) *call {
+		return f.client.Commit(f.drawTransactionID(), append(operations, kv.CheckExists(operations[0].Key), kv.Add(f.drawKey(f.exhausted), -1))...)
+	},
 }
 
 // runSale requires that every buyer commits and every bot is rejected. It returns the sorted latencies of the buyers.

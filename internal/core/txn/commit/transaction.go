@@ -229,7 +229,8 @@ func (t *transaction) buildLocks() {
 	locks.Reset()
 	locks.Handler, locks.Owner, locks.Tiebreak = t, t.owner, [2]uint64{t.id.Origin, t.id.Sequence}
 	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !c.Options.DisableEarlyHandoff
-	locks.AwaitsVotes = len(t.voters) > 0
+	// A wounded attempt has waited with the locks of other shards, so its successor takes its own first.
+	locks.AwaitsVotes, locks.MayFailElsewhere = len(t.voters) > 0, t.attemptCount == 1 && t.countOpenGuards() > 0
 	if t.outcomeShard == c.Shard && !t.isInternal() {
 		locks.OutcomeKey = t.outcomeKey
 	}

@@ -12,7 +12,8 @@ import (
 //  2. Once no guard has failed, the deferring participants prepare.
 //  3. With all votes in, the coordinator takes its own scarce units and decides at once, so they are never reserved.
 //
-// An attempt that fails in step 1 has thus kept no unit from another. See journal/scarce-units.md.
+// An attempt that fails in step 1 has thus kept no unit from another. One without reads takes its shared and
+// exclusive locks on contended keys in the same way. See journal/scarce-units.md.
 
 // waitForUnits prepares the other shards while the coordinator's own request stays in its queue, where it can
 // be rejected at any time.
@@ -77,7 +78,7 @@ func (t *transaction) resumeOwnRequest() {
 	if t.pendingVoteCount > 0 && (!t.isRejectedWithoutLocks() || t.outcomeShard != t.coordinator.Shard) {
 		return
 	}
-	if verdict := t.coordinator.locks.ResumeRequest(&t.locks); verdict != lock.Waiting {
+	if verdict := t.coordinator.locks.ResumeRequest(&t.locks, t.isRejectedWithoutLocks(), t.coordinator.Now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
 	} else if t.beginLongWait(admission.ClassUnitWait); t.isWounded {
 		t.HandleWound()

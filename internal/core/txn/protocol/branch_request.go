@@ -35,6 +35,7 @@ func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isInternal bool) {
 	locks.Owner = format.ReadOwner(r)
 	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal)
+	locks.MayFailElsewhere = locks.AwaitsVotes
 	for r.HasMore() {
 		switch r.ReadUint8() {
 		case elementStep:
