@@ -35,8 +35,6 @@ const (
 	// A sample changes the limit by at most maxIncrease or maxDecrease, so one round of samples can
 	// quadruple or halve it.
 	maxIncrease, maxDecrease = 3, 0.5
-	// unusedWeight is the inverse of the share of an unused limit that one sample removes.
-	unusedWeight = 1024
 )
 
 // GetTarget returns the latency that a Limit should hold for clients with this timeout.
@@ -112,9 +110,5 @@ func (l *Limit) RecordLatency(latency, target time.Duration) {
 	if ratio < 0.5 {
 		step /= 2 * ratio
 	}
-	if excess := l.offset - 2*float64(usedCount); step > 0 && excess > 0 {
-		l.offset -= excess / unusedWeight
-		return
-	}
-	l.offset = min(max(l.offset+min(max(step, -maxDecrease), maxIncrease), float64(int(minLimit-spareLimit)>>l.shift)), maxLimit)
+	l.offset = min(max(l.offset+min(max(step, -maxDecrease), maxIncrease), float64(int(minLimit-spareLimit)>>l.shift)), 2*float64(usedCount), maxLimit)
 }
