@@ -64,3 +64,6 @@ generator 0's timestamp to the others. The same rows mark a test cluster: a run 
   of several hundred others; I did not repeat it on a quiet machine. A lag above 1 s now adds a note to the report.
 - I first planned to skip the check of a run that ended early. Its saved history would still have lacked the calls in
   flight, and `puckett check` would have blamed the store for their effects. They are now recorded as unknown.
+- `long-journeys` at 200,000 a second had a median of 323 ms in one stream and 51 ms in the other. I suspected a hot shard. A worker takes at most 256 arrivals of each stream in a turn, so
+  only the faster stream fell behind. The number of workers now follows the size of the requests too.
+- Single slow seconds of the workloads with refunds came with a lag of up to 200 ms. The list of committed orders was one slice, which grew under the workers' mutex. It now has chunks.

@@ -169,3 +169,22 @@ At the start of a tenfold surge the generator then fell behind by up to 0.45 s w
 
 Not tried: the limit halves in the first second of a surge, while the generator takes three of eight cores, and needs 3 s to recover. A trace of that second on 32 cores has the
 workers waiting for the SDK loops' mutexes for half of their time.
+
+## Which rules are still needed
+
+After the relays took over the pacing, I turned each rule off in turn. Up to six clusters of 144 nodes ran at once, each on its own 4 or 8 cores of one machine, with 1.4M rows and
+surges of 10 s at two and ten times the peak. Equal clusters differed by up to 30%, so only large effects show. Cells are thousands of commits a second at ten times the peak, for every run.
+
+| Without | 4 cores | 8 cores | Decision |
+|---|---|---|---|
+| Nothing | 26, 29, 29, 30, 30, 33, 36, 37, 38, 38 | 105, 114 | |
+| The slow decay of an unused limit | 26, 30, 32, 33, 33, 34 | | Removed. The limit is now cut to twice its use at once. |
+| The higher target below 512 transactions | 25, 27, 31; 27 without the decay too | 103 without the decay too | Kept |
+| Those two, and the lower target above 1,024 | | 108, with 0.9% unknown instead of 0.3% | Kept. It matters on 32 cores, where I did not test it. |
+| The floor of twice the base latency | 36; at twice the peak 31, with 4% unknown instead of 0.5% | | Kept |
+| The response margin of marked answers | 17 | | Kept |
+| The window's fast growth, and with the margin for all answers | 29, 36 | 113, 105, with other rules off too | Kept for a step to 500,000 a second, which these runs do not have |
+| The earlier refusal of a long queue, and the mean latency in the client's gate | 29, 34; the generator fell over 1 s behind in both | | Kept |
+| The window's latency bound on its fast growth, that mean, the higher target and the decay | 21, 25; the generator fell over 1 s behind in both | | Kept |
+
+I expected the new pace to make the small machines' rules redundant. It did not.

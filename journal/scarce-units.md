@@ -50,6 +50,26 @@ The remaining question was when to move it. Simulated time, with commits of 24 m
 A short limit takes capacity from readers that would have committed, so only failed turns shorten it. The bots lose little by it, since they were served at
 about 30 a second in every variant. With only 20 failing readers a second, all are answered, and their p99 rises from 372 to 1,454 ms while the purchases' falls from 249 to 174.
 
+## Bots that check or replace a hot row
+
+Scarcity covers only additions. A check takes a shared or exclusive lock, which waits for the pending additions and stops the later ones. Simulated time, with 100 buyers and 3,000 bots
+a second on four rows. Cells are the buyers' p99 in ms, which is 31 without bots.
+
+| The bots | Before | Certain failures at once, and hot locks last | Waits heat a key | Contended locks last (chosen) |
+|---|--:|--:|--:|--:|
+| Check a stale version of a leg | 125 | 32 | 32 | 32 |
+| Check a leg, add to it, and cannot pay | 1,612; 19% time out | 30 | 31 | 33 |
+| Only check a leg, and cannot pay | 1,572; 16% time out | 466 | 31 | 31 |
+
+- No addition can make `check_absent` or a check of an earlier version true, so those fail without a wait.
+- A transaction without reads takes its locks on contended keys in the same three steps as scarce units. It stays outside the queues until then.
+- A lock wait did not count as contention, so a key with only checks and few additions cooled down. Requiring a hot key then still queued four bots first, which took five commit times.
+- My first version also deferred transactions without a guard on another shard. Two blind writes to two hot rows then queued at the participant, which prepared 2.3 attempts for each commit under
+  overload. With a guard there that still happens, at 7% less goodput.
+
+Paying transactions gain too, because their lock is no longer held for a round: beside 30 a second that check a leg, the buyers' p99 fell from 999 to 98 ms.
+Each of them still waits for the pending additions, so 300 a second and 100 buyers overload one row, as they did before. Not built: `check_exists` of a counter could share the additions' lock.
+
 ## A deferral that arrived after the failure
 
 Single rejections took 500 ms more than the others. A failure ends the step in which participants may defer, and the coordinator took every later deferral for a duplicate. If the rejection
