@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -64,6 +65,25 @@ func TestOnePollReadsFewBytesOfLargeMessages(t *testing.T) {
 		// The first reads of a message do not count, because it is not yet known to be large.
 		if byteCount := node.GetStatistics().BytesReceived - startBytes; byteCount > maxExpectedBytes && startBytes > clientCount*maxExpectedBytes {
 			t.Fatalf("one poll read %d bytes, expected at most %d", byteCount, maxExpectedBytes)
+		}
+	}
+}
+
+// A waiter that parks has yieldTime 0.
+func TestBusyWaiterLeavesOneProcessorFree(t *testing.T) {
+	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	requireNoError(t, err)
+	defer closeDescriptors(set)
+	w, err := newWaiter([]int{set}, true)
+	requireNoError(t, err)
+	defer w.close()
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for freeCount := range 2 {
+		runtime.GOMAXPROCS(int(keeperCount.Load()) + freeCount)
+		w.averageWait = 0
+		w.waitForSet(set, make([]unix.EpollEvent, 1), time.Millisecond)
+		if hasKeptProcessor := w.yieldTime != 0; hasKeptProcessor != (freeCount > 0) {
+			t.Errorf("with %d free Ps the waiter kept its own: %t, expected %t", freeCount, hasKeptProcessor, freeCount > 0)
 		}
 	}
 }
