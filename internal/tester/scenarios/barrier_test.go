@@ -153,6 +153,31 @@ func TestExactReadTakesLocksWhileAnotherShardIsDown(t *testing.T) {
 	}
 }
 
+// A lock would wait for the slow writer too, and stop the additions behind it.
+func TestExactReadBehindASlowWriterStopsNoAddition(t *testing.T) {
+	const maxLatency = 50 * time.Millisecond
+	for name, writerDelay := range map[string]time.Duration{"within the timeout": 1300 * time.Millisecond, "beyond the timeout": 2200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, withBarrierReads(newConfig(3)), func(f *fixture) {
+				counter, otherCounter, reader := f.createCounter("counter/", 0, 5), f.createCounter("counter/", 1, 5), f.addBarrierClient()
+				slowVote := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(1), matchToShard(2))
+				f.client.Commit(f.NewTransactionID(2), kv.Add(counter, 0), kv.Add(otherCounter, 0))
+				f.waitForMessage(slowVote)
+				reader.Timeout = 2 * time.Second
+				read := reader.Read(counter)
+				l := f.startOpenLoop(10*time.Millisecond, func() *call { return f.client.Commit(f.NewTransactionID(0), kv.Add(counter, 0)) })
+				f.RunFor(writerDelay)
+				slowVote.Release()
+				f.AwaitCalls(read)
+				f.RunFor(maxLatency)
+				l.stopCalls()
+				f.requireTrue(l.maxLatency <= maxLatency, "an addition took %v, expected at most %v", l.maxLatency, maxLatency)
+				f.requireTrue((read.Err == nil) == (writerDelay < reader.Timeout), "the read ended with the error %v behind a writer of %v", read.Err, writerDelay)
+			})
+		})
+	}
+}
+
 // Every barrier of a client whose round trip exceeds the deferral timeout fails, after deferring the writers of
 // its keys for that long. Only its first may do so.
 func TestDistantReadersDelayNoCommit(t *testing.T) {

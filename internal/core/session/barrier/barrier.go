@@ -30,6 +30,8 @@ type barrierCall struct {
 	// failsIfSlow ends the call after an arm round that outlasts the shards' deferral timeout. The advance round
 	// would be as slow, and would defer decisions until that timeout before it failed.
 	failsIfSlow bool
+	// releaseDeadline, if it is later, replaces that of scope after the advance round. No decision waits for the later responses.
+	releaseDeadline time.Duration
 	// onAdvanced, unless it is nil, runs once all clocks have passed the timestamp, with the duration of that round.
 	onAdvanced func(roundDuration time.Duration)
 	done       func(timestamp uint64, err error)
@@ -55,6 +57,7 @@ func (c *barrierCall) advanceShards(timestamp uint64) {
 		request.MinTimestamp = timestamp
 	}
 	c.runRound(request, func(_ uint64, roundDuration time.Duration) {
+		c.scope.Deadline = max(c.scope.Deadline, c.releaseDeadline)
 		c.runRound(wire.Request{Method: wire.MethodBarrierRelease}, func(uint64, time.Duration) { c.done(timestamp, nil) })
 		if c.onAdvanced != nil && !c.hasFailed {
 			c.onAdvanced(roundDuration)

@@ -22,8 +22,10 @@ const (
 	advanceDurationWeight = 8
 	// loneBarrierGap is the time since the previous barrier after which one starts at once.
 	loneBarrierGap = 250 * time.Millisecond
-	// A barrier gets a third of the time that its reads have left, within these limits.
-	minBarrierTimeout, maxBarrierTimeout = 100 * time.Millisecond, 500 * time.Millisecond
+	// A barrier gets a third of the time that its reads have left, which is at least minReadTimeout, and at most usualBarrierTimeout.
+	// On a slow cluster it gets advancesPerTimeout times the usual duration of the advance round instead.
+	minReadTimeout, usualBarrierTimeout = 300 * time.Millisecond, 500 * time.Millisecond
+	advancesPerTimeout                  = 16
 	// maxBarrierAttemptCount failed barriers make a read take locks. As many consecutive ones suspend
 	// barriers for minSuspension, which doubles with each further failure up to maxSuspensionDoublings times.
 	maxBarrierAttemptCount = 3
@@ -53,7 +55,7 @@ type Read struct {
 	Keys   []string
 	Groups []exchange.KeyGroup
 	// Done receives the rows in the order of Keys. TakeLocks runs instead if no barrier has served the read.
-	Done      func(fetched []lock.FetchedRow, timestamp uint64)
+	Done      func(fetched []lock.FetchedRow, timestamp uint64, err error)
 	TakeLocks func()
 
 	attemptCount int
@@ -75,6 +77,10 @@ func (c *ReadScheduler) getInterval() time.Duration {
 	return interval
 }
 
+// getSlowTimeout returns the least timeout of a barrier. A read must not take locks because the cluster is slow, since
+// they would stop the additions to its rows, and slow it further.
+func (c *ReadScheduler) getSlowTimeout() time.Duration { return advancesPerTimeout * c.advanceDuration }
+
 // QueueRead adds read to the next barrier, unless that would probably fail or end too late.
 func (c *ReadScheduler) QueueRead(read *Read) {
 	now := c.router.GetTime()
@@ -84,12 +90,22 @@ func (c *ReadScheduler) QueueRead(read *Read) {
 			dueTime += c.router.GetBoundaryDelay(c.getInterval())
 		}
 	}
-	if c.router.IsClosed() || now < c.suspensionEnd || read.attemptCount >= maxBarrierAttemptCount || read.Scope.Deadline-dueTime < 3*minBarrierTimeout {
+	if c.router.IsClosed() || now < c.suspensionEnd || read.attemptCount >= maxBarrierAttemptCount || read.Scope.Deadline-dueTime < minReadTimeout {
 		read.TakeLocks()
 		return
 	}
 	read.attemptCount++
 	c.waiting, c.dueTime = append(c.waiting, read), dueTime
+}
+
+// repeatSlowRead follows a timeout of the wait for the writers of read. Locks would wait for them too, and stop all later ones.
+func (c *ReadScheduler) repeatSlowRead(read *Read) {
+	if read.Scope.Deadline-c.router.GetTime() < c.getInterval()+minReadTimeout {
+		read.Done(nil, 0, &exchange.RefusedError{Reason: kv.RefusalTimeout})
+		return
+	}
+	read.attemptCount--
+	c.QueueRead(read)
 }
 
 // StartDueReads starts the waiting reads, in groups of at most kv.MaxOperationCount keys.
@@ -134,25 +150,29 @@ type readGroup struct {
 
 type readShard struct {
 	// positions has the index of each key in fetched, which is nil until isAnswered, and after a refusal.
-	positions  map[string]int
-	fetched    []lock.FetchedRow
-	isAnswered bool
+	positions   map[string]int
+	fetched     []lock.FetchedRow
+	isAnswered  bool
+	hasTimedOut bool
 }
 
 func newReadGroup(scheduler *ReadScheduler) *readGroup {
 	router := scheduler.router
 	c := &readGroup{scheduler: scheduler, shards: make([]readShard, router.GetShardCount())}
 	c.barrier = barrierCall{
-		router: router, scope: router.NewScope(exchange.Options{Timeout: maxBarrierTimeout}),
+		router: router, scope: router.NewScope(exchange.Options{Timeout: max(usualBarrierTimeout, scheduler.getSlowTimeout())}),
 		armRequest: wire.Request{Method: wire.MethodBarrierReadArm, Owner: router.NewOwner()}, shardKeys: make([][]string, router.GetShardCount()),
-		failsIfSlow: scheduler.failureCount > 0, onAdvanced: c.requestRows, done: c.handleBarrierEnd,
+		failsIfSlow: scheduler.failureCount > 0, releaseDeadline: exchange.Never, onAdvanced: c.requestRows, done: c.handleBarrierEnd,
 	}
 	return c
 }
 
 func (c *readGroup) addRead(read *Read) {
 	now, scope := c.scheduler.router.GetTime(), &c.barrier.scope
-	scope.Deadline, scope.MinTimestamp = min(scope.Deadline, now+(read.Scope.Deadline-now)/3), max(scope.MinTimestamp, read.Scope.MinTimestamp)
+	scope.Deadline = min(scope.Deadline, read.Scope.Deadline, now+max((read.Scope.Deadline-now)/3, c.scheduler.getSlowTimeout()))
+	scope.MinTimestamp = max(scope.MinTimestamp, read.Scope.MinTimestamp)
+	// The other half of the time is for the next attempt, in case a leader has failed.
+	c.barrier.releaseDeadline = min(c.barrier.releaseDeadline, (now+read.Scope.Deadline)/2)
 	c.reads = append(c.reads, read)
 	for _, group := range read.Groups {
 		c.barrier.shardKeys[group.Shard] = exchange.AppendSelected(c.barrier.shardKeys[group.Shard], read.Keys, group.Indexes)
@@ -179,6 +199,7 @@ func (c *readGroup) requestRows(advanceDuration time.Duration) {
 			continue
 		}
 		c.barrier.sendOnce(keyspace.ShardID(index), &wire.Request{Method: wire.MethodBarrierRead}, func(response *wire.Response) {
+			shard.hasTimedOut = response.Outcome.Refusal == kv.RefusalTimeout
 			if shard.isAnswered = true; response.Code == wire.CodeOK && len(response.Fetched) == len(shard.positions) {
 				shard.fetched = append(shard.fetched, response.Fetched...)
 			}
@@ -222,8 +243,12 @@ func (c *readGroup) finishRead(read *Read) {
 	fetched := make([]lock.FetchedRow, len(read.Keys))
 	for _, group := range read.Groups {
 		shard := &c.shards[group.Shard]
+		if shard.hasTimedOut {
+			c.scheduler.repeatSlowRead(read)
+			return
+		}
 		if shard.fetched == nil {
-			// The rows are too large, or a writer is slow or in doubt. Another barrier would fail too.
+			// The rows are too large, or a writer is in doubt. Another barrier would fail too.
 			read.TakeLocks()
 			return
 		}
@@ -233,5 +258,5 @@ func (c *readGroup) finishRead(read *Read) {
 			fetched[index].Row.Value = bytes.Clone(fetched[index].Row.Value)
 		}
 	}
-	read.Done(fetched, c.timestamp)
+	read.Done(fetched, c.timestamp, nil)
 }

@@ -133,8 +133,8 @@ func (f *fetchRound) joinBarrierRead() {
 	f.runner.Release(f.reads)
 	f.runner.barrierReads.QueueRead(&barrier.Read{
 		Scope: f.scope, Keys: f.keys, Groups: f.groups, TakeLocks: f.joinGroup,
-		Done: func(fetched []lock.FetchedRow, timestamp uint64) {
-			f.fetched, f.Err, f.reads.highestClock, f.reads.isConfirmed = fetched, nil, timestamp, true
+		Done: func(fetched []lock.FetchedRow, timestamp uint64, err error) {
+			f.fetched, f.Err, f.reads.highestClock, f.reads.isConfirmed = fetched, err, timestamp, true
 			f.done()
 		},
 	})

@@ -18,10 +18,11 @@ const (
 	// ReadBarrierDistance separates a barrier read's threshold from the clock, so that no decision is deferred
 	// before the client advances the clocks.
 	ReadBarrierDistance = 1 << 13
-	// A barrier read defers a decision by at most twice the vote delay, within these limits.
-	minReadDeferralTimeout, maxReadDeferralTimeout = 20 * time.Millisecond, 100 * time.Millisecond
+	// A barrier read defers a decision by at most readDeferralVoteCount vote delays, or minReadDeferralTimeout. The
+	// timeout grows with the load, because a read whose barriers fail takes locks, which delay the same writers more.
+	readDeferralVoteCount, minReadDeferralTimeout = 4, 20 * time.Millisecond
 	// These limits bound the memory of barrier reads.
-	maxBarrierReadLifetime = time.Second
+	maxBarrierReadLifetime = 3 * time.Second
 	maxBarrierReadCount    = 512
 	// MaxBarrierReadBytes applies to the rows and undo records of each, and maxTotalBarrierReadBytes to those of all.
 	MaxBarrierReadBytes      = 1 << 20
@@ -89,7 +90,7 @@ func (r *Reader) HandleArm(request *env.Request) {
 		r.SendRefusal(request.ReplyTo, kv.RefusalOverloaded, 0)
 		return
 	}
-	deferralTimeout := min(max(2*r.peers.GetVoteDelay(), minReadDeferralTimeout), maxReadDeferralTimeout)
+	deferralTimeout := max(readDeferralVoteCount*r.peers.GetVoteDelay(), minReadDeferralTimeout)
 	b := r.barriers.ArmBarrier(request, r.log.GetClock()+ReadBarrierDistance, deferralTimeout)
 	if b == nil {
 		return
@@ -133,7 +134,7 @@ func (r *Reader) HandleRead(request *env.Request) {
 		r.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
 		return
 	}
-	read.isReading, read.replyTo = true, request.ReplyTo
+	read.isReading, read.replyTo, read.deadline = true, request.ReplyTo, r.Now+min(request.Timeout, maxBarrierReadLifetime)
 	for _, entry := range read.entries {
 		read.writers = r.manager.AppendRowWriters(read.writers, entry, read.barrier.timestamp)
 	}
