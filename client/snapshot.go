@@ -87,7 +87,7 @@ func (s *Snapshot) ScanShard(ctx context.Context, shard int, request ScanRequest
 // VisitRows passes visit all rows with prefix, a page at a time. It calls visit concurrently for different
 // shards, and reads few shards at once, so that transactions keep their latency. The client's timeout limits each page.
 func (s *Snapshot) VisitRows(ctx context.Context, prefix string, visit func(shard int, entries []kv.Entry) error) error {
-	const concurrentShardCount, pageRowCount = 4, 2000
+	const concurrentShardCount, pageRowCount = 3, 2000
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentShardCount)
 	for shard := range s.GetShardCount() {
