@@ -32,6 +32,9 @@ The [manual](../docs/architecture.md) describes the present.
 | [snapshot-reads](snapshot-reads.md) | The first exact reads without locks, now called barrier reads |
 | [cuts](cuts.md) | Backups that are a prefix of the strict serial order |
 | [snapshots](snapshots.md) | Snapshots for the read role |
+| [audit-cost](audit-cost.md) | What a scan of all rows costs the buyers |
+| [availability-reads](availability-reads.md) | `GetBounds` without a log entry, and shared requests |
+| [full-release](full-release.md) | Reads, holds and an audit together: a saturated generator, exact reads under overload, and expiries |
 | [change-feed](change-feed.md) | Feeds and continuous backup |
 | [import-and-restore](import-and-restore.md) | Bulk load, import and restore |
 | [min-timestamp](min-timestamp.md) | Limits on a caller's `min_timestamp` |

@@ -1,0 +1,34 @@
+# What an audit costs the buyers
+
+## Problem
+
+One audit raised the p99 of checkouts in `full-release` from 195 to 591 ms (single runs of 242fc60 on a noisy machine). An audit should raise it by at most a quarter.
+
+## Changes
+
+| Cost | Change |
+|---|---|
+| All 144 replicas copied their write buffers when the snapshot opened | A view shares the records. While it does, a buffer appends instead of overwriting, and takes new memory when it is emptied. |
+| The event loop decoded each row of a page, and encoded it again | A page is sent as it is stored, and the client decodes it. |
+| A page grew in steps, which made four times its size in garbage | It is allocated once, from the size of its first 64 rows. |
+| In the load generator, the pages started a collection every second. It marked for 30 to 50 ms, and stopped the streams for up to 10 ms. | The generator has a ballast. A real audit runs in its own process. |
+| `VisitRows` read four shards at a time | It reads three. |
+
+They were not measured separately, because the noise of the available machines exceeded their effects.
+
+## What remains
+
+`audit` at 175,000 purchases a second on 24 cores, with 18M rows and four shards at a time. The p99 of a typical second rose from 31 to 37 ms, and the audit read 2M rows a second.
+A system-wide profile before and during the audit differed by 1.7 cores:
+
+| Work | Cores |
+|---|--:|
+| The followers merge the rows of Pebble and the buffers | 0.6 |
+| The client receives and decodes the pages | 0.5 |
+| Page faults | 0.2 |
+| The auditor's own sums | 0.2 |
+
+I had suspected reads from the disk, which would compete with the syncs. There were none: the tables were in the page cache.
+
+The cost is thus proportional to the audit's speed. Two shards at a time would halve it, but 40M rows could then take over a minute beside a full release.
+A snapshot cannot be opened while purchases wait for seconds, because its cut waits for them. `OpenSnapshot` then ends with a refusal.

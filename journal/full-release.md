@@ -1,0 +1,69 @@
+# A full release
+
+## Problem
+
+`full-release` has availability reads, holds on rows that sell out, purchases, exact reads and an audit, with TLS, a continuous backup and two feed consumers.
+At 242fc60 its p99 was 88 ms for checkouts, 59 for availability and 204 for exact reads, against targets of 50, 20 and 150. With one stolen core it was 212, 150 and 653.
+
+[The barrier](barrier.md), [availability reads](availability-reads.md) and [the audit](audit-cost.md) have their own entries. This one has what was left after them.
+
+## The generator was saturated
+
+In one run, availability reads and purchases both had a p99 of about 240 ms, while the coordinators' was 113. A trace of the SDK's two loops showed that they never slept, and that an
+iteration took 15 to 30 ms. The worker count took each call for one request, but an availability read sends one for each leg. It now counts them, which gives three loops.
+
+## Exact reads turned an overload into a collapse
+
+At twice the rates, purchases timed out while 12 cores were idle. A barrier read had 500 ms for everything, and then took locks. Under overload its rows' writers take longer than
+that, so nearly every read locked a hot row, which stopped that row's buyers, which slowed the writers further.
+
+Simulated time: 5,000 holds a second on 600 rows that sell out, 1,000 additions a second to route counters, and 100 exact reads of both. Cells are the p99 in ms of the holds, and of the additions.
+
+| | Commits of 190 ms | Commits of 390 ms |
+|---|--:|--:|
+| No exact reads | 941, 263 | 2,074, 492 |
+| The start | 1,804, 1,828 | 3,003, 3,003 |
+| The deferral timeout is four vote delays without the cap of 100 ms, and the barrier's follows its advance round | 1,834, 2,296 | 3,003, 3,003 |
+| The rows may take half of the read's timeout, and a timeout leads to another barrier | 1,126, 589 | 3,001, 3,002 |
+| The release may take as long (chosen) | 1,108, 582 | 3,000, 1,379 |
+
+My first guess, in the third row, was the deferral timeout. It gained nothing here, where only commits are slow. It stays for slow clients, which real overloads have.
+Separate barriers for repeated reads changed little, and were removed. With commits of 20 to 70 ms, the reads cost the buyers nothing measurable, before or after.
+
+The price is that a read waits half of its timeout, instead of 500 ms, for a leader that fails during the last round. In the right column most reads time out, and some still take locks.
+
+## Expiries passed the drain
+
+The second with the first expiries had a checkout p99 of 262 ms, between seconds of 47 and 77, while other purchases stayed at 48. An expiry was marked as pinned to another shard, only because it has no client
+that could follow a redirect. Pinned additions pass a [drain](escrow-drain.md) for four commit times, and so the row's buyers waited that long for their rejections.
+
+Simulated time, with 12,000 holds a second and commits of 16 ms. Cells are the p99 in ms.
+
+| Change | That second | All holds | Confirmations and releases |
+|---|--:|--:|--:|
+| The start | 73 | 55 | 59 |
+| Drains stop expiries (chosen) | 55 | 50 | 55 |
+| Drains stop every pinned addition without reads | 56 | 50 | 51 |
+| Pinned additions pass for one commit time | 62 | 52 | 55 |
+| Drains stop expiries, and begin at once | 53 | 49 | 62 |
+
+The third and fourth rows would bring back drains that wait for each other.
+
+## What limits it now
+
+- **More than half of the checkouts are rejections,** which take two rounds: 25 ms in that simulation, against 16. One that meets an undecided return of seats is also redirected, and waits for its decision.
+  So the checkouts' p99 is 1.3 to 1.6 times that of plain purchases.
+- **CPU time.** Three quarters of the rates kept 21 of 24 cores busy. The profile is flat: the kernel has 35%, and no function of the store has 4%.
+- **The relays wait for a core.** At that load a relay ran for 0.24 s of each second, and waited 0.6 s in the run queue, so its rounds took 4 to 7 ms.
+
+I changed the scheduling every 3 s within one run, four times for each setting. Cells are the median of the seconds' p99 in ms, on 24 cores with 0.8 stolen.
+
+| Setting | Availability | Purchases | Checkouts |
+|---|--:|--:|--:|
+| Default | 74 | 92 | 123 |
+| A late round of the relay stretches the pace | 79 | 103 | 144 |
+| `SCHED_BATCH` for the nodes, so that a woken leader preempts nothing | 64 | 82 | 110 |
+| Both | 59 | 85 | 104 |
+
+An earlier run gave `SCHED_BATCH` a similar gain, as it did a higher `nice` value for all nodes but the relays. Neither is adopted: they were not measured on
+an unsaturated machine, nor on servers where the nodes compete with other programs.
