@@ -72,6 +72,8 @@ The [manual](../docs/architecture.md) describes the present.
 | [event-loop](event-loop.md) | The event loop and its pacing |
 | [transport](transport.md) | One epoll loop, and how it blocks |
 | [relays](relays.md) | Merging the messages between shards |
+| [pacing](pacing.md) | The one batching rule, which replaced the pacing of the entries around it; failover under load |
+| [client-relays](client-relays.md) | Sending a client's purchases through the relays |
 | [cluster-size](cluster-size.md) | Batching that follows the size of the cluster |
 | [overload](overload.md) | Admission, windows and early refusals |
 | [client-isolation](client-isolation.md) | Slow and heavy clients |

@@ -77,7 +77,12 @@ time was scarcest. The timeout is now twice the decaying peak delay (50 to 800 m
 probes some relay. Later collapsed runs with epoll sent 0.4 to 0.8. The comparison is not
 controlled: those two runs also tried other ways to block.
 
-## Not measured
+## Direct links as a fallback kept a network congested
 
-The tests check that a killed, paused or
-partitioned relay loses no message, but the time to recover was not measured.
+A link used to go directly until a probe had passed over its route: at the start, after a timeout, and after each change of relays. On three servers at 70,000 a second, a bulk load made some segments late.
+The direct packets then made all of them late, relays were suspended in turn, and the p99 stayed at 280 to 620 ms for 16 s.
+
+Links now start on their route, and move to a substitute relay with their unacknowledged segments. A suspended relay is probed apart from the links. Between hosts a link goes directly only after 2 s without
+an acknowledgement. Within a host it still does so at its first timeout, since a partition can separate a relay from one node. The connections that leaders opened to each other at the start were removed.
+
+Starvation of the relay's process, described in [pacing](pacing.md#wrong-guesses), may have been a second cause of that run. The two fixes were not measured apart.

@@ -1,0 +1,69 @@
+# One batching rule
+
+## Problem
+
+At a p99 of 50 ms, three servers committed 3,000 purchases a second and twelve 40,000, with most cores idle. A purchase waited for the timers of its leaders and of two relays, which
+had no common phase. The batching had its own rules for light load, half pace, fan-in, the wait for a commit, host counts and 144 nodes, and the slowest rates lay between their thresholds:
+at 5,000 a second, where pacing and relays were still off, a server had 5.4 of 8 vCPUs busy.
+
+## Method
+
+Separate runs cannot show a gain of 2 ms, because steal time wanders between virtual machines (0.02 to 3.3 vCPUs) and sets the tail. So an experimental build switched its variants on the wall clock, in
+windows of 2 s within one run, on 2.8M rows with TLS. Each figure below is the median of about five windows, as p50/p99 in ms. Such runs with several generators were not checked.
+
+A round trip between the servers takes 2 ms when idle, and 4 to 8 ms under load. The traffic passes through a tunnel in user space, which saturates at 50 to 100 MB/s for each server. So latency grows with both packets and bytes.
+
+## The rule
+
+A relay waits after each round of writes, in proportion to the peers that it wrote to, and its writes are the clock of the leaders that it serves. A lone purchase therefore hardly
+waits, and a busy host's wake-ups and packets do not grow with the rate. It replaced all the rules above and seven switches.
+
+| Option on three servers at 70,000/s, in a prototype | p50/p99 | Busy vCPUs |
+|---|---|--:|
+| Each leader has its own timer of 2 ms | 26.1/37 | 4.5 |
+| **The relay's writes wake the leaders, every 1 ms** | 24.1/41 | 4.3 |
+| The same every 2 ms | 28.2/43 | 3.9 |
+
+| Change, each by itself | Effect |
+|---|---|
+| A busy loop blocks in `epoll_wait` itself, and keeps its P | 3 ms and 0.7 vCPUs less in the prototype, and 0.3 vCPUs less in the final code |
+| [One round](one-round-commit.md) at any load | 5 ms less |
+| Values are logged once | 12 servers at 400,000/s: 46 to 29 MB/s for each server, and a p50 of 40-46 to 34 |
+| [Clients use the relays](client-relays.md) | 4 ms less on 12 servers, and 1 to 2 on three |
+| The host's load probe sleeps five times as long while it is punctual | No probe at all gave 0.7 to 1.5 ms. The sparse one was not measured by itself. |
+| The second write buffer becomes resident at a random fill | Aimed at one second of 100 to 220 ms, in which 48 replicas had faulted in 600 MB together |
+
+The wait between hosts is 0.7 ms times the square root of the peers. On 12 servers that is 2.3 ms. Half of it cost 3 ms, because the network then slowed down, and 140% of it changed nothing (23.8/36 against 22.6/38).
+The intervals of wake-ups and entries have a flat optimum too: at 60% each gained 1 ms or nothing on three servers, and an entry interval of 3.5 ms cost 0.4 vCPUs for no gain.
+
+The relay also measures how late it runs, and stretches all intervals when its host is short of CPU time. That is the only load signal of the batching, and the simulator's relays feed it too.
+
+## What lost
+
+| Idea | Result |
+|---|---|
+| [Votes that a follower forwards](forwarded-votes.md) | 1 to 2 ms less at the median, and nothing at the p99 |
+| Both followers get each entry at once | 3 ms more on 12 servers |
+| The lazy follower waits 90 ms instead of 30 | No change |
+| Reno or CUBIC instead of BBR | No change |
+| A client pauses for half or a quarter as long | Up to 1 ms less, within the noise. It stays at 1/16 of its latency. |
+| Raw waits up to an average of 50 ms instead of 10 | Slightly less latency. An idle process would then keep a thread running for longer. |
+
+## Wrong guesses
+
+- **A loop that keeps its P can starve its process.** `goyield` serves the global run queue only every 61st time. A node that had just started its relay held both of its Ps for up to a second, so a TLS handshake
+  took 200 to 650 ms, and the first second of a run had a p99 of 0.8 to 5 s. We first suspected lost SYNs and a stale admission estimate. A loop now keeps its P only while another is free. That second then had 70 ms.
+- **One run had a slow second in every two, for 25 s.** It began right after the machines had freed many GB. Reporting free pages to the hypervisor has that period, but we did not confirm it.
+- **Elections at the start of some runs** came from our own script: a new cluster had the ID of one that was still stopping.
+
+## Failover under load
+
+Followers hear a busy leader every few milliseconds, but waited 500 ms for it, and the first survivor also waited for the failed leader's turn to campaign. They now wait 300 ms, which outlasts one TCP retransmission. Worst p99 of a
+second on 12 servers at 560,000/s, in one run each:
+
+| | Before | After |
+|---|--:|--:|
+| A server loses power | 897 | 586 |
+| A zone is cut off | 1,327 | 868, 946 |
+
+Lowering `election_timeout` itself was rejected: it also bounds transfers and the contact with an idle leader, whose heartbeats are 300 ms apart.
