@@ -68,6 +68,7 @@ linters:
             - unicode
             - unsafe$
             - github.com/cespare/xxhash/v2$
+            - github.com/klauspost/compress/huff0$
             - github.com/klauspost/compress/s2$
             - go.etcd.io/raft/v3
             - github.com/puckett-rail/puckett/internal/base/codec$

@@ -50,3 +50,26 @@ Single runs of 60 s on the host with the limit:
 
 So on that host the disk's bandwidth, not the CPU, ends a long run at 500,000: 26 of 32 cores are busy, and most seconds before the throttling have a p99 of 36 to 60 ms.
 Not tried: logging a prepare's operations only by reference in the coordinator's record, and a witness that logs no payload.
+
+## Huffman coding after Snappy
+
+With random padding and UUIDv7 IDs, a purchase logged 277 bytes on each replica, and its entries were about two thirds of all bytes between servers. These are batches of a real
+run, at 8,300 purchases a second on each shard.
+
+| Record | Count a purchase | Bytes | After Snappy, each kind by itself |
+|---|--:|--:|--:|
+| Intent | 1 | 227 | 156 |
+| Prepare | 2.6 | 95 | 59 |
+| Row | 2.5 | 50 | 42 |
+| Forget, commit, decision | 4.9 | 22 | 21 |
+
+Snappy already removes the constant fields and the second copy of the ID. Deltas for timestamps and record indexes would save an estimated 15 to 35 bytes, for new record
+kinds, and were not built. What remains is mostly text, digits and hexadecimal, which Snappy stores at 8 bits a character.
+
+| Batches of 25 KB, on a busy machine | Bytes a purchase | Encode, ns a purchase | Decode, on each replica |
+|---|--:|--:|--:|
+| Snappy | 270 | 1,070 | 260 |
+| **Snappy, then Huff0** | 237 | 2,590 | 790 |
+| Zstandard's fastest level | 222 | 11,100 | 1,100 |
+
+Huff0 is the entropy coder of Zstandard, from a module that was already a dependency. A block below 4 KiB skips it, so a lightly loaded cluster pays nothing.
