@@ -124,7 +124,8 @@ type Options struct {
 	// Each interval is drawn between a third of it and all of it. It defaults to 5 minutes,
 	// because every checkpoint adds compaction work. Under load the store asks for one sooner.
 	CheckpointInterval time.Duration `yaml:"checkpoint_interval"`
-	// CheckpointLogBytes bounds the log that a restart applies again. It defaults to 64 MiB.
+	// CheckpointLogBytes bounds the log that a restart applies again. It defaults to 24 MiB: a short log soon
+	// reuses its segments, and a virtual disk may throttle writes to new blocks. See journal/one-machine.md.
 	CheckpointLogBytes int `yaml:"checkpoint_log_bytes"`
 	// RetainedLogBytes is how much of the log before the checkpoint stays on disk for a replica
 	// that still needs it. A replica further behind receives a state transfer. It defaults to 128 MiB.
@@ -146,7 +147,7 @@ func (o Options) applyDefaults() Options {
 	o.MaxProposalsInFlight = cmp.Or(o.MaxProposalsInFlight, 1)
 	o.LazyAppendInterval = cmp.Or(o.LazyAppendInterval, 30*time.Millisecond)
 	o.CheckpointInterval = cmp.Or(o.CheckpointInterval, DefaultCheckpointInterval)
-	o.CheckpointLogBytes = cmp.Or(o.CheckpointLogBytes, 64<<20)
+	o.CheckpointLogBytes = cmp.Or(o.CheckpointLogBytes, 24<<20)
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
 	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)
 	o.MessageBytes = cmp.Or(o.MessageBytes, 256<<10)
