@@ -13,7 +13,7 @@ const (
 	wakeCost = 750 * time.Microsecond
 	// machineWakeCost is the share of the whole machine that it costs. That limits a machine with many cores, whose
 	// disk completes no more syncs than another's: about 20,000 a second. See journal/one-machine.md.
-	machineWakeCost = 44 * time.Microsecond
+	machineWakeCost = 47 * time.Microsecond
 	// packetCost is the wait after a write to one other host.
 	packetCost = 700 * time.Microsecond
 	// wakesPerEntry is the cost of a log entry, which two replicas sync, in wake-ups.
