@@ -26,7 +26,9 @@ const clientKeyBytes = 8
 
 // clientPath is one end's state of the relayed path between a client and a node.
 type clientPath struct {
-	key clientKey
+	// key and all sequence numbers are valid only on connection.
+	key        clientKey
+	connection *connection
 	// offeredRelay is the relay of the node's latest offer.
 	offeredRelay wire.Address
 	// relay carries the next segment, and is 0 if the next frame goes directly.
@@ -71,7 +73,7 @@ func (r *router) offerRelay(l *link) {
 		_, _ = rand.Read(keyBytes[:]) // It never returns an error.
 		path.key = clientKey(binary.LittleEndian.Uint64(keyBytes[:]))
 	}
-	path.offeredRelay, r.linksByKey[path.key] = group.route.exit.address, l
+	path.offeredRelay, path.connection, r.linksByKey[path.key] = group.route.exit.address, l.peer.current, l
 	r.endpoint.sendFrame(l.peer, &frameHeader{flags: flagRelayOffer, exit: path.offeredRelay}, path.key.appendTo(nil))
 }
 
@@ -85,7 +87,7 @@ func (r *router) acceptRelay(now time.Duration, l *link, relay wire.Address, bod
 		return fmt.Errorf("%w: offer of the relay %v", errCorruptFrame, relay)
 	}
 	r.repeatClientSegments(now, l)
-	l.clientPath, l.outbound.isUsable, r.linksByKey[key] = clientPath{key: key, offeredRelay: relay}, false, l
+	l.clientPath, l.outbound.isUsable, r.linksByKey[key] = clientPath{key: key, connection: l.peer.current, offeredRelay: relay}, false, l
 	return nil
 }
 
@@ -132,6 +134,8 @@ func (r *router) sendClientSegment(now time.Duration, l *link, relay *peer, body
 		header.setClient(l.clientPath.returnAddress)
 	}
 	l.outbound.addSegment(now, &header, body)
+	// Earlier segments may still be on the connection, and the receiver would take them for duplicates.
+	header.flags &^= flagOldest
 	r.sendFrame(now, l, relay, &header, l.clientPath.key.appendTo(body))
 	r.endpoint.counters.relayedSegments.Add(1)
 	r.scheduleScan(now)
@@ -167,9 +171,10 @@ func (r *router) handleClientHeader(now time.Duration, l *link, from *connection
 }
 
 // repeatClientSegments sends the unacknowledged segments of l on its connection, which then carries all frames for probeInterval.
+// If that has ended, endClientPath is about to drop them: the next connection could not detect duplicates.
 func (r *router) repeatClientSegments(now time.Duration, l *link) {
 	window := &l.outbound
-	if len(window.segments) == 0 {
+	if len(window.segments) == 0 || l.peer.current != l.clientPath.connection {
 		return
 	}
 	for _, segment := range window.segments {

@@ -161,6 +161,53 @@ func TestClientRelayFailureNeitherLosesNorRepeats(t *testing.T) {
 	}
 }
 
+// A second delivery could be refused, and the session would then report a committed transaction as refused.
+func TestSegmentIsNotRepeatedOnLaterConnection(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	r.requireExactlyOnce()
+	leader, l := r.nodes[r.leaders[0]], r.client.getLink(r.leaders[0])
+	leader.messages, r.client.isPaused = nil, true
+	r.sendRound()
+	r.waitForMessages(leader, 1)
+	if len(l.outbound.segments) != 1 {
+		t.Fatalf("%d segments are unacknowledged, expected 1", len(l.outbound.segments))
+	}
+
+	// A reset of all connections to a host reports them in any order.
+	r.client.endpoint.disconnectPeer(r.client.endpoint.getPeer(l.clientPath.offeredRelay))
+	r.client.endpoint.disconnectPeer(l.peer)
+	r.client.isPaused = false
+	r.waitForDisconnect(r.client, l.address)
+	r.client.Send(l.address, makeCommitMessage(r.roundCount))
+	r.waitForMessages(leader, 2)
+	if numbers, expected := getCommitNumbers(leader, wire.Address.IsClient), []int{r.roundCount - 1, r.roundCount}; !slices.Equal(numbers, expected) {
+		t.Fatalf("the node received the requests %v, expected %v", numbers, expected)
+	}
+}
+
+func TestRelayedSegmentDoesNotSupersedeRepeatedOnes(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	r.requireExactlyOnce()
+	router, l := r.client.router, r.client.getLink(r.leaders[0])
+	requireNoError(t, r.client.SetFaults(Faults{DropOutbound: []wire.Address{getNode(l.clientPath.offeredRelay)}}))
+	r.sendRound()
+	requireNoError(t, r.client.SetFaults(Faults{}))
+
+	// The repetition is delayed on the connection until the next probe has arrived through the relay.
+	router.repeatClientSegments(readClock(), l)
+	repetition := l.peer.output
+	l.peer.output = buffer{}
+	router.sendClientSegment(readClock(), l, r.client.endpoint.getPeer(l.clientPath.offeredRelay), nil)
+	r.client.Flush()
+	r.client.isPaused = true
+	leader := r.nodes[l.address]
+	readCount := leader.GetStatistics().Reads
+	r.waitUntil("the probe arrives", func() bool { return leader.GetStatistics().Reads > readCount })
+	l.peer.current.writeFrames(repetition.data)
+	r.client.isPaused = false
+	r.requireExactlyOnce()
+}
+
 func TestReceiveWindowAcceptsEachSegmentOnce(t *testing.T) {
 	var window receiveWindow
 	for index, step := range []struct {
