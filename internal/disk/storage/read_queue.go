@@ -4,6 +4,16 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"time"
+)
+
+const (
+	// A queue has at most fastDiskWorkerCount workers while its reads take less than slowReadTime. On such a disk more
+	// add little throughput, and delay the event loop and its log syncs. See journal/cold-reads.md.
+	fastDiskWorkerCount = 8
+	slowReadTime        = time.Millisecond
+	// readTimeWeight is the inverse weight of a read in the moving average.
+	readTimeWeight = 256
 )
 
 // readTask runs on a worker goroutine, and returns what Poll must do with its result.
@@ -19,12 +29,22 @@ type readQueue struct {
 	tasks       []readTask
 	workerCount int
 	completions []func()
+	// meanReadTime is a moving average.
+	meanReadTime time.Duration
+}
+
+// getWorkerLimit requires the mutex.
+func (q *readQueue) getWorkerLimit() int {
+	if q.meanReadTime < slowReadTime {
+		return min(q.maxWorkerCount, fastDiskWorkerCount)
+	}
+	return q.maxWorkerCount
 }
 
 func (q *readQueue) submitTask(task readTask) {
 	q.mutex.Lock()
 	q.tasks = append(q.tasks, task)
-	needsWorker := q.workerCount < q.maxWorkerCount
+	needsWorker := q.workerCount < q.getWorkerLimit()
 	if needsWorker {
 		q.workerCount++
 		q.store.readWorkerCount.Add(1)
@@ -39,12 +59,13 @@ func (q *readQueue) submitTask(task readTask) {
 // runWorker runs every task even after the store has begun to close, because a task releases its iterator.
 func (q *readQueue) runWorker() {
 	for task := q.takeTask(); task != nil; task = q.takeTask() {
+		startTime := time.Now()
 		switch complete, err := task(q.store.ctx); {
 		case q.store.ctx.Err() != nil:
 		case err != nil:
 			q.store.config.OnFatal(q.store.describeError(q.action, err))
 		default:
-			q.addCompletion(complete)
+			q.addCompletion(complete, time.Since(startTime))
 		}
 		// Reads from the page cache never block, and the event loop may be waiting for a processor.
 		runtime.Gosched()
@@ -55,7 +76,7 @@ func (q *readQueue) runWorker() {
 func (q *readQueue) takeTask() (task readTask) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.tasks) == 0 {
+	if len(q.tasks) == 0 || q.workerCount > q.getWorkerLimit() {
 		q.workerCount--
 		q.store.readWorkerCount.Add(-1)
 		return nil
@@ -64,8 +85,9 @@ func (q *readQueue) takeTask() (task readTask) {
 	return task
 }
 
-func (q *readQueue) addCompletion(complete func()) {
+func (q *readQueue) addCompletion(complete func(), readTime time.Duration) {
 	q.mutex.Lock()
+	q.meanReadTime += (readTime - q.meanReadTime) / readTimeWeight
 	q.completions = append(q.completions, complete)
 	isFirst := len(q.completions) == 1
 	q.mutex.Unlock()
