@@ -97,5 +97,8 @@ On quiet machines of 8 cores the cached p99 at 25,000/s is still above 50 ms in 
 | At most 18 processors instead of 34 | 9 | 49 | 5 | 12,300 |
 | `GOGC=500` | 9 | 50 | 5 | 13,000 |
 
-An earlier series of six pairs had favoured `GOGC=500`, 37 against 49 ms. Eight workers probably help because log syncs wait behind fewer reads. I kept 16, because half
-as many would halve the lookups of a disk with a higher latency. A worker count that follows the log's sync latency was not tried.
+An earlier series of six pairs had favoured `GOGC=500`, 37 against 49 ms. Eight workers probably help because log syncs wait behind fewer reads. At first I kept 16, because half
+as many would halve the lookups of a disk with a higher latency.
+
+The count is now 8 while the mean lookup takes less than 1 ms, and otherwise 16. That cannot oscillate upwards on this disk, where a lookup takes about 0.6 ms with 16 workers.
+A count that follows the log's sync latency, or the gradient of the lookups' latency, would need a baseline, which changes with the share of page cache hits. Neither was tried.

@@ -52,13 +52,37 @@ A release has a caller, so it is simply rejected.
 ## Timers
 
 Timers live in the leader's memory, and a new leader scans the active rows. A timer of the current term runs on the monotonic clock, so a
-jump of the wall clock moves nothing. The cost is memory and a scan in proportion to the active holds. The heap and its map took 7% of a
-leader's CPU time at 3,500 holds and confirmations a second on that leader, and the expansion 4%. Lazy removal from the heap was not tried.
+jump of the wall clock moves nothing. The cost is memory and a scan in proportion to the active holds. A heap with one element for each hold, and its map, took 7% of a
+leader's CPU time at 3,500 holds and confirmations a second on that leader, and the expansion 4%. Timers now wait in buckets of 10 ms. Lazy removal was rejected on paper:
+a confirmed hold would keep its memory until its deadline.
+
+Each timer was also two objects and a map entry with pointers. While 4 shards took 125,000 holds a second, single seconds had a p99 of 80 to 296 ms from
+450,000 timers a leader on, and I suspected the collector. Timers now lie in pages without pointers, under keys of a fixed size. Up to 500,000 a leader, the worst second then had 30 ms.
 
 An expiry has no outcome row. With one, a client could abort it by resolving its ID, and each failed attempt would need another ID.
 
-A backlog is spread over 1 s, and yields to queued clients for its first 0.5 s. After that it bypasses admission: otherwise lasting overload
-would keep seats held for as long as it lasts.
+An expiry bypasses admission: otherwise lasting overload would keep seats held for as long as it lasts.
+
+## A backlog
+
+The first version took all due timers in one iteration, and spread their expiries over 1 s. 4M holds with one deadline on 4 shards deposed three leaders, and a hold of 1 s lasted 36 s.
+Now a group starts every 10 ms. It grows by 2 while the leader's mean latency is below a target, and otherwise shrinks by an eighth. Timeouts within a factor of two form a class, and the classes take turns.
+
+| Target, on 4 shards beside 5,000 purchases a second | Expiries/s | Purchases' p99 in a usual second, from 14 ms |
+|---|--:|--:|
+| 10 ms, or 1.5 times the latency with the smallest groups | 33,000 | 21 to 45 |
+| That latency plus 15 ms, or 1.5 times it (kept) | 59,000 | 22 to 26 |
+
+The first row still had the timers with pointers. Its mistake was that the mean includes the expiries, which take two rounds: they alone exceeded 10 ms, so an idle cluster stayed slow. 4M took over
+two minutes, and the tester gave up before the last ones. One transaction for many holds would cost less, but feeds and the checker have one entry for each expiry; it was not tried.
+
+## Hold rows in the store
+
+The store treated both rows as client rows. An active row with two legs just exceeds the 80 bytes that the row cache admits, so after a checkpoint its confirmation read the tables. End rows are small
+and were all cached, although almost none is read. Now active rows are cached up to 228 bytes, and end rows share the filter of the outcomes. This was found by reading, and its gain was not measured by itself.
+
+The generator mattered too. It kept each pending confirmation as a whole call in a B-tree, used 12.4 us a commit instead of the 7 of a purchase, and fell 0.5 s behind, which counts as latency.
+It now keeps 24 bytes in a list for each millisecond.
 
 ## Overload
 
