@@ -53,7 +53,7 @@ type leader struct {
 }
 
 // newLeader builds each component from earlier ones. The only calls in the other direction go through
-// commit.Features, commit.WriteObserver and batchlog.Trailer.
+// commit.Features, commit.Manager.SetWriteObserver and batchlog.Trailer.
 func newLeader(engine *Engine) *leader {
 	e, peers, rows, state := &engine.env, engine.peers, engine.rows, &engine.state
 	l := &leader{Environment: e, peers: peers, loader: batchlog.NewRowLoader(e, rows)}

@@ -7,6 +7,7 @@
 //
 // A Handler runs exactly once, possibly before StartExchange returns, and may start further exchanges.
 // A commit is reported as refused only if every copy that was sent is known to have had no effect.
+// The network may lose and reorder copies, but must never duplicate one: a refusal would not cover the duplicate.
 package exchange
 
 import (

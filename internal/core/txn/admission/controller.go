@@ -77,9 +77,6 @@ func NewController(e *env.Environment, peers *peer.Table, log *batchlog.Log, bul
 	return &Controller{Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.ShardCount)}
 }
 
-// GetRunningCount returns the number of started transactions, without those in a long wait.
-func (a *Controller) GetRunningCount() int { return a.limit.GetCount() }
-
 // GetQueuedCount returns the number of transactions that have not started.
 func (a *Controller) GetQueuedCount() int { return a.queuedCount }
 

@@ -73,7 +73,7 @@ func (s *State) putValues(r *codec.Reader, timestamp uint64, rows rowstore.Rows)
 	return true
 }
 
-// GetBody returns the body that content.kind describes.
+// GetBody returns the body that content.Kind describes.
 func (content *Record) GetBody() []byte {
 	if content.commitTimestamp == 0 {
 		return content.Body

@@ -3,15 +3,20 @@
 // A purchase passes through these functions:
 //
 //	Manager.SubmitRequest       manager.go      the request arrives, and waits for admission
-//	transaction.beginAttempt    attempt.go      the coordinator takes its own locks
+//	transaction.HandleAdmission attempt.go      package admission starts it
+//	transaction.beginAttempt    attempt.go      the coordinator loads its rows and takes its own locks, unless they are contended (unit_wait.go)
 //	transaction.sendPrepares    attempt.go      it asks the other shards, and logs an intent (intent.go)
-//	participant.handlePrepare   participant.go  each of them locks its rows
+//	Manager.QueueShardMessage   inbox.go        this and every later message between shards arrives here
+//	participant.handlePrepare   participant.go  each participant locks its rows
 //	branch.HandleVerdict        participant.go  it logs a prepare record, and votes once that is durable
 //	transaction.countVote       attempt.go      the coordinator collects the votes
 //	transaction.decideAttempt   outcome.go      it has them all. With an intent, commitIntent answers and then logs the decision.
 //	transaction.decideOutcome   outcome.go      without one, it logs the decision and answers once that is durable
 //	decisionTable.sendGroup     decision.go     it delivers the decision once that is durable
 //	participant.handleDecision  participant.go  each participant writes its rows (write.go), and acknowledges
+//
+// Package lock continues a request through the methods of lock.Handler: HandleLoaded once its rows are in memory, and
+// HandleVerdict once it has or is denied its locks. Both transaction and branch implement them.
 //
 // Reads, barriers, feeds, holds and escrow blocks are in packages above this one. It calls them only through
 // the interfaces of features.go. Their own calls are in writers.go, expansion.go and escrow.go.

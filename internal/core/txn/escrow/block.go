@@ -77,7 +77,7 @@ type block struct {
 	additionCount, chargeCount int
 	id                         protocol.AttemptID
 	// usages has one element for each interval of wire.BarrierAlignment timestamps, so that no
-	// barrier divides one. The block has a decision record at protocol.RecordIndex unless usages is empty.
+	// barrier divides one. The block has a decision record at recordIndex unless usages is empty.
 	usages      []lock.BlockUsage
 	recordIndex protocol.RecordIndex
 	// deadline ends the state.
