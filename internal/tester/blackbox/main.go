@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,7 @@ type settings struct {
 	executable                               executable
 	clusterDirectory, tuning, faults, replay string
 	shardCount, actionRate, burstSize        int
+	recordPath                               string
 	seed                                     uint64
 	duration                                 time.Duration
 }
@@ -38,7 +40,8 @@ func main() {
 	flag.DurationVar(&s.duration, "duration", time.Minute, "least duration of the load, which also lasts until each selected fault has occurred")
 	flag.IntVar(&s.actionRate, "rate", 400, "client actions a second, each of one or more calls")
 	flag.IntVar(&s.burstSize, "burst", 10_000, "purchases in each overload burst")
-	flag.StringVar(&s.replay, "check", "", "only check this record `file` of a failed run")
+	flag.StringVar(&s.recordPath, "record", "", "save the record to this `file`, also if the run passes")
+	flag.StringVar(&s.replay, "check", "", "only check this record `file`")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runCommand(ctx, &s)
@@ -62,15 +65,22 @@ func runCommand(ctx context.Context, s *settings) error {
 	}
 	record, err := recordRun(ctx, s, workDirectory)
 	if record != nil {
-		if err = errors.Join(err, checkRecord(record)); err != nil {
-			encoded, encodingErr := json.Marshal(record)
-			err = errors.Join(err, encodingErr, os.WriteFile(filepath.Join(workDirectory, "record.json"), encoded, 0o600))
+		if err = errors.Join(err, checkRecord(record)); err != nil || s.recordPath != "" {
+			err = errors.Join(err, writeRecordFile(cmp.Or(s.recordPath, filepath.Join(workDirectory, "record.json")), record))
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("seed %d, whose files are kept in %s: %w", s.seed, workDirectory, err)
 	}
 	return os.RemoveAll(workDirectory)
+}
+
+func writeRecordFile(path string, record *verify.Record) error {
+	encoded, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o600)
 }
 
 func checkRecordFile(path string) error {
