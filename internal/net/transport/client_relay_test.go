@@ -261,3 +261,16 @@ func TestRelayDisconnectsClientThatSendsSegmentOfNode(t *testing.T) {
 		t.Fatal("the node received a client's message as that of a node")
 	}
 }
+
+// After a move of the relay's replica, a client may still have the offer of a node on the former host.
+func TestRelayDropsSegmentForOtherHostWithoutDisconnecting(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	clientAddress := r.getClientLink(r.leaders[0]).address
+	forwarder := relay{endpoint: newTestCluster(t, 3, Config{}, "127.0.0.1", "localhost").nodes[0].endpoint}
+	for destination, isForwarded := range map[wire.Address]bool{1: false, 2: true} {
+		header := frameHeader{flags: flagClient | flagSequenced, destination: destination}
+		if hop, _, err := forwarder.findNextHop(clientAddress, &header, clientKeyBytes); err != nil || (hop != nil) != isForwarded {
+			t.Errorf("destination %v: forwarded is %t with error %v, expected %t without an error", destination, hop != nil, err, isForwarded)
+		}
+	}
+}
