@@ -49,6 +49,22 @@ Simulated time, with 12,000 holds a second and commits of 16 ms. Cells are the p
 
 The third and fourth rows would bring back drains that wait for each other.
 
+## Two drains waited for each other
+
+A mix that I had not tuned to had checkout seconds of 500 to 900 ms: 15,000 holds a second on 300 rows with a Zipf exponent of 1.3, of which 80% return their seats, at a round trip of 3 to 4 ms.
+I blamed its 3,000 exact reads a second, but it was as slow without them. The delays equalled the longest drain, 16 commit times.
+
+Two returns of several legs each held the row whose drain stopped the other. A waiter wounds only younger holders, and both were older than every waiter, because they had been queued in an earlier drain.
+
+Simulated time, with three seeds. Cells are the holds' p99 in ms.
+
+| Change | p99 |
+|---|--:|
+| The start | 197, 879, 372 |
+| A return that is older than the oldest waiter passes the drain | 906, 897, 897 |
+| A drain wounds returns of any age | 578, 620, 578 |
+| Only a strict drain does (chosen) | 197, 282, 372 |
+
 ## What limits it now
 
 - **More than half of the checkouts are rejections,** which take two rounds: 25 ms in that simulation, against 16. One that meets an undecided return of seats is also redirected, and waits for its decision.

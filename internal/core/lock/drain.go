@@ -37,6 +37,13 @@ func (c *claim) isStoppedByDrain() bool {
 		(queue.isStrict || !c.request.IsPinnedElsewhere)
 }
 
+// prolongsStrictDrain reports whether the holder c is wounded at any age. The drain of another key may have stopped
+// its transaction, and may itself wait for a delta that this drain has stopped. See journal/full-release.md.
+func (c *claim) prolongsStrictDrain() bool {
+	queue := c.entry.queue
+	return queue.isStrict && c.mode == ModeDelta && c.isDecrease != queue.drainsDecreases
+}
+
 func (t *Table) advanceDrain(queue *waitQueue, now time.Duration) {
 	commitTime := max(t.commitTime, minCommitTime)
 	drainDelay := commitTime / drainDelayDivisor

@@ -275,7 +275,7 @@ func (t *Table) collectVictims(waiter *claim, holders []*claim, now time.Duratio
 		r := holder.request
 		isOwnAdvisoryLock := r.isAdvisory && r.Owner == waiter.request.Owner
 		isExpired := r.RevocationTime != 0 && now >= r.RevocationTime
-		if !r.isWounded && !isOwnAdvisoryLock && (isExpired || includesYounger && waiter.request.isOlderThan(r)) {
+		if !r.isWounded && !isOwnAdvisoryLock && (isExpired || includesYounger && waiter.request.isOlderThan(r) || holder.prolongsStrictDrain()) {
 			r.isWounded = true
 			t.scratch = append(t.scratch, r.getReference())
 		}

@@ -75,3 +75,19 @@ func TestDrainStopsPinnedDeltasOnlyOnceItIsStrict(t *testing.T) {
 	tryRefund(lenientCommitCount*commitTime, true, Granted)
 	tryRefund((1+lenientCommitCount)*commitTime, true, Waiting)
 }
+
+// Two refunds that are older than all buyers can each hold the row whose drain stops the other.
+func TestStrictDrainWoundsAnOlderRefund(t *testing.T) {
+	const commitTime = 100 * time.Millisecond
+	f := newFixture(1, math.MaxInt64)
+	f.SetCommitTime(commitTime)
+	refund, buyer := f.prepareRequest(1, kv.Add("a", 1)), f.prepareRequest(2, kv.Add("a", -1))
+	expectVerdict(t, Waiting, f.prepareRequest(3, kv.Add("a", -1)))
+	f.WoundHolders(commitTime)
+	if f.WoundHolders(lenientCommitCount * commitTime); refund.woundCount != 0 {
+		t.Fatalf("the refund has %d wounds before the drain is strict, expected 0", refund.woundCount)
+	}
+	if f.WoundHolders((1 + lenientCommitCount) * commitTime); refund.woundCount != 1 || buyer.woundCount != 0 {
+		t.Errorf("the refund has %d wounds and the older buyer %d, expected 1 and 0", refund.woundCount, buyer.woundCount)
+	}
+}
