@@ -185,6 +185,16 @@ func testBatchWithFetchToken(t *testing.T, e endpoint) {
 	}
 }
 
+// repeatWhileOverloaded returns the first outcome of request that is not such a refusal, which a burst gets on a slow machine.
+func repeatWhileOverloaded(t *testing.T, store puckettv1connect.StoreServiceClient, request *puckettv1.CommitRequest, outcome *puckettv1.Outcome) *puckettv1.Outcome {
+	for outcome.GetRefusal() == puckettv1.RefusalReason_overloaded {
+		var err error
+		outcome, err = store.Commit(t.Context(), request)
+		requireNoError(t, err)
+	}
+	return outcome
+}
+
 func testStreamAnswersEveryRequestOnce(t *testing.T, e endpoint) {
 	for key, option := range map[string]connect.ClientOption{"grpc": connect.WithGRPC(), "json": connect.WithProtoJSON()} {
 		stream, err := e.newStore(option).CommitStream(t.Context())
@@ -199,9 +209,11 @@ func testStreamAnswersEveryRequestOnce(t *testing.T, e endpoint) {
 		if len(results) != requestCount || !errors.Is(err, io.EOF) {
 			t.Fatalf("%s: %d results and the error %v, expected %d and the end", key, len(results), err, requestCount)
 		}
+		store := e.newStore(option)
 		for index, result := range results {
-			if int(result.Index) != index || result.TransactionId != fmt.Sprint(key, "/", index) || result.Outcome.GetStatus() != puckettv1.Status_committed {
-				t.Fatalf("%s: result %d is %v, expected its commit", key, index, result)
+			outcome := repeatWhileOverloaded(t, store, newIncrement(result.TransactionId, key), result.Outcome)
+			if int(result.Index) != index || result.TransactionId != fmt.Sprint(key, "/", index) || outcome.GetStatus() != puckettv1.Status_committed || outcome.Duplicate {
+				t.Fatalf("%s: result %d is %v and then %v, expected its first commit", key, index, result, outcome)
 			}
 		}
 		e.expectCall("Read", `{"keys":["`+key+`"]}`, 200, fmt.Sprintf(`"value":"%d"`, requestCount))
