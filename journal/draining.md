@@ -26,7 +26,7 @@ once directly to nodes. It requires that every call commits.
 Of 5,000 streams on one gateway, 905 never finished. There were three causes of waiting:
 
 - The 16 KiB of each open stream came from the 64 MiB pool of the streams' requests. 4,096 streams left no room for any request. They now have their own pool, whose size is the limit.
-- A client queues the calls beyond the 1,024 of its connection, and streams never end. The 1,024th now sends `GOAWAY`, so the client opens another connection.
+- A client queues the calls beyond the 1,024 of its connection, and streams never end. The 768th now sends `GOAWAY`, so the client opens another connection. At first the 1,024th did, but Go's client could queue the next call before it read that frame, and did not wake it while the other streams were idle.
 - A connection beyond the limit waited in the accept queue without a bound. It is now closed after 1 s.
 
 `BenchmarkManyStreams` measures the case.

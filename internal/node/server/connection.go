@@ -109,11 +109,11 @@ func getBatchingConnection(ctx context.Context) *batchconn.Conn {
 }
 
 // countLongStream counts a call that may never end. A client queues the calls that exceed maxCallsPerConnection,
-// and would wait forever behind such calls. So the last one that fits sends GOAWAY: the open calls continue,
+// and would wait forever behind such calls. So number maxLongStreamsPerConnection sends GOAWAY: the open calls continue,
 // and the client makes further ones on a new connection.
 func countLongStream(writer http.ResponseWriter, request *http.Request) (endStream func()) {
 	count := &request.Context().Value(connectionKey{}).(*clientConnection).longStreamCount
-	if count.Add(1) == maxCallsPerConnection {
+	if count.Add(1) == maxLongStreamsPerConnection {
 		writer.Header().Set("Connection", "close")
 	}
 	return func() { count.Add(-1) }

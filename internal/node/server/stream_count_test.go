@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -17,70 +16,88 @@ import (
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
 )
 
-// commitEverySecond sends commits on stream until isLast is set, and then closes it.
-func commitEverySecond(stream *commitStream, key string, isLast *atomic.Bool) error {
-	for index := 0; ; index++ {
-		_ = stream.Send(newIncrements(key, index, 1)) // Receive reports a failure.
-		if _, err := receiveResults(stream, 1); err != nil || isLast.Load() {
-			return cmp.Or(err, stream.CloseRequest())
-		}
-		time.Sleep(time.Second)
-	}
-}
+const (
+	// streamTestTimeout only ends a test that would otherwise hang.
+	streamTestTimeout = 5 * time.Minute
+	// concurrentCommitCount keeps the load low, because only the number of streams is tested.
+	concurrentCommitCount = 64
+)
 
-// countServedStreams opens streamsPerClient streams from each client, and uses each until all are open.
-// A stream that is not served must have been refused for their number.
-func (e endpoint) countServedStreams(clientCount, streamsPerClient int) int {
-	ctx, cancel := context.WithTimeout(e.t.Context(), 2*time.Minute)
-	defer cancel()
-	var servedCount atomic.Int64
-	var areAllOpen atomic.Bool
-	var clients, streams errgroup.Group
+// openStreams returns once the server has accepted or refused streamsPerClient streams of each client.
+func (e endpoint) openStreams(ctx context.Context, clientCount, streamsPerClient int) []*commitStream {
+	streams := make([]*commitStream, clientCount*streamsPerClient)
+	var group errgroup.Group
 	for clientIndex := range clientCount {
 		httpClient := e.newHTTP2Client()
 		// Like most gRPC clients, this one queues the calls that exceed the limit of its connection.
 		httpClient.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{StrictMaxConcurrentRequests: true}
 		store := puckettv1connect.NewStoreServiceClient(httpClient, e.baseURL, connect.WithGRPC())
-		clients.Go(func() error {
-			for streamIndex := range streamsPerClient {
-				stream, err := store.CommitStream(ctx)
-				if err != nil {
+		group.Go(func() (err error) {
+			for index := clientIndex; index < len(streams); index += clientCount {
+				if streams[index], err = store.CommitStream(ctx); err != nil {
 					return err
 				}
-				stream.ResponseHeader() // It waits for the server.
-				streams.Go(func() error {
-					err := commitEverySecond(stream, fmt.Sprint(clientCount, "/", clientIndex, "/", streamIndex), &areAllOpen)
-					if err == nil {
-						servedCount.Add(1)
-					} else if connect.CodeOf(err) == connect.CodeUnavailable && strings.Contains(err.Error(), "open streams") {
-						return nil
-					}
-					return err
-				})
+				streams[index].ResponseHeader() // It waits for the server.
 			}
 			return nil
 		})
 	}
-	err := clients.Wait()
-	areAllOpen.Store(true)
-	requireNoError(e.t, cmp.Or(err, streams.Wait()))
-	return int(servedCount.Load())
+	requireNoError(e.t, group.Wait())
+	return streams
+}
+
+// streamCounts classifies the streams. The server may end an idle one only to make room for another.
+type streamCounts struct{ served, refused, evicted int64 }
+
+// commitOnEachStream opens all the streams, and then sends one commit on each while the others stay open.
+func (e endpoint) commitOnEachStream(clientCount, streamsPerClient int) (counts streamCounts) {
+	ctx, cancel := context.WithTimeout(e.t.Context(), streamTestTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(concurrentCommitCount)
+	streams := e.openStreams(ctx, clientCount, streamsPerClient)
+	for index, stream := range streams {
+		group.Go(func() error {
+			_ = stream.Send(newIncrements(fmt.Sprint(clientCount, "/", index), 0, 1)) // Receive reports a failure.
+			switch _, err := receiveResults(stream, 1); {
+			case err == nil:
+				atomic.AddInt64(&counts.served, 1)
+			case connect.CodeOf(err) != connect.CodeUnavailable:
+				return err
+			case strings.Contains(err.Error(), "open streams"):
+				atomic.AddInt64(&counts.refused, 1)
+			default:
+				atomic.AddInt64(&counts.evicted, 1)
+			}
+			return nil
+		})
+	}
+	requireNoError(e.t, group.Wait())
+	for _, stream := range streams {
+		_ = stream.CloseRequest() // It fails for a stream that the server has ended.
+	}
+	return counts
 }
 
 func TestGatewayServesThousandsOfStreams(t *testing.T) {
 	t.Parallel()
 	_, e := startGateway(t, clustertest.Start(t, 2))
 	for _, clientCount := range []int{50, 1} {
-		if servedCount := e.countServedStreams(clientCount, 5000/clientCount); servedCount != 5000 {
-			t.Errorf("%d streams of %d clients were served, expected 5,000", servedCount, clientCount)
+		if counts := e.commitOnEachStream(clientCount, 5000/clientCount); counts.served != 5000 {
+			t.Errorf("the streams of %d clients are %+v, expected that all 5,000 are served", clientCount, counts)
 		}
 	}
 }
 
 func TestNodeRefusesStreamsAboveItsLimit(t *testing.T) {
 	t.Parallel()
-	const expectedCount = 4096
-	if servedCount := newEndpoint(t, clustertest.Start(t, 1).GetConfig()).countServedStreams(42, 100); servedCount != expectedCount {
-		t.Errorf("%d of 4,200 streams were served, expected %d", servedCount, expectedCount)
+	const streamLimit, idleTimeout = 4096, 5 * time.Second
+	e := newEndpoint(t, clustertest.Start(t, 1).GetConfig())
+	startTime := time.Now()
+	counts := e.commitOnEachStream(42, 100)
+	// On a slow machine the first streams become idle before the last ones are opened.
+	mayEvict := time.Since(startTime) >= idleTimeout
+	if counts.served > streamLimit || counts.served+counts.evicted < streamLimit || counts.evicted > 0 && !mayEvict {
+		t.Errorf("4,200 streams are %+v, expected that %d are served and the others refused", counts, streamLimit)
 	}
 }
