@@ -154,3 +154,13 @@ Three runs of 60 s at 40,000 a second on the full dataset had a p99 of 22.4, 23.
 | `distant-zones`, 40,000 | 38.8 | 45.7 with two rounds |
 
 The pair at 250,000 contradicts the crossover above. It may be the host's noise, or the limit of 128 may be too high. It has not been repeated.
+
+## Transactions with reads
+
+They took two rounds because a participant with a failed guard stays prepared, to keep the reads locked for the rejection. "All have prepared" then does not mean "committed". Three rules let them take one:
+
+- An inquiry answers "absent" for a branch with a failure, and a recovery ignores an original vote that reports one.
+- A rejection first withdraws the intent, and is then an ordinary decision. It takes three rounds instead of two.
+- An attempt that follows an undecided holder by early hand-off logs no intent, since that holder's abort must abort it too.
+
+4,000 seeds passed. The simulator detects the removal of the inquiry's check at seed 53, and only a scenario that of the recovery's. The gain in latency was not measured.

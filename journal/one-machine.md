@@ -1,0 +1,49 @@
+# One machine, with relays that pace and random padding
+
+## Problem
+
+After [the new batching rule](pacing.md) and with incompressible orders, 144 nodes on 32 cores kept 11.8 cores busy at 40,000 purchases a second, where 8 were required. At
+400,000 a second, both long runs collapsed, after 29 and 38 s, and up to a tenth of the purchases were refused.
+
+All runs below are `crush` on the full dataset, on otherwise idle virtual machines, and passed. Variants alternated within one run, in windows of 2 s, and a figure is the median
+of three to six windows. **The first run on a new machine is useless:** its host supplies each page on first use, `clear_page` takes 11% of the time, and the p99 is 0.7 to 1 s.
+
+## The pace
+
+The rule derived a leader's wake interval from the cores alone: 1.1 ms, and an entry every 4.5 ms. But the one disk completes only about 20,000 syncs a second, however many cores the machine has.
+
+| Wake, entry interval in ms | 40,000/s: p50 / p99 ms | Busy cores | 400,000/s: p50 / p99 ms |
+|---|---|--:|---|
+| 1.1, 4.5 | 14.4 / 21 | 11.9 | 33.8 / 72 |
+| 2.3 (1.9 at 400,000), 4.5 | 15.5 / 23 | 10.3 | 32.8 / 64 |
+| 1.1, 6.8 | 14.9 / 19 | 9.9 | 28.1 / 51 |
+| 2.3, 6.8 | 15.8 / 21 | 8.7 | |
+| 3.4, 9, and the lazy follower every 60 | 19.4 / 26 | 6.8 | |
+| *On a second machine:* 2.1, 8.4 | 17.0 / 22 | 8.1 | 27.3 / 48 |
+| 1.6 (1.4 at 400,000), 8.4 | 16.7 / 21 | 8.7 | 29.3 / 58 |
+| 2.1, 6.8 | 16.4 / 21 | 8.5 | 33.2 / 63 |
+| 1.9, 10.1 | 18.7 / 24 | 7.4 | |
+| 2.1, 8.4, and the lazy follower every 60 | 17.1 / 22 | 7.8 | |
+| 2.1, 8.4, no stretch | | | 28.4 / 51 |
+| 2.1, 8.4, two entries in flight | | | 27.7 / 49 |
+
+The wake interval is now at least 47 us for each leader of the machine: 2.3 ms, and an entry every 9 ms. That costs 3 ms at the median of a light load. A machine with at most 15 cores is not affected.
+
+## The disk throttles new blocks, not bytes
+
+[Earlier](log-compression.md) we concluded that the disk slows to 450 MB/s after a burst, so I planned to cut a fifth of all bytes. That looked out of reach: entropy coding of the log and the tables
+would cost an estimated 9 us a purchase. But the earlier collapses had ended by themselves after about 15 s, which is roughly when the logs begin to reuse their segments.
+
+| `checkpoint_log_bytes` | MB/s | ms a write | Refused | p99 ms |
+|---|---|---|--:|--:|
+| 64 MiB | 420 to 660 | 0.4, then 13 to 27 from second 38 | 657,000 | 5,000 |
+| 64 MiB, second machine | 400 to 640 | 0.4, then 17 to 21 from second 29 | 2,548,000 | 5,000 |
+| 24 MB, the same machine | 500 to 600 | 0.2 to 0.6 | 0 | 78, with four worse variants |
+
+So the disk accepts more bytes if they overwrite recent blocks. *Inferred:* the host's cache merges those writes. The default is now 24 MiB. The price is 2.7 times as many checkpoints under load, and so earlier
+compactions. Runs longer than 60 s were not measured at this rate.
+
+## HTTP/JSON and the garbage collector
+
+At 40,000 calls a second, most seconds have a p99 of 25 ms, and one in four has 47 to 86 ms: the gateway collects. I expected a collection that starts early, with a quarter of the ballast
+still free, to need no assists. The generator's own collections still had 33 to 39 ms of them, and the p99 was 50.4 ms against 48.3. It was not kept.
