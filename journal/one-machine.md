@@ -29,7 +29,7 @@ The rule derived a leader's wake interval from the cores alone: 1.1 ms, and an e
 
 The wake interval is now at least 47 us for each leader of the machine: 2.3 ms, and an entry every 9 ms. That costs 3 ms at the median of a light load. A machine with at most 15 cores is not affected.
 
-## The disk throttles new blocks, not bytes
+## The disk throttles new blocks sooner
 
 [Earlier](log-compression.md) we concluded that the disk slows to 450 MB/s after a burst, so I planned to cut a fifth of all bytes. That looked out of reach: entropy coding of the log and the tables
 would cost an estimated 9 us a purchase. But the earlier collapses had ended by themselves after about 15 s, which is roughly when the logs begin to reuse their segments.
@@ -39,11 +39,20 @@ would cost an estimated 9 us a purchase. But the earlier collapses had ended by 
 | 64 MiB | 420 to 660 | 0.4, then 13 to 27 from second 38 | 657,000 | 5,000 |
 | 64 MiB, second machine | 400 to 640 | 0.4, then 17 to 21 from second 29 | 2,548,000 | 5,000 |
 | 24 MB, the same machine | 500 to 600 | 0.2 to 0.6 | 0 | 78, with four worse variants |
+| 24 MiB and Huffman coding, a third machine with 4 cores stolen | 360 to 570 | 0.7, then 6 to 13 from second 40 to 55 | 1,434,000 | 5,000 |
+| The same with 3 cores stolen | 380 to 550 | 0.3 to 0.9, and 5 in the last 5 s | 95,000 | 1,584 |
 
-So the disk accepts more bytes if they overwrite recent blocks. *Inferred:* the host's cache merges those writes. The default is now 24 MiB. The price is 2.7 times as many checkpoints under load, and so earlier
+So one disk accepted more bytes when they overwrote recent blocks. *Inferred:* the host's cache merges those writes. The third machine shows that this is no cure on a busy host. The default is now 24 MiB. The price is 2.7 times as many checkpoints under load, and so earlier
 compactions. Runs longer than 60 s were not measured at this rate.
+
+## New memory
+
+From about second 20, clearing pages grew from 0.1 to between 1 and 3 cores on the third machine, and the writing of tables, which includes the copy into the page cache, from 1.1 to 2.4. The first two machines also had slow seconds from
+second 17 to 25. *Inferred:* the guest has then used up the pages that it had touched before, and its host must supply each further one. The page cache of new tables takes about 180 MB of them a second. Dropping those pages after their sync was not
+tried: refunds and compactions would then read from the disk.
 
 ## HTTP/JSON and the garbage collector
 
 At 40,000 calls a second, most seconds have a p99 of 25 ms, and one in four has 47 to 86 ms: the gateway collects. I expected a collection that starts early, with a quarter of the ballast
-still free, to need no assists. The generator's own collections still had 33 to 39 ms of them, and the p99 was 50.4 ms against 48.3. It was not kept.
+still free, to need no assists. The generator's own collections still had 33 to 39 ms of them, and the p99 was 50.4 ms against 48.3. It was not kept. A gateway with 13 cores
+instead of 9, and a ballast to match, had 50.2 ms.
