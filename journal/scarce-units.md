@@ -22,6 +22,18 @@ Single short runs on 144 nodes and an otherwise idle machine, with at most 0.5 s
 | `bots-many-rows` | 48, 67 | 39, 51 | 28, 37 |
 | `bots-that-read` | 1,789, 2,000; 87% commit | 2% are answered | 16, 26 |
 
+### The full run sells two rows out
+
+The file says that the paying demand is below the stock, which holds for the sum of its rows. But the four hottest rows lie on three trains, and the legs of a journey need different trains. Two rows
+therefore have a demand of about 665 seats for their 600, and sell out in the last 2 s. The run of 14 s ends before that. These are single full runs on 24 cores of a shared machine, with at most 0.2 stolen cores.
+
+| Rows | Buyers that commit | True rejections | Timeouts | p99 of buyers, bots and others, ms |
+|---|--:|--:|--:|--:|
+| As in the file | 629 of 700 | 71 | 0 | 50, 40, 31 |
+| A variant with one on each of four trains | 700 | 0 | 0 | 60, 49, 34 |
+
+All 749,521 bots were rejected in both. The variant came from a temporary change of the generator; `hot_rows_per_train: 1` selects the same rows. The workload stays as it was given.
+
 The load generator has no rider's limit and no check. `TestFailingTransactionsStarveNoBuyer` has those in simulated time, with three delays and row counts.
 
 ## Bots that read
@@ -49,6 +61,8 @@ The remaining question was when to move it. Simulated time, with commits of 24 m
 
 A short limit takes capacity from readers that would have committed, so only failed turns shorten it. The bots lose little by it, since they were served at
 about 30 a second in every variant. With only 20 failing readers a second, all are answered, and their p99 rises from 372 to 1,454 ms while the purchases' falls from 249 to 174.
+
+On real nodes every buyer of `bots-that-read` then committed, at a p50 of 69 ms and a p99 of 230 ms. Only 3% of its bots get their rejection, and the rest time out.
 
 ## Bots that check or replace a hot row
 
