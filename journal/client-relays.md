@@ -29,14 +29,15 @@ Windows of 2 s within one run, as in [pacing](pacing.md), p50/p99 in ms:
 
 The p99 of those windows is mostly noise. The median fell by 3 to 6 ms on 12 servers.
 
-## Two defects that a review found
+## Defects that a review found
 
 - A reset of all connections to a host can report the relay's first. The segments were then repeated on the node's *next* connection, whose receiver knew nothing of them. A commit could thus arrive twice under one request ID,
   and a refusal of the second copy was reported as "no effect" although the first had committed. A path now names its connection, and repeats only on that one.
 - A probe through the relay could overtake segments that were being repeated on a slow connection. It was marked as the oldest, so the receiver dropped them as duplicates, and the session sent them again only after 3 s.
   Only a frame on the connection may now skip sequence numbers.
+- A node probed a suspended relay only while it sent to other shards, and offered a relay only after a direct request. A client with only bounds reads thus stayed on the substitute, or on direct links, for good.
 
-The fault tests missed both, because each fails the relay alone and keeps the connection fast.
+The fault tests missed these, because each fails the relay alone, for good, and keeps the connection fast. One now breaks random subsets of all connections.
 
 ## What it does not help
 

@@ -60,10 +60,11 @@ func cutClientKey(body []byte) (messages []byte, key clientKey, err error) {
 }
 
 // offerRelay tells a client about the relay of this node, if that has changed and serves other leaders too.
-func (r *router) offerRelay(l *link) {
+func (r *router) offerRelay(now time.Duration, l *link) {
 	if len(r.routes.groups) == 0 {
 		return
 	}
+	r.refreshRoutes(now)
 	group, path := &r.routes.groups[r.routes.localGroup], &l.clientPath
 	if group.leaderCount < 2 || path.offeredRelay == group.route.exit.address {
 		return
@@ -163,9 +164,10 @@ func (r *router) handleClientHeader(now time.Duration, l *link, from *connection
 	case !l.address.IsClient() || !hasMessages:
 	case isRelay(from.peer.address):
 		path.relay, path.returnAddress, l.outbound.isUsable = from.peer.address, header.getClient(), true
+		r.offerRelay(now, l)
 	case !from.isLocal:
 		path.relay = 0
-		r.offerRelay(l)
+		r.offerRelay(now, l)
 	}
 	return true
 }

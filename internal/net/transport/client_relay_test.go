@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -79,10 +80,12 @@ func (r *clientRelayTest) getClientLink(leader wire.Address) *link {
 	return &link{}
 }
 
+func (r *clientRelayTest) isLinkRelayed(leader wire.Address) bool {
+	return r.client.getLink(leader).outbound.isUsable && r.getClientLink(leader).clientPath.relay != 0
+}
+
 func (r *clientRelayTest) isRelayed() bool {
-	return !slices.ContainsFunc(r.leaders, func(leader wire.Address) bool {
-		return !r.client.getLink(leader).outbound.isUsable || r.getClientLink(leader).clientPath.relay == 0
-	})
+	return !slices.ContainsFunc(r.leaders, func(leader wire.Address) bool { return !r.isLinkRelayed(leader) })
 }
 
 func (r *clientRelayTest) getRelayNode() *testMember {
@@ -183,6 +186,49 @@ func TestSegmentIsNotRepeatedOnLaterConnection(t *testing.T) {
 	if numbers, expected := getCommitNumbers(leader, wire.Address.IsClient), []int{r.roundCount - 1, r.roundCount}; !slices.Equal(numbers, expected) {
 		t.Fatalf("the node received the requests %v, expected %v", numbers, expected)
 	}
+}
+
+func TestRandomDisconnectionsRepeatNoClientMessage(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	for range 30 {
+		// The leaders receive a round, and either it or its responses remain unacknowledged.
+		r.sendRound()
+		for range 50 {
+			r.pollMembers()
+		}
+		if rand.IntN(2) == 0 {
+			r.echoRequests()
+			r.pollMembers()
+		}
+		member := []*testMember{r.client, r.client, r.nodes[r.leaders[0]], r.getRelayNode()}[rand.IntN(4)]
+		member.postToEndpoints(func(e *endpoint) {
+			e.disconnectIf(func(wire.Address) bool { return rand.IntN(4) > 0 })
+		})
+		r.pollMembers()
+		r.sendUntil("a link is relayed again", func() bool { return slices.ContainsFunc(r.leaders, r.isLinkRelayed) })
+	}
+	for _, leader := range r.leaders {
+		requests := getCommitNumbers(r.nodes[leader], wire.Address.IsClient)
+		responses := getCommitNumbers(r.client, func(from wire.Address) bool { return from == leader })
+		for _, numbers := range [][]int{requests, responses} {
+			if duplicateCount := len(numbers) - len(slices.Compact(numbers)); duplicateCount > 0 {
+				t.Fatalf("node %v: %d requests or responses arrived twice, expected 0", leader, duplicateCount)
+			}
+		}
+	}
+}
+
+// These leaders send nothing to other shards, as with bounds reads or transactions on one shard.
+func TestClientReturnsFromSubstituteRelay(t *testing.T) {
+	r := newClientRelayTest(t, Config{})
+	preferredRelay := r.client.getLink(r.leaders[0]).clientPath.offeredRelay
+	for _, leader := range r.leaders[:2] {
+		r.nodes[leader].endpoint.disconnectPeer(r.nodes[leader].endpoint.getPeer(preferredRelay))
+	}
+	usesPreferredRelay := func(leader wire.Address) bool { return r.getClientLink(leader).clientPath.relay == preferredRelay }
+	r.sendUntil("the substitute is in use", func() bool { return r.isRelayed() && !slices.ContainsFunc(r.leaders[:2], usesPreferredRelay) })
+	r.sendUntil("the preferred relay is in use", func() bool { return usesPreferredRelay(r.leaders[0]) && usesPreferredRelay(r.leaders[1]) })
+	r.requireExactlyOnce()
 }
 
 func TestRelayedSegmentDoesNotSupersedeRepeatedOnes(t *testing.T) {
