@@ -67,3 +67,13 @@ A profile names functions by package. After the move, `default.pgo` matched noth
 It must be recorded again after any such move.
 
 The mutations are text replacements, and their test only parses the result. Two that applied no longer compiled, which only a build showed.
+
+## Three weak checks
+
+A run of all 200 mutations after the split detected 198. A mutation that I added for the hold timer survived too. None of the three was a defect of the store.
+
+| Mutation | Why it survived | Fix |
+|---|---|---|
+| `barrier-read-defers-no-decision` | It ran only the simulator, and 3,000 seeds missed it. | It also runs the scenarios, five of which fail. |
+| `feed-present-ignores-recovery` | A new leader's clock skips 2^16 timestamps, which put it above the scenario's commit. | The commit is 2^17 above the clocks. |
+| `pause-shortens-hold` | The scenario's pause caused an election, so another leader committed the hold. | A longer election timeout, and an assertion that the leader stays. |

@@ -4,7 +4,7 @@ const barrierPath, barrierReadPath = "internal/core/txn/barrier/barrier.go", "in
 
 var barrierMutations = []mutation{
 	{
-		name: "barrier-read-defers-no-decision", promise: 1, path: barrierPath, needsOnlySimulator: true,
+		name: "barrier-read-defers-no-decision", promise: 1, path: barrierPath,
 		original:    "; isCovered {",
 		replacement: "; isCovered && false {",
 	},

@@ -35,8 +35,8 @@ func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
 func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
 		consumer := f.createFeed().Consumers[0]
-		// The commit's timestamp is then above every clock.
-		f.advanceClock(1, 1<<20+1000)
+		// The commit's timestamp is then above every clock, also that of a new leader, which skips 2^16 timestamps.
+		f.advanceClock(1, 1<<20+1<<17)
 		votes := f.DeferMessages(simcluster.MatchName("vote"))
 		debit := f.startDebit(f.client)
 		f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))

@@ -186,7 +186,9 @@ func TestLargestHoldIsReleased(t *testing.T) {
 
 // The leader handles a message, pauses before the end of that iteration, and then receives the hold in it.
 func TestPauseOfTheLeaderDoesNotShortenAHold(t *testing.T) {
-	runScenario(t, newConfig(1), func(base *fixture) {
+	c := newConfig(1)
+	c.Cluster.Options.ElectionTimeout = time.Second // Another leader would commit the hold with a current time.
+	runScenario(t, c, func(base *fixture) {
 		f := &holdFixture{fixture: base, holdID: "hold", keys: []string{base.createCounter("seats/", 0, 2)}}
 		leader, requests := f.FindLeader(0), f.DeferMessages(simcluster.MatchName("bounds-request"))
 		f.client.GetBounds(f.keys...)
@@ -200,6 +202,7 @@ func TestPauseOfTheLeaderDoesNotShortenAHold(t *testing.T) {
 		f.RunFor(10 * time.Millisecond)
 		leader.Resume()
 		f.requireStatus(hold, kv.StatusCommitted)
+		f.requireTrue(f.FindLeader(0) == leader, "the leader changed during the pause")
 		f.requirePunctualExpiry()
 	})
 }
