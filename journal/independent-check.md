@@ -192,3 +192,41 @@ of 20,001 rows and the same outcomes. An import that format 1 had not finished r
   after two changes: the old disk is copied after the lagging zone stops, so that zone knows of no later write, and the
   intact zone returns for 150 ms only, which suffices for a handshake but not for an election.
 - **The partial partition needs steady cross-shard traffic.** An idle cluster of `800296e` had no election.
+
+## Separate machines
+
+Client relays, substitute relays and faster elections act only between machines and from 12 shards on, so the local checks cannot reach them.
+Two TLS clusters shared six servers and three spare hosts, each a VM of 4 vCPUs, and suffered the same faults. Where we sampled it, their CPU time was 75 to 100% used.
+
+| Cluster | Client and checker | Load for 200 s |
+|---|---|---|
+| 18 shards | `internal/tester/blackbox -cluster` | 600 actions a second, bursts of 10,000, a feed, snapshots, and backups with restores |
+| 24 shards | `puckett run --cluster --external-faults` | 17,000 requests a second, 150,000 holds at once, 200,000 purchases a second for 6 s, a feed, audits, backups and restore points |
+
+The fixed schedule pauses and kills the busiest relays, also during the surge, and loses and reorders packets. It partitions a host, a zone in one direction, two zones from each other
+and a host from the clients. It sets clocks an hour ahead and behind, pauses a host, erases one host's disk, and cuts the power of one host and at last of all.
+`add-hosts` and `remove-hosts` run meanwhile. Its second run also resets the clients' connections and pauses a shard.
+
+| Commit | Faults | API transactions | Restores | SDK operations | Wrong answers, crashes | Resolution within 10 s |
+|---|---|--:|--:|--:|---|---|
+| `5ac5c1a` | 13, fixed | 478,716 | 9 | 5,098,991 | none | missed after the last power loss |
+| `15c121a` | 30, mostly random, with slow disks; 4 hot routes; no moves | 429,799 | 8 | 4,019,919 | none | not checked |
+| `a9aa148` | 17, fixed | 465,702 | 8 | 5,245,433 | none | missed after the last power loss |
+
+Each of five changes to the first API record fails the property that it targets: a lost order, a wrong read, a wrong restored counter, a lost delivery, and a commit reported as refused.
+
+### Findings on separate machines
+
+| Finding | State |
+|---|---|
+| After a relay's replica had moved, a client kept the offer of a leader on the former host. The relay closed its connection as corrupt, 221 times in 18 s. | Fixed in `c730e5f`: the relay drops the segment. The next run had no such warning. |
+| After a power loss of all hosts, outcomes stayed unknown for at least 14 s and 10.4 s from the last reboot. Promise 3 allows 10 s. A rebooted shard needs all three replicas, and the slowest node took 9.9 s and 12.0 s to open its files. | Open. Goroutine dumps of two later reboots show the scan of the retained log, 33 to 121 MiB a node in the second, while the CPUs are 1 to 6% idle. Nodes that serve compete with it on equal terms. Scanning only from the checkpoint has not been tried. |
+| The feed's lag reached 24 s, 18 s and 109 s, and the continuous backup's 25 s, 16 s and 33 s. Neither lost a commit. | Open. We did not find the cause of the 109 s. |
+
+### What this check does not show
+
+- **Both checkers passed the runs that missed promise 3**, because they take the whole load for one external fault. The miss appears only when the saved record is checked again with the real fault times.
+- It did not hit the two defects that `cbf5600` fixes, although the first run had them. That run reset no connections.
+- Promise 6 was observed but not asserted: while one shard was paused, the SDK committed at least 70% of its previous rate.
+- Escrow blocks were seen only in the API's cluster. The SDK's had none, even with 4 hot routes, probably because its exact reads include them.
+- We first blamed the slow start on API calls in the same process, because the API's nodes start two to three times slower with logs of similar size. The dumps had under 100 goroutines, so that difference is unexplained.
