@@ -65,10 +65,25 @@ Simulated time, with three seeds. Cells are the holds' p99 in ms.
 | A drain wounds returns of any age | 578, 620, 578 |
 | Only a strict drain does (chosen) | 197, 282, 372 |
 
+On real nodes that mix only went from a p99 of 727 to 627 ms (single runs), and 14% of its exact reads still time out behind the slow writers. So this cycle is real, but it is not the main cause there.
+My next guess is chains of buyers with several scarce legs.
+
+## Results
+
+Three full-length runs of commit 8a40b80, on 144 nodes and an otherwise idle machine, with 20 busy cores. Cells are the p99 in ms. No call was refused.
+
+| Stolen cores | Checkouts | Their worst second | Availability | Purchases | Exact reads | The audit takes |
+|--:|--:|--:|--:|--:|--:|--:|
+| 0.01 | 57 | 93 | 17 | 34 | 81 | 28 s |
+| 0.02 | 59 | 145 | 18 | 35 | 87 | 29 s |
+| 0.60 | 84 | 171 | 31 | 54 | 141 | 38 s |
+
+The worst second is always the one in which the first holds expire and the audit opens. The checkouts miss their 50 ms. Twice the rates overloaded the machine before these changes, and 20 busy cores leave no room for them.
+
 ## What limits it now
 
 - **More than half of the checkouts are rejections,** which take two rounds: 25 ms in that simulation, against 16. One that meets an undecided return of seats is also redirected, and waits for its decision.
-  So the checkouts' p99 is 1.3 to 1.6 times that of plain purchases.
+  So the checkouts' p99 is 1.3 to 1.7 times that of plain purchases.
 - **CPU time.** Three quarters of the rates kept 21 of 24 cores busy. The profile is flat: the kernel has 35%, and no function of the store has 4%.
 - **The relays wait for a core.** At that load a relay ran for 0.24 s of each second, and waited 0.6 s in the run queue, so its rounds took 4 to 7 ms.
 
