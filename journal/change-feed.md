@@ -61,6 +61,24 @@ One more run had both commands as processes, at a load average of 125, where the
 It took 3 us of CPU time and 62 bytes for each transaction, and restoring its 5.5M transactions took 15 s. `feed read --follow --json` took 4 us, and left up to 5.5 MB unacknowledged on one shard, which is several seconds.
 A reader fetches, merges and prints in turn, so long round trips limit it. Fetching during the printing is the next step.
 
+On an idle machine and the full dataset (e750d51, three rounds of 15 s at 250,000 a second):
+
+| Run | p99, ms | CPU us a commit | Longest lag, ms |
+|---|---|---|---|
+| No feed | 51\*, 30, 91 | 79, 73, 76 | |
+| One consumer | 78\*, 33, 36 | 87, 82, 82 | 227, 220, 231 |
+| Continuous backup | 42, 41, 41 | 87, 85, 83 | 1,254, 1,255, 1,259 |
+
+\* The host withheld 1.6 and 2.4 cores. The 91 comes from three slow seconds, whose cause is unknown. The backup adds about 10 ms in every second, probably through the barrier of its restore point.
+
+A backup that had started under 160,000 purchases a second on a busy machine was 17 s behind after its full copy, and gained only 0.2 s a second. One goroutine fetched, compressed (51% of the
+process's CPU time) and synced in turn. Now four frames are compressed and written while the next are fetched. That catch-up was not measured again.
+
+## Time to recover
+
+150 s at 160,000 purchases a second on 48 shards and 38M rows left 22.6M orders in 2.7 GB of changes, as ten minutes at 40,000 would. On 24 cores, with the backup in the page cache, `restore` took 24, 28 and 29 s,
+and the first purchase committed 1.5 to 1.7 s later. Sorting the changes is 39% of its CPU time, mostly to decode keys for comparisons, and writing each table three times is 21%. Neither was optimized, because the limit is 60 s.
+
 ## What the tests found
 
 The first 30,000 simulations found no defect in the feed. Two weaknesses were in the tests. The mutation `feed-starts-below-earlier-intent` was at first detected only because it made a start of 0.

@@ -102,3 +102,8 @@ as many would halve the lookups of a disk with a higher latency.
 
 The count is now 8 while the mean lookup takes less than 1 ms, and otherwise 16. That cannot oscillate upwards on this disk, where a lookup takes about 0.6 ms with 16 workers.
 A count that follows the log's sync latency, or the gradient of the lookups' latency, would need a baseline, which changes with the share of page cache hits. Neither was tried.
+
+| On 8 cores of a shared machine, with compactions that [follow the lookups](storage.md#latency-grew-during-a-long-sale) | Cached p99 ms | Cold commits/s |
+|---|---|---|
+| 16 workers | 31, 44 | 17,500, 15,200 |
+| 8 or 16 (kept) | 23, 26, 24 | 12,600, 12,800, 13,600 |

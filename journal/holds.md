@@ -101,7 +101,17 @@ All 12 mutations of holds were detected, by seed 237 at the latest. Four of them
 
 ## Measurements
 
-Single runs on 144 nodes and the full dataset, on a 32-core machine with other load. None shows the target of 160,000 checkouts a second at a p99 of 50 ms.
+Three runs each of e750d51, on 144 nodes and the full dataset, on an otherwise idle machine with 32 cores. Nothing was refused.
+
+| Run | Result |
+|---|---|
+| `checkout-crush --rate-scale 4 --duration 30s` | p99 32 and 36 ms for the holds, and 34 and 38 ms for the confirmations. 291 and 250 ms in a run from which the host withheld 3.8 cores. 79 us a commit. |
+| `mass-expiry` | The last of 1M expiries began after 2.1, 2.2 and 2.6 s. The purchases' p99 went from 22 to at most 44 ms, and holds of 1 s ended at most 66 ms late. |
+
+One run of `expiry-backlog --shards 4` on 24 cores of a shared machine had no election or refusal, and took 61 s for its 4M expiries. The purchases' p99 went from 17 to about 28 ms, and to 58 in the worst second.
+`checkout` and `checkout-chaos` passed there at full length.
+
+The first version had these single runs, on a machine with other load, so the difference is not all gain:
 
 | Run | Result |
 |---|---|

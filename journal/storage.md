@@ -102,6 +102,9 @@ the shard needed more, so the count settled where the pauses had nearly ended. `
 The second run often got too little CPU time to commit the whole rate. At 20 tables and more a lookup took 122 us, and lookups were 60% of the leader's CPU time.
 The pace had been chosen for stores that fit in memory, where a sublevel costs nothing. Those, and all followers, keep it.
 
+With that change, `crush --shards 4 --tune memory_bytes=268435456` peaks at 125,000 a second on 24 cores. In 240 s at 81,000, a lookup had 5 to 15 tables, and the median second's p99 was
+19, 21, 24 and 25 ms in the four minutes. A leader's CPU use still rose from 2.3 to 2.7 cores, and its collections from 1.5 to 2.3 a second. I suspect the levels below 0, which have no filters.
+
 | Option | Result |
 |---|---|
 | A pool of open iterators with `SeekPrefixGE`, in place of `Get` | 90 us instead of 122 in that run, and 44 instead of 53 in `BenchmarkColdGet`. But an iterator reads every level, where `Get` stops at the first hit: with 21 large checkpoints it took 95 us against 83. I had expected a flat cost. Not kept. |
