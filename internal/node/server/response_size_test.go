@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,7 +35,7 @@ func testLargeFeedTransactions(t *testing.T, c *client.Client, service puckettv1
 	// The creation leaves all clocks equal, so the next transactions of different shards have one timestamp.
 	requireNoError(t, c.CreateFeed(t.Context(), kv.Feed{Name: "f"}))
 	var expected, actual []string
-	var timestamps []uint64
+	timestamps := map[string]uint64{}
 	for number := 0; len(expected) < 3; number++ {
 		transactionID := fmt.Sprintf("%04d", number)
 		if shard := (keyspace.Map{ShardCount: c.GetShardCount()}).GetTransactionShard(transactionID); int(shard) != len(expected) {
@@ -46,9 +47,10 @@ func testLargeFeedTransactions(t *testing.T, c *client.Client, service puckettv1
 		}
 		outcome, err := c.Commit(t.Context(), transactionID, puts...)
 		requireNoError(t, err)
-		expected, timestamps = append(expected, transactionID), append(timestamps, outcome.Timestamp)
+		expected, timestamps[transactionID] = append(expected, transactionID), outcome.Timestamp
 	}
-	t.Logf("the timestamps are %v", timestamps)
+	// A clock may have advanced meanwhile, and the feed is in the order of timestamps.
+	slices.SortStableFunc(expected, func(a, b string) int { return cmp.Compare(timestamps[a], timestamps[b]) })
 	for hasReachedPresent := false; !hasReachedPresent && len(actual) <= len(expected); {
 		batch, err := service.ReadFeed(t.Context(), &puckettv1.ReadFeedRequest{Name: "f"})
 		requireNoError(t, err)
