@@ -57,10 +57,9 @@ func BenchmarkManyStreams(b *testing.B) {
 			group, ctx := errgroup.WithContext(b.Context())
 			streams := make([]*commitStream, streamCount)
 			for index := range streams {
-				if streams[index], err = stores[index%connectionCount].CommitStream(ctx); err != nil {
+				if streams[index], err = openCommitStream(ctx, stores[index%connectionCount]); err != nil {
 					b.Fatal(err)
 				}
-				streams[index].ResponseHeader() // It waits for the server.
 			}
 			var samples latencySamples
 			startTime, startCPUTime := time.Now(), gateway.GetUsage().CPUTime

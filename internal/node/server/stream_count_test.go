@@ -23,6 +23,20 @@ const (
 	concurrentCommitCount = 64
 )
 
+// openCommitStream waits for the server's headers. Like gRPC libraries, and unlike net/http, it repeats
+// a call that crossed a GOAWAY, which the server has not processed.
+func openCommitStream(ctx context.Context, store puckettv1connect.StoreServiceClient) (*commitStream, error) {
+	for {
+		stream, err := store.CommitStream(ctx)
+		if err != nil || stream.ResponseHeader().Get("Content-Type") != "" {
+			return stream, err
+		}
+		if _, err := stream.Receive(); !strings.Contains(fmt.Sprint(err), "GOAWAY") {
+			return nil, fmt.Errorf("the stream has no response headers: %w", err)
+		}
+	}
+}
+
 // openStreams returns once the server has accepted or refused streamsPerClient streams of each client.
 func (e endpoint) openStreams(ctx context.Context, clientCount, streamsPerClient int) []*commitStream {
 	streams := make([]*commitStream, clientCount*streamsPerClient)
@@ -34,10 +48,9 @@ func (e endpoint) openStreams(ctx context.Context, clientCount, streamsPerClient
 		store := puckettv1connect.NewStoreServiceClient(httpClient, e.baseURL, connect.WithGRPC())
 		group.Go(func() (err error) {
 			for index := clientIndex; index < len(streams); index += clientCount {
-				if streams[index], err = store.CommitStream(ctx); err != nil {
+				if streams[index], err = openCommitStream(ctx, store); err != nil {
 					return err
 				}
-				streams[index].ResponseHeader() // It waits for the server.
 			}
 			return nil
 		})

@@ -113,7 +113,7 @@ func TestStalledAndIdleStreamsAreEvicted(t *testing.T) {
 		sentBytes                    string
 		connectionCount, streamCount int
 	}{
-		"idle":               {"", 5, 1000},
+		"idle":               {"", 8, 625}, // Below maxLongStreamsPerConnection, so that all reach the server.
 		"incomplete message": {"\x00\x00\x03\x00\x00", 1, 200},
 	} {
 		t.Run(name, func(t *testing.T) {
