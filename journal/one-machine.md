@@ -56,3 +56,23 @@ tried: refunds and compactions would then read from the disk.
 At 40,000 calls a second, most seconds have a p99 of 25 ms, and one in four has 47 to 86 ms: the gateway collects. I expected a collection that starts early, with a quarter of the ballast
 still free, to need no assists. The generator's own collections still had 33 to 39 ms of them, and the p99 was 50.4 ms against 48.3. It was not kept. A gateway with 13 cores
 instead of 9, and a ballast to match, had 50.2 ms.
+
+## Result
+
+Runs of 60 s with default settings on one machine, after a warm-up run. The first two rows alternated. Every verdict is `pass`.
+
+| Workload | Commit | Stolen cores | p50 ms | p99 ms | Refused | Busy cores |
+|---|---|--:|---|---|---|---|
+| 400,000 a second | 242fc60 with the new IDs and padding | not recorded | 39.6, 53.5, 39.7 | 5,000 in each | 1,159,000, 509,000, 646,000 | 22.5 to 23.5 |
+| 400,000 | bfeb19c | at most 0.04 | 26.7, 29.7, 24.0 | 99.6, 1,728, 37.5 | 0, 195,000, 0 | 22.8 to 23.6 |
+| 300,000 | bfeb19c | 0.06 | 23.1 | 50.5 | 0 | 19.8 |
+| 40,000 | bfeb19c | 0.03 | 18.2 | 23.6 | 0 | 8.6 |
+| 250,000 through `CommitStream` | bfeb19c | 0.09 | 24.1 | 34.3 | 0 | 21.4 |
+| 40,000 by gRPC calls, 20 s | bfeb19c | 0.02 | 21.4 | 29.0 | 0 | 15.5 |
+| 40,000 by HTTP/JSON calls | bfeb19c | 0.04 | 20.4 | 42.9 | 0 | 16.9 |
+
+While a disk write takes 0.2 ms, the typical second at 400,000 has a p99 of 32 to 35 ms, against 45 to 55 before. But in two of three runs a write took 2 to 10 ms from about second 33, and so it did from second 44 of
+the run at 300,000, which wrote only 420 MB/s and followed a throttled run. So the disk still decides the figure, and its limit is no fixed bandwidth: the best run wrote 540 MB/s throughout. The shorter log softened the collapse and did
+not remove it. A purchase logs 760 to 780 bytes instead of 910, and writes about 1,330 in all. The tables are the next part to shrink.
+
+At 40,000 a second, this machine kept 8.6 cores busy at a pace that was longer than the one that took 8.1 on the second machine. I did not find out whether the machine or later commits caused that.
