@@ -31,6 +31,6 @@ A system-wide profile before and during the audit differed by 1.7 cores:
 I had suspected reads from the disk, which would compete with the syncs. There were none: the tables were in the page cache.
 
 The cost is thus proportional to the audit's speed. Two shards at a time would halve it, but 40M rows could then take over a minute beside a full release.
-With three, and on an otherwise idle machine of 32 cores, an audit beside 250,000 purchases a second balanced after 26 s. The p99 of a typical second was 29 ms, before and during it (one run).
+With three, and on an otherwise idle machine of 32 cores, an audit beside 250,000 purchases a second balanced after 26, 30 and 26 s. The median of the seconds' p99, about 29 ms, rose by 2, 8 and 2% during it.
 
 A snapshot cannot be opened while purchases wait for seconds, because its cut waits for them. `OpenSnapshot` then ends with a refusal.

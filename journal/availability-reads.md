@@ -28,7 +28,7 @@ Different keys are not merged, so a row on disk delays no other. `BenchmarkGetBo
 ## Results
 
 The two changes were not measured separately. With both, 8 s of `browse` on 144 nodes and an otherwise idle machine had a p50 of 6 ms and a p99 of 18 ms for 400,000 reads a second,
-beside purchases at 19 and 32 ms (one run, 0.6 stolen cores). The earlier p99 was 21 ms, beside purchases at 36 ms.
+beside purchases at 19 and 32 ms (one run, 0.6 stolen cores). Three full-length runs of commit 387e104 had a p99 of 14, 9 and 9 ms, the first with 1.3 stolen cores. The earlier p99 was 21 ms, beside purchases at 36 ms.
 
 Bounds that covered both outcomes of an unapplied decision would need no wait. Omitting that wait altogether lowered the simulated p99 on sold-out rows only from 19 to 17 ms, so they were not built.
 

@@ -78,7 +78,11 @@ Three full-length runs of commit 8a40b80, on 144 nodes and an otherwise idle mac
 | 0.02 | 59 | 145 | 18 | 35 | 87 | 29 s |
 | 0.60 | 84 | 171 | 31 | 54 | 141 | 38 s |
 
-The worst second is always the one in which the first holds expire and the audit opens. The checkouts miss their 50 ms. Twice the rates overloaded the machine before these changes, and 20 busy cores leave no room for them.
+The worst second is always the one in which the first holds expire and the audit opens. The checkouts miss their 50 ms. The rest is from commit 387e104:
+
+- Beside a process that took one core, one run had 64, 19 and 93 ms for checkouts, availability and exact reads. That worst second had 449 ms, and no other more than 76.
+- The first 9 s at twice the rates had 117, 64 and 336 ms, and were still rising. Every call was answered.
+- In three runs of `release-zone-return`, one of them at the earlier commit, no call was refused. The lowest second after the return committed 99, 98 and 99% of its purchases.
 
 ## What limits it now
 
