@@ -85,4 +85,7 @@ The direct packets then made all of them late, relays were suspended in turn, an
 Links now start on their route, and move to a substitute relay with their unacknowledged segments. A suspended relay is probed apart from the links. Between hosts a link goes directly only after 2 s without
 an acknowledgement. Within a host it still does so at its first timeout, since a partition can separate a relay from one node. The connections that leaders opened to each other at the start were removed.
 
+A first version lost the acknowledgements of a node that sent nothing else, because it never learned that its own relay had failed. Its test ended at the switch to the substitute, and failed only once, under the race detector.
+An acknowledgement is now itself acknowledged unless its route has delivered recently. Such a node also blamed its own relay for every timeout, so both relays of a route are now suspended if neither is known to work.
+
 Starvation of the relay's process, described in [pacing](pacing.md#wrong-guesses), may have been a second cause of that run. The two fixes were not measured apart.

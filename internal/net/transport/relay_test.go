@@ -138,7 +138,12 @@ func checkRelayFailures(t *testing.T, hasMesh bool) {
 				}
 				fail(r, r.nodes[getNode(failed.address)])
 				r.sendUntil("a substitute relay is in use", func() bool {
-					return r.isRelayed() && window.route.entry != failed && window.route.exit != failed
+					return window.route.entry != failed && window.route.exit != failed
+				})
+				switchTime := readClock()
+				r.sendUntil("segments are acknowledged over a substitute", func() bool {
+					used := window.route
+					return r.isRelayed() && used.entry != failed && used.exit != failed && min(used.entry.confirmedTime, used.exit.confirmedTime) > switchTime
 				})
 				r.waitForAllMessages()
 			})
