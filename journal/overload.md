@@ -188,3 +188,6 @@ surges of 10 s at two and ten times the peak. Equal clusters differed by up to 3
 | The window's latency bound on its fast growth, that mean, the higher target and the decay | 21, 25; the generator fell over 1 s behind in both | | Kept |
 
 I expected the new pace to make the small machines' rules redundant. It did not.
+
+One run on 32 cores at commit 5bae084 committed 572,700 a second at an offered 1.1M, and 458,500 at 5.5M. It is inconclusive, because the generator fell 1.6 s behind.
+That 80% is below the earlier 94%, and I do not know whether the generator or the store lost it. On 24 cores, a run at 0.8M and 4M passed with 371,000 and 349,000.

@@ -33,6 +33,7 @@ therefore have a demand of about 665 seats for their 600, and sell out in the la
 | A variant with one on each of four trains | 700 | 0 | 0 | 60, 49, 34 |
 
 All 749,521 bots were rejected in both. The variant came from a temporary change of the generator; `hot_rows_per_train: 1` selects the same rows. The workload stays as it was given.
+Three full runs of it on an idle machine of 32 cores, at commit 5bae084, had the same counts. The p99 was 43 ms for the buyers, 34 to 35 for the bots, and 25 to 27 for the others.
 
 The load generator has no rider's limit and no check. `TestFailingTransactionsStarveNoBuyer` has those in simulated time, with three delays and row counts.
 
