@@ -67,3 +67,15 @@ second on 12 servers at 560,000/s, in one run each:
 | A zone is cut off | 1,327 | 868, 946 |
 
 Lowering `election_timeout` itself was rejected: it also bounds transfers and the contact with an idle leader, whose heartbeats are 300 ms apart.
+
+## The full-length series
+
+`docs/scale-out.md` has the runs of bbc15ff. They missed 50 ms on twelve servers, and met it in one run of three on three. The hosts were busier than during the experiments: most runs had a server with 1 to 2.7 vCPUs stolen,
+although a probe had found none on them a minute before. 256e89d had a p50 of 33 ms on the same twelve, so the later changes do not explain the difference from 23 ms.
+
+- The median fell from 47 to 32 ms, but the p99 only from 84 to 79. *Inferred:* a relay that paces a whole host passes each stolen millisecond to every message, whereas longer timers had absorbed some.
+- At 800,000/s the default had a stall of four seconds from second 43, and 16,273 refusals. The run with `checkpoint_log_bytes` at 64 MiB had none, at a p99 of 135 ms. One run each cannot tell
+  whether the [shorter log](one-machine.md) or the machines caused it. The tunnel is near its limit at that rate.
+- Three servers at 5,000/s had 4.1 to 4.5 vCPUs busy, with 0.9 to 1.8 stolen. That was not measured on quiet hosts.
+
+Not tried: compressing the writes between relays, an estimated 13% of the bytes; moving a relay or its leaders at less steal time than 35%; and `SCHED_BATCH`, which gained 10% on one saturated machine.
