@@ -115,7 +115,8 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 	if failure.Reason == kv.FailureNone {
 		return Granted
 	}
-	if !r.HasFailed() {
+	// Rows that were read are evaluated first, but the end of a hold must precede the failure of its reversal.
+	if !r.HasFailed() || failure.OperationIndex < r.Failure.OperationIndex {
 		r.Failure = failure
 	}
 	if !r.HoldsOnFailure {

@@ -48,3 +48,26 @@ func TestReleaseThatLosesARaceReportsTheEndOfItsHold(t *testing.T) {
 		}
 	}
 }
+
+// The release has read the counter, so the shard evaluates the reversal before the hold's end row.
+func TestReleaseThatReadsItsCounterReportsTheEndOfItsHold(t *testing.T) {
+	runScenario(t, newConfig(3), func(f *fixture) {
+		holdID, key := f.NewTransactionID(0), f.NewKey("seats/", 0)
+		f.commitOperations(0, kv.PutCounter(key, 2, 0, 2))
+		f.requireStatus(f.client.Commit(holdID, kv.Add(key, -2), kv.Hold(time.Hour)), kv.StatusCommitted)
+		f.commitOperations(0, kv.Add(key, 2))
+
+		votes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(0))
+		release := f.client.Transact(f.NewTransactionID(1), simulator.Transaction{
+			Rounds: [][]string{{key}}, Decide: func([]kv.Row) []kv.Operation { return []kv.Operation{kv.ReleaseHold(holdID)} },
+		})
+		f.waitForMessage(votes)
+		votes.Release()
+		prepares := f.DeferMessages(simcluster.MatchName("prepare"), matchFromShard(1))
+		f.waitForMessage(prepares)
+		f.commitOperations(0, kv.ConfirmHold(holdID))
+		prepares.Release()
+		failure, expected := f.requireStatus(release, kv.StatusRejected).Failure, kv.Failure{Reason: kv.FailureHoldConfirmed, Key: holdID}
+		f.requireTrue(failure == expected, "failure is %+v, expected %+v", failure, expected)
+	})
+}
