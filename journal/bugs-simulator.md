@@ -55,3 +55,14 @@ therefore counted in full, and after the leader's crash the only electable repli
 **Fix.** The limit is the term's first deadline.
 
 **Test.** `TestClockJumpOfCandidateDoesNotDelayNextElection`.
+
+## 100,000 simulations of the third format
+
+Fifteen failed, none within the seeds that CI runs.
+
+- **One release was rejected on its reversal after its hold had expired** (seed 59289). A transaction with reads skipped the recheck of such a failure, because the check of the hold's end row was assumed to fail first.
+  But a shard evaluated the rows that were read first, and kept its first failure. It now keeps that of the lowest operation.
+  The first fix made these transactions recheck too. That gave the rejection the timestamp of the last probe, at which the counter was no longer locked (seed 14262).
+- **Thirteen were false alarms.** The store now rejects a `check_absent` or a stale version on a counter while additions continue, so their timestamps need not follow real time. The checker's scheduler still kept that order. It may now
+  exchange them, and the final replay verifies the result as before.
+- **Seed 73411 fails the liveness check, and is not explained.** Its shards append an entry every 250 ms long after the last call, and the followers keep up. *Inferred:* these update the cutoff of a short retention, and the check needs all nodes idle at once.

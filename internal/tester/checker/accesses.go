@@ -22,7 +22,7 @@ const (
 	accessShared
 	// accessDelta is additions of one sign to an existing counter.
 	accessDelta
-	// accessRejectedDelta is such additions in a transaction that they caused to be rejected.
+	// accessRejectedDelta is such additions in a transaction that they caused to be rejected, or a failed check of a counter.
 	accessRejectedDelta
 	accessBounds
 	accessKindCount
@@ -205,6 +205,14 @@ func (a *access) setBounds(bounds *kv.Bounds) {
 	a.setFlag(flagAcceptsNonCounter, bounds.MayBeMissing)
 }
 
+// isFailedCheckOfCounter reports whether the last of operations is the first on its key, and is a failed check
+// of absence or of a version. The store may reject it while additions continue.
+func isFailedCheckOfCounter(operations []history.Operation, reason kv.FailureReason) bool {
+	lastIndex := len(operations) - 1
+	return (reason == kv.FailureRowExists || reason == kv.FailureVersionMismatch) &&
+		slices.IndexFunc(operations, func(operation history.Operation) bool { return operation.Key == operations[lastIndex].Key }) == lastIndex
+}
+
 // setTransaction classifies what a transaction does to key. It returns false if the transaction is
 // valid with any row.
 func (a *access) setTransaction(s step, key string, before, after *history.Row) bool {
@@ -221,7 +229,8 @@ func (a *access) setTransaction(s step, key string, before, after *history.Row) 
 	switch {
 	case isDelta && isCommitted:
 		a.setDelta(&summary, before, after)
-	case isDelta && s.Outcome.Failure.Reason == kv.FailureCounterReplaced:
+	case isDelta && s.Outcome.Failure.Reason == kv.FailureCounterReplaced,
+		!isCommitted && !isRead && before.Kind == kv.RowCounter && isFailedCheckOfCounter(operations, s.Outcome.Failure.Reason):
 		a.kind = accessRejectedDelta
 	case isDelta:
 		a.setRejectedDelta(&summary, before)

@@ -290,3 +290,17 @@ func TestSortInParallel(t *testing.T) {
 		}
 	}
 }
+
+// The rejection follows the addition in real time and precedes it in timestamps. It must still follow the row's creation.
+func TestFailedCheckOfCounterCommutesOnlyWithAdditions(t *testing.T) {
+	for creationTime, isValid := range map[int]bool{1: true, 50: false} {
+		b := newBuilder()
+		b.addCommit(creationTime, creationTime+1, "creation", newCommitted(2), kv.PutCounter("count", 0, 0, math.MaxInt64))
+		b.addCommit(creationTime+9, creationTime+19, "addition", newCommitted(9), kv.Add("count", 1))
+		b.addCommit(30, 40, "check", newRejected(5, kv.FailureRowExists, 0, "count"), kv.CheckAbsent("count"))
+		b.finalRows["count"] = newCounter(1, 2, 1)
+		if err := Check(b.finishHistory(), Options{CrossCheck: true}).Err(); (err == nil) != isValid {
+			t.Errorf("creation at %d ms: error %v, expected a valid history: %t", creationTime, err, isValid)
+		}
+	}
+}
