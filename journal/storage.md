@@ -105,6 +105,15 @@ The pace had been chosen for stores that fit in memory, where a sublevel costs n
 With that change, `crush --shards 4 --tune memory_bytes=268435456` peaks at 125,000 a second on 24 cores. In 240 s at 81,000, a lookup had 5 to 15 tables, and the median second's p99 was
 19, 21, 24 and 25 ms in the four minutes. A leader's CPU use still rose from 2.3 to 2.7 cores, and its collections from 1.5 to 2.3 a second. I suspect the levels below 0, which have no filters.
 
+One run of 600 s at that rate (48cc4df, 32 cores) missed the target of 1.5 times the first minute. It passed, and refused 0.15%.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| The median second's p99, ms | 21 | 25 | 23 | 24 | 21 | 1,286 | 109 | 70 | 75 | 58 |
+
+The host withheld 3.05 cores on average, beside 10.9 busy ones. A step that then recedes fits that better than a growing store, but steal time was not recorded by minute, so the cause is open.
+A repeat should record it, and each leader's `read_amplification` and compaction bytes.
+
 | Option | Result |
 |---|---|
 | A pool of open iterators with `SeekPrefixGE`, in place of `Get` | 90 us instead of 122 in that run, and 44 instead of 53 in `BenchmarkColdGet`. But an iterator reads every level, where `Get` stops at the first hit: with 21 large checkpoints it took 95 us against 83. I had expected a flat cost. Not kept. |
