@@ -46,9 +46,17 @@ func (n *node) applyMemoryShare() error {
 		n.Logger.Warn("the host may run out of memory under load; use fewer nodes on it",
 			"host_memory_bytes", hostBytes, "host_node_count", nodeCount, "min_bytes_per_node", minDefaultMemoryBytes+processMemoryBytes)
 	}
-	n.ballast = make([]byte, min(budgetBytes/ballastDivisor, budgetBytes-minDefaultMemoryBytes, maxBallastBytes))
-	n.tuning.Storage.MemoryBytes = budgetBytes - len(n.ballast)
+	ballast := make([]byte, min(budgetBytes/ballastDivisor, budgetBytes-minDefaultMemoryBytes, maxBallastBytes))
+	n.ballast.Store(&ballast)
+	n.tuning.Storage.MemoryBytes = budgetBytes - len(ballast)
 	return nil
+}
+
+func (n *node) getBallastBytes() uint64 {
+	if ballast := n.ballast.Load(); ballast != nil {
+		return uint64(len(*ballast))
+	}
+	return 0
 }
 
 // errReopen ends an event loop so that the next one has a lower memory budget.

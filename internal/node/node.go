@@ -52,8 +52,9 @@ type Config struct {
 // node has the state that lasts as long as the process. It implements admin.Node.
 type node struct {
 	// ballast is never touched. It counts as live heap, so that collections, each of which delays
-	// the event loop, are rarer. See journal/event-loop.md.
-	ballast []byte
+	// the event loop, are rarer. See journal/event-loop.md. It is nil if memory_bytes is set, and
+	// ShareMemory replaces it while GetStatus reads its size.
+	ballast atomic.Pointer[[]byte]
 
 	Config
 	tuning      Tuning

@@ -49,7 +49,7 @@ func (n *node) describeProcess() admin.Process {
 		SystemTime:      time.Duration(usage.Stime.Nano()),
 		ContextSwitches: uint64(usage.Nvcsw + usage.Nivcsw),
 		PeakMemoryBytes: peakMemoryBytes,
-		HeapBytes:       samples[0].Value.Uint64() - uint64(len(n.ballast)),
+		HeapBytes:       samples[0].Value.Uint64() - n.getBallastBytes(),
 		GCCycles:        samples[1].Value.Uint64(),
 		StartedEmpty:    n.startedEmpty.Load(),
 		Corruptions:     n.corruptions.Load(),

@@ -507,9 +507,19 @@ func TestNodeLowersItsMemoryBudgetForMoreNodes(t *testing.T) {
 	i := newInstallation(t, 1, 3)
 	i.requireCommand("up")
 	verifyKeys := startWriter(t, i)
+	// The race detector needs a status request while the node has no event loop.
+	pollingContext, stopPolling := context.WithCancel(t.Context())
+	var poller sync.WaitGroup
+	t.Cleanup(poller.Wait)
+	poller.Go(func() {
+		for retry.Sleep(pollingContext, 100*time.Microsecond) == nil {
+			_, _ = i.processes.GetStatus(pollingContext, 0) // The status is checked below.
+		}
+	})
 	before, err := i.processes.GetStatus(t.Context(), 0)
 	requireNoError(t, errors.Join(err, i.processes.GetClient(0).ShareMemory(t.Context(), 1000)))
 	requireNoError(t, i.processes.WaitUntilServing(newContext(t), 0))
+	stopPolling()
 	after, err := i.processes.GetStatus(t.Context(), 0)
 	if err != nil || after.Storage.MemoryBudgetBytes >= before.Storage.MemoryBudgetBytes || after.Process.PID != before.Process.PID || after.SharingNodeCount != 1000 {
 		t.Errorf("status is %+v (%v), expected the same process with less than %d bytes", after, err, before.Storage.MemoryBudgetBytes)
