@@ -49,7 +49,10 @@ func waitUntil(ctx context.Context, t *testing.T, isDone func() bool) {
 func createCluster(t *testing.T, layout clusterfile.Layout) (*cluster.Temporary, []wire.Address) {
 	temporary, err := cluster.CreateTemporary(t.TempDir(), layout, cluster.Options{Executable: clustertest.GetExecutable(t)})
 	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, temporary.Close()) })
+	t.Cleanup(func() {
+		clustertest.PrintLogsAfterFailure(t, temporary.GetConfig())
+		requireNoError(t, temporary.Close())
+	})
 	return temporary, temporary.GetConfig().GetAllNodes()
 }
 

@@ -21,7 +21,6 @@ import (
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/logfile"
-	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/transport"
@@ -62,26 +61,8 @@ func openInstallation(t *testing.T, directory string) *installation {
 	config, err := clusterfile.Load(directory)
 	requireNoError(t, err)
 	i := &installation{t: t, directory: directory, config: config, processes: newSupervisor(t, config)}
-	t.Cleanup(func() {
-		requireNoError(t, errors.Join(i.processes.Kill(config.GetAllNodes()...), i.processes.RemoveMarkers(config.GetAllNodes()...)))
-		i.killLaterHolders()
-	})
+	registerCleanup(t, config)
 	return i
-}
-
-// killLaterHolders kills the processes of moved replicas, and removes their markers.
-func (i *installation) killLaterHolders() {
-	const maxGeneration = 3
-	for generation := range replica.Generation(maxGeneration) {
-		config := *i.config
-		config.Nodes = slices.Clone(config.Nodes)
-		for index := range config.Nodes {
-			config.Nodes[index].Generation = generation + 1
-		}
-		supervisor, err := cluster.NewSupervisor(&config, cluster.Options{Credentials: cluster.NoCredentials})
-		requireNoError(i.t, err)
-		requireNoError(i.t, errors.Join(supervisor.Kill(config.GetAllNodes()...), supervisor.RemoveMarkers(config.GetAllNodes()...)))
-	}
 }
 
 func (i *installation) runCommand(subcommand string, arguments ...string) (output string, err error) {

@@ -63,7 +63,7 @@ func (g *Gateway) CheckRunning() error {
 	if !g.process.hasExited() {
 		return nil
 	}
-	return fmt.Errorf("gateway %s: %v; its log ends with:\n%s", g.Address, g.process.state, readLogTail(g.logFile.Name()))
+	return fmt.Errorf("gateway %s: %v; its log ends with:\n%s", g.Address, g.process.state, ReadLogTail(g.logFile.Name()))
 }
 
 // GetUsage measures the gateway's process.

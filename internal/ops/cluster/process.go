@@ -187,11 +187,11 @@ func (s *Supervisor) DescribeExit(node wire.Address) error {
 		status = process.state.String()
 	}
 	path := s.GetLogPath(node)
-	return fmt.Errorf("node %v: %s; %s ends with:\n%s", node, status, path, readLogTail(path))
+	return fmt.Errorf("node %v: %s; %s ends with:\n%s", node, status, path, ReadLogTail(path))
 }
 
-// readLogTail returns the end of a log file, or the start of its last panic.
-func readLogTail(path string) []byte {
+// ReadLogTail returns the end of a log file, or the start of its last panic or data race.
+func ReadLogTail(path string) []byte {
 	const searchBytes, tailBytes = 256 << 10, 2 << 10
 	file, err := os.Open(path)
 	if err != nil {
@@ -200,6 +200,10 @@ func readLogTail(path string) []byte {
 	defer file.Close()
 	_, _ = file.Seek(-searchBytes, io.SeekEnd) // It fails for a shorter file, which is then read whole.
 	content, _ := io.ReadAll(file)             // After an error, the partial content is still useful.
+	// The second stack of a data race begins after the first, which can be long.
+	if start := bytes.LastIndex(content, []byte("WARNING: DATA RACE")); start >= 0 {
+		return bytes.TrimSpace(content[start:])
+	}
 	start := max(bytes.LastIndex(content, []byte("panic: ")), bytes.LastIndex(content, []byte("fatal error: ")))
 	if start < 0 {
 		start = max(0, len(content)-tailBytes)

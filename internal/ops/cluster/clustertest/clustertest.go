@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -87,11 +88,24 @@ func StartLayout(tb testing.TB, layout clusterfile.Layout) *cluster.Temporary {
 				tb.Log(temporary.DescribeExit(node))
 			}
 		}
+		PrintLogsAfterFailure(tb, temporary.GetConfig())
 		if err := temporary.Close(); err != nil {
 			tb.Errorf("close the cluster: %v", err)
 		}
 	})
 	return temporary
+}
+
+// PrintLogsAfterFailure prints the end of each node's log in the directory of config, if the test has failed.
+func PrintLogsAfterFailure(tb testing.TB, config *clusterfile.Config) {
+	tb.Helper()
+	if !tb.Failed() {
+		return
+	}
+	paths, _ := filepath.Glob(filepath.Join(config.GetDirectory(), "logs", "*.log")) // A bad pattern matches nothing.
+	for _, path := range paths {
+		tb.Logf("%s ends with:\n%s", path, cluster.ReadLogTail(path))
+	}
 }
 
 // StartExisting starts the stopped cluster of the cluster file at path, such as a restored one. It ends with the test.
@@ -107,7 +121,10 @@ func StartExisting(tb testing.TB, path string) *cluster.Supervisor {
 	supervisor, err := cluster.NewSupervisor(config, cluster.Options{Executable: GetExecutable(tb)})
 	requireNoError(err)
 	nodes := config.GetAllNodes()
-	tb.Cleanup(func() { requireNoError(errors.Join(supervisor.Kill(nodes...), supervisor.RemoveMarkers(nodes...))) })
+	tb.Cleanup(func() {
+		PrintLogsAfterFailure(tb, config)
+		requireNoError(errors.Join(supervisor.Kill(nodes...), supervisor.RemoveMarkers(nodes...)))
+	})
 	_, err = supervisor.StartHostNodes(tb.Context(), nodes)
 	requireNoError(err)
 	return supervisor
