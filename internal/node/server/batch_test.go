@@ -186,11 +186,17 @@ func testBatchWithFetchToken(t *testing.T, e endpoint) {
 }
 
 // repeatWhileOverloaded returns the first outcome of request that is not such a refusal, which a burst gets on a slow machine.
+// It repeats request on a stream, so that only a stream can commit it.
 func repeatWhileOverloaded(t *testing.T, store puckettv1connect.StoreServiceClient, request *puckettv1.CommitRequest, outcome *puckettv1.Outcome) *puckettv1.Outcome {
 	for outcome.GetRefusal() == puckettv1.RefusalReason_overloaded {
-		var err error
-		outcome, err = store.Commit(t.Context(), request)
+		stream, err := store.CommitStream(t.Context())
 		requireNoError(t, err)
+		requireNoError(t, errors.Join(stream.Send(&puckettv1.CommitBatchRequest{Requests: []*puckettv1.CommitRequest{request}}), stream.CloseRequest()))
+		results, err := receiveResults(stream, 2)
+		if len(results) != 1 || !errors.Is(err, io.EOF) {
+			t.Fatalf("%d results and the error %v, expected 1 and the end", len(results), err)
+		}
+		outcome = results[0].Outcome
 	}
 	return outcome
 }
@@ -208,6 +214,9 @@ func testStreamAnswersEveryRequestOnce(t *testing.T, e endpoint) {
 		results, err := receiveResults(stream, requestCount+1)
 		if len(results) != requestCount || !errors.Is(err, io.EOF) {
 			t.Fatalf("%s: %d results and the error %v, expected %d and the end", key, len(results), err, requestCount)
+		}
+		if results[0].Outcome.GetStatus() != puckettv1.Status_committed {
+			t.Fatalf("%s: result 0 is %v, expected a commit, since it precedes the burst", key, results[0])
 		}
 		store := e.newStore(option)
 		for index, result := range results {
