@@ -3,8 +3,10 @@ package simulator
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
@@ -31,13 +33,15 @@ func (s *Scenario) checkHistory() error {
 	s.AwaitDelayedMessages()
 	// The last of them has arrived, but its receiver may not have processed it.
 	s.RunFor(pollInterval)
-	s.pollNodes(s.checkIdleness)
+	s.awaitIdleness()
 	s.recordFinalState()
-	s.pollNodes(s.checkIdleness)
+	audits := s.awaitIdleness()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	s.recordAudits()
+	for _, audit := range audits {
+		s.history.AddAudit(audit)
+	}
 	s.archive.recordUnknownCalls()
 	return checker.Check(s.history, checker.Options{WorkerCount: 1, CrossCheck: s.config.CrossCheck}).Err()
 }
@@ -73,14 +77,41 @@ func (s *Scenario) resolveTransactions() {
 	}
 }
 
-// checkIdleness passes if node holds nothing of any transaction, and has applied its leader's log.
-func (s *Scenario) checkIdleness(node *simcluster.Node) error {
-	leader := s.FindLeader(node.Address.GetShard())
-	if leader == nil {
-		return errors.New("has no leader")
-	}
-	if applied, last := node.Replica.GetAppliedIndex(), leader.GetStatus().LastIndex; applied != last {
+// awaitIdleness runs until all nodes pass checkIdleness for a period in which each shard has an instant at which its
+// replicas have applied its whole log. It returns the audits of those instants. They may differ between shards,
+// because each leader logs the cutoff of outcome retention periodically, and its followers apply that at the next heartbeat.
+func (s *Scenario) awaitIdleness() []history.Audit {
+	shardAudits := make([][]history.Audit, s.shards.ShardCount)
+	s.pollCluster(func() (lagErr error) {
+		if err := checkNodes(s.GetNodes(), s.checkIdleness); err != nil {
+			clear(shardAudits)
+			return err
+		}
+		for shard := range shardAudits {
+			group := s.GetGroup(keyspace.ShardID(shard))
+			if err := checkNodes(group, s.checkLogIsApplied); err == nil {
+				shardAudits[shard] = takeAudits(group)
+			} else if shardAudits[shard] == nil {
+				lagErr = err
+			}
+		}
+		return lagErr
+	})
+	return slices.Concat(shardAudits...)
+}
+
+// checkLogIsApplied requires that the shard of node has a leader.
+func (s *Scenario) checkLogIsApplied(node *simcluster.Node) error {
+	if applied, last := node.Replica.GetAppliedIndex(), s.FindLeader(node.Address.GetShard()).GetStatus().LastIndex; applied != last {
 		return fmt.Errorf("has applied index %d, and its leader's log ends at %d", applied, last)
+	}
+	return nil
+}
+
+// checkIdleness passes if node has a leader, and holds nothing of any transaction.
+func (s *Scenario) checkIdleness(node *simcluster.Node) error {
+	if s.FindLeader(node.Address.GetShard()) == nil {
+		return errors.New("has no leader")
 	}
 	status := GetEngineStatus(node)
 	if status.LockCount+status.WaiterCount+status.PreparedCount+status.DecisionCount+status.ActiveCount+status.QueuedCount > 0 {
@@ -133,15 +164,16 @@ func (s *Scenario) expectAnswers(calls ...*Call) bool {
 	return s.Err() == nil
 }
 
-func (s *Scenario) recordAudits() {
-	for _, node := range s.GetNodes() {
+func takeAudits(nodes []*simcluster.Node) (audits []history.Audit) {
+	for _, node := range nodes {
 		status := GetEngineStatus(node)
 		node.Store.BeginDigest(node.Replica.GetAppliedIndex(), func(digest rowstore.Digest) {
-			s.history.AddAudit(history.Audit{
+			audits = append(audits, history.Audit{
 				Shard: int(node.Address.GetShard()), Replica: node.Address.GetReplica(),
 				AppliedIndex: digest.AppliedIndex, Digest: strconv.FormatUint(digest.Hash, 16),
 				LockCount: status.LockCount + status.WaiterCount, PreparedCount: status.PreparedCount, DecisionCount: status.DecisionCount,
 			})
 		})
 	}
+	return audits
 }

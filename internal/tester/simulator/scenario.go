@@ -115,16 +115,23 @@ const (
 
 // pollNodes runs until check passes on every node at once.
 func (s *Scenario) pollNodes(check func(*simcluster.Node) error) {
-	checkAll := func() error {
-		for _, node := range s.GetNodes() {
-			if err := check(node); err != nil {
-				return fmt.Errorf("liveness: after %v without faults, node %v %w", recoveryTimeout, node.Address, err)
-			}
+	s.pollCluster(func() error { return checkNodes(s.GetNodes(), check) })
+}
+
+// checkNodes returns the first error of check.
+func checkNodes(nodes []*simcluster.Node, check func(*simcluster.Node) error) error {
+	for _, node := range nodes {
+		if err := check(node); err != nil {
+			return fmt.Errorf("liveness: after %v without faults, node %v %w", recoveryTimeout, node.Address, err)
 		}
-		return nil
 	}
+	return nil
+}
+
+// pollCluster runs until check passes. It is a violation if that takes recoveryTimeout.
+func (s *Scenario) pollCluster(check func() error) {
 	for deadline := s.GetTime() + recoveryTimeout; s.Err() == nil; s.RunFor(pollInterval) {
-		err := checkAll()
+		err := check()
 		if err == nil {
 			return
 		}
