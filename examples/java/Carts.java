@@ -15,8 +15,9 @@ record Carts(StoreClient store, Duration holdTimeout) {
     static final Result NOT_CONFIRMED = new Result(503, "not confirmed yet; repeat the same request");
 
     private static final long SEAT_PRICE_CENTS = 2500;
+    /** The store and its clients treat an ID in upper case as plain text. */
     private static final Pattern UUID_V7 =
-            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
+            Pattern.compile("[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
 
     /** The answer to the rider. */
     record Result(int httpStatus, String text) {}

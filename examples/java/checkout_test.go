@@ -152,6 +152,7 @@ func TestCheckout(t *testing.T) {
 	shortHolds.expectResponse("PUT /carts/late/payments/1?wallet=alice", "410 hold_expired")
 
 	s, cart := startService(t, classDirectory, config, 600), client.NewTransactionID()
+	upperCaseCart := strings.ToUpper(client.NewTransactionID())
 	for _, step := range [][2]string{
 		{"PUT /carts/a?train=12&row=0&seats=2", "200 held"},
 		{"PUT /carts/a?train=12&row=0&seats=2", "200 held"},
@@ -168,6 +169,8 @@ func TestCheckout(t *testing.T) {
 		{"PUT /carts/c?train=13&row=0&seats=1", "404 no such train"},
 		{"PUT /carts/d?train=12&row=0&seats=-1", "400"},
 		{"PUT /carts/d%22?train=12&row=0&seats=1", "400"},
+		{"PUT /carts/" + upperCaseCart + "?train=12&row=0&seats=2", "200 held"},
+		{"DELETE /carts/" + upperCaseCart, "200 released"},
 		{"PUT /carts/" + cart + "?train=12&row=0&seats=2", "200 held"},
 		{"PUT /carts/" + cart + "/payments/1?wallet=alice", "200 purchased"},
 		{"PUT /carts/" + cart + "/payments/2?wallet=alice", "410 hold_confirmed"},
@@ -176,8 +179,10 @@ func TestCheckout(t *testing.T) {
 		s.expectResponse(step[0], step[1])
 	}
 	store := clienttest.Open(t, config.Path)
-	if outcome, err := store.GetOutcome(t.Context(), client.DeriveTransactionID(cart, "pay/1")); outcome.Status != kv.StatusCommitted {
-		t.Errorf("the ID that the Go SDK derives for the payment is %v (%v), expected committed", outcome.Status, err)
+	for _, id := range []string{client.DeriveTransactionID(cart, "pay/1"), client.DeriveTransactionID(upperCaseCart, "release")} {
+		if outcome, err := store.GetOutcome(t.Context(), id); outcome.Status != kv.StatusCommitted {
+			t.Errorf("ID %q, which the Go SDK derives, is %v (%v), expected committed", id, outcome.Status, err)
+		}
 	}
 
 	const cartCount = 30
