@@ -42,7 +42,7 @@ func startMockNode(t *testing.T) *mockNode {
 		var reason kv.FailureReason
 		body, _ := io.ReadAll(request.Body)
 		_, _ = fmt.Sscanf(string(body), `{"transaction_id":"%d"}`, &reason)
-		fmt.Fprintf(writer, `{"status":"rejected","failure":{"key":"seats","reason":%q}}`, reason)
+		fmt.Fprintf(writer, `{"status":"rejected","failure":{"key":"seats\u202e","reason":%q}}`, reason)
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
@@ -65,7 +65,7 @@ func newLargeOverview(pollNumber int64) *monitor.Overview {
 	}
 	overview.Shards[47].State, overview.Shards[47].Reason = monitor.ShardPartitioned, "47 other shards cannot reach its leader"
 	overview.Shards[0].State, overview.Shards[0].Reason, overview.Shards[0].IsTailOnly = monitor.ShardFailing, "2% are refused", true
-	overview.HotKeys = []monitor.HotKey{{KeyStatus: lock.KeyStatus{Key: "<b>seats</b>", WritesPerSecond: 1234}}, {KeyStatus: lock.KeyStatus{Key: "route"}}}
+	overview.HotKeys = []monitor.HotKey{{KeyStatus: lock.KeyStatus{Key: "<b>seats</b>\u200b", WritesPerSecond: 1234}}, {KeyStatus: lock.KeyStatus{Key: "route"}}}
 	if pollNumber%2 == 0 {
 		slices.Reverse(overview.HotKeys)
 	}
@@ -86,7 +86,7 @@ func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 	node := startMockNode(t)
 	for reason := kv.FailureBelowMinimum; reason <= kv.FailureHoldExpired; reason++ {
 		page.OpenURL(fmt.Sprintf("%s/?transaction_id=%d", node.url, reason))
-		page.WaitForText("output", `nothing was charged: (row|hold) "seats" [a-z]+ [a-z, ]+\.$`)
+		page.WaitForText("output", `nothing was charged: (row|hold) "seats<U\+202E>" [a-z]+ [a-z, ]+\.$`)
 	}
 	page.WaitForText("#health", "^1 shard partitioned, 1 shard failing, 46 shards degraded, 1 warning$")
 	page.WaitUntil(`document.querySelector("output").getBoundingClientRect().bottom < innerHeight`)
@@ -94,7 +94,7 @@ func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 		`Shard 47 is partitioned: 47 other shards cannot reach its leader.*\nWarning: feed mail has expired.\nShard 0 is failing.*$`)
 	page.WaitUntil(`getComputedStyle(document.querySelector(".shard.failing")).backgroundColor === "rgba(0, 0, 0, 0)"`)
 	page.WaitUntil(`document.querySelector("#problems li + li a").href === "http://host0.invalid:7447/" && document.querySelectorAll("#shard-grid a[href]").length === 144`)
-	page.WaitForText("#hot-keys", `<b>seats</b>\s+1,234`)
+	page.WaitForText("#hot-keys", `<b>seats</b><U\+200B>\s+1,234`)
 	page.WaitForText("#feeds", `^mail\s+expired\s+3 hours ago`)
 	page.WaitForText("#move-progress", "^22 of 72 done$")
 	page.WaitForText("#in-doubt", `^47/1/9\s+3, 5`)

@@ -2,16 +2,12 @@
 
 import { describeOutcome } from "./outcome.js";
 import { fetchJSON } from "./request.js";
+import { formatCodePoint, INVISIBLE_CHARACTERS, quoteText } from "./text.js";
 
 const REFRESH_INTERVAL_MS = 2000;
-// The blank braille pattern is in none of Unicode's classes of invisible characters.
-const INVISIBLE_CHARACTERS = /[\p{Default_Ignorable_Code_Point}\p{Cf}\p{Cc}\p{Zl}\p{Zp}\u2800]/gu;
 const UNUSUAL_CHARACTERS = /[^!-~]/gu;
 const PERMANENT_ERROR_CODES = ["invalid_argument", "failed_precondition", "unauthenticated", "permission_denied"];
 
-const formatCodePoint = (character) => `U+${character.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}`;
-const formatID = (transactionID) =>
-  JSON.stringify(transactionID.replace(INVISIBLE_CHARACTERS, (character) => `<${formatCodePoint(character)}>`));
 const hasRun = (outcome) => ["committed", "rejected"].includes(outcome.status);
 
 /** Undoes what mail programs and word processors do to an ID. */
@@ -74,7 +70,7 @@ export function initializeLookup(form) {
   let controller = new AbortController();
 
   function showResult({ transactionID = "", state = "", text = "" }) {
-    const content = transactionID ? `${formatID(transactionID)}: ${text}` : "";
+    const content = transactionID ? `${quoteText(transactionID)}: ${text}` : "";
     // An unchanged text keeps its selection.
     if (output.textContent === content) return;
     Object.assign(output, { className: state, textContent: content });

@@ -4,6 +4,7 @@ import { drawChart, MAX_SAMPLE_AGE_MS, WINDOW_MS } from "./chart.js";
 import { createElement, getElement, updateContent, updateList } from "./elements.js";
 import { initializeLookup } from "./lookup.js";
 import { fetchJSON } from "./request.js";
+import { escapeInvisible } from "./text.js";
 
 const POLL_INTERVAL_MS = 1000;
 const AGE_CHECK_INTERVAL_MS = 500;
@@ -159,7 +160,7 @@ function renderOverview(overview) {
   renderTable(
     "hot-keys",
     overview.hot_keys.map((key) => [
-      key.key,
+      escapeInvisible(key.key),
       formatCode(key.mode),
       formatCount(key.writes_per_second),
       key.shard,
@@ -172,7 +173,7 @@ function renderOverview(overview) {
     "in-doubt",
     overview.in_doubt.map((attempt) => [
       attempt.attempt,
-      attempt.keys?.join(", ") ?? "",
+      attempt.keys?.map(escapeInvisible).join(", ") ?? "",
       attempt.shards.join(", "),
       attempt.coordinator,
       formatDuration(attempt.age_ms),

@@ -1,5 +1,7 @@
 // Puts the result of GetOutcome into the words of a support agent. Each text begins with the present state.
 
+import { quoteText } from "./text.js";
+
 const FAILURE_DESCRIPTIONS = {
   below_minimum: "would have fallen below its minimum, as when seats are sold out or funds are short",
   above_maximum: "would have risen above its maximum",
@@ -18,7 +20,7 @@ const formatTime = (time) => new Date(time).toLocaleString("en-GB", { dateStyle:
 
 function describeExpiry({ expiry_time: expiryTime, failed_reversals: failures = [] }) {
   const exceptions = failures.map(
-    ({ key, delta, reason }) => `${delta} for row ${JSON.stringify(key)}, which ${FAILURE_DESCRIPTIONS[reason]}`,
+    ({ key, delta, reason }) => `${delta} for row ${quoteText(key)}, which ${FAILURE_DESCRIPTIONS[reason]}`,
   );
   return (
     `Expired: this reservation was not completed in time. The seats and money that it held were returned on ${formatTime(expiryTime)}` +
@@ -36,7 +38,7 @@ const STATE_DESCRIPTIONS = {
   ending: () => "Changing: this reservation is being completed, extended or ended right now.",
   committed: () => "Committed: the transaction took effect, exactly once.",
   rejected: ({ failure: { key, reason } }) =>
-    `Rejected, so nothing was charged: ${reason.startsWith("hold_") ? "hold" : "row"} ${JSON.stringify(key)} ${FAILURE_DESCRIPTIONS[reason]}.`,
+    `Rejected, so nothing was charged: ${reason.startsWith("hold_") ? "hold" : "row"} ${quoteText(key)} ${FAILURE_DESCRIPTIONS[reason]}.`,
   aborted: () => "Aborted: nothing was charged, and this ID can never commit.",
   not_found: () =>
     "Not found. If this is exactly the ID, nothing was charged so far, but a delayed request can still commit. " +
