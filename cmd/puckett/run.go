@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/runner"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -151,6 +152,9 @@ func loadWorkload(path string) (*workload.Workload, error) {
 	return specification, nil
 }
 
+// generatorHugeHeapBytes of the heap use huge pages. The calls in flight and the SDK's buffers lie in that range.
+const generatorHugeHeapBytes = 1 << 30
+
 // runWorkload runs specification, prints and saves the results, and fails unless the verdict is pass
 // or is left to `puckett check`.
 func runWorkload(command *cobra.Command, specification *workload.Workload, options runner.Options, outputs runOutputs) error {
@@ -161,6 +165,7 @@ func runWorkload(command *cobra.Command, specification *workload.Workload, optio
 	options.StartProgressBar = func(description string, rowCount int) (func(int), func()) {
 		return startRowProgress(command.ErrOrStderr(), description, rowCount)
 	}
+	hostmemory.ReserveHugeHeap(generatorHugeHeapBytes)()
 	result, err := runner.Run(command.Context(), specification, options)
 	if result == nil {
 		return err

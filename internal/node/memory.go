@@ -23,6 +23,8 @@ const (
 	minDefaultMemoryBytes = 16 << 20
 	// The garbage collector gets 1/ballastDivisor of the default budget as extra room, up to maxBallastBytes.
 	ballastDivisor, maxBallastBytes = 10, 48 << 20
+	// hugeHeapBytes of the Go heap use huge pages. That covers the heap of a leader at full load.
+	hugeHeapBytes = 256 << 20
 )
 
 // applyDefaultMemoryBudget sets memory_bytes, unless the cluster file does.

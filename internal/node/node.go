@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/puckett-rail/puckett/internal/base/hostmemory"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -101,7 +102,9 @@ type node struct {
 // the process does.
 func Run(ctx context.Context, config Config) error {
 	configureRuntime()
+	releaseHeap := hostmemory.ReserveHugeHeap(hugeHeapBytes)
 	n, err := newNode(config)
+	releaseHeap()
 	if err != nil {
 		return err
 	}
