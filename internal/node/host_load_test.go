@@ -40,7 +40,7 @@ func TestHostLoadSeparatesAStallFromABusyHost(t *testing.T) {
 	}
 }
 
-func TestProbeIsSparseOnlyWhileWakeUpsArePunctual(t *testing.T) {
+func TestProbeIsSparseOnlyWhileWakeUpsAreOnTime(t *testing.T) {
 	var meter hostLoadMeter
 	for index, step := range []struct {
 		delay    time.Duration

@@ -21,7 +21,7 @@ const (
 	toleratedGrowthDivisor = 8
 	// minDefaultMemoryBytes is the least default of memory_bytes.
 	minDefaultMemoryBytes = 16 << 20
-	// The garbage collector gets 1/ballastDivisor of the default budget as extra room, up to maxBallastBytes.
+	// The garbage collector gets 1/ballastDivisor of the default budget as headroom, up to maxBallastBytes.
 	ballastDivisor, maxBallastBytes = 10, 48 << 20
 	// hugeHeapBytes of the Go heap use huge pages. That covers the heap of a leader at full load.
 	hugeHeapBytes = 256 << 20

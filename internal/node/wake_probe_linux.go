@@ -38,13 +38,13 @@ func measureSleeps(sleeps [probeSleepCount]time.Duration, maxDelay time.Duration
 //go:norace
 func sleepWithoutProcessor(timeouts *[probeSleepCount]unix.Timespec, clockReadings *[probeSleepCount + 1]unix.Timespec, maxDelay time.Duration) (sleepCount int) {
 	enterBlockingSyscall()
-	// Neither call fails with these arguments. A signal shortens a sleep, which then counts as punctual.
+	// Neither call fails with these arguments. A signal shortens a sleep, which then counts as on time.
 	_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&clockReadings[0])), 0)
-	for isPunctual := true; isPunctual && sleepCount < len(timeouts); sleepCount++ {
+	for isOnTime := true; isOnTime && sleepCount < len(timeouts); sleepCount++ {
 		timeout, start, end := &timeouts[sleepCount], &clockReadings[sleepCount], &clockReadings[sleepCount+1]
 		_, _, _ = syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(timeout)), 0, 0)
 		_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(end)), 0)
-		isPunctual = time.Duration(end.Sec-start.Sec-timeout.Sec)*time.Second+time.Duration(end.Nsec-start.Nsec-timeout.Nsec) <= maxDelay
+		isOnTime = time.Duration(end.Sec-start.Sec-timeout.Sec)*time.Second+time.Duration(end.Nsec-start.Nsec-timeout.Nsec) <= maxDelay
 	}
 	exitSyscall()
 	return sleepCount

@@ -49,8 +49,8 @@ func (p *BulkPacer) RecordSmallArrival(now time.Duration) { p.pacingEnd = now + 
 // IsPacing reports whether small transactions are arriving.
 func (p *BulkPacer) IsPacing(now time.Duration) bool { return now < p.pacingEnd }
 
-// HasRoom reports whether a bulk transaction may start.
-func (p *BulkPacer) HasRoom(now time.Duration) bool {
+// HasCapacity reports whether a bulk transaction may start.
+func (p *BulkPacer) HasCapacity(now time.Duration) bool {
 	return !p.IsPacing(now) || p.activeBytes < pacedBulkBytes && now >= p.nextStart
 }
 

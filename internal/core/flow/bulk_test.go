@@ -25,7 +25,7 @@ func TestBulkPacerLimitsTheShareOfTimeThatDelaysSmallTransactions(t *testing.T) 
 			if c.hasSmallArrivals {
 				pacer.RecordSmallArrival(now)
 			}
-			if !pacer.HasRoom(now) {
+			if !pacer.HasCapacity(now) {
 				now += time.Millisecond
 				continue
 			}
@@ -46,7 +46,7 @@ func TestBulkPacerDoesNotTolerateTheDelayThatItCauses(t *testing.T) {
 	var pacer BulkPacer
 	startCount, smallLatency := 0, 2*time.Millisecond
 	for now := time.Duration(0); now < 5*time.Second; now += latency {
-		if pacer.RecordSmallArrival(now); pacer.HasRoom(now) {
+		if pacer.RecordSmallArrival(now); pacer.HasCapacity(now) {
 			pacer.BeginWork(now, byteCount, smallLatency)
 			pacer.EndWork(now+latency, byteCount, latency, false)
 			startCount, smallLatency = startCount+1, latency

@@ -9,7 +9,7 @@ import (
 // runRounds keeps limit full, on a server whose latency is baseLatency plus itemTime for each item.
 func runRounds(limit *Limit, roundCount int, baseLatency, itemTime, target time.Duration) {
 	for range roundCount {
-		for limit.HasRoom() {
+		for limit.HasCapacity() {
 			limit.BeginWork()
 		}
 		for latency := baseLatency + time.Duration(limit.GetCount())*itemTime; limit.GetCount() > 0; limit.EndWork() {
@@ -153,10 +153,10 @@ func TestBacklogAcceptsTheArrivalsThatFollowItsArrivalLimit(t *testing.T) {
 					backlog.AddItem(now)
 					admittedCount++
 					if limit.TimeoutPerItem > 0 && backlog.GetCount() > int(timeout/WaitsPerTimeout/time.Millisecond)+minRefusalCount {
-						t.Fatalf("at %v: an advised arrival has position %d, expected a wait of at most a third of %v", now, backlog.GetCount(), timeout)
+						t.Fatalf("at %v: an arrival within ArrivalLimit has position %d, expected a wait of at most a third of %v", now, backlog.GetCount(), timeout)
 					}
 				case limit.TimeoutPerItem > 0:
-					t.Fatalf("at %v: an advised arrival was refused at length %d", now, backlog.GetCount())
+					t.Fatalf("at %v: an arrival within ArrivalLimit was refused at length %d", now, backlog.GetCount())
 				}
 			}
 			if backlog.GetCount() == 0 {
@@ -171,7 +171,7 @@ func TestWindowSettlesAtTheCongestionThreshold(t *testing.T) {
 	var window Window
 	for _, threshold := range []int{100, 5000} {
 		for range 100_000 {
-			for window.HasRoom() {
+			for window.HasCapacity() {
 				window.BeginRequest()
 			}
 			window.RecordResponse(window.count > threshold, 0)

@@ -63,14 +63,14 @@ func NewPeerLimit() Limit { return Limit{shift: peerShift} }
 // GetCount returns the work in progress.
 func (l *Limit) GetCount() int { return l.count }
 
-// GetLimit returns the count from which HasRoom is false.
+// GetLimit returns the count from which HasCapacity is false.
 func (l *Limit) GetLimit() int { return int(float64(int(spareLimit)>>l.shift) + l.offset) }
 
 // GetLatency returns the moving average of the samples.
 func (l *Limit) GetLatency() time.Duration { return l.latency }
 
-// HasRoom reports whether more work may begin.
-func (l *Limit) HasRoom() bool { return l.count < l.GetLimit() }
+// HasCapacity reports whether more work may begin.
+func (l *Limit) HasCapacity() bool { return l.count < l.GetLimit() }
 
 // BeginWork counts one unit of work, even above the limit.
 func (l *Limit) BeginWork() {

@@ -28,8 +28,8 @@ type Window struct {
 	congestedLatency time.Duration
 }
 
-// HasRoom reports whether another commit may be sent.
-func (w *Window) HasRoom() bool { return float64(w.count) < spareWindow+w.offset }
+// HasCapacity reports whether another commit may be sent.
+func (w *Window) HasCapacity() bool { return float64(w.count) < spareWindow+w.offset }
 
 // GetFreeCount returns the number of commits that may be sent.
 func (w *Window) GetFreeCount() int { return max(int(spareWindow+w.offset)-w.count, 0) }

@@ -29,7 +29,7 @@ func (t *Table) BuildFetch(r *Request, keys []string, mode Mode, scope Scope) {
 		entry := c.entry
 		isContended := entry.hasWriter() || entry.queue != nil ||
 			len(entry.advisoryHolders) > 0 && !entry.advisoryHolders[0].mode.isCompatible(mode)
-		// Reruns heat a key before their next conflict, which matters once a new leader has no scores.
+		// Reruns make a key hot before their next conflict, which matters once a new leader has no scores.
 		if isContended || r.IsRerun {
 			t.addContention(entry, waitWeight)
 		}

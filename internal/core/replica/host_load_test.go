@@ -97,7 +97,7 @@ func TestEqualHostsMoveNoLeader(t *testing.T) {
 	}
 }
 
-func TestLeaderStaysUnlessAnotherHostHasRoom(t *testing.T) {
+func TestLeaderStaysUnlessAnotherHostHasCapacity(t *testing.T) {
 	busyLoad := replica.HostLoad{SparePercent: 26, CoreCount: 8}
 	for _, loads := range [][]replica.HostLoad{{slowLoad, {CoreCount: 8}, {}}, {saturatedLoad, busyLoad, slowLoad}} {
 		startGroupOnHosts(t, loads).expectTransferCount(time.Minute, 0)

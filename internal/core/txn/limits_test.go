@@ -113,7 +113,7 @@ func TestOversizedReadStopsLoadingRows(t *testing.T) {
 	h.expectIdle()
 }
 
-func TestColdTransactionsDoNotCrowdOutCachedOnes(t *testing.T) {
+func TestColdTransactionsDoNotStarveCachedOnes(t *testing.T) {
 	h := newStockedHarness(t, 1)
 	h.stores[1].Disk = storage.MemoryDisk{
 		IsCached:     func(key string) bool { return !strings.HasPrefix(key, "cold") },

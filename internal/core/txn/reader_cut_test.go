@@ -59,7 +59,7 @@ func TestReaderCutExpiresWhenIdleOrOld(t *testing.T) {
 	h.expectIdle()
 }
 
-func TestReaderCutsLeaveRoomForBackupsAndHideOutcomes(t *testing.T) {
+func TestReaderCutsLeaveCapacityForBackupsAndHideOutcomes(t *testing.T) {
 	h := newStockedHarness(t, 5)
 	h.expectStatus(h.sendCommit(getKey("id", 1), kv.Add(stockKey, -1)), kv.StatusCommitted)
 	for index := range cut.MaxCutCount {

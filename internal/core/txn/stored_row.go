@@ -13,7 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// maxStoredTimestamp leaves a clock that starts at a stored timestamp room to advance.
+// maxStoredTimestamp leaves a clock that starts at a stored timestamp headroom to advance.
 const maxStoredTimestamp = 1 << 63
 
 // ValidateStoredRow checks a row of a backup, and returns the timestamp of its version or outcome.

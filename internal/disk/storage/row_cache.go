@@ -37,7 +37,7 @@ const (
 //
 // Invariant: a cached row has the current value of its key, so any row may be evicted.
 type rowCache struct {
-	// buckets has room for the largest size, initialBucketCount times a power of two.
+	// buckets has capacity for the largest size, initialBucketCount times a power of two.
 	buckets            region[cacheBucket]
 	initialBucketCount int
 	// The cache has been doubled until it had initialBucketCount * groupCount buckets. The first

@@ -10,10 +10,10 @@ import (
 
 func TestOnlyAHigherGenerationOrAnEditReplacesALocation(t *testing.T) {
 	first, edited := placement.Location{Host: "a"}, placement.Location{Host: "b"}
-	moved, rival := placement.Location{Generation: 1, Host: "c"}, placement.Location{Generation: 1, Host: "d"}
+	moved, conflicting := placement.Location{Generation: 1, Host: "c"}, placement.Location{Generation: 1, Host: "d"}
 	table := placement.NewTable([]placement.Location{first, first})
 	initial := table.GetRevision()
-	table.MergeEntries([]placement.Entry{{Node: 0, Location: moved}, {Node: 0, Location: rival}, {Node: 1, Location: edited}, {Node: 2, Location: moved}})
+	table.MergeEntries([]placement.Entry{{Node: 0, Location: moved}, {Node: 0, Location: conflicting}, {Node: 1, Location: edited}, {Node: 2, Location: moved}})
 	if actual := table.GetRevision(); !slices.Equal(actual.Locations, []placement.Location{moved, first}) || actual.Digest == initial.Digest {
 		t.Errorf("revision is %+v, expected only the move of node 0, and a new digest", actual)
 	}

@@ -63,7 +63,7 @@ var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d 
 // callMemory is what all API calls of a server share.
 type callMemory struct {
 	ordinaryPool, outcomePool, largePool *memoryPool
-	// streamPool has only the overhead of the open streams, so that their number leaves room for their requests.
+	// streamPool has only the overhead of the open streams, so that their number leaves capacity for their requests.
 	streamPool     *memoryPool
 	maxStreamCount int
 	// codecMutex is held while Connect decodes or encodes a large message. One at a time leaves a

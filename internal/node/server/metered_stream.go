@@ -24,7 +24,7 @@ const (
 	// A server accepts a stream for each connection that it accepts, and at least minStreamLimit.
 	minStreamLimit = 4096
 	// streamReceiveBytes is HTTP/2's receive window for one call. It is half of a connection's, so
-	// that a stream which is not read leaves room for other calls, such as ResolveOutcome.
+	// that a stream which is not read leaves capacity for other calls, such as ResolveOutcome.
 	streamReceiveBytes = 512 << 10
 	// A stream is heavy from heavyStreamBytes of unanswered requests, about 300 purchases.
 	heavyStreamBytes = 256 << 10

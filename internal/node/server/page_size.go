@@ -2,7 +2,7 @@ package server
 
 import "google.golang.org/protobuf/proto"
 
-// maxPageBytes leaves room for the tags of a page's items, and its token, within gRPC's default limit of 4 MiB.
+// maxPageBytes leaves capacity for the tags of a page's items, and its token, within gRPC's default limit of 4 MiB.
 const maxPageBytes = 4<<20 - 128<<10
 
 // truncatePage returns the items that fit maxPageBytes, and the key after which the next page starts.

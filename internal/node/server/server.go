@@ -22,7 +22,7 @@ const (
 	maxHeaderBytes = 32 << 10
 	// maxCallsPerConnection limits the concurrent calls of one HTTP/2 connection.
 	maxCallsPerConnection = 1024
-	// maxLongStreamsPerConnection leaves room for the calls that a client starts before it reads the GOAWAY.
+	// maxLongStreamsPerConnection leaves capacity for the calls that a client starts before it reads the GOAWAY.
 	// Go's client does not wake a call that it has already queued, unless the connection has other traffic.
 	maxLongStreamsPerConnection = 768
 )

@@ -98,7 +98,7 @@ func (s *itemStream[Request, Response]) receiveRequests(ctx context.Context) err
 	maxItemCount := windowItemsPerShard * s.service.monitor.GetConfig().ShardCount
 	for {
 		s.window.addItems(s.nextIndex)
-		s.window.waitForRoom(ctx, maxItemCount)
+		s.window.waitForCapacity(ctx, maxItemCount)
 		var message apiwire.Encoded[Request]
 		err := s.meter.receiveMessage(func() error { return s.connection.Receive(&message) })
 		switch {

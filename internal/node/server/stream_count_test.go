@@ -59,7 +59,7 @@ func (e endpoint) openStreams(ctx context.Context, clientCount, streamsPerClient
 	return streams
 }
 
-// streamCounts classifies the streams. The server may end an idle one only to make room for another.
+// streamCounts classifies the streams. The server may end an idle one only to admit another.
 type streamCounts struct{ served, refused, evicted int64 }
 
 // commitOnEachStream opens all the streams, and then sends one commit on each while the others stay open.

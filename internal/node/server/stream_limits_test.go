@@ -76,14 +76,14 @@ func TestUnreadStreamsDoNotExcludeOthers(t *testing.T) {
 	stream := e.openStream(t.Context())
 	for index := range 10 {
 		c.expectBoundedMemory(200 * time.Millisecond)
-		c.requireNoError(stream.Send(newIncrements("careful", 500*index, 500)))
+		c.requireNoError(stream.Send(newIncrements("counter", 500*index, 500)))
 		results, err := receiveResults(stream, 500)
 		if err != nil || results[499].Outcome.GetStatus() != puckettv1.Status_committed {
 			t.Fatalf("%d results and the error %v, expected 500 commits", len(results), err)
 		}
 		e.expectCommit(fmt.Sprint("unary", index), `{"delete":{"key":"key"}}`, 200, `"committed"`)
 	}
-	e.expectCall("Read", `{"keys":["careful"]}`, 200, `"value":"5000"`)
+	e.expectCall("Read", `{"keys":["counter"]}`, 200, `"value":"5000"`)
 }
 
 func TestSenderWithoutLimitGetsEveryResult(t *testing.T) {

@@ -54,8 +54,8 @@ func (w *streamWindow) getItemCount() int {
 	return w.itemCount
 }
 
-// waitForRoom returns once the window has fewer than maxCount requests, or ctx has ended.
-func (w *streamWindow) waitForRoom(ctx context.Context, maxCount int) {
+// waitForCapacity returns once the window has fewer than maxCount requests, or ctx has ended.
+func (w *streamWindow) waitForCapacity(ctx context.Context, maxCount int) {
 	if w.getItemCount() < maxCount {
 		return
 	}

@@ -19,7 +19,7 @@ func runUnlimitedSender(t *testing.T, getLatency func(messageNumber uint64) time
 			time.AfterFunc(getLatency(startedCount/10), func() { window.removeItems(results) })
 			startedCount += 10
 			window.addItems(startedCount)
-			window.waitForRoom(t.Context(), 100)
+			window.waitForCapacity(t.Context(), 100)
 		}
 	})
 	return startedCount

@@ -25,10 +25,10 @@ func (b *Backup) findFeedShardCount(feeds []FeedState, shardCount int) (int, err
 	for !keepsPartitions(minShardCount) {
 		minShardCount++
 	}
-	return 0, fmt.Errorf("the partitions of the feeds need at least %d shards, not %d; %s", minShardCount, shardCount, feedRemedy)
+	return 0, fmt.Errorf("the partitions of the feeds need at least %d shards, not %d; %s", minShardCount, shardCount, feedErrorHint)
 }
 
-const feedRemedy = "restore with more --shards, or --without-feeds"
+const feedErrorHint = "restore with more --shards, or --without-feeds"
 
 // feedRestoration turns the entries that the feeds have not acknowledged into rows of the restored shards.
 type feedRestoration struct {
@@ -61,7 +61,7 @@ func (r *restoration) restoreFeeds(ctx context.Context, feeds []FeedState) error
 	}
 	for shard := range keyspace.ShardID(len(r.states)) {
 		if err := r.states[shard].FinishFeeds(f.getRowWriter(shard)); err != nil {
-			return fmt.Errorf("%w; %s", err, feedRemedy)
+			return fmt.Errorf("%w; %s", err, feedErrorHint)
 		}
 	}
 	return r.replay.runs.writeBatch(f.batch)

@@ -23,7 +23,7 @@ type chunk struct {
 	data        []byte
 }
 
-func (c *chunk) hasRoom(recordBytes int) bool {
+func (c *chunk) hasCapacity(recordBytes int) bool {
 	return len(c.data)+binary.MaxVarintLen32+recordBytes <= min(cap(c.data), maxChunkBytes)
 }
 

@@ -224,7 +224,7 @@ func (r *Recorder) beginCall(kind Kind, interval Interval) []byte {
 
 func (r *Recorder) storeRecord(record []byte) {
 	r.buffer = record
-	if r.current == nil || !r.current.hasRoom(len(record)) {
+	if r.current == nil || !r.current.hasCapacity(len(record)) {
 		r.current = r.history.addChunk(slices.Grow(r.takeChunkData(), binary.MaxVarintLen32+len(record)))
 	}
 	r.current.data = codec.AppendBytes(r.current.data, record)

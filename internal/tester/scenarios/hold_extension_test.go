@@ -19,7 +19,7 @@ func TestExtensionMovesTheExpiryOfAHold(t *testing.T) {
 	for _, timeout := range []time.Duration{holdTimeout / 6, 2 * holdTimeout} {
 		runHoldScenario(t, func(f *holdFixture) {
 			f.extendHold(timeout)
-			f.requirePunctualExpiry()
+			f.requireTimelyExpiry()
 			f.requireFailure(kv.Failure{Reason: kv.FailureHoldExpired, OperationIndex: 1, Key: f.holdID}, kv.Put("cart", nil), kv.ExtendHold(f.holdID, timeout))
 			f.requireFailure(kv.Failure{Reason: kv.FailureHoldNotFound, Key: "absent"}, kv.ExtendHold("absent", timeout))
 		})
@@ -51,7 +51,7 @@ func TestPreparedExtensionOfHoldExcludesExpiry(t *testing.T) {
 			hold := f.requireStatus(lookup, kv.StatusCommitted).Hold
 			f.requireTrue(hold.Deadline.Sub(firstDeadline) >= 3*holdTimeout, "hold is %+v, expected the deadline of the extension", hold)
 			if f.RunFor(maxExpiryDelay); hasFailover {
-				f.requirePunctualExpiry()
+				f.requireTimelyExpiry()
 			} else {
 				f.requireState(kv.HoldActive)
 			}

@@ -25,7 +25,7 @@ func TestHoldReturnsNothingToAReplacedCounter(t *testing.T) {
 				// A hold on the new counter is reversed.
 				f.commitOperations(0, kv.Add(key, -1), kv.Hold(holdTimeout/2))
 				f.requireFailure(kv.Failure{Reason: kv.FailureCounterReplaced, Key: key}, kv.ReleaseHold(f.holdID))
-				f.requirePunctualExpiry()
+				f.requireTimelyExpiry()
 				f.requireCounter(key, 10)
 				failed := f.requireState(kv.HoldExpired).FailedReversals
 				f.requireTrue(len(failed) == 1 && failed[0].Reason == kv.FailureCounterReplaced, "failed reversals are %+v, expected counter_replaced", failed)
@@ -47,7 +47,7 @@ func TestHoldReturnsItsUnitsToAnUpdatedCounter(t *testing.T) {
 		f.waitUntil("the read is answered", func() bool { return len(read.Rows) > 0 })
 		f.commitOperations(0, kv.CheckVersion(key, read.Rows[0].Version), kv.SetCounter(key, 10))
 		f.FindLeader(2).Crash()
-		f.requirePunctualExpiry()
+		f.requireTimelyExpiry()
 		f.requireCounter(key, 12)
 	})
 }

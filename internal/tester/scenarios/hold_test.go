@@ -49,8 +49,8 @@ func (f *holdFixture) requireFailure(expected kv.Failure, operations ...kv.Opera
 	f.requireTrue(failure == expected, "failure is %+v, expected %+v", failure, expected)
 }
 
-// requirePunctualExpiry requires that the hold is active shortly before its deadline, and reversed within the promised delay.
-func (f *holdFixture) requirePunctualExpiry() {
+// requireTimelyExpiry requires that the hold is active shortly before its deadline, and reversed within the promised delay.
+func (f *holdFixture) requireTimelyExpiry() {
 	f.t.Helper()
 	f.RunFor(f.deadline - 200*time.Millisecond - f.GetTime())
 	f.requireState(kv.HoldActive)
@@ -61,7 +61,7 @@ func (f *holdFixture) requirePunctualExpiry() {
 
 func TestLateConfirmationOfHoldIsRejected(t *testing.T) {
 	runHoldScenario(t, func(f *holdFixture) {
-		f.requirePunctualExpiry()
+		f.requireTimelyExpiry()
 		f.requireFailure(kv.Failure{Reason: kv.FailureHoldExpired, OperationIndex: 1, Key: f.holdID}, kv.Put("order", nil), kv.ConfirmHold(f.holdID))
 		f.requireFailure(kv.Failure{Reason: kv.FailureHoldExpired, Key: f.holdID}, kv.ReleaseHold(f.holdID))
 		f.requireFailure(kv.Failure{Reason: kv.FailureHoldNotFound, Key: "absent"}, kv.ReleaseHold("absent"), kv.Add(f.keys[0], -3))
@@ -74,7 +74,7 @@ func TestHoldExpiresAfterEveryNodeHasRestarted(t *testing.T) {
 			node.Crash()
 			node.Start()
 		}
-		f.requirePunctualExpiry()
+		f.requireTimelyExpiry()
 	})
 }
 
@@ -82,7 +82,7 @@ func TestWallClockJumpDoesNotMoveTheExpiryOfAHold(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		runHoldScenario(t, func(f *holdFixture) {
 			f.FindLeader(0).SetWallClockOffset(offset)
-			f.requirePunctualExpiry()
+			f.requireTimelyExpiry()
 		})
 	}
 }
@@ -95,7 +95,7 @@ func TestSuccessorWithLateClockExtendsHoldByAtMostItsTimeout(t *testing.T) {
 		f.FindLeader(0).Crash()
 		f.waitUntil("shard 0 has a leader", func() bool { return f.FindLeader(0) != nil })
 		f.deadline = f.GetTime() + holdTimeout
-		f.requirePunctualExpiry()
+		f.requireTimelyExpiry()
 	})
 }
 
@@ -121,7 +121,7 @@ func TestFailedReversalOfHoldIsRecorded(t *testing.T) {
 		runHoldScenario(t, func(f *holdFixture) {
 			f.commitOperations(0, change(f.keys[1]))
 			f.requireFailure(kv.Failure{Reason: reason, Key: f.keys[1]}, kv.ReleaseHold(f.holdID))
-			f.requirePunctualExpiry()
+			f.requireTimelyExpiry()
 			failed := f.requireState(kv.HoldExpired).FailedReversals
 			f.requireTrue(len(failed) == 1 && failed[0].Key == f.keys[1] && failed[0].Delta == 2 && failed[0].Reason == reason, "failed reversals are %+v, expected %v", failed, reason)
 			count := simulator.GetEngineStatus(f.FindLeader(0)).Counters.FailedReversals
@@ -203,7 +203,7 @@ func TestPauseOfTheLeaderDoesNotShortenAHold(t *testing.T) {
 		leader.Resume()
 		f.requireStatus(hold, kv.StatusCommitted)
 		f.requireTrue(f.FindLeader(0) == leader, "the leader changed during the pause")
-		f.requirePunctualExpiry()
+		f.requireTimelyExpiry()
 	})
 }
 
@@ -217,6 +217,6 @@ func TestLookupOfAPreparedHoldWaitsForItsDecision(t *testing.T) {
 		f.waitForMessage(decisions)
 		f.ScheduleAction(100*time.Millisecond, decisions.Release)
 		f.requireState(kv.HoldActive)
-		f.requirePunctualExpiry()
+		f.requireTimelyExpiry()
 	})
 }

@@ -43,10 +43,10 @@ func TestWaitersForSoldOutRowDelayNoOtherRow(t *testing.T) {
 		for range buyerCount {
 			buyers = append(buyers, f.client.Commit(f.NewTransactionID(0), kv.Add(stock, -1)))
 		}
-		bystander := f.client.Commit(f.NewTransactionID(0), kv.Add(other, 1))
+		otherPurchase := f.client.Commit(f.NewTransactionID(0), kv.Add(other, 1))
 		f.RunFor(40 * time.Millisecond)
 		waiterCount := simulator.GetEngineStatus(f.FindLeader(0)).WaiterCount
-		f.requireTrue(bystander.IsDone && waiterCount == buyerCount, "with %d of %d buyers in the lock queue, the bystander has the outcome %+v", waiterCount, buyerCount, bystander.Outcome)
+		f.requireTrue(otherPurchase.IsDone && waiterCount == buyerCount, "with %d of %d buyers in the lock queue, the purchase of another row has the outcome %+v", waiterCount, buyerCount, otherPurchase.Outcome)
 		slowDecision.Release()
 		rejectedCount := f.countStatus(buyers, kv.StatusRejected)
 		f.requireTrue(rejectedCount == buyerCount, "%d of %d buyers were rejected", rejectedCount, buyerCount)

@@ -24,7 +24,7 @@ const (
 	readerCutDistance, readerCutJitter = 1 << 23, 1 << 22
 	// renewInterval is well below the time after which a shard closes an unused cut.
 	renewInterval = 5 * time.Second
-	// closeTimeout limits the wait for shards to close a cut, which they also do unasked.
+	// closeTimeout limits the wait for shards to close a cut, which they also do after a timeout.
 	closeTimeout = time.Second
 )
 

@@ -219,7 +219,7 @@ func TestCommitsThatWaitForTheDiskLeaveTheWindow(t *testing.T) {
 	if len(h.Requests) >= callCount {
 		t.Fatalf("%d commits were sent at once, expected a window below %d", len(h.Requests), callCount)
 	}
-	// Each notice makes room for another request.
+	// Each notice frees a slot for another request.
 	for index := range callCount {
 		h.SendResponse(h.Requests[index], wire.Response{Code: wire.CodeLoading, Leader: wire.NoLeader})
 	}

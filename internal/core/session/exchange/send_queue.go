@@ -17,7 +17,7 @@ const maxInFlightBytes = 8 << 20
 // Under overload, a commit whose timeout is below usefulLatencyFactor times the latency would often end as unknown.
 const usefulLatencyFactor = 2
 
-// sendQueue holds the exchanges of one shard that wait for a leader or for room in flight. They have
+// sendQueue holds the exchanges of one shard that wait for a leader or for the in-flight limit. They have
 // had no effect there, so under overload they are refused without any cost to the cluster.
 type sendQueue struct {
 	// commits are subject to window and backlog. others go first.
@@ -51,7 +51,7 @@ func (r *route) canSendNow(e *exchange) bool {
 	case e.isBulk():
 		return r.bulk.first == nil && r.bulkInFlight.byteCount < maxInFlightBytes
 	case e.isNewCommit():
-		return !r.hasQueuedExchanges() && r.inFlight.byteCount < maxInFlightBytes && r.window.HasRoom()
+		return !r.hasQueuedExchanges() && r.inFlight.byteCount < maxInFlightBytes && r.window.HasCapacity()
 	default:
 		return r.others.first == nil && r.inFlight.byteCount < maxInFlightBytes
 	}
@@ -156,10 +156,10 @@ func (q *sendQueue) isTooLate(now time.Duration, e *exchange) bool {
 	if q.backlog.IsRefusing(now) {
 		return e.Deadline-now < max(e.timeout-e.timeout/flow.WaitsPerTimeout, q.getUsefulTimeout(now)) && q.window.IsBusy()
 	}
-	return e.Deadline-now < max(e.timeout/3, q.getUsefulTimeout(now)) && !q.window.HasRoom()
+	return e.Deadline-now < max(e.timeout/3, q.getUsefulTimeout(now)) && !q.window.HasCapacity()
 }
 
-// sendQueued sends what has room, and refuses the commits that are too late.
+// sendQueued sends what the limits allow, and refuses the commits that are too late.
 func (r *Router) sendQueued(route *route) {
 	r.sendQueuedBulk(route)
 	for route.hasQueuedExchanges() && route.isServing && route.inFlight.byteCount < maxInFlightBytes {
@@ -167,7 +167,7 @@ func (r *Router) sendQueued(route *route) {
 		switch {
 		case e.isNewCommit() && !e.isUnknown() && route.isTooLate(now, e):
 			r.failExchange(e, kv.RefusalOverloaded)
-		case e.isNewCommit() && !route.window.HasRoom():
+		case e.isNewCommit() && !route.window.HasCapacity():
 			return
 		default:
 			route.dequeueExchange(now, e, true)

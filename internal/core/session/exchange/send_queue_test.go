@@ -72,7 +72,7 @@ func TestOldQueuedCommitIsSentInABurstAndRefusedUnderOverload(t *testing.T) {
 	for _, isRefusing := range []bool{false, true} {
 		h := sessiontest.NewHarness(t, session.Config{})
 		h.ConnectShard(0)
-		for h.Router.GetWindow(0).HasRoom() {
+		for h.Router.GetWindow(0).HasCapacity() {
 			h.StartCommit(0, session.Options{})
 		}
 		first, queued := h.Requests[0], h.StartCommit(0, session.Options{Timeout: timeout})

@@ -37,8 +37,8 @@ const timeoutWindow = 2 * time.Second
 // Controller decides when a transaction starts. It affects no outcome: a queued transaction holds
 // nothing, and a refused one has had no effect.
 //
-// A transaction needs room in the leader's limit, and in that of each participant. Both follow
-// measured latency. One that lacks room at a participant waits in that participant's queue, so it
+// A transaction needs capacity in the leader's limit, and in that of each participant. Both follow
+// measured latency. One that lacks capacity at a participant waits in that participant's queue, so it
 // does not delay transactions for other shards.
 type Controller struct {
 	*env.Environment
@@ -98,14 +98,16 @@ type transactionQueue struct {
 // GetTarget returns the latency that the limits aim for, which follows the clients' timeout.
 func (a *Controller) GetTarget() time.Duration { return flow.GetTarget(a.longestTimeout) }
 
-func (a *Controller) hasRoom(headroom int) bool {
+func (a *Controller) hasCapacity(headroom int) bool {
 	return a.limit.GetCount() < headroom*a.limit.GetLimit() &&
 		a.classCounts[ClassLockWait] < headroom*maxLockWaitCount && a.classCounts[ClassDiskWait] < headroom*MaxDiskWaitCount &&
 		a.classCounts[ClassUnitWait] < headroom*maxUnitWaitCount &&
 		a.activeBytes < headroom*maxActiveBytes && a.log.CountSealedBatches() < headroom*maxSealedCount
 }
 
-func (a *Controller) hasBulkRoom() bool { return a.hasRoom(1) && a.bulkPacer.HasRoom(a.Now) }
+func (a *Controller) hasBulkCapacity() bool {
+	return a.hasCapacity(1) && a.bulkPacer.HasCapacity(a.Now)
+}
 
 // GetNextBulkTime returns the end of the pause that a queued bulk transaction waits for, or never.
 func (a *Controller) GetNextBulkTime() time.Duration {
@@ -126,10 +128,10 @@ func (a *Controller) SubmitTransaction(t Candidate, hasPriority bool) {
 	}
 	switch {
 	case hasPriority:
-		a.startOrQueue(t, &a.priority, a.hasRoom(priorityHeadroom))
+		a.startOrQueue(t, &a.priority, a.hasCapacity(priorityHeadroom))
 	case ticket.class == ClassBulk:
-		a.startOrQueue(t, &a.bulk, a.hasBulkRoom())
-	case len(a.ordinary.waiting) == 0 && a.hasRoom(1):
+		a.startOrQueue(t, &a.bulk, a.hasBulkCapacity())
+	case len(a.ordinary.waiting) == 0 && a.hasCapacity(1):
 		a.passPeerLimits(t)
 	default:
 		a.queueTransaction(t, &a.ordinary)
@@ -146,8 +148,8 @@ func (a *Controller) AcceptsInteractiveCall(request *env.Request) bool {
 	return retryDelay == 0
 }
 
-func (a *Controller) startOrQueue(t Candidate, queue *transactionQueue, hasRoom bool) {
-	if hasRoom && len(queue.waiting) == 0 {
+func (a *Controller) startOrQueue(t Candidate, queue *transactionQueue, hasCapacity bool) {
+	if hasCapacity && len(queue.waiting) == 0 {
 		a.StartTransaction(t)
 	} else {
 		a.queueTransaction(t, queue)
@@ -156,7 +158,7 @@ func (a *Controller) startOrQueue(t Candidate, queue *transactionQueue, hasRoom 
 
 // HasPeerRoom is true for a silent shard, whose transactions are refused as soon as they start.
 func (a *Controller) HasPeerRoom(shard keyspace.ShardID) bool {
-	return a.peers.GetVoteLimit(shard).HasRoom() || a.peers.GetRefusal(shard) != kv.RefusalNone
+	return a.peers.GetVoteLimit(shard).HasCapacity() || a.peers.GetRefusal(shard) != kv.RefusalNone
 }
 
 // passPeerLimits starts t, unless it must wait for one of its participants.
@@ -202,16 +204,16 @@ func (a *Controller) refuseTransaction(t Candidate, queue *transactionQueue, ret
 	t.HandleRefusal()
 }
 
-// takeTransaction refuses the expired transactions at the head of queue. If hasRoom, it removes and
+// takeTransaction refuses the expired transactions at the head of queue. If hasCapacity, it removes and
 // returns the next one.
-func (a *Controller) takeTransaction(queue *transactionQueue, hasRoom bool) Candidate {
+func (a *Controller) takeTransaction(queue *transactionQueue, hasCapacity bool) Candidate {
 	// A transaction that expires after it has prepared wastes the work of all its shards.
 	usefulTimeout := min(a.limit.GetLatency(), a.GetTarget()) * 3 / 2
 	for len(queue.waiting) > 0 {
 		t := queue.waiting[0]
 		ticket := t.GetTicket()
 		isExpired := a.Now > min(ticket.GetLatestStart(), ticket.deadline-usefulTimeout)
-		if !isExpired && !hasRoom {
+		if !isExpired && !hasCapacity {
 			break
 		}
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
@@ -227,22 +229,22 @@ func (a *Controller) takeTransaction(queue *transactionQueue, hasRoom bool) Cand
 
 // AdmitNext starts or moves one queued transaction, and returns false if none can proceed.
 func (a *Controller) AdmitNext() bool {
-	if t := a.takeTransaction(&a.priority, a.hasRoom(priorityHeadroom)); t != nil {
+	if t := a.takeTransaction(&a.priority, a.hasCapacity(priorityHeadroom)); t != nil {
 		a.StartTransaction(t)
 		return true
 	}
-	if t := a.takeTransaction(&a.bulk, a.hasBulkRoom()); t != nil {
+	if t := a.takeTransaction(&a.bulk, a.hasBulkCapacity()); t != nil {
 		a.StartTransaction(t)
 		return true
 	}
 	a.blockedShards = slices.DeleteFunc(a.blockedShards, func(shard keyspace.ShardID) bool { return len(a.peerQueues[shard].waiting) == 0 })
 	for _, shard := range a.blockedShards {
-		if t := a.takeTransaction(&a.peerQueues[shard], a.hasRoom(1) && a.HasPeerRoom(shard)); t != nil {
+		if t := a.takeTransaction(&a.peerQueues[shard], a.hasCapacity(1) && a.HasPeerRoom(shard)); t != nil {
 			a.passPeerLimits(t)
 			return true
 		}
 	}
-	t := a.takeTransaction(&a.ordinary, a.hasRoom(1))
+	t := a.takeTransaction(&a.ordinary, a.hasCapacity(1))
 	if t != nil {
 		ticket := t.GetTicket()
 		ticket.isCongested = a.Now-ticket.arrivalTime > a.GetTarget()/4

@@ -22,7 +22,7 @@ const (
 	maxBarrierLifetime, maxDeferralTimeout = 10 * time.Second, time.Second
 	// maxBarrierCount exceeds maxBarrierReadCount, so that readers cannot exclude a restore point.
 	maxBarrierCount = 2 * maxBarrierReadCount
-	// MaxTimestamp leaves a clock room to advance.
+	// MaxTimestamp leaves a clock headroom to advance.
 	MaxTimestamp = 3 << 61
 )
 

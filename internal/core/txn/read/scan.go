@@ -33,7 +33,7 @@ type Scanner struct {
 	log     *batchlog.Log
 	manager *commit.Manager
 
-	// waitingPages wait for writers, and confirmedPages for room in the store's queue.
+	// waitingPages wait for writers, and confirmedPages for capacity in the store's queue.
 	waitingPages, confirmedPages []*pageRequest
 	// pageCount counts the unanswered pages, and readingCount those in the store's queue.
 	pageCount, readingCount int
