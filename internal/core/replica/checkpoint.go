@@ -13,6 +13,9 @@ const DefaultCheckpointInterval = 5 * time.Minute
 // and the entries after it, so that it does not need another one when it has finished.
 const stateTransferRetentionFactor = 8
 
+// minEntryDiskBytes is the block to which the log pads each write. Unless the replica lags, a write has one entry.
+const minEntryDiskBytes = 4096
+
 // checkpointer schedules the store's checkpoints, and truncates the log behind them. It never
 // truncates beyond a durable checkpoint, so the two together hold every entry after a crash.
 type checkpointer struct {
@@ -42,7 +45,7 @@ func (c *checkpointer) advanceCheckpoint(applied position) (next time.Duration) 
 		c.deadline = c.now + time.Duration(fraction*float64(c.options.CheckpointInterval))
 		c.logBytes = int(fraction * float64(c.options.CheckpointLogBytes))
 	}
-	appliedBytes := c.log.countBytesAfter(checkpointIndex) - c.log.countBytesAfter(applied.index)
+	appliedBytes := max(c.log.countBytesAfter(checkpointIndex)-c.log.countBytesAfter(applied.index), int(applied.index-checkpointIndex)*minEntryDiskBytes)
 	if c.isRequested || c.now >= c.deadline || appliedBytes >= c.logBytes || c.store.NeedsCheckpoint() {
 		c.deadline, c.isRequested = never, false
 		c.store.BeginCheckpoint(rowstore.Checkpoint{Index: applied.index, Term: applied.term, Metadata: c.engine.EncodeMetadata()})

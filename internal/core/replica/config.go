@@ -124,7 +124,7 @@ type Options struct {
 	// Each interval is drawn between a third of it and all of it. It defaults to 5 minutes,
 	// because every checkpoint adds compaction work. Under load the store asks for one sooner.
 	CheckpointInterval time.Duration `yaml:"checkpoint_interval"`
-	// CheckpointLogBytes bounds the log that a restart applies again. It defaults to 24 MiB: a short log soon
+	// CheckpointLogBytes bounds the log that a restart reads and applies again, with its padding. It defaults to 24 MiB: a short log soon
 	// reuses its segments, and a virtual disk may throttle writes to new blocks. See journal/one-machine.md.
 	CheckpointLogBytes int `yaml:"checkpoint_log_bytes"`
 	// RetainedLogBytes is how much of the log before the checkpoint stays on disk for a replica

@@ -227,3 +227,16 @@ func TestProposalsSurviveTheReuseOfTheEnginesBuffer(t *testing.T) {
 		}
 	}
 }
+
+// A restart reads a whole block for each small entry.
+func TestCheckpointsBoundThePaddedSizeOfTheLog(t *testing.T) {
+	const blockCount = 30
+	g := startGroup(t, simcluster.Config{Options: replica.Options{CheckpointLogBytes: blockCount * 4096}})
+	g.commitKeys(3 * blockCount)
+	g.RunFor(time.Second)
+	for _, node := range g.nodes {
+		if entryCount := node.Replica.GetAppliedIndex() - node.Store.GetCheckpoint().Index; entryCount > blockCount {
+			t.Errorf("node %v has %d entries after its checkpoint, expected at most %d", node.Address, entryCount, blockCount)
+		}
+	}
+}

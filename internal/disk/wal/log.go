@@ -5,7 +5,7 @@
 // written once ahead of use and then recycled, so a sync changes no file system metadata.
 //
 // After a crash the log is as of some frame, and no earlier than the last one that Poll reported.
-// Damage to any live frame but the last is ErrCorrupt. A damaged last frame is indistinguishable from a
+// Damage to any frame that Open keeps, except the last, is ErrCorrupt. A damaged last frame is indistinguishable from a
 // torn write, and is dropped; the replica detects that loss by its restart marker or its peers.
 //
 // One goroutine calls all methods of a Log.
@@ -52,6 +52,9 @@ type Config struct {
 	// Identity names the cluster and the replica. Open refuses a log with another identity.
 	Identity string
 	Options  Options
+	// CheckpointIndex is the index up to which the entries are durable elsewhere. Open may truncate those below
+	// it without reading them, so that its time does not depend on how many were retained for other replicas.
+	CheckpointIndex uint64
 	// Wake, if set, is called from any goroutine when Poll has a result or a Prefetch ends. It must not block.
 	Wake func()
 	// PaceRecovery, if set, is called before Open reads byteCount bytes. It may block.

@@ -111,6 +111,14 @@ func (c logContent) isEqual(other logContent) bool {
 	})
 }
 
+// isSuffixOf reports whether c is other without some of the entries below checkpointIndex.
+func (c logContent) isSuffixOf(other logContent, checkpointIndex uint64) bool {
+	for len(other.entries) > len(c.entries) && other.entries[0].index < checkpointIndex {
+		other.entries = other.entries[1:]
+	}
+	return c.isEqual(other)
+}
+
 func (c logContent) clone() logContent { return logContent{slices.Clone(c.entries), c.state} }
 
 func (l *testLog) readContent() logContent {
@@ -175,12 +183,13 @@ func (m *crashModel) crashAndReopen(t *rapid.T) {
 	percent := rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "surviving percent of unsynced data")
 	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(m.term, 0))})
 	m.log.requireClose()
-	m.log = openTestLog(t, Config{FS: m.fs, Directory: "/log"})
+	checkpointIndex := rapid.SampledFrom([]uint64{0, 0, 20, 40, 100}).Draw(t, "checkpoint index")
+	m.log = openTestLog(t, Config{FS: m.fs, Directory: "/log", CheckpointIndex: checkpointIndex})
 	m.current = m.log.readContent()
-	if !slices.ContainsFunc(m.durable, m.current.isEqual) {
-		t.Fatalf("the %d recovered entries match none of the %d permitted states", len(m.current.entries), len(m.durable))
+	m.durable = slices.DeleteFunc(m.durable, func(durable logContent) bool { return !m.current.isSuffixOf(durable, checkpointIndex) })
+	if len(m.durable) == 0 {
+		t.Fatalf("the %d recovered entries match no permitted state", len(m.current.entries))
 	}
-	m.durable = []logContent{m.current.clone()}
 }
 
 func TestLogMatchesModelAcrossCrashes(t *testing.T) {

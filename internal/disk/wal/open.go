@@ -30,7 +30,7 @@ func Open(config Config) (*Log, error) {
 		closed:       make(chan struct{}),
 	}
 	log := &Log{segments: segments, reader: frameReader{fs: config.FS}, prefetcher: prefetcher{fs: config.FS, wake: config.Wake, paceRecovery: config.PaceRecovery}}
-	if err := errors.Join(log.loadFiles(config.Identity), log.reader.close()); err != nil {
+	if err := errors.Join(log.loadFiles(config.Identity, config.CheckpointIndex), log.reader.close()); err != nil {
 		return nil, fmt.Errorf("open log %s: %w", config.Directory, errors.Join(err, segments.close()))
 	}
 	log.startNextFrame()
@@ -47,7 +47,7 @@ func Initialize(directory, identity string) error {
 	return err
 }
 
-func (l *Log) loadFiles(identity string) error {
+func (l *Log) loadFiles(identity string, checkpointIndex uint64) error {
 	if err := l.segments.listSegments(); err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (l *Log) loadFiles(identity string) error {
 		return err
 	}
 	l.header, l.reader.logID = header, header.logID
-	if err := l.recoverFrames(); err != nil {
+	if err := l.recoverFrames(checkpointIndex); err != nil {
 		return err
 	}
 	return l.segments.prepareCurrentSegment()

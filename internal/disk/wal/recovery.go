@@ -23,17 +23,30 @@ type scannedEntry struct {
 	location entryLocation
 }
 
+// logSuffix is the part of the log that Open reads.
+type logSuffix struct {
+	// frames are the intact ones from firstNumber on, in order.
+	frames      []scannedFrame
+	firstNumber uint64
+	// skipped has the older segments, from the newest to the oldest, if some of them have live frames.
+	skipped []*segment
+}
+
 // recoverFrames rebuilds the index, and moves the segments with live frames from spare to live.
-func (l *Log) recoverFrames() error {
-	frames, err := l.findLiveFrames()
-	if err != nil || len(frames) == 0 {
+func (l *Log) recoverFrames(checkpointIndex uint64) error {
+	suffix, err := l.readSuffix(checkpointIndex)
+	if err != nil || len(suffix.frames) == 0 {
 		return err
 	}
-	last := &frames[len(frames)-1]
+	last := &suffix.frames[len(suffix.frames)-1]
 	l.index, l.state, l.pending.number = entryIndex{baseIndex: last.baseIndex}, last.state, last.number
-	for index := range frames {
-		found := &frames[index]
-		if expected := last.firstLive + uint64(index); found.number != expected {
+	if suffix.firstNumber > last.firstLive {
+		// An entry replaces all above itself, so the frames have the whole log from their lowest one on.
+		l.index.baseIndex = max(last.baseIndex, findLowestIndex(suffix.frames)-1)
+	}
+	for index := range suffix.frames {
+		found := &suffix.frames[index]
+		if expected := suffix.firstNumber + uint64(index); found.number != expected {
 			return fmt.Errorf("%w: frame %d is damaged or missing, but frame %d at offset %d of %s is intact",
 				ErrCorrupt, expected, found.number, found.offset, found.segment.path)
 		}
@@ -44,39 +57,68 @@ func (l *Log) recoverFrames() error {
 			return err
 		}
 	}
+	// These are recycled once a frame that excludes them is durable.
+	for _, skipped := range suffix.skipped {
+		l.segments.spare = slices.DeleteFunc(l.segments.spare, func(spare *segment) bool { return spare == skipped })
+		l.segments.live = slices.Insert(l.segments.live, 0, skipped)
+	}
 	return nil
 }
 
-// findLiveFrames returns the intact frames from the newest one's firstLive on, in order. It reads
-// the segments from the newest to the oldest, and skips those that have only older frames.
-func (l *Log) findLiveFrames() ([]scannedFrame, error) {
+// readSuffix reads the segments from the newest to the oldest. It ends at the newest frame's firstLive, or one
+// segment before the entry at checkpointIndex, which keeps the entries that a slightly slower replica needs.
+func (l *Log) readSuffix(checkpointIndex uint64) (suffix logSuffix, _ error) {
 	candidates := l.segments.spare
 	for _, candidate := range candidates {
 		if err := l.readFirstFrameNumber(candidate); err != nil {
-			return nil, err
+			return suffix, err
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *segment) int { return cmp.Compare(b.firstFrame, a.firstFrame) })
-	var frames []scannedFrame
-	var newest frameHeader
-	for _, candidate := range candidates {
+	var newestNumber uint64
+	hasCheckpointEntry := false
+	for position, candidate := range candidates {
 		found, err := l.scanSegment(candidate)
 		if err != nil {
-			return nil, err
+			return suffix, err
 		}
 		for index := range found {
-			if found[index].number > newest.number {
-				newest = found[index].frameHeader
+			if found[index].number > newestNumber {
+				newestNumber, suffix.firstNumber = found[index].number, found[index].firstLive
 			}
 		}
-		frames = append(frames, found...)
-		if candidate.firstFrame <= newest.firstLive && len(found) > 0 && found[0].number == candidate.firstFrame {
+		suffix.frames = append(suffix.frames, found...)
+		if len(found) == 0 || found[0].number != candidate.firstFrame {
+			continue
+		}
+		if candidate.firstFrame <= suffix.firstNumber {
 			break
 		}
+		if hasCheckpointEntry {
+			suffix.firstNumber, suffix.skipped = candidate.firstFrame, slices.Clone(candidates[position+1:])
+			break
+		}
+		hasCheckpointEntry = findLowestIndex(deleteFramesBefore(found, candidate.firstFrame)) <= checkpointIndex
 	}
-	frames = slices.DeleteFunc(frames, func(found scannedFrame) bool { return found.number < newest.firstLive })
-	slices.SortFunc(frames, func(a, b scannedFrame) int { return cmp.Compare(a.number, b.number) })
-	return frames, nil
+	suffix.frames = deleteFramesBefore(suffix.frames, suffix.firstNumber)
+	slices.SortFunc(suffix.frames, func(a, b scannedFrame) int { return cmp.Compare(a.number, b.number) })
+	return suffix, nil
+}
+
+// deleteFramesBefore removes truncated frames, and those of a recycled segment's earlier use.
+func deleteFramesBefore(frames []scannedFrame, number uint64) []scannedFrame {
+	return slices.DeleteFunc(frames, func(found scannedFrame) bool { return found.number < number })
+}
+
+// findLowestIndex returns math.MaxUint64 if frames have no entry.
+func findLowestIndex(frames []scannedFrame) uint64 {
+	lowest := uint64(math.MaxUint64)
+	for index := range frames {
+		for _, entry := range frames[index].entries {
+			lowest = min(lowest, entry.index)
+		}
+	}
+	return lowest
 }
 
 // readFirstFrameNumber sets candidate.firstFrame. A segment without an intact first header may hold
