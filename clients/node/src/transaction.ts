@@ -1,5 +1,6 @@
 import type { Call } from "./call.js";
 import { AttemptError, InvalidRequestError } from "./errors.js";
+import { Status } from "./generated/puckett/v1/store_pb.js";
 import { buildCommit, type Operation } from "./operations.js";
 import { convertFinalOutcome, convertRefusal, convertRows, type FinalOutcome, type Outcome, type Rows } from "./results.js";
 import { checkKeys } from "./validation.js";
@@ -73,22 +74,32 @@ class Attempt implements Transaction {
     await this.#lastFetch.catch((fetchError: unknown) => {
       if (!(fetchError instanceof InvalidRequestError)) throw fetchError;
     });
-    const request = { transactionId: this.transactionId, token: this.#token };
-    if (request.token) {
-      const recorded = await this.call.retryRequest(async (connection, timeoutMs) => {
-        const { valid, outcome } = await connection.callUnary(timeoutMs, (service, options) =>
-          service.validate(request, options),
-        );
-        return valid ? undefined : convertFinalOutcome(outcome);
-      });
-      if (recorded) return recorded;
-    }
+    const recorded = await (this.#token ? this.#validateReads(this.#token) : this.#findOutcome());
+    if (recorded) return recorded;
     if (this.call.wasUnknown) {
       // A delayed commit request could otherwise take effect after the caller has reported the error.
       const resolved = await this.call.resolveOutcome(this.transactionId);
       if (resolved.status !== "aborted") return { ...resolved, duplicate: true, rerun: true };
     }
     return { error };
+  }
+
+  /** Returns the outcome of the ID, if it has one. Throws an AttemptError if the reads are stale. */
+  #validateReads(token: Uint8Array): Promise<FinalOutcome | undefined> {
+    const request = { transactionId: this.transactionId, token };
+    return this.call.retryRequest(async (connection, timeoutMs) => {
+      const { valid, outcome } = await connection.callUnary(timeoutMs, (service, options) => service.validate(request, options));
+      return valid ? undefined : convertFinalOutcome(outcome);
+    });
+  }
+
+  /** An earlier call may have committed the ID, although this run failed before its first read. */
+  #findOutcome(): Promise<FinalOutcome | undefined> {
+    const request = { transactionId: this.transactionId };
+    return this.call.retryRequest(async (connection, timeoutMs) => {
+      const outcome = await connection.callUnary(timeoutMs, (service, options) => service.getOutcome(request, options));
+      return outcome.status === Status.not_found ? undefined : convertFinalOutcome({ ...outcome, duplicate: true, rerun: true });
+    });
   }
 }
 

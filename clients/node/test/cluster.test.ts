@@ -168,6 +168,14 @@ test("concurrent transactions sell each seat once", async () => {
   await assert.rejects(client.transact(winnerId, takeSeat, { fingerprint: "another request" }), puckett.MismatchError);
 });
 
+test("an error before the first read is thrown only if the ID has no outcome", async () => {
+  const id = randomUUID();
+  const failBeforeRead = () => Promise.reject(new Error("the sale is closed"));
+  await assert.rejects(client.transact(id, failBeforeRead), /the sale is closed/);
+  assert.equal((await client.transact(id, () => [put(id, "")])).status, "committed");
+  assert.deepEqual(await client.transact(id, failBeforeRead), { status: "committed", duplicate: true, rerun: true });
+});
+
 for (const staleResult of ["operations", "an error", "no operations"]) {
   test(`a stale first read that leads to ${staleResult} causes a rerun`, async () => {
     const key = randomUUID();

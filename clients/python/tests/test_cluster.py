@@ -139,6 +139,16 @@ class SoldOutError(Exception):
     pass
 
 
+def test_error_before_first_read_is_raised_only_without_outcome(client: Client, prefix: str) -> None:
+    def fail_before_read(_: Transaction) -> list[Operation]:
+        raise SoldOutError
+
+    with pytest.raises(SoldOutError):
+        client.transact(prefix, fail_before_read)
+    assert client.transact(prefix, lambda _: [put(prefix, "")]).status == "committed"
+    assert client.transact(prefix, fail_before_read) == puckett.Outcome("committed", duplicate=True, rerun=True)
+
+
 def test_transactions_from_threads_sell_each_seat_once(client: Client, prefix: str) -> None:
     commit_all(client, prefix, put_counter(prefix, 20))
 

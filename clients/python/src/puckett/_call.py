@@ -46,7 +46,7 @@ class Call:
         pool = self._pool
         while True:
             try:
-                while (connection := pool.acquire_connection(self)) is None:
+                while (connection := pool.acquire_connection(send)) is None:
                     await pool.wait_for_connection(self._get_remaining_time())
                 try:
                     return await send(connection, min(self._get_remaining_time(), self._request_timeout))
@@ -59,7 +59,7 @@ class Call:
                     connection.is_lost = True
                     raise AttemptError(str(error), "unavailable") from None
                 finally:
-                    pool.release_connection(connection, self)
+                    pool.release_connection(connection, send)
             except AttemptError as error:
                 if is_write and error.refusal is None:
                     self.was_unknown = self._has_unknown_request = True

@@ -36,7 +36,7 @@ class Connection:
         self.url = url
         self.credentials = credentials
         self.created_at = time.monotonic()
-        self.active_calls: set[object] = set()
+        self.active_requests: set[object] = set()
         """NodePool maintains it. Unlike a counter, a set needs no lock."""
         self.is_lost = False
         """A request got no response, or a stream has ended."""

@@ -64,20 +64,20 @@ class NodePool:
         for connection in connections:
             connection.close()
 
-    def acquire_connection(self, call: object) -> Connection | None:
-        """Returns the current connection if it is usable. The caller must release it."""
+    def acquire_connection(self, request: object) -> Connection | None:
+        """Returns the current connection if it is usable. The caller must release it with the same `request`."""
         if os.getpid() != self._process_id:
             raise ClosedError(f"the client belongs to process {self._process_id}; connect after the fork")
         connection = self._current
         if connection is None or connection.is_lost:
             return None
         # If the dialer closes the connection just now, the call retries on the new one.
-        connection.active_calls.add(call)
+        connection.active_requests.add(request)
         return connection
 
-    def release_connection(self, connection: Connection, call: object) -> None:
-        connection.active_calls.remove(call)
-        if connection is not self._current and not connection.active_calls:
+    def release_connection(self, connection: Connection, request: object) -> None:
+        connection.active_requests.remove(request)
+        if connection is not self._current and not connection.active_requests:
             self._close_if_unused(connection)
 
     def handle_failure(self, connection: Connection, error: AttemptError) -> None:
@@ -129,7 +129,7 @@ class NodePool:
 
     def _close_if_unused(self, connection: Connection) -> None:
         with self._lock:
-            if connection is self._current or connection.active_calls or connection not in self._connections:
+            if connection is self._current or connection.active_requests or connection not in self._connections:
                 return
             self._connections.remove(connection)
         connection.close()

@@ -74,8 +74,12 @@ class AsyncTransaction:
         if self._token:
             request = api.ValidateRequest(transaction_id=self._transaction_id, token=self._token)
             recorded = await self._call.call_unary("Validate", request, api.ValidateResponse, _convert_validation)
-            if recorded is not None:
-                return recorded
+        else:
+            # An earlier call may have committed the ID, although this run failed before its first read.
+            lookup = api.OutcomeRequest(transaction_id=self._transaction_id)
+            recorded = await self._call.call_unary("GetOutcome", lookup, api.Outcome, _convert_lookup)
+        if recorded is not None:
+            return recorded
         if self._call.was_unknown:
             # A delayed commit request could otherwise take effect after the caller has reported the error.
             resolved = await self._call.resolve_outcome(self._transaction_id)
@@ -89,6 +93,11 @@ AsyncTransactionFunction = Callable[[AsyncTransaction], Awaitable[Sequence[Opera
 
 def _convert_validation(response: api.ValidateResponse) -> Outcome | None:
     return None if response.valid else convert_final_outcome(response.outcome)
+
+
+def _convert_lookup(response: api.Outcome) -> Outcome | None:
+    response.duplicate = response.rerun = True
+    return None if response.status == api.not_found else convert_final_outcome(response)
 
 
 async def run_transaction(
