@@ -191,3 +191,8 @@ I expected the new pace to make the small machines' rules redundant. It did not.
 
 One run on 32 cores at commit 5bae084 committed 572,700 a second at an offered 1.1M, and 458,500 at 5.5M. It is inconclusive, because the generator fell 1.6 s behind.
 That 80% is below the earlier 94%, and I do not know whether the generator or the store lost it. On 24 cores, a run at 0.8M and 4M passed with 371,000 and 349,000.
+
+### The counter of refusals
+
+At 4M arrivals a second on 24 cores the generator took 7.0 cores. 1.1 of them were the SDK's count of the refusals for the dashboard: one atomic addition from twelve workers, with the counters of four shards in one cache line.
+Each processor now has its own counters. A submission also woke its loop while it held the loop's mutex, so that the woken thread could preempt the holder.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,10 +20,24 @@ type refusalCounter struct {
 	timeout atomic.Int64
 }
 
+// refusalStripeCount is the number of refusalCounters of a shard. Under overload many goroutines refuse millions
+// of commits a second, and one counter's cache line took a sixth of their CPU time. See journal/overload.md.
+const refusalStripeCount = 32
+
+// stripeIndexes has an index below refusalStripeCount for each processor, since a sync.Pool is local to one.
+var (
+	lastStripeIndex atomic.Uint32
+	stripeIndexes   = sync.Pool{New: func() any { return new(int(lastStripeIndex.Add(1) % refusalStripeCount)) }}
+)
+
 // CountRefusal adds a commit that never reached the loop to the next call report.
 func (l *Loop) CountRefusal(shard keyspace.ShardID, timeout time.Duration) {
-	if counter := &l.refusals[shard]; counter.count.Add(1) == 1 {
+	stripeIndex, _ := stripeIndexes.Get().(*int)
+	counter := &l.refusals[*stripeIndex*len(l.gates)+int(shard)]
+	stripeIndexes.Put(stripeIndex)
+	if counter.count.Add(1) == 1 {
 		counter.timeout.Store(int64(timeout))
+		l.hasRefusals.Store(true)
 	}
 }
 
@@ -38,12 +53,18 @@ func (l *Loop) sendDueCallReport() time.Duration {
 }
 
 func (l *Loop) sendCallReport() {
-	for index := range l.refusals {
-		if counter := &l.refusals[index]; counter.count.Load() > 0 {
-			timeout := time.Duration(counter.timeout.Load())
-			l.session.RecordRefusals(keyspace.ShardID(index), counter.count.Swap(0), timeout)
-		}
+	if l.hasRefusals.Swap(false) {
+		l.collectRefusals()
 	}
 	l.session.SendCallReport()
 	l.nextReportTime = l.getTime() + reportInterval
+}
+
+func (l *Loop) collectRefusals() {
+	for index := range l.refusals {
+		if counter := &l.refusals[index]; counter.count.Load() > 0 {
+			timeout := time.Duration(counter.timeout.Load())
+			l.session.RecordRefusals(keyspace.ShardID(index%len(l.gates)), counter.count.Swap(0), timeout)
+		}
+	}
 }

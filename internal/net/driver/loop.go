@@ -3,6 +3,7 @@ package driver
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/wallclock"
@@ -28,15 +29,19 @@ type Loop struct {
 	maxQueuedBytes int
 	stopped        chan struct{}
 	startTime      time.Time
-	// gates and refusals have an element for each shard.
+	// gates has an element for each shard, and refusals has that many for each stripe.
 	gates    []overloadGate
 	refusals []refusalCounter
+	// The padding separates the fields that callers only read from those that they write.
+	_           [64]byte
+	hasRefusals atomic.Bool
 
 	mutex   sync.Mutex
 	pending batch
 	// isWaiting is true if the loop may be blocked in Poll and has not been woken.
 	isWaiting bool
 	isClosed  bool
+	_         [64]byte
 
 	// The remaining fields belong to the loop's goroutine.
 	session *session.Session
@@ -55,7 +60,7 @@ type Loop struct {
 
 func startLoop(cluster *clusterfile.Config, locations *placement.Table, network *transport.Transport, maxQueuedBytes int) *Loop {
 	l := &Loop{cluster: cluster, locations: locations, network: network, maxQueuedBytes: maxQueuedBytes, stopped: make(chan struct{}), startTime: time.Now()}
-	l.gates, l.refusals = make([]overloadGate, cluster.ShardCount), make([]refusalCounter, cluster.ShardCount)
+	l.gates, l.refusals = make([]overloadGate, cluster.ShardCount), make([]refusalCounter, refusalStripeCount*cluster.ShardCount)
 	l.pacer.shardCount = cluster.ShardCount
 	l.session = session.New(session.Config{
 		Keyspace:        cluster.GetKeyspace(),
