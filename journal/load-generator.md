@@ -67,3 +67,21 @@ generator 0's timestamp to the others. The same rows mark a test cluster: a run 
 - `long-journeys` at 200,000 a second had a median of 323 ms in one stream and 51 ms in the other. I suspected a hot shard. A worker takes at most 256 arrivals of each stream in a turn, so
   only the faster stream fell behind. The number of workers now follows the size of the requests too.
 - Single slow seconds of the workloads with refunds came with a lag of up to 200 ms. The list of committed orders was one slice, which grew under the workers' mutex. It now has chunks.
+
+## 64 generators on one machine
+
+64 processes at 100,000 a second in all had four times the p99 of one, and we blamed their system calls. The p99 of each second showed that most of it came from the start and the end.
+These are single runs of 7 s with 2.8M rows, on 24 cores of a shared machine.
+
+| | p99 ms | p99 of each second | Generator, CPU us | Busy cores |
+|---|--:|---|--:|--:|
+| Before | 369 | 618, 391, 99, 71, 60, 120, 140 | 64 | 22.6 |
+| The first two changes below | 106 | 79, 172, 155, 50, 61, 79, 101 | 67 | 21.3 |
+| And `GOMAXPROCS=1` | 121, while being profiled | 170, 100, 153, 70, 63, 62, 104 | 50 | 20.3 |
+| One process | 38 | 36, 36, 40, 34, 35, 35, 44 | 10 | 13.2 |
+
+- **Every generator read the status of every node,** after the start barrier and again at its end: 9,216 HTTP connections each time, while the others were sending. Now only generator 0 does.
+- **All recorders faulted in a chunk of 8 MiB at the same moment,** although one lasts a slow generator 40 s. Chunks now stop growing once one lasts 250 ms.
+- **The Go scheduler took 2.2 of the generators' 7 cores.** Each timer that readies a goroutine also wakes a second thread, which finds no work. A generator with at most 5,000 requests a second now uses one processor, and the scheduler's part fell to 0.6.
+
+What remains is the price of small batches. A client wakes with two or three requests, and pays a `send` and a `read` for each (13 us), and so does its leader (17 us). The rest is its cold caches.

@@ -161,7 +161,7 @@ func runWorkload(command *cobra.Command, specification *workload.Workload, optio
 	if err := outputs.checkDirectories(); err != nil {
 		return err
 	}
-	options.Progress = command.ErrOrStderr()
+	options.Progress, options.OwnsRuntime = command.ErrOrStderr(), os.Getenv("GOMAXPROCS") == ""
 	options.StartProgressBar = func(description string, rowCount int) (func(int), func()) {
 		return startRowProgress(command.ErrOrStderr(), description, rowCount)
 	}

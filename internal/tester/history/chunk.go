@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 )
@@ -12,8 +13,12 @@ import (
 const (
 	offsetBits = 23
 	// A recorder's chunks grow from minChunkBytes to maxChunkBytes, so that a small history stays small.
-	minChunkBytes = 8 << 10
-	maxChunkBytes = 1 << offsetBits
+	minChunkBytes     = 8 << 10
+	maxChunkBytes     = 1 << offsetBits
+	chunkGrowthFactor = 4
+	// The chunks of a low-latency recorder stop growing once one lasts maxChunkFillTime. Many slow generators on
+	// one machine would otherwise fault in large chunks at the same moment, and take all its cores.
+	maxChunkFillTime = 250 * time.Millisecond
 )
 
 // chunk is a sequence of length-prefixed records. Each starts at an offset below maxChunkBytes.
@@ -29,7 +34,7 @@ func (c *chunk) hasCapacity(recordBytes int) bool {
 
 // allocateChunkData returns the memory of the chunk that follows one of previousCapacity, which may be 0.
 func allocateChunkData(previousCapacity int) []byte {
-	return Allocate[byte](min(max(4*previousCapacity, minChunkBytes), maxChunkBytes))[:0]
+	return Allocate[byte](min(max(chunkGrowthFactor*previousCapacity, minChunkBytes), maxChunkBytes))[:0]
 }
 
 // populatePages makes the capacity of unused data resident.

@@ -101,6 +101,8 @@ type Recorder struct {
 	hashScratch []byte
 	// nextData, if it is not nil, receives the resident memory of the next chunk.
 	nextData chan []byte
+	// chunkStartTime is when the previous chunk was taken from nextData.
+	chunkStartTime time.Time
 }
 
 // NewRecorder returns a recorder for one goroutine.
@@ -235,7 +237,12 @@ func (r *Recorder) takeChunkData() []byte {
 	switch {
 	case r.nextData != nil:
 		data := <-r.nextData
-		go func() { r.nextData <- populatePages(allocateChunkData(cap(data))) }()
+		previousCapacity := cap(data)
+		if time.Since(r.chunkStartTime) > maxChunkFillTime {
+			previousCapacity /= chunkGrowthFactor
+		}
+		r.chunkStartTime = time.Now()
+		go func() { r.nextData <- populatePages(allocateChunkData(previousCapacity)) }()
 		return data
 	case r.current != nil:
 		return allocateChunkData(cap(r.current.data))

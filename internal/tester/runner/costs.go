@@ -12,7 +12,7 @@ import (
 
 // usage is a reading of the resource counters of the nodes and of this process.
 type usage struct {
-	// statuses is indexed by node address. A node that did not answer has a zero status.
+	// statuses is indexed by node address. A node that did not answer has a zero status. Only generator 0 has any.
 	statuses []admin.Status
 	// supervisedCPUTime includes nodes that have ended. It is zero for a cluster from a file.
 	supervisedCPUTime time.Duration
@@ -26,7 +26,10 @@ func (r *run) measureUsage(ctx context.Context) usage {
 	if r.ClusterFile == "" {
 		measured.supervisedCPUTime = r.supervisor.GetUsage().CPUTime
 	}
-	measured.statuses, _ = r.readStatuses(ctx) // A fault may be active. See usage.statuses.
+	// A request from every generator to every node would overload the cluster in the first and last second of the streams.
+	if r.Generator.Index == 0 {
+		measured.statuses, _ = r.readStatuses(ctx) // A fault may be active. See usage.statuses.
+	}
 	return measured
 }
 

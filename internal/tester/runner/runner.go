@@ -58,6 +58,8 @@ type Options struct {
 
 	// ProfileDirectory, if set, receives CPU profiles from the middle of the run.
 	ProfileDirectory string
+	// OwnsRuntime permits changes of GOMAXPROCS. The run must then be all that the process does.
+	OwnsRuntime bool
 	// Progress receives one line per phase and fault. Nil discards them.
 	Progress io.Writer
 	// StartProgressBar, if set, is called for the load and the final scan. advance is called concurrently.

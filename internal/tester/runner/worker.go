@@ -9,6 +9,7 @@ import (
 	"github.com/gammazero/deque"
 	"github.com/google/btree"
 
+	"github.com/puckett-rail/puckett/internal/base/prefetch"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -25,6 +26,8 @@ const (
 	maxArrivalsPerTurn = 256
 	// A worker that is more than 1/lagsPerTimeout of the timeout behind is being slowed down by the nodes.
 	lagsPerTimeout = 16
+	// prefetchDistance is the number of completed calls by which prefetching precedes their processing.
+	prefetchDistance = 2
 	// maxResolvingCount limits the transaction IDs that one worker resolves at a time.
 	maxResolvingCount = 8192
 )
@@ -237,7 +240,9 @@ func (w *worker) processCompletions() error {
 	completed := w.completions
 	w.completions, w.spareCompletions = w.spareCompletions[:0], completed
 	w.completionMutex.Unlock()
-	for _, c := range completed {
+	for index, c := range completed {
+		// Another core has written each call last.
+		prefetch.LoadObject(completed[min(index+prefetchDistance, len(completed)-1)])
 		if err := w.processAnswer(c); err != nil {
 			return err
 		}
