@@ -202,6 +202,14 @@ func (r *Request) NeedsHotKey() bool {
 	return false
 }
 
+// GetLastDecisionBatch returns the highest Entry.DecisionBatch of the request's keys.
+func (r *Request) GetLastDecisionBatch() (batch uint64) {
+	for index := range r.claims {
+		batch = max(batch, r.claims[index].entry.DecisionBatch)
+	}
+	return batch
+}
+
 // GetOutcomeEntry returns the entry of OutcomeKey.
 func (r *Request) GetOutcomeEntry() *Entry { return r.claims[0].entry }
 

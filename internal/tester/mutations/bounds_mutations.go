@@ -1,22 +1,22 @@
 package main
 
-const boundsPath = "internal/core/txn/read/bounds.go"
+const leadershipCheckPath = "internal/core/txn/batchlog/leadership_check.go"
 
 var boundsMutations = []mutation{
 	{
-		name: "bounds-reveal-an-unlogged-decision", promise: 1, path: boundsPath,
-		original:    "!r.log.IsApplied(lastDecisionBatch) ||",
+		name: "bounds-reveal-an-unlogged-decision", promise: 1, path: "internal/core/txn/read/bounds.go",
+		original:    "r.log.AllowsLeadershipCheck(lastDecisionBatch)",
+		replacement: "r.log.AllowsLeadershipCheck(0)",
+	},
+	{
+		name: "bounds-exceed-the-reserved-timestamps", promise: 1, path: leadershipCheckPath,
+		original:    "log.clock <= log.state.GetReservedClock() &&",
 		replacement: "",
 	},
 	{
-		name: "bounds-exceed-the-reserved-timestamps", promise: 1, path: boundsPath,
-		original:    "r.log.GetClock() > r.state.GetReservedClock() ||",
-		replacement: "",
-	},
-	{
-		name: "bounds-use-an-earlier-check", promise: 1, path: boundsPath,
-		original:    "codec.AppendUint(r.unconfirmed, r.lastSequence+1)",
-		replacement: "codec.AppendUint(r.unconfirmed, r.lastSequence)",
+		name: "bounds-use-an-earlier-check", promise: 1, path: leadershipCheckPath,
+		original:    "codec.AppendUint(queue.unconfirmed, queue.lastSequence+1)",
+		replacement: "codec.AppendUint(queue.unconfirmed, queue.lastSequence)",
 	},
 	{
 		name: "follower-confirms-an-earlier-term", promise: 1, path: "internal/core/replica/leadership_check.go",

@@ -70,6 +70,7 @@ type batchCallback struct {
 type Log struct {
 	*env.Environment
 	locks *lock.Table
+	state *State
 
 	// clock is at least every timestamp that this leader has taken or heard. Every batch records it.
 	clock uint64
@@ -87,6 +88,7 @@ type Log struct {
 	// voteListIndexes has, for each shard, a hint of its index in open.votes.
 	voteListIndexes []int
 	rowScratch      []byte
+	checks          checkQueue
 }
 
 // Trailer adds records that describe a whole batch.
@@ -98,7 +100,7 @@ type Trailer interface {
 // NewLog returns the log of a leader that begins its term with state. SetTrailer must precede the first batch.
 func NewLog(e *env.Environment, locks *lock.Table, state *State) *Log {
 	log := &Log{
-		Environment: e, locks: locks, clock: state.GetReservedClock(), formatVersion: state.GetFormatVersion(),
+		Environment: e, locks: locks, state: state, clock: state.GetReservedClock(), formatVersion: state.GetFormatVersion(),
 		indexCount: protocol.RecordIndex(len(state.records)), voteListIndexes: make([]int, e.Shards.ShardCount),
 	}
 	for index, content := range slices.Backward(state.records) {

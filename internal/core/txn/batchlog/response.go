@@ -87,8 +87,9 @@ func (b *batch) visitMessages(visit func(to wire.Address, payload []byte)) {
 	}
 }
 
-// StepDown replaces the answers that wait for a batch.
+// StepDown replaces the answers that wait for a batch or a leadership check.
 func (log *Log) StepDown() {
+	log.checks.removeMessages(log.checks.lastSequence+1, func(to wire.Address, payload []byte) { log.RetractAnswer(to, payload, false) })
 	for index, b := range append(log.sealed, log.open) {
 		b.visitMessages(func(to wire.Address, payload []byte) { log.RetractAnswer(to, payload, index < log.takenCount) })
 		for _, callback := range b.callbacks {

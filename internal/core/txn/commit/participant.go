@@ -225,16 +225,22 @@ func (b *branch) repeatVote() {
 	}
 }
 
-// sendVote delays a vote that can lead to a final outcome until the open batch is applied.
+// sendVote delays a vote that can lead to a final outcome until the open batch is applied. A failure promises
+// nothing and only has to be true, so it waits like a read of bounds.
 func (b *branch) sendVote(v *protocol.Vote) {
 	p := b.participant
 	p.Scratch = v.AppendTo(p.Scratch[:0])
-	if v.Kind.CanDecideOutcome() {
+	needsOnlyCheck := v.Kind == protocol.VoteFailed && p.log.AllowsLeadershipCheck(b.locks.GetLastDecisionBatch())
+	if v.Kind.CanDecideOutcome() && !needsOnlyCheck {
 		p.log.SendVoteAfterBatch(b.coordinator, b.id, p.Scratch)
+		return
+	}
+	voteLength := len(p.Scratch)
+	p.Scratch = protocol.AppendListElement(append(p.Scratch, byte(protocol.KindVote)), b.id, p.Scratch)
+	if message := p.Scratch[voteLength:]; needsOnlyCheck {
+		p.log.SendAfterLeadershipCheck(b.coordinator, message)
 	} else {
-		voteLength := len(p.Scratch)
-		p.Scratch = protocol.AppendListElement(append(p.Scratch, byte(protocol.KindVote)), b.id, p.Scratch)
-		p.Sender.Send(b.coordinator, p.Scratch[voteLength:])
+		p.Sender.Send(b.coordinator, message)
 	}
 }
 

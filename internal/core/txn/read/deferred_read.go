@@ -107,7 +107,7 @@ func (r *Reader) evaluateRead(request *env.Request) {
 	case wire.MethodValidate:
 		r.handleValidate(request)
 	case wire.MethodBounds:
-		r.bounds.handleRequest(request)
+		r.handleBounds(request)
 	case wire.MethodBarrierReadArm:
 		r.barrierReader.HandleArm(request)
 	default:

@@ -50,12 +50,11 @@ type Reader struct {
 	deferredReads []*deferredRead
 	largeReads    readPacer
 	grouper       readGrouper
-	bounds        boundsReader
 	leases        leaseTracker
 	// awaitedCount is the number of fetches with isAwaited.
-	awaitedCount int
-	keyScratch   []string
-	response     wire.Response
+	awaitedCount             int
+	keyScratch               []string
+	response, boundsResponse wire.Response
 }
 
 // Dependencies are the components below a Reader.
@@ -63,7 +62,6 @@ type Dependencies struct {
 	Peers         *peer.Table
 	Locks         *lock.Table
 	Log           *batchlog.Log
-	State         *batchlog.State
 	Loader        *batchlog.RowLoader
 	IDs           *retention.IDExpiry
 	BulkPacer     *flow.BulkPacer
@@ -77,7 +75,6 @@ func NewReader(e *env.Environment, d Dependencies) *Reader {
 		Environment: e, peers: d.Peers, locks: d.Locks, log: d.Log, loader: d.Loader, ids: d.IDs, barrierReader: d.BarrierReader, holdLookups: d.HoldLookups,
 		ownerFetches: map[lock.Owner][]*fetch{},
 		largeReads:   newReadPacer(e, d.Log, d.BulkPacer),
-		bounds:       boundsReader{Environment: e, locks: d.Locks, log: d.Log, state: d.State},
 		leases:       leaseTracker{expiredTimes: map[wire.Address]time.Duration{}},
 	}
 }
@@ -368,7 +365,6 @@ func (r *Reader) handleGetOutcome(request *env.Request) {
 // StepDown sends the clients of unanswered fetches to the next leader.
 func (r *Reader) StepDown() {
 	r.largeReads.stepDown()
-	r.bounds.stepDown()
 	r.holdLookups.StepDown()
 	for _, d := range r.deferredReads {
 		r.SendNotLeader(d.request.ReplyTo)
