@@ -51,6 +51,8 @@ type testRequest struct {
 
 func (r *testRequest) HandleVerdict(verdict Verdict) { r.verdict = verdict }
 
+func (*testRequest) HandleWaiter() {}
+
 func (r *testRequest) HandleWound() { r.woundCount++ }
 
 func (r *testRequest) HandleLoaded() { r.loadedCount++ }

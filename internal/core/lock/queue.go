@@ -96,7 +96,27 @@ func (t *Table) enqueueRequest(r *Request) {
 			t.addContention(c.entry, waitWeight)
 		}
 		c.bypassesQueue = c.hasAdvisoryLock()
-		c.entry.queue.insertWaiter(c)
+		if c.entry.queue.insertWaiter(c); len(c.entry.queue.waiters[c.mode]) == 1 && (c.needsUnits || c.conflictsWithHolders()) {
+			for _, holder := range c.entry.holders {
+				holder.request.reportWaiter()
+			}
+		}
+	}
+}
+
+func (r *Request) reportWaiter() {
+	if !r.hasWaiter {
+		r.hasWaiter = true
+		r.Handler.HandleWaiter()
+	}
+}
+
+// AnticipateWaiters calls Handler.HandleWaiter if a key of the holder r has a queue, or is a scarce counter.
+func (r *Request) AnticipateWaiters() {
+	for index := range r.claims {
+		if entry := r.claims[index].entry; entry.queue != nil || entry.isScarce {
+			r.reportWaiter()
+		}
 	}
 }
 

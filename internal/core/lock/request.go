@@ -36,6 +36,8 @@ type Handler interface {
 	HandleVerdict(verdict Verdict)
 	// HandleWound reports, once, that an older request is waiting for this holder.
 	HandleWound()
+	// HandleWaiter reports, once, that a request of any age waits for these prepared locks, or is likely to. It must not call the table.
+	HandleWaiter()
 	// HandleLoaded ends the wait that Table.BeginLoads began.
 	HandleLoaded()
 }
@@ -107,6 +109,7 @@ type Request struct {
 	pendingLoadCount int32
 	isAdvisory       bool
 	isWounded        bool
+	hasWaiter        bool
 	// isInvalidated is true if a predecessor in a hand-off chain did not commit.
 	isInvalidated bool
 	// doubt is the refusal that this holder causes, or RefusalNone if it is not in doubt.

@@ -226,8 +226,7 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 		}
 		return
 	}
-	// A failure usually needs no sync, so it says nothing about the time of a commit.
-	if p.state == voterAsked && v.Kind != protocol.VoteFailed && t.ticket.GetClass() != admission.ClassBulk {
+	if p.state == voterAsked && t.ticket.GetClass() != admission.ClassBulk {
 		t.coordinator.peers.RecordVoteDelay(p.shard, t.coordinator.Now-p.sendTime, t.coordinator.admission.GetTarget())
 	}
 	t.setState(p, voterFinished)

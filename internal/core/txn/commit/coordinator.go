@@ -77,6 +77,9 @@ func (c *coordinator) handleQuery(from wire.Address, id protocol.AttemptID, isWo
 	switch {
 	case id.GetTerm() > c.Term:
 	case t != nil:
+		if p := t.getVoter(from.GetShard()); p != nil {
+			p.hasQueried = true
+		}
 		if isWound {
 			t.HandleWound()
 		}
@@ -88,6 +91,10 @@ func (c *coordinator) handleQuery(from wire.Address, id protocol.AttemptID, isWo
 		c.SendMessage(from, c.BeginMessage(protocol.KindAbort, id))
 	case c.log.IsApplied(d.group.batch):
 		c.Sender.Send(from, d.message)
+	default:
+		if result, _ := d.findResult(id); result.IsImplicit {
+			c.sendEarlyCommit(from, id, result.Timestamp)
+		}
 	}
 }
 

@@ -40,17 +40,20 @@ type delivery struct {
 	lowestSequence, highestSequence uint64
 }
 
-func (d *delivery) hasAttempt(id protocol.AttemptID) bool {
+// findResult returns the result of an attempt, if the delivery has it.
+func (d *delivery) findResult(id protocol.AttemptID) (result protocol.DecisionResult, found bool) {
 	if id.Sequence < d.lowestSequence || id.Sequence > d.highestSequence {
-		return false
+		return result, false
 	}
 	r := codec.NewReader(d.message[1:])
 	for protocol.ReadAttemptID(&r); r.HasMore(); r.ReadBytes() {
 		if protocol.ReadAttemptID(&r) == id {
-			return true
+			encoded := codec.NewReader(r.ReadBytes())
+			result.ReadFrom(&encoded)
+			return result, true
 		}
 	}
-	return false
+	return result, false
 }
 
 // decisionTable delivers logged decisions until every prepared participant has acknowledged them.
@@ -80,7 +83,7 @@ type decisionTable struct {
 // acknowledged that result, or is not one of its prepared participants.
 func (table *decisionTable) findDelivery(shard keyspace.ShardID, id protocol.AttemptID) *delivery {
 	for _, d := range table.unacknowledged[shard] {
-		if d.hasAttempt(id) {
+		if _, found := d.findResult(id); found {
 			return d
 		}
 	}
@@ -151,7 +154,7 @@ func (table *decisionTable) addDecision(id protocol.AttemptID, voters []voter, o
 
 // commitIntent is addDecision for a commit whose intent record becomes the decision record.
 func (table *decisionTable) commitIntent(id protocol.AttemptID, voters []voter, index protocol.RecordIndex, timestamp uint64) {
-	group, result := table.getOpenGroup(), protocol.DecisionResult{Timestamp: timestamp, IsCommitted: true}
+	group, result := table.getOpenGroup(), protocol.DecisionResult{Timestamp: timestamp, IsCommitted: true, IsImplicit: true}
 	table.Scratch = result.AppendTo(table.Scratch[:0])
 	for _, p := range voters {
 		if p.state == voterPrepared {

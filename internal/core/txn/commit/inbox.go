@@ -69,7 +69,7 @@ func (m *Manager) splitShardMessage(from wire.Address, r *codec.Reader) {
 	switch kind {
 	case protocol.KindPing, protocol.KindPong:
 		addMessage(kind, protocol.AttemptID{}, r.ReadRest())
-	case protocol.KindAbort, protocol.KindInquiry:
+	case protocol.KindAbort, protocol.KindInquiry, protocol.KindEarlyCommit:
 		id := protocol.ReadShardAttemptID(r, from.GetShard())
 		addMessage(kind, id, r.ReadRest())
 	case protocol.KindPrepare:
@@ -178,6 +178,8 @@ func (m *Manager) handleShardMessage(message *inboxMessage, r *codec.Reader) {
 		m.coordinator.handleVote(from, id, r)
 	case protocol.KindDecision:
 		m.participant.handleDecision(from, id, r)
+	case protocol.KindEarlyCommit:
+		m.participant.handleEarlyCommit(id, r)
 	case protocol.KindDeliveryEnd:
 		m.participant.acknowledgeDelivery(from, id)
 	case protocol.KindAbort:

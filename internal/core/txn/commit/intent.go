@@ -161,6 +161,7 @@ func (t *transaction) commitIntent() {
 	c.Counters.OneRoundCommits++
 	response := wire.Response{IsCongested: t.ticket.IsCongested(), Outcome: t.getCommitOutcome(timestamp)}
 	c.SendResponse(t.replyTo, &response)
+	t.sendEarlyCommits(timestamp)
 	c.admission.ReturnTicket(&t.ticket, true)
 	t.logDecision(&response.Outcome, timestamp)
 }

@@ -176,11 +176,11 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 			return
 		}
 		b.voteTimestamp = p.log.TakeTimestamp()
-		p.Scratch = b.appendRequest(protocol.AppendPrepareHeader(p.Scratch[:0], b.id, b.voteTimestamp, &b.locks.Failure))
-		b.recordIndex = p.log.AddRecord(protocol.RecordPrepare, p.Scratch)
+		b.recordIndex = p.log.AddRecord(protocol.RecordPrepare, b.encodePrepareRecord())
 		p.Counters.Prepares++
 		b.repeatVote()
 		b.offerBlocks()
+		b.locks.AnticipateWaiters()
 		p.log.SealIfFull()
 	case lock.Waiting:
 		b.repeatVote()
@@ -193,6 +193,13 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	case lock.InDoubt:
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: b.locks.Refusal})
 	}
+}
+
+// encodePrepareRecord returns the scratch buffer.
+func (b *branch) encodePrepareRecord() []byte {
+	p := b.participant
+	p.Scratch = b.appendRequest(protocol.AppendPrepareHeader(p.Scratch[:0], b.id, b.voteTimestamp, &b.locks.Failure))
+	return p.Scratch
 }
 
 // HandleWound asks the coordinator to abort the attempt.
@@ -316,9 +323,7 @@ func (p *participant) handleDecision(from wire.Address, id protocol.AttemptID, r
 	}
 	switch b := p.findBranch(id); {
 	case b == nil:
-	case !b.locks.IsHolding() || b.voteTimestamp > result.Timestamp:
-		// This is a late copy of the prepare. Applying the decision raised the clock to its
-		// timestamp, so only a vote that the decision did not count can be above that.
+	case !b.hasCountedVote(result.Timestamp):
 		b.abortBranch()
 	default:
 		// The coordinator has received this shard's vote.
@@ -331,6 +336,12 @@ func (p *participant) handleDecision(from wire.Address, id protocol.AttemptID, r
 	p.log.SealIfFull()
 }
 
+// hasCountedVote is false for a late copy of the prepare. Applying the decision raised the clock to its
+// timestamp, so only a vote that the decision did not count can be above that.
+func (b *branch) hasCountedVote(decisionTimestamp uint64) bool {
+	return b.locks.IsHolding() && b.voteTimestamp <= decisionTimestamp
+}
+
 // finishBranch applies a decision that every leader of the coordinator's shard would take.
 func (b *branch) finishBranch(result *protocol.DecisionResult) {
 	log := b.participant.log
@@ -340,11 +351,16 @@ func (b *branch) finishBranch(result *protocol.DecisionResult) {
 	} else {
 		log.ForgetRecord(b.recordIndex)
 	}
+	b.applyDecision(result)
+	b.removeBranch()
+}
+
+// applyDecision writes the rows of a commit, and releases the locks.
+func (b *branch) applyDecision(result *protocol.DecisionResult) {
 	b.participant.writer.applyDecision(&b.locks, result, false)
 	if b.isRestored && result.IsCommitted {
 		b.participant.features.Holds.RestoreTimers(b.locks.Steps)
 	}
-	b.removeBranch()
 }
 
 // prefersCommitRecord reports whether the branch has a prepare record with a value, and no outcome row, which a

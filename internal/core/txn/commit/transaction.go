@@ -97,7 +97,9 @@ type voter struct {
 	state voterState
 	// hasGuards is true if an operation on the shard can fail.
 	hasGuards bool
-	sendTime  time.Duration
+	// hasQueried is true if the participant has asked for the result.
+	hasQueried bool
+	sendTime   time.Duration
 }
 
 func (p *voter) isPending() bool {

@@ -10,6 +10,8 @@ type Counters struct {
 	// the attempts that gave that up.
 	OneRoundCommits uint64 `json:"one_round_commits"`
 	Withdrawals     uint64 `json:"withdrawals"`
+	// EarlyCommits counts the branches that this participant applied before their commit record was durable.
+	EarlyCommits uint64 `json:"early_commits"`
 	// RecoveredCommits and RecoveredAborts count the intents of earlier leaders that were decided here.
 	RecoveredCommits uint64 `json:"recovered_commits"`
 	RecoveredAborts  uint64 `json:"recovered_aborts"`

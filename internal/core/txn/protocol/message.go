@@ -36,6 +36,8 @@ const (
 	KindInquiry
 	// KindOffer says that the participant would grant escrow blocks for the attempt's additions.
 	KindOffer
+	// KindEarlyCommit has the timestamp of a commit in one round, whose KindDecision follows.
+	KindEarlyCommit
 	// KindDeliveryEnd is never sent. In the inbox, it follows the decisions of one delivery.
 	KindDeliveryEnd
 )
@@ -117,6 +119,8 @@ type DecisionResult struct {
 	// Timestamp is above that of every vote that the decision counted.
 	Timestamp   uint64
 	IsCommitted bool
+	// IsImplicit is true for a commit in one round, which is final before its record is durable.
+	IsImplicit bool
 	// Outcome is the value of the outcome row. It is empty if the coordinator has that row. An escrow block
 	// has its usages here.
 	Outcome []byte
@@ -126,13 +130,13 @@ type DecisionResult struct {
 
 // AppendTo appends the result.
 func (d *DecisionResult) AppendTo(buffer []byte) []byte {
-	return codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.Timestamp), d.IsCommitted), d.Outcome)
+	return codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.Timestamp), d.IsCommitted, d.IsImplicit), d.Outcome)
 }
 
 // ReadFrom decodes the result of AppendTo, whose memory it retains.
 func (d *DecisionResult) ReadFrom(r *codec.Reader) {
 	d.Timestamp = r.ReadUint()
-	r.ReadFlags(&d.IsCommitted)
+	r.ReadFlags(&d.IsCommitted, &d.IsImplicit)
 	d.Outcome = r.ReadBytes()
 }
 
@@ -144,7 +148,7 @@ func AppendListElement(message []byte, id AttemptID, body []byte) []byte {
 var messageNames = map[wire.Kind]string{
 	KindPing: "shard-ping", KindPong: "shard-pong", KindPrepare: "prepare", KindVote: "vote", KindDecision: "decision",
 	KindAbort: "abort", KindAcknowledge: "acknowledge", KindQuery: "query", KindWound: "wound", KindInquiry: "inquiry",
-	KindOffer: "offer",
+	KindOffer: "offer", KindEarlyCommit: "early-commit",
 }
 
 // GetMessageName names a message between shards, for traces and scripted tests.

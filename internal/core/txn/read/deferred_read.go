@@ -147,5 +147,8 @@ type LoadHandler struct{}
 // HandleVerdict does nothing.
 func (LoadHandler) HandleVerdict(lock.Verdict) {}
 
+// HandleWaiter does nothing.
+func (LoadHandler) HandleWaiter() {}
+
 // HandleWound does nothing.
 func (LoadHandler) HandleWound() {}

@@ -226,6 +226,9 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 // HandleLoaded is never called, because a fetch starts with its rows in memory.
 func (*fetch) HandleLoaded() {}
 
+// HandleWaiter is never called for advisory locks.
+func (*fetch) HandleWaiter() {}
+
 // HandleWound revokes the advisory locks. Their owner finds out at validation.
 func (f *fetch) HandleWound() {
 	if f.reader.Now >= f.locks.RevocationTime {
