@@ -4,7 +4,34 @@ const intentPath, recoveryPath = "internal/core/txn/commit/intent.go", "internal
 
 const commitRecordPath = "internal/core/txn/batchlog/commit_record.go"
 
+const earlyCommitPath, participantPath = "internal/core/txn/commit/early_commit.go", "internal/core/txn/commit/participant.go"
+
 var oneRoundMutations = []mutation{
+	{
+		name: "failed-vote-reveals-an-unlogged-decision", promise: 5, path: participantPath, needsOneRoundTests: true,
+		original:    "b.locks.GetLastDecisionBatch()",
+		replacement: "0",
+	},
+	{
+		name: "failed-vote-needs-no-leadership-check", promise: 5, path: participantPath, needsOneRoundTests: true,
+		original:    "p.log.SendAfterLeadershipCheck(b.coordinator, message)",
+		replacement: "p.Sender.Send(b.coordinator, message)",
+	},
+	{
+		name: "early-commit-ends-the-branch", promise: 2, path: earlyCommitPath, needsOneRoundTests: true,
+		original:    "p.log.ReplaceRecord(protocol.RecordPrepare, b.recordIndex, b.encodePrepareRecord())",
+		replacement: "b.abortBranch()",
+	},
+	{
+		name: "early-commit-keeps-the-logged-steps", promise: 2, path: earlyCommitPath, needsOneRoundTests: true,
+		original:    "p.log.ReplaceRecord(protocol.RecordPrepare, b.recordIndex, b.encodePrepareRecord())",
+		replacement: "",
+	},
+	{
+		name: "early-commit-of-two-rounds", promise: 2, path: "internal/core/txn/commit/coordinator.go", needsOneRoundTests: true,
+		original:    "result.IsImplicit",
+		replacement: "result.IsCommitted",
+	},
 	{
 		name: "answer-before-intent-is-durable", promise: 1, path: intentPath, needsOneRoundTests: true,
 		original:    "if !c.log.IsApplied(t.intent.batch) {\n\t\tc.suspendAttempt",
