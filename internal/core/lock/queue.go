@@ -220,6 +220,9 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 		r := c.request
 		verdict := t.evaluateWaiter(r)
 		if verdict == Waiting {
+			if handler, hasHandler := r.Handler.(UnitHandler); hasHandler && r.AwaitsVotes && !r.NeedsUnits() {
+				handler.HandleFreeUnits()
+			}
 			if c.mode == mode && c.isBlockedByOrder && !queue.mayResolveOutOfOrder(mode) {
 				return
 			}

@@ -16,6 +16,12 @@ type scarcity struct {
 	requestedUnits uint64
 }
 
+// UnitHandler is the Handler of a request that stays in a queue with AwaitsVotes.
+type UnitHandler interface {
+	// HandleFreeUnits reports that the request no longer needs units. It must not call the table.
+	HandleFreeUnits()
+}
+
 // markScarce needs a contention score, because only the keys with one are reviewed.
 func (c *claim) markScarce() {
 	if !c.takesScarceUnits() && c.entry.contentionScore > 0 {

@@ -135,7 +135,7 @@ func (t *transaction) isBlocked() bool {
 			return true
 		}
 	}
-	return t.locks.IsWaiting() && !t.locks.AwaitsVotes || t.locks.IsHolding() && t.locks.HasPredecessor()
+	return t.locks.IsWaiting() && !t.locks.AwaitsVotes || t.awaitsOwnUnits() || t.locks.IsHolding() && t.locks.HasPredecessor()
 }
 
 // isRejectedWithoutLocks reports whether a guard failed in a transaction without reads. Such a
@@ -177,7 +177,7 @@ func (t *transaction) sendPrepares() bool {
 	t.hasSentPrepares = true
 	t.ticket.RecordPrepares(c.Now)
 	t.isPinned = t.isPinned || t.locks.NeedsHotKey()
-	t.allowsDeferral = t.countOpenGuards() > 1
+	t.allowsDeferral = t.countOpenGuards() > 1 || t.locks.NeedsUnits()
 	for index := range t.voters {
 		switch p := &t.voters[index]; {
 		case !t.needsVote(p):

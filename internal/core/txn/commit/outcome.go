@@ -16,6 +16,8 @@ func (t *transaction) decideIfReady() {
 	}
 	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
 		t.decideAttempt()
+	} else if t.isWounded && t.awaitsOwnUnits() {
+		t.HandleWound()
 	} else if !t.hasOwnVerdict && t.locks.AwaitsVotes {
 		t.resumeOwnRequest()
 	}

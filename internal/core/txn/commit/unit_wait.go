@@ -9,7 +9,7 @@ import (
 // An attempt takes the units of a scarce counter last, in up to three steps:
 //
 //  1. Every shard evaluates its guards. One without a scarce counter prepares, and one with such a counter defers.
-//  2. Once no guard has failed, the deferring participants prepare.
+//  2. Once no guard has failed and the coordinator's own counters have free units, the deferring participants prepare.
 //  3. With all votes in, the coordinator takes its own scarce units and decides at once, so they are never reserved.
 //
 // An attempt that fails in step 1 has thus kept no unit from another. One without reads takes its shared and
@@ -55,9 +55,15 @@ func (t *transaction) deferVoter(p *voter) {
 	}
 }
 
+// awaitsOwnUnits reports whether only the coordinator's own counters delay step 2. Units that the attempt reserved on
+// other shards meanwhile would make their buyers wait too, and so chain the queues of all sold-out rows.
+func (t *transaction) awaitsOwnUnits() bool {
+	return t.hasDeferredVoter && t.failure.Reason == kv.FailureNone && t.countOpenGuards() == 0 && t.locks.IsWaiting() && t.locks.NeedsUnits()
+}
+
 // resumeDeferredVoters begins step 2 if it is due. After a failure it asks only for the votes that the rejection needs.
 func (t *transaction) resumeDeferredVoters() {
-	if t.failure.Reason == kv.FailureNone && t.countOpenGuards() > 0 {
+	if t.failure.Reason == kv.FailureNone && t.countOpenGuards() > 0 || t.awaitsOwnUnits() {
 		return
 	}
 	t.allowsDeferral, t.hasDeferredVoter = false, false
@@ -70,6 +76,13 @@ func (t *transaction) resumeDeferredVoters() {
 		default:
 			t.setState(p, voterFinished)
 		}
+	}
+}
+
+// HandleFreeUnits implements lock.UnitHandler.
+func (t *transaction) HandleFreeUnits() {
+	if t.hasDeferredVoter {
+		t.resumeDeferredVoters()
 	}
 }
 
