@@ -65,6 +65,16 @@ func (r *Request) NeedsUnits() bool {
 	return slices.ContainsFunc(r.claims, func(c claim) bool { return c.needsUnits })
 }
 
+// FindAwaitedUnits returns the key and direction of an addition that waits for units, or an empty key.
+func (r *Request) FindAwaitedUnits() (key string, isDecrease bool) {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.needsUnits {
+			return c.entry.Key, c.isDecrease
+		}
+	}
+	return "", false
+}
+
 func (q *waitQueue) getOldestUnitWaiter() *claim {
 	deltas := q.waiters[ModeDelta]
 	return deltas[slices.IndexFunc(deltas, func(c *claim) bool { return c.needsUnits })]

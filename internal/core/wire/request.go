@@ -107,6 +107,14 @@ const BarrierAlignment = 1 << 14
 // HashKey returns the element of Request.KeyHashes for key. A collision only defers another decision.
 func HashKey(key string) uint64 { return xxhash.Sum64String(key) }
 
+// HashAddition identifies the additions to key that have one direction. A collision only changes a coordinator.
+func HashAddition(key string, isDecrease bool) uint64 {
+	if isDecrease {
+		return ^HashKey(key)
+	}
+	return HashKey(key)
+}
+
 // LastMethod is the highest method.
 const LastMethod = MethodFeedDelete
 

@@ -28,7 +28,7 @@ const (
 	CodeMismatch
 	// CodeNotLeader sets Leader, which may be NoLeader, and Term.
 	CodeNotLeader
-	// CodeRedirect asks the caller to resend the commit to Shard with IsPinned.
+	// CodeRedirect asks the caller to resend the commit to Shard with IsPinned. It may set AdditionHash.
 	CodeRedirect
 	// CodeEarlyRedirect asks the same, but this copy of the commit may take effect until CodeRedirect follows.
 	CodeEarlyRedirect
@@ -72,6 +72,8 @@ type Response struct {
 	Shard         keyspace.ShardID
 	Message       string
 	GroupInterval time.Duration
+	// AdditionHash is the HashAddition of the addition that has to wait for units on Shard, or 0.
+	AdditionHash uint64
 }
 
 func (m Method) armsBarrier() bool {
@@ -99,7 +101,7 @@ func (p *Response) Append(buffer []byte) []byte {
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		buffer = codec.AppendUint(codec.AppendCount(buffer, p.Leader-NoLeader), p.Term)
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(p.Shard)), p.Message)
-		return appendTimeout(buffer, p.GroupInterval)
+		return codec.AppendUint(appendTimeout(buffer, p.GroupInterval), p.AdditionHash)
 	case p.Method.IsFeed():
 		return p.Feed.appendTo(buffer)
 	case p.Method == MethodBounds:
@@ -137,7 +139,7 @@ func (p *Response) Decode(payload []byte) error {
 	case p.Code != CodeOK || p.Method == MethodProbe:
 		p.Leader, p.Term = r.ReadBounded(keyspace.ReplicaCount)+NoLeader, r.ReadUint()
 		p.Shard, p.Message = keyspace.ShardID(r.ReadBounded(keyspace.SlotCount-1)), r.ReadString()
-		p.GroupInterval = readTimeout(&r)
+		p.GroupInterval, p.AdditionHash = readTimeout(&r), r.ReadUint()
 	case p.Method.IsFeed():
 		p.Feed = readFeedResponse(&r)
 	case p.Method == MethodBounds:

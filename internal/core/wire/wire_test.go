@@ -49,7 +49,7 @@ func getSampleResponses() []Response {
 		{Method: MethodFetch, Code: CodeRefused, Outcome: kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalInDoubt}},
 		{Method: MethodCommit, Code: CodeNotLeader, Leader: NoLeader, Term: 4},
 		{Method: MethodBarrierReadArm, Timestamp: 1 << 40, DeferralTimeout: time.Second},
-		{Method: MethodCommit, Code: CodeRedirect, Leader: 2, Shard: 4095, Message: "m", GroupInterval: time.Second},
+		{Method: MethodCommit, Code: CodeRedirect, Leader: 2, Shard: 4095, Message: "m", GroupInterval: time.Second, AdditionHash: 1 << 63},
 		{Method: MethodBounds, Bounds: []kv.Bounds{{MayBeCounter: true, Lowest: -1, Highest: 1, Timestamp: 2}}},
 		{Method: MethodFetch, Timestamp: 8, Fetched: []lock.FetchedRow{{Row: counter, Token: lock.ReadToken{Term: 1}, ContentionScore: 3, IsLocked: true}, {}}},
 		{Method: MethodCutScan, NextKey: "k", StoredRows: []StoredRow{{Key: "k", Value: []byte{1}}}},

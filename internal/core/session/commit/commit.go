@@ -74,6 +74,9 @@ func (done lookupCallback) HandleResponse(_ int, response *wire.Response, wasUnk
 
 func (c *Committer) callTransactionShard(options exchange.Options, request *wire.Request, handler exchange.Handler) {
 	shard := SelectCoordinator(c.router.GetKeyspace(), request)
+	if counterShard, found := c.router.PredictRedirect(request.Operations); found && counterShard != shard && !request.IsPinned {
+		shard, request.IsPinned = counterShard, true
+	}
 	c.router.StartExchange(exchange.Spec{
 		Scope: c.router.NewScope(options), Shard: shard, Handler: handler, IsTransaction: request.Method == wire.MethodCommit, EndsHold: kv.EndsHold(request.Operations),
 	}, request)

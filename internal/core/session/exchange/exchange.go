@@ -273,6 +273,9 @@ func (r *Router) handleResponse(route *route, replica int, response *wire.Respon
 		r.handleLeaderLoss(route, replica)
 		r.requeueExchange(e)
 	case (response.Code == wire.CodeRedirect || response.Code == wire.CodeEarlyRedirect) && int(response.Shard) < len(r.routes):
+		if response.AdditionHash != 0 {
+			r.redirects.addRedirect(response.AdditionHash, r.config.Clock())
+		}
 		r.redirectExchange(e, response.Shard)
 	case isPending, response.Code == wire.CodeRefused && e.isRetriable(response.Outcome.Refusal):
 		e.lastRefusal = response.Outcome.Refusal

@@ -76,6 +76,7 @@ type Router struct {
 	exchanges     exchangeTable
 	reporter      callReporter
 	timestamps    timestampChecker
+	redirects     redirectCache
 	// queuedBytes is the sum of the sizes of all exchanges, and bulkBytes that of the bulk commits.
 	queuedBytes, bulkBytes int
 	retryBudget            int

@@ -242,7 +242,7 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 	case protocol.VoteRedirect:
 		t.coordinator.Counters.Redirects++
 		t.abortAttempt(false)
-		t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: p.shard})
+		t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeRedirect, Leader: wire.NoLeader, Shard: p.shard, AdditionHash: v.AdditionHash})
 		t.finishRequest()
 	default:
 		t.coordinator.log.AdvanceClock(v.Timestamp)

@@ -92,7 +92,7 @@ func (t *transaction) acceptIntentVote(p *voter, v *protocol.Vote) bool {
 		// rejectIntent withdraws.
 	case v.Kind.IsFinal():
 		if v.Kind == protocol.VoteRedirect {
-			t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeEarlyRedirect, Leader: wire.NoLeader, Shard: p.shard})
+			t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeEarlyRedirect, Leader: wire.NoLeader, Shard: p.shard, AdditionHash: v.AdditionHash})
 		}
 		retained := *v
 		retained.Failure.Key = strings.Clone(v.Failure.Key)

@@ -151,7 +151,11 @@ func (b *branch) HandleLoaded() {
 		switch verdict := p.locks.AcquireLocks(&b.locks, p.Now); {
 		case verdict == lock.Waiting && mayRedirect && b.locks.NeedsHotKey():
 			// Units that a coordinator takes from its own shard are never reserved.
-			b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRedirect})
+			vote := protocol.Vote{Kind: protocol.VoteRedirect}
+			if key, isDecrease := b.locks.FindAwaitedUnits(); key != "" {
+				vote.AdditionHash = wire.HashAddition(key, isDecrease)
+			}
+			b.declineAttempt(&vote)
 		case verdict == lock.Waiting && b.locks.IsDeferred():
 			b.declineAttempt(&protocol.Vote{Kind: protocol.VoteDeferred})
 		default:

@@ -86,6 +86,8 @@ type Vote struct {
 	Failure   kv.Failure
 	Refusal   kv.RefusalReason
 	Outcome   kv.Outcome
+	// AdditionHash is the wire.Response.AdditionHash of a VoteRedirect.
+	AdditionHash uint64
 }
 
 // AppendTo appends the vote.
@@ -96,6 +98,8 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 		return format.AppendFailure(codec.AppendUint(buffer, v.Timestamp), &v.Failure)
 	case VoteDuplicate:
 		return format.AppendOutcome(codec.AppendUint(buffer, v.Timestamp), &v.Outcome)
+	case VoteRedirect:
+		return codec.AppendUint(buffer, v.AdditionHash)
 	default:
 		return append(buffer, byte(v.Refusal))
 	}
@@ -109,6 +113,8 @@ func (v *Vote) ReadFrom(r *codec.Reader) {
 	case VoteDuplicate:
 		v.Timestamp = r.ReadUint()
 		format.ReadOutcome(r, &v.Outcome)
+	case VoteRedirect:
+		v.AdditionHash = r.ReadUint()
 	default:
 		v.Refusal = kv.RefusalReason(r.ReadUint8())
 	}
