@@ -11,8 +11,8 @@ import (
 const (
 	// A drain begins once the oldest waiter has waited for the commit time over drainDelayDivisor.
 	drainDelayDivisor = 4
-	// For its first lenientCommitCount commit times, a drain stops only deltas that can wait without locks
-	// on other shards. The others may hold a row with a drain of its own, and two drains would wait for each other.
+	// A stopped delta may hold a row with a drain of its own, so two drains can wait for each other. After
+	// lenientCommitCount commit times a drain is strict, and wounds such holders regardless of age.
 	lenientCommitCount = 4
 	// A drain ignores age, so it ends after maxDrainCommitCount commit times.
 	maxDrainCommitCount = 16
@@ -33,8 +33,7 @@ type drain struct {
 
 func (c *claim) isStoppedByDrain() bool {
 	queue := c.entry.queue
-	return queue != nil && queue.isDraining && c.mode == ModeDelta && c.isDecrease != queue.drainsDecreases &&
-		(queue.isStrict || !c.request.IsPinnedElsewhere)
+	return queue != nil && queue.isDraining && c.mode == ModeDelta && c.isDecrease != queue.drainsDecreases
 }
 
 // prolongsStrictDrain reports whether the holder c is wounded at any age. The drain of another key may have stopped

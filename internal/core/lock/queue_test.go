@@ -55,8 +55,7 @@ func TestOlderWaiterWoundsOnlyTheHeadOfAChain(t *testing.T) {
 	}
 }
 
-// A refund that is pinned to another shard may hold a row there, so only a late drain stops it.
-func TestDrainStopsPinnedDeltasOnlyOnceItIsStrict(t *testing.T) {
+func TestDrainStopsDeltasOfAnyCoordinator(t *testing.T) {
 	const commitTime = 100 * time.Millisecond
 	f := newFixture(1, math.MaxInt64)
 	f.SetCommitTime(commitTime)
@@ -72,8 +71,7 @@ func TestDrainStopsPinnedDeltasOnlyOnceItIsStrict(t *testing.T) {
 	}
 	tryRefund(commitTime/drainDelayDivisor-1, false, Granted)
 	tryRefund(commitTime, false, Waiting)
-	tryRefund(lenientCommitCount*commitTime, true, Granted)
-	tryRefund((1+lenientCommitCount)*commitTime, true, Waiting)
+	tryRefund(commitTime, true, Waiting)
 }
 
 // Two refunds that are older than all buyers can each hold the row whose drain stops the other.

@@ -195,10 +195,10 @@ func (r *Request) HasPredecessor() bool {
 }
 
 // NeedsHotKey reports whether the request needs a shared or exclusive lock on a hot key, or waits
-// for its units or its drain.
+// for its units.
 func (r *Request) NeedsHotKey() bool {
 	for index := range r.claims {
-		if c := &r.claims[index]; c.entry.isHot && (c.mode != ModeDelta || c.needsUnits || c.isStoppedByDrain()) {
+		if c := &r.claims[index]; c.entry.isHot && (c.mode != ModeDelta || c.needsUnits) {
 			return true
 		}
 	}

@@ -13,11 +13,6 @@ var oneRoundMutations = []mutation{
 		replacement: "0",
 	},
 	{
-		name: "failed-vote-needs-no-leadership-check", promise: 5, path: participantPath, needsOneRoundTests: true,
-		original:    "p.log.SendAfterLeadershipCheck(b.coordinator, message)",
-		replacement: "p.Sender.Send(b.coordinator, message)",
-	},
-	{
 		name: "early-commit-ends-the-branch", promise: 2, path: earlyCommitPath, needsOneRoundTests: true,
 		original:    "p.log.ReplaceRecord(protocol.RecordPrepare, b.recordIndex, b.encodePrepareRecord())",
 		replacement: "b.abortBranch()",

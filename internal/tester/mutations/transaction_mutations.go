@@ -18,8 +18,8 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "vote-before-prepare-is-durable", promise: 2, path: "internal/core/txn/commit/participant.go",
-		original:    "if v.Kind.CanDecideOutcome() {",
-		replacement: "if v.Kind.CanDecideOutcome() && v.Kind != protocol.VotePrepared {",
+		original:    "if v.Kind.CanDecideOutcome() &&",
+		replacement: "if v.Kind.CanDecideOutcome() && v.Kind != protocol.VotePrepared &&",
 	},
 	{
 		name: "reveal-decision-before-it-is-durable", promise: 2, path: "internal/core/txn/commit/coordinator.go",
@@ -53,7 +53,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "apply-repeated-prepare", promise: 4, path: "internal/core/txn/commit/participant.go",
-		original:    " || b.voteTimestamp > result.Timestamp",
+		original:    " && b.voteTimestamp <= decisionTimestamp",
 		replacement: "",
 	},
 	{
@@ -77,9 +77,9 @@ var transactionMutations = []mutation{
 		replacement: "needsBatch := 0, false",
 	},
 	{
-		name: "reject-on-deposed-leader", promise: 5, path: "internal/core/txn/commit/participant.go",
-		original:    "if v.Kind.CanDecideOutcome() {",
-		replacement: "if v.Kind.CanDecideOutcome() && v.Kind != protocol.VoteFailed {",
+		name: "reject-on-deposed-leader", promise: 5, path: "internal/core/txn/commit/participant.go", needsOneRoundTests: true,
+		original:    "p.log.SendAfterLeadershipCheck(b.coordinator, message)",
+		replacement: "p.Sender.Send(b.coordinator, message)",
 	},
 	{
 		name: "scan-ignores-prepared-writer", promise: 1, path: "internal/core/txn/commit/writers.go",

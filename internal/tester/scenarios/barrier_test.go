@@ -48,7 +48,7 @@ func TestExactReadOfHotRowStopsNoAddition(t *testing.T) {
 			calls = append(calls, buy(1))
 		}
 		f.AwaitCalls(calls...)
-		slowDecision := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(2))
+		slowDecision := f.DeferMessages(matchDecisions, matchFromShard(2))
 		f.requireStatus(buy(2), kv.StatusCommitted)
 
 		read := reader.Read(stock)
@@ -108,7 +108,7 @@ func TestRuleDeposedLeaderAnswersNoBarrierReadAfterAnAbort(t *testing.T) {
 	c.Transaction.DisableInDoubtRefusal = true
 	runScenario(t, c, func(f *fixture) {
 		counter, reader, leader := f.createCounter("counter/", 0, 0), f.addBarrierClient(), f.FindLeader(0)
-		f.DropMessages(simcluster.MatchName("decision"), simcluster.MatchTo(leader.Address))
+		f.DropMessages(matchDecisions, simcluster.MatchTo(leader.Address))
 		f.commitOperations(1, kv.Add(counter, 1))
 		queries := f.DeferMessages(simcluster.MatchName("query"), simcluster.MatchFrom(leader.Address))
 		f.waitForMessage(queries)

@@ -20,7 +20,7 @@ func TestRuleAcknowledgementWaitsForAnEntry(t *testing.T) {
 			runScenario(t, newDualLeaderConfig(2), func(f *fixture) {
 				seat, wallet := f.createStock(1, 1), f.createWallet(0)
 				sale := newPurchase(f.NewTransactionID(0), wallet, seat)
-				decisions := f.DeferMessages(simcluster.MatchName("decision"))
+				decisions := f.DeferMessages(matchDecisions)
 				var deposed, successor *simcluster.Node
 				if isPreparedBefore {
 					f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
@@ -95,7 +95,7 @@ func TestRuleDeposedCoordinatorIgnoresLaterAttempts(t *testing.T) {
 	runScenario(t, newDualLeaderConfig(2), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(0)
 		deposed, successor := f.deposeLeader(0)
-		f.DropMessages(simcluster.MatchName("decision"))
+		f.DropMessages(matchDecisions)
 		queries := f.ObserveMessages(simcluster.MatchName("query"))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.addClientOf(successor)), kv.StatusCommitted)
 		f.deliverTo(f.waitForMessage(queries), deposed)
@@ -127,7 +127,7 @@ func TestRuleRepeatedPrepareIsNotAppliedAgain(t *testing.T) {
 func TestRulePreparedLockOutlastsAnyPartition(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seat, wallet := f.createStock(1, 1), f.createWallet(0)
-		f.DropMessages(simcluster.MatchName("decision"))
+		f.DropMessages(matchDecisions)
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.client), kv.StatusCommitted)
 		f.IsolateNodes(getAddresses(f.GetGroup(0)...)...)
 		f.RunFor(time.Minute)

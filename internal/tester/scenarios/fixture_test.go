@@ -30,6 +30,9 @@ type (
 	config = simulator.Config
 )
 
+// matchDecisions selects both messages from which a participant can learn of a commit.
+var matchDecisions = simcluster.MatchName("decision", "early-commit")
+
 // fixture is a ready cluster with one client.
 type fixture struct {
 	*simulator.Scenario

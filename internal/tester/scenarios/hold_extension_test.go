@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -40,7 +39,7 @@ func TestExtendedHoldIsConfirmedUnderItsID(t *testing.T) {
 func TestPreparedExtensionOfHoldExcludesExpiry(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		runHoldScenario(t, func(f *holdFixture) {
-			firstDeadline, decisions := f.requireState(kv.HoldActive).Deadline, f.DeferMessages(simcluster.MatchName("decision"))
+			firstDeadline, decisions := f.requireState(kv.HoldActive).Deadline, f.DeferMessages(matchDecisions)
 			f.extendHold(4 * holdTimeout)
 			if hasFailover {
 				f.FindLeader(0).Crash()

@@ -133,7 +133,7 @@ func TestFailedReversalOfHoldIsRecorded(t *testing.T) {
 // The client has heard of the confirmation, which the hold's shard has only prepared when the timeout ends.
 func TestPreparedConfirmationOfHoldExcludesExpiry(t *testing.T) {
 	runHoldScenario(t, func(f *holdFixture) {
-		decisions := f.DeferMessages(simcluster.MatchName("decision"))
+		decisions := f.DeferMessages(matchDecisions)
 		f.commitOperations(1, kv.ConfirmHold(f.holdID))
 		f.requireState(kv.HoldEnding)
 		f.RunFor(holdTimeout + maxExpiryDelay)
@@ -211,7 +211,7 @@ func TestPauseOfTheLeaderDoesNotShortenAHold(t *testing.T) {
 func TestLookupOfAPreparedHoldWaitsForItsDecision(t *testing.T) {
 	runScenario(t, newConfig(2), func(base *fixture) {
 		f := &holdFixture{fixture: base, holdID: base.NewTransactionID(0), keys: []string{base.createCounter("seats/", 1, 2)}}
-		decisions := f.DeferMessages(simcluster.MatchName("decision"))
+		decisions := f.DeferMessages(matchDecisions)
 		f.deadline = f.GetTime() + holdTimeout
 		f.requireStatus(f.client.Commit(f.holdID, kv.Add(f.keys[0], -2), kv.Put(f.NewKey("cart/", 1), make([]byte, 32<<10)), kv.Hold(holdTimeout)), kv.StatusCommitted)
 		f.waitForMessage(decisions)

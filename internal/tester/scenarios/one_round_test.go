@@ -234,7 +234,7 @@ func TestRuleDeposedRecoveryAbortsNothing(t *testing.T) {
 		inquiries.Remove()
 		f.DropMessages(simcluster.MatchName("inquiry"), simcluster.MatchFrom(inquiry.From))
 		votes.Remove()
-		f.DropMessages(simcluster.MatchName("decision"), matchToShard(1))
+		f.DropMessages(matchDecisions, matchToShard(1))
 		deposed, successor := f.deposeLeader(0)
 		f.waitForRecovery(successor, 1, 0)
 		f.RunFor(40 * time.Millisecond)

@@ -7,14 +7,13 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/session"
-	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 func TestOutcomeLookupWaitsForTheDecisionOfAnotherCoordinator(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		// The shard of a large value coordinates, like that of a hot key.
-		transactionID, decisions := f.NewTransactionID(0), f.DropMessages(simcluster.MatchName("decision"))
+		transactionID, decisions := f.NewTransactionID(0), f.DropMessages(matchDecisions)
 		f.requireStatus(f.client.Commit(transactionID, kv.Put(f.NewKey("large/", 1), make([]byte, flow.BulkBytes))), kv.StatusCommitted)
 
 		f.client.Timeout = time.Second

@@ -98,7 +98,7 @@ const clockOffset = 8 * time.Hour
 
 func (f *fixture) runClockJumps(skewed *simcluster.Node, jumps ...time.Duration) {
 	seats, wallet := f.createStock(1, 10), f.createWallet(2)
-	lostDecisions := f.DropMessages(simcluster.MatchName("decision"), matchToShard(1))
+	lostDecisions := f.DropMessages(matchDecisions, matchToShard(1))
 	sale := newPurchase(f.NewTransactionID(0), wallet, seats)
 	f.requireStatus(sale.startCommit(f.client), kv.StatusCommitted)
 	for _, jump := range jumps {

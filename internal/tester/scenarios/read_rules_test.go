@@ -156,7 +156,7 @@ func TestRuleMinTimestampNeverAffectsExecution(t *testing.T) {
 func TestRuleBackupIncludesLateAddition(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		seats, wallet := f.createStock(1, 10), f.createWallet(1)
-		lostDecisions := f.DropMessages(simcluster.MatchName("decision"))
+		lostDecisions := f.DropMessages(matchDecisions)
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		cuts := f.ObserveMessages(simcluster.MatchName("barrier-advance-request"), matchToShard(1))
 		backup := f.AddClient(0).Backup()

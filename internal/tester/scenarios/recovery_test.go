@@ -46,7 +46,7 @@ func TestCase05StateTransferCarriesTransactionState(t *testing.T) {
 		follower.Crash()
 		finished := newPurchase(f.NewTransactionID(1), wallet, seats)
 		original := f.requireStatus(finished.startCommit(f.client), kv.StatusCommitted)
-		lostDecisions := f.DropMessages(simcluster.MatchName("decision"))
+		lostDecisions := f.DropMessages(matchDecisions)
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seats).startCommit(f.client), kv.StatusCommitted)
 		f.requireStatus(newPurchase(f.NewTransactionID(1), wallet, remoteSeats).startCommit(f.client), kv.StatusCommitted)
 		lastIndex := leader.GetStatus().LastIndex
@@ -77,7 +77,7 @@ func TestCase05StateTransferCarriesTransactionState(t *testing.T) {
 func TestCase06NewLeaderRestoresReservationFirst(t *testing.T) {
 	runScenario(t, newConfig(3), func(f *fixture) {
 		seat, wallet, competingWallet := f.createStock(1, 1), f.createWallet(2), f.createWallet(2)
-		lostDecisions := f.DropMessages(simcluster.MatchName("decision"), matchToShard(1))
+		lostDecisions := f.DropMessages(matchDecisions, matchToShard(1))
 		f.requireStatus(newPurchase(f.NewTransactionID(0), wallet, seat).startCommit(f.client), kv.StatusCommitted)
 
 		var competingCalls []*call

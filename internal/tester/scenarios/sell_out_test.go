@@ -37,7 +37,7 @@ func TestWaitersForSoldOutRowDelayNoOtherRow(t *testing.T) {
 	const buyerCount = 1500
 	runOnce(t, newConfig(2), func(f *fixture) {
 		stock, other := f.createStock(0, 1), f.createCounter("counter/", 0, 0)
-		slowDecision := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(1))
+		slowDecision := f.DeferMessages(matchDecisions, matchFromShard(1))
 		f.requireStatus(newPurchase(f.NewTransactionID(1), f.createWallet(1), stock).startCommit(f.client), kv.StatusCommitted)
 		var buyers []*call
 		for range buyerCount {
@@ -87,7 +87,7 @@ func TestRedirectBeforeWithdrawalLeavesOutcomeUnknown(t *testing.T) {
 			runScenario(t, newConfig(3), func(f *fixture) {
 				const seatCount = 32
 				stock := f.createCounter("seats/", 1, seatCount)
-				slowDecisions := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(2))
+				slowDecisions := f.DeferMessages(matchDecisions, matchFromShard(2))
 				for range seatCount {
 					f.client.Commit(f.NewTransactionID(2), kv.Add(stock, -1))
 				}
@@ -150,7 +150,7 @@ func TestExpiryWaitsForTheDrainOfItsRow(t *testing.T) {
 		const margin = 30 * time.Millisecond
 		stock := f.keys[0]
 		f.RunFor(f.deadline - margin - f.GetTime())
-		slowDecision := f.DeferMessages(simcluster.MatchName("decision"), matchFromShard(2))
+		slowDecision := f.DeferMessages(matchDecisions, matchFromShard(2))
 		f.client.Commit(f.NewTransactionID(2), kv.Add(stock, 1))
 		f.waitForMessage(slowDecision)
 		buyers := []*call{f.client.Commit(f.NewTransactionID(1), kv.Add(stock, -1)), f.client.Commit(f.NewTransactionID(1), kv.Add(stock, -1))}
@@ -163,5 +163,31 @@ func TestExpiryWaitsForTheDrainOfItsRow(t *testing.T) {
 		f.requireTrue(committedCount == 1, "%d buyers committed, expected only the buyer of the added seat", committedCount)
 		f.RunFor(maxExpiryDelay)
 		f.requireBounds(stock, 2, 2)
+	})
+}
+
+// A buyer of two legs waits for the seat of its coordinator's row. It must not reserve the other row's seat meanwhile.
+func TestWaiterForOwnUnitsReservesNoScarceUnitElsewhere(t *testing.T) {
+	runScenario(t, newConfig(4), func(f *fixture) {
+		first, second, emptyWallet := f.createCounter("seats/", 0, 1), f.createCounter("seats/", 1, 1), f.createCounter("money/", 3, 0)
+		startBot := func(key string) *call {
+			return f.client.Commit(f.NewTransactionID(2), kv.Add(key, -1), kv.Add(emptyWallet, -1))
+		}
+		// Two failing buyers of the second seat make its counter scarce, and another keeps the first seat reserved.
+		slowVotes := f.DeferMessages(simcluster.MatchName("vote"), matchFromShard(3))
+		slowAborts := f.DeferMessages(simcluster.MatchName("abort"), matchToShard(0))
+		bots := []*call{startBot(first), startBot(second), startBot(second)}
+		f.RunFor(10 * time.Millisecond)
+		slowVotes.Release()
+		f.AwaitCalls(bots...)
+
+		buyer := f.client.Commit(f.NewTransactionID(0), kv.Add(first, -1), kv.Add(second, -1))
+		f.RunFor(10 * time.Millisecond)
+		f.requireBounds(second, 1, 1)
+		f.requireTrue(!buyer.IsDone, "the buyer ended with %+v while the first seat was reserved", buyer.Outcome)
+		slowAborts.Release()
+		f.RunFor(30 * time.Millisecond)
+		f.requireTrue(buyer.IsDone, "the buyer has no outcome 30 ms after the first seat was freed")
+		f.requireStatus(buyer, kv.StatusCommitted)
 	})
 }

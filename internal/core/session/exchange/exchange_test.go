@@ -9,6 +9,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
@@ -165,6 +166,35 @@ func TestRedirectPinsCommitAndCountsAttempts(t *testing.T) {
 	}
 	h.SendResponse(request, sessiontest.NewOutcomeResponse(kv.StatusCommitted))
 	sessiontest.RequireEqual(t, "attempt count", result.AttemptCount, 2)
+}
+
+func TestRedirectOfAnAdditionAppliesToLaterCommitsWithinItsLimits(t *testing.T) {
+	h := sessiontest.NewHarness(t, session.Config{})
+	transactionID, key := sessiontest.GetKey(0, "id"), sessiontest.GetKey(2, "")
+	startCommit := func(delta int64) sessiontest.SentRequest {
+		h.Commit(session.Options{}, transactionID, []kv.Operation{kv.Add(key, delta)}, func(kv.Outcome, error) {})
+		return h.TakeRequest(wire.MethodCommit)
+	}
+	requireCoordinator := func(request sessiontest.SentRequest, expected keyspace.ShardID) {
+		t.Helper()
+		if shard := request.To.GetShard(); shard != expected || request.IsPinned != (expected != 0) {
+			t.Fatalf("request to shard %d has IsPinned %v, expected shard %d", shard, request.IsPinned, expected)
+		}
+		h.SendResponse(request, sessiontest.NewOutcomeResponse(kv.StatusCommitted))
+	}
+	redirectCommit := func() {
+		h.SendResponse(startCommit(-1), wire.Response{Code: wire.CodeRedirect, Shard: 2, AdditionHash: wire.HashAddition(key, true)})
+		requireCoordinator(h.TakeRequest(wire.MethodCommit), 2)
+	}
+	redirectCommit()
+	requireCoordinator(startCommit(1), 0)
+	for range exchange.MaxRedirectUseCount {
+		requireCoordinator(startCommit(-3), 2)
+	}
+	requireCoordinator(startCommit(-1), 0)
+	redirectCommit()
+	h.AdvanceTime(exchange.RedirectLifetime)
+	requireCoordinator(startCommit(-1), 0)
 }
 
 func TestErrorsAreTyped(t *testing.T) {

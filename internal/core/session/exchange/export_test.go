@@ -5,12 +5,14 @@ import (
 )
 
 const (
-	ResponseTimeout   = responseTimeout
-	IdleTimeout       = idleTimeout
-	MinBackoff        = minBackoff
-	MaxInFlightBytes  = maxInFlightBytes
-	MaxResponseMargin = maxResponseMargin
-	SendNumberBits    = sendNumberBits
+	ResponseTimeout     = responseTimeout
+	IdleTimeout         = idleTimeout
+	MinBackoff          = minBackoff
+	MaxInFlightBytes    = maxInFlightBytes
+	MaxResponseMargin   = maxResponseMargin
+	MaxRedirectUseCount = maxRedirectUseCount
+	RedirectLifetime    = redirectLifetime
+	SendNumberBits      = sendNumberBits
 )
 
 func (r *Router) GetWindow(shard int) *flow.Window { return &r.routes[shard].window }

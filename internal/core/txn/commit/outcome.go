@@ -14,11 +14,12 @@ func (t *transaction) decideIfReady() {
 	if t.hasDeferredVoter {
 		t.resumeDeferredVoters()
 	}
-	if t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()) {
+	switch {
+	case t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()):
 		t.decideAttempt()
-	} else if t.isWounded && t.awaitsOwnUnits() {
+	case t.isWounded && t.awaitsOwnUnits():
 		t.HandleWound()
-	} else if !t.hasOwnVerdict && t.locks.AwaitsVotes {
+	case !t.hasOwnVerdict && t.locks.AwaitsVotes:
 		t.resumeOwnRequest()
 	}
 }
