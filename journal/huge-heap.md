@@ -29,3 +29,48 @@ equal code agree within 2%. All runs are `crush` on 2.8M rows at 40,000 a second
 | `transparent_hugepage=always` | Not measured. It is the operator's setting, and makes the advice redundant. |
 
 If a later runtime changes its address order, the advice has no effect, and `TestHugeHeapHasLaterAllocationsButNotTheBallast` fails.
+
+The price is the first use of each page. On a virtual machine whose host had taken back the free huge pages, one fault took about 7 ms, in the event loop. That ends with the first collection of the heap, which
+the load of the full dataset completes. With 2.8M rows it cost the followers 0.7 cores for the first seconds at 100,000 a second.
+
+## Other fixed costs and cache misses
+
+The same method, with a second run of equal code on the same seed to remove the shards' different loads. Cells are the change in CPU time against the control group, with a standard error of about 1% for leaders and 3% for followers.
+
+| Variant | Workload | Leaders | Followers | Kept |
+|---|---|--:|--:|---|
+| **A separate pool for branches with a short request.** A pooled branch kept the outside buffers of its largest request, so in time all of them had some. | `long-journeys` at 100,000/s; `crush` at 100,000/s | -5.5%; -1.2% | | Yes |
+| Transactions of up to 2 KiB are pooled, instead of 1 KiB | `long-journeys` | -0.7% | | No |
+| Prefetch the intent that a commit record names | `long-journeys` | -0.6% | -2% | No |
+| Prefetch the write buffer's records before the queue drains | `long-journeys` | -0.7% | +0.6% | No |
+| Hash tables shrink eight times later | `long-journeys` | +0.8% | | No |
+| No atomic counter for each frame, since it drains the store buffer | `crush` at 100,000/s | 0 | | No |
+| That, and links keep their buffers instead of using `sync.Pool` | `crush` at 100,000/s | -0.7% | | No |
+| Prefetch all links when a relay's write arrives (one run) | `crush` at 40,000/s | -0.3% | | No |
+| A loop parks if its waits average 5 ms, or 2 ms, instead of 10 (one run) | `crush` at 40,000/s | +2%, -0.6% | +2%, -3% | No |
+
+## The kernel's scheduler
+
+These apply to all nodes, so they alternated in windows of 2 s within one run, on 24 cores. At 40,000 a second each variant had two windows, and the first ones were disturbed.
+
+| Variant | Nodes' busy cores | p99 of the second window's seconds, ms |
+|---|---|---|
+| Default | 10.7, 11.1 | 28, 28 |
+| `SCHED_BATCH` | 10.7, 10.7 | 29, 27 |
+| Each node pinned to one core | 9.3, 10.6 | 35, 35 |
+| To two cores | 9.8, 10.3 | 30, 30 |
+| To four | 10.0, 10.6 | 29, 31 |
+
+A pinned leader took 14% less CPU time than its neighbours in another run, but it waits for its core while others are idle. At 40,000 a second the p99 has no such margin.
+
+At 240,000 a second on the full dataset, 78% of the 24 cores were busy. Each variant had three windows, and the cell lists the p99 of their six seconds.
+
+| Variant | Nodes' busy cores | p99 ms |
+|---|---|---|
+| Default | 16.3, 17.6, 17.1 | 37, 38, 48, 53, 38, 36 |
+| The relays' processes get a slice of 0.1 ms, so that they preempt others | 17.5, 17.6, 17.0 | 40, 40, 51, 49, 34, 41 |
+| That, and `SCHED_BATCH` for all other nodes | 17.2, 18.1, 17.5 | 35, 48, 58, 48, 52, 49 |
+| That, and a slice of 0.7 ms for all other nodes | 17.7, 17.6, 17.0 | 43, 44, 46, 37, 61, 49 |
+
+In `long-journeys` beyond the machine's capacity, `SCHED_BATCH` had 18.5, 17.2, 18.8, 16.9 and 17.0 cores against 18.5, 17.9, 18.2, 17.6 and 17.2, and the p99 was 0.1 to 1 s with either. It was not built:
+it may raise the goodput of a saturated machine, but it lowered no p99.

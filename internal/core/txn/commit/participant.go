@@ -31,11 +31,23 @@ type participant struct {
 	restoredBranches []*branch
 	// lastAbortBatch forgets the prepare record of the last aborted branch.
 	lastAbortBatch uint64
-	pool           pool.Pool[branch]
+	// compactPool has the branches whose request fits in their requestBuffer, and largePool the others.
+	// In one pool, every branch would soon cost the cache misses of a large one. See journal/huge-heap.md.
+	compactPool, largePool pool.Pool[branch]
 }
 
 func (p *participant) findBranch(id protocol.AttemptID) *branch {
 	return p.branches.Find(id.GetHash(), func(b *branch) bool { return b.id == id })
+}
+
+// compactRequestBytes holds a request with one addition.
+const compactRequestBytes = 40
+
+func (p *participant) selectPool(requestBytes int) *pool.Pool[branch] {
+	if requestBytes <= compactRequestBytes {
+		return &p.compactPool
+	}
+	return &p.largePool
 }
 
 // branch is what one attempt of another coordinator, or one in recovery, does on this shard.
@@ -61,12 +73,12 @@ type branch struct {
 	// staged is nil unless the values of the branch have records of their own.
 	staged *batchlog.StagedRequest
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
-	requestBuffer [40]byte
+	requestBuffer [compactRequestBytes]byte
 	locks         lock.Request
 }
 
 func (p *participant) newBranch(id protocol.AttemptID, request []byte, staged *[]protocol.StagedValue) (b *branch, err error) {
-	if b = p.pool.Get(); b.request == nil {
+	if b = p.selectPool(len(request)).Get(); b.request == nil {
 		b.request = b.requestBuffer[:]
 	}
 	b.participant, b.id, b.request, b.startTime, b.queryTime = p, id, append(b.request[:0], request...), p.Now, p.Now
@@ -279,7 +291,7 @@ func (b *branch) removeBranch() {
 		// The open batch refers to the memory of the request.
 		b.participant.stager.ReleaseRequest(b.staged)
 	} else if cap(b.request) <= env.MaxPooledBytes && len(b.locks.Steps)+len(b.locks.Reads) <= env.MaxPooledKeyCount {
-		b.participant.pool.Put(b)
+		b.participant.selectPool(len(b.request)).Put(b)
 	}
 }
 
