@@ -73,3 +73,25 @@ kinds, and were not built. What remains is mostly text, digits and hexadecimal, 
 | Zstandard's fastest level | 222 | 11,100 | 1,100 |
 
 Huff0 is the entropy coder of Zstandard, from a module that was already a dependency. A block below 4 KiB skips it, so a lightly loaded cluster pays nothing.
+
+## Columns
+
+The log was 770 of the 1,330 bytes that a purchase wrote. Snappy pays 2 to 3 bytes for each match, and a prepare record has four short ones. One Huffman table then served
+varints, digits and base64 alike. So the leader now parses its batch into four columns, omits what the previous record predicts, and codes three columns separately.
+
+62,500 purchases of one shard's real log, cut into batches, on a busy machine. Times are the best of five, and compare only with the row of the old code in the same run, in brackets.
+
+| Encoding, batches of 33 KB | Bytes a purchase | Encode, ns | Decode, ns |
+|---|--:|--:|--:|
+| Snappy, then Huff0 | 235 | | |
+| Columns from one description for both directions, a symbol for each field | 195 | 3,390 (1,760) | 2,080 (640) |
+| Columns with one code byte of flags for each record, Snappy on all values | 177 | 2,450 (1,970) | 1,100 (660) |
+| **The same, Snappy only while it saves a fifth of the values** | 176 | 1,650 (2,110) | 730 (710) |
+| The same, batches of 7 KB | 203 (242) | 2,000 (2,680) | 1,000 (1,030) |
+| The same, batches of 1.5 KB | 262 (293) | 1,480 (850) | 900 (420) |
+
+The first design was lossless by construction, and half as long. But it spent 89 symbols a purchase on kinds, lengths and flags, at 4.3 bits and about 8 ns each. The second has 25.
+It needs a separate decoder, so its tests damage every byte of a batch and require the round trip. The leader no longer decodes its own entries.
+
+Of the 176 bytes, the order is 71, keys and the ID 36, indexes, timestamps, amounts and the request hash 52, and codes 14. The floor for these records is about 130: only a third of the
+rest could go, by leaving out indexes and rows, which followers would then have to look up.

@@ -60,6 +60,9 @@ func NewReader(data []byte) Reader { return Reader{data: data} }
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.offset, r.hasFailed = len(r.data), true }
 
+// HasFailed reports whether a read has failed.
+func (r *Reader) HasFailed() bool { return r.hasFailed }
+
 // HasMore reports whether unread bytes remain.
 func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
 
@@ -173,11 +176,25 @@ func (r *Reader) ReadBytes() []byte {
 	return rest[:length:length]
 }
 
+// ReadFixedBytes reads byteCount bytes without a length prefix.
+func (r *Reader) ReadFixedBytes(byteCount int) []byte {
+	rest := r.data[r.offset:]
+	if uint(byteCount) > uint(len(rest)) {
+		r.Fail()
+		return nil
+	}
+	r.offset += byteCount
+	return rest[:byteCount:byteCount]
+}
+
 // ReadString reads a length-prefixed string.
 func (r *Reader) ReadString() string {
 	data := r.ReadBytes()
 	return unsafe.String(unsafe.SliceData(data), len(data))
 }
+
+// PeekRest returns all remaining bytes, and leaves them unread.
+func (r *Reader) PeekRest() []byte { return r.data[r.offset:] }
 
 // ReadRest reads all remaining bytes.
 func (r *Reader) ReadRest() []byte {

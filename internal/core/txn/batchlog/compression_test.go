@@ -3,7 +3,11 @@ package batchlog
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"testing"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 )
@@ -22,35 +26,62 @@ func drawBytes(byteCount, symbolCount int) []byte {
 }
 
 func TestCompressionAppliesOnlyWhereItSavesBytes(t *testing.T) {
-	const uncompressed, largestRecordBytes = byte(protocol.RecordPutRow), maxCompressedBatchBytes - batchHeaderBytes - 1
+	const largestRecordBytes = maxCompressedBatchBytes - batchHeaderBytes - 1
 	tests := []struct {
-		name           string
-		records        []byte
-		expectedMarker byte
+		name    string
+		records []byte
+		// maxPercent bounds the size of the entry. 100 expects the batch itself.
+		maxPercent int
 	}{
-		{"small", make([]byte, minCompressedBatchBytes/2), uncompressed},
-		{"repetitive", bytes.Repeat([]byte("order/1 "), 1000), snappyMarker},
-		{"few symbols", drawBytes(8<<10, 64), huffmanMarker},
-		{"largest", drawBytes(largestRecordBytes, 4), huffmanMarker},
-		{"too large", make([]byte, largestRecordBytes+1), uncompressed},
-		{"too large for Huffman coding", append(drawBytes(largestRecordBytes-64, 256), make([]byte, 64)...), uncompressed},
-		{"few symbols in a small block", drawBytes(minHuffmanBytes/2, 64), uncompressed},
-		{"random", drawBytes(8<<10, 256), uncompressed},
-		{"half random", append(drawBytes(8<<10, 256), make([]byte, 8<<10)...), snappyMarker},
-		{"few symbols after other tables", drawBytes(8<<10, 64), huffmanMarker},
+		{"small", make([]byte, minCompressedBatchBytes/2), 100},
+		{"repetitive", bytes.Repeat([]byte("order/1 "), 1000), 10},
+		{"half random", append(drawBytes(8<<10, 256), make([]byte, 8<<10)...), 60},
+		{"few symbols", drawBytes(8<<10, 64), 80},
+		{"largest", drawBytes(largestRecordBytes, 4), 50},
+		{"too large", make([]byte, largestRecordBytes+1), 100},
+		{"large and random", append(drawBytes(largestRecordBytes-64, 256), make([]byte, 64)...), 100},
+		{"few symbols in a small column", drawBytes(minHuffmanBytes*3/4, 64), 100},
+		{"random", drawBytes(8<<10, 256), 100},
+		{"few symbols after other tables", drawBytes(8<<10, 64), 80},
+		{"large and repetitive after random batches", bytes.Repeat([]byte("order/1 "), 10000), 10},
 	}
 	var compressor Compressor
 	for _, test := range tests {
 		batch := newTestBatch(test.records)
 		entry := compressor.CompressBatch(batch)
-		if entry[batchHeaderBytes] != test.expectedMarker {
-			t.Errorf("%s: a batch of %d bytes became %d with marker %#x, expected %#x", test.name, len(batch), len(entry), entry[batchHeaderBytes], test.expectedMarker)
+		if isCompressed(entry) != (test.maxPercent < 100) || len(entry)*100 > len(batch)*test.maxPercent {
+			t.Errorf("%s: a batch of %d bytes became %d, expected at most %d%%", test.name, len(batch), len(entry), test.maxPercent)
 		}
 		// A replica that has seen no earlier entry must decode it too.
 		for _, decompressor := range []*Compressor{&compressor, {}} {
 			if restored, err := decompressor.DecompressBatch(entry); err != nil || !bytes.Equal(restored, batch) {
 				t.Errorf("%s: decompression returned %d other bytes and %v", test.name, len(restored), err)
 			}
+		}
+	}
+}
+
+func TestSnappyResumesAfterRandomValues(t *testing.T) {
+	var compressor Compressor
+	compressor.CompressBatch(newTestBatch(drawBytes(8<<10, 256)))
+	batch := newTestBatch(bytes.Repeat(drawBytes(256, 256), 32))
+	for range snappyRetryBatchCount {
+		compressor.CompressBatch(batch)
+	}
+	if entry := compressor.CompressBatch(batch); len(entry) > len(batch)/10 {
+		t.Errorf("a repetitive batch of %d bytes became %d, expected at most a tenth", len(batch), len(entry))
+	}
+}
+
+func TestEarlierEncodingsAreDecoded(t *testing.T) {
+	header, records := make([]byte, batchHeaderBytes), drawBytes(5<<10, 16)
+	huffmanEntry, err := os.ReadFile("testdata/huffman-entry")
+	if err != nil || huffmanEntry[batchHeaderBytes] != huffmanMarker {
+		t.Fatalf("testdata/huffman-entry has no marker %#x: %v", huffmanMarker, err)
+	}
+	for _, entry := range [][]byte{huffmanEntry, slices.Concat(header, []byte{snappyMarker}, s2.EncodeSnappy(nil, records))} {
+		if batch, err := new(Compressor).DecompressBatch(entry); err != nil || !bytes.Equal(batch, slices.Concat(header, records)) {
+			t.Errorf("marker %#x: decompression returned %d other bytes and %v", entry[batchHeaderBytes], len(batch), err)
 		}
 	}
 }
@@ -65,7 +96,7 @@ func FuzzBatchCompression(f *testing.F) {
 		if restored, err := compressor.DecompressBatch(compressor.CompressBatch(batch)); err != nil || !bytes.Equal(restored, batch) {
 			t.Errorf("the round trip returned %x and %v", restored, err)
 		}
-		for _, marker := range []byte{snappyMarker, huffmanMarker} {
+		for _, marker := range []byte{snappyMarker, huffmanMarker, columnMarker} {
 			batch[batchHeaderBytes] = marker
 			if restored, _ := compressor.DecompressBatch(batch); len(restored) > batchHeaderBytes+maxCompressedBatchBytes {
 				t.Errorf("an arbitrary block of %d bytes became %d bytes", len(records), len(restored))

@@ -3,6 +3,7 @@
 package batchlog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -275,6 +276,14 @@ func (log *Log) TakeBatch() []byte {
 	log.takenCount, b.proposalTime = log.takenCount+1, log.Now
 	log.Counters.Batches++
 	return b.data
+}
+
+// CopyProposedBatch returns the batch of entry in new memory, or nil unless entry is the compressed oldest proposal of this log.
+func (log *Log) CopyProposedBatch(entry []byte) []byte {
+	if log.takenCount == 0 || !isCompressed(entry) || !bytes.HasPrefix(log.sealed[0].data, entry[:batchHeaderBytes]) {
+		return nil
+	}
+	return bytes.Clone(log.sealed[0].data)
 }
 
 // FinishBatch removes the oldest batch, which has just been applied. It calls onApplied, and then sends what waited for the batch.
