@@ -96,6 +96,11 @@ func (s *DiskStore) adjustBufferCapacity() {
 }
 
 func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, records sortedRecords, checkpoint rowstore.Checkpoint) error {
+	boundaries, err := s.findTableBoundaries(records)
+	if err != nil {
+		return err
+	}
+	tables.isTableStart = boundaries.isTableStart
 	for iterator := newRecordIterator("", records); iterator.isValid(); iterator.advanceKey() {
 		value, isDeleted := iterator.getValue()
 		if err := tables.writeRow(iterator.getKey(), value, isDeleted); err != nil {

@@ -26,6 +26,9 @@ const (
 	unpacedSublevelCount = 24
 	// maxSublevelCount is the count at which checkpoints wait for compaction.
 	maxSublevelCount = 32
+	// maxLevel0TableCount also starts a compaction. It allows for the small tables of rows that arrived just too late
+	// to be appended, which stay in level 0 until the store has baseLevelBytes.
+	maxLevel0TableCount = 4000
 )
 
 const (
@@ -145,11 +148,12 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 		Filters:            map[string]pebble.FilterPolicy{tableFilterPolicy.Name(): tableFilterPolicy},
 		MemTableSize:       memtableBytes,
 		// Pebble compares this threshold with twice the sublevel count.
-		L0CompactionThreshold: 2 * compactionSublevelCount,
-		L0StopWritesThreshold: 2 * maxSublevelCount,
-		LBaseMaxBytes:         baseLevelBytes,
-		FlushSplitBytes:       targetFileBytes,
-		Logger:                pebbleLogger{logger: s.config.Logger, onFatal: func(err error) { s.requireSuccess("write manifest", err) }},
+		L0CompactionThreshold:     2 * compactionSublevelCount,
+		L0CompactionFileThreshold: maxLevel0TableCount,
+		L0StopWritesThreshold:     2 * maxSublevelCount,
+		LBaseMaxBytes:             baseLevelBytes,
+		FlushSplitBytes:           targetFileBytes,
+		Logger:                    pebbleLogger{logger: s.config.Logger, onFatal: func(err error) { s.requireSuccess("write manifest", err) }},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if s.ctx.Err() == nil {
@@ -174,6 +178,8 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 	}
 	// A flushable ingestion is not durable without Pebble's own log.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// An appended range belongs in the last level, even if a table there has keys on both sides of it.
+	options.Experimental.IngestSplit = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.CompactionScheduler = scheduler

@@ -17,6 +17,8 @@ type tableWriter struct {
 	fs      vfs.FS
 	options sstable.WriterOptions
 	pacer   writePacer
+	// isTableStart receives each key, and may start a new table with it.
+	isTableStart func(key string) bool
 	// pathPrefix is unique among the writers of a store.
 	pathPrefix string
 	paths      []string
@@ -27,16 +29,17 @@ type tableWriter struct {
 
 func (s *DiskStore) newTableWriter(pacer writePacer) *tableWriter {
 	return &tableWriter{
-		fs:         s.config.FS,
-		options:    s.tableOptions,
-		pacer:      pacer,
-		pathPrefix: s.config.FS.PathJoin(s.getStagingDirectory(), fmt.Sprint(s.tableWriterCount.Add(1))),
+		fs:           s.config.FS,
+		options:      s.tableOptions,
+		pacer:        pacer,
+		isTableStart: func(string) bool { return false },
+		pathPrefix:   s.config.FS.PathJoin(s.getStagingDirectory(), fmt.Sprint(s.tableWriterCount.Add(1))),
 	}
 }
 
 // writeRow adds a row or a tombstone.
 func (w *tableWriter) writeRow(key string, value []byte, isDeleted bool) error {
-	if w.table == nil || w.tableBytes >= maxStagedTableBytes {
+	if w.isTableStart(key) || w.table == nil || w.tableBytes >= maxStagedTableBytes {
 		if err := w.startTable(); err != nil {
 			return err
 		}
