@@ -95,3 +95,6 @@ It needs a separate decoder, so its tests damage every byte of a batch and requi
 
 Of the 176 bytes, the order is 71, keys and the ID 36, indexes, timestamps, amounts and the request hash 52, and codes 14. The floor for these records is about 130: only a third of the
 rest could go, by leaving out indexes and rows, which followers would then have to look up.
+
+A batch above 256 KiB used to stay uncompressed. So an overloaded cluster, whose batches grow, logged 230 to 274 bytes a purchase on each replica instead of 196, just when its disk was the limit.
+Such a batch is now compressed too, unless it would shrink below a quarter.

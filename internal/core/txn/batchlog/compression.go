@@ -24,11 +24,12 @@ const (
 
 const (
 	batchHeaderBytes = 24
-	// A smaller batch seldom saves a disk block. A larger one would delay the event loop, and the
-	// replica's limits, which count compressed bytes, would admit too much work at once.
-	minCompressedBatchBytes, maxCompressedBatchBytes = 512, 256 << 10
-	// maxColumnBytes bounds a column of an entry, which is shorter than its batch unless Huffman coding applies.
-	maxColumnBytes = max(maxCompressedBatchBytes, huff0.BlockSizeMax)
+	// A smaller batch seldom saves a disk block, and a larger one would delay the event loop. The
+	// bound includes the full batches of an overloaded leader, whose disk can least afford more bytes.
+	minCompressedBatchBytes, maxCompressedBatchBytes = 512, sealBytes + sealBytes/4
+	// The replica's limits count compressed bytes, and must not admit too much work at once. So a batch
+	// above largeBatchBytes stays uncompressed if it would shrink by more than maxLargeBatchRatio.
+	largeBatchBytes, maxLargeBatchRatio = 256 << 10, 4
 	// minHuffmanBytes is the smallest column that pays for the construction of a Huffman table.
 	minHuffmanBytes = 1 << 10
 	// Huffman coding must save 1/2^minHuffmanGainLog of the column.
@@ -70,7 +71,7 @@ func (c *Compressor) CompressBatch(batch []byte) []byte {
 			c.entry = append(c.entry, data...)
 		}
 	}
-	if len(c.entry) > len(batch)-len(batch)/8 {
+	if len(c.entry) > len(batch)-len(batch)/8 || len(batch) > max(largeBatchBytes, maxLargeBatchRatio*len(c.entry)) {
 		return batch
 	}
 	return c.entry
@@ -142,7 +143,7 @@ func (c *Compressor) decodeColumns(header []byte, r *codec.Reader) (batch []byte
 	)
 	r.ReadFlags(&hasSnappyValues)
 	for column := range protocol.ColumnCount {
-		if byteCount, code := r.ReadBounded(maxColumnBytes), r.ReadBytes(); len(code) == 0 {
+		if byteCount, code := r.ReadBounded(maxCompressedBatchBytes), r.ReadBytes(); len(code) == 0 {
 			columns[column] = r.ReadFixedBytes(byteCount)
 		} else if columns[column], err = c.decodeHuffman(column, byteCount, code); err != nil {
 			return nil, err

@@ -82,9 +82,9 @@ func (j *Joiner) readKey(buffer []byte) (extended, key []byte) {
 		return append(buffer, key...), key
 	}
 	previous := &j.longKeys[j.codes.ReadUint8()%keyClassCount]
-	shared := (*previous)[:j.codes.ReadBounded(len(*previous))]
+	sharedBytes := j.codes.ReadBounded(len(*previous))
 	// setLength moves the bytes of buffer, so the history needs its own copy.
-	*previous = append(shared, j.keys.ReadFixedBytes(keyBytes-len(shared))...)
+	*previous = append((*previous)[:sharedBytes], j.keys.ReadFixedBytes(keyBytes-sharedBytes)...)
 	return append(buffer, *previous...), *previous
 }
 
