@@ -61,6 +61,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [log](log.md) | The Raft log on disk |
 | [log-compression](log-compression.md) | Compressing its entries |
 | [storage](storage.md) | Sorted checkpoints and resident counters |
+| [table-boundaries](table-boundaries.md) | Keeping appended rows out of compactions |
 | [asynchronous-reads](asynchronous-reads.md) | Disk reads outside the event loop |
 | [cold-reads](cold-reads.md) | Data that exceeds memory |
 | [memory-budget](memory-budget.md) | Sizing a node's memory, and a leak |
