@@ -33,8 +33,8 @@ const maxIdleBufferBytes = 1 << 20
 
 // Options are the tuning switches. The zero value selects the defaults.
 type Options struct {
-	// DisableAIO performs every write on a goroutine, as on systems without Linux AIO. See
-	// journal/log.md for its cost.
+	// DisableAIO performs every write on a goroutine, as on systems without Linux AIO. It is off because that costs
+	// more CPU time for each sync. Turn it on only where AIO is forbidden or faulty. See journal/log.md.
 	DisableAIO bool `yaml:"disable_aio"`
 	// SegmentBytes is the maximum size of a new segment. The default is 8 MiB.
 	SegmentBytes int `yaml:"segment_bytes"`

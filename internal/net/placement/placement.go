@@ -5,7 +5,6 @@
 package placement
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -60,20 +59,6 @@ func ValidateHost(host string) error {
 		return errors.New("address must be one that peers can connect to; set listen_address to bind all interfaces")
 	}
 	return nil
-}
-
-// ParseBinaryAddresses returns a location of generation 0 for each HOST:PORT. The port serves as both ports.
-func ParseBinaryAddresses(addresses []string) ([]Location, error) {
-	locations := make([]Location, len(addresses))
-	for index, address := range addresses {
-		host, portText, splitErr := net.SplitHostPort(address)
-		port, portErr := strconv.Atoi(portText)
-		if err := cmp.Or(splitErr, portErr); err != nil {
-			return nil, fmt.Errorf("node %v: %w", wire.Address(index), err)
-		}
-		locations[index] = Location{Host: host, HTTPPort: port, BinaryPort: port}
-	}
-	return locations, nil
 }
 
 // Entry is the location of one node.

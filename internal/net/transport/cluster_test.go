@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -88,10 +90,15 @@ func newTestCluster(t *testing.T, nodeCount int, config Config, hosts ...string)
 	return c
 }
 
-func parseLocations(addresses []string) []placement.Location {
-	locations, err := placement.ParseBinaryAddresses(addresses)
-	if err != nil {
-		panic(err)
+// parseLocations returns a location of generation 0 for each HOST:PORT. The port serves as both ports.
+func parseLocations(addresses []string) (locations []placement.Location) {
+	for _, address := range addresses {
+		host, portText, splitErr := net.SplitHostPort(address)
+		port, portErr := strconv.Atoi(portText)
+		if err := errors.Join(splitErr, portErr); err != nil {
+			panic(err)
+		}
+		locations = append(locations, placement.Location{Host: host, HTTPPort: port, BinaryPort: port})
 	}
 	return locations
 }
