@@ -129,6 +129,7 @@ func (s *DiskStore) pollCheckpoint() {
 	}
 	s.endCheckpoint(s.pendingCheckpoint)
 	s.counts.CheckpointCount++
+	sendSignal(s.consolidationRequests)
 }
 
 // endCheckpoint discards the immutable buffer, because the tables are now those of durable.

@@ -90,9 +90,13 @@ type Config struct {
 	// failed background work never completes. Pebble cannot continue after a failed write of its
 	// manifest, so that panics too, on any goroutine.
 	OnFatal func(err error)
+
+	// maxSmallTableCount replaces defaultMaxSmallTableCount in tests.
+	maxSmallTableCount int
 }
 
 func (c Config) applyDefaults() Config {
+	c.maxSmallTableCount = cmp.Or(c.maxSmallTableCount, defaultMaxSmallTableCount)
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

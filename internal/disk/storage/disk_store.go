@@ -53,14 +53,15 @@ type DiskStore struct {
 	lastCheckpointTime time.Time
 
 	// Background jobs use only the fields below.
-	config               Config
-	memory               memoryBudget
-	database             *pebble.DB
-	tableMetrics         atomic.Pointer[pebble.Metrics]
-	tableMetricsRequests chan struct{}
-	compactionCredits    chan struct{}
-	tableOptions         sstable.WriterOptions
-	tableWriterCount     atomic.Uint64
+	config                Config
+	memory                memoryBudget
+	database              *pebble.DB
+	tableMetrics          atomic.Pointer[pebble.Metrics]
+	tableMetricsRequests  chan struct{}
+	compactionCredits     chan struct{}
+	consolidationRequests chan struct{}
+	tableOptions          sstable.WriterOptions
+	tableWriterCount      atomic.Uint64
 	// readWorkerCount sums the workers of all read queues.
 	readWorkerCount atomic.Int32
 	// checkpointDuePercent is the part of the checkpoint in progress that should have been written by now.
@@ -88,6 +89,7 @@ func Open(config Config) (*DiskStore, error) {
 	}
 	store := &DiskStore{config: config.applyDefaults(), memory: memory, checkpointPercent: drawCheckpointPercent()}
 	store.tableMetricsRequests, store.compactionCredits = make(chan struct{}, 1), make(chan struct{}, 1)
+	store.consolidationRequests = make(chan struct{}, 1)
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err := store.openDatabase(); err != nil {
 		store.cancel()
@@ -104,6 +106,7 @@ func Open(config Config) (*DiskStore, error) {
 	metrics := store.database.Metrics()
 	store.tableMetrics.Store(metrics)
 	store.jobs.Go(store.serveTableMetrics)
+	store.startJob("consolidate tables", store.consolidateTables)
 	if config.Options.RewriteInterval > 0 {
 		store.startJob("rewrite tables", store.rewritePeriodically)
 	}

@@ -25,11 +25,15 @@ func (s *DiskStore) rewritePeriodically(ctx context.Context) error {
 }
 
 // rewriteTables removes deleted rows, their tombstones and replaced values from all tables.
+func (s *DiskStore) rewriteTables(ctx context.Context) error {
+	return s.rewriteRange(ctx, []byte(minKey), []byte(databaseKeyLimit))
+}
+
+// rewriteRange merges all tables with keys from startKey to endKey into new ones of the last level.
 //
 // Compact rewrites a table of the last level only if a higher one overlaps it, and an ingestion can put
 // tombstones there. A deletion of range keys affects no row, and overlaps every table.
-func (s *DiskStore) rewriteTables(ctx context.Context) error {
-	startKey, endKey := []byte(minKey), []byte(databaseKeyLimit)
+func (s *DiskStore) rewriteRange(ctx context.Context, startKey, endKey []byte) error {
 	if err := s.database.RangeKeyDelete(startKey, endKey, pebble.NoSync); err != nil {
 		return err
 	}

@@ -102,10 +102,7 @@ func (s *DiskStore) BeginGet(key string, onDone func(value []byte, found bool)) 
 
 func (s *DiskStore) recordDiskGet() {
 	if s.counts.DiskGetCount++; s.counts.DiskGetCount%lookupsPerCompactionChunk == 0 {
-		select {
-		case s.compactionCredits <- struct{}{}:
-		default:
-		}
+		sendSignal(s.compactionCredits)
 	}
 	if s.warmup != nil {
 		s.warmup.isUrgent.Store(true)

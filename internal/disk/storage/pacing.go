@@ -37,6 +37,14 @@ func waitForSignal(ctx context.Context, signals <-chan struct{}, delay time.Dura
 	return ctx.Err()
 }
 
+// sendSignal does not block. It does nothing if the buffer of signals is full.
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
+
 // readPacer makes a background scan pause after each chunk.
 type readPacer struct {
 	ctx context.Context

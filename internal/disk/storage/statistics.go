@@ -53,12 +53,7 @@ func (s *DiskStore) GetStatistics() Statistics {
 }
 
 // requestTableMetrics may be called on any goroutine. It does not block.
-func (s *DiskStore) requestTableMetrics() {
-	select {
-	case s.tableMetricsRequests <- struct{}{}:
-	default:
-	}
-}
+func (s *DiskStore) requestTableMetrics() { sendSignal(s.tableMetricsRequests) }
 
 // serveTableMetrics refreshes tableMetrics on request, until the store closes.
 func (s *DiskStore) serveTableMetrics() {
