@@ -9,16 +9,18 @@ import (
 // The thresholds are in percent of a host's CPU time. See journal/leader-placement.md.
 const (
 	// A host is slow if it is stalled for slowStallPercent, and twice as long as the other.
-	slowStallPercent = 35
+	slowStallPercent = 12
+	// Below severeStallPercent, a leader waits longer before it leaves, and needs a target with more to spare.
+	severeStallPercent = 35
 	// A host with less than healthyStallPercent has recovered. The gap prevents oscillation.
-	healthyStallPercent = 15
+	healthyStallPercent = 7
 	// A host with less than saturatedSparePercent is saturated, and one with recoveredSparePercent has recovered.
 	saturatedSparePercent = 25
 	recoveredSparePercent = 35
 	// minSpareGainPercent is how much more the target of a transfer must have to spare, after the transfer.
 	minSpareGainPercent = 10
 
-	// A leader leaves a slow host after slowHostDelay, plus up to slowHostSpread.
+	// A leader leaves a severely stalled host after slowHostDelay, plus up to slowHostSpread.
 	slowHostDelay, slowHostSpread = 150 * time.Millisecond, 150 * time.Millisecond
 	// It leaves a saturated one after saturatedHostDelay, plus up to saturatedHostSpread, plus a part of
 	// coldLeaderDelay that shrinks with its own CPU use. So the hottest leaves first, and the others
@@ -100,14 +102,20 @@ func (h *hostTracker) beginAvoidance(now time.Duration, requiredSparePercent int
 
 // reducesStalls reports whether a transfer to a follower with the given report ends a stall.
 func (h *hostTracker) reducesStalls(other hostReport) bool {
-	return h.report.isSlowerThan(other) && other.sparePercent > h.load.getLeadershipPercent()
+	return h.report.isSlowerThan(other) && other.sparePercent-h.load.getLeadershipPercent() > max(severeStallPercent-h.report.stallPercent, 0)
+}
+
+// getStallDelayFactor returns how many times longer than a severe stall the present one must last. It is 1 to about 8.
+func (h *hostTracker) getStallDelayFactor() float64 {
+	ratio := severeStallPercent / float64(min(max(h.report.stallPercent, slowStallPercent), severeStallPercent))
+	return ratio * ratio
 }
 
 // reducesCPUContention requires that the other host is still the less loaded one after the transfer,
 // so that no transfer has a reason to be undone.
 func (h *hostTracker) reducesCPUContention(other hostReport) bool {
 	movedPercent := h.load.getLeadershipPercent()
-	return h.report.sparePercent < saturatedSparePercent && !other.avoidsLeadership && other.stallPercent < healthyStallPercent &&
+	return h.report.sparePercent < saturatedSparePercent && !other.avoidsLeadership && other.stallPercent < slowStallPercent &&
 		other.sparePercent-movedPercent >= max(saturatedSparePercent, h.report.sparePercent+movedPercent+minSpareGainPercent)
 }
 
@@ -142,11 +150,12 @@ func (r *hostBalancer) considerTransfer(ownLatency time.Duration) {
 	// A slow leader reads the responses of its followers late, so they are eligible only at times.
 	followers, target := r.transfer.followers, r.findTarget(r.host.reducesStalls, ownLatency)
 	isSlow := r.host.reducesStalls(followers[0].report.host) || r.host.reducesStalls(followers[1].report.host)
-	if r.transfer.trackCondition(&r.slowSince, isSlow, slowHostDelay+scaleDuration(slowHostSpread, r.position)) && target != nil {
+	delay := scaleDuration(slowHostDelay+scaleDuration(slowHostSpread, r.position), r.host.getStallDelayFactor())
+	if r.transfer.trackCondition(&r.slowSince, isSlow, delay) && target != nil {
 		r.leaveHost(target, "the host is slow", 0)
 	}
 	target = r.findTarget(r.host.reducesCPUContention, ownLatency)
-	delay := saturatedHostDelay + scaleDuration(saturatedHostSpread, r.position) + scaleDuration(coldLeaderDelay, max(1-r.host.load.UsedCores, 0))
+	delay = saturatedHostDelay + scaleDuration(saturatedHostSpread, r.position) + scaleDuration(coldLeaderDelay, max(1-r.host.load.UsedCores, 0))
 	if r.transfer.trackCondition(&r.saturatedSince, target != nil, delay) {
 		r.leaveHost(target, "the host is saturated", min(recoveredSparePercent+r.host.load.getLeadershipPercent(), 100-saturatedSparePercent))
 	}

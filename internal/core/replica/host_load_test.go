@@ -55,10 +55,21 @@ func TestLeaderLeavesSlowHostAndReturnsAfterItsRecovery(t *testing.T) {
 	g.waitForLeader(g.nodes[2], 1200*time.Millisecond)
 	g.expectTransferCount(time.Minute, 1)
 	// Between the two thresholds, nothing moves.
-	loads[0].StallPercent = 16
+	loads[0].StallPercent = 9
 	g.expectTransferCount(time.Minute, 1)
 	loads[0] = healthyLoad
 	g.waitForLeader(g.nodes[0], 3*time.Second)
+}
+
+func TestLeaderLeavesMildStallOnlyIfItLastsAndTheTargetHasCapacity(t *testing.T) {
+	mildLoad, busyLoad := healthyLoad, healthyLoad
+	mildLoad.StallPercent, busyLoad.SparePercent = 14, 24
+	loads := []replica.HostLoad{mildLoad, busyLoad, busyLoad}
+	g := startGroupOnHosts(t, loads)
+	g.expectTransferCount(time.Minute, 0)
+	loads[2] = healthyLoad
+	g.expectTransferCount(700*time.Millisecond, 0)
+	g.waitForLeader(g.nodes[2], 3*time.Second)
 }
 
 func TestLeadershipDoesNotReturnToSlowHostAfterARestart(t *testing.T) {
