@@ -15,7 +15,7 @@ const (
 	// disk completes no more syncs than another's: about 20,000 a second. See journal/one-machine.md.
 	machineWakeCost = 47 * time.Microsecond
 	// packetCost is the wait after a write to one other host.
-	packetCost = 700 * time.Microsecond
+	packetCost = 850 * time.Microsecond
 	// wakesPerEntry is the cost of a log entry, which two replicas sync, in wake-ups.
 	wakesPerEntry = 4
 
@@ -108,5 +108,5 @@ func (p *Pacer) GetPace() Pace {
 	local, stretch := p.scaleToLeaders(p.wakeInterval, p.peerCounts[LocalNodes]), p.scaleToLeaders(p.getStretch(), p.peerCounts[LocalNodes])
 	remote := GetPacketInterval(p.peerCounts[RemotePeers])
 	// A stretched interval already makes large entries.
-	return Pace{FlushInterval: max(local+stretch, remote), EntryInterval: wakesPerEntry*local + 2*stretch + remote/2}
+	return Pace{FlushInterval: max(local+stretch, remote), EntryInterval: wakesPerEntry*local + 2*stretch + remote}
 }
