@@ -147,10 +147,11 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 		}
 		isLast = !r.follows && subscription.HasReachedPresent()
 		if r.acknowledges && (isLast || time.Since(acknowledgeTime) >= feedAcknowledgeInterval) {
-			acknowledgeTime = time.Now()
 			if err := r.retryRefusals(command, func() error { return c.AcknowledgeFeed(ctx, batch.Cursor) }); err != nil {
 				return err
 			}
+			// An interval from the start of a slow acknowledgement would be over at the next batch.
+			acknowledgeTime = time.Now()
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,7 +63,9 @@ func (r *run) runWithFeed(ctx context.Context, action func(context.Context) erro
 	following, stopFollowing := context.WithCancel(ctx)
 	defer stopFollowing()
 	for partition := range r.FeedConsumerCount {
-		group.Go(func() error { return f.runConsumer(ctx, following, partition+1) })
+		consumer := &feedConsumer{feedRun: f, recorder: f.history.NewRecorder(), position: client.FeedPosition{Name: f.name, Partition: partition + 1}}
+		group.Go(func() error { return consumer.runSubscriptions(ctx, following) })
+		group.Go(func() error { return consumer.acknowledgeCursors(following) })
 	}
 	group.Go(func() error { return f.sendProbes(following) })
 	group.Go(func() error {
@@ -90,19 +93,37 @@ func (f *feedRun) sendProbes(ctx context.Context) error {
 // feedConsumer reads one partition.
 type feedConsumer struct {
 	*feedRun
-	recorder        *history.Recorder
-	position        client.FeedPosition
-	checkpoint      uint64
-	acknowledgeTime time.Time
+	recorder   *history.Recorder
+	position   client.FeedPosition
+	checkpoint uint64
+	// unacknowledged is the cursor of the last batch, or nil once acknowledgeCursors has taken it.
+	unacknowledged atomic.Pointer[string]
 }
 
-// runConsumer follows the feed until following ends, and then reads it up to the present.
-func (f *feedRun) runConsumer(ctx, following context.Context, partition int) error {
-	c := &feedConsumer{feedRun: f, recorder: f.history.NewRecorder(), position: client.FeedPosition{Name: f.name, Partition: partition}}
+func isPermanentFeedError(err error) bool {
+	return errors.Is(err, kv.ErrFeedExpired) || errors.Is(err, kv.ErrFeedNotFound) || errors.Is(err, kv.ErrInvalid)
+}
+
+// acknowledgeCursors runs beside the subscriptions. An acknowledgement waits for a commit on every shard of the
+// partition, so a consumer that waited for it would read one batch in the commit time of the slowest.
+func (c *feedConsumer) acknowledgeCursors(ctx context.Context) error {
+	for retry.Sleep(ctx, acknowledgeInterval) == nil {
+		if cursor := c.unacknowledged.Swap(nil); cursor != nil {
+			// The next acknowledgement replaces a refused one.
+			if err := c.client.AcknowledgeFeed(ctx, *cursor); isPermanentFeedError(err) {
+				return fmt.Errorf("acknowledge the feed: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// runSubscriptions follows the feed until following ends, and then reads it up to the present.
+func (c *feedConsumer) runSubscriptions(ctx, following context.Context) error {
 	for following.Err() == nil {
 		lifetime, cancel := context.WithTimeout(following, subscriptionLifetime)
 		err := c.readFeed(lifetime, false)
-		if cancel(); errors.Is(err, kv.ErrFeedExpired) || errors.Is(err, kv.ErrFeedNotFound) || errors.Is(err, kv.ErrInvalid) {
+		if cancel(); isPermanentFeedError(err) {
 			return fmt.Errorf("read the feed: %w", err)
 		}
 	}
@@ -111,9 +132,9 @@ func (f *feedRun) runConsumer(ctx, following context.Context, partition int) err
 	if err := retry.RunUntilSuccess(ctx, feedRetryDelay, func() error { return c.readFeed(ctx, true) }); err != nil {
 		return fmt.Errorf("read the feed up to the present: %w", err)
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.recorded.LastTimestamp = min(f.recorded.LastTimestamp, c.checkpoint)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recorded.LastTimestamp = min(c.recorded.LastTimestamp, c.checkpoint)
 	return nil
 }
 
@@ -130,12 +151,7 @@ func (c *feedConsumer) readFeed(ctx context.Context, stopsAtPresent bool) error 
 		batch.Transactions = slices.DeleteFunc(batch.Transactions, c.isForeign)
 		c.recorder.RecordFeedBatch(c.name, c.checkpoint, &batch)
 		c.position.Cursor, c.checkpoint = batch.Cursor, batch.Timestamp
-		if time.Since(c.acknowledgeTime) >= acknowledgeInterval {
-			c.acknowledgeTime = time.Now()
-			if err := c.client.AcknowledgeFeed(ctx, batch.Cursor); err != nil {
-				return err
-			}
-		}
+		c.unacknowledged.Store(&batch.Cursor)
 	}
 	return nil
 }
