@@ -65,4 +65,6 @@ Fifteen failed, none within the seeds that CI runs.
   The first fix made these transactions recheck too. That gave the rejection the timestamp of the last probe, at which the counter was no longer locked (seed 14262).
 - **Thirteen were false alarms.** The store now rejects a `check_absent` or a stale version on a counter while additions continue, so their timestamps need not follow real time. The checker's scheduler still kept that order. It may now
   exchange them, and the final replay verifies the result as before.
-- **Seed 73411 fails the liveness check, and is not explained.** Its shards append an entry every 250 ms long after the last call, and the followers keep up. *Inferred:* these update the cutoff of a short retention, and the check needs all nodes idle at once.
+- **One was a wrong liveness check** (seed 73411). The median wall clocks of three shards were a year ahead, so their retention cutoffs rose at the limit of four times real time, and each leader logged one every 250 ms.
+  A follower applies the last entry at the next heartbeat, up to 100 ms later, and those intervals of the three shards covered all time. The check required all logs to be applied at one instant. It still requires
+  all nodes to be free of transactions together, but within that period each shard may catch up at its own instant, at which its digests are taken. `TestShardsThatLogTheirRetentionCutoffAreIdle` has the schedule.

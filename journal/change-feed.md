@@ -74,6 +74,28 @@ On an idle machine and the full dataset (e750d51, three rounds of 15 s at 250,00
 A backup that had started under 160,000 purchases a second on a busy machine was 17 s behind after its full copy, and gained only 0.2 s a second. One goroutine fetched, compressed (51% of the
 process's CPU time) and synced in turn. Now four frames are compressed and written while the next are fetched. That catch-up was not measured again.
 
+## A consumer that stayed behind
+
+On separate machines the tester's feed lagged by 109 s, from a surge until the load ended, while the continuous backup of the same run lagged by 33 s. The backup acknowledges concurrently. The consumer waited for
+each acknowledgement, and counted the second until the next one from the start of the call. An acknowledgement needs a commit on every shard of the partition. Once that takes a second, the consumer reads one batch of 512 KiB for each.
+
+We reproduced that on 4 shards, one of which had 600 ms added to each sync for 38 s, with a surge at the start. Single concurrent runs:
+
+| Consumer | Longest lag, s | That of the backup |
+|---|--:|--:|
+| As it was | 37 | 10 |
+| Without its new subscription every 5 s | 37 | 18 |
+| The interval counts from the end of the call, as `feed read` now does | 22 | 9 |
+| Both | 16 | 15 |
+| Acknowledges concurrently (chosen; a later run) | 9 | 9 |
+
+The first guess was the new subscriptions, each of which discards the entries above the checkpoint. They cost less. The run on separate machines recorded no times of acknowledgements, so for it the cause is inferred.
+
+## A deletion without an ID
+
+A repeated `DeleteFeed` without `id` has the same bytes as a new request for the newer feed, so no server can tell them apart. Requiring `id` would close that, and break the callers of the
+second release, whose request has only the name. The clients send the ID, and the manual tells other callers to.
+
 ## Time to recover
 
 150 s at 160,000 purchases a second on 48 shards and 38M rows left 22.6M orders in 2.7 GB of changes, as ten minutes at 40,000 would. On 24 cores, with the backup in the page cache, `restore` took 24, 28 and 29 s,

@@ -220,8 +220,8 @@ Each of five changes to the first API record fails the property that it targets:
 | Finding | State |
 |---|---|
 | After a relay's replica had moved, a client kept the offer of a leader on the former host. The relay closed its connection as corrupt, 221 times in 18 s. | Fixed in `c730e5f`: the relay drops the segment. The next run had no such warning. |
-| After a power loss of all hosts, outcomes stayed unknown for at least 14 s and 10.4 s from the last reboot. Promise 3 allows 10 s. A rebooted shard needs all three replicas, and the slowest node took 9.9 s and 12.0 s to open its files. | Open. Goroutine dumps of two later reboots show the scan of the retained log, 33 to 121 MiB a node in the second, while the CPUs are 1 to 6% idle. Nodes that serve compete with it on equal terms. Scanning only from the checkpoint has not been tried. |
-| The feed's lag reached 24 s, 18 s and 109 s, and the continuous backup's 25 s, 16 s and 33 s. Neither lost a commit. | Open. We did not find the cause of the 109 s. |
+| After a power loss of all hosts, outcomes stayed unknown for at least 14 s and 10.4 s from the last reboot. Promise 3 allows 10 s. A rebooted shard needs all three replicas, and the slowest node took 9.9 s and 12.0 s to open its files. | Goroutine dumps of two later reboots show the scan of the retained log, 33 to 121 MiB a node in the second, while the CPUs are 1 to 6% idle. Nodes that serve compete with it on equal terms. The log is now [shorter](log.md#the-time-of-a-start). |
+| The feed's lag reached 24 s, 18 s and 109 s, and the continuous backup's 25 s, 16 s and 33 s. Neither lost a commit. | The tester's consumer [waited for its acknowledgements](change-feed.md#a-consumer-that-stayed-behind). |
 
 ### What this check does not show
 
@@ -229,4 +229,4 @@ Each of five changes to the first API record fails the property that it targets:
 - It did not hit the two defects that `cbf5600` fixes, although the first run had them. That run reset no connections.
 - Promise 6 was observed but not asserted: while one shard was paused, the SDK committed at least 70% of its previous rate.
 - Escrow blocks were seen only in the API's cluster. The SDK's had none, even with 4 hot routes, probably because its exact reads include them.
-- We first blamed the slow start on API calls in the same process, because the API's nodes start two to three times slower with logs of similar size. The dumps had under 100 goroutines, so that difference is unexplained.
+- We first blamed the slow start on API calls in the same process, because the API's nodes start two to three times slower with logs of similar size. The dumps had under 100 goroutines. The likely cause is that its smaller entries have [more padding](log.md#the-time-of-a-start).

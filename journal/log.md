@@ -162,3 +162,28 @@ From 1 MB/s a new segment is only reserved with `fallocate`. At 450,000 purchase
 
 The first version judged the speed of the fill, which is twice the log's while segments grow, and gave up for the rest of the segment. It therefore stopped at normal load too.
 Now each chunk is written or skipped by the log's rate in the latest window.
+
+## The time of a start
+
+After a power loss of all hosts, with 21 nodes on 4 saturated vCPUs, the slowest node took 10 to 12 s in `wal.Open`, and promise 3 was missed. The slow nodes were those of the *less* loaded cluster.
+
+We first blamed the log that is retained before the checkpoint. But the cause was padding: a checkpoint began after 24 MiB of entries, and an entry of a few hundred bytes takes a frame of 4 KiB. At 1,500 purchases a second on 7 shards,
+a node had 81 to 225 MiB after two minutes, with no replica behind. Scanning only from the checkpoint would have changed nothing. There are two changes now:
+
+- The checkpoint's trigger counts at least 4 KiB for each entry. It does not change for a busy shard, whose entries are larger.
+- The store opens first, and the scan ends one segment before its checkpoint. This bounds the start after a long outage of a peer, for which up to 128 MiB of entries, and many times that in frames, are retained.
+
+Indexing the older segments lazily would keep them for that peer, but the replica needs the term and size of every entry at its start. Discarding them costs a state transfer only if the replica that leads has restarted during the outage.
+Damage to a skipped segment is not reported, and loses nothing: its entries are in the checkpoint.
+
+3,000 purchases a second on 21 nodes, with the generator on the same 4 cores, and a power loss of all after 100 s. The four runs were concurrent on one disk, one run each. Times count from the first process's start.
+
+| | Log on disk, MiB a node | Last files open, s | Last handshake | Last election | Longest resolution | Node CPU time, s |
+|---|---|--:|--:|--:|--:|--:|
+| Before | 57 to 121 | 3.5 | 3.5 | 3.7 | 4.5 | 209 |
+| After | 25 to 49 | 1.9 | 1.9 | 2.0 | 2.3 | 208 |
+| Before, one zone down from second 2 | 105 to 113 | 3.5 | 3.8 | 3.9 | 5.0 | 197 |
+| After, the same | 113 | 2.0 | 2.0 | 2.2 | 2.3 | 195 |
+
+The second row is the gain of the trigger, and the fourth that of the shorter scan. The more frequent checkpoints cost no measurable CPU time at this rate. Opening the files is still most of the time.
+This machine did not reproduce the 10 s, so it shows the proportion only.
