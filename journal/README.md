@@ -21,6 +21,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [hot-keys](hot-keys.md) | Lock queues, early hand-off and in-doubt holders |
 | [escrow-drain](escrow-drain.md) | True rejections on a sold-out row that keeps receiving seats |
 | [sold-out-rows](sold-out-rows.md) | The latency of buyers on rows that are sold out and receive returns |
+| [trials](trials.md) | Rejecting transactions that read a hot key without a turn for each |
 | [early-commit](early-commit.md) | Why a failed vote needs no sync, and a participant may hear of a commit before its record |
 | [scarce-units](scarce-units.md) | Keeping transactions that will fail from starving those that can commit |
 | [escrow-blocks](escrow-blocks.md) | A counter that outgrows one leader |

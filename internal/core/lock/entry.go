@@ -42,8 +42,10 @@ type Entry struct {
 	isLoaded    bool
 	isHot       bool
 	// turnCount is the number of exclusive advisory locks since a reader of the key last committed.
-	turnCount       uint8
-	contentionScore float32
+	turnCount uint8
+	// rejectedReaderCount counts the recent transactions that read the key and were rejected.
+	rejectedReaderCount uint8
+	contentionScore     float32
 	// writeRate counts writes and decays with a nonzero contentionScore, so it equals writes per second.
 	writeRate float32
 	// referenceCount counts claims, pins and nonzero contention score.

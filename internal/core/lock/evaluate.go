@@ -52,9 +52,13 @@ func (t *Table) evaluateClaim(c *claim) Verdict {
 		t.addContention(entry, conflictWeight)
 		return Conflict
 	}
+	if r := c.request; r.IsTrial && r.isAdvisory && c.mode == ModeExclusive && entry.rejectsReaders() {
+		t.changeMode(c, ModeShared)
+		r.AllowsHandoff = false
+	}
 	joinsChain := c.canJoinChain()
 	if joinsChain {
-		t.raiseMode(c)
+		t.changeMode(c, ModeExclusive)
 	}
 	t.setNeedsUnits(c, false)
 	if t.evaluateGuards(c, joinsChain) == Failed {
@@ -109,7 +113,7 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 		failure = c.applySteps(&row, kv.UndecidedTimestamp)
 		if c.mode == ModeDelta && failure.Reason == kv.FailureNone {
 			// The addition creates the counter, which does not commute with other creations.
-			t.raiseMode(c)
+			t.changeMode(c, ModeExclusive)
 		}
 	}
 	if failure.Reason == kv.FailureNone {
@@ -124,7 +128,7 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 	}
 	if c.mode == ModeDelta {
 		// The guard must still fail at the decision, so later deltas may not pass.
-		t.raiseMode(c)
+		t.changeMode(c, ModeExclusive)
 	}
 	return Granted
 }

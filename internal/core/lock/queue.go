@@ -147,14 +147,14 @@ func (q *waitQueue) mayHaveBlockedOthers(c *claim) bool {
 	return c.mode != ModeDelta || len(q.waiters[ModeDelta]) < q.waiterCount || c.needsUnits && c.entry.getHeadroom(c.isDecrease) > 0
 }
 
-// raiseMode makes the claim exclusive.
-func (t *Table) raiseMode(c *claim) {
+// changeMode makes the claim shared or exclusive.
+func (t *Table) changeMode(c *claim, mode Mode) {
 	if c.request.state != stateWaiting {
-		c.mode = ModeExclusive
+		c.mode = mode
 		return
 	}
 	c.entry.queue.removeWaiter(c)
-	c.mode, c.needsUnits = ModeExclusive, false
+	c.mode, c.needsUnits = mode, false
 	c.entry.queue.insertWaiter(c)
 }
 

@@ -75,6 +75,10 @@ func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 	if entry.isHot {
 		fetched.ContentionScore = uint64(entry.contentionScore) + 1
 	}
+	if fetched.IsLocked && r.IsTrial && entry.rejectsReaders() {
+		// Only this shard knows that the commit should begin with a trial.
+		fetched.ContentionScore += maxContentionScore
+	}
 	if fetched.IsLocked && entry.hasWriter() {
 		fetched.Row, fetched.Token = entry.getProjectedRow(), getHandoffToken(t.term, entry.getLastHolder().request.id)
 		fetched.Row.Version = kv.Version{}

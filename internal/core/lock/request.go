@@ -90,6 +90,9 @@ type Request struct {
 	// AwaitsVotes defers the request if it needs the units of a scarce counter. With MayFailElsewhere, which
 	// means that another shard has guards, it also defers a shared or exclusive lock on a contended key.
 	AwaitsVotes, MayFailElsewhere bool
+	// IsTrial is true for an attempt that cannot commit, and so shares the locks of the keys that it has read. In an
+	// exclusive fetch, it says that a trial may follow.
+	IsTrial bool
 	// IsBlock is true if the request's only step reserves units that CommitBlock applies in part.
 	IsBlock bool
 	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.

@@ -149,7 +149,11 @@ func (t *Table) BuildClaims(r *Request) {
 		t.getClaim(r, r.Steps[index].Key).addStep(int32(index))
 	}
 	for index := range r.claims {
-		if c := &r.claims[index]; c.mode != ModeDelta {
+		c := &r.claims[index]
+		if r.IsTrial && c.read != nil {
+			c.mode = ModeShared
+		}
+		if c.mode != ModeDelta {
 			c.entry.blockBackoff = t.blockBackoff
 		} else if c.entry.referenceCount > 1 {
 			// Another reference means that this delta overlaps with other work on the key.
@@ -263,7 +267,7 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 			entry.lastWriterID = r.id
 		}
 		if c.read != nil {
-			entry.turnCount = 0
+			entry.turnCount, entry.rejectedReaderCount = 0, entry.rejectedReaderCount/2
 		}
 		if !c.hasWrite {
 			continue

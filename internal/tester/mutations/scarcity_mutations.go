@@ -2,6 +2,21 @@ package main
 
 var scarcityMutations = []mutation{
 	{
+		name: "trial-commits", promise: 1, path: "internal/core/txn/commit/outcome.go", needsOnlySimulator: true,
+		original:    "case t.locks.IsTrial && t.failure.Reason == kv.FailureNone:",
+		replacement: "case false:",
+	},
+	{
+		name: "trial-validates-no-read", promise: 1, path: "internal/core/lock/table.go", needsOnlySimulator: true,
+		original:    "c.read != nil {\n\t\t\tc.mode = ModeShared",
+		replacement: "c.read != nil {\n\t\t\tc.mode, c.read = ModeShared, nil",
+	},
+	{
+		name: "restored-trial-is-exclusive", promise: 2, path: participantPath, needsOneRoundTests: true,
+		original:    "b.locks.Failure = failure",
+		replacement: "b.locks.Failure, b.locks.IsTrial = failure, false",
+	},
+	{
 		name: "deferred-vote-is-final", promise: 2, path: "internal/core/txn/commit/unit_wait.go", needsOnlySimulator: true,
 		original:    "t.setState(p, voterDeferred)",
 		replacement: "t.setState(p, voterFinished)",

@@ -141,7 +141,7 @@ func TestFailingTransactionsStarveNoBuyer(t *testing.T) {
 	}
 }
 
-// The bots read the rows before they add to them, so they take turns, at a fraction of the rate at which they arrive.
+// The bots read the rows before they add to them. Those that can pay take turns, at a fraction of the rate at which they arrive.
 func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
 	const commitTime = 12 * time.Millisecond
 	for name, c := range map[string]struct {
@@ -168,6 +168,12 @@ func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
 						operations = append(operations, kv.Add(f.drawKey(botWallets), -1))
 						return botClient.Transact(f.drawTransactionID(), simulator.Transaction{Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return operations }})
 					})
+					unrejectedCount := 0
+					bots.onEnd = func(bot *call) {
+						if bot.Outcome.Status != kv.StatusRejected {
+							unrejectedCount++
+						}
+					}
 					f.RunFor(time.Second)
 					buyers := f.startPoissonLoad(commitTime, func() *call {
 						return f.client.Commit(f.drawTransactionID(), append(f.drawLegs(1), kv.Add(f.drawKey(f.wallets), -1))...)
@@ -177,6 +183,8 @@ func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
 					buyers.stopCalls()
 					f.requireTrue(len(buyers.latencies) >= 100 && buyers.maxLatency <= c.maxLatency,
 						"%d buyers committed, and the slowest took %v, expected at least 100 and at most %v", len(buyers.latencies), buyers.maxLatency, c.maxLatency)
+					f.requireTrue(!c.isFailing || unrejectedCount == 0 && bots.maxLatency <= 50*commitTime,
+						"%d bots ended without a rejection, and the slowest took %v, expected 0 and at most %v", unrejectedCount, bots.maxLatency, 50*commitTime)
 					f.requireTrue(c.isFailing || len(bots.latencies) >= 100, "%d interactive transactions committed, expected at least 100", len(bots.latencies))
 				})
 			})

@@ -22,11 +22,12 @@ func (r *run) startScarceSale() {
 	commitPurchase := func(w *workload, client *Client) *Call { return w.startCommit(client, drawPurchase()...) }
 	commitReturn := func(w *workload, client *Client) *Call { return w.startCommit(client, drawLegs(-sign)...) }
 	transactPurchase := func(w *workload, client *Client) *Call {
-		operations := drawPurchase()
-		return w.startTransact(client, w.drawKeys(2, walletPrefix, mixedPrefix), func([]kv.Row) []kv.Operation { return operations })
+		// Rejected readers of the stock lead to trials.
+		operations, keys := drawPurchase(), simcluster.DrawOne(r.random, w.drawKeys(2, walletPrefix, mixedPrefix), w.drawKeys(3, stockPrefix))
+		return w.startTransact(client, keys, func([]kv.Row) []kv.Operation { return operations })
 	}
 	client := r.addSkewedClient()
 	for range 4 + r.random.IntN(5) {
-		r.continueSequence(client, &Call{}, maxSequenceLength, commitPurchase, commitPurchase, commitPurchase, commitReturn, transactPurchase)
+		r.continueSequence(client, &Call{}, maxSequenceLength, commitPurchase, commitPurchase, commitPurchase, commitReturn, transactPurchase, transactPurchase)
 	}
 }

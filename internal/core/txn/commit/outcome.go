@@ -38,6 +38,8 @@ func (t *transaction) decideAttempt() {
 	switch err := kv.ValidateUnusedTransactionID(t.getTransactionID()); {
 	case err != nil && !t.isInternal():
 		t.answerWithoutDecision(env.NewInvalidResponse(err))
+	case t.locks.IsTrial && t.failure.Reason == kv.FailureNone:
+		t.repeatAfterTrial()
 	case t.deferDecision(t.takeDecisionTimestamp()):
 	case t.expansion != nil && t.reviewExpansion():
 	case t.intent != nil:
@@ -45,6 +47,14 @@ func (t *transaction) decideAttempt() {
 	default:
 		t.decideOutcome()
 	}
+}
+
+// repeatAfterTrial begins an attempt that can commit. It is queued before any waiter gets the trial's locks.
+func (t *transaction) repeatAfterTrial() {
+	t.coordinator.Counters.PassedTrials++
+	t.hasPassedTrial = true
+	t.abortAttempt(false)
+	t.beginAttempt()
 }
 
 // takeDecisionTimestamp returns the same timestamp throughout an attempt that has all the votes that it needs.

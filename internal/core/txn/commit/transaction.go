@@ -28,6 +28,7 @@ type transaction struct {
 	isInteractive     bool
 	isPinned          bool
 	hasHoldOperations bool
+	hasPassedTrial    bool
 
 	// keyShards has the shard of each operation, and then of each read.
 	keyShards    []keyspace.ShardID
@@ -129,7 +130,7 @@ func (c *coordinator) newTransaction(request *env.Request) *transaction {
 	t := c.pool.Get()
 	t.coordinator, t.replyTo, t.owner = c, request.ReplyTo, request.Owner
 	t.isInteractive, t.fingerprint, t.isPinned = request.IsInteractive, request.Fingerprint, request.IsPinned
-	t.attemptCount, t.hasHoldOperations = 0, false
+	t.attemptCount, t.hasHoldOperations, t.hasPassedTrial = 0, false, false
 	t.payload = request.TakePayload(t.payload)
 	keyStart := len(t.payload)
 	t.payload = append(append(t.payload, keyspace.OutcomePrefix...), request.TransactionID...)
@@ -244,6 +245,9 @@ func (t *transaction) buildLocks() {
 		default:
 			locks.Reads = append(locks.Reads, t.reads[index-len(t.operations)])
 		}
+	}
+	if locks.IsTrial = !t.hasPassedTrial && c.locks.PrefersTrial(locks); locks.IsTrial {
+		locks.AllowsHandoff = false
 	}
 	c.locks.BuildClaims(locks)
 }

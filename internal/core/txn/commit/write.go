@@ -29,7 +29,7 @@ func (w *rowWriter) applyDecision(request *lock.Request, result *protocol.Decisi
 	case result.IsCommitted:
 		w.commitSteps(request, result, isOwnDecision)
 	default:
-		w.locks.ReleaseRequest(request)
+		w.locks.ReleaseRejected(request)
 	}
 }
 

@@ -34,7 +34,7 @@ func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 // is nil for a message, and receives the references of a prepare record. It reports whether the transaction has no client.
 func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isInternal bool) {
 	locks.Owner = format.ReadOwner(r)
-	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal)
+	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal, &locks.IsTrial)
 	locks.MayFailElsewhere = locks.AwaitsVotes
 	for r.HasMore() {
 		switch r.ReadUint8() {

@@ -1,0 +1,45 @@
+# Rejecting readers of a hot key without a turn
+
+## Problem
+
+In `bots-that-read`, 2,000 transactions a second read two or three of four scarce rows, and then cannot pay. Each took an exclusive turn, which lasted a whole commit, because a rejection aborts the successors of a hand-off.
+So only 3% got their rejection before the timeout, and the buyers' p99 was 230 ms.
+
+The operations of a `Transact` may depend on its reads, so its rejection is valid only if those were current. The store cannot skip them, but shared locks keep them current.
+
+## Trials
+
+Each leader counts the rejected readers of a key, and halves the count when a reader commits. From three, the key's fetches take shared advisory locks, and their commits begin with a *trial*.
+A trial is an ordinary attempt, except that it takes shared locks on all the keys that it has read. It logs no intent.
+
+- **If a guard fails,** the trial is decided as a rejection. It has validated every read and holds it under a shared lock, and the failed guard's key too. Those are the locks that a shard with a failure has always kept.
+  The other shards used to keep exclusive ones, which no rejection needs.
+- **If none fails,** the coordinator aborts the trial and begins an attempt with the usual locks and the same reads. A trial never commits, so nothing is written under a shared lock.
+- The prepare record has the flag, so a new leader restores shared locks.
+
+The counts only select the path. A transaction that has aborted five times takes a turn again, so the oldest one still makes progress.
+
+## Options
+
+Simulated time: 2,000 failing readers and 70 buyers a second on four rows, for 5 s. The right columns add 10 paying readers a second. Cells are the p99 in ms, with one value for each seed. All bots were rejected, except in the first row.
+
+| Option | Buyers | Bots | Buyers beside paying readers | Paying readers |
+|---|---|---|---|---|
+| Turns | 191 | 2% answered | | |
+| Trials until the second abort | 150, 167, 265 | 251, 276, 421 | 180, 241, 886 | 435, 510, 1,087 |
+| Until the fifth (chosen) | 133, 138, 163 | 262, 273, 426 | 231, 231, 267 | 547, 581, 653 |
+| That, and a conflict after a passed trial leads to a turn | 124, 133, 163 | 254, 262, 283 | 171, 311, 317 | 448, 467, 499 |
+| That, from two rejections | 125, 144, 185 | 275, 278, 438 | 198, 202, 219 | 365, 372, 458 |
+| That, and participants unlock before the rejection is durable | 104, 232, 388 | 253, 364, 469 | 133, 157, 217 | 234, 374, 383 |
+
+The last three rows add mechanisms for gains within the spread of the seeds. These runs lacked the rule that regroups fetches after four failed turns. I had removed it as redundant, and restored it when
+`TestInteractiveTransactionsStarveNoBuyer` showed that paying readers of several rows need it too.
+
+The buyers' p99 comes from the first 400 ms, before the keys have three rejections: the first readers form hand-off chains, which abort each other. After that it is about 90 ms, which is one
+[read group](read-groups.md): the pending additions, the clients' round trip, a round of votes and the decision.
+
+On 144 nodes, all 14,067 bots of the workload were rejected, at a p50 of 109 ms and a p99 of 420 ms. All buyers committed, at 35 and 180 ms (one run, without that rule).
+
+## Tests
+
+The simulator's scarce sale reads the stock rows, and its test requires passed trials. It detects `trial-commits` at seed 19 and `trial-validates-no-read` at seed 10. 3,000 seeds missed `restored-trial-is-exclusive`, so that has a scenario.
