@@ -196,3 +196,11 @@ That 80% is below the earlier 94%, and I do not know whether the generator or th
 
 At 4M arrivals a second on 24 cores the generator took 7.0 cores. 1.1 of them were the SDK's count of the refusals for the dashboard: one atomic addition from twelve workers, with the counters of four shards in one cache line.
 Each processor now has its own counters. A submission also woke its loop while it held the loop's mutex, so that the woken thread could preempt the holder.
+
+## A resolution that lost to new commits
+
+In 30 minutes of `endurance` on a starved machine, 3 of 32,176 unknown outcomes took just over 10 s to resolve, after a pause of two leaders. The first got 36 answers of `unknown`, those that the report shows within 120 ms each,
+while the cluster committed 1,000 to 5,000 purchases a second. One new leader had restarted 25 s earlier, so every ID needed a read of the disk.
+
+Admission gives a resolution priority, but the row loader refused it like any commit, and new commits keep that backlog at its bound. A resolution now always waits for the disk. The report does not record the reason of a
+refusal, so this cause is inferred. `TestResolutionWaitsForAnOverloadedDisk` shows the mechanism.

@@ -183,6 +183,23 @@ func TestReadsArePacedAfterARefusedLoadOfAValue(t *testing.T) {
 	}
 }
 
+// New requests keep the backlog at its limit, so a resolution that competed with them could be refused at every retry.
+func TestResolutionWaitsForAnOverloadedDisk(t *testing.T) {
+	h := newHarness(t)
+	disk := h.evictRows()
+	h.stores[1].Disk.IsCached, disk.isPaused = func(string) bool { return false }, true
+	for _, key := range h.storeRows("queued", batchlog.MaxLoadCount, 1) {
+		h.sendRead(key)
+	}
+	if response := h.waitForResponse(h.sendCommit(getKey("new", 1), kv.Delete(getKey("row", 1)))); response.Outcome.Refusal != kv.RefusalOverloaded {
+		t.Fatalf("outcome %+v of a commit, expected a refusal as overloaded", response.Outcome)
+	}
+	id := h.sendRequest(1, wire.Request{Method: wire.MethodResolve, TransactionID: getKey("unknown", 1)})
+	h.runFor(5 * time.Millisecond)
+	disk.resumeReads()
+	h.expectStatus(id, kv.StatusAborted)
+}
+
 func TestRowsOfAWaitingReadMayLeaveTheCache(t *testing.T) {
 	h := newHarness(t)
 	keys := h.storeRows("row", 2, 1)

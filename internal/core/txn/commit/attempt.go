@@ -50,7 +50,8 @@ func (t *transaction) beginAttempt() {
 	switch {
 	case c.locks.LoadCachedRows(&t.locks):
 		t.HandleLoaded()
-	case !c.loader.AcceptsLoad(t.ticket.GetDeadline() - c.Now):
+	// A resolution that competed with new commits for the disk could be refused at every retry. Admission bounds their number.
+	case t.replyTo.Method != wire.MethodResolve && !c.loader.AcceptsLoad(t.ticket.GetDeadline()-c.Now):
 		t.refuseRequest(kv.RefusalOverloaded)
 	default:
 		if c.locks.BeginLoads(&t.locks); c.loader.IsQueueLong() {
