@@ -66,7 +66,7 @@ Simulated time, with three seeds. Cells are the holds' p99 in ms.
 | Only a strict drain does (chosen) | 197, 282, 372 |
 
 On real nodes that mix only went from a p99 of 727 to 627 ms (single runs), and 14% of its exact reads still time out behind the slow writers. So this cycle is real, but it is not the main cause there.
-My next guess is chains of buyers with several scarce legs.
+It was [chains of buyers with several scarce legs](sold-out-rows.md).
 
 ## Results
 
@@ -84,7 +84,9 @@ The worst second is always the one in which the first holds expire and the audit
 - The first 9 s at twice the rates had 117, 64 and 336 ms, and were still rising. Every call was answered.
 - In three runs of `release-zone-return`, one of them at the earlier commit, no call was refused. The lowest second after the return committed 99, 98 and 99% of its purchases.
 
-## What limits it now
+## What limited it then
+
+[Sold-out rows](sold-out-rows.md) continues with the first point.
 
 - **More than half of the checkouts are rejections,** which take two rounds: 25 ms in that simulation, against 16. One that meets an undecided return of seats is also redirected, and waits for its decision.
   So the checkouts' p99 is 1.3 to 1.7 times that of plain purchases.

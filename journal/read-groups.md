@@ -59,3 +59,23 @@ lone, and each of those was a serial stage for all hot rows. Simulated, at 100,0
 
 The chosen rule keeps a reader in a quiet cluster undelayed. Real nodes went from 654 to 98 ms. A pause is a drain, a client's turn and a
 vote, about 50 ms, so the p99 stays above 50 ms once pauses meet more than 1% of the purchases. With 20 such readers a second it was 37 ms.
+
+## After early commits
+
+[Early commits](early-commit.md) shorten the drain of a pause from two rounds to one. On 144 nodes, `mixed-modes` at 200,000 a second went from a p99 of 85 to 56 ms for its purchases, and from 277 to 161 ms for its
+readers (single short runs, with other changes between them). Simulated time, with 50,000 purchases of 19 ms and 200 readers a second:
+
+| Option | p99 of purchases, ms | p99 of the readers, ms |
+|---|--:|--:|
+| Before | 63 | 231 |
+| Early commits, at the resulting interval of 100 ms (chosen) | 52 | 158 |
+| A fixed interval of 50 ms | 53 | 108 |
+| A fixed interval of 200 ms | 57 | 252 |
+| An interval of at least three vote delays instead of six | 52 | 157 |
+| A fetch wounds blocked additions of any age | 55 | 166 |
+| No groups | 594 | 2,276 |
+
+No interval brings either to 50 ms. An exact read that leads to a write must stop the row's additions for the slowest pending purchase, the client's round trip, and a round of votes. On real nodes those take about
+13 to 24, 6 and 13 ms, and a purchase that arrives at the start of the pause then needs its own 20 ms. The readers also wait for their group. I kept the adaptive interval, because a fixed one of 50 ms hardly exceeds a pause.
+
+A stopped purchase could log its prepare during the pause, which would save it a sync. But its vote would then be below the timestamp of the reader that it must follow.

@@ -35,6 +35,10 @@ therefore have a demand of about 665 seats for their 600, and sell out in the la
 All 749,521 bots were rejected in both. The variant came from a temporary change of the generator; `hot_rows_per_train: 1` selects the same rows. The workload stays as it was given.
 Three full runs of it on an idle machine of 32 cores, at commit 5bae084, had the same counts. The p99 was 43 ms for the buyers, 34 to 35 for the bots, and 25 to 27 for the others.
 
+The generator follows the workload format here. That says only that `hot_row_limit` selects the hottest rows, and with `hot_zipf: 0` all rows are equally hot. The generator takes those that are hottest for any positive
+exponent: the first rows of three trains, and the second of the first train. The selection is the same as at 242fc60. A row that is alone on its train is in 7/12 of the journeys of two legs and in all of three,
+so it is asked for 700 x 19/24 x 1.2 = 665 seats. No store can commit 99.5% of these buyers; the file needs `hot_rows_per_train: 1` or more seats.
+
 The load generator has no rider's limit and no check. `TestFailingTransactionsStarveNoBuyer` has those in simulated time, with three delays and row counts.
 
 ## Bots that read
@@ -63,7 +67,7 @@ The remaining question was when to move it. Simulated time, with commits of 24 m
 A short limit takes capacity from readers that would have committed, so only failed turns shorten it. The bots lose little by it, since they were served at
 about 30 a second in every variant. With only 20 failing readers a second, all are answered, and their p99 rises from 372 to 1,454 ms while the purchases' falls from 249 to 174.
 
-On real nodes every buyer of `bots-that-read` then committed, at a p50 of 69 ms and a p99 of 230 ms. Only 3% of its bots get their rejection, and the rest time out.
+On real nodes every buyer of `bots-that-read` then committed, at a p50 of 69 ms and a p99 of 230 ms. Only 3% of its bots got their rejection, until [trials](trials.md).
 
 ## Bots that check or replace a hot row
 
@@ -108,4 +112,4 @@ send the next buyers there directly. Simulated time, with 10,000 buyers and 200 
 | The same for 200 ms | 41 | 62 | 1,377 |
 
 The tail is made of buyers with two scarce legs, which wait for one row's pending restock and then for the other's. It is about twice the uncontended p99 of 31 ms, and only shorter
-reservations would lower it. Not tried: telling participants of a one-round commit before its commit record is durable, and a rejection in one round.
+reservations would lower it. [Sold-out rows](sold-out-rows.md) has those, and there the same memory did pay.

@@ -40,6 +40,17 @@ The buyers' p99 comes from the first 400 ms, before the keys have three rejectio
 
 On 144 nodes, all 14,067 bots of the workload were rejected, at a p50 of 109 ms and a p99 of 420 ms. All buyers committed, at 35 and 180 ms (one run, without that rule).
 
+### The cost for paying readers
+
+Simulated time until the last of 1,000 simultaneous readers of one row has its answer, by the share of them that cannot pay:
+
+| | 5% | 20% | 50% | 80% |
+|---|--:|--:|--:|--:|
+| Turns | 2.8 s | 5.8 s | 8.5 s | 9.8 s |
+| Trials | 2.8 s | 7.1 s | 4.7 s | 1.9 s |
+
+At 20%, three rejections in a row send the whole queue through a trial. That rejects all its bots, but probably costs most payers their hand-off, which ends after three aborts.
+
 ## Tests
 
 The simulator's scarce sale reads the stock rows, and its test requires passed trials. It detects `trial-commits` at seed 19 and `trial-validates-no-read` at seed 10. 3,000 seeds missed `restored-trial-is-exclusive`, so that has a scenario.
