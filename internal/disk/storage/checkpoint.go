@@ -63,11 +63,12 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
 	s.previousTables = s.openRangeIterator(minKey, rowstore.KeyLimit)
 	s.checkpointDuePercent.Store(0)
+	s.congestion.fillPercent.Store(0)
 	s.tombstones.bufferedKeyCount = 0
 	records, keyCount, needsFilter := s.immutable.getSortedRecords(), s.immutable.keyCount, s.isLargerThanMemory()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
 		var tables *tableWriter
-		tables = s.newTableWriter(writePacer{ctx: ctx, chunkBytes: checkpointChunkBytes, maxDelay: maxCheckpointDelay, getBacklogPercent: func() int {
+		tables = s.newTableWriter(writePacer{ctx: ctx, chunkBytes: checkpointChunkBytes, maxDelay: maxCheckpointDelay, getMinDelay: s.congestion.getDelay, getBacklogPercent: func() int {
 			writtenPercent := tables.rowCount * 100 / max(keyCount, 1)
 			return (int(s.checkpointDuePercent.Load()) - writtenPercent + unpacedLagPercent) * 100 / unpacedLagPercent
 		}})
@@ -125,6 +126,7 @@ func (s *DiskStore) pollCheckpoint() {
 	if !s.checkpointJob.hasSucceeded.Load() {
 		sizePercent := len(s.active.records) * 100 / max(len(s.immutable.records), 1)
 		s.checkpointDuePercent.Store(int64(max(sizePercent*100/completionSizePercent, s.active.getFillPercent()*100/unpacedFillPercent)))
+		s.congestion.fillPercent.Store(int64(s.active.getFillPercent()))
 		return
 	}
 	s.endCheckpoint(s.pendingCheckpoint)

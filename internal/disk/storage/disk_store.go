@@ -66,6 +66,7 @@ type DiskStore struct {
 	readWorkerCount atomic.Int32
 	// checkpointDuePercent is the part of the checkpoint in progress that should have been written by now.
 	checkpointDuePercent atomic.Int64
+	congestion           diskCongestion
 	// generation counts the times that buffered writes were discarded, always after Pebble had them.
 	generation atomic.Uint64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.

@@ -79,6 +79,8 @@ type writePacer struct {
 	getBacklogPercent func() int
 	// Each element of credits, which may be nil, ends one pause.
 	credits <-chan struct{}
+	// getMinDelay, unless it is nil, returns the least pause after a chunk that the disk wrote in writeTime.
+	getMinDelay func(writeTime time.Duration) time.Duration
 }
 
 // newWritebackPacer returns a pacer that never pauses.
@@ -90,8 +92,8 @@ func (p writePacer) wrapFile(file vfs.File) vfs.File {
 	return &pacedFile{File: file, pacer: p, chunk: make([]byte, 0, p.chunkBytes)}
 }
 
-func (p writePacer) waitAfterChunk() error {
-	return waitForSignal(p.ctx, p.credits, p.maxDelay*time.Duration(100-max(p.getBacklogPercent(), 0))/100)
+func (p writePacer) waitAfterChunk(minDelay time.Duration) error {
+	return waitForSignal(p.ctx, p.credits, max(p.maxDelay*time.Duration(100-max(p.getBacklogPercent(), 0))/100, minDelay))
 }
 
 // pacedFile writes in chunks. It starts the writeback of each chunk and then pauses, so that the
@@ -123,7 +125,15 @@ func (f *pacedFile) writeFullChunk() error {
 	if _, err := f.File.SyncTo(f.writtenBytes); err != nil {
 		return err
 	}
-	return f.pacer.waitAfterChunk()
+	if f.pacer.getMinDelay == nil {
+		return f.pacer.waitAfterChunk(0)
+	}
+	// SyncTo waits for the writeback that the previous call began.
+	startTime := time.Now()
+	if _, err := f.File.SyncTo(f.writtenBytes); err != nil {
+		return err
+	}
+	return f.pacer.waitAfterChunk(f.pacer.getMinDelay(time.Since(startTime)))
 }
 
 func (f *pacedFile) writeChunk() error {

@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestCongestionDelay(t *testing.T) {
+	const ms = time.Millisecond
+	tests := []struct {
+		name                                   string
+		minWriteTime, writeTime, expectedDelay time.Duration
+		fillPercent                            int64
+	}{
+		{"normal write", ms / 4, 2 * ms, 0, 0},
+		{"disk that is always slow", 10 * ms, 20 * ms, 0, 0},
+		{"saturated disk", ms, 5 * ms, congestionDelayFactor * ms, 0},
+		{"stalled disk", ms, time.Minute, maxCongestionDelay, fullDelayFillPercent},
+		{"filling buffer", ms, time.Minute, maxCongestionDelay / 2, (fullDelayFillPercent + noDelayFillPercent) / 2},
+		{"nearly full buffer", ms, time.Minute, 0, noDelayFillPercent},
+		{"overfull buffer", ms, time.Minute, 0, 120},
+	}
+	for _, test := range tests {
+		var congestion diskCongestion
+		congestion.getDelay(time.Second)
+		congestion.getDelay(test.minWriteTime)
+		congestion.fillPercent.Store(test.fillPercent)
+		if delay := congestion.getDelay(test.writeTime); delay != test.expectedDelay {
+			t.Errorf("%s: the delay is %v, expected %v", test.name, delay, test.expectedDelay)
+		}
+	}
+}
+
+// slowWritebackFile completes a writeback in writebackTime. Like Linux, SyncTo waits only for the previous one.
+type slowWritebackFile struct {
+	vfs.File
+	writebackTime time.Duration
+	isWriting     bool
+}
+
+func (f *slowWritebackFile) SyncTo(int64) (fullSync bool, err error) {
+	if f.isWriting {
+		time.Sleep(f.writebackTime)
+	}
+	f.isWriting = !f.isWriting
+	return false, nil
+}
+
+func TestPacedFileMeasuresTheWriteback(t *testing.T) {
+	const writebackTime = 5 * time.Millisecond
+	file, err := vfs.NewMem().Create("table", vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	var writeTimes []time.Duration
+	pacer := newWritebackPacer(t.Context())
+	pacer.getMinDelay = func(writeTime time.Duration) time.Duration {
+		writeTimes = append(writeTimes, writeTime)
+		return 0
+	}
+	_, err = pacer.wrapFile(&slowWritebackFile{File: file, writebackTime: writebackTime}).Write(make([]byte, 2*chunkBytes))
+	requireNoError(t, err)
+	if len(writeTimes) != 2 || min(writeTimes[0], writeTimes[1]) < writebackTime {
+		t.Errorf("the write times are %v, expected two of at least %v", writeTimes, writebackTime)
+	}
+}
