@@ -118,7 +118,7 @@ A repeat should record it, and each leader's `read_amplification` and compaction
 |---|---|
 | A pool of open iterators with `SeekPrefixGE`, in place of `Get` | 90 us instead of 122 in that run, and 44 instead of 53 in `BenchmarkColdGet`. But an iterator reads every level, where `Get` stops at the first hit: with 21 large checkpoints it took 95 us against 83. I had expected a flat cost. Not kept. |
 | Compaction from 4 to 6 sublevels | By calculation it costs the three replicas as much as it saves the leader. Not tried. |
-| Separate tables for orders and outcomes, which UUIDv7 IDs only append | They are most of the bytes, and would need no compaction. Consecutive checkpoints overlap at their edges, so each would need a further split. Not tried. |
+| Separate tables for orders and outcomes, which UUIDv7 IDs only append | They are most of the bytes, and need no compaction. [Built later](table-boundaries.md). |
 
 ## Wrong guess: huge pages are free
 
