@@ -76,3 +76,36 @@ the run at 300,000, which wrote only 420 MB/s and followed a throttled run. So t
 not remove it. A purchase logs 760 to 780 bytes instead of 910, and writes about 1,330 in all. The tables are the next part to shrink.
 
 At 40,000 a second, this machine kept 8.6 cores busy at a pace that was longer than the one that took 8.1 on the second machine. I did not find out whether the machine or later commits caused that.
+
+## Where the bytes go
+
+Bytes a purchase on three replicas at 400,000 a second, from the logs and tables of one shard and from the tester's counters. The tester keeps its history in memory, and the file system has no journal.
+
+| Part | Before | After | Floor |
+|---|--:|--:|--:|
+| Log entries | 705 | 528 | 390 |
+| Frame headers and padding to 4 KiB, 0.015 syncs a purchase | 60 | 50 | 0 |
+| Zeros in new segments: none above 1 MB/s | 0 | 0 | 0 |
+| Tables: 221 bytes of keys and values on each replica before compression, of which orders are 66%, outcomes 25% and counters 9% | 515 | 515 | 270 |
+| Compactions: hardly any in 60 s; later, with one shard's rows in memory | 450 | 70 | 0 |
+| **In 60 s** | **1,280** | **1,090** | **660** |
+
+The floor counts 10 bytes of entropy for the ID, 8 for the request hash, 55 for the order, and the keys and amounts of the counters. [Columns](log-compression.md#columns) shrank the log, and
+[table boundaries](table-boundaries.md) the compactions. These did not make it:
+
+| Option | Result |
+|---|---|
+| Zstandard for checkpoints | 132 bytes a purchase instead of 171, for 2.8 us instead of 1.0 on each replica. That is a tenth of all bytes for a tenth more CPU time, and Pebble creates a decoder for each block that it reads. |
+| Blocks of 64 KiB, or a restart interval of 64 | 168 and 170 bytes instead of 171. |
+| Orders that stay in the log | By calculation 270 bytes fewer. But no segment could be reused, so all 580 bytes of the log would go to new blocks, and erasure and state transfers would need a second kind of file. Not built. |
+| Followers drop their new tables from the page cache | The cache grew by 6 GiB instead of 11, and system time was 2.5 to 3.0 cores instead of 2.8 to 3.7, in one overloaded run each with different steal time. After a failover, refunds would read from the disk. Not kept. |
+| A checkpoint every 8 MiB, so that the host merges the log's writes | By calculation the counters' compactions would then cost 5 us a purchase. Not tried. |
+
+I first measured this disk at 410 MB/s for new blocks and 650 for overwrites, with synced writes of 32 KiB, and took that for the throttle. It was the limit on requests: with 256 KiB, the same disk took 920 MB/s of new blocks.
+
+## Checkpoints yield to the logs
+
+A checkpoint that fell behind wrote faster, so a throttled disk received more. But commits wait only for the logs, and the next buffer has capacity for another 10 to 20 s. The job now waits for the writeback of each chunk.
+If that takes 2 ms more than twice its best time, it pauses for 64 times the excess, less as the next buffer fills. This bridges a burst, and cannot help a disk that stays too slow.
+
+At 220,000 a second, beside another writer of 550 MB/s that saturated the disk, the worst second's p99 was 251 ms with it and 823 ms without (one run each, on a busy machine).
