@@ -156,8 +156,8 @@ func (a *Controller) startOrQueue(t Candidate, queue *transactionQueue, hasCapac
 	}
 }
 
-// HasPeerRoom is true for a silent shard, whose transactions are refused as soon as they start.
-func (a *Controller) HasPeerRoom(shard keyspace.ShardID) bool {
+// HasPeerCapacity is true for a silent shard, whose transactions are refused as soon as they start.
+func (a *Controller) HasPeerCapacity(shard keyspace.ShardID) bool {
 	return a.peers.GetVoteLimit(shard).HasCapacity() || a.peers.GetRefusal(shard) != kv.RefusalNone
 }
 
@@ -239,7 +239,7 @@ func (a *Controller) AdmitNext() bool {
 	}
 	a.blockedShards = slices.DeleteFunc(a.blockedShards, func(shard keyspace.ShardID) bool { return len(a.peerQueues[shard].waiting) == 0 })
 	for _, shard := range a.blockedShards {
-		if t := a.takeTransaction(&a.peerQueues[shard], a.hasCapacity(1) && a.HasPeerRoom(shard)); t != nil {
+		if t := a.takeTransaction(&a.peerQueues[shard], a.hasCapacity(1) && a.HasPeerCapacity(shard)); t != nil {
 			a.passPeerLimits(t)
 			return true
 		}

@@ -13,7 +13,7 @@ type Candidate interface {
 	// GetTicket always returns the same ticket.
 	GetTicket() *Ticket
 	GetReplyAddress() env.ReplyAddress
-	// FindBlockedShard returns a participant for which Controller.HasPeerRoom is false, if there is one.
+	// FindBlockedShard returns a participant for which Controller.HasPeerCapacity is false, if there is one.
 	FindBlockedShard() (shard keyspace.ShardID, isBlocked bool)
 	// HandleAdmission starts the transaction, which must later return its ticket and release its bytes.
 	HandleAdmission()

@@ -24,7 +24,7 @@ func (log *Log) ExceedsAnswerLimit() bool {
 	return len(log.open.messages) > MaxWaitingMessageBytes
 }
 
-// AcceptsRequest reports whether the open batch has room for the response to a request. Commits and outcome
+// AcceptsRequest reports whether the open batch has capacity for the response to a request. Commits and outcome
 // queries have twice the limit, so that large reads cannot cause their refusal.
 func (log *Log) AcceptsRequest(method wire.Method) bool {
 	if !log.ExceedsAnswerLimit() {

@@ -173,7 +173,7 @@ func (t *transaction) HandleRefusal() { t.returnToPool() }
 // FindBlockedShard implements admission.Candidate.
 func (t *transaction) FindBlockedShard() (shard keyspace.ShardID, isBlocked bool) {
 	for index := range t.voters {
-		if shard := t.voters[index].shard; !t.coordinator.admission.HasPeerRoom(shard) {
+		if shard := t.voters[index].shard; !t.coordinator.admission.HasPeerCapacity(shard) {
 			return shard, true
 		}
 	}
