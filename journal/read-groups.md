@@ -78,4 +78,7 @@ readers (single short runs, with other changes between them). Simulated time, wi
 No interval brings either to 50 ms. An exact read that leads to a write must stop the row's additions for the slowest pending purchase, the client's round trip, and a round of votes. On real nodes those take about
 13 to 24, 6 and 13 ms, and a purchase that arrives at the start of the pause then needs its own 20 ms. The readers also wait for their group. I kept the adaptive interval, because a fixed one of 50 ms hardly exceeds a pause.
 
+A fetch could also return at once the value that the row has if all pending additions commit, and so overlap the wait for them. I did not build it. The hottest row has about 100 pending, and I expect
+one of them to be wounded or overtaken in most pauses, each of which would then be repeated.
+
 A stopped purchase could log its prepare during the pause, which would save it a sync. But its vote would then be below the timestamp of the reader that it must follow.

@@ -38,7 +38,23 @@ The last three rows add mechanisms for gains within the spread of the seeds. The
 The buyers' p99 comes from the first 400 ms, before the keys have three rejections: the first readers form hand-off chains, which abort each other. After that it is about 90 ms, which is one
 [read group](read-groups.md): the pending additions, the clients' round trip, a round of votes and the decision.
 
-On 144 nodes, all 14,067 bots of the workload were rejected, at a p50 of 109 ms and a p99 of 420 ms. All buyers committed, at 35 and 180 ms (one run, without that rule).
+A purchase that began just before a group's boundary can reach the row after the fetches, and revoke all their locks because it is older. So I gave groups a priority before their boundary, a *lead*.
+These are the buyers' latencies in ms, over 11 s after the first second, and their maximum in the first second for six seeds:
+
+| Option | Conflicts | p99 | Maximum | In the first second |
+|---|--:|--:|--:|--:|
+| No lead (kept) | 114 | 90 | 131 | 133 to 227 |
+| A lead of 8 ms | 14 | 82 | 106 | 133 to 245 |
+| A lead of 28 ms | 15 | 97 | 108 | |
+| 8 ms, and participants unlock before the rejection is durable | 11 | 76 | 87 | |
+| 8 ms, and trials from the first rejection | | | | 71 to 181 |
+
+The lead gains little, and nothing in the first second. With it, the slowest buyer of `TestInteractiveTransactionsStarveNoBuyer` beside paying readers took 604 ms, against a limit of 600, so I left it out.
+That case is near its limit either way: eight seeds gave 439 to 627 ms without the lead, and 459 to 603 with it.
+
+The last row would send a queue of paying readers through a trial after any rejection. The one before it needs another message, which advances the participant's clock, and is not built.
+
+On 144 nodes, all 14,067 bots of the workload were rejected, at a p50 of 109 ms and a p99 of 420 ms. All buyers committed, at 35 and 180 ms (one run, without the rule of four turns).
 
 ### The cost for paying readers
 
