@@ -36,3 +36,11 @@ None lost data or gave a wrong answer. All are failures to make progress.
 - **Fix.** A follower that knows a leader answers too, with a lower rank, and leadership moves to a follower with a higher
   rank than the leader's. Equal ranks would have hidden a cut of only the link between two leaders. The full rate now
   returns after about 1 s. Test: `TestTwoLeadersPartitionedFromOtherShardsTransfer`.
+
+## A shard that did not answer one client (open)
+
+One run of `checkout-chaos` (12 shards on 8 cores, half rate, two feed consumers, eea8e60) ended `inconclusive`. After the streams, the leader of shard 3 had its files corrupted, received a state transfer and got its leadership back.
+From 4 s later, the feed's client got `unavailable` from that shard for 40 s, until the run gave up. The logs show no election and no error in that time. The only load was the feed's probe, whose key is on that shard.
+
+Either the new leader did not begin to serve, or that client did not reach it: no status was recorded. Reading the applier, the restoration of locks, the client's routes and the transport's reopening found no cause.
+It did not recur in two more runs of that workload, or in 33 shorter runs with about 250 corruptions, most of them of leaders.
