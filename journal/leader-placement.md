@@ -59,3 +59,31 @@ Six servers with 8 vCPUs, 48 shards and the full dataset. One server's nodes run
 
 Most leaders leave 1 to 2 s after the fault begins, and the last after up to 3.5 s. I did not find what delays that one, so the p99 is not normal after 2 s. The rate of 200,000
 was not repeated with the fixes. The crowded rule moved 5 leaders off one host within 1.1 s in the run of the second row, which is faster than intended, and has no measurement of its own.
+
+## Steal time
+
+A purchase wakes about twenty threads on its way. A hypervisor delays most wake-ups by less than the probe's 2 ms, so the probe did not see the machines that set the p99. On twelve servers at 400,000 purchases a second,
+hosts that lost 23% and 33% of the time in which they would have run measured 2% and 12%. At 800,000, one with 2.6 of 8 vCPUs stolen kept its leaders, whose iterations took 100 ms, and 1% of the purchases were refused.
+
+Steal time over the host's demand, which is all time but the idle one, is now a second source of the stall. It is steady from second to second, and does not depend on a replica's role.
+
+Runs of 30 to 90 s on 2.8M rows without a check, on the same machines within half an hour. Their steal time differs, so only large differences count.
+
+| Rule | Servers, rate | Hosts with over 15% stolen | A second's p99 in ms, once settled |
+|---|---|--:|---|
+| The probe alone | 12, 400,000 | 3 to 5 | 67, 65, 61 |
+| Steal time only chooses the eager follower | 12, 400,000 | 4 | 64, against 61 in alternating seconds |
+| All leaders leave at 12% | 12, 400,000 | 4 | 46, 48 |
+| The probe alone | 3, 70,000, three clusters | 1 or 2 | 50, 70, 59 |
+| All leaders leave at 12% | The same clusters | 1 | 42, 55, 51 |
+| All leaders leave at 12% | 3, 120,000 | 2 | **5,000**, and 1.5% refused |
+| **A stall counts twice against the spare time** | 3, 120,000, the same cluster | 1, with 59% | 149, none refused |
+| The same | 12, 400,000 | 4, one with 65% | 50, with 0.8 vCPUs stolen from the generator |
+
+The lower threshold (78d8ab5) was wrong for three servers. Steal time grows with a guest's own demand, and a saturated guest still reports 20% idle. So the sixteen leaders of a host left within a second, each counting only its own 2%,
+until one host led nearly all shards. It then had the most steal time, and they left again: about 200 transfers in 75 s. They also moved while the cluster was idle.
+
+The rule for a saturated host already moves one leader at a time, and never to a host that would be saturated. A mild stall now feeds that rule, and needs no threshold of its own. Its delay is the time in which the leader uses
+one second of CPU time, so many small leaders leave slowly. Steal time counts as a share of at least half of the host.
+
+A shard whose three hosts all have steal time still sets the tail, and so does a client's own.

@@ -78,4 +78,32 @@ although a probe had found none on them a minute before. 256e89d had a p50 of 33
   whether the [shorter log](one-machine.md) or the machines caused it. The tunnel is near its limit at that rate.
 - Three servers at 5,000/s had 4.1 to 4.5 vCPUs busy, with 0.9 to 1.8 stolen. That was not measured on quiet hosts.
 
-Not tried: compressing the writes between relays, an estimated 13% of the bytes; moving a relay or its leaders at less steal time than 35%; and `SCHED_BATCH`, which gained 10% on one saturated machine.
+## The remaining leads
+
+Variants alternated each second, on twelve servers of which four had steal time. A cell is the median window's p50 / p99 in ms.
+
+| Variant | 400,000/s, 13 windows | 800,000/s, 8 to 10 windows |
+|---|---|---|
+| Unchanged | 28.1 / 48 | 43.4 / 106 |
+| Entries 1.5 times as far apart (1.7 at 800,000) | 27.6 / 45 | 39.7 / 90 |
+| Packets 1.4 times as far apart (1.5) | 28.0 / 46 | 42.7 / 89 |
+| Packets 0.7 times as far apart | 28.9 / 52 | |
+| Wake-ups twice as far apart | 30.3 / 53 | |
+| The lazy follower gets a late entry after half the time | 28.5 / 49 | |
+| A relay compresses its writes to other hosts with S2 | 28.9 / 49 | |
+| *A second run, with both longer intervals* | | 42.9 / 84 |
+| `SCHED_BATCH` for all nodes; for leaders | | 41.5 / 79; 41.9 / 79 |
+| Leaders at nice 5; the relay at nice -10 | | 43.8 / 78; 43.8 / 89 |
+| Time slices of 0.2 ms for followers and 6 ms for leaders | | 41.1 / 76 |
+| No stretch | | 41.6 / 77 |
+
+Only the longer intervals were kept: the wait after one packet is 0.85 ms, and all of a relay's packet interval adds to the entry interval. The quartiles of all scheduling variants overlap, on three servers too.
+
+A profile of a server at 400,000/s shows why packets matter and bytes do not. Of 3.8 busy vCPUs, the four leaders take 1.6, the eight followers with the relay 0.9, and the tunnel 1.3: 150 us and four context switches for each of 8,600 packets a second.
+Of a median of 23.8 ms, six crossings of the network take about 11.5, the relays' waits 4, the wait for an entry 1.4, and the slowest participant 2. Removing a crossing is what is left, and [one attempt](forwarded-votes.md) gained 1 to 2 ms.
+A client that sent the prepares itself would save one too, but would have to send each participant its own packets, or trust a relay with the protocol. It was not built.
+
+Two causes of bad runs were not the batching:
+
+- [Steal time](leader-placement.md#steal-time), which leaders now avoid.
+- A guest returns freed memory to its hypervisor for about 20 s, and stops for 200 to 700 ms every 2 s meanwhile. Four clusters that started right after their predecessors were deleted all had that, and none that waited 22 s.

@@ -18,7 +18,7 @@ func TestHostLoadSeparatesAStallFromABusyHost(t *testing.T) {
 		{"stopped by a quota", 100 * time.Millisecond, 30 * time.Millisecond, 0.7, 0, 50, 70, 70},
 		{"stopped by the hypervisor", 10 * time.Millisecond, 3 * time.Millisecond, 0, 0.7, 69, 70, 0},
 		{"briefly stopped by the hypervisor", time.Second, time.Second, 0.4, 0.12, 19, 20, 40},
-		{"idle with steal time", time.Second, time.Second, 0.97, 0.015, 0, 6, 97},
+		{"idle with steal time", time.Second, time.Second, 0.97, 0.015, 0, 3, 97},
 		{"busy", 10 * time.Millisecond, 3 * time.Millisecond, 0.05, 0, 0, 5, 5},
 		{"paused once", time.Minute, 4 * time.Second, 0.5, 0, 1, 25, 50},
 	}

@@ -9,23 +9,26 @@ import (
 // The thresholds are in percent of a host's CPU time. See journal/leader-placement.md.
 const (
 	// A host is slow if it is stalled for slowStallPercent, and twice as long as the other.
-	slowStallPercent = 12
-	// Below severeStallPercent, a leader waits longer before it leaves, and needs a target with more to spare.
-	severeStallPercent = 35
+	slowStallPercent = 35
 	// A host with less than healthyStallPercent has recovered. The gap prevents oscillation.
-	healthyStallPercent = 7
+	healthyStallPercent = 15
+	// A shorter stall counts stallWeight times against the spare time, because it also delays a host that has some.
+	stallWeight = 2
 	// A host with less than saturatedSparePercent is saturated, and one with recoveredSparePercent has recovered.
 	saturatedSparePercent = 25
 	recoveredSparePercent = 35
 	// minSpareGainPercent is how much more the target of a transfer must have to spare, after the transfer.
 	minSpareGainPercent = 10
+	// A follower that is stalled for minStallGainPercent more than the other stays lazy.
+	minStallGainPercent = 10
 
-	// A leader leaves a severely stalled host after slowHostDelay, plus up to slowHostSpread.
+	// A leader leaves a slow host after slowHostDelay, plus up to slowHostSpread.
 	slowHostDelay, slowHostSpread = 150 * time.Millisecond, 150 * time.Millisecond
-	// It leaves a saturated one after saturatedHostDelay, plus up to saturatedHostSpread, plus a part of
-	// coldLeaderDelay that shrinks with its own CPU use. So the hottest leaves first, and the others
-	// see the effect before they decide.
-	saturatedHostDelay, saturatedHostSpread, coldLeaderDelay = 2 * time.Second, 4 * time.Second, 12 * time.Second
+	// It leaves a saturated one once it has used leaderCPUTime, plus up to saturatedHostSpread. So the
+	// hottest leaves first, the others see the effect before they decide, and an idle one stays long.
+	leaderCPUTime, saturatedHostSpread = time.Second, 4 * time.Second
+	// minUsedCores keeps that time finite.
+	minUsedCores = 0.01
 
 	// A replica that has left does not ask to lead for minAvoidance. That doubles up to maxAvoidance
 	// each time that it leaves within maxAvoidance of the end of the last period.
@@ -69,6 +72,9 @@ func readHostReport(reader *codec.Reader) (report hostReport) {
 	return report
 }
 
+// getUsablePercent returns the spare time less the cost of stalls. It can be negative.
+func (r hostReport) getUsablePercent() int { return r.sparePercent - stallWeight*r.stallPercent }
+
 func (r hostReport) isSlowerThan(other hostReport) bool {
 	return r.stallPercent >= slowStallPercent && r.stallPercent >= 2*other.stallPercent
 }
@@ -79,7 +85,7 @@ type hostTracker struct {
 	report hostReport
 	// avoidanceEnd is the earliest end of report.avoidsLeadership, and avoidance the length of that period.
 	avoidanceEnd, avoidance time.Duration
-	// requiredSparePercent is what the host needs before the replica leads again.
+	// requiredSparePercent is the usable time that the host needs before the replica leads again, or 0.
 	requiredSparePercent int
 }
 
@@ -87,7 +93,7 @@ type hostTracker struct {
 func (r *Replica) SetHostLoad(now time.Duration, load HostLoad) {
 	host := &r.host
 	host.load, host.report.sparePercent, host.report.stallPercent = load, load.SparePercent, load.StallPercent
-	if now >= host.avoidanceEnd && load.StallPercent < healthyStallPercent && load.SparePercent >= host.requiredSparePercent {
+	if now >= host.avoidanceEnd && load.StallPercent < healthyStallPercent && (host.requiredSparePercent == 0 || host.report.getUsablePercent() >= host.requiredSparePercent) {
 		host.report.avoidsLeadership = false
 	}
 }
@@ -102,21 +108,15 @@ func (h *hostTracker) beginAvoidance(now time.Duration, requiredSparePercent int
 
 // reducesStalls reports whether a transfer to a follower with the given report ends a stall.
 func (h *hostTracker) reducesStalls(other hostReport) bool {
-	return h.report.isSlowerThan(other) && other.sparePercent-h.load.getLeadershipPercent() > max(severeStallPercent-h.report.stallPercent, 0)
-}
-
-// getStallDelayFactor returns how many times longer than a severe stall the present one must last. It is 1 to about 8.
-func (h *hostTracker) getStallDelayFactor() float64 {
-	ratio := severeStallPercent / float64(min(max(h.report.stallPercent, slowStallPercent), severeStallPercent))
-	return ratio * ratio
+	return h.report.isSlowerThan(other) && other.sparePercent > h.load.getLeadershipPercent()
 }
 
 // reducesCPUContention requires that the other host is still the less loaded one after the transfer,
 // so that no transfer has a reason to be undone.
 func (h *hostTracker) reducesCPUContention(other hostReport) bool {
-	movedPercent := h.load.getLeadershipPercent()
-	return h.report.sparePercent < saturatedSparePercent && !other.avoidsLeadership && other.stallPercent < slowStallPercent &&
-		other.sparePercent-movedPercent >= max(saturatedSparePercent, h.report.sparePercent+movedPercent+minSpareGainPercent)
+	movedPercent, ownPercent := h.load.getLeadershipPercent(), h.report.getUsablePercent()
+	return ownPercent < saturatedSparePercent && !other.avoidsLeadership &&
+		other.getUsablePercent()-movedPercent >= max(saturatedSparePercent, ownPercent+movedPercent+minSpareGainPercent)
 }
 
 // allowsReturn reports whether the host of the preferred leader, with the given report, can have leadership back.
@@ -150,12 +150,11 @@ func (r *hostBalancer) considerTransfer(ownLatency time.Duration) {
 	// A slow leader reads the responses of its followers late, so they are eligible only at times.
 	followers, target := r.transfer.followers, r.findTarget(r.host.reducesStalls, ownLatency)
 	isSlow := r.host.reducesStalls(followers[0].report.host) || r.host.reducesStalls(followers[1].report.host)
-	delay := scaleDuration(slowHostDelay+scaleDuration(slowHostSpread, r.position), r.host.getStallDelayFactor())
-	if r.transfer.trackCondition(&r.slowSince, isSlow, delay) && target != nil {
+	if r.transfer.trackCondition(&r.slowSince, isSlow, slowHostDelay+scaleDuration(slowHostSpread, r.position)) && target != nil {
 		r.leaveHost(target, "the host is slow", 0)
 	}
 	target = r.findTarget(r.host.reducesCPUContention, ownLatency)
-	delay = saturatedHostDelay + scaleDuration(saturatedHostSpread, r.position) + scaleDuration(coldLeaderDelay, max(1-r.host.load.UsedCores, 0))
+	delay := scaleDuration(saturatedHostSpread, r.position) + scaleDuration(leaderCPUTime, 1/max(r.host.load.UsedCores, minUsedCores))
 	if r.transfer.trackCondition(&r.saturatedSince, target != nil, delay) {
 		r.leaveHost(target, "the host is saturated", min(recoveredSparePercent+r.host.load.getLeadershipPercent(), 100-saturatedSparePercent))
 	}
@@ -186,7 +185,7 @@ func (r *hostBalancer) leaveHost(target *follower, reason string, requiredSpareP
 // avoidSlowFollower keeps a follower on a slow host lazy while the other one responds. It runs at every heartbeat.
 func (s *appendSender) avoidSlowFollower() {
 	isAvoided := func(follower, other *follower) bool {
-		return follower.report.host.isSlowerThan(other.report.host) && other.report.canLead && !other.isCatchingUp() &&
+		return follower.report.host.stallPercent >= other.report.host.stallPercent+minStallGainPercent && other.report.canLead && !other.isCatchingUp() &&
 			!other.isSilent(s.options.HeartbeatInterval) && !isSlower(other.report.syncLatency, follower.report.syncLatency)
 	}
 	if isAvoided(s.eager, s.lazy) {

@@ -55,21 +55,22 @@ func TestLeaderLeavesSlowHostAndReturnsAfterItsRecovery(t *testing.T) {
 	g.waitForLeader(g.nodes[2], 1200*time.Millisecond)
 	g.expectTransferCount(time.Minute, 1)
 	// Between the two thresholds, nothing moves.
-	loads[0].StallPercent = 9
+	loads[0].StallPercent = 16
 	g.expectTransferCount(time.Minute, 1)
 	loads[0] = healthyLoad
 	g.waitForLeader(g.nodes[0], 3*time.Second)
 }
 
-func TestLeaderLeavesMildStallOnlyIfItLastsAndTheTargetHasCapacity(t *testing.T) {
-	mildLoad, busyLoad := healthyLoad, healthyLoad
-	mildLoad.StallPercent, busyLoad.SparePercent = 14, 24
-	loads := []replica.HostLoad{mildLoad, busyLoad, busyLoad}
+func TestLeaderLeavesMildStallOnlyForAHostWithCapacity(t *testing.T) {
+	stalledLoad := replica.HostLoad{SparePercent: 45, StallPercent: 20, UsedCores: 0.4, CoreCount: 8}
+	busyLoad := replica.HostLoad{SparePercent: 27, CoreCount: 8}
+	loads := []replica.HostLoad{stalledLoad, busyLoad, stalledLoad}
 	g := startGroupOnHosts(t, loads)
 	g.expectTransferCount(time.Minute, 0)
 	loads[2] = healthyLoad
-	g.expectTransferCount(700*time.Millisecond, 0)
-	g.waitForLeader(g.nodes[2], 3*time.Second)
+	g.expectTransferCount(2*time.Second, 0)
+	g.waitForLeader(g.nodes[2], 5*time.Second)
+	g.expectTransferCount(time.Minute, 1)
 }
 
 func TestLeadershipDoesNotReturnToSlowHostAfterARestart(t *testing.T) {
