@@ -107,3 +107,6 @@ The first 30,000 simulations found no defect in the feed. Two weaknesses were in
 And `feed-present-ignores-recovery` survived 3,000 seeds and its first scenario: the participants must answer a read before the recovery, and the coordinator after it.
 
 Without a feed, three alternating pairs of 15 s at 400,000 a second on an idle machine showed no cost: the nodes took 312, 312 and 305 CPU seconds at ce63038, and 309, 309 and 304 at 9f2bc22.
+
+In a later profile, the packages of holds, feeds, cuts, barriers and retention had 0.2% of the whole machine in `crush` at 300,000 a second (131 of 66,593 samples, without inlined code). With inlined code, they had one of 81 samples
+in each of two leaders, none in a follower, and 0.3% in the generator. That does not count what their fields add to shared objects.

@@ -53,3 +53,8 @@ the interval follows the commit latency. That rule has no comparison of its own.
 - Each relay writes to every leader of its host, so it has 340 connections, and the four use 2 cores. Choosing the relay by destination would divide both by four.
 - At 10,000 purchases a second the pace averages 3.4 ms, so the disk is saturated and 20 cores are busy. The p99 is still about 200 ms.
 - With 48 hosts the relays deliver every 6 ms, so some windows of 4 ms are empty and the pace averages 1.3 ms. A fixed 4 ms saved 6% of the CPU time and no latency.
+
+## After the relays took over the pacing
+
+One run on a shared machine had a p50 of 114 and a p99 of 345 ms, against 98 and 161 before, and we suspected a regression. Back to back on 24 cores, with the full dataset and 60,000 a second for 8 s, ab8bff4 had 116 and 352 ms on 19.4 cores,
+and 242fc60 with the same padding and IDs had 165 and 697 ms on 21.4. Both passed. The new p99 is that of the first second (430 ms), and the other seconds had 143 to 197.

@@ -74,3 +74,26 @@ At 240,000 a second on the full dataset, 78% of the 24 cores were busy. Each var
 
 In `long-journeys` beyond the machine's capacity, `SCHED_BATCH` had 18.5, 17.2, 18.8, 16.9 and 17.0 cores against 18.5, 17.9, 18.2, 17.6 and 17.2, and the p99 was 0.1 to 1 s with either. It was not built:
 it may raise the goodput of a saturated machine, but it lowered no p99.
+
+## Why `long-journeys` misses 50 ms
+
+At 128,000 a second on 24 cores, a purchase cost 154 us. The p99 was 47 to 59 ms until the first checkpoints, and 78 to 162 ms with them. A system-wide profile has no peak:
+
+| Work | Cores |
+|---|--:|
+| The commit protocol and its locks | 4.9 |
+| Sockets and frames, and the relays | 3.0 and 0.6 |
+| Checkpoints | 2.9 |
+| Applying rows | 1.9 |
+| Generator and SDK | 1.8 |
+| Encoding and decoding log entries | 1.6 |
+| Raft, and log writes | 0.9 and 0.9 |
+| The runtime, and page faults | 1.5 |
+
+Even runs with a p99 of 0.3 to 0.8 s kept only 84% of the cores busy. A trace of `sched_switch` over 0.5 s of such a run, with 1.4 cores stolen, shows why: **3.5 cores were idle on average while 42 threads had been runnable
+for more than 0.2 ms.** A leader waited 0.09 ms for a core at the median, 2.9 ms at the 90th percentile and 9.5 ms at the 99th. A purchase needs the slowest of about six leaders. A second trace, with 4.3 cores stolen, had 4.3 idle cores and 60 threads.
+
+*Inferred:* Linux stops searching for an idle core at a wake-up once the cores are about 85% busy (`SIS_UTIL`), and a relay wakes 16 leaders at once. So the tail is lost from about 75% of the cores, and 200,000 of these purchases a second need about 25 of 32.
+A fixed placement did not help. At 120,000 a second, the p99 of eight seconds each was 41 to 165 ms without pinning, 62 to 143 ms with one core for each node, and 47 to 140 ms with four.
+
+Not tried: turning `SIS_UTIL` off, which is a setting of the whole machine; storing a table's blocks of random values without Snappy (0.5 cores); and a large timer slack for the runtime's monitor thread (at most 0.3 cores).

@@ -204,3 +204,10 @@ while the cluster committed 1,000 to 5,000 purchases a second. One new leader ha
 
 Admission gives a resolution priority, but the row loader refused it like any commit, and new commits keep that backlog at its bound. A resolution now always waits for the disk. The report does not record the reason of a
 refusal, so this cause is inferred. `TestResolutionWaitsForAnOverloadedDisk` shows the mechanism.
+
+The generator then took 5.5 cores, and goodput rose from 248,000 to 281,000 a second. Those are single runs of 8 s on a shared machine, and the second also had the column encoding of the log.
+
+The generator's lag arises in the first 0.7 s of a surge, before the SDK has a service rate and refuses: it builds every arrival until then, and fell 0.4 s behind. From the third second of the surge its lag was at most 30 ms.
+On 32 cores with 1.6 stolen, surges of 1.1M and 5.5M a second for 9 s committed 4.9M and 3.7M purchases (76%), and the lag reached 1.4 s, so that run is `inconclusive` too. *Inferred:* what is lost is mostly the generator's CPU time, on the cluster's own cores.
+
+In the burst of `release-day` the generator is not the limit. It took 3.7 of 24 cores, while the nodes took 18, so its lag is time that the requests would otherwise spend in the SDK's queue.
