@@ -63,14 +63,17 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.pendingCheckpoint, s.checkpointPercent = checkpoint, drawCheckpointPercent()
 	s.previousTables = s.openRangeIterator(minKey, rowstore.KeyLimit)
 	s.checkpointDuePercent.Store(0)
+	s.checkpointTargetPercent.Store(0)
 	s.congestion.fillPercent.Store(0)
 	s.tombstones.bufferedKeyCount = 0
 	records, keyCount, needsFilter := s.immutable.getSortedRecords(), s.immutable.keyCount, s.isLargerThanMemory()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
 		var tables *tableWriter
+		s.congestion.excusedPercent = 0
 		tables = s.newTableWriter(writePacer{ctx: ctx, chunkBytes: checkpointChunkBytes, maxDelay: maxCheckpointDelay, getMinDelay: s.congestion.getDelay, getBacklogPercent: func() int {
 			writtenPercent := tables.rowCount * 100 / max(keyCount, 1)
-			return (int(s.checkpointDuePercent.Load()) - writtenPercent + unpacedLagPercent) * 100 / unpacedLagPercent
+			lagPercent := max(int(s.checkpointDuePercent.Load())-writtenPercent, s.congestion.excuseLag(int(s.checkpointTargetPercent.Load())-writtenPercent))
+			return (lagPercent + unpacedLagPercent) * 100 / unpacedLagPercent
 		}})
 		if needsFilter {
 			tables.options.FilterPolicy = tableFilterPolicy
@@ -125,7 +128,8 @@ func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, reco
 func (s *DiskStore) pollCheckpoint() {
 	if !s.checkpointJob.hasSucceeded.Load() {
 		sizePercent := len(s.active.records) * 100 / max(len(s.immutable.records), 1)
-		s.checkpointDuePercent.Store(int64(max(sizePercent*100/completionSizePercent, s.active.getFillPercent()*100/unpacedFillPercent)))
+		s.checkpointTargetPercent.Store(int64(sizePercent * 100 / completionSizePercent))
+		s.checkpointDuePercent.Store(int64(s.active.getFillPercent() * 100 / unpacedFillPercent))
 		s.congestion.fillPercent.Store(int64(s.active.getFillPercent()))
 		return
 	}

@@ -19,8 +19,22 @@ const (
 type diskCongestion struct {
 	// fillPercent is that of the active buffer during a checkpoint.
 	fillPercent atomic.Int64
-	// minWriteTime belongs to the checkpoint job. It is 0 before the first chunk.
+
+	// The checkpoint job owns the remaining fields. minWriteTime is 0 before the first chunk.
 	minWriteTime time.Duration
+	// isYielding and wasYielding are true if the last result of getDelay, and the one before, were a pause.
+	isYielding, wasYielding bool
+	// excusedPercent is the lag that such pauses have caused in this checkpoint.
+	excusedPercent int
+}
+
+// excuseLag returns lagPercent without the part that pauses have caused. All replicas on a disk pause together,
+// and would take all CPUs of their host if they then caught up.
+func (c *diskCongestion) excuseLag(lagPercent int) int {
+	if c.wasYielding {
+		c.excusedPercent = max(c.excusedPercent, lagPercent)
+	}
+	return lagPercent - c.excusedPercent
 }
 
 // getDelay returns the least pause after a chunk that the disk wrote in writeTime.
@@ -29,6 +43,7 @@ func (c *diskCongestion) getDelay(writeTime time.Duration) time.Duration {
 		c.minWriteTime = max(writeTime, 1)
 	}
 	delay := min(congestionDelayFactor*max(writeTime-2*c.minWriteTime-writeTimeTolerance, 0), maxCongestionDelay)
+	c.wasYielding, c.isYielding = c.isYielding, delay > 0
 	remainingPercent := min(max(noDelayFillPercent-c.fillPercent.Load(), 0), noDelayFillPercent-fullDelayFillPercent)
 	return delay * time.Duration(remainingPercent) / (noDelayFillPercent - fullDelayFillPercent)
 }

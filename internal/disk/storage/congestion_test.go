@@ -64,3 +64,17 @@ func TestPacedFileMeasuresTheWriteback(t *testing.T) {
 		t.Errorf("the write times are %v, expected two of at least %v", writeTimes, writebackTime)
 	}
 }
+
+func TestOnlyTheLagOfPausesIsExcused(t *testing.T) {
+	var congestion diskCongestion
+	chunks := []struct {
+		writeTime                      time.Duration
+		lagPercent, expectedLagPercent int
+	}{{time.Millisecond, 2, 2}, {time.Second, 3, 3}, {time.Millisecond, 9, 0}, {time.Millisecond, 7, -2}, {time.Millisecond, 12, 3}}
+	for index, chunk := range chunks {
+		congestion.getDelay(chunk.writeTime)
+		if lagPercent := congestion.excuseLag(chunk.lagPercent); lagPercent != chunk.expectedLagPercent {
+			t.Errorf("chunk %d: the lag is %d%%, expected %d%%", index, lagPercent, chunk.expectedLagPercent)
+		}
+	}
+}

@@ -64,9 +64,10 @@ type DiskStore struct {
 	tableWriterCount      atomic.Uint64
 	// readWorkerCount sums the workers of all read queues.
 	readWorkerCount atomic.Int32
-	// checkpointDuePercent is the part of the checkpoint in progress that should have been written by now.
-	checkpointDuePercent atomic.Int64
-	congestion           diskCongestion
+	// checkpointDuePercent is the part of the checkpoint in progress that must have been written by now, given the
+	// capacity of the active buffer. checkpointTargetPercent is the part that keeps pace with the writes.
+	checkpointDuePercent, checkpointTargetPercent atomic.Int64
+	congestion                                    diskCongestion
 	// generation counts the times that buffered writes were discarded, always after Pebble had them.
 	generation atomic.Uint64
 	// hasRecentWrite is set by writes, and cleared by each page of a scan.
