@@ -109,3 +109,23 @@ A checkpoint that fell behind wrote faster, so a throttled disk received more. B
 If that takes 2 ms more than twice its best time, it pauses for 64 times the excess, less as the next buffer fills. This bridges a burst, and cannot help a disk that stays too slow.
 
 At 220,000 a second, beside another writer of 550 MB/s that saturated the disk, the worst second's p99 was 251 ms with it and 823 ms without (one run each, on a busy machine).
+
+### Result
+
+Runs of 60 s in this order, on one machine with at most 0.2 cores stolen, whose memory had been touched once before. All passed, and none refused a purchase.
+
+| Offered a second | p50 ms | p99 ms | Busy cores | What raised the p99 |
+|--:|--:|--:|--:|---|
+| 400,000 | 29.2 | 60.9 | 24.6 | From second 45 the disk took only 380 MB/s, and the seconds had 56 to 73 ms. Such a throttle used to cause timeouts. |
+| 400,000 | 26.0 | 51.2 | 24.4 | The same in the last 3 s, and the two waves below |
+| 400,000 | 27.2 | 242.8 | 24.6 | One pause of 320 ms at second 31, in which the generator lagged by 231 ms too |
+| 450,000 | 33.1 | 131.7 | 25.8 | Seconds 4 to 6 and 37 to 43 |
+| 450,000, checkpoints that do not yield | 27.8 | 62.1 | 25.4 | Seconds 32 to 39 |
+| 500,000 | 36.9 | 366.6 | 26.3 | A pause at second 33, and then too little CPU time |
+
+A typical second at 400,000 has 33 to 42 ms, and the disk writes 455 to 490 MB/s. Each run has a wave of 45 to 77 ms in seconds 5 to 7, *inferred* to be the checkpoints with the
+remaining rows of the load, and another from about second 25, when a disk write takes twice as long. The long pauses are unexplained. I suspected the generator's one garbage collection,
+but in a run at 260,000 that took 26 ms and did not show in the p99.
+
+The pair at 450,000 suggests that yielding cost something while the disk was not throttled. *Inferred:* all replicas pause at a slow moment, and then catch up together at full speed. So the lag from such
+pauses is no longer made up, unless the next buffer's capacity requires it. That change was not measured on a quiet machine.
