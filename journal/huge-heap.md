@@ -49,6 +49,20 @@ The same method, with a second run of equal code on the same seed to remove the 
 | Prefetch all links when a relay's write arrives (one run) | `crush` at 40,000/s | -0.3% | | No |
 | A loop parks if its waits average 5 ms, or 2 ms, instead of 10 (one run) | `crush` at 40,000/s | +2%, -0.6% | +2%, -3% | No |
 
+## The lazy follower
+
+On the full dataset, huge pages saved only 9% of the leaders' time and 6% of the followers' (124.4 against 136.0, and 60.3 against 64.0 ms a second), which left too little margin below 8 cores. So the lazy follower now gets its entries every seven proposal intervals instead of four.
+These groups shared one run at 40,000 a second, whose p99 was 23.5 ms:
+
+| Proposal intervals | Leader, ms a second | Two followers |
+|--:|--:|--:|
+| 4 (36 ms) | 115.4 | 55.7 |
+| **7 (63 ms)** | 114.0 | 45.3 |
+| 12 (108 ms) | 113.5 | 44.1 |
+
+*Inferred:* at 36 ms the follower's waits averaged about 10 ms, the [threshold](transport.md#how-to-block) for a raw wait, in which the runtime preempts it every 10 ms. At 63 ms it parks.
+A late commit still sends the entries at once. At 240,000 a second the change made no difference (218.5 against 216.9 for leaders, 111.4 against 113.3 for followers), and that run had a p99 of 35 ms.
+
 ## The kernel's scheduler
 
 These apply to all nodes, so they alternated in windows of 2 s within one run, on 24 cores. At 40,000 a second each variant had two windows, and the first ones were disturbed.
