@@ -63,7 +63,7 @@ vote, about 50 ms, so the p99 stays above 50 ms once pauses meet more than 1% of
 ## After early commits
 
 [Early commits](early-commit.md) shorten the drain of a pause from two rounds to one. On 144 nodes, `mixed-modes` at 200,000 a second went from a p99 of 85 to 56 ms for its purchases, and from 277 to 161 ms for its
-readers (single short runs, with other changes between them). Simulated time, with 50,000 purchases of 19 ms and 200 readers a second:
+readers (single short runs, with other changes between them). A full run with 0.9 stolen cores had 76 and 269 ms. Simulated time, with 50,000 purchases of 19 ms and 200 readers a second:
 
 | Option | p99 of purchases, ms | p99 of the readers, ms |
 |---|--:|--:|

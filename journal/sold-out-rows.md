@@ -41,3 +41,19 @@ Cells are the buyers' p99 in ms, from single seeds. The steep model varies by a 
   My first guess was the returns, which passed drains if they were pinned.
 - With the chains gone, a drain can stop every return where it is. That removes the redirect of returns, and the releases' p99 in the first model fell from 78 to 38 ms.
 - A return whose vote has not been sent cannot have committed, so a buyer could be rejected before it. I did not build that: the return's timestamp can be below that of a sale which the rejection has seen.
+
+## Results
+
+144 nodes on an otherwise idle machine. The first column is from the earlier entries; the others are single runs with the verdict `pass` and at most 0.2 stolen cores. The commits also differ in their log
+encoding and other changes, so only the table above separates the gains. Cells are the p99 in ms.
+
+| | Before | A run of 15 to 24 s | Full length, aec6740 |
+|---|--:|--:|--:|
+| `full-release`: checkouts | 59 | 47 | 48 |
+| Their worst second, in which the first holds expire | 145 | 70 | 65 |
+| Availability | 18 | 18 | 20 |
+| Exact reads | 87 | 80 | 94 |
+| `sell-out` at 200,000 a second: buyers | 98 | 46 | 43 |
+| Its restocks, which drains stop | | 63 | 59 |
+
+On a shared machine with one stolen core, the steep mix had 118 ms instead of 627, at a round trip of 3 to 4 ms. None of its exact reads timed out, against 14%.

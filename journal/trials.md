@@ -55,6 +55,7 @@ That case is near its limit either way: eight seeds gave 439 to 627 ms without t
 The last row would send a queue of paying readers through a trial after any rejection. The one before it needs another message, which advances the participant's clock, and is not built.
 
 On 144 nodes, all 14,067 bots of the workload were rejected, at a p50 of 109 ms and a p99 of 420 ms. All buyers committed, at 35 and 180 ms (one run, without the rule of four turns).
+With that rule, at aec6740, another run had 249 ms for the bots and 133 ms for the buyers, whose first second had 171 ms and the others 52 to 119.
 
 ### The cost for paying readers
 
