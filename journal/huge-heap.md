@@ -63,6 +63,17 @@ These groups shared one run at 40,000 a second, whose p99 was 23.5 ms:
 *Inferred:* at 36 ms the follower's waits averaged about 10 ms, the [threshold](transport.md#how-to-block) for a raw wait, in which the runtime preempts it every 10 ms. At 63 ms it parks.
 A late commit still sends the entries at once. At 240,000 a second the change made no difference (218.5 against 216.9 for leaders, 111.4 against 113.3 for followers), and that run had a p99 of 35 ms.
 
+Whole runs of 12 to 20 s at 40,000 a second, full dataset, 24 cores of a shared machine, in order. Equal code drifted from 8.1 to 11.7 cores within ten minutes, so only the comparisons within one run above show a gain.
+
+| Neighbouring runs: busy cores and p99 ms | Neither change | Huge pages | Both |
+|---|---|---|---|
+| First pair | 11.7, 30.2 | 13.0, 54.7 (5.9 cores stolen) | |
+| Second pair | 11.3, 31.0 | 11.6, 35.2 (with other work on the cores) | |
+| Third pair | 8.1, 22.9 | | 7.5, 26.7 |
+| Three runs | 8.8, 25.5 | 9.3, 25.5 | 8.0, 25.3 |
+
+In the pairs, the build with neither change also lacks the column encoding of the log, which costs about 0.15 cores more at this rate.
+
 ## The kernel's scheduler
 
 These apply to all nodes, so they alternated in windows of 2 s within one run, on 24 cores. At 40,000 a second each variant had two windows, and the first ones were disturbed.
