@@ -1,6 +1,7 @@
 package eventloop_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -33,5 +34,24 @@ func TestRequestNeedsTheRoleOfItsMethod(t *testing.T) {
 	s.AwaitCalls(read)
 	if denied.Err == nil || read.Err != nil || read.Rows[0].Counter != 0 {
 		t.Errorf("read role: commit error %v, read error %v and rows %v; expected a denied commit and an absent row", denied.Err, read.Err, read.Rows)
+	}
+}
+
+func TestLeaderThatCannotCommitLogsWhyItDoesNotServe(t *testing.T) {
+	const warning = "the leader has not begun to serve"
+	var trace strings.Builder
+	s := startScenario(t, simcluster.Config{Trace: &trace})
+	rule := s.DropMessages(simcluster.MatchName("MsgApp"))
+	leader := s.FindLeader(0)
+	leader.Crash()
+	leader.Start()
+	s.RunFor(8 * time.Second)
+	if count := strings.Count(trace.String(), warning); count != 1 || !strings.Contains(trace.String(), `is known to be committed" last_index=`) {
+		t.Fatalf("%d warnings after 8 s without appends, expected one that names the missing commit", count)
+	}
+	rule.Remove()
+	s.RunFor(10 * time.Second)
+	if count := strings.Count(trace.String(), warning); count != 1 {
+		t.Errorf("%d warnings after the appends have resumed, expected only the first", count)
 	}
 }

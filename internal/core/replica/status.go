@@ -101,6 +101,9 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	}
 }
 
+// IsLeader reports whether the replica has RoleLeader.
+func (r *Replica) IsLeader() bool { return r.leadership != nil }
+
 // GetAppliedIndex returns the index of the last entry that the store reflects.
 func (r *Replica) GetAppliedIndex() uint64 { return r.applier.applied.index }
 

@@ -16,8 +16,8 @@ import (
 // statusListLimit bounds each list in a Status.
 const statusListLimit = 10
 
-// Status describes an engine. Only Counters, Clock, FormatVersion, CommitLatency, Stages, PreparedCount and
-// DecisionCount are set on a replica that does not serve.
+// Status describes an engine. Only Counters, Clock, FormatVersion, CommitLatency, Stages, PreparedCount,
+// DecisionCount and LoadingRowCount are set on a replica that does not serve.
 type Status struct {
 	lock.Status
 	Counters      env.Counters   `json:"counters"`
@@ -62,6 +62,9 @@ func (e *Engine) GetStatus(now time.Duration) Status {
 	}
 	l := e.leader
 	if l == nil {
+		if e.nextLeader != nil {
+			status.LoadingRowCount = e.nextLeader.loader.GetLoadCount()
+		}
 		return status
 	}
 	status.Status, status.UnreachableShards = l.locks.GetStatus(statusListLimit), e.GetUnreachableShards()

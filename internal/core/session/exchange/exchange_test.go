@@ -3,6 +3,7 @@ package exchange_test
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"runtime"
 	"slices"
 	"testing"
@@ -342,4 +343,23 @@ func TestSessionRetainsOnlyTheLastResponse(t *testing.T) {
 	retained := slices.DeleteFunc(values, func(value weak.Pointer[byte]) bool { return value.Value() == nil })
 	sessiontest.RequireEqual(t, "number of retained responses", len(retained), 1)
 	runtime.KeepAlive(h)
+}
+
+func TestUnavailableShardErrorHasTheStateOfTheProbes(t *testing.T) {
+	h := sessiontest.NewHarness(t, session.Config{})
+	h.ConnectShard(1)
+	leader := wire.GetNodeAddress(1, 1)
+	h.IsUnresponsive[leader] = true
+	h.HandleDisconnect(leader)
+	var err error
+	h.Router.ReadClocks(h.Router.NewScope(session.Options{Timeout: time.Second}), func(_ uint64, result error) { err = result })
+	for _, request := range h.TakeRequests(wire.MethodValidate, 2) {
+		h.SendResponse(request, wire.Response{})
+	}
+	h.AdvanceTime(time.Second + exchange.SweepInterval)
+	sessiontest.RequireEqual(t, "the refusal", exchange.GetRefusal(err), kv.RefusalUnavailable)
+	const expected = `^shard 1: .*last known leader 1 in term 1; unanswered probes by replica \[0 [1-9]\d 0\], disconnections \[0 1 0\]`
+	if !regexp.MustCompile(expected).MatchString(err.Error()) {
+		t.Errorf("error %q, expected a match of %q", err, expected)
+	}
 }

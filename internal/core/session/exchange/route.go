@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"fmt"
 	"math/bits"
 	"time"
 
@@ -56,6 +57,8 @@ type route struct {
 	fullReplicas uint8
 	// lastProbeIDs and lastResponseIDs hold each replica's consecutive probe IDs.
 	lastProbeIDs, lastResponseIDs [keyspace.ReplicaCount]uint64
+	// disconnectCounts has the broken connections and failed dials since each replica's last answer to a probe.
+	disconnectCounts [keyspace.ReplicaCount]int
 }
 
 func newRoute(shard keyspace.ShardID) route {
@@ -113,6 +116,21 @@ func (r *Router) DiscoverAllLeaders() (areKnown bool) {
 // GetLeader returns the replica that is known or presumed to lead shard.
 func (r *Router) GetLeader(shard keyspace.ShardID) int { return r.routes[shard].leader }
 
+// WrapShardError adds shard to err. For kv.RefusalUnavailable without a known leader it also adds the state of the
+// probes, which distinguishes a leader that does not serve, a silent connection and failing dials.
+func (r *Router) WrapShardError(shard keyspace.ShardID, err error) error {
+	route := &r.routes[shard]
+	if route.isServing || GetRefusal(err) != kv.RefusalUnavailable {
+		return fmt.Errorf("shard %d: %w", shard, err)
+	}
+	var unansweredCounts [keyspace.ReplicaCount]uint64
+	for replica := range unansweredCounts {
+		unansweredCounts[replica] = route.lastProbeIDs[replica] - route.lastResponseIDs[replica]
+	}
+	return fmt.Errorf("shard %d: %w (last known leader %d in term %d; unanswered probes by replica %v, disconnections %v)",
+		shard, err, route.leader, route.term, unansweredCounts, route.disconnectCounts)
+}
+
 // handleLeaderLoss probes all replicas at once if replica was the known or probable leader.
 func (r *Router) handleLeaderLoss(route *route, replica int) {
 	isFirstRound := route.dueTime != Never && route.probeInterval == 0
@@ -129,6 +147,7 @@ func (r *Router) HandleDisconnect(peer wire.Address) {
 	}
 	route := &r.routes[peer.GetShard()]
 	route.fullReplicas &^= 1 << peer.GetReplica()
+	route.disconnectCounts[peer.GetReplica()]++
 	r.handleLeaderLoss(route, peer.GetReplica())
 	if peer.GetReplica() == route.leader {
 		r.requeueInFlight(route)
@@ -168,7 +187,7 @@ func (r *Router) handleProbeResponse(route *route, replica int, response *wire.R
 	// A connection delivers in order, so a skipped ID shows that messages were dropped, whereas a
 	// leader that is merely slow answers every probe.
 	hasLostMessages := response.ID > route.lastResponseIDs[replica]+1
-	route.lastResponseIDs[replica] = response.ID
+	route.lastResponseIDs[replica], route.disconnectCounts[replica] = response.ID, 0
 	if route.fullReplicas &^= 1 << replica; response.Code == wire.CodeRefused && response.Outcome.Refusal == kv.RefusalDiskFull {
 		route.fullReplicas |= 1 << replica
 	}

@@ -1,8 +1,6 @@
 package exchange
 
 import (
-	"fmt"
-
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
@@ -18,7 +16,7 @@ func (r *Router) CallAllShards(scope Scope, request wire.Request, done func(high
 		}
 		if err := GetError(response); err != nil && request.Method != wire.MethodCutClose {
 			remainingCount = 0
-			done(0, fmt.Errorf("shard %d: %w", shard, err))
+			done(0, r.WrapShardError(keyspace.ShardID(shard), err))
 		} else if remainingCount == 0 {
 			done(highestTimestamp, nil)
 		}

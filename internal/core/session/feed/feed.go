@@ -42,7 +42,7 @@ func (c *Client) runFeedRound(scope exchange.Scope, round feedRound, done func(e
 		handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
 			switch err := exchange.GetError(response); {
 			case exchange.GetRefusal(err) != kv.RefusalNone:
-				refusal = cmp.Or(refusal, fmt.Errorf("shard %d: %w", shard, err))
+				refusal = cmp.Or(refusal, c.router.WrapShardError(shard, err))
 			case err != nil || response.Feed.Failure != wire.FeedFailureNone:
 				finalErr = cmp.Or(finalErr, err, getFeedError(arguments.Name, response.Feed))
 			case round.visit != nil:
