@@ -40,7 +40,27 @@ None lost data or gave a wrong answer. All are failures to make progress.
 ## A shard that did not answer one client (open)
 
 One run of `checkout-chaos` (12 shards on 8 cores, half rate, two feed consumers, eea8e60) ended `inconclusive`. After the streams, the leader of shard 3 had its files corrupted, received a state transfer and got its leadership back.
-From 4 s later, the feed's client got `unavailable` from that shard for 40 s, until the run gave up. The logs show no election and no error in that time. The only load was the feed's probe, whose key is on that shard.
+From at most 4 s later, the feed's client got no answer from that shard for 40 s, until the run gave up: one `Subscribe` of 30 s and one `DeleteFeed` of 10 s ended as `unavailable`.
+The logs show no election and no error in that time, and no status was recorded. The only load was the feed's probe, whose key is on that shard. The cause is unknown.
 
-Either the new leader did not begin to serve, or that client did not reach it: no status was recorded. Reading the applier, the restoration of locks, the client's routes and the transport's reopening found no cause.
-It did not recur in two more runs of that workload, or in 33 shorter runs with about 250 corruptions, most of them of leaders.
+**The leader probably served, and that client did not reach it.** About 42 probes ran between the transfer and the end of the streams, each coordinated by a random shard. A leader pings a silent shard until it answers,
+and does not return its own leadership meanwhile. Shard 11 returned its leadership 29 s after the transfer, 15 s before the last call failed. So shard 3 had answered it, unless it coordinated none of the probes (3%).
+The refusal was not `unreachable`, so the two followers answered the client.
+
+| Hypothesis | Evidence against it |
+|---|---|
+| The leader lost a wake-up of a read, a prefetch or its log | Every heartbeat polls all three, and no follower campaigned. |
+| Its store was full, or its log's disk stalled | It would have logged a transfer after 1 s or 4 s. |
+| The paused warm-up or the catch-up pacing blocked it | Lookups do not wait for the warm-up, and an election ends the pacing. |
+| It loaded rows for restored locks | The probe is a blind write, which needs no row, and the streams had ended 27 s before. |
+| The relay's pace deferred its writes to clients | A pause ends after 1.5 flush intervals. Probes of the leader never use a relay. |
+| The node refused the calls as `unavailable` | A list of feeds has no timestamp to limit, and no page. |
+| The client kept a connection to the transport that the node closed after finding the corruption | A stress test closed a transport before its first poll and opened another, 3,543 times, under 16 clients that sent every 3 ms, with and without injected latency. Of their 56,688 connections 38,623 used TCP. Every client got answers again. The test had one shard, and so no relay offers. |
+| The tester ran out of descriptors | With the same faults on 4 shards at 0.5% of the rate, it held 69 to 81 throughout. The limit was 20,000. |
+
+The first six rows come from reading the code. The stall did not recur in two more runs of that workload, or in 33 shorter runs with about 250 corruptions, most of them of leaders.
+
+A recurrence will identify the side. A leader that has not begun to serve logs what it waits for every 5 s. The client's error has, for each replica, the probes and the disconnections since its last answer:
+many of both mean failing dials, probes alone a silent connection, and neither a replica that answers and does not serve.
+
+Not tried: a client could close a connection on which many probes are unanswered. It does not today, so a connection that stays open and silent would explain the run, but no way to get one was found.
