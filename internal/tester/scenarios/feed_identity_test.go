@@ -87,3 +87,20 @@ func TestRuleRepeatedCreationDoesNotUndoADeletion(t *testing.T) {
 		})
 	}
 }
+
+// Rule: a deletion invalidates the delayed requests of earlier creations before it lists the feeds.
+func TestRuleDelayedCreationDoesNotSurviveADeletion(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		creations := f.DeferMessages(simcluster.MatchName("feed-create-request"))
+		f.awaitFeedCall(false, func(done func(error)) { f.client.CreateFeed(kv.Feed{Name: "all"}, time.Second, done) })
+		f.AddTrigger(func(*simcluster.Message) bool {
+			f.ScheduleAction(0, creations.Release)
+			return true
+		}, simcluster.MatchName("feed-list-response"), simcluster.MatchFrom(f.FindLeader(0).Address))
+		f.awaitFeedCall(true, func(done func(error)) { f.client.DeleteFeed("all", time.Second, done) })
+		f.requireTrue(len(creations.Messages) == 0, "%d creation requests are undelivered, expected 0", len(creations.Messages))
+		f.createCounter("counter/", 0, 5)
+		feeds := simulator.GetEngineStatus(f.FindLeader(0)).Feeds
+		f.requireTrue(len(feeds) == 0, "shard 0 has the feeds %v, expected none", feeds)
+	})
+}

@@ -147,6 +147,20 @@ func (c *Client) DeleteFeed(options exchange.Options, name string, feedID uint64
 		return
 	}
 	scope := c.router.NewScope(options)
+	// A request with Start 0 deletes nothing, but changes the shard's epoch. A delayed request of an earlier
+	// creation then cannot add the feed to a shard after describeFeeds has read that shard.
+	fence := c.newFeedRound(wire.MethodFeedDelete, wire.FeedRequest{Feed: format.Feed{Feed: kv.Feed{Name: name}}})
+	c.runFeedRound(scope, fence, func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			c.deleteListedFeed(scope, name, feedID, done)
+		}
+	})
+}
+
+// deleteListedFeed lists the feeds, and deletes the one with name up to its listed ID, or up to a lower feedID that is not 0.
+func (c *Client) deleteListedFeed(scope exchange.Scope, name string, feedID uint64, done func(error)) {
 	c.describeFeeds(scope, func(catalog Catalog, err error) {
 		if err != nil {
 			done(err)
