@@ -68,3 +68,30 @@ Fifteen failed, none within the seeds that CI runs.
 - **One was a wrong liveness check** (seed 73411). The median wall clocks of three shards were a year ahead, so their retention cutoffs rose at the limit of four times real time, and each leader logged one every 250 ms.
   A follower applies the last entry at the next heartbeat, up to 100 ms later, and those intervals of the three shards covered all time. The check required all logs to be applied at one instant. It still requires
   all nodes to be free of transactions together, but within that period each shard may catch up at its own instant, at which its digests are taken. `TestShardsThatLogTheirRetentionCutoffAreIdle` has the schedule.
+
+## A delayed creation survived the deletion of its feed
+
+**What.** A deletion lists the feeds, and then deletes up to the highest `RecordingStart` that it saw. Only that second round changed the epoch
+that invalidates earlier creations. A request of a timed-out creation that reached a shard between the rounds added the feed with a higher
+`RecordingStart`. The deletion then succeeded and left an incomplete feed, and a creation with another definition was invalid.
+
+**Found.** 2 of about 205,000 runs (seeds 153366 and 198976 at 57c6e31).
+
+**Fix.** A deletion first sends every shard a deletion with `Start` 0, which only changes the epoch. Every earlier creation is then either listed or superseded.
+It costs one round. Repeating the deletion until the list is empty was rejected: one call could then delete two successive feeds.
+
+**Test.** `TestRuleDelayedCreationDoesNotSurviveADeletion`. The added round changes the schedules of both seeds, so they no longer test this.
+
+## State transfers repeated indefinitely
+
+**What.** During a state transfer the leader kept at most 8 times `retained_log_bytes` before its checkpoint. With that option at 1, transfers of 2 s,
+a checkpoint about every 2 s and an entry every 0.94 s, the entries after each transfer were truncated before it ended. The default has the same defect
+for a shard whose transfer lasts longer than 1 GiB of log takes to write.
+
+**Found.** 1 of about 205,000 runs (seed 31305 at 57c6e31): two followers were not ready 10 s after healing.
+
+**Fix.** The limit is at least the bytes that the transfer has sent, so it grows with the transfer's duration, and suffices while the transfer is faster than the log grows.
+The cost is that the leader's log can temporarily reach the size of the shard. Unlimited retention was rejected, because a slow follower could fill the leader's disk.
+A follower whose transfer is slower than the log grows can still need another one.
+
+**Test.** `TestLeaderRetainsAsManyLogBytesAsItsStateTransferSent`, in which the leader started 9 transfers in 30 s without the fix.

@@ -57,6 +57,8 @@ func (c *checkpointer) advanceCheckpoint(applied position) (next time.Duration) 
 type logRetention struct {
 	retainIndex, appliedIndex, syncedIndex uint64
 	isFollowerCatchingUp                   bool
+	// stateTransferBytes is the size so far of a state transfer on which a follower depends.
+	stateTransferBytes int
 }
 
 // trimLog releases the memory and the disk space of the entries that no replica needs, and of the
@@ -72,7 +74,8 @@ func (c *checkpointer) trimLog(retention logRetention) {
 	}
 	retainedBytes := c.options.RetainedLogBytes
 	if retention.isFollowerCatchingUp {
-		retainedBytes *= stateTransferRetentionFactor
+		// The entries during a state transfer grow with its size, so with a fixed limit a large one would repeat indefinitely.
+		retainedBytes = max(stateTransferRetentionFactor*retainedBytes, retention.stateTransferBytes)
 	}
 	unneededIndex := max(retention.retainIndex, log.findIndexWithin(log.countBytesAfter(checkpointIndex)+retainedBytes))
 	log.truncatePrefix(min(unneededIndex, checkpointIndex, retention.syncedIndex))

@@ -71,3 +71,8 @@ func (p followerPair) getLowestMatchIndex() uint64 { return min(p[0].matchIndex,
 func (p followerPair) isAnyCatchingUp() bool {
 	return p[0].isCatchingUp() || p[1].isCatchingUp()
 }
+
+// getStateTransferBytes returns the larger stateTransferSender.sentBytes.
+func (p followerPair) getStateTransferBytes() int {
+	return max(p[0].stateTransfers.sentBytes, p[1].stateTransfers.sentBytes)
+}

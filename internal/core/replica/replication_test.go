@@ -174,6 +174,24 @@ func TestStateTransferMetadataAboveTheMessageLimit(t *testing.T) {
 	g.expectConvergence()
 }
 
+func TestLeaderRetainsAsManyLogBytesAsItsStateTransferSent(t *testing.T) {
+	options := replica.Options{RetainedLogBytes: 1, MessageBytes: 400}
+	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, NetworkLatency: 10 * time.Millisecond, Options: options})
+	leader, node := g.nodes[0], g.nodes[2]
+	// The state transfer lasts for several checkpoints, and is much larger than the entries during it.
+	getEngine(leader).metadata = make([]byte, 200_000)
+	node.Crash()
+	g.commitKeys(30)
+	g.startLoad(50 * time.Millisecond)
+	node.Start()
+	g.waitUntil("the follower catches up", 30*time.Second, func() bool { return node.Replica.GetAppliedIndex() >= leader.Replica.GetAppliedIndex() })
+	g.RunFor(time.Second)
+	if status := leader.GetStatus(); status.StateTransferSendCount != 1 || status.LogBytes > 1000 {
+		t.Errorf("%d state transfers and %d log bytes, expected 1 and at most 1000", status.StateTransferSendCount, status.LogBytes)
+	}
+	g.expectConvergence()
+}
+
 func TestLostAcknowledgementDoesNotRepeatStateTransfer(t *testing.T) {
 	g := startGroup(t, simcluster.Config{CheckpointWriteCount: 5, Options: replica.Options{RetainedLogBytes: 500}})
 	node := g.nodes[2]

@@ -68,6 +68,8 @@ type stateTransferSender struct {
 	// isCatchingUp is true from the start of a state transfer until the follower has the leader's
 	// checkpoint. Invariant: it is true while current is not nil.
 	isCatchingUp bool
+	// sentBytes is the size of the chunks of the last state transfer so far. It is 0 unless isCatchingUp.
+	sentBytes int
 }
 
 // startStateTransfer replaces the transfer in progress. It fails at once unless canReceive.
@@ -85,7 +87,7 @@ func (s *stateTransferSender) startStateTransfer(term uint64, canReceive bool) {
 		id: stateTransferID{term, s.counters.StateTransferSendCount}, index: checkpoint.Index, reader: reader, lastAckTime: s.now,
 		unsentMetadata: checkpoint.Metadata,
 	}
-	s.current, s.isCatchingUp = stream, true
+	s.current, s.isCatchingUp, s.sentBytes = stream, true, 0
 	chunk := position{checkpoint.Term, checkpoint.Index}.appendTo(stream.beginChunk())
 	s.addChunk(codec.AppendCount(chunk, len(checkpoint.Metadata)))
 }
@@ -131,6 +133,7 @@ func (s *stateTransferSender) fillWindow() {
 
 func (s *stateTransferSender) addChunk(chunk []byte) {
 	s.current.window = append(s.current.window, chunk)
+	s.sentBytes += len(chunk)
 	s.sendChunk(chunk)
 }
 
@@ -140,7 +143,7 @@ func (s *stateTransferSender) checkProgress(matchIndex uint64, isSilent bool) {
 	stream := s.current
 	if stream == nil {
 		if matchIndex >= s.store.GetCheckpoint().Index || isSilent {
-			s.isCatchingUp = false
+			s.isCatchingUp, s.sentBytes = false, 0
 		}
 		return
 	}
