@@ -200,10 +200,22 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 	requireCommandOutput(t, true, " restore points, from ", "backup", directory, "--verify")
 	requireCommandOutput(t, false, "before the first restore point", "restore", directory, t.TempDir(), "--until", backup.FormatTime(firstTime))
 
+	var shardPaths []string
+	killFollower = startFollower(t, source, directory, "--copy-interval", "1s")
+	for round := 0; len(shardPaths) < 2; round++ {
+		if waitForPoint(t, directory); round > 100 {
+			t.Fatalf("%d full copies after %d restore points, expected 2", len(shardPaths), round)
+		}
+		shardPaths = findFirstShardFiles(t, directory)
+	}
+	killFollower()
+	// A full copy without a later restore point is the last state, for which no earlier copy may substitute.
+	killFollower = startFollower(t, source, directory)
+	waitForPoint(t, directory)
+	killFollower()
+
 	// Without the last full copy, the restore takes the previous one and the logs of both.
-	shardPaths, err := filepath.Glob(filepath.Join(directory, "generation-*", "shard-0000.rows.zst"))
-	requireNoError(t, err)
-	for _, path := range shardPaths[1:] {
+	for _, path := range findFirstShardFiles(t, directory)[1:] {
 		requireNoError(t, os.Remove(path))
 	}
 	opened, err := backup.Open(directory)
@@ -213,6 +225,17 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 		t.Errorf("the restored cluster has:\n%s\nexpected:\n%s", actual, expected)
 	}
 	requireSameDeliveries(t, c, restored, client.FeedPosition{Name: "mail"})
+}
+
+// findFirstShardFiles returns the file of shard 0 of each complete full copy after the first generation, oldest first.
+func findFirstShardFiles(t *testing.T, directory string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "generation-*", "manifest.json"))
+	requireNoError(t, err)
+	for index, path := range paths {
+		paths[index] = filepath.Join(filepath.Dir(path), "shard-0000.rows.zst")
+	}
+	return paths
 }
 
 func TestContinuousBackupTakesAFullCopyAfterItsFeedHasExpired(t *testing.T) {
