@@ -24,7 +24,7 @@ var transactionMutations = []mutation{
 	{
 		name: "reveal-decision-before-it-is-durable", promise: 2, path: "internal/core/txn/commit/coordinator.go",
 		original:    "case c.log.IsApplied(d.group.batch):",
-		replacement: "default:",
+		replacement: "case true:",
 	},
 	{
 		name: "acknowledge-decision-at-once", promise: 2, path: "internal/core/txn/commit/participant.go",
