@@ -118,6 +118,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [commit-path-cost](commit-path-cost.md) | From 250,000 to 500,000 a second on one machine |
 | [release-comparison](release-comparison.md) | Comparison with the first release, and profile-guided optimization |
 | [scale-out](scale-out.md) | Separate machines |
+| [earlier-figures](earlier-figures.md) | Measurements of earlier commits that were not repeated |
 
 ## Testing
 

@@ -212,6 +212,8 @@ and a host from the clients. It sets clocks an hour ahead and behind, pauses a h
 | `5ac5c1a` | 13, fixed | 478,716 | 9 | 5,098,991 | none | missed after the last power loss |
 | `15c121a` | 30, mostly random, with slow disks; 4 hot routes; no moves | 429,799 | 8 | 4,019,919 | none | not checked |
 | `a9aa148` | 17, fixed | 465,702 | 8 | 5,245,433 | none | missed after the last power loss |
+| `5014a36` | 16, fixed | 494,754 | 9 | 5,281,725 | none | met: 2.7 s for the API, 7.3 s for the SDK |
+| `f154ca2` | The same | 494,212 | 10 | 5,326,074 | none | met: 4.9 and 6.8 s |
 
 Each of five changes to the first API record fails the property that it targets: a lost order, a wrong read, a wrong restored counter, a lost delivery, and a commit reported as refused.
 
@@ -230,3 +232,18 @@ Each of five changes to the first API record fails the property that it targets:
 - Promise 6 was observed but not asserted: while one shard was paused, the SDK committed at least 70% of its previous rate.
 - Escrow blocks were seen only in the API's cluster. The SDK's had none, even with 4 hot routes, probably because its exact reads include them.
 - We first blamed the slow start on API calls in the same process, because the API's nodes start two to three times slower with logs of similar size. The dumps had under 100 goroutines. The likely cause is that its smaller entries have [more padding](log.md#the-time-of-a-start).
+
+## Thirty minutes with faults
+
+`workloads/endurance.yaml` at 57c6e31 on 3 shards with `memory_bytes` at 64 MiB. Nodes and generator shared two cores, so that the check fitted in memory, and the rate was 9,310 requests a second, half of their peak.
+The verdict was `pass`, with 143 faults and 18.9M operations, and the longest resolution took 0.8 s.
+
+We had defined flat memory as at most 15% growth of anonymous resident memory from the middle ten minutes to the last, on the three nodes that no fault restarts. One missed that: the factors were 1.16, 1.01 and 0.97.
+
+| Mean MiB | Minutes 1 to 10 | 11 to 20 | 21 to 30 | Range of the samples |
+|---|--:|--:|--:|---|
+| Node 0.0 | 139 | 146 | 170 | 124 to 220 |
+| Node 1.0 | 126 | 138 | 139 | 102 to 170 |
+| Node 2.0 | 129 | 160 | 155 | 97 to 198 |
+
+Node 0.0 still fell to 139 MiB in minute 28, so the samples may only follow its garbage collector and leadership. An earlier run had 1.03 to 1.07. The live heap was not recorded, so a slow leak is not excluded.

@@ -107,3 +107,16 @@ Two causes of bad runs were not the batching:
 
 - [Steal time](leader-placement.md#steal-time), which leaders now avoid.
 - A guest returns freed memory to its hypervisor for about 20 s, and stops for 200 to 700 ms every 2 s meanwhile. Four clusters that started right after their predecessors were deleted all had that, and none that waited 22 s.
+
+## Runs of 57c6e31
+
+`docs/scale-out.md` has the full-length series. Its data directories were on the machines' root disks. Short runs of slightly earlier builds, on 2.8M rows without a check, twelve servers:
+
+| Case | Result |
+|---|---|
+| 64 client processes on four machines, against one, at 100,000/s | p50 28 to 30 and p99 47 to 52 ms, against 24 and 42 |
+| Signals let one server run for 3 ms of every 10, at 400,000/s | One second had a p99 of 250 ms, and the next 46 |
+| A server loses power at 560,000/s, and a zone is cut off 22 s after its restart (38M rows) | 598 and 733 ms, and every purchase committed |
+
+Open: both later runs with a cut 18 s after the restart had shards that refused purchases for 5 to 6 s. The logs show all elections within a second of the cut. *Inferred:* the restarted replica was still
+catching up at its paced rate, and its shard had to wait for the rest. Three servers at 5,000/s still have 4 to 5 vCPUs busy on the slower processors. A longer entry interval at low load would trade latency for that, and was not tried.
