@@ -46,6 +46,8 @@ python clients/python/tests/benchmark.py asyncio http://127.0.0.1:7400 1000 8   
 | `cold-rows --shards 1`, with data ten times the memory, 8 cores | Cached purchases have a p99 of 23, 26, 24 ms beside 25,000 cold ones a second, of which half commit. |
 | `stranded-locks`, shared machine | All of the hot row's reachable purchases commit during the partition, at a p99 of 28 ms. |
 
+One run of `expiry-backlog` at 57c6e31 was worse: a p99 of 101 ms, and 184 in its worst second. A build and tests shared its machine, so it needs to be repeated.
+
 The row of cold data runs under `scripts/evict-page-cache DIR`, with `--tune memory_bytes=16777216 --duration 15s --data-directory DIR`.
 
 A destroyed cluster with 38M rows and 23M purchases in its continuous backup [sells again](../docs/backup.md) after 26, 30 and 31 s, on 24 cores and with the backup in the page cache.

@@ -129,3 +129,15 @@ but in a run at 260,000 that took 26 ms and did not show in the p99.
 
 The pair at 450,000 suggests that yielding cost something while the disk was not throttled. *Inferred:* all replicas pause at a slow moment, and then catch up together at full speed. So the lag from such
 pauses is no longer made up, unless the next buffer's capacity requires it. That change was not measured on a quiet machine.
+
+## Pace and priorities at 400,000 a second
+
+Three runs of 60 s on one machine, shortly before 57c6e31. All passed. In the last two, eight variants alternated each second, so neither has default settings.
+
+| Run | p50 / p99 ms | Variants |
+|---|---|---|
+| Default settings, other jobs on the machine | 29.8 / 58 | |
+| Other jobs on the machine | 32.2 / 236 | No stretch, 40% of it, a relay with a higher priority or shorter time slice, shorter wake intervals, and checkpoints that do not yield: the median window's p99 was 51 to 76 ms, against 58 unchanged. |
+| An otherwise idle machine | 23.6 / 38 | Entry intervals of 70 and 130%, `nice` by role, `SCHED_BATCH`, and half the client's pause: 33 to 40 ms, against 35 unchanged. |
+
+No variant was outside the quartiles of the unchanged one, and none was kept. The full-length series in `docs/performance.md` did not repeat the 38 ms.
