@@ -50,11 +50,7 @@ func TestCompactionsDoNotRewriteAppendedRows(t *testing.T) {
 	config := getTestConfig(fs)
 	config.Options.MemoryBytes = DefaultMemoryBytes
 	store, model := openStore(t, config), NewMemoryStore(0)
-	writer := saleWriter{stores: []rowstore.Store{store, model}, random: rand.New(rand.NewPCG(1, 2))}
-	for range checkpointCount {
-		writer.writeSales(minAppendedRowCount * 5 / 4)
-		writeUnpacedCheckpoint(t, store)
-	}
+	writeSaleCheckpoints(t, store, model, checkpointCount)
 	waitUntil(t, "the end of the compactions", func() bool {
 		return store.getSublevelCount() < maxCompactionSublevelCount && store.database.Metrics().Compact.NumInProgress == 0
 	})
@@ -65,6 +61,16 @@ func TestCompactionsDoNotRewriteAppendedRows(t *testing.T) {
 	}
 
 	requireRowsAfterCrash(t, store, fs, model)
+}
+
+// writeSaleCheckpoints writes the same sales to store and model. Each checkpoint has enough rows for an appended range.
+func writeSaleCheckpoints(t *testing.T, store *DiskStore, model rowstore.Store, checkpointCount int) {
+	t.Helper()
+	writer := saleWriter{stores: []rowstore.Store{store, model}, random: rand.New(rand.NewPCG(1, 2))}
+	for range checkpointCount {
+		writer.writeSales(minAppendedRowCount * 5 / 4)
+		writeUnpacedCheckpoint(t, store)
+	}
 }
 
 // requireRowsAfterCrash closes store, whose writes must all be in a checkpoint.
@@ -86,11 +92,7 @@ func TestSmallTablesAreConsolidated(t *testing.T) {
 	config := getTestConfig(fs)
 	config.Options.MemoryBytes, config.maxSmallTableCount = DefaultMemoryBytes, 2*checkpointCount-2
 	store, model := openStore(t, config), NewMemoryStore(0)
-	writer := saleWriter{stores: []rowstore.Store{store, model}, random: rand.New(rand.NewPCG(1, 2))}
-	for range checkpointCount {
-		writer.writeSales(minAppendedRowCount * 5 / 4)
-		writeUnpacedCheckpoint(t, store)
-	}
+	writeSaleCheckpoints(t, store, model, checkpointCount)
 	waitUntil(t, "a consolidation", func() bool {
 		sendSignal(store.compactionCredits)
 		levels := store.database.Metrics().Levels
