@@ -1,0 +1,20 @@
+// Package knownbug marks the test of an open bug as expected to fail. The README lists each such bug under "Known issues".
+package knownbug
+
+// Reporter is the part of testing.TB that ExpectFailure uses.
+type Reporter interface {
+	Helper()
+	Logf(format string, arguments ...any)
+	Errorf(format string, arguments ...any)
+}
+
+// ExpectFailure fails the test once the bug is gone, which is when violation is nil. violation must describe only the
+// broken promise: a failed set-up has to fail the test itself, or it would be taken for the bug.
+func ExpectFailure(t Reporter, title string, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Errorf("the known issue %q no longer shows; make this an ordinary test, and delete the issue from README.md", title)
+		return
+	}
+	t.Logf("expected failure %q: %v", title, violation)
+}

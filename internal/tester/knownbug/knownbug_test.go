@@ -1,0 +1,24 @@
+package knownbug_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+)
+
+type errorCounter struct {
+	*testing.T
+	errorCount int
+}
+
+func (c *errorCounter) Errorf(string, ...any) { c.errorCount++ }
+
+func TestOnlyAnAbsentViolationFails(t *testing.T) {
+	for violation, expected := range map[error]int{nil: 1, errors.New("broken promise"): 0} {
+		counter := &errorCounter{T: t}
+		if knownbug.ExpectFailure(counter, "example", violation); counter.errorCount != expected {
+			t.Errorf("violation %v caused %d errors, expected %d", violation, counter.errorCount, expected)
+		}
+	}
+}
