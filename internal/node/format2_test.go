@@ -15,11 +15,17 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// format2Directory is the cluster that testdata/write-format-2.sh describes.
-const format2Directory = "testdata/format-2"
+// These are the clusters that testdata/write-format-2.sh describes.
+const (
+	format2Directory = "testdata/format-2"
+	format3Directory = "testdata/format-3"
+)
 
-func TestFormat2ClusterFileIsValid(t *testing.T) {
-	stored, err := clusterfile.Load(format2Directory)
+func TestFormat2ClusterFileIsValid(t *testing.T) { testStoredClusterFile(t, format2Directory) }
+func TestFormat3ClusterFileIsValid(t *testing.T) { testStoredClusterFile(t, format3Directory) }
+
+func testStoredClusterFile(t *testing.T, directory string) {
+	stored, err := clusterfile.Load(directory)
 	if err == nil {
 		err = node.CheckStart(stored, stored.GetAllNodes())
 	}
@@ -29,7 +35,14 @@ func TestFormat2ClusterFileIsValid(t *testing.T) {
 }
 
 func TestFormat2ClusterServes(t *testing.T) {
-	f := startStoredCluster(t, format2Directory)
+	testStoredClusterContent(t, format2Directory, "format 2")
+}
+func TestFormat3ClusterServes(t *testing.T) {
+	testStoredClusterContent(t, format3Directory, "format 3")
+}
+
+func testStoredClusterContent(t *testing.T, directory, storedIdentitySuffix string) {
+	f := startStoredCluster(t, directory)
 	clienttest.RequireFormat2Content(t, f.client)
 	if outcome, err := f.client.ResolveOutcome(f.ctx, "in-doubt"); err != nil || outcome.Status != kv.StatusCommitted {
 		t.Errorf("the transaction with an intent has outcome %+v and error %v, expected committed", outcome, err)
@@ -50,8 +63,8 @@ func TestFormat2ClusterServes(t *testing.T) {
 	}
 
 	f.requireOwnFiles()
-	// The release of format 2 would quarantine a directory that still had its identity.
-	if identity, _, err := wal.ReadIdentity(filepath.Join(f.getDataDirectory(0), "log")); err != nil || strings.HasSuffix(identity, "format 2") {
+	// The earlier release would quarantine a directory that still had its identity.
+	if identity, _, err := wal.ReadIdentity(filepath.Join(f.getDataDirectory(0), "log")); err != nil || strings.HasSuffix(identity, storedIdentitySuffix) {
 		t.Errorf("the log has identity %q and error %v, expected that of a later format", identity, err)
 	}
 }

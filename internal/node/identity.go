@@ -26,6 +26,10 @@ const hostFileName = "host"
 // node. It has all that decides which rows they hold. It differs from every identity of an earlier
 // format, so that an earlier release refuses the directory and does not quarantine it as corrupt.
 func formatIdentity(cluster *clusterfile.Config, self wire.Address) string {
+	return formatFormat3Identity(cluster, self) + ", and by format 4"
+}
+
+func formatFormat3Identity(cluster *clusterfile.Config, self wire.Address) string {
 	return formatFormat2Identity(cluster, self) + ", extended by format 3"
 }
 
@@ -90,6 +94,8 @@ func inspectDirectory(cluster *clusterfile.Config, self wire.Address) (format.Ve
 		version = format.Version1
 	case identity == formatFormat2Identity(cluster, self):
 		version = format.Version2
+	case identity == formatFormat3Identity(cluster, self):
+		version = format.Version3
 	case identity != formatIdentity(cluster, self):
 		return 0, fmt.Errorf("data directory %s belongs to %s, but %s describes %s",
 			directory, identity, cluster.Path, formatIdentity(cluster, self))

@@ -14,12 +14,14 @@ const (
 	Version2
 	// Version3 adds the records and fields that docs/storage-format.md marks with format 3.
 	Version3
+	// Version4 adds the records and fields that docs/storage-format.md marks with format 4.
+	Version4
 )
 
 const (
 	// CurrentVersion is the highest version that this build reads and writes.
-	CurrentVersion = Version3
+	CurrentVersion = Version4
 	// MinPeerVersion is supported by every node that this build accepts as a peer. A leader raises its
 	// shard to this version before it handles a request.
-	MinPeerVersion = Version3
+	MinPeerVersion = Version4
 )

@@ -23,7 +23,7 @@ type VersionRange struct {
 
 // GetSupportedVersions returns the protocol versions of this build. A release that changes the
 // protocol raises Max. If it keeps the previous version, the upgrade can roll.
-func GetSupportedVersions() VersionRange { return VersionRange{Min: 4, Max: 4} }
+func GetSupportedVersions() VersionRange { return VersionRange{Min: 5, Max: 5} }
 
 // String returns "version 2" or "versions 2 to 3".
 func (r VersionRange) String() string {

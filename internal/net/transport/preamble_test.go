@@ -27,8 +27,8 @@ func TestDialerOfFirstReleaseReceivesTheVersion(t *testing.T) {
 	_, err = conn.Write(encodeFirstReleasePreamble(c.config.ClusterID))
 	requireNoError(t, err)
 	// ReadAll would fail after a reset, which can discard the reply.
-	if reply, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(reply), protocolMagic+"\x04") {
-		t.Errorf("reply is %q with error %v, expected the magic and version 4", reply, err)
+	if reply, err := io.ReadAll(conn); err != nil || !strings.HasPrefix(string(reply), protocolMagic+"\x05") {
+		t.Errorf("reply is %q with error %v, expected the magic and version 5", reply, err)
 	}
 	c.waitUntil("the node counts the refusal", func() bool { return c.nodes[0].GetStatistics().RefusedConnections == 1 })
 }

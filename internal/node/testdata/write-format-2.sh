@@ -1,16 +1,16 @@
 #!/usr/bin/env bash
-# Writes format-2, a killed two-shard cluster, with a binary of the second release (commit 242fc60). It also writes
-# a backup and a continuous backup of that cluster into the test data of internal/ops/backup.
+# Writes a killed two-shard cluster with a binary of format 2 (commit 242fc60) or format 3 (commit 540ed0f). It also
+# writes a backup and a continuous backup of that cluster into the test data of internal/ops/backup.
 #
-#	./write-format-2.sh /path/to/puckett
+#	./write-format-2.sh /path/to/puckett format-2|format-3 BASE_PORT
 #
 # clienttest.RequireFormat2Content describes the rows, outcomes and holds. Those with the suffix 1 are in checkpoints and
 # in the full copy of the continuous backup, and those with the suffix 2 in the logs and in its changes.
 set -euo pipefail
-puckett=$1
+puckett=$1 fixture_name=$2 base_port=$3
 backup_directory=$PWD/../../ops/backup/testdata
-export PUCKETT_CLUSTER=$PWD/format-2
-"$puckett" cluster init "$PUCKETT_CLUSTER" --shards 2 --base-port 9300 --tune segment_bytes=16384,outcome_retention=720h,commit_rounds=1
+export PUCKETT_CLUSTER=$PWD/$fixture_name
+"$puckett" cluster init "$PUCKETT_CLUSTER" --shards 2 --base-port "$base_port" --tune segment_bytes=16384,outcome_retention=720h,commit_rounds=1
 
 commit() { "$puckett" commit --id "$@"; }
 write_transactions() {
@@ -30,22 +30,24 @@ write_transactions() {
 "$puckett" feed create mail
 write_transactions 1
 sleep 10 # Retention starts after this time.
+# Format 3 records the expiry of an ID only once a request has used it.
+if commit 016f5e66-e800-7000-8000-000000000000 put late text; then exit 1; fi
 "$puckett" cluster down "$PUCKETT_CLUSTER"
 "$puckett" cluster up "$PUCKETT_CLUSTER" --enable-fault-injection
-"$puckett" backup "$backup_directory/format-2-continuous" --follow &
+"$puckett" backup "$backup_directory/$fixture_name-continuous" --follow &
 sleep 3
 write_transactions 2
 sleep 3
 kill -INT $!
 wait
-"$puckett" backup "$backup_directory/format-2"
+"$puckett" backup "$backup_directory/$fixture_name"
 
 # The ID "in-doubt" is on shard 1, which logs an intent. Shard 0 prepares, so the transaction has committed, but its vote is lost.
-for port in 9300 9302 9304; do
+for port in $(seq "$base_port" 2 $((base_port + 4))); do
 	curl -fsS -X PUT "http://127.0.0.1:$port/admin/faults" -H 'Content-Type: application/json' -d '{"network":{"drop_outbound":[3,4,5]}}'
 done
 for number in $(seq 0 7); do printf 'put_counter in-doubt/%d 1000 0 none ' "$number"; done | xargs "$puckett" commit --id in-doubt --timeout 2s &
-for port in 9300 9302 9304; do
+for port in $(seq "$base_port" 2 $((base_port + 4))); do
 	timeout 1 sh -c "until curl -fsS http://127.0.0.1:$port/admin/status | grep '\"prepared_count\":1' >/dev/null; do sleep 0.01; done"
 done
 cat "$PUCKETT_CLUSTER"/run/*.pid | xargs kill -KILL
