@@ -11,9 +11,6 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// maxPrefetchCount limits the keys that a rerun fetches before its function asks for them.
-const maxPrefetchCount = 64
-
 // Call holds the callbacks of an interactive transaction.
 type Call struct {
 	// Run starts an attempt, and runs again after each conflict. It must lead to one Attempt.Finish.
@@ -52,6 +49,8 @@ type Attempt struct {
 	record      AttemptRecord
 	// readIndexes maps a key to its index in record.Reads.
 	readIndexes map[string]int
+	// prefetchedRows has the rows that were fetched, but that the function has not requested.
+	prefetchedRows map[string]prefetchedRow
 	// fetchErr is the error of a failed Fetch, which takes precedence over the argument of Finish.
 	fetchErr    error
 	isAbandoned bool
@@ -86,6 +85,9 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 	if a.fetchErr == nil && len(keys) > 0 {
 		a.fetchErr = kv.ValidateKeys(keys)
 	}
+	for _, key := range keys {
+		a.usePrefetchedRow(key)
+	}
 	newKeys := slices.DeleteFunc(slices.Clone(keys), a.hasRead)
 	if a.fetchErr != nil || len(newKeys) == 0 {
 		done(a.getRows(keys))
@@ -93,29 +95,33 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 	}
 	t := a.transaction
 	t.reads.SetFingerprint(newKeys...)
-	// A rerun fetches all the keys of the previous attempt in one round. It then enters all lock
-	// queues together, instead of holding one key while it waits for the next.
-	if len(a.record.Reads) == 0 && len(t.previousReads)+len(newKeys) <= maxPrefetchCount {
-		for _, read := range t.previousReads {
-			newKeys = append(newKeys, read.Key)
-		}
-	}
+	requestedCount := len(newKeys)
+	newKeys = a.appendPrefetchKeys(newKeys)
 	t.runner.fetchRows(t.scope, &t.reads, newKeys, wire.LockExclusive, func(rows []kv.Row, err error) {
 		if a.isAbandoned {
 			t.runner.Release(&t.reads)
+		} else if err != nil && len(newKeys) > requestedCount && !exchange.IsConflict(err) && t.runner.router.GetTime() < t.scope.Deadline {
+			// The cause may be the size or the shard of a prefetched key.
+			t.previousReads = nil
+			a.Fetch(keys, done)
+			return
 		}
-		a.fetchErr = err
-		for index, row := range rows {
-			if key := newKeys[index]; !a.hasRead(key) {
-				a.readIndexes[key] = len(a.record.Reads)
-				a.record.Reads = append(a.record.Reads, kv.Entry{Key: key, Row: row})
+		if a.fetchErr = err; err == nil {
+			for index, key := range newKeys[:requestedCount] {
+				a.addRead(key, rows[index])
 			}
-		}
-		if err == nil {
-			t.previousReads = a.record.Reads
+			a.storePrefetchedRows(newKeys[requestedCount:], rows[requestedCount:])
 		}
 		done(a.getRows(keys))
 	})
+}
+
+func (a *Attempt) addRead(key string, row kv.Row) {
+	if !a.hasRead(key) {
+		a.readIndexes[key] = len(a.record.Reads)
+		a.record.Reads = append(a.record.Reads, kv.Entry{Key: key, Row: row})
+		a.transaction.previousReads = a.record.Reads
+	}
 }
 
 func (a *Attempt) hasRead(key string) bool {
@@ -160,6 +166,7 @@ func (a *Attempt) Finish(err error) {
 	if err == nil {
 		err = kv.ValidateOperations(a.record.Operations)
 	}
+	a.releasePrefetchedShards()
 	switch {
 	case a.fetchErr != nil:
 		t.runner.Release(&t.reads)
