@@ -34,6 +34,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			defer opened.Close()
 			totals := opened.Manifest.GetTotals()
 			reportProgress, stopProgress := startRowProgress(command.ErrOrStderr(), "Restoring", totals.RowCount+totals.OutcomeCount)
 			options.OnProgress = reportProgress
@@ -59,7 +60,9 @@ func newRestoreCommand() *cobra.Command {
 
 func printRestoration(output io.Writer, opened *backup.Backup, config *clusterfile.Config, options *backup.RestoreOptions) {
 	totals, changes := opened.Manifest.GetTotals(), ""
-	if !opened.Point.End.IsZero() {
+	if opened.Point.IsProlonged() {
+		changes = ", and the changes up to " + backup.FormatTime(opened.Point.Start)
+	} else if !opened.Point.End.IsZero() {
 		changes = ", and the changes up to " + backup.FormatTime(opened.Point.End)
 	}
 	fmt.Fprintf(output, "Restored %d rows and %d outcomes%s. Commits after the restore point, %s, may be missing.\n",

@@ -52,14 +52,16 @@ func WriteFile(path string, content []byte, mode fs.FileMode) error {
 // lockFileName exists in a directory during FillDirectory, and after a crash in it.
 const lockFileName = "INCOMPLETE"
 
-// FillDirectory calls fill once path is an empty, durable directory that no other call is filling.
+// FillDirectory calls fill once path is an empty, durable directory on which it has the lock of LockDirectory.
 // It creates path if it is absent, and refuses one that has entries. If fill fails, path is again
 // absent or empty.
 func FillDirectory(path string, mode fs.FileMode, fill func() error) error {
 	_, statErr := os.Lstat(path)
-	if err := MakeDirectory(path, mode); err != nil {
+	unlock, err := LockDirectory(path, mode)
+	if err != nil {
 		return err
 	}
+	defer unlock()
 	lockPath := filepath.Join(path, lockFileName)
 	lockFile, err := os.OpenFile(lockPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if errors.Is(err, fs.ErrExist) {

@@ -8,11 +8,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
@@ -71,6 +71,8 @@ type follower struct {
 	// lastCopy is that of generation, unless uncopied has that generation or its copy is in progress.
 	lastCopy atomic.Pointer[fullCopy]
 	uncopied chan *generation
+	// obsolete has the generations whose deletion waits for a reader, oldest first.
+	obsolete []*generation
 
 	mutex sync.Mutex
 	// points are not written yet, and ascend.
@@ -86,11 +88,11 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 		return err
 	}
 	defer pool.Close()
-	lockedDirectory, err := lockDirectory(directory)
+	unlock, err := fileutil.LockDirectory(directory, directoryMode)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w; expected no other command on it, such as another 'backup --follow'", err)
 	}
-	defer lockedDirectory.Close()
+	defer unlock()
 	f := &follower{FollowOptions: options, cluster: cluster, directory: directory, feedLoop: pool.GetLoopByIndex(0), pointLoop: pool.GetLoopByIndex(1), copyLoop: pool.GetLoopByIndex(2)}
 	defer func() { _ = f.file.Close() }() // Only what has been synced counts.
 	if err := f.openLastGeneration(); err != nil {
@@ -109,21 +111,6 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 			return err
 		}
 	}
-}
-
-// lockDirectory refuses a directory that another process follows.
-func lockDirectory(directory string) (*os.File, error) {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
-		return nil, err
-	}
-	file, err := os.Open(directory)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s, which another 'backup --follow' may be writing: %w", directory, err), file.Close())
-	}
-	return file, nil
 }
 
 // followFeed runs until an error.
@@ -160,7 +147,7 @@ func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, e
 		if err := f.recreateFeed(ctx); err != nil {
 			return nil, err
 		}
-		if err := f.takeFullCopy(ctx, f.generation, f.Options); err != nil {
+		if err := f.takeFullCopy(ctx, f.generation); err != nil {
 			return nil, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -42,10 +43,13 @@ func waitForPoint(t *testing.T, directory string) (opened *backup.Backup) {
 	defer cancel()
 	start := time.Now()
 	requireNoError(t, retry.RunUntilSuccess(ctx, 50*time.Millisecond, func() (err error) {
-		if opened, err = backup.Open(directory); err == nil && (opened.Point.End.IsZero() || opened.Point.Start.Before(start)) {
+		if opened, err = backup.Open(directory); err != nil {
+			return err
+		}
+		if opened.Close(); opened.Point.End.IsZero() || opened.Point.Start.Before(start) || opened.Point.IsProlonged() {
 			return errors.New("no new restore point")
 		}
-		return err
+		return nil
 	}))
 	return opened
 }
@@ -211,7 +215,14 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 	killFollower()
 	// A full copy without a later restore point is the last state, for which no earlier copy may substitute.
 	killFollower = startFollower(t, source, directory)
-	waitForPoint(t, directory)
+	for round, isCopied := 0, false; !isCopied; round++ {
+		generations, err := filepath.Glob(filepath.Join(directory, "generation-*"))
+		requireNoError(t, err)
+		isCopied = filepath.Dir(slices.Max(findFirstShardFiles(t, directory))) == slices.Max(generations)
+		if waitForPoint(t, directory); round > 100 {
+			t.Fatalf("the last generation has no full copy after %d restore points", round)
+		}
+	}
 	killFollower()
 
 	// Without the last full copy, the restore takes the previous one and the logs of both.

@@ -35,6 +35,10 @@ type RestorePoint struct {
 	End   time.Time `json:"end"`
 }
 
+// IsProlonged reports whether the point may lack commits from long before its End, as after a pause of the follower.
+// No time selects such a point.
+func (p RestorePoint) IsProlonged() bool { return isGap(p.Start, p.End) }
+
 // loggedPoint is a restore point with what a restore needs besides the entries.
 type loggedPoint struct {
 	RestorePoint

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
@@ -34,8 +33,26 @@ func newGeneration(backupDirectory string, number int) *generation {
 	if number > 0 {
 		g.directory = filepath.Join(backupDirectory, fmt.Sprintf(generationPattern, number))
 	}
-	g.loadCopy, g.loadLog = sync.OnceValues(g.verifyCopy), sync.OnceValue(func() *changeLog { return readChangeLog(g.directory) })
+	g.loadCopy, g.loadLog = sync.OnceValues(g.verifyCopy), sync.OnceValue(g.readLog)
 	return g
+}
+
+// readLog renumbers the copies of the points in the backup's own directory, which may be a later generation that
+// the operator has named or kept alone. Its log then starts before its copy, and the first points need an absent one.
+func (g *generation) readLog() *changeLog {
+	log := readChangeLog(g.directory)
+	if g.number > 0 {
+		return log
+	}
+	manifest, err := readManifest(g.directory)
+	for index := range log.points {
+		point := &log.points[index]
+		point.copyNumber = 0
+		if err == nil && log.firstTimestamp < manifest.Timestamp && (point.Timestamp < manifest.Timestamp || point.Start.Before(manifest.CompletedAt)) {
+			point.copyNumber = -1
+		}
+	}
+	return log
 }
 
 // listAllGenerations returns the generations of a backup in ascending order, also the remains of pruned ones.
@@ -54,13 +71,16 @@ func listAllGenerations(directory string) ([]*generation, error) {
 	return generations, nil
 }
 
-// listGenerations omits the generations that are pruned or have no file yet.
+// listGenerations omits the unused generations.
 func listGenerations(directory string) ([]*generation, error) {
 	generations, err := listAllGenerations(directory)
-	return slices.DeleteFunc(generations, func(g *generation) bool {
-		durable, err := readHead(g.directory)
-		return err == nil && (durable.IsPruned || durable.FeedName == "" && !g.hasManifest())
-	}), err
+	return slices.DeleteFunc(generations, (*generation).isUnused), err
+}
+
+// isUnused reports whether g is pruned or has no file yet.
+func (g *generation) isUnused() bool {
+	durable, err := readHead(g.directory)
+	return err == nil && (durable.IsPruned || durable.FeedName == "" && !g.hasManifest())
 }
 
 func (g *generation) hasManifest() bool {
@@ -92,42 +112,4 @@ func (g *generation) verifyCopy() (*Manifest, error) {
 		group.Go(func() error { return verifyShardFile(getShardPath(g.directory, keyspace.ShardID(shard)), summary) })
 	}
 	return manifest, group.Wait()
-}
-
-// pruneGenerations deletes the generations before the last one that can restore a point up to keepTime from its own full copy.
-func pruneGenerations(directory string, keepTime time.Time) error {
-	generations, err := listAllGenerations(directory)
-	for index, kept := range slices.Backward(generations) {
-		if manifest, err := readManifest(kept.directory); err != nil || manifest.CompletedAt.After(keepTime) {
-			continue
-		}
-		if _, err := kept.loadCopy(); err != nil || !kept.hasOwnPoint(keepTime) {
-			continue
-		}
-		for _, g := range generations[:index] {
-			if err := g.deleteFiles(); err != nil {
-				return fmt.Errorf("prune the backup: %w", err)
-			}
-		}
-		break
-	}
-	return err
-}
-
-// deleteFiles marks the generation first, and removes the mark last, so that a crash leaves nothing that looks like damage.
-func (g *generation) deleteFiles() error {
-	if err := writeHead(g.directory, head{IsPruned: true}); err != nil {
-		return err
-	}
-	names, err := fs.Glob(os.DirFS(g.directory), "shard-*.rows.zst")
-	for _, name := range append(names, manifestName, backlogName, changeLogName) {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(g.directory, name)))
-	}
-	if err = errors.Join(err, fileutil.SyncDirectory(g.directory)); err != nil {
-		return err
-	}
-	if g.number == 0 {
-		return os.Remove(filepath.Join(g.directory, headName))
-	}
-	return os.RemoveAll(g.directory)
 }

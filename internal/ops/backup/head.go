@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -35,15 +39,60 @@ func (h head) computeChecksum() (string, error) {
 	return fmt.Sprintf("%016x", xxhash.Sum64(content)), err
 }
 
-func writeHead(directory string, h head) (err error) {
+func (h head) encode() (_ []byte, err error) {
 	if h.Checksum, err = h.computeChecksum(); err != nil {
-		return err
+		return nil, err
 	}
 	content, err := json.MarshalIndent(h, "", "  ")
+	return append(content, '\n'), err
+}
+
+func writeHead(directory string, h head) error {
+	content, err := h.encode()
 	if err != nil {
 		return err
 	}
-	return fileutil.WriteFile(filepath.Join(directory, headName), append(content, '\n'), fileMode)
+	return fileutil.WriteFile(filepath.Join(directory, headName), content, fileMode)
+}
+
+// markPruned overwrites the head in place, which needs no free block. Spaces cover the rest of the earlier content.
+func markPruned(directory string) (err error) {
+	content, err := head{IsPruned: true}.encode()
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(directory, headName), os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	info, err := file.Stat()
+	if err == nil {
+		_, err = fmt.Fprintf(file, "%s%s", content, strings.Repeat(" ", max(int(info.Size())-len(content), 0)))
+	}
+	return err
+}
+
+var feedNamePattern = regexp.MustCompile(`^backup-[a-z2-7]{8}$`)
+
+func generateFeedName() string { return "backup-" + strings.ToLower(rand.Text()[:8]) }
+
+// recoverHead returns the names with which a backup continues after its last head was damaged. damagedName is
+// the feed name that this head still has. The cluster ID is empty if no intact file has it.
+func recoverHead(generations []*generation, damagedName string) head {
+	recovered := head{FeedName: damagedName}
+	if !feedNamePattern.MatchString(damagedName) {
+		recovered.FeedName = generateFeedName()
+	}
+	for _, g := range slices.Backward(generations) {
+		if durable, err := readHead(g.directory); err == nil && durable.FeedName != "" {
+			return head{ClusterID: durable.ClusterID, FeedName: durable.FeedName}
+		}
+		if manifest, err := readManifest(g.directory); err == nil {
+			recovered.ClusterID = manifest.ClusterID.String()
+		}
+	}
+	return recovered
 }
 
 // readHead returns the zero head unless directory has a continuous backup.

@@ -11,6 +11,7 @@ import (
 )
 
 // Backup is one state of a backup. The checksums of all that it needs have been verified.
+// Follow deletes none of its files until it is closed.
 type Backup struct {
 	// Manifest describes the full copy from which a restore starts.
 	Manifest *Manifest
@@ -22,40 +23,77 @@ type Backup struct {
 	chain []*generation
 	// sortBytes replaces defaultSortBytes in tests.
 	sortBytes int
+	unlock    func()
+}
+
+// Close lets Follow prune the backup again.
+func (b *Backup) Close() { b.unlock() }
+
+// openLocked opens the state that selectState returns.
+func openLocked(directory string, selectState func([]*generation) (*Backup, error)) (*Backup, error) {
+	generations, unlock, err := lockGenerations(directory)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := selectState(generations)
+	if err != nil {
+		unlock()
+		return nil, err
+	}
+	opened.unlock = unlock
+	return opened, nil
 }
 
 // Open returns the last state of the backup in directory, which Follow may be extending. It fails
 // if that state is damaged, although OpenAt may still return an earlier one.
 func Open(directory string) (*Backup, error) {
-	generations, err := listGenerations(directory)
-	if err != nil {
-		return nil, err
-	}
-	opened, err := openLastState(directory, generations)
-	if errors.Is(err, ErrDamaged) {
-		if ranges := verifyGenerations(generations).Ranges; len(ranges) > 0 {
-			err = fmt.Errorf("%w; the last intact restore point is --until %s", err, FormatTime(ranges[len(ranges)-1].Last))
+	return openLocked(directory, func(generations []*generation) (*Backup, error) {
+		opened, err := openLastState(directory, generations)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, errCopyPruned) {
+			err = fmt.Errorf("%w%s", err, verifyGenerations(generations).describeLastIntactState())
 		}
-	}
-	return opened, err
+		return opened, err
+	})
 }
 
+// openLastState opens the last restore point or the last full copy, whichever has the higher timestamp.
 func openLastState(directory string, generations []*generation) (*Backup, error) {
 	for index, g := range slices.Backward(generations) {
 		switch log := g.loadLog(); {
 		case log.damage != nil:
 			return nil, log.damage
 		case len(log.points) > 0:
-			return openPoint(generations[:index+1], &log.points[len(log.points)-1])
-		case g.hasManifest():
-			manifest, err := g.loadCopy()
-			if err != nil {
-				return nil, err
+			point := &log.points[len(log.points)-1]
+			if newer := findNewerCopy(generations[:index+1], point); newer != nil {
+				return openCopy(newer)
 			}
-			return &Backup{Manifest: manifest, Point: RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}, State: manifest.ClusterState, chain: []*generation{g}}, nil
+			return openPoint(generations[:index+1], point)
+		case g.hasManifest():
+			return openCopy(g)
 		}
 	}
 	return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(directory, manifestName))
+}
+
+// findNewerCopy returns the last generation whose full copy is after point, or may be because its manifest is damaged.
+// A log can lag far behind a copy, as after a restart of the follower.
+func findNewerCopy(generations []*generation, point *loggedPoint) *generation {
+	for _, g := range slices.Backward(generations) {
+		if g.number > point.copyNumber && g.hasManifest() {
+			if manifest, err := readManifest(g.directory); err != nil || manifest.Timestamp > point.Timestamp {
+				return g
+			}
+		}
+	}
+	return nil
+}
+
+func openCopy(g *generation) (*Backup, error) {
+	manifest, err := g.loadCopy()
+	if err != nil {
+		return nil, err
+	}
+	return &Backup{Manifest: manifest, Point: RestorePoint{Timestamp: manifest.Timestamp, Start: manifest.CreatedAt}, State: manifest.ClusterState, chain: []*generation{g}}, nil
 }
 
 // openPoint opens a point in the log of the last of generations.
@@ -73,7 +111,7 @@ func openPoint(generations []*generation, point *loggedPoint) (*Backup, error) {
 	return b, nil
 }
 
-var errCopyPruned = errors.New("the full copy of this restore point has been pruned")
+var errCopyPruned = errors.New("the full copy of this restore point is in an earlier generation, which is absent or has been pruned")
 
 // findChain returns the shortest suffix of generations that starts with an intact full copy up to copyNumber, and whose logs have no gap.
 func findChain(generations []*generation, copyNumber int) ([]*generation, *Manifest, error) {
@@ -101,34 +139,40 @@ func findChain(generations []*generation, copyNumber int) ([]*generation, *Manif
 
 // OpenBefore returns the last intact restore point that has no transaction invoked after until, however old it is.
 func OpenBefore(directory string, until time.Time) (*Backup, error) {
-	opened, _, err := openPrevious(directory, until)
-	return opened, err
+	return openLocked(directory, func(generations []*generation) (*Backup, error) {
+		opened, _, err := openPrevious(generations, until)
+		return opened, err
+	})
 }
 
 // OpenAt is OpenBefore, but refuses a time that is after the last restore point, or in a gap between two.
+// The exact time at which a full copy was completed selects that copy.
 func OpenAt(directory string, until time.Time) (*Backup, error) {
-	opened, nextTime, err := openPrevious(directory, until)
-	switch {
-	case err != nil || opened.Point.End.Equal(until):
-		return opened, err
-	case nextTime.IsZero():
-		return nil, fmt.Errorf("%s is after the last intact restore point, %s", FormatTime(until), FormatTime(opened.Point.End))
-	case isGap(opened.Point.End, nextTime):
-		return nil, fmt.Errorf("%s is in a gap of the backup; the nearest restore points are %s and %s", FormatTime(until), FormatTime(opened.Point.End), FormatTime(nextTime))
-	}
-	return opened, nil
+	return openLocked(directory, func(generations []*generation) (*Backup, error) {
+		for _, g := range generations {
+			if manifest, err := readManifest(g.directory); err == nil && !until.IsZero() && manifest.CompletedAt.Equal(until) {
+				return openCopy(g)
+			}
+		}
+		opened, nextTime, err := openPrevious(generations, until)
+		switch {
+		case err != nil || opened.Point.End.Equal(until):
+			return opened, err
+		case nextTime.IsZero():
+			return nil, fmt.Errorf("%s is after the last intact restore point, %s", FormatTime(until), FormatTime(opened.Point.End))
+		case isGap(opened.Point.Start, nextTime):
+			return nil, fmt.Errorf("%s is in a gap of the backup; the nearest restore points are %s and %s", FormatTime(until), FormatTime(opened.Point.End), FormatTime(nextTime))
+		}
+		return opened, nil
+	})
 }
 
 // openPrevious also returns the End of the next restore point, which is zero if there is none.
-func openPrevious(directory string, until time.Time) (_ *Backup, nextTime time.Time, _ error) {
-	generations, err := listGenerations(directory)
-	if err != nil {
-		return nil, nextTime, err
-	}
+func openPrevious(generations []*generation, until time.Time) (_ *Backup, nextTime time.Time, _ error) {
 	// The heads spare the reading of all later logs.
 	if index := slices.IndexFunc(generations, func(g *generation) bool {
 		durable, err := readHead(g.directory)
-		return err == nil && durable.LastPoint.End.After(until) && g.loadLog().damage == nil
+		return err == nil && durable.LastPoint.End.After(until) && !durable.LastPoint.IsProlonged() && g.loadLog().damage == nil
 	}); index >= 0 {
 		generations = generations[:index+1]
 	}
@@ -137,7 +181,7 @@ func openPrevious(directory string, until time.Time) (_ *Backup, nextTime time.T
 		damage = cmp.Or(g.loadLog().damage, damage)
 		for _, point := range slices.Backward(g.loadLog().points) {
 			switch {
-			case point.copyNumber < generations[0].number:
+			case point.copyNumber < generations[0].number, point.IsProlonged():
 			case point.End.After(until):
 				nextTime = point.End
 			default:

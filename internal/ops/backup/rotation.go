@@ -3,12 +3,12 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,29 +30,46 @@ type fullCopy struct {
 	number int
 }
 
-// openLastGeneration refuses a directory that is neither empty nor a continuous backup of the cluster. It starts
-// another generation if new restore points in the last one could not be restored whole.
+// openLastGeneration refuses a directory that is neither empty nor a continuous backup of the cluster.
 func (f *follower) openLastGeneration() error {
 	generations, err := listGenerations(f.directory)
 	if err != nil {
 		return err
 	}
+	var headDamage error
 	if len(generations) > 0 {
 		f.generation = generations[len(generations)-1]
-		if f.head, err = readHead(f.generation.directory); err != nil {
-			return err
+		if f.head, headDamage = readHead(f.generation.directory); errors.Is(headDamage, ErrDamaged) {
+			f.head = recoverHead(generations, f.head.FeedName)
+		} else if headDamage != nil {
+			return headDamage
 		}
 	}
 	switch {
+	case headDamage != nil && f.head.ClusterID == "":
+		return fmt.Errorf("%w, and no other file names the backup's cluster; use a new directory", headDamage)
 	case f.head.FeedName == "":
 		return f.startBackup()
 	case f.head.ClusterID != f.cluster.ClusterID.String():
 		return fmt.Errorf("%s is a backup of cluster %s, not of cluster %s; use a new directory", f.directory, f.head.ClusterID, f.cluster.ClusterID)
+	}
+	// Nothing may be written before this, because the volume may be full.
+	if err := f.pruneGenerations(); err != nil {
+		return err
+	}
+	switch {
+	case headDamage != nil:
+		return f.startGeneration("", headDamage.Error())
 	case f.head.Cursor == "" && !f.generation.hasManifest():
 		return f.openLog()
 	case f.head.Cursor == "":
 		return f.startGeneration("", "the last one has no restore point")
 	}
+	return f.resumeLog(slices.DeleteFunc(generations, (*generation).isUnused))
+}
+
+// resumeLog continues the log of the last of generations, unless its new restore points could not be restored whole.
+func (f *follower) resumeLog(generations []*generation) error {
 	opened, err := openLastState(f.directory, generations)
 	switch {
 	case errors.Is(err, ErrDamaged), errors.Is(err, errCopyPruned):
@@ -86,7 +103,7 @@ func (f *follower) startBackup() error {
 			return fmt.Errorf("directory %s contains %q, expected an empty directory or a continuous backup", f.directory, entry.Name())
 		}
 	}
-	f.head = head{ClusterID: f.cluster.ClusterID.String(), FeedName: "backup-" + strings.ToLower(rand.Text()[:8])}
+	f.head = head{ClusterID: f.cluster.ClusterID.String(), FeedName: generateFeedName()}
 	return f.createGeneration(0)
 }
 
@@ -137,29 +154,34 @@ func (f *follower) rotateIfDue() error {
 	return nil
 }
 
-// takeFullCopies repeats each copy for as long as faults interrupt it, because the restore points continue meanwhile.
-func (f *follower) takeFullCopies(ctx context.Context) error {
-	options := f.Options
-	options.MaxAttemptCount, options.OnProgress = math.MaxInt, nil
-	for {
+// takeFullCopies also deletes the obsolete generations once their readers have ended.
+func (f *follower) takeFullCopies(ctx context.Context) (err error) {
+	for err == nil {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
+		case <-time.After(pruneRetryInterval):
+			f.obsolete, err = deleteGenerations(f.obsolete)
 		case g := <-f.uncopied:
-			if err := pruneGenerations(f.directory, time.Now().Add(-cmp.Or(f.KeepTime, DefaultKeepTime))); err != nil {
-				return err
-			}
-			if err := f.takeFullCopy(ctx, g, options); err != nil {
-				return err
-			}
+			err = f.takeFullCopy(ctx, g)
 		}
 	}
+	return err
 }
 
-func (f *follower) takeFullCopy(ctx context.Context, g *generation, options Options) error {
+// takeFullCopy repeats each copy but the backup's first for as long as faults interrupt it.
+func (f *follower) takeFullCopy(ctx context.Context, g *generation) error {
+	if err := f.pruneGenerations(); err != nil {
+		return err
+	}
+	options := f.Options
+	if g.number > 0 {
+		options.MaxAttemptCount, options.OnProgress = math.MaxInt, nil
+	}
 	c := newCreation(f.copyLoop, f.cluster, g.directory, options)
 	if err := c.writeFiles(ctx); err != nil {
-		return err
+		// A partial copy is of no use, and may have filled the volume.
+		return errors.Join(err, g.deleteCopy())
 	}
 	f.lastCopy.Store(&fullCopy{Manifest: &c.manifest, number: g.number})
 	return nil

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"time"
 )
 
-// maxPointDistance is the longest time between two restore points that is not a gap.
+// maxPointDistance is the longest time from the Start of a restore point to the End of the next that is not a gap.
+// It limits the age of the commits that a restore to a time may lack.
 const maxPointDistance = 3 * restorePointInterval
 
 func isGap(previous, next time.Time) bool { return next.Sub(previous) > maxPointDistance }
@@ -18,6 +20,9 @@ type Report struct {
 	Ranges []PointRange
 	// Damage is nil if every file is intact.
 	Damage error
+
+	// lastPoint is the last one in Ranges.
+	lastPoint RestorePoint
 }
 
 // PointRange is a sequence of restore points without a gap. Its times are their End.
@@ -28,10 +33,11 @@ type PointRange struct {
 
 // Verify checks every file of the backup in directory. It fails if nothing can be restored.
 func Verify(directory string) (*Report, error) {
-	generations, err := listGenerations(directory)
+	generations, unlock, err := lockGenerations(directory)
 	if err != nil {
 		return nil, err
 	}
+	defer unlock()
 	report := verifyGenerations(generations)
 	if len(report.Copies) == 0 {
 		_, err := openLastState(directory, generations)
@@ -55,8 +61,8 @@ func verifyGenerations(generations []*generation) *Report {
 				_, _, chainErr = findChain(generations[:index+1], point.copyNumber)
 				report.addDamage(chainErr)
 			}
-			if chainErr == nil {
-				report.addPoint(point.End)
+			if chainErr == nil && !point.IsProlonged() {
+				report.addPoint(point.RestorePoint)
 			}
 		}
 	}
@@ -69,10 +75,23 @@ func (r *Report) addDamage(err error) {
 	}
 }
 
-func (r *Report) addPoint(end time.Time) {
-	if len(r.Ranges) == 0 || isGap(r.Ranges[len(r.Ranges)-1].Last, end) {
-		r.Ranges = append(r.Ranges, PointRange{First: end})
+func (r *Report) addPoint(point RestorePoint) {
+	if len(r.Ranges) == 0 || isGap(r.lastPoint.Start, point.End) {
+		r.Ranges = append(r.Ranges, PointRange{First: point.End})
 	}
 	last := &r.Ranges[len(r.Ranges)-1]
-	last.Last, last.PointCount = end, last.PointCount+1
+	last.Last, last.PointCount, r.lastPoint = point.End, last.PointCount+1, point
+}
+
+// describeLastIntactState returns a clause that names the argument of 'restore --until' for the newest intact state, if there is one.
+func (r *Report) describeLastIntactState() (clause string) {
+	if len(r.Ranges) > 0 {
+		clause = "; the last intact restore point is --until " + FormatTime(r.lastPoint.End)
+	}
+	if len(r.Copies) > 0 {
+		if last := r.Copies[len(r.Copies)-1]; last.Timestamp > r.lastPoint.Timestamp && !last.CompletedAt.IsZero() {
+			clause += fmt.Sprintf("; the newest intact state is the full copy of %s, which is --until %s", FormatTime(last.CreatedAt), FormatTime(last.CompletedAt))
+		}
+	}
+	return clause
 }

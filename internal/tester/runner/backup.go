@@ -76,6 +76,7 @@ func (r *run) createBackup(ctx context.Context, directory string) (time.Duration
 }
 
 func (r *run) recordBackup(ctx context.Context, opened *backup.Backup, invoked time.Duration) (err error) {
+	defer opened.Close()
 	replay, err := opened.OpenReplay(ctx, len(opened.Manifest.Shards), r.Temporary.ParentDirectory)
 	if err != nil {
 		return err
