@@ -18,6 +18,9 @@ const (
 	MaxHoldKeyBytes = 64 << 10
 	// MaxReleaseCount limits the holds that one transaction releases.
 	MaxReleaseCount = 16
+	// MaxExtensionCount limits the holds that one transaction extends. An extension rewrites its hold with
+	// up to MaxHoldKeyBytes, and a shard must log those of one transaction at once.
+	MaxExtensionCount = 512
 )
 
 // Hold makes its transaction a hold. The transaction commits as usual, and the store reverses its add
@@ -166,6 +169,8 @@ func validateHoldOperation(operations []Operation, index int) error {
 		return fmt.Errorf("%w: only the store sends expire_hold, or a hold operation with a value", ErrInvalid)
 	case operation.Kind == OperationReleaseHold && countOperations(operations[:index], OperationReleaseHold) == MaxReleaseCount:
 		return fmt.Errorf("%w: the limit is %d release_hold operations", ErrInvalid, MaxReleaseCount)
+	case operation.Kind == OperationExtendHold && countOperations(operations[:index], OperationExtendHold) == MaxExtensionCount:
+		return fmt.Errorf("%w: the limit is %d extend_hold operations", ErrInvalid, MaxExtensionCount)
 	case operation.Kind.HasTimeout() && (timeout < MinHoldTimeout || timeout > MaxHoldTimeout):
 		return fmt.Errorf("%w: %v timeout is %v, expected %v to %v", ErrInvalid, operation.Kind, timeout, MinHoldTimeout, MaxHoldTimeout)
 	case operation.Kind != OperationHold:

@@ -162,6 +162,9 @@ func (t *Tuning) validateValues() error {
 	if retention := t.Txn.OutcomeRetention; retention != 0 && retention < time.Second {
 		return fmt.Errorf("outcome_retention is %v, expected at least 1s", retention)
 	}
+	if size := t.Replica.MessageBytes; size > replica.MaxMessageDataBytes {
+		return fmt.Errorf("message_bytes is %d, expected at most %d", size, replica.MaxMessageDataBytes)
+	}
 	if size := t.Storage.MemoryBytes; size != 0 && (size < storage.MinMemoryBytes || size > storage.MaxMemoryBytes) {
 		return fmt.Errorf("memory_bytes is %d, expected %d to %d", size, storage.MinMemoryBytes, storage.MaxMemoryBytes)
 	}

@@ -12,8 +12,9 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// MaxStepCount limits the operations of a transaction after the expansion of its hold operations.
-const MaxStepCount = 3*kv.MaxOperationCount + kv.MaxReleaseCount*kv.MaxHoldAdditionCount
+// MaxStepCount limits the operations of a transaction after the expansion of its hold operations. The end of a
+// hold has three steps. A release also has its reversal and, in a transaction with reads, a check of its end row.
+const MaxStepCount = 3*kv.MaxOperationCount + kv.MaxReleaseCount*(kv.MaxHoldAdditionCount+1)
 
 // ActiveHold is the content of the row of a hold that has not ended.
 type ActiveHold struct {

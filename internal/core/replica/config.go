@@ -101,6 +101,10 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// MaxMessageDataBytes limits the entries or rows that one message between replicas is filled to. The rest of
+// wire.MaxMessageBytes is for its header, and for the row that ends a state transfer chunk.
+const MaxMessageDataBytes = wire.MaxMessageBytes / 2
+
 // Options are the tunable settings of a Replica. A zero field selects the default.
 type Options struct {
 	// HeartbeatInterval defaults to 100 ms. An idle leader triples it.
@@ -133,8 +137,11 @@ type Options struct {
 	// CachedLogBytes bounds the synced entries that stay in memory for a replica that lacks them.
 	// Older ones are read from the disk. It defaults to 4 MiB.
 	CachedLogBytes int `yaml:"cached_log_bytes"`
-	// MessageBytes is the target size of a catch-up append or state transfer chunk. It defaults to 256 KiB.
+	// MessageBytes is the target size of a catch-up append or state transfer chunk. It defaults to 256 KiB,
+	// and must not exceed MaxMessageDataBytes.
 	MessageBytes int `yaml:"message_bytes"`
+	// MaxAppendBytes is the size above which an append is sent in fragments. It defaults to MaxMessageDataBytes.
+	MaxAppendBytes int `test:"max_append_bytes"`
 	// CatchUpBytesPerSecond is the least rate at which a follower of a busy leader reduces its backlog
 	// of entries, or stages a state transfer. It defaults to 16 MiB, but a node derives it from its host.
 	CatchUpBytesPerSecond int `yaml:"catch_up_bytes_per_second"`
@@ -151,6 +158,7 @@ func (o Options) applyDefaults() Options {
 	o.RetainedLogBytes = cmp.Or(o.RetainedLogBytes, 128<<20)
 	o.CachedLogBytes = cmp.Or(o.CachedLogBytes, 4<<20)
 	o.MessageBytes = cmp.Or(o.MessageBytes, 256<<10)
+	o.MaxAppendBytes = min(cmp.Or(o.MaxAppendBytes, MaxMessageDataBytes), MaxMessageDataBytes)
 	o.CatchUpBytesPerSecond = cmp.Or(o.CatchUpBytesPerSecond, 16<<20)
 	return o
 }

@@ -23,12 +23,21 @@ type follower struct {
 	// needsProbe is true if the next append to it must be sent even if it is empty.
 	needsProbe     bool
 	stateTransfers stateTransferSender
+	fragments      fragmentSender
 	gate           catchUpGate
 }
 
+// sendRequest sends a Raft message of any size. Fragments do not count as requests, so heartbeats continue between them.
 func (f *follower) sendRequest(message *raftpb.Message) {
-	f.lastRequestTime, f.silentSince = f.now, min(f.silentSince, f.now)
-	f.sender.sendRaftMessage(f.replica, message)
+	switch {
+	case message.GetType() == raftpb.MsgApp && f.fragments.isSending():
+		// It would overtake the fragments, and be rejected.
+	case countEntryBytes(message) > f.options.MaxAppendBytes:
+		f.fragments.startAppend(message)
+	default:
+		f.lastRequestTime, f.silentSince = f.now, min(f.silentSince, f.now)
+		f.sender.sendRaftMessage(f.replica, message)
+	}
 }
 
 func (f *follower) recordResponse(report *header) {
@@ -40,6 +49,9 @@ func (f *follower) recordAcknowledgement(response *raftpb.Message) {
 	f.needsProbe = response.GetType() == raftpb.MsgHeartbeatResp || response.GetReject()
 	if !f.needsProbe {
 		f.matchIndex = max(f.matchIndex, response.GetIndex())
+	}
+	if response.GetType() == raftpb.MsgAppResp {
+		f.fragments.handleAppendResponse(response)
 	}
 }
 

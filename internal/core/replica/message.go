@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	kindProgressNotice
 	kindLeadershipCheck
 	kindLeadershipConfirmation
+	kindAppendFragment
+	kindAppendFragmentAck
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.
@@ -92,7 +95,16 @@ func readMilliseconds(reader *codec.Reader) time.Duration {
 	return time.Duration(reader.ReadInt()) * time.Millisecond
 }
 
+// maxEntryPrefixBytes bounds the encoded term and length that precede the data of an entry.
+const maxEntryPrefixBytes = 2 * binary.MaxVarintLen64
+
 func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
+	prefix, lastData := appendRaftMessagePrefix(buffer, message)
+	return append(prefix, lastData...)
+}
+
+// appendRaftMessagePrefix appends the encoding of message up to the data of its last entry, which it does not copy.
+func appendRaftMessagePrefix(buffer []byte, message *raftpb.Message) (prefix, lastData []byte) {
 	buffer = append(buffer, byte(message.GetType()))
 	buffer = codec.AppendFlags(buffer, message.GetReject(), string(message.GetContext()) == transferContext)
 	for _, value := range [...]uint64{
@@ -102,9 +114,10 @@ func appendRaftMessage(buffer []byte, message *raftpb.Message) []byte {
 	}
 	buffer = codec.AppendCount(buffer, len(message.GetEntries()))
 	for _, entry := range message.GetEntries() {
-		buffer = codec.AppendBytes(codec.AppendUint(buffer, entry.GetTerm()), entry.GetData())
+		buffer = codec.AppendCount(codec.AppendUint(append(buffer, lastData...), entry.GetTerm()), len(entry.GetData()))
+		lastData = entry.GetData()
 	}
-	return buffer
+	return buffer, lastData
 }
 
 // messageFields holds a Raft message and the targets of its pointers in one allocation.
@@ -123,6 +136,11 @@ type entryFields struct {
 
 // decodeRaftMessage returns a message that does not share data.
 func decodeRaftMessage(data []byte, from, to int) (*raftpb.Message, error) {
+	return decodeRaftMessageWith(data, from, to, bytes.Clone)
+}
+
+// decodeRaftMessageWith returns a message whose entries share the result of retainEntries, which receives their encoding.
+func decodeRaftMessageWith(data []byte, from, to int, retainEntries func([]byte) []byte) (*raftpb.Message, error) {
 	reader := codec.NewReader(data)
 	fields := &messageFields{from: getRaftID(from), to: getRaftID(to), messageType: raftpb.MessageType(reader.ReadUint8())}
 	var isTransfer bool
@@ -138,7 +156,7 @@ func decodeRaftMessage(data []byte, from, to int) (*raftpb.Message, error) {
 		message.Context = []byte(transferContext)
 	}
 	if count := reader.ReadCount(); count > 0 {
-		reader = codec.NewReader(bytes.Clone(reader.ReadRest()))
+		reader = codec.NewReader(retainEntries(reader.ReadRest()))
 		message.Entries = readEntries(&reader, fields.index+1, count)
 	}
 	// Raft treats a message without a term as local.

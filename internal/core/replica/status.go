@@ -37,6 +37,8 @@ type Counters struct {
 	FollowerSwapCount         uint64 `json:"follower_swap_count"`
 	StateTransferSendCount    uint64 `json:"state_transfer_send_count"`
 	StateTransferInstallCount uint64 `json:"state_transfer_install_count"`
+	// FragmentedAppendCount counts the appends that this replica began to send in fragments.
+	FragmentedAppendCount uint64 `json:"fragmented_append_count"`
 	// ExclusionCount counts the exclusions of a peer that this replica started or joined.
 	ExclusionCount uint64 `json:"exclusion_count"`
 }
@@ -47,7 +49,7 @@ type Status struct {
 	Term uint64 `json:"term"`
 	// Leader is a replica number, or wire.NoLeader.
 	Leader int `json:"leader"`
-	// IsServing is true on a leader that answers clients.
+	// IsServing is true on a leader that answers clients, and whose entries commit.
 	IsServing bool `json:"is_serving"`
 	// IsReady is true on a serving leader, and on a follower that has caught up with one.
 	// Otherwise Reason says what the replica is waiting for.
@@ -86,7 +88,7 @@ func (r *Replica) GetStatus(now time.Duration) Status {
 	r.now = now
 	reason := r.explainWait()
 	return Status{
-		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing,
+		Role: r.getRole(), Term: r.state.term, Leader: r.leader, IsServing: r.applier.published.isServing && reason == "",
 		IsReady: reason == "", Reason: reason, IsMissingData: r.rejoin.isMissingData(),
 		HasRejoined: r.rejoin.hasRejoined(), IsRetired: r.rejoin.isRetired, IsExcluded: r.exclusion.isExcluded(),
 		ExcludedPeer: r.formatExcludedPeer(), IsExclusionConfirmed: r.state.exclusion.getPhase() == phaseConfirmed,
@@ -130,6 +132,8 @@ func (r *Replica) getRole() Role {
 // explainWait returns why the replica is not ready, or "".
 func (r *Replica) explainWait() string {
 	switch {
+	case r.leadership != nil && r.applier.published.isServing && r.leadership.isCommitBlocked():
+		return fmt.Sprintf("entry %d has not committed after %v", r.state.commit+1, (r.now - r.leadership.appends.uncommittedSince).Round(time.Second))
 	case r.applier.published.isServing:
 		return ""
 	case r.writer.getPendingAge() >= stalledSyncLatency:

@@ -17,6 +17,16 @@ var replicationMutations = []mutation{
 		replacement: "r.state.term > 0 &&",
 	},
 	{
+		name: "unfragmented-append", promise: 1, path: "internal/core/replica/follower.go", needsRejoinTests: true,
+		original:    "case countEntryBytes(message) > f.options.MaxAppendBytes:",
+		replacement: "case false:",
+	},
+	{
+		name: "accept-fragment-at-any-offset", promise: 1, path: "internal/core/replica/fragments.go", needsRejoinTests: true,
+		original:    "if offset == r.receivedBytes && ",
+		replacement: "if ",
+	},
+	{
 		name: "serve-before-catching-up", promise: 1, path: "internal/core/replica/apply.go",
 		original:    "leader == a.self && a.applied.term == term",
 		replacement: "leader == a.self",

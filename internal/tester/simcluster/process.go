@@ -2,6 +2,7 @@ package simcluster
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
@@ -82,7 +83,11 @@ func (p *process) Send(to wire.Address, payload []byte) {
 	p.outbox = append(p.outbox, p.newMessage(to, payload))
 }
 
+// newMessage fails the run for a payload that the real transport would drop at every attempt.
 func (p *process) newMessage(to wire.Address, payload []byte) *Message {
+	if len(payload) == 0 || len(payload) > wire.MaxMessageBytes {
+		p.cluster.Fail(fmt.Errorf("%v sent %v a message of %d bytes, expected 1 to %d", p.Address, to, len(payload), wire.MaxMessageBytes))
+	}
 	return &Message{From: p.Address, To: to, Payload: bytes.Clone(payload), cluster: p.cluster}
 }
 

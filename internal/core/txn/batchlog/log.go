@@ -242,6 +242,10 @@ func (log *Log) SealIfFull() {
 // SealBatch adds the rows to the open batch, and opens the next one.
 func (log *Log) SealBatch() {
 	b := log.open
+	if b.rowBytes > sealBytes {
+		// Repeated growth would allocate several times the size of a large batch.
+		b.data = slices.Grow(b.data, b.rowBytes+b.rowBytes/8)
+	}
 	stagedValues := newStagedValueIndex(b.releasedValues)
 	for index, entry := range b.entries {
 		lock.PrefetchAhead(b.entries, index)

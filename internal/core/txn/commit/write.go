@@ -42,6 +42,10 @@ func (w *rowWriter) commitSteps(request *lock.Request, result *protocol.Decision
 	}
 	w.locks.CommitWrites(request, result.Timestamp, func(write lock.Write, timestamp uint64) {
 		entry := write.GetEntry()
+		if write.GetLastOperation().Kind == kv.OperationExtendHold {
+			// The step has only the new deadline, but the batch gets the whole row.
+			w.log.AddPendingBytes(len(w.locks.GetRow(entry).Value))
+		}
 		w.recordWrite(entry, write, timestamp, result.HasCommitRecord && protocol.IsValueStep(write.GetLastOperation()))
 		// A commit in one round was durable before its record.
 		if isOwnDecision && !result.HasCommitRecord {

@@ -45,6 +45,8 @@ type Log struct {
 	feeds []format.Feed
 	// isRecording is true if a feed is not expired, and hasOutcomes if such a feed has HasOutcomes.
 	isRecording, hasOutcomes bool
+	// hasUnloggedFeeds is true if feeds have changed since the last batch was sealed.
+	hasUnloggedFeeds bool
 
 	// entries belong to the open batch, and none is above highestTimestamp.
 	entries          []byte
@@ -84,10 +86,11 @@ func (f *Log) updateFlags() {
 	f.hasOutcomes = slices.ContainsFunc(f.feeds, func(feed format.Feed) bool { return !feed.IsExpired && feed.HasOutcomes })
 }
 
+// logFeeds makes the open batch end with the definitions of all feeds, once for any number of changes.
 func (f *Log) logFeeds() {
 	f.updateFlags()
-	f.scratch = appendFeedsRecord(f.scratch[:0], f.feeds)
-	f.log.AddStateRecord(f.scratch)
+	f.hasUnloggedFeeds = true
+	f.log.ScheduleBatch(batchlog.LazyFlushDelay)
 }
 
 // IsRecording reports whether the shard has a feed that is not expired.
@@ -123,8 +126,11 @@ func (f *Log) getResolvedTimestamp() uint64 {
 	return resolved
 }
 
-// AppendTrailer ends a batch with its entries.
+// AppendTrailer ends a batch with the changed feeds, and with its entries.
 func (f *Log) AppendTrailer(batch []byte) []byte {
+	if f.hasUnloggedFeeds {
+		batch, f.hasUnloggedFeeds = appendFeedsRecord(batch, f.feeds), false
+	}
 	if !f.isRecording {
 		f.entries, f.intents, f.sealedResolved = nil, nil, append(f.sealedResolved, 0)
 		return batch
