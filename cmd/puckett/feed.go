@@ -1,17 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -133,11 +137,43 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 	if err != nil {
 		return err
 	}
+	if !r.acknowledges {
+		return r.printBatches(ctx, command, subscription, func(string) {})
+	}
+	var printedCursor atomic.Pointer[string]
+	group, groupContext := errgroup.WithContext(ctx)
+	printContext, endPrinting := context.WithCancel(groupContext)
+	group.Go(func() error {
+		defer endPrinting()
+		return r.printBatches(groupContext, command, subscription, func(cursor string) { printedCursor.Store(&cursor) })
+	})
+	var acknowledgedCursor *string
+	// Next does not return while the cluster is idle, so the acknowledgements cannot be in its loop.
+	group.Go(func() error {
+		for retry.Sleep(printContext, feedAcknowledgeInterval) == nil {
+			if cursor := printedCursor.Load(); cursor != acknowledgedCursor {
+				if err := r.retryRefusals(groupContext, command, func() error { return c.AcknowledgeFeed(groupContext, *cursor) }); err != nil {
+					return err
+				}
+				acknowledgedCursor = cursor
+			}
+		}
+		return nil
+	})
+	err = group.Wait()
+	if cursor := printedCursor.Load(); cursor != acknowledgedCursor && (err == nil || ctx.Err() != nil) {
+		err = cmp.Or(c.AcknowledgeFeed(context.WithoutCancel(ctx), *cursor), err)
+	}
+	return err
+}
+
+// printBatches passes onPrinted the cursor after each batch that it has written.
+func (r *feedRead) printBatches(ctx context.Context, command *cobra.Command, subscription *client.Subscription, onPrinted func(cursor string)) error {
 	var lines []byte
-	for isLast, acknowledgeTime := false, time.Now(); !isLast; {
+	for isLast := false; !isLast; isLast = !r.follows && subscription.HasReachedPresent() {
 		batch := kv.FeedBatch{Cursor: subscription.GetCursor()}
 		if r.follows || !subscription.HasReachedPresent() {
-			if err := r.retryRefusals(command, func() (err error) { batch, err = subscription.Next(ctx); return err }); err != nil {
+			if err := r.retryRefusals(ctx, command, func() (err error) { batch, err = subscription.Next(ctx); return err }); err != nil {
 				return err
 			}
 		}
@@ -145,22 +181,15 @@ func (r *feedRead) printFeed(command *cobra.Command, c *client.Client) error {
 		if _, err := command.OutOrStdout().Write(lines); err != nil {
 			return err
 		}
-		isLast = !r.follows && subscription.HasReachedPresent()
-		if r.acknowledges && (isLast || time.Since(acknowledgeTime) >= feedAcknowledgeInterval) {
-			if err := r.retryRefusals(command, func() error { return c.AcknowledgeFeed(ctx, batch.Cursor) }); err != nil {
-				return err
-			}
-			// An interval from the start of a slow acknowledgement would be over at the next batch.
-			acknowledgeTime = time.Now()
-		}
+		onPrinted(batch.Cursor)
 	}
 	return nil
 }
 
 // retryRefusals repeats a refused call only with --follow.
-func (r *feedRead) retryRefusals(command *cobra.Command, call func() error) error {
+func (r *feedRead) retryRefusals(ctx context.Context, command *cobra.Command, call func() error) error {
 	if !r.follows {
 		return call()
 	}
-	return driver.RetryRefusals(command.Context(), func(err error) { fmt.Fprintf(command.ErrOrStderr(), "Retrying: %v\n", explainRefusal(err)) }, call)
+	return driver.RetryRefusals(ctx, func(err error) { fmt.Fprintf(command.ErrOrStderr(), "Retrying: %v\n", explainRefusal(err)) }, call)
 }

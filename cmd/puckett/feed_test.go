@@ -1,11 +1,19 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 func TestFeedCommands(t *testing.T) {
@@ -47,4 +55,51 @@ func TestFeedCommands(t *testing.T) {
 		{"feed list --json", "", `^{"name":"halves",.*}\n{"name":"orders","state":"active","prefixes":\["order/"],.*}\n$`},
 		{"backup unused --metrics 127.0.0.1:0", "", `^error: --copy-interval, --keep, --metrics and --max-bytes need --follow`},
 	})
+}
+
+// lineCounter reports the end of each line that is written to it.
+type lineCounter chan struct{}
+
+func (c lineCounter) Write(text []byte) (int, error) {
+	for range bytes.Count(text, []byte("\n")) {
+		c <- struct{}{}
+	}
+	return len(text), nil
+}
+
+func TestFollowedFeedAcknowledgesItsLastBatch(t *testing.T) {
+	path := clustertest.Start(t, 1).GetConfig().Path
+	c := clienttest.Open(t, path)
+	t.Setenv(clusterfile.PathVariable, path)
+	runSteps(t, []commandStep{{"feed create orders", "", `^created`}})
+	ctx, interrupt := context.WithTimeout(t.Context(), time.Minute)
+	defer interrupt()
+	command, lines, result := newRootCommand(), make(lineCounter, 2), make(chan error, 1)
+	command.SetArgs(strings.Fields("feed read orders --follow --acknowledge"))
+	command.SetOut(lines)
+	go func() { result <- command.ExecuteContext(ctx) }()
+	checkAcknowledged := func() error {
+		feeds, err := c.ListFeeds(t.Context())
+		if err == nil && feeds[0].UnacknowledgedBytes > 0 {
+			err = fmt.Errorf("%d bytes are unacknowledged, expected 0", feeds[0].UnacknowledgedBytes)
+		}
+		return err
+	}
+	commitAndWaitForLine := func() {
+		clienttest.Commit(t, c, kv.Put("order", nil))
+		select {
+		case <-lines:
+		case err := <-result:
+			t.Fatalf("the command ended with %v, expected a line", err)
+		}
+	}
+	commitAndWaitForLine()
+	if err := retry.RunUntilSuccess(ctx, 50*time.Millisecond, checkAcknowledged); err != nil {
+		t.Fatalf("on an idle cluster: %v", err)
+	}
+	commitAndWaitForLine()
+	interrupt()
+	if err := cmp.Or(<-result, checkAcknowledged()); err != nil {
+		t.Errorf("after an interrupt: %v", err)
+	}
 }

@@ -65,9 +65,9 @@ nothing after a completed one. To import them again, pass an --id that is new.`
 	command.Flags().StringVar(&numbers.ThousandsSeparator, "thousands-separator", "", "character between the digit groups of a CSV number (default: none)")
 	command.Flags().IntVar(&numbers.Decimals, "decimals", 0, "store CSV numbers in units of this many decimals: with 2, 12.50 becomes 1250")
 	command.Flags().StringVar(&flags.options.ID, "id", "", "name of this import; the same rows are imported once for each name")
-	command.Flags().BoolVar(&flags.options.Overwrite, "overwrite", false, "replace existing rows, live balances included (default: keep them)")
+	command.Flags().BoolVar(&flags.options.Overwrite, "overwrite", false, "replace existing rows, and with --id also counters that have had additions (default: keep them)")
 	command.Flags().BoolVar(&flags.options.Redefine, "redefine", false, "with --overwrite: also replace the kind of a row, and reset the bounds that the file omits")
-	command.Flags().BoolVar(&flags.allowsTotals, "allow-totals", false, "store rows that equal the sum of the rows beside them")
+	command.Flags().BoolVar(&flags.allowsTotals, "allow-totals", false, "store rows that are named like a total, or equal the sum of the rows beside them")
 	command.Flags().BoolVar(&flags.options.IsDryRun, "dry-run", false, "only check the file, and say whether the import is new, a resume or a repeat")
 	return command
 }
@@ -98,6 +98,8 @@ func importSource(command *cobra.Command, c *client.Client, source *bulk.Source,
 	switch {
 	case errors.Is(err, bulk.ErrRedefinition):
 		return fmt.Errorf("%w: correct the file, or pass --redefine; nothing was imported", err)
+	case errors.Is(err, bulk.ErrPossibleRepeat):
+		return fmt.Errorf("%w: to overwrite all rows of the file, pass an --id that is new; nothing was imported", err)
 	case errors.Is(err, bulk.ErrCannotResume):
 		return fmt.Errorf("%w: resume it with its own file, or pass an --id that is new to import all rows; nothing was imported", err)
 	case err != nil:

@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newRunCommand(),
 		newSimulateCommand(),
 	)
+	requireDecimalIntegers(root)
 	return root
 }
 

@@ -69,8 +69,11 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 		return ImportResult{}, err
 	}
 	i.result.Kind = kind
-	if kind == ImportNew && options.Overwrite && !options.Redefine {
-		err = i.checkRedefinitions(ctx, source)
+	switch {
+	case kind == ImportNew && options.Overwrite && (!options.Redefine || options.ID == ""):
+		err = i.checkExistingRows(ctx, source, i.checkOverwrite)
+	case i.isRepeatUncertain && source.boundsDigest != 0:
+		err = i.checkExistingRows(ctx, source, checkStatedDefaults)
 	}
 	isWriting := kind != ImportRepeat && !options.IsDryRun
 	if err == nil && isWriting {

@@ -34,16 +34,24 @@ var ErrCannotResume = errors.New("an interrupted import of these rows had a file
 // write nothing: a start marker and an end marker.
 type importState struct {
 	*committer
-	// markerPrefix depends only on the set of rows and the options. So a repeat is recognized after
-	// the file was saved in another form, or the cluster was restored onto another shard count.
-	markerPrefix string
-	// batchPrefix also depends on everything that decides which rows are in a batch.
-	batchPrefix string
+	importPrefixes
+	// format3Prefixes are those of formats 2 and 3, which do not tell a stated default bound from an omitted one.
+	format3Prefixes importPrefixes
+	// isRepeatUncertain is true if only the markers of those formats show that an overwrite has completed.
+	isRepeatUncertain bool
 	// format1Prefix is the batchPrefix of format 1, which is the same for files that differ only in
 	// their CSV header.
 	format1Prefix string
 	// formatFormat1Prefix returns the format1Prefix of a cluster with shardCount shards.
 	formatFormat1Prefix func(shardCount int) string
+}
+
+type importPrefixes struct {
+	// markerPrefix depends only on the set of rows and the options. So a repeat is recognized after
+	// the file was saved in another form, or the cluster was restored onto another shard count.
+	markerPrefix string
+	// batchPrefix also depends on everything that decides which rows are in a batch.
+	batchPrefix string
 }
 
 func newImportState(c *client.Client, source *Source, options ImportOptions) importState {
@@ -55,30 +63,40 @@ func newImportState(c *client.Client, source *Source, options ImportOptions) imp
 		return fmt.Sprintf("import-%s-%d-%t-%x", source.fileDigest, shardCount, options.Overwrite, idHash)
 	}
 	format1Prefix := formatFormat1Prefix(c.GetShardCount())
+	formatPrefixes := func(digest uint64) importPrefixes {
+		return importPrefixes{markerPrefix: fmt.Sprintf("import-%x-%t-%x", digest, options.Overwrite, idHash), batchPrefix: fmt.Sprintf("%s-%x", format1Prefix, digest)}
+	}
+	digest := source.rowDigest
+	// Only an overwrite treats an omitted bound differently. The 1 separates its markers from those of format 3.
+	if options.Overwrite {
+		digest += source.boundsDigest + 1
+	}
 	return importState{
-		committer:     newCommitter(c),
-		markerPrefix:  fmt.Sprintf("import-%x-%t-%x", source.rowDigest, options.Overwrite, idHash),
-		batchPrefix:   fmt.Sprintf("%s-%x", format1Prefix, source.rowDigest),
+		committer: newCommitter(c), importPrefixes: formatPrefixes(digest), format3Prefixes: formatPrefixes(source.rowDigest),
 		format1Prefix: format1Prefix, formatFormat1Prefix: formatFormat1Prefix,
 	}
 }
 
-// loadKind reads the markers. An import that format 1 started continues with the batch IDs of that format.
+// loadKind reads the markers. An import that an earlier format started continues with the batch IDs of that format.
 func (s *importState) loadKind(ctx context.Context) (ImportKind, error) {
 	// The markers of format 1 have the prefix of shard 0's batches.
 	format1MarkerPrefix := s.tags[0] + s.format1Prefix
+	format1Prefixes := importPrefixes{markerPrefix: s.markerPrefix, batchPrefix: s.format1Prefix}
 	for _, marker := range []struct {
 		transactionID string
 		kind          ImportKind
-		batchPrefix   string
+		prefixes      importPrefixes
 	}{
-		{s.markerPrefix + "-end", ImportRepeat, s.batchPrefix},
-		{format1MarkerPrefix + "-end", ImportRepeat, s.format1Prefix},
-		{format1MarkerPrefix + "-start", ImportResume, s.format1Prefix},
-		{s.markerPrefix + "-start", ImportResume, s.batchPrefix},
+		{s.markerPrefix + "-end", ImportRepeat, s.importPrefixes},
+		{s.format3Prefixes.markerPrefix + "-end", ImportRepeat, s.format3Prefixes},
+		{format1MarkerPrefix + "-end", ImportRepeat, format1Prefixes},
+		{format1MarkerPrefix + "-start", ImportResume, importPrefixes{markerPrefix: s.format3Prefixes.markerPrefix, batchPrefix: s.format1Prefix}},
+		{s.markerPrefix + "-start", ImportResume, s.importPrefixes},
+		{s.format3Prefixes.markerPrefix + "-start", ImportResume, s.format3Prefixes},
 	} {
 		if outcome, err := s.client.GetOutcome(ctx, marker.transactionID); err != nil || outcome.Status.IsFinal() {
-			s.batchPrefix = marker.batchPrefix
+			s.isRepeatUncertain = marker.kind == ImportRepeat && marker.prefixes.markerPrefix != s.markerPrefix
+			s.importPrefixes = marker.prefixes
 			return marker.kind, err
 		}
 	}

@@ -8,12 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/kv"
@@ -31,6 +33,9 @@ type Source struct {
 	fileDigest string
 	// rowDigest identifies the set of rows, in any order and format.
 	rowDigest uint64
+	// boundsDigest identifies the bounds that the file states although they are the defaults, which rowDigest
+	// cannot tell from omitted ones. Stored transaction IDs contain it too.
+	boundsDigest uint64
 	// mayHaveTotal is true if a record has rowfile.Record.MayBeLabel.
 	mayHaveTotal bool
 	// chunkHashes detect a change of the file after the inspection.
@@ -88,7 +93,7 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 	err := s.visitChunks(ctx, chunkWorkerCount, func(_ context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
 		var hashes []uint64
 		var encoded []byte
-		var rowDigest uint64
+		var rowDigest, boundsDigest uint64
 		counterCount, hasLabel := 0, false
 		err := reader.ParseChunk(chunk, func(record *rowfile.Record) error {
 			hashes = append(hashes, xxhash.Sum64String(record.Operation.Key))
@@ -96,6 +101,9 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 			rowDigest, hasLabel = rowDigest+xxhash.Sum64(encoded), hasLabel || record.MayBeLabel
 			if record.Operation.Kind == kv.OperationPutCounter {
 				counterCount++
+			}
+			if statesMin, statesMax := getStatedDefaults(record); statesMin || statesMax {
+				boundsDigest += xxhash.Sum64(codec.AppendFlags(encoded, statesMin, statesMax))
 			}
 			return nil
 		})
@@ -106,7 +114,7 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 			partitions[hash>>56] = append(partitions[hash>>56], hash)
 		}
 		s.RowCount, s.CounterCount, s.chunkHashes[chunk.Index] = s.RowCount+len(hashes), s.CounterCount+counterCount, chunkHash
-		s.rowDigest, s.mayHaveTotal = s.rowDigest+rowDigest, s.mayHaveTotal || hasLabel
+		s.rowDigest, s.boundsDigest, s.mayHaveTotal = s.rowDigest+rowDigest, s.boundsDigest+boundsDigest, s.mayHaveTotal || hasLabel
 		return err
 	})
 	// The second pass finds the errors of the first again.
@@ -116,6 +124,11 @@ func Inspect(ctx context.Context, input io.ReadSeeker, options rowfile.Options) 
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %v", formatOptions(options), s.chunkHashes))
 	s.fileDigest = hex.EncodeToString(digest[:12])
 	return s, nil
+}
+
+// getStatedDefaults reports which bounds record states with their default values.
+func getStatedDefaults(record *rowfile.Record) (statesMin, statesMax bool) {
+	return record.HasMin && record.Operation.Min == 0, record.HasMax && record.Operation.Max == math.MaxInt64
 }
 
 // formatOptions returns the text of format 1 unless options has a field that it lacked.

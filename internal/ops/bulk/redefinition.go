@@ -32,8 +32,33 @@ func CheckRedefinition(existing *kv.Row, put *kv.Operation) error {
 	return fmt.Errorf("%w: key %q %s", ErrRedefinition, put.Key, conflict)
 }
 
-// checkRedefinitions applies CheckRedefinition to every record of source.
-func (i *importer) checkRedefinitions(ctx context.Context, source *Source) error {
+// ErrPossibleRepeat reports an overwrite that may repeat an earlier import, and needs an ID to show that it does not.
+var ErrPossibleRepeat = errors.New("this may repeat an earlier import")
+
+// checkOverwrite also refuses to undo additions unless the import has an ID. A repeat looks like a new import
+// if one row of its file has changed, or if format 1 completed it from a file in another form.
+func (i *importer) checkOverwrite(existing *kv.Row, record *rowfile.Record) error {
+	put := i.buildPut(record)
+	if err := CheckRedefinition(existing, &put); err != nil && !i.options.Redefine {
+		return err
+	}
+	if i.options.ID == "" && existing.Version.DeltaCount > 0 && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
+		return fmt.Errorf("%w: key %q has had additions since it was last set, and the file would undo them", ErrPossibleRepeat, put.Key)
+	}
+	return nil
+}
+
+// checkStatedDefaults fails unless existing has the default bounds that record states.
+func checkStatedDefaults(existing *kv.Row, record *rowfile.Record) error {
+	statesMin, statesMax := getStatedDefaults(record)
+	if put := &record.Operation; existing.Kind == kv.RowCounter && (statesMin && existing.Min != put.Min || statesMax && existing.Max != put.Max) {
+		return fmt.Errorf("%w: key %q has other bounds than the file, and the earlier release did not record whether its file had them", ErrPossibleRepeat, put.Key)
+	}
+	return nil
+}
+
+// checkExistingRows applies check to every record of source and its current row.
+func (i *importer) checkExistingRows(ctx context.Context, source *Source, check func(*kv.Row, *rowfile.Record) error) error {
 	var lineErrors sharedErrorList
 	err := i.visitBatches(ctx, source, func(ctx context.Context, b *importBatch) error {
 		rows, err := i.readRows(ctx, b.records)
@@ -41,8 +66,7 @@ func (i *importer) checkRedefinitions(ctx context.Context, source *Source) error
 			return err
 		}
 		for index := range rows {
-			put := i.buildPut(&b.records[index])
-			if err := CheckRedefinition(&rows[index], &put); err != nil {
+			if err := check(&rows[index], &b.records[index]); err != nil {
 				_ = lineErrors.addError(&rowfile.LineError{Line: b.records[index].Line, Err: err})
 			}
 		}

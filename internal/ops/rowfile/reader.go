@@ -102,6 +102,7 @@ func newDecoder(name string) (transform.Transformer, error) {
 }
 
 func (r *Reader) readHeader(template *keyTemplate) error {
+	var titleLines [][]byte
 	for r.header == nil {
 		line, err := r.readLine()
 		switch isLast := len(line) == 0 || r.lineCount > maxTitleLineCount; {
@@ -115,8 +116,27 @@ func (r *Reader) readHeader(template *keyTemplate) error {
 		if r.header, err = parseCSVHeader(line, r.lineCount, r.renames, template); err != nil {
 			return err
 		}
+		if r.header == nil {
+			titleLines = append(titleLines, bytes.Clone(line))
+		}
 	}
-	return nil
+	return r.checkTitleLines(titleLines)
+}
+
+// checkTitleLines refuses the lines above the header that may be rows, as in a file that was sorted with its header.
+func (r *Reader) checkTitleLines(lines [][]byte) error {
+	var lineErrors ErrorList
+	for index, line := range lines {
+		// A line that does not fit the header is a title.
+		_ = r.header.parseChunk(Chunk{firstLine: index + 1, data: line}, func(lineNumber int, text *recordText) error {
+			hasContent := text.fields[fieldCounter] != "" || hasText(text.fields[fieldValue]) || text.fields[fieldValueBase64] != ""
+			if _, err := text.getOperation(&r.numbers); hasContent && (err == nil || isPathKey(text.fields[fieldKey])) {
+				lineErrors.AddLineError(lineNumber, fmt.Errorf("a row precedes the header in line %d: move it below the header, or delete it if it is a title", r.header.line))
+			}
+			return nil
+		})
+	}
+	return lineErrors.GetError()
 }
 
 // readLine returns the next line with its terminator, or nothing at the end of the input.

@@ -110,7 +110,9 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 		"User:a;100\nUser:b;250\nUser:c;350\n":                "",
 		"alice;100\nbob;100\n":                                "",
 		"w/a;0\nw/b;0\nrevenue;0\n":                           "",
-		"w/a;100\nw/b;250\ntotal;7\n":                         "",
+		"w/a;100\nw/b;250\ntotal;7\n":                         `line 4: key "total" has 7 and the name of a total`,
+		"w/a;100\nNorth Total:;7\nw/b;250\n":                  `line 3: key "North Total:"`,
+		"w/a;100\n\"total\";7\nw/total;8\ntotal_sales;9\n":    "",
 		"alice;100\nbob;250\n\"carol\";350\n":                 "",
 	} {
 		_, err := parseAll("key;counter;value\n"+text, Options{Format: FormatCSV, ChunkBytes: 1})
@@ -121,6 +123,18 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 	_, err := parseAll("\"key\",\"counter\"\n\"a\",1\n\"b\",2\n\"Summe\",3\n", Options{Format: FormatCSV})
 	if _, isTotal := errors.AsType[*TotalError](err); !isTotal {
 		t.Errorf("file that quotes all text: error %v, expected a TotalError", err)
+	}
+}
+
+func TestRowsAboveTheHeaderAreRefused(t *testing.T) {
+	for title, isRow := range map[string]bool{
+		"acct/7,100": true, "Alice,100": true, "acct/7,12.5": true, "Alice,,text": true,
+		"Wallets": false, "Wallets,,": false, "Exported,2027-01-08": false, "exports/wallets.csv, ,": false,
+	} {
+		_, err := parseAll("\n"+title+"\nkey,counter,value\nw/a,1\n", Options{Format: FormatCSV})
+		if (err != nil) != isRow || isRow && !strings.HasPrefix(err.Error(), "line 2: a row precedes the header in line 3") {
+			t.Errorf("%q: error %v, expected a refusal: %v", title, err, isRow)
+		}
 	}
 }
 

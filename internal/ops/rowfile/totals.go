@@ -3,6 +3,7 @@ package rowfile
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
@@ -39,13 +40,17 @@ func getKeyPrefix(key string) string {
 
 // TotalError reports a row that may be a spreadsheet's total.
 type TotalError struct {
-	Key                 string
-	Amount              int64
+	Key    string
+	Amount int64
+	// FirstLine and LastLine are 0 if only the key suggests a total.
 	FirstLine, LastLine int
 }
 
 // Error names the row and the lines whose sum it has.
 func (e *TotalError) Error() string {
+	if e.FirstLine == 0 {
+		return fmt.Sprintf("key %q has %d and the name of a total, so it may not be data", e.Key, e.Amount)
+	}
 	return fmt.Sprintf("key %q has %d, the sum of lines %d to %d, so it may be a total and not data", e.Key, e.Amount, e.FirstLine, e.LastLine)
 }
 
@@ -55,6 +60,17 @@ type amountRow struct {
 	key, prefix string
 	amount      int64
 	mayBeLabel  bool
+}
+
+// totalLabelPattern matches the words with which spreadsheets name a total, as in "Total:" and "North Total".
+var totalLabelPattern = regexp.MustCompile(`(?i)(^|\s)((sub)?totals?|sum):?(\s|$)`)
+
+// checkLabel finds the totals whose amount is stale, rounded or that of a filtered sheet.
+func (r *amountRow) checkLabel() error {
+	if !r.mayBeLabel || !totalLabelPattern.MatchString(r.key) {
+		return nil
+	}
+	return &LineError{Line: r.line, Err: &TotalError{Key: r.key, Amount: r.amount}}
 }
 
 // rowRange is a sequence of consecutive amount rows.
@@ -83,7 +99,7 @@ func (r *rowRange) checkRow(row, neighbor *amountRow, minRowCount int) error {
 	return &LineError{Line: row.line, Err: &TotalError{Key: row.key, Amount: row.amount, FirstLine: r.first.line, LastLine: r.last.line}}
 }
 
-// TotalDetector finds totals and subtotals by their values, in any language. A total is directly
+// TotalDetector finds totals and subtotals by their English labels, and in any language by their values. A total is directly
 // above or below the rows that it sums, which are the rest of the file, a block between empty lines,
 // or a sequence of keys with one prefix. The zero value is ready for the first record of a file.
 type TotalDetector struct {
@@ -120,7 +136,7 @@ func (d *TotalDetector) CheckRecord(record *Record) error {
 	for _, r := range []*rowRange{&d.file, &d.block, &d.group} {
 		r.appendRow(&row)
 	}
-	return err
+	return cmp.Or(err, row.checkLabel())
 }
 
 // CheckEnd is called after the last record, to find a total above its rows.

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -22,6 +23,12 @@ func (s *StoreBuilder) AddEntry(feeds []format.Feed, entry format.FeedEntry, wri
 		return
 	}
 	entry.Outcome = nil
+	// A feed's limit must not count the entries that it has acknowledged.
+	if len(s.entries) > 0 && slices.ContainsFunc(feeds, func(feed format.Feed) bool {
+		return s.lastTimestamp <= feed.Acknowledged.Timestamp && feed.Acknowledged.Timestamp < entry.Timestamp
+	}) {
+		s.writeFeedChunk(writeRow)
+	}
 	if s.entries, s.lastTimestamp = format.AppendFeedEntry(s.entries, &entry), entry.Timestamp; len(s.entries) >= feedPageBytes {
 		s.writeFeedChunk(writeRow)
 	}

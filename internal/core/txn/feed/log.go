@@ -160,7 +160,7 @@ func (f *Log) EnforceRetention() {
 		return
 	}
 	for index := range f.feeds {
-		if feed := &f.feeds[index]; f.store.countUnacknowledgedBytes(feed) > feed.MaxBytes {
+		if feed := &f.feeds[index]; f.store.isOverLimit(feed) {
 			feed.IsExpired = true
 			f.logFeeds()
 		}
@@ -211,5 +211,6 @@ func (s *Store) countUnacknowledgedBytes(feed *format.Feed) int64 {
 	if feed.IsExpired {
 		return 0
 	}
-	return s.countBytesAfter(feed.Acknowledged.Timestamp)
+	_, maxBytes := s.measureBytesAfter(feed.Acknowledged.Timestamp)
+	return maxBytes
 }

@@ -51,19 +51,64 @@ type feedSegment struct {
 // CountChunks returns the number of batches whose entries the feeds retain.
 func (s *Store) CountChunks() uint64 { return s.nextSequence - s.firstSequence }
 
-// findPosition returns a position before which no chunk has an entry above timestamp.
-func (s *Store) findPosition(timestamp uint64) (sequence, offset uint64) {
-	index := sort.Search(len(s.segments), func(index int) bool { return s.segments[index].highestTimestamp > timestamp })
+// findSegment returns the index of the first segment with an entry above timestamp.
+func (s *Store) findSegment(timestamp uint64) int {
+	return sort.Search(len(s.segments), func(index int) bool { return s.segments[index].highestTimestamp > timestamp })
+}
+
+// getSegmentStart returns the end of all chunks for the index after the last segment.
+func (s *Store) getSegmentStart(index int) (sequence, offset uint64) {
 	if index == len(s.segments) {
 		return s.nextSequence, s.endOffset
 	}
 	return max(s.segments[index].firstSequence, s.firstSequence), s.segments[index].offset
 }
 
-// countBytesAfter returns the size of the segments that have an entry above timestamp.
-func (s *Store) countBytesAfter(timestamp uint64) int64 {
-	_, offset := s.findPosition(timestamp)
-	return int64(s.endOffset - offset)
+// findPosition returns a position before which no chunk has an entry above timestamp.
+func (s *Store) findPosition(timestamp uint64) (sequence, offset uint64) {
+	return s.getSegmentStart(s.findSegment(timestamp))
+}
+
+// measureBytesAfter bounds the size of the chunks from the first one with an entry above timestamp. The bounds
+// differ by that chunk's segment if it is in rows, and are equal otherwise.
+func (s *Store) measureBytesAfter(timestamp uint64) (minBytes, maxBytes int64) {
+	index := s.findSegment(timestamp)
+	if index == len(s.segments) {
+		return 0, 0
+	}
+	sequence, offset := s.getSegmentStart(index)
+	endSequence, endOffset := s.getSegmentStart(index + 1)
+	minBytes = int64(s.endOffset - endOffset)
+	firstRecent := s.getFirstRecentSequence()
+	isCounting := false
+	for _, chunk := range s.recentChunks[max(sequence, firstRecent)-firstRecent : max(endSequence, firstRecent)-firstRecent] {
+		if isCounting = isCounting || hasEntryAbove(chunk, timestamp); isCounting {
+			minBytes += int64(len(chunk))
+		}
+	}
+	if sequence < firstRecent {
+		return minBytes, int64(s.endOffset - offset)
+	}
+	return minBytes, minBytes
+}
+
+func hasEntryAbove(chunk []byte, timestamp uint64) bool {
+	r := codec.NewReader(chunk)
+	for r.ReadUint(); r.HasMore(); {
+		if format.ReadFeedEntry(&r).Timestamp > timestamp {
+			return true
+		}
+	}
+	return false
+}
+
+// isOverLimit reports whether feed has certainly exceeded its MaxBytes.
+func (s *Store) isOverLimit(feed *format.Feed) bool {
+	if _, offset := s.findPosition(feed.Acknowledged.Timestamp); feed.IsExpired || int64(s.endOffset-offset) <= feed.MaxBytes {
+		return false
+	}
+	minBytes, _ := s.measureBytesAfter(feed.Acknowledged.Timestamp)
+	return minBytes > feed.MaxBytes
 }
 
 // ApplyRecord accepts no chunk and no trim if rows is nil.

@@ -1,0 +1,88 @@
+package bulk_test
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/ops/bulk"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/ops/rowfile"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// The end markers that the releases of formats 1 and 3 commit on three shards for an overwrite of "key,counter\nold/1,100\n".
+const (
+	format1EndMarker = "{bulk4}import-7a8cf21db53b75c82e05e9f0-3-true-0-end"
+	format3EndMarker = "import-b212226c541dd45d-true-0-end"
+)
+
+func overwriteRows(t *testing.T, c *client.Client, text string, options bulk.ImportOptions) (bulk.ImportKind, error) {
+	t.Helper()
+	source, err := bulk.Inspect(t.Context(), strings.NewReader(text), rowfile.Options{Format: rowfile.FormatCSV})
+	if err != nil {
+		t.Fatal(err)
+	}
+	options.Overwrite = true
+	result, err := bulk.Import(t.Context(), c, source, options)
+	return result.Kind, err
+}
+
+func requireOverwrite(t *testing.T, c *client.Client, text string, options bulk.ImportOptions, expectedKind bulk.ImportKind, expectedErr error) {
+	t.Helper()
+	if kind, err := overwriteRows(t, c, text, options); !errors.Is(err, expectedErr) || kind != expectedKind {
+		t.Fatalf("%q: kind %v and error %v, expected %v and %v", text, kind, err, expectedKind, expectedErr)
+	}
+}
+
+// startWithMarker returns a cluster in which an earlier release has imported old/1.
+func startWithMarker(t *testing.T, marker string) *client.Client {
+	c := clienttest.Open(t, clustertest.Start(t, 3).GetConfig().Path)
+	clienttest.Commit(t, c, kv.PutCounter("old/1", 100, -500, math.MaxInt64))
+	if outcome, err := c.Commit(t.Context(), marker); outcome.Status != kv.StatusCommitted {
+		t.Fatalf("outcome %+v, error %v", outcome, err)
+	}
+	return c
+}
+
+func TestResavedImportOfFormat1UndoesNoPayment(t *testing.T) {
+	const resaved = "key,counter\r\nold/1,100\r\n"
+	c := startWithMarker(t, format1EndMarker)
+	clienttest.Commit(t, c, kv.Add("old/1", -40))
+	requireOverwrite(t, c, resaved, bulk.ImportOptions{}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	requireOverwrite(t, c, resaved, bulk.ImportOptions{Redefine: true}, bulk.ImportNew, bulk.ErrPossibleRepeat)
+	clienttest.RequireCounter(t, c, "old/1", 60)
+	requireOverwrite(t, c, resaved, bulk.ImportOptions{ID: "reset"}, bulk.ImportNew, nil)
+	clienttest.RequireCounter(t, c, "old/1", 100)
+
+	clienttest.Commit(t, c, kv.SetCounter("old/1", 60))
+	kind, err := overwriteRows(t, c, resaved, bulk.ImportOptions{})
+	if err != nil && !errors.Is(err, bulk.ErrPossibleRepeat) {
+		t.Fatal(err)
+	}
+	var violation error
+	if err == nil && kind == bulk.ImportNew {
+		violation = errors.New("the import has replaced a row that a put had changed")
+	}
+	knownbug.ExpectFailure(t, "A re-saved import of format 1 is not recognized", violation)
+}
+
+func TestStatedDefaultBoundMakesANewImport(t *testing.T) {
+	const omitted, stated = "key,counter\nnew/1,100\n", "key,counter,min\nnew/1,100,0\n"
+	c := startWithMarker(t, format3EndMarker)
+	clienttest.Commit(t, c, kv.PutCounter("new/1", 5, -500, math.MaxInt64))
+	requireOverwrite(t, c, omitted, bulk.ImportOptions{}, bulk.ImportNew, nil)
+	requireOverwrite(t, c, stated, bulk.ImportOptions{}, bulk.ImportNew, nil)
+	requireExport(t, c, "new/", csvWriter.GetHeader()+"new/1,100,0,,,,\n")
+	clienttest.Commit(t, c, kv.SetMin("new/1", -7))
+	requireOverwrite(t, c, stated, bulk.ImportOptions{}, bulk.ImportRepeat, nil)
+
+	requireOverwrite(t, c, "key,counter\nold/1,100\n", bulk.ImportOptions{}, bulk.ImportRepeat, nil)
+	requireOverwrite(t, c, "key,counter,min\nold/1,100,0\n", bulk.ImportOptions{}, bulk.ImportRepeat, bulk.ErrPossibleRepeat)
+	clienttest.Commit(t, c, kv.SetMin("old/1", 0))
+	requireOverwrite(t, c, "key,counter,min\nold/1,100,0\n", bulk.ImportOptions{}, bulk.ImportRepeat, nil)
+}
