@@ -6,9 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,10 +33,8 @@ const ShardCountVariable = "PUCKETT_CONFIRMED_SHARD_COUNT"
 
 const (
 	// sampledKeyCount limits the client keys, and the outcome keys, that are read from a checkpoint.
-	sampledKeyCount = 50_000
-	// maxChanceProbability is the probability below which a distribution of rows is not taken for chance.
-	maxChanceProbability = 1e-6
-	peerPollInterval     = 100 * time.Millisecond
+	sampledKeyCount  = 50_000
+	peerPollInterval = 100 * time.Millisecond
 )
 
 // Config describes the directory of one node.
@@ -65,6 +63,9 @@ func FormatIdentity(cluster *clusterfile.Config, self wire.Address) string {
 // directory's rows, its sibling directories and the last shard. Until then the directory remains
 // valid for the previous release. See journal/placement-identity.md.
 func MigrateDirectory(ctx context.Context, c Config) error {
+	if hasFiles, err := c.hasFormat1Files(); err != nil || !hasFiles {
+		return err
+	}
 	c.SetReason("migrating the data directory from format 1")
 	// This also verifies the identity of the store, and creates a missing log.
 	slots, err := c.readUsedSlots()
@@ -90,6 +91,22 @@ func MigrateDirectory(ctx context.Context, c Config) error {
 	return nil
 }
 
+// hasFormat1Files reports false for a directory without a log, if its store is empty or has another identity than
+// that of format 1. The start then creates a log of the current format, and verifies the identity of the store.
+func (c *Config) hasFormat1Files() (bool, error) {
+	if _, _, err := wal.ReadIdentity(c.LogDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	store, err := c.openStore(FormatIdentity(c.Cluster, c.Self))
+	if errors.Is(err, storage.ErrIncompatible) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	hasCheckpoint := store.GetCheckpoint().Index > 0
+	return hasCheckpoint, store.Close()
+}
+
 // readUsedSlots returns, in ascending order, the slots of the rows in the log and of a sample of
 // those in the checkpoint.
 func (c *Config) readUsedSlots() ([]keyspace.Slot, error) {
@@ -108,12 +125,16 @@ func (c *Config) readUsedSlots() ([]keyspace.Slot, error) {
 	return slices.Sorted(maps.Keys(slots)), nil
 }
 
-func (c *Config) visitCheckpointKeys(visit func(key string)) error {
-	store, err := storage.Open(storage.Config{
-		FS: c.FS, Directory: c.StoreDirectory, Identity: c.NewIdentity, Logger: c.Logger,
+func (c *Config) openStore(identity string) (*storage.DiskStore, error) {
+	return storage.Open(storage.Config{
+		FS: c.FS, Directory: c.StoreDirectory, Identity: identity, Logger: c.Logger,
 		Options: storage.Options{MemoryBytes: storage.MinMemoryBytes},
 		OnFatal: func(error) {}, // Only background work calls it, and that is repeated after the migration.
 	})
+}
+
+func (c *Config) visitCheckpointKeys(visit func(key string)) error {
+	store, err := c.openStore(c.NewIdentity)
 	if err != nil {
 		return err
 	}
@@ -149,20 +170,19 @@ func (c *Config) visitLogKeys(visit func(key string)) (err error) {
 	return nil
 }
 
-// checkUsedSlots fails if the rows of shard, which are in slots, were placed by another shard count.
+// checkUsedSlots fails if the rows of shard, which are in slots, were placed by another shard count, or may have been.
 func checkUsedSlots(slots []keyspace.Slot, shard keyspace.ShardID, shardCount int) error {
 	fitsCount := func(count int) bool {
 		placement := keyspace.Map{ShardCount: count}
 		return len(slots) == 0 || placement.GetSlotShard(slots[0]) == shard && placement.GetSlotShard(slots[len(slots)-1]) == shard
 	}
-	// Under a lowered count the rows can fit too, but they then use only the first slots of the last shard.
-	isLowered := false
-	if int(shard) == shardCount-1 && len(slots) > 0 && fitsCount(shardCount+1) {
-		usedFraction := float64(slots[len(slots)-1]+1)*float64(shardCount)/keyspace.SlotCount - float64(shard)
-		isLowered = math.Pow(usedFraction, float64(len(slots))) < maxChanceProbability
-	}
-	if fitsCount(shardCount) && !isLowered {
+	// Under a lowered count the rows can fit too. Only a row of the last shard that no higher count explains excludes that.
+	mayBeLowered := int(shard) == shardCount-1 && shardCount < keyspace.SlotCount && fitsCount(shardCount+1)
+	switch {
+	case fitsCount(shardCount) && !mayBeLowered:
 		return nil
+	case len(slots) == 0:
+		return fmt.Errorf("shard %d has no row that shows it to be the last one", shard)
 	}
 	// The highest count that fits is the most likely one, since it leaves the fewest slots unused.
 	for count := keyspace.SlotCount; count > int(shard); count-- {
