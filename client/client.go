@@ -17,6 +17,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // DefaultTimeout limits a call that has no other timeout or deadline.
@@ -40,6 +41,8 @@ type (
 	// bound for the result's timestamp. WasUnknown marks the retry of a call that ended with
 	// kv.StatusUnknown, which then never ends with kv.StatusRefused.
 	CallOptions = session.Options
+	// NodeLocation has the Host, HTTPPort, BinaryPort and Generation of a Node.
+	NodeLocation = placement.Entry
 )
 
 // Config configures a Client. The zero value selects the defaults.
@@ -92,6 +95,9 @@ func (c *Client) Close() { c.pool.Close() }
 
 // GetClusterID returns the random ID of the cluster. A restored cluster has a new one.
 func (c *Client) GetClusterID() uint64 { return c.clusterID }
+
+// ListMovedNodes returns the latest location that the client knows of each replica that has changed its host.
+func (c *Client) ListMovedNodes() []NodeLocation { return c.pool.ListMovedNodes() }
 
 // GetShardCount returns the number of shards of the cluster.
 func (c *Client) GetShardCount() int { return c.shardMap.ShardCount }

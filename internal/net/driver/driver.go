@@ -82,6 +82,11 @@ func divideShards(locations []placement.Location, loopCount int) (loopIndexes []
 	return loopIndexes
 }
 
+// ListMovedNodes returns the latest known location of each replica that has moved.
+func (p *Pool) ListMovedNodes() []placement.Entry {
+	return p.loops[0].locations.GetRevision().GetMovedEntries(nil)
+}
+
 // GetLoop returns the loop for calls that start at shard.
 func (p *Pool) GetLoop(shard keyspace.ShardID) *Loop {
 	return p.loops[p.loopIndexes[int(shard)%len(p.loopIndexes)]]

@@ -26,6 +26,9 @@ var ErrIncompatible = errors.New("incompatible node")
 
 // Monitor reaches the administrative interface of every node of a cluster, local or remote.
 type Monitor struct {
+	// ListKnownMoves, if it is set before the first call, returns moves that the process has learned in another way.
+	ListKnownMoves func() []placement.Entry
+
 	config atomic.Pointer[clusterfile.Config]
 	// mergeMutex serializes the changes of config.
 	mergeMutex  sync.Mutex

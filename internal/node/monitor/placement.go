@@ -23,6 +23,9 @@ func (m *Monitor) MergeEntries(entries []placement.Entry) {
 	config := m.GetConfig()
 	table := config.NewPlacementTable()
 	table.MergeEntries(entries)
+	if m.ListKnownMoves != nil {
+		table.MergeEntries(m.ListKnownMoves())
+	}
 	if merged, err := config.Reload().MergeEntries(table.GetRevision().GetMovedEntries(nil)); err == nil {
 		m.config.Store(merged)
 	}

@@ -7,10 +7,21 @@ import (
 	puckettv1 "github.com/puckett-rail/puckett/api/puckett/v1"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/net/placement"
 )
 
 // refreshInterval is the least time between two requests of a gateway for the moves of replicas.
 const refreshInterval = time.Second
+
+// listAnnouncedMoves returns the moves that the SDK client has followed. The monitor asks only the hosts that it
+// knows, and all of those may have been removed since its last request.
+func (s *storeService) listAnnouncedMoves() []placement.Entry {
+	store, err := s.getClient()
+	if err != nil {
+		return nil
+	}
+	return store.ListMovedNodes()
+}
 
 // refreshConfig follows edits of the cluster file, and moves. A node saves those beside that file.
 func (s *storeService) refreshConfig(ctx context.Context) *clusterfile.Config {

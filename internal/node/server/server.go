@@ -65,6 +65,7 @@ func New(config Config) *Server {
 			monitor: monitor.New(config.Cluster, &config.Credentials.Credentials), metrics: newCallMetrics(), draining: draining,
 		},
 	}
+	s.service.monitor.ListKnownMoves = s.service.listAnnouncedMoves
 	s.listening, s.stopListening = context.WithCancel(context.Background())
 	// The cluster file may later be edited or replaced. After a failure, each call tries again and reports the error.
 	_, _ = s.service.getClient()
