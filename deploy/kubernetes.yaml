@@ -56,6 +56,11 @@ spec:
             - name: ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
+            - name: NAMESPACE
+              valueFrom:
+                fieldRef: {fieldPath: metadata.namespace}
+            # The pod's name in cluster.yaml. A new pod may start before DNS has its address.
+            - {name: PUCKETT_HOST, value: puckett-$(ZONE).puckett.$(NAMESPACE).svc}
             - name: PUCKETT_INITIALIZE
               valueFrom:
                 configMapKeyRef: {name: puckett-first-start, key: initialize, optional: true}

@@ -19,7 +19,7 @@ import (
 func newNodeCommand() *cobra.Command {
 	var config node.Config
 	var clusterPath, nodeID, logPath string
-	var isJSON, initializesDirectory bool
+	var isJSON bool
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one replica in the foreground",
@@ -27,7 +27,7 @@ func newNodeCommand() *cobra.Command {
 
 On SIGTERM the node hands over leadership, finishes its HTTP calls and exits. A node whose data
 directory is empty, outdated or corrupt copies the data from its peers by itself. It exits with
-status 3 once its replica has moved to another host.`,
+status 3 if its replica is on another host.`,
 		Example: "  puckett node --cluster /var/lib/puckett/cluster.yaml --id 0.1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -51,19 +51,14 @@ status 3 once its replica has moved to another host.`,
 				return err
 			}
 			config.Logger = newLogger(command, isJSON).With("node", config.Self.String())
-			if initializesDirectory {
-				if err := node.InitializeUnusedDirectory(config.Cluster, config.Self, config.Logger); err != nil {
-					return err
-				}
-			}
 			return node.Run(command.Context(), config)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&clusterPath, "cluster", os.Getenv(clusterfile.PathVariable), "cluster `FILE` or its directory")
 	flags.StringVar(&nodeID, "id", "", "the node, as `SHARD.REPLICA`")
-	flags.StringVar(&config.Host, "host", os.Getenv("PUCKETT_HOST"), "this machine's `HOST` in the cluster file; needed for a node that has moved, if that is not one of its addresses")
-	flags.BoolVar(&initializesDirectory, "initialize", os.Getenv("PUCKETT_INITIALIZE") == "true",
+	flags.StringVar(&config.Host, "host", os.Getenv("PUCKETT_HOST"), "this machine's `HOST` in the cluster file; needed if that is not one of its addresses (default $PUCKETT_HOST)")
+	flags.BoolVar(&config.InitializesDirectory, "initialize", os.Getenv("PUCKETT_INITIALIZE") == "true",
 		"treat an empty data directory as that of a new cluster, not as lost data; only for a cluster's first start (default $PUCKETT_INITIALIZE)")
 	flags.BoolVar(&config.EnableFaultInjection, "enable-fault-injection", false,
 		"let an administrator inject network, disk and clock faults (test clusters only)")

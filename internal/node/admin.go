@@ -35,6 +35,7 @@ func (n *node) GetStatus(ctx context.Context) (admin.Status, error) {
 		status.Status = replica.Status{Role: replica.RoleJoining, Leader: wire.NoLeader, Reason: err.Error()}
 	}
 	status.ClusterID, status.Address, status.Process = n.Cluster.ClusterID.String(), n.Self, n.describeProcess()
+	status.Settings = n.Cluster.GetHolderSettings(n.Self)
 	status.ShardCount, status.ProtocolVersions = n.Cluster.ShardCount, transport.GetSupportedVersions()
 	if reason := n.migrationReason.Load(); reason != nil {
 		status.IsMigrating, status.Reason = true, *reason

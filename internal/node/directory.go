@@ -42,10 +42,10 @@ func InitializeDirectory(cluster *clusterfile.Config, self wire.Address) error {
 	return fileutil.SyncDirectory(filepath.Dir(directory))
 }
 
-// InitializeUnusedDirectory is InitializeDirectory for a volume that cannot receive the directory of
+// initializeUnusedDirectory is InitializeDirectory for a volume that cannot receive the directory of
 // 'cluster init'. It skips one that has been used. To the peers, the result is a disk from the
 // cluster's creation, so the node still catches up before it votes.
-func InitializeUnusedDirectory(cluster *clusterfile.Config, self wire.Address, logger *slog.Logger) error {
+func initializeUnusedDirectory(cluster *clusterfile.Config, self wire.Address, logger *slog.Logger) error {
 	holder := &cluster.Nodes[self]
 	switch directory := holder.DataDirectory; {
 	case hasEntry(directory, LogDirectoryName) || hasEntry(directory, StoreDirectoryName) || hasEntry(directory, CorruptDirectoryName):

@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -23,31 +19,25 @@ var ErrMoved = errors.New("the replica is on another host")
 const MovedExitCode = 3
 
 // selectHolder returns the entry of self that this process is: the one on host or, if host is empty,
-// the one on this machine. Two machines must never be the same holder, so that needs evidence once
-// the replica has been on more than one.
+// the one on this machine. Two machines must never be the same holder, so that needs evidence.
 func selectHolder(cluster *clusterfile.Config, self wire.Address, host string) (*clusterfile.Node, error) {
 	holder, incoming := &cluster.Nodes[self], cluster.FindIncoming(self)
 	switch {
-	case host == holder.Host, host == "" && (holder.Generation == 0 && incoming == nil || isOnThisMachine(holder)):
+	case host == holder.Host, host == "" && isOnThisMachine(holder):
 		return holder, nil
 	case incoming != nil && (host == incoming.Host || host == "" && isOnThisMachine(incoming)):
 		return incoming, nil
-	case host == "":
-		return nil, fmt.Errorf("%w: %s assigns node %v to %s, which is not an address of this machine; if this is that host, pass --host",
-			ErrMoved, cluster.Path, self, holder.Host)
+	case host != "":
+		return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrMoved, cluster.Path, self, holder.Host, host)
+	case holder.Generation == 0 && incoming == nil && isFirstHolderOnThisMachine(cluster, holder):
+		return holder, nil
 	}
-	return nil, fmt.Errorf("%w: %s assigns node %v to %s, not to %s", ErrMoved, cluster.Path, self, holder.Host, host)
-}
-
-func isOnThisMachine(holder *clusterfile.Node) bool {
-	host, err := os.ReadFile(filepath.Join(holder.DataDirectory, hostFileName))
-	return err == nil && strings.TrimSpace(string(host)) == holder.Host || IsLocalHost(holder.Host)
-}
-
-// IsLocalHost reports whether host is an address of this machine.
-func IsLocalHost(host string) bool {
-	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
-	return err == nil && listener.Close() == nil
+	// The name may resolve at the next start, so this is not ErrMoved.
+	if _, err := resolveHost(holder.Host); err != nil {
+		return nil, fmt.Errorf("%s assigns node %v to %s; if this is that host, pass --host: %w", cluster.Path, self, holder.Host, err)
+	}
+	return nil, fmt.Errorf("%w: %s assigns node %v to %s, which is not an address of this machine; if this is that host, pass --host",
+		ErrMoved, cluster.Path, self, holder.Host)
 }
 
 // getHolder returns the entry of this process.

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -40,6 +39,15 @@ func formatFormat2Identity(cluster *clusterfile.Config, self wire.Address) strin
 // CheckStart verifies the tuning, the descriptor limit, the credentials and the data directories
 // with which nodes would start on this machine. It changes nothing, and the nodes may be running.
 func CheckStart(cluster *clusterfile.Config, nodes []wire.Address) error {
+	return checkStart(cluster, nodes, false)
+}
+
+// CheckDestinationStart is CheckStart for the destinations of moves. completed is the cluster file after those moves.
+func CheckDestinationStart(completed *clusterfile.Config, nodes []wire.Address) error {
+	return checkStart(completed, nodes, true)
+}
+
+func checkStart(cluster *clusterfile.Config, nodes []wire.Address, isDestination bool) error {
 	if _, err := ParseTuning(cluster.Tuning, nil); err != nil {
 		return fmt.Errorf("%s: %w", cluster.Path, err)
 	}
@@ -56,6 +64,11 @@ func CheckStart(cluster *clusterfile.Config, nodes []wire.Address) error {
 		}
 		if err != nil {
 			return fmt.Errorf("node %v: %w", self, err)
+		}
+	}
+	for _, self := range nodes {
+		if err := checkDirectoryChoice(cluster, self, isDestination); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -100,7 +113,7 @@ func inspectDirectory(cluster *clusterfile.Config, self wire.Address) (format.Ve
 		return 0, fmt.Errorf("data directory %s belongs to %s, but %s describes %s",
 			directory, identity, cluster.Path, formatIdentity(cluster, self))
 	}
-	if hasEntry(directory, hostFileName) || version == format.Version1 && hasEntry(directory, StoreDirectoryName) {
+	if isUsedDirectory(cluster, &cluster.Nodes[self]) {
 		return version, nil
 	}
 	return version, checkHostsAreNotSwapped(cluster, self)
@@ -131,19 +144,18 @@ func checkHostsAreNotSwapped(cluster *clusterfile.Config, self wire.Address) err
 }
 
 func wasUsedOnAnotherHost(cluster *clusterfile.Config, node *clusterfile.Node) bool {
-	if host, err := os.ReadFile(filepath.Join(node.DataDirectory, hostFileName)); err == nil {
-		return strings.TrimSpace(string(host)) != node.Host
+	if host := readRecordedHost(node.DataDirectory); host != "" {
+		return host != node.Host
 	}
 	// Format 1 records no host, so all that is known is that it was this machine.
-	identity, _, err := wal.ReadIdentity(filepath.Join(node.DataDirectory, LogDirectoryName))
-	if err != nil || identity != format1.FormatIdentity(cluster, node.Address) || !hasEntry(node.DataDirectory, StoreDirectoryName) {
-		return false
-	}
-	return !IsLocalHost(node.Host)
+	return isUsedFormat1Directory(cluster, node) && !IsLocalHost(node.Host)
 }
 
-// recordHost marks the data directory as used on the node's host.
+// recordHost marks the data directory as used on the node's host, and as the latest one of its holder.
 func (n *node) recordHost() error {
+	if err := recordDirectory(n.Cluster, n.getHolder()); err != nil {
+		n.Logger.Warn("cannot record the data directory; a start with another data_directory may not be refused", "error", err)
+	}
 	path, content := n.directory.getPath(hostFileName), n.Cluster.Nodes[n.Self].Host+"\n"
 	if current, err := os.ReadFile(path); err == nil && string(current) == content {
 		return nil

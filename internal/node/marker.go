@@ -27,7 +27,11 @@ const (
 
 // marker is the restart marker of a replica, mapped into memory so that a store needs no system
 // call. Without memory it keeps nothing, and every start needs a handshake.
-type marker struct{ memory []byte }
+type marker struct {
+	memory []byte
+	// file has a shared lock, which tells RemoveUnusedMarker that the node runs.
+	file *os.File
+}
 
 // markerLocation describes the private directory of a marker. Its name is prefix and a random
 // suffix, so that another user cannot create it first. A file would not do, because another user
@@ -85,6 +89,25 @@ func RemoveMarker(cluster *clusterfile.Config, self wire.Address) error {
 	return errors.Join(err, removeMarkers(append(paths, location.findFormat1Marker()...)))
 }
 
+// RemoveUnusedMarker is RemoveMarker for a node that may be running, whoever started it. It keeps the marker of one that does.
+func RemoveUnusedMarker(cluster *clusterfile.Config, self wire.Address) error {
+	paths, err := getMarkerLocation(cluster, self).findDirectories()
+	if err != nil {
+		return err
+	}
+	for _, path := range paths {
+		file, err := os.Open(filepath.Join(path, markerFileName))
+		if err != nil {
+			continue
+		}
+		defer file.Close()
+		if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+			return nil
+		}
+	}
+	return RemoveMarker(cluster, self)
+}
+
 // openMarker maps the marker, or a new one. If shared memory is full or absent, it continues
 // without. It fails only if it would leave a marker that it cannot update, because a later start
 // could then trust an outdated disk.
@@ -108,9 +131,9 @@ func openMarker(location markerLocation, logger *slog.Logger) (*marker, error) {
 	if err == nil && len(format1Paths) > 0 {
 		err = os.Rename(format1Paths[0], markerPath)
 	}
-	var memory []byte
+	opened := &marker{}
 	if err == nil {
-		memory, err = mapMarker(markerPath)
+		err = opened.mapFile(markerPath)
 	}
 	if err != nil {
 		logger.Warn("running without a restart marker; every start needs a handshake", "error", err)
@@ -118,26 +141,32 @@ func openMarker(location markerLocation, logger *slog.Logger) (*marker, error) {
 			return nil, fmt.Errorf("remove unusable restart marker: %w", err)
 		}
 	}
-	return &marker{memory: memory}, nil
+	return opened, nil
 }
 
-func mapMarker(path string) ([]byte, error) {
+func (m *marker) mapFile(path string) (err error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer file.Close()
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}()
 	info, err := file.Stat()
-	if err != nil {
-		return nil, err
+	if err = errors.Join(err, unix.Flock(int(file.Fd()), unix.LOCK_SH)); err != nil {
+		return err
 	}
 	// A write, unlike a truncation, reserves the page, so that no later store can fault.
 	if info.Size() < markerSize {
 		if _, err := file.Write(make([]byte, markerSize)); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return unix.Mmap(int(file.Fd()), 0, markerSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	m.file = file
+	m.memory, err = unix.Mmap(int(file.Fd()), 0, markerSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return err
 }
 
 // loadRecord returns a copy of the last stored record.
@@ -159,5 +188,5 @@ func (m *marker) close() error {
 	if m.memory == nil {
 		return nil
 	}
-	return unix.Munmap(m.memory)
+	return errors.Join(unix.Munmap(m.memory), m.file.Close())
 }

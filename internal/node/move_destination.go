@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/placement"
@@ -275,7 +278,7 @@ func (d *moveDestination) cancelMove(ctx context.Context) error {
 	}
 }
 
-// discardCopy deletes the data directory, unless the source may be sealed for this destination.
+// discardCopy deletes the copy, unless the source may be sealed for this destination.
 func (d *moveDestination) discardCopy(ctx context.Context) error {
 	if d.getMove().Phase == admin.MoveFinishing {
 		if source, err := d.observer.GetHolderStatus(ctx, d.getSourceEntry()); err != nil || source.Move.Destination == d.getHolder().Location {
@@ -285,10 +288,20 @@ func (d *moveDestination) discardCopy(ctx context.Context) error {
 	return d.removeDirectory()
 }
 
-// removeDirectory deletes the record after the files, which would otherwise look complete.
+// removeDirectory deletes only what the destination has created, because an operator's data_directory may have
+// other content. It deletes the record after the files, which would otherwise look complete.
 func (d *moveDestination) removeDirectory() error {
-	if err := d.removeReplicaFiles(); err != nil {
+	err := d.removeReplicaFiles()
+	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(d.directory.getPath()), RemoveMarker(d.Cluster, d.Self))
+	for _, name := range []string{generationFileName, moveFileName, hostFileName} {
+		if removalErr := os.Remove(d.directory.getPath(name)); !errors.Is(removalErr, fs.ErrNotExist) {
+			err = errors.Join(err, removalErr)
+		}
+	}
+	if filepath.Base(d.directory.getPath()) == d.getHolder().GetName() {
+		_ = syscall.Rmdir(d.directory.getPath()) // It fails for a directory with other content, a link or a mount point, which all stay.
+	}
+	return errors.Join(err, RemoveMarker(d.Cluster, d.Self))
 }

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -33,24 +36,36 @@ func (n *node) prepareMove() error {
 	return nil
 }
 
-// loadMove reads the record of this holder, and creates that of a destination that has no files yet.
-func (n *node) loadMove() error {
-	var move admin.Move
-	path, own := n.directory.getPath(moveFileName), n.getHolder().Location
+// readMove returns the record in directory, or the zero value if it has none.
+func readMove(directory string) (move admin.Move, err error) {
+	path := filepath.Join(directory, moveFileName)
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, &move)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read %s: %w; delete the data directory, so that the node copies the data from its peers", path, err)
+		return move, fmt.Errorf("read %s: %w; delete the data directory, so that the node copies the data from its peers", path, err)
 	}
+	return move, nil
+}
+
+func canRunReplica(phase admin.MovePhase) bool { return phase == "" || phase == admin.MoveReserved }
+
+// loadMove reads the record of this holder, and creates that of a destination that has no files yet.
+func (n *node) loadMove() error {
+	move, err := readMove(n.directory.getPath())
+	if err != nil {
+		return err
+	}
+	own := n.getHolder().Location
+	hasFiles := slices.ContainsFunc(replicaDirectoryNames, func(name string) bool { return hasEntry(n.directory.getPath(), name) })
 	isReceiving, source := move.Phase.IsDestination(), n.configured.Nodes[n.Self].Location
 	switch isIncoming := source != own; {
 	case isReceiving && move.Destination == own, move.Phase.IsSource() && move.Source.Generation == own.Generation:
-	case isIncoming && !isReceiving && !n.directory.isEmpty() && !n.hasCompletedMove():
-		// On these files the destination would supersede a source that is not sealed.
-		return fmt.Errorf("data directory %s has files that generation %d of node %v has not received; delete it, or set another data_directory in %s",
-			n.directory.getPath(), own.Generation, n.Self, n.configured.Path)
+	case isIncoming && !isReceiving && hasFiles && !hasCompletedMove(n.directory.getPath(), n.getHolder()):
+		// On these files the destination would supersede a source that is not sealed, and a copy would delete them.
+		return fmt.Errorf("data directory %s has files that generation %d of node %v has not received; delete its subdirectories %v, or set another data_directory in %s",
+			n.directory.getPath(), own.Generation, n.Self, replicaDirectoryNames, n.configured.Path)
 	case isIncoming && (move.Phase != "" || n.directory.isEmpty()):
 		return n.saveMove(admin.Move{Phase: admin.MoveCopying, Source: source, Destination: own})
 	case isReceiving:
@@ -90,9 +105,9 @@ func (n *node) completeMove() error {
 	return n.saveMove(admin.Move{})
 }
 
-func (n *node) hasCompletedMove() bool {
-	content, err := os.ReadFile(n.directory.getPath(generationFileName))
-	return err == nil && string(content) == fmt.Sprintln(n.getHolder().Generation)
+func hasCompletedMove(directory string, holder *clusterfile.Node) bool {
+	content, err := os.ReadFile(filepath.Join(directory, generationFileName))
+	return err == nil && string(content) == fmt.Sprintln(holder.Generation)
 }
 
 func (n *node) saveMovePhase(phase admin.MovePhase) error {

@@ -40,6 +40,8 @@ type Config struct {
 	Self    wire.Address
 	// Host selects the holder of Self, or the destination of its move. The default is the one on this machine.
 	Host string
+	// InitializesDirectory makes a new data directory that of a new cluster, instead of one whose data is lost.
+	InitializesDirectory bool
 	// EnableFaultInjection lets an administrator inject network, disk and clock faults. It is for
 	// test clusters only, because one of those faults discards unsynced writes and stops the node.
 	EnableFaultInjection bool
@@ -148,6 +150,14 @@ func newNode(config Config) (*node, error) {
 	}
 	if n.Cluster, err = config.Cluster.MergeEntries([]placement.Entry{holder.GetEntry()}); err != nil {
 		return nil, err
+	}
+	if err := checkDirectoryChoice(n.Cluster, n.Self, holder.Location != config.Cluster.Nodes[n.Self].Location); err != nil {
+		return nil, err
+	}
+	if config.InitializesDirectory {
+		if err := initializeUnusedDirectory(config.Cluster, n.Self, n.Logger); err != nil {
+			return nil, err
+		}
 	}
 	n.fs = &retryingFS{FS: vfs.Default, logger: config.Logger}
 	if config.EnableFaultInjection {

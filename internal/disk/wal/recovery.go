@@ -140,9 +140,14 @@ func (l *Log) scanSegment(scanned *segment) ([]scannedFrame, error) {
 	if err != nil {
 		return nil, err
 	}
+	return scanFrames(scanned, data, l.header.logID)
+}
+
+// scanFrames is scanSegment for data, the content of scanned.
+func scanFrames(scanned *segment, data []byte, logID uint64) ([]scannedFrame, error) {
 	var frames []scannedFrame
 	for offset := 0; offset < len(data); {
-		decoded, isValid := decodeFrame(data[offset:], l.header.logID)
+		decoded, isValid := decodeFrame(data[offset:], logID)
 		if !isValid {
 			offset += blockSize
 			continue

@@ -67,7 +67,8 @@ type Node struct {
 	HTTPAddress string
 	// BinaryListenAddress and HTTPListenAddress are the addresses that the node binds.
 	BinaryListenAddress, HTTPListenAddress string
-	DataDirectory                          string
+	// DataPath is DataDirectory as the cluster file gives it, which may be relative to the file's directory.
+	DataDirectory, DataPath string
 }
 
 // GetName returns the name of the holder's files: SHARD.REPLICA, and from its first move on -gGENERATION.
@@ -92,6 +93,9 @@ func (c *Config) IsSecure() bool { return c.CredentialsDirectory != "" }
 
 // GetDirectory returns the directory of the cluster file.
 func (c *Config) GetDirectory() string { return filepath.Dir(c.Path) }
+
+// GetDataPath returns the parent of the default data directories, as an argument for ResolvePath.
+func (c *Config) GetDataPath() string { return c.document.DataDirectory }
 
 // GetKeyspace returns the map from keys to shards.
 func (c *Config) GetKeyspace() keyspace.Map { return keyspace.Map{ShardCount: c.ShardCount} }

@@ -36,7 +36,7 @@ func buildConfig(path string, source *document) (*Config, error) {
 		document:     *source,
 	}
 	if source.CredentialsDirectory != "" {
-		config.CredentialsDirectory = config.resolvePath(source.CredentialsDirectory)
+		config.CredentialsDirectory = config.ResolvePath(source.CredentialsDirectory)
 	}
 	builder := configBuilder{config: config, owners: map[string]string{}}
 	for index := range source.Hosts {
@@ -151,7 +151,8 @@ func (b *configBuilder) buildNode(host *hostEntry, entry nodeEntry, isIncoming b
 		BinaryListenAddress: joinHostPort(host.getListenHost(), entry.BinaryPort),
 		HTTPListenAddress:   joinHostPort(host.getListenHost(), entry.HTTPPort),
 	}
-	node.DataDirectory = b.config.resolvePath(b.config.document.getDataDirectory(&node, entry))
+	node.DataPath = b.config.document.getDataDirectory(&node, entry)
+	node.DataDirectory = b.config.ResolvePath(node.DataPath)
 	return node, errors.Join(
 		b.reserveResource("address "+node.HTTPAddress, owner),
 		b.reserveResource("address "+node.BinaryAddress, owner),
@@ -167,7 +168,8 @@ func (b *configBuilder) reserveResource(resource, owner string) error {
 	return nil
 }
 
-func (c *Config) resolvePath(path string) string {
+// ResolvePath returns the absolute form of a path of the cluster file.
+func (c *Config) ResolvePath(path string) string {
 	if filepath.IsAbs(path) {
 		return filepath.Clean(path)
 	}

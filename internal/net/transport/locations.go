@@ -19,6 +19,7 @@ const (
 	// discoveryDialCount is the number of other nodes that discoverPlacement dials.
 	discoveryDialCount = 8
 	// reconnectInterval is how often a client without a connection dials a node, only to hear of moves.
+	// A node that has moved dials its peers as often.
 	reconnectInterval = time.Second
 )
 
@@ -44,6 +45,22 @@ func (t *Transport) StayConnected() {
 			if t.counters.connectionCount.Load() == 0 {
 				t.endpoint.postTask(t.endpoint.dialRandomNode)
 			}
+		}
+	})
+}
+
+// AnnounceLocation makes a node dial each of its shard's other replicas to which it has no connection, until Close.
+// Only a dial tells them where a replica has moved, and they may have crashed before they saved that.
+func (t *Transport) AnnounceLocation() {
+	t.goroutines.Go(func() {
+		for retry.Sleep(t.ctx, reconnectInterval) == nil {
+			t.endpoint.postTask(func() {
+				for _, address := range t.config.Self.ListPeers() {
+					if p := t.endpoint.getPeer(address); p.current == nil {
+						t.endpoint.startDial(p)
+					}
+				}
+			})
 		}
 	})
 }

@@ -115,6 +115,8 @@ func (c Client) sendRequest(ctx context.Context, method, path string, requestBod
 		return nil, fmt.Errorf("%s %s: read response: %w", method, request.URL, err)
 	case response.StatusCode == http.StatusNotImplemented:
 		return nil, fmt.Errorf("%s %s: %w", method, request.URL, ErrFaultInjectionDisabled)
+	case response.StatusCode == http.StatusUnauthorized, response.StatusCode == http.StatusForbidden:
+		return nil, fmt.Errorf("%w: %s %s: %s: %s", ErrDenied, method, request.URL, response.Status, bytes.TrimSpace(body))
 	case response.StatusCode != http.StatusOK:
 		return nil, fmt.Errorf("%s %s: %s: %s", method, request.URL, response.Status, bytes.TrimSpace(body))
 	}

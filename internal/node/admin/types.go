@@ -22,6 +22,9 @@ import (
 // --enable-fault-injection.
 var ErrFaultInjectionDisabled = errors.New("fault injection is disabled: the node was started without --enable-fault-injection")
 
+// ErrDenied is the result of a call whose token the node does not accept, or whose role is too low.
+var ErrDenied = errors.New("the node denied the call")
+
 // Status is the state of one node. Counters start at zero with each process. Those outside Process
 // and FaultEvidence also do when a running node quarantines corrupt files.
 type Status struct {
@@ -29,6 +32,8 @@ type Status struct {
 	Address    wire.Address       `json:"address"`
 	Generation replica.Generation `json:"generation"`
 	Move       Move               `json:"move,omitzero"`
+	// Settings are those with which the process started.
+	Settings clusterfile.HolderSettings `json:"settings,omitzero"`
 	// IsMoveStarted is true on a destination that a command has told to copy. IsTakingOver is true from the
 	// end of the copy until the replica is first ready, unless that takes unusually long.
 	IsMoveStarted bool `json:"is_move_started,omitempty"`
