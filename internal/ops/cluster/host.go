@@ -50,7 +50,12 @@ func (s *Supervisor) newDestinationSupervisor(planned *clusterfile.Config) (*Sup
 	if err != nil {
 		return nil, err
 	}
-	return NewSupervisor(completed, s.options)
+	supervisor, err := NewSupervisor(completed, s.options)
+	if err != nil {
+		return nil, err
+	}
+	supervisor.checkStart = node.CheckDestinationStart
+	return supervisor, nil
 }
 
 // StartDestinations starts those of destinations, which are in planned, that are not running, and waits until they answer.
@@ -127,7 +132,7 @@ func (s *Supervisor) waitUntilStarted(ctx context.Context, nodes []wire.Address)
 	}
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, peerStartTimeout)
-		err := s.WaitUntilServing(attemptContext, nodes...)
+		err := s.waitUntilServingTogether(attemptContext, nodes, func() error { return nil })
 		cancel()
 		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return nil, err
@@ -184,9 +189,10 @@ func (s *Supervisor) StopHostNodes(ctx context.Context, nodes []wire.Address) (s
 
 // removeMarkersIfAllStopped removes the restart markers if nodes is the whole cluster and none of
 // it runs. A marker only lets a node start while a peer is down, and these start together.
+// Nodes that another program has started have no PID file, and keep their markers.
 func (s *Supervisor) removeMarkersIfAllStopped(nodes []wire.Address) error {
 	if len(s.FilterRunning(nodes, false)) < len(s.config.Nodes) {
 		return nil
 	}
-	return s.RemoveMarkers(nodes...)
+	return forEachNode(nodes, func(address wire.Address) error { return node.RemoveUnusedMarker(s.config, address) })
 }

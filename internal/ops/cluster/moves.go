@@ -217,11 +217,14 @@ func (s *Supervisor) shareNodeMemory(ctx context.Context, planned *clusterfile.C
 	})
 }
 
-// waitWithReports repeats check until it passes or ctx ends, and reports its error at intervals.
+// waitWithReports repeats check until it passes, a node denies a call or ctx ends, and reports its error at intervals.
 func waitWithReports(ctx context.Context, reportWait func(error), check func() error) error {
 	reportTime := time.Now().Add(waitReportInterval)
 	return retry.RunUntilSuccess(ctx, movePollInterval, func() error {
 		err := check()
+		if errors.Is(err, admin.ErrDenied) {
+			return retry.MarkPermanent(err)
+		}
 		if err != nil && time.Now().After(reportTime) {
 			reportTime = time.Now().Add(waitReportInterval)
 			reportWait(err)

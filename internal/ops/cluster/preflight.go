@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/node"
 )
 
 // checkCanStart verifies what a start of nodes needs: the binary, the tuning, the credentials, the
@@ -19,7 +18,7 @@ func (s *Supervisor) checkCanStart(nodes []wire.Address) error {
 	if _, err := exec.LookPath(s.options.Executable); err != nil {
 		return fmt.Errorf("find the puckett binary: %w", err)
 	}
-	if err := node.CheckStart(s.config, nodes); err != nil {
+	if err := s.checkStart(s.config, nodes); err != nil {
 		return err
 	}
 	return forEachNode(nodes, func(address wire.Address) error {

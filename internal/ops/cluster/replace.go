@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/replica"
@@ -42,8 +43,7 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 	defer func() { _ = unlockFile(lockFile) }() // The lock also ends with the process.
 	s.RefreshPlacement(ctx)
 	config := s.GetConfig()
-	replaced, err := config.ReplaceHost(replacement.OldHost, replacement.NewHost)
-	if err != nil {
+	if _, err := config.ReplaceHost(replacement.OldHost, replacement.NewHost); err != nil {
 		return nil, err
 	}
 	nodes, err := config.GetHostNodes(replacement.OldHost)
@@ -62,12 +62,16 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if replaced.IsSecure() {
-		if err := replaced.IssueNodeCertificate(); err != nil {
-			return nil, err
+	return s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
+		if currentNodes, err := current.GetHostNodes(replacement.OldHost); err == nil && !slices.Equal(currentNodes, nodes) {
+			return nil, fmt.Errorf("%s now gives host %s the nodes %v, but the command has checked %v; repeat it", current.Path, replacement.OldHost, currentNodes, nodes)
 		}
-	}
-	return replaced, replaced.Save()
+		replaced, err := current.ReplaceHost(replacement.OldHost, replacement.NewHost)
+		if err == nil && replaced.IsSecure() {
+			err = replaced.IssueNodeCertificate()
+		}
+		return replaced, err
+	})
 }
 
 // checkNodeIsDown connects instead of asking for the status, because a paused or stalled process

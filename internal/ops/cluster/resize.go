@@ -1,16 +1,16 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
-	"github.com/puckett-rail/puckett/internal/net/placement"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -56,8 +56,9 @@ func (s *Supervisor) Resize(ctx context.Context, resize clusterfile.Resize, opti
 	if err != nil {
 		return err
 	}
+	s.ReloadConfig()
 	options.OnPlan(planned)
-	if err := s.reserveSources(ctx, planned); err != nil || options.IsPlanOnly {
+	if err := s.reserveSources(ctx, planned, options.IsPlanOnly); err != nil || options.IsPlanOnly {
 		return err
 	}
 	if err := s.startLoopbackDestinations(ctx, planned); err != nil {
@@ -69,11 +70,52 @@ func (s *Supervisor) Resize(ctx context.Context, resize clusterfile.Resize, opti
 	if err := s.runMoves(ctx, planned, &options); err != nil {
 		return err
 	}
-	completed, err := planned.CompleteMoves()
+	return s.finishResize(ctx, planned, &options)
+}
+
+// finishResize saves the cluster file without the plan, and fails unless the nodes confirm the result of its resize.
+func (s *Supervisor) finishResize(ctx context.Context, planned *clusterfile.Config, options *ResizeOptions) error {
+	if err := s.waitForAllShards(ctx, options); err != nil {
+		return err
+	}
+	if err := s.checkNoOtherMove(ctx, s.GetConfig(), false); err != nil {
+		return err
+	}
+	saved, err := s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
+		if len(current.Incoming) > 0 {
+			return nil, fmt.Errorf("%w: %s now has %d pending moves of '%v'", ErrMoveInProgress, current.Path, len(current.Incoming), current.GetResize())
+		}
+		return current.ClearResize()
+	})
 	if err != nil {
 		return err
 	}
-	return saveWithoutResize(completed)
+	s.ReloadConfig()
+	if hosts := listUnfinishedHosts(saved, planned.GetResize()); len(hosts) > 0 {
+		return fmt.Errorf("the plan in %s was outdated, and has not added or removed the hosts %v; repeat the command for them", saved.Path, hosts)
+	}
+	return nil
+}
+
+// waitForAllShards also covers the moves that an earlier command began. A node answers only for its own
+// generation, so the configuration then has the current location of each.
+func (s *Supervisor) waitForAllShards(ctx context.Context, options *ResizeOptions) error {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	for shard := range keyspace.ShardID(s.config.ShardCount) {
+		reportWait := func(err error) { options.OnProgress(fmt.Sprintf("Shard %d: %v", shard, err)) }
+		if err := waitWithReports(ctx, reportWait, func() error { return s.checkShardServes(ctx, wire.GetNodeAddress(shard, 0)) }); err != nil {
+			return fmt.Errorf("no move is left, but shard %d does not have three ready replicas: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+// listUnfinishedHosts returns the added hosts of resize that have no node in config, and the removed ones that have one.
+func listUnfinishedHosts(config *clusterfile.Config, resize clusterfile.Resize) []string {
+	return slices.DeleteFunc(slices.Concat(resize.AddedHosts, resize.RemovedHosts), func(host string) bool {
+		return slices.Contains(resize.AddedHosts, host) == (config.FindSeed(host) != nil)
+	})
 }
 
 func (s *Supervisor) lockForResize() (unlock func(), err error) {
@@ -87,41 +129,32 @@ func (s *Supervisor) lockForResize() (unlock func(), err error) {
 	return func() { _ = unlockFile(lockFile) }, nil // The lock also ends with the process.
 }
 
-func saveWithoutResize(config *clusterfile.Config) error {
-	cleared, err := config.ClearResize()
-	if err != nil {
-		return err
-	}
-	return cleared.Save()
-}
-
 // planResize returns the saved plan of resize, without the moves that are complete.
 func (s *Supervisor) planResize(ctx context.Context, resize clusterfile.Resize, basePort int) (*clusterfile.Config, error) {
 	s.RefreshPlacement(ctx)
 	config := s.GetConfig()
-	if pending := config.GetResize(); pending.IsEqual(resize) && !resize.IsEqual(clusterfile.Resize{}) {
+	// Only the copy of the command that finishes a resize loses its record, so the record alone is no plan.
+	isPlanCurrent := len(config.Incoming) > 0 || len(listUnfinishedHosts(config, resize)) == 0
+	if pending := config.GetResize(); isPlanCurrent && pending.IsEqual(resize) && !resize.IsEqual(clusterfile.Resize{}) {
 		return config, nil
 	} else if len(config.Incoming) > 0 {
 		return nil, fmt.Errorf("%w: %s has %d pending moves; finish them with 'cluster %v', or run 'cluster cancel-moves'",
 			ErrMoveInProgress, config.Path, len(config.Incoming), pending)
 	}
-	planned, err := config.PlanResize(resize, basePort)
-	if err != nil {
+	// Invalid hosts are reported even if a node does not answer.
+	if _, err := config.PlanResize(resize, basePort); err != nil {
 		return nil, err
 	}
 	if err := s.checkNoOtherMove(ctx, config, true); err != nil {
 		return nil, err
 	}
-	if planned.IsSecure() && len(resize.AddedHosts) > 0 {
-		if err := planned.IssueNodeCertificate(); err != nil {
-			return nil, err
+	return s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
+		planned, err := current.PlanResize(resize, basePort)
+		if err == nil && planned.IsSecure() && len(resize.AddedHosts) > 0 {
+			err = planned.IssueNodeCertificate()
 		}
-	}
-	if err := planned.Save(); err != nil {
-		return nil, err
-	}
-	s.ReloadConfig()
-	return planned, nil
+		return planned, err
+	})
 }
 
 // checkNoOtherMove fails if a node is part of a move that config does not plan, or if isEveryNodeRequired
@@ -130,6 +163,8 @@ func (s *Supervisor) checkNoOtherMove(ctx context.Context, config *clusterfile.C
 	return forEachNode(config.GetAllNodes(), func(node wire.Address) error {
 		status, err := s.GetHolderStatus(ctx, config.Nodes[node].GetEntry())
 		switch planned := config.FindIncoming(node); {
+		case isRefusal(err):
+			return err
 		case err != nil && isEveryNodeRequired:
 			return fmt.Errorf("it does not answer on %s; start it, or run 'cluster replace-host' if that machine is gone: %w", config.Nodes[node].Host, err)
 		case err == nil && status.Move.Phase.IsSource() && (planned == nil || planned.Location != status.Move.Destination):
@@ -141,11 +176,15 @@ func (s *Supervisor) checkNoOtherMove(ctx context.Context, config *clusterfile.C
 }
 
 // reserveSources checks for other moves last, so that of two commands that start together, at most one continues.
-func (s *Supervisor) reserveSources(ctx context.Context, planned *clusterfile.Config) error {
-	_ = forEachNode(getAddresses(planned.Incoming), func(node wire.Address) error {
-		return s.reserveSource(ctx, planned, node) // Each move repeats this, and reports a failure.
+// Unless isPlanOnly, each move repeats its reservation, so that only a refusal is an error here.
+func (s *Supervisor) reserveSources(ctx context.Context, planned *clusterfile.Config, isPlanOnly bool) error {
+	err := forEachNode(getAddresses(planned.Incoming), func(node wire.Address) error {
+		if err := s.reserveSource(ctx, planned, node); err != nil && (isPlanOnly || isRefusal(err)) {
+			return fmt.Errorf("it is not reserved for its move; repeat the command, or run 'cluster cancel-moves': %w", err)
+		}
+		return nil
 	})
-	return s.checkNoOtherMove(ctx, planned, false)
+	return cmp.Or(s.checkNoOtherMove(ctx, planned, false), err)
 }
 
 func (s *Supervisor) reserveSource(ctx context.Context, planned *clusterfile.Config, node wire.Address) error {
@@ -183,70 +222,4 @@ func getAddresses(nodes []clusterfile.Node) []wire.Address {
 		addresses[index] = nodes[index].Address
 	}
 	return addresses
-}
-
-// CancelMoves ends every move whose source is not sealed, whichever copy of the cluster file planned
-// it, and saves the file without the plan. Replicas that have moved stay where they are. It returns
-// the number of cancelled moves, and the hosts on which a process could not be told.
-func (s *Supervisor) CancelMoves(ctx context.Context) (cancelledCount int, unreachedHosts []string, err error) {
-	unlock, err := s.lockForResize()
-	if err != nil {
-		return 0, nil, err
-	}
-	defer unlock()
-	s.RefreshPlacement(ctx)
-	config := s.GetConfig()
-	results := make([]cancellation, len(config.Nodes))
-	_ = forEachNode(config.GetAllNodes(), func(node wire.Address) error {
-		results[node] = s.cancelMove(ctx, config, node)
-		return nil
-	})
-	if err := ctx.Err(); err != nil {
-		return 0, nil, err
-	}
-	var sealed []placement.Entry
-	for _, result := range results {
-		sealed, unreachedHosts = append(sealed, result.sealed...), append(unreachedHosts, result.unreachedHosts...)
-		if result.isCancelled {
-			cancelledCount++
-		}
-	}
-	if config, err = config.MergeEntries(sealed); err != nil {
-		return 0, nil, err
-	}
-	slices.Sort(unreachedHosts)
-	return cancelledCount, slices.Compact(unreachedHosts), saveWithoutResize(config)
-}
-
-// cancellation is the result of cancelMove.
-type cancellation struct {
-	isCancelled bool
-	// sealed has the destination if the source has given the replica up.
-	sealed         []placement.Entry
-	unreachedHosts []string
-}
-
-// cancelMove asks the source first, because it decides between the seal and the cancellation.
-func (s *Supervisor) cancelMove(ctx context.Context, config *clusterfile.Config, node wire.Address) (result cancellation) {
-	cancelHolder := func(ctx context.Context, holder admin.Client) error { return holder.CancelMove(ctx) }
-	source, destination := &config.Nodes[node], config.FindIncoming(node)
-	status, err := s.GetHolderStatus(ctx, source.GetEntry())
-	if err == nil && status.Move.Phase.IsSource() {
-		destination = &clusterfile.Node{Address: node, Location: status.Move.Destination}
-		if err = s.callHolder(ctx, source, cancelHolder); err != nil {
-			if status, _ = s.GetHolderStatus(ctx, source.GetEntry()); status.Move.Phase != "" && status.Move.Phase != admin.MoveReserved {
-				return cancellation{sealed: []placement.Entry{destination.GetEntry()}}
-			}
-		}
-	}
-	if destination == nil {
-		return result
-	}
-	if result.isCancelled = true; err != nil {
-		result.unreachedHosts = append(result.unreachedHosts, source.Host)
-	}
-	if err := s.callHolder(ctx, destination, cancelHolder); err != nil && !errors.Is(err, syscall.ECONNREFUSED) {
-		result.unreachedHosts = append(result.unreachedHosts, destination.Host)
-	}
-	return result
 }

@@ -63,20 +63,7 @@ func (s *Supervisor) checkCanRestart(ctx context.Context, nodes []wire.Address) 
 }
 
 func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, timeout time.Duration) error {
-	waitUntilServing := func(nodes []wire.Address) error {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return s.WaitUntilServing(ctx, nodes...)
-	}
-	var peers []wire.Address
-	for _, node := range batch {
-		peers = append(peers, node.ListPeers()...)
-	}
-	if err := waitUntilServing(peers); err != nil {
-		return fmt.Errorf("a peer of the next batch does not serve: %w", err)
-	}
-	// The files may have changed during the earlier batches.
-	if err := s.checkCanRestart(ctx, batch); err != nil {
+	if err := s.waitUntilBatchCanStop(ctx, batch, timeout); err != nil {
 		return err
 	}
 	if err := s.Stop(batch...); err != nil {
@@ -85,5 +72,26 @@ func (s *Supervisor) restartBatch(ctx context.Context, batch []wire.Address, tim
 	if err := s.Start(batch...); err != nil {
 		return err
 	}
-	return waitUntilServing(batch)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return s.WaitUntilServing(ctx, batch...)
+}
+
+func (s *Supervisor) waitUntilBatchCanStop(ctx context.Context, batch []wire.Address, timeout time.Duration) error {
+	var peers []wire.Address
+	for _, node := range batch {
+		peers = append(peers, node.ListPeers()...)
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var restartErr error
+	err := s.waitUntilServingTogether(waitContext, peers, func() error {
+		// The files may have changed during the earlier batches.
+		restartErr = s.checkCanRestart(ctx, batch)
+		return restartErr
+	})
+	if err != nil && restartErr == nil {
+		return fmt.Errorf("a peer of the next batch does not serve: %w", err)
+	}
+	return err
 }

@@ -72,6 +72,8 @@ type Supervisor struct {
 	*monitor.Monitor
 	config  *clusterfile.Config
 	options Options
+	// checkStart is node.CheckStart, or node.CheckDestinationStart if the nodes are the destinations of moves.
+	checkStart func(*clusterfile.Config, []wire.Address) error
 
 	mutex sync.Mutex
 	// children has the last process started for each node, or nil.
@@ -91,10 +93,11 @@ func NewSupervisor(config *clusterfile.Config, options Options) (*Supervisor, er
 		}
 	}
 	return &Supervisor{
-		Monitor:  monitor.New(config, credentials),
-		config:   config,
-		options:  options,
-		children: make([]*child, len(config.Nodes)),
+		Monitor:    monitor.New(config, credentials),
+		config:     config,
+		options:    options,
+		checkStart: node.CheckStart,
+		children:   make([]*child, len(config.Nodes)),
 	}, nil
 }
 

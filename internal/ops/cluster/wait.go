@@ -24,6 +24,21 @@ func (s *Supervisor) WaitUntilListening(ctx context.Context, nodes ...wire.Addre
 	return s.waitForNodes(ctx, nodes, s.CheckListening)
 }
 
+// waitUntilServingTogether is WaitUntilServing followed by checkOther, and repeats both until a concurrent check of
+// all nodes passes afterwards. A node that has passed once may have crashed during the wait for another.
+func (s *Supervisor) waitUntilServingTogether(ctx context.Context, nodes []wire.Address, checkOther func() error) error {
+	return retry.RunUntilSuccess(ctx, statusPollInterval, func() error {
+		err := s.WaitUntilServing(ctx, nodes...)
+		if err == nil {
+			err = checkOther()
+		}
+		if err != nil {
+			return retry.MarkPermanent(err)
+		}
+		return forEachNode(nodes, func(node wire.Address) error { return s.CheckServing(ctx, node) })
+	})
+}
+
 // waitForNodes polls one node at a time until checkNode has passed for each.
 func (s *Supervisor) waitForNodes(ctx context.Context, nodes []wire.Address, checkNode func(context.Context, wire.Address) error) error {
 	for index, pending := range nodes {

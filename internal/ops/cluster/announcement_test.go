@@ -1,0 +1,32 @@
+package cluster_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// The replacement restarts on its marker, so it needs no handshake, and its election timeout never ends.
+func TestReplacementAnnouncesItselfToPeersThatHaveLostItsLocation(t *testing.T) {
+	t.Parallel()
+	operator := newInstallation(t, 1, 3)
+	machines := operator.installMachines()
+	startMachines(machines)
+	requireNoError(t, machines[2].processes.Kill(2))
+	operator.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
+	replacement := operator.copyInstallation()
+	replacement.requireCommand("up", "--host", "127.0.0.4")
+	requireNoError(t, replacement.processes.Kill(2))
+	for zone, machine := range machines[:2] {
+		requireNoError(t, errors.Join(machine.processes.Kill(wire.Address(zone)), os.RemoveAll(filepath.Join(machine.directory, "cluster.moves.json"))))
+	}
+	replacement.editFile("cluster.yaml", "\nhosts:", "\ntuning: {election_timeout: 1h, exclusion_timeout: 1h}\nhosts:")
+	requireNoError(t, errors.Join(machines[0].processes.Start(0), machines[1].processes.Start(1), replacement.processes.Start(2)))
+	waitUntil(newContext(t), t, func() bool {
+		known, err := machines[0].processes.GetClient(0).GetPlacement(t.Context())
+		return err == nil && len(known.Entries) == 1
+	})
+}

@@ -1,0 +1,57 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+)
+
+// updateClusterFile applies change to the current content of the cluster file, and saves and returns the result.
+// The caller holds clusterFileLock.
+//
+// The operator may have edited the file since the command read it, and will copy the result to other hosts. So
+// change gets those edits, the moves that s knows of, and the settings of the moved holders that the file lacks.
+func (s *Supervisor) updateClusterFile(ctx context.Context, change func(*clusterfile.Config) (*clusterfile.Config, error)) (*clusterfile.Config, error) {
+	known := s.GetConfig()
+	settings := make([]clusterfile.HolderSettings, len(known.Nodes))
+	_ = forEachNode(known.GetAllNodes(), func(node wire.Address) error {
+		if known.Nodes[node].Generation == 0 {
+			return nil
+		}
+		// A holder that does not answer refuses to start with another data directory.
+		if status, err := s.GetHolderStatus(ctx, known.Nodes[node].GetEntry()); err == nil {
+			settings[node] = status.Settings
+		}
+		return nil
+	})
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	config, err := clusterfile.Load(known.Path)
+	if err != nil {
+		return nil, err
+	}
+	if config.ClusterID != known.ClusterID || config.ShardCount != known.ShardCount {
+		return nil, fmt.Errorf("%s now has cluster_id %v and shard_count %d, expected %v and %d", known.Path, config.ClusterID, config.ShardCount, known.ClusterID, known.ShardCount)
+	}
+	if config, err = config.MergeEntries(known.NewPlacementTable().GetRevision().GetMovedEntries(nil)); err != nil {
+		return nil, err
+	}
+	for node := range settings {
+		if config.Nodes[node].Location != known.Nodes[node].Location {
+			settings[node] = clusterfile.HolderSettings{}
+		}
+	}
+	if config, err = config.MergeSettings(settings); err != nil {
+		return nil, err
+	}
+	if config, err = change(config); err != nil {
+		return nil, err
+	}
+	if err := config.Save(); err != nil {
+		return nil, err
+	}
+	return config, nil
+}

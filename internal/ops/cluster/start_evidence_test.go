@@ -1,0 +1,187 @@
+package cluster_test
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// foreignHosts replaces firstHosts by documentation addresses, which no machine has. No test connects to them.
+var foreignHosts = []string{"127.0.0.1", "192.0.2.1", "127.0.0.2", "192.0.2.2", "127.0.0.3", "192.0.2.3"}
+
+// installMachines returns a copy of the whole directory for each of firstHosts.
+func (i *installation) installMachines() (machines []*installation) {
+	for range strings.SplitSeq(firstHosts, ",") {
+		directory := i.t.TempDir()
+		requireNoError(i.t, os.CopyFS(directory, os.DirFS(i.directory)))
+		machines = append(machines, openInstallation(i.t, directory))
+	}
+	return machines
+}
+
+// startMachines runs 'cluster up' for the result of installMachines.
+func startMachines(machines []*installation) {
+	var starts sync.WaitGroup
+	for zone, machine := range machines {
+		starts.Go(func() { _, _ = machine.runCommand("up", "--host", machine.config.Nodes[zone].Host) }) // The status is checked below.
+	}
+	starts.Wait()
+	machines[0].waitUntilAllReady()
+}
+
+// renameHosts makes the stopped installation one of foreignHosts.
+func (i *installation) renameHosts() {
+	paths, err := filepath.Glob(filepath.Join(i.directory, "data", "*", "host"))
+	requireNoError(i.t, err)
+	for _, path := range append(paths, i.config.Path) {
+		i.editFile(strings.TrimPrefix(path, i.directory), foreignHosts...)
+	}
+}
+
+func (i *installation) commitRow() {
+	_, err := openClient(i.t, i.loadConfig()).Commit(newContext(i.t), "id", kv.Put("key", []byte("value")))
+	requireNoError(i.t, err)
+}
+
+func (i *installation) expectStartRefusal(address wire.Address, expectedText string) {
+	i.t.Helper()
+	if err := node.CheckStart(i.loadConfig(), []wire.Address{address}); err == nil || !strings.Contains(err.Error(), expectedText) {
+		i.t.Errorf("the check of node %v returned %v, expected %q", address, err, expectedText)
+	}
+}
+
+func (i *installation) expectNodeExit(expectedCode int, expectedText string, flags ...string) {
+	i.t.Helper()
+	command := exec.CommandContext(newContext(i.t), clustertest.GetExecutable(i.t), append([]string{"node", "--cluster", i.directory}, flags...)...)
+	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expectedText) {
+		i.t.Errorf("node %q ended with %v and %q, expected status %d and %q", flags, command.ProcessState, output, expectedCode, expectedText)
+	}
+}
+
+func TestMachineWithTheDataOfOneHostRefusesToBeAnother(t *testing.T) {
+	t.Parallel()
+	machines := newInstallation(t, 1, 3, "--tls").installMachines()
+	startMachines(machines)
+	machines[0].commitRow()
+	waitUntil(newContext(t), t, func() bool {
+		status, err := machines[0].processes.GetStatus(t.Context(), 0)
+		return err == nil && status.AppliedIndex > 1
+	})
+	for zone, machine := range machines {
+		requireNoError(t, machine.processes.Stop(wire.Address(zone)))
+	}
+	machine := machines[0]
+	machine.renameHosts()
+	requireNoError(t, node.CheckStart(machine.loadConfig(), []wire.Address{0}))
+	const expectedText = "has the data of host 192.0.2.1"
+	machine.expectStartRefusal(1, expectedText)
+	machine.expectNodeExit(1, expectedText, "--id", "0.1", "--host", "192.0.2.2")
+
+	// Without the unused copy, two such machines would be two lost disks.
+	requireNoError(t, os.RemoveAll(machine.config.Nodes[1].DataDirectory))
+	machine.expectNodeExit(1, expectedText, "--id", "0.1", "--host", "192.0.2.2", "--initialize")
+	requireNoError(t, os.RemoveAll(machine.config.Nodes[0].DataDirectory))
+	requireNoError(t, node.CheckStart(machine.loadConfig(), []wire.Address{1}))
+}
+
+// Containers have their own addresses, and one volume.
+func TestHostsCanShareAVolume(t *testing.T) {
+	t.Parallel()
+	firstStart := newInstallation(t, 1, 3, "--tls")
+	requireNoError(t, firstStart.processes.Start(0))
+	waitUntil(newContext(t), t, func() bool {
+		status, err := firstStart.processes.GetStatus(t.Context(), 0)
+		return err == nil && status.HasOpenedFiles
+	})
+	requireNoError(t, firstStart.processes.Stop(0))
+	firstStart.renameHosts()
+	requireNoError(t, node.CheckStart(firstStart.loadConfig(), []wire.Address{1, 2}))
+
+	lostDirectory := newInstallation(t, 1, 3, "--tls")
+	lostDirectory.requireCommand("up")
+	lostDirectory.commitRow()
+	lostDirectory.requireCommand("down")
+	lostDirectory.renameHosts()
+	requireNoError(t, os.RemoveAll(lostDirectory.config.Nodes[1].DataDirectory))
+	requireNoError(t, node.CheckStart(lostDirectory.loadConfig(), []wire.Address{1}))
+}
+
+func TestMachineThatTheFileDoesNotNameRunsNoReplica(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3, "--tls")
+	i.renameHosts()
+	// Like a host name, this listen_address can be bound on any machine.
+	i.editFile("cluster.yaml", "    zone: 0\n", "    zone: 0\n    listen_address: 127.0.0.1\n")
+	i.expectNodeExit(node.MovedExitCode, "192.0.2.1, which is not an address of this machine", "--id", "0.0")
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "data")))
+	i.expectNodeExit(node.MovedExitCode, "192.0.2.1, which is not an address of this machine", "--id", "0.0", "--initialize")
+	if _, err := os.Stat(i.config.Nodes[0].DataDirectory); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the data directory: %v, expected it to be absent", err)
+	}
+}
+
+func TestNodeRefusesToStartBesideItsData(t *testing.T) {
+	t.Parallel()
+	const defaultEntry, editedEntry = `id: "0.1",`, `id: "0.1", data_directory: disk2,`
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	i.commitRow()
+	i.requireCommand("down")
+	defaultDirectory, secondDirectory := i.config.Nodes[1].DataDirectory, filepath.Join(i.directory, "disk2")
+
+	// An earlier release has left no history.
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+	i.editFile("cluster.yaml", defaultEntry, editedEntry)
+	i.expectFailure("set 'data_directory: data/0.1'", "up")
+	i.editFile("cluster.yaml", editedEntry, defaultEntry)
+	i.requireCommand("up")
+	i.requireCommand("down")
+
+	// The operator copies the directory to another disk. A file without that edit returns to the outdated original.
+	requireNoError(t, os.CopyFS(secondDirectory, os.DirFS(defaultDirectory)))
+	i.editFile("cluster.yaml", defaultEntry, editedEntry)
+	i.requireCommand("up")
+	i.editFile("cluster.yaml", editedEntry, defaultEntry)
+	i.expectFailure("no node was stopped", "restart")
+	i.requireCommand("down")
+	i.expectFailure("set 'data_directory: disk2'", "up")
+	requireNoError(t, os.RemoveAll(defaultDirectory))
+	i.expectNodeExit(1, "set 'data_directory: disk2'", "--id", "0.1")
+
+	// A disk that is really lost is replaced from the peers.
+	requireNoError(t, os.RemoveAll(secondDirectory))
+	i.requireCommand("up")
+}
+
+func TestDownKeepsTheMarkersOfNodesThatItDidNotStart(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	countMarkers := func() int {
+		paths, err := filepath.Glob("/dev/shm/puckett-" + i.config.ClusterID.String() + "-*")
+		requireNoError(t, err)
+		return len(paths)
+	}
+	unit := exec.CommandContext(newContext(t), clustertest.GetExecutable(t), "node", "--cluster", i.directory, "--id", "0.0")
+	requireNoError(t, unit.Start())
+	requireNoError(t, i.processes.WaitUntilListening(newContext(t), 0))
+	expectedCount := countMarkers()
+	i.requireCommand("down")
+	if actualCount := countMarkers(); actualCount != expectedCount {
+		t.Errorf("%d markers while the node runs, expected %d", actualCount, expectedCount)
+	}
+	requireNoError(t, unit.Process.Kill())
+	_ = unit.Wait() // It reports the signal.
+	i.requireCommand("down")
+	if actualCount := countMarkers(); actualCount != 0 {
+		t.Errorf("%d markers after the node has ended, expected 0", actualCount)
+	}
+}
