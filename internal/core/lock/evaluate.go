@@ -4,7 +4,7 @@ import "github.com/puckett-rail/puckett/kv"
 
 // evaluateRequest decides whether r can hold all its locks now. It grants nothing.
 func (t *Table) evaluateRequest(r *Request) Verdict {
-	r.Failure = kv.Failure{}
+	r.Failure, r.Failures = kv.Failure{}, nil
 	for index := range r.claims {
 		r.claims[index].isBlockedByOrder = false
 	}
@@ -26,6 +26,8 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 		switch verdict = max(verdict, claimVerdict); {
 		case claimVerdict == Failed && r.OutcomeKey != "":
 			return Granted
+		case claimVerdict == Failed && r.ListsFailures:
+			verdictOnFailure = Failed
 		case claimVerdict >= Conflict:
 			return claimVerdict
 		case c.mode != ModeDelta:
@@ -122,6 +124,9 @@ func (t *Table) evaluateGuards(c *claim, joinsChain bool) Verdict {
 	// Rows that were read are evaluated first, but the end of a hold must precede the failure of its reversal.
 	if !r.HasFailed() || failure.OperationIndex < r.Failure.OperationIndex {
 		r.Failure = failure
+	}
+	if r.ListsFailures {
+		r.Failures = append(r.Failures, kv.Failure{Reason: failure.Reason, OperationIndex: failure.OperationIndex})
 	}
 	if !r.HoldsOnFailure {
 		return Failed

@@ -93,6 +93,10 @@ type Request struct {
 	// IsTrial is true for an attempt that cannot commit, and so shares the locks of the keys that it has read. In an
 	// exclusive fetch, it says that a trial may follow.
 	IsTrial bool
+	// ListsFailures makes a verdict of Failed set Failures. It requires an empty OutcomeKey, and no HoldsOnFailure.
+	ListsFailures bool
+	// IsProbe is true for an attempt that only reads the rows of a hold. Its owner keeps its advisory locks for the next attempt.
+	IsProbe bool
 	// IsBlock is true if the request's only step reserves units that CommitBlock applies in part.
 	IsBlock bool
 	// IsRerun is true for the fetch of an aborted transaction, and IsMultiShard for one that also reads other shards.
@@ -101,7 +105,9 @@ type Request struct {
 	RevocationTime time.Duration
 
 	Failure kv.Failure
-	Refusal kv.RefusalReason
+	// Failures has the failed guard of each key on which one is certain, without its Key.
+	Failures []kv.Failure
+	Refusal  kv.RefusalReason
 
 	// id is unique within the table, and 0 after ReleaseRequest.
 	id           uint64

@@ -144,6 +144,10 @@ func (h *harness) deliverMessage(message envelope) {
 		}
 	} else if engine := h.engines[message.to.GetShard()]; engine.env.Self == message.to && !h.isDropped(message) {
 		engine.HandleMessage(h.now, message.from, message.payload)
+	} else if message.from == engine.env.Self {
+		// A follower answers its leader's ping.
+		follower := NewEngine(Config{Self: message.to, Keyspace: testShards, GetWallClock: engine.env.GetWallClock}, nil, harnessSender{h, message.to})
+		follower.HandleMessage(h.now, message.from, message.payload)
 	}
 }
 

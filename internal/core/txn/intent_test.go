@@ -66,7 +66,8 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 	}
 }
 
-func TestHoldsAndTheirEndsTakeOneRound(t *testing.T) {
+// The deadline of a hold is part of its decision, which an intent lacks.
+func TestHoldsTakeTwoRoundsAndTheirEndsOne(t *testing.T) {
 	h, stock := newHarness(t), getKey("stock", 1)
 	for _, engine := range h.engines {
 		engine.env.GetWallClock = func() time.Time { return time.Unix(0, int64(h.now)) }
@@ -78,8 +79,8 @@ func TestHoldsAndTheirEndsTakeOneRound(t *testing.T) {
 		h.expectStatus(h.sendCommit(getKey(name, 2), newEnd(holdID)), kv.StatusCommitted)
 	}
 	h.expectCounter(stock, 4)
-	if holdCount, endCount := h.engines[0].env.Counters.OneRoundCommits, h.engines[2].env.Counters.OneRoundCommits; holdCount != 2 || endCount != 2 {
-		t.Errorf("%d holds and %d ends took one round, expected 2 and 2", holdCount, endCount)
+	if holdCount, endCount := h.engines[0].env.Counters.OneRoundCommits, h.engines[2].env.Counters.OneRoundCommits; holdCount != 0 || endCount != 2 {
+		t.Errorf("%d holds and %d ends took one round, expected 0 and 2", holdCount, endCount)
 	}
 }
 

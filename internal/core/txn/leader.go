@@ -68,7 +68,7 @@ func newLeader(engine *Engine) *leader {
 	})
 
 	l.blocks = escrow.NewTable(e, peers, l.locks, l.log, l.commits)
-	l.expirer = hold.NewExpirer(e, rows, l.log, l.admission, l.commits, &engine.holdCounters)
+	l.expirer = hold.NewExpirer(e, peers, rows, l.log, l.admission, l.commits, &engine.holdCounters)
 	l.holdLookups = hold.NewLookupTable(e, l.locks, l.log)
 	l.barriers = barrier.NewTable(e, l.log, l.commits)
 	l.barrierReader = barrier.NewReader(e, peers, l.locks, l.log, l.commits, l.barriers)
@@ -172,6 +172,7 @@ func (l *leader) advanceTime() time.Duration {
 	l.cuts.AdvanceCuts()
 	l.scheduleErasureBatch()
 	l.sweeper.AdvanceRetention()
+	l.peers.SampleWallClocks()
 	l.barrierReader.AdvanceReads()
 	for l.admission.GetQueuedCount() > 0 && l.admission.AdmitNext() {
 		l.locks.DispatchEvents()

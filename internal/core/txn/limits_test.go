@@ -92,8 +92,8 @@ func TestOversizedReadStopsLoadingRows(t *testing.T) {
 		keys[index] = getKey(strconv.Itoa(index)+"-", 1)
 		h.stores[1].Put(keys[index], value)
 	}
-	// A new leader first scans its active holds.
-	h.runFor(time.Millisecond)
+	// A new leader first samples its followers' clocks, and then scans its active holds.
+	h.runFor(3 * time.Millisecond)
 	loadCount := 0
 	h.stores[1].Disk = storage.MemoryDisk{
 		IsCached:     func(string) bool { return false },

@@ -72,6 +72,26 @@ var holdMutations = []mutation{
 		replacement: "false",
 	},
 	{
+		name: "participant-keeps-prepared-deadline", promise: 1, path: "internal/core/txn/commit/participant.go", needsOnlySimulator: true,
+		original:    "setStepDeadlines(b.locks.Steps, result.TimeoutStart)",
+		replacement: "",
+	},
+	{
+		name: "new-leader-trusts-the-faster-clock", promise: 1, path: holdExpiryPath,
+		original:    "shardTime, _, _ := e.peers.GetShardTime()",
+		replacement: "_, shardTime, _ := e.peers.GetShardTime()",
+	},
+	{
+		name: "deleted-hold-is-not-found", promise: 3, path: "internal/core/txn/retention/hold_id.go",
+		original:    "failure.Reason = FailureHoldIDExpired",
+		replacement: "",
+	},
+	{
+		name: "expiry-learns-one-failure-of-a-shard", promise: 2, path: "internal/core/lock/evaluate.go",
+		original:    "case claimVerdict == Failed && r.ListsFailures:",
+		replacement: "case false:",
+	},
+	{
 		name: "backup-omits-holds", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey",
 		replacement: "keyspace.GetKeyClass(row.Key) != keyspace.SystemKey && keyspace.GetKeyClass(row.Key) != keyspace.HoldKey",

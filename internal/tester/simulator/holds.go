@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
@@ -88,6 +90,9 @@ func (s *Scenario) awaitHoldEnds() {
 		hold, isHold := s.holds[holdID]
 		for isHold && s.statuses[holdID] == kv.StatusCommitted {
 			call := client.GetOutcome(holdID)
+			if s.AwaitCalls(call); errors.Is(call.Err, session.ErrIDExpired) {
+				call.Outcome = s.archive.getOutcome(holdID)
+			}
 			// Another request may have committed with the ID.
 			if !s.expectAnswers(call) || call.Outcome.Hold == nil {
 				break

@@ -90,8 +90,8 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	config := drawConfig(seed, random)
 	config.Cluster.Trace = trace
-	// The checker needs the state of each hold until the end, so no run has both holds and retention.
-	if seed%6 == 1 {
+	// The second condition selects a quarter of the runs with holds.
+	if seed%6 == 1 || seed%12 == 3 {
 		config.Transaction.OutcomeRetention = simcluster.DrawOne(random, 300*time.Millisecond, time.Second)
 	}
 	r := &run{Scenario: NewScenario(config), random: random}

@@ -20,6 +20,18 @@ var ErrDenied = errors.New("access denied")
 var ErrIDExpired = errors.New("transaction ID expired: it may have committed earlier, and can never commit again; " +
 	"the outcome of a UUIDv7 older than outcome_retention is not recorded")
 
+// HoldIDExpiredError is the ErrIDExpired of a hold that a request extends or ends.
+type HoldIDExpiredError struct{ HoldID string }
+
+// Error names the hold.
+func (e *HoldIDExpiredError) Error() string {
+	return fmt.Sprintf("transaction ID expired: hold %q is not active, and may have been confirmed, released or expired earlier; "+
+		"the state of a UUIDv7 older than outcome_retention is not recorded", e.HoldID)
+}
+
+// Unwrap returns ErrIDExpired.
+func (*HoldIDExpiredError) Unwrap() error { return ErrIDExpired }
+
 // ErrSnapshotExpired reports a read of a snapshot that no longer exists.
 var ErrSnapshotExpired = errors.New("snapshot expired: it was closed, was not read for " + kv.SnapshotIdleTimeout.String() + ", is older than " +
 	kv.MaxSnapshotAge.String() + ", or all replicas of a shard have restarted; open a new snapshot and repeat all its reads")
@@ -62,6 +74,9 @@ func GetError(response *wire.Response) error {
 	case wire.CodeMismatch:
 		return &MismatchError{Outcome: response.Outcome}
 	case wire.CodeIDExpired:
+		if response.Message != "" {
+			return &HoldIDExpiredError{HoldID: strings.Clone(response.Message)}
+		}
 		return ErrIDExpired
 	case wire.CodeCutClosed:
 		return ErrSnapshotExpired

@@ -34,6 +34,9 @@ const (
 // timeoutWindow is the period over which a leader remembers the longest timeout of its clients.
 const timeoutWindow = 2 * time.Second
 
+// latencyWeight is the inverse weight of a sample in Controller.GetLatency.
+const latencyWeight = 16
+
 // Controller decides when a transaction starts. It affects no outcome: a queued transaction holds
 // nothing, and a refused one has had no effect.
 //
@@ -47,6 +50,8 @@ type Controller struct {
 
 	// limit counts the transactions of ClassRunning from their start until their answer's batch is applied.
 	limit flow.Limit
+	// latency is the moving average of the samples of limit, and those of ClassInternal.
+	latency time.Duration
 	// classCounts has the number of started transactions of each class.
 	classCounts [ticketClassCount]int
 	// activeBytes sums the payloads of started transactions, and queuedBytes those of the others.
@@ -83,8 +88,8 @@ func (a *Controller) GetQueuedCount() int { return a.queuedCount }
 // GetLimit returns the number of transactions that may currently run at once.
 func (a *Controller) GetLimit() int { return a.limit.GetLimit() }
 
-// GetLatency returns the recent latency of running transactions.
-func (a *Controller) GetLatency() time.Duration { return a.limit.GetLatency() }
+// GetLatency returns the recent latency of running transactions, with or without a client.
+func (a *Controller) GetLatency() time.Duration { return a.latency }
 
 // RecordSmallArrival makes bulk work yield, because a small transaction or prepare has arrived.
 func (a *Controller) RecordSmallArrival() { a.bulkPacer.RecordSmallArrival(a.Now) }
@@ -178,7 +183,7 @@ func (a *Controller) StartTransaction(t Candidate) {
 	a.classCounts[ticket.class]++
 	if ticket.startTime = a.Now; ticket.class == ClassRunning {
 		a.limit.BeginWork()
-	} else {
+	} else if ticket.class == ClassBulk {
 		a.bulkPacer.BeginWork(a.Now, int(ticket.bulkBytes), a.limit.GetLatency())
 	}
 	t.HandleAdmission()
@@ -255,12 +260,17 @@ func (a *Controller) AdmitNext() bool {
 
 // SuspendTransaction moves a running transaction out of the adaptive limit, to class.
 func (a *Controller) SuspendTransaction(ticket *Ticket, class Class) {
-	if ticket.class == ClassRunning {
-		ticket.class = class
-		a.classCounts[ClassRunning]--
-		a.classCounts[class]++
+	switch ticket.class {
+	case ClassRunning:
 		a.limit.EndWork()
+	case ClassInternal:
+		class = ClassInternalWait
+	default:
+		return
 	}
+	a.classCounts[ticket.class]--
+	a.classCounts[class]++
+	ticket.class = class
 }
 
 // ReturnTicket ends a transaction that has been answered, or whose decision has been applied.
@@ -268,11 +278,16 @@ func (a *Controller) ReturnTicket(ticket *Ticket, isDecided bool) {
 	if a.classCounts[ticket.class]--; isDecided {
 		a.recordDecision(ticket)
 	}
-	switch latency := a.Now - ticket.startTime; {
+	latency := a.Now - ticket.startTime
+	isSample := ticket.IsRunning() && (isDecided || latency > a.GetTarget() && !a.peers.IsProbing())
+	if isSample {
+		a.latency += (latency - a.latency) / latencyWeight
+	}
+	switch {
 	case ticket.class == ClassBulk:
 		a.bulkPacer.EndWork(a.Now, int(ticket.bulkBytes), latency, ticket.isStaged)
 	case ticket.class != ClassRunning:
-	case isDecided || latency > a.GetTarget() && !a.peers.IsProbing():
+	case isSample:
 		a.limit.RecordLatency(latency, a.GetTarget())
 		fallthrough
 	default:

@@ -48,6 +48,9 @@ const (
 	ClassUnitWait
 	ClassDiskWait
 	ClassBulk
+	// No limit counts the transactions without a client. They do not wait for admission, so they could take all of its capacity.
+	ClassInternal
+	ClassInternalWait
 	ticketClassCount
 )
 
@@ -71,6 +74,12 @@ func (t *Ticket) GetLatestStart() time.Duration {
 
 // GetClass returns the limit that counts the transaction.
 func (t *Ticket) GetClass() Class { return t.class }
+
+// IsRunning reports whether the transaction is small, and has not waited for a lock, for units or for the disk.
+func (t *Ticket) IsRunning() bool { return t.class == ClassRunning || t.class == ClassInternal }
+
+// MarkInternal records, before its start, that the transaction has no client.
+func (t *Ticket) MarkInternal() { t.class = ClassInternal }
 
 // IsCongested reports whether the transaction waited long for the leader's own limit.
 func (t *Ticket) IsCongested() bool { return t.isCongested }

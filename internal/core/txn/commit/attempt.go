@@ -63,7 +63,7 @@ func (t *transaction) beginAttempt() {
 // beginLongWait takes the transaction out of the leader's limit and its client's window, so that it
 // does not delay the transactions on other rows.
 func (t *transaction) beginLongWait(class admission.Class) {
-	if t.ticket.GetClass() == admission.ClassRunning {
+	if t.ticket.IsRunning() {
 		t.coordinator.admission.SuspendTransaction(&t.ticket, class)
 		t.coordinator.SendResponse(t.replyTo, &wire.Response{Code: wire.CodeLoading, Leader: wire.NoLeader})
 	}
@@ -84,7 +84,7 @@ func (t *transaction) HandleLoaded() {
 // HandleVerdict continues the attempt once its own locks are settled, or its predecessors are.
 func (t *transaction) HandleVerdict(verdict lock.Verdict) {
 	c := t.coordinator
-	if t.hasReads() && !t.hasOwnVerdict {
+	if t.hasReads() && !t.hasOwnVerdict && !t.locks.IsProbe {
 		c.features.AdvisoryLocks.ReleaseAdvisoryLocks(t.owner)
 	}
 	switch verdict {
@@ -95,8 +95,8 @@ func (t *transaction) HandleVerdict(verdict lock.Verdict) {
 		}
 		if !t.hasOwnVerdict {
 			t.hasOwnVerdict, t.holdsOutcomeRow = true, t.holdsOutcomeRow || t.outcomeShard == c.Shard
-			if t.locks.HasFailed() && t.prefersFailure(&t.locks.Failure) {
-				t.failure, t.failureTimestamp = t.locks.Failure, c.log.TakeTimestamp()
+			if t.locks.HasFailed() {
+				t.recordOwnFailure()
 			}
 			if !t.hasSentPrepares && !t.sendPrepares() {
 				return
@@ -109,6 +109,16 @@ func (t *transaction) HandleVerdict(verdict lock.Verdict) {
 		t.refuseRequest(kv.RefusalConflict)
 	default:
 		t.refuseRequest(t.locks.Refusal)
+	}
+}
+
+func (t *transaction) recordOwnFailure() {
+	c := t.coordinator
+	if c.ids.MarkExpiredHoldID(&t.locks.Failure); t.prefersFailure(&t.locks.Failure) {
+		t.failure, t.failureTimestamp = t.locks.Failure, c.log.TakeTimestamp()
+	}
+	if t.isInternal() {
+		t.expansion.ObserveFailures(t.locks.Failures, c.log.TakeTimestamp())
 	}
 }
 
@@ -255,6 +265,9 @@ func (t *transaction) countVote(p *voter, v *protocol.Vote) {
 			t.failure, t.failureTimestamp = v.Failure, v.Timestamp
 			t.failure.Key = strings.Clone(v.Failure.Key)
 		}
+		if t.isInternal() {
+			t.expansion.ObserveFailures(v.Failures, v.Timestamp)
+		}
 		t.decideIfReady()
 	}
 }
@@ -281,7 +294,7 @@ func (t *transaction) abortAttempt(isLastAttempt bool) {
 	}
 	t.abortVoters(isLastAttempt)
 	c.settleCharges(&t.charges, &protocol.DecisionResult{})
-	if isLastAttempt && t.hasReads() && !t.hasOwnVerdict {
+	if isLastAttempt && t.hasReads() && (!t.hasOwnVerdict || t.locks.IsProbe) {
 		c.features.AdvisoryLocks.ReleaseAdvisoryLocks(t.owner)
 	}
 	c.locks.ReleaseRequest(&t.locks)
@@ -296,8 +309,8 @@ func (t *transaction) abortVoters(isLastAttempt bool) {
 
 func (t *transaction) abortVoter(p *voter, isLastAttempt bool) {
 	c := t.coordinator
-	// A prepare ends the advisory locks on its shard. Without one the abort does.
-	endsAdvisoryLocks := isLastAttempt && p.state != voterPrepared && p.state != voterFinished && t.hasReadsOn(p.shard)
+	// A prepare ends the advisory locks on its shard, unless it is a probe. Otherwise the abort does.
+	endsAdvisoryLocks := isLastAttempt && (p.state != voterPrepared || t.locks.IsProbe) && p.state != voterFinished && t.hasReadsOn(p.shard)
 	if endsAdvisoryLocks {
 		c.SendMessage(c.peers.GetLeader(p.shard), format.AppendOwner(c.BeginMessage(protocol.KindAbort, t.id), t.owner))
 	} else if p.state != voterIdle && p.state != voterFinished && p.state != voterDeferred {

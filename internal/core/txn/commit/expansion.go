@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
@@ -28,9 +29,29 @@ func (t *transaction) getHoldShard(operation *kv.Operation) keyspace.ShardID {
 // isInternal reports whether the transaction has no client and no outcome row.
 func (t *transaction) isInternal() bool { return t.replyTo.Method == env.MethodInternal }
 
-// needsTwoRounds reports whether the attempt is a probe, which would withdraw an intent, or has no outcome row.
+// needsTwoRounds reports whether the attempt is a probe, which would withdraw an intent, has no outcome row, or needs a
+// protocol.DecisionResult.TimeoutStart, which a later leader could not derive from an intent.
 func (t *transaction) needsTwoRounds() bool {
-	return t.expansion != nil && (t.expansion.IsProbing() || t.isInternal())
+	return t.expansion != nil && (t.expansion.IsProbing() || t.isInternal() || t.expansion.HasTimeouts())
+}
+
+func (t *transaction) hasHoldTimeouts() bool { return t.expansion != nil && t.expansion.HasTimeouts() }
+
+// setHoldDeadlines starts the timeouts of a transaction that commits now, in its own steps and in the operations for feeds.
+func (t *transaction) setHoldDeadlines() (timeoutStart int64) {
+	timeoutStart = t.expansion.GetTimeoutStart()
+	for index := range t.operations {
+		format.SetHoldDeadline(&t.operations[index], timeoutStart)
+	}
+	setStepDeadlines(t.locks.Steps, timeoutStart)
+	return timeoutStart
+}
+
+// setStepDeadlines applies a protocol.DecisionResult.TimeoutStart to steps.
+func setStepDeadlines(steps []lock.Step, timeoutStart int64) {
+	for index := 0; timeoutStart != 0 && index < len(steps); index++ {
+		format.SetHoldDeadline(&steps[index].Operation, timeoutStart)
+	}
 }
 
 func (t *transaction) mayRetryFailure() bool {
@@ -55,6 +76,12 @@ func (t *transaction) reviewExpansion() (isHandled bool) {
 	case ReviewAbandon:
 		t.abortAttempt(true)
 		t.finishRequest()
+	case ReviewRefuse:
+		if t.intent != nil {
+			t.withdrawIntent((*transaction).sendExpansionRefusal)
+		} else {
+			t.sendExpansionRefusal()
+		}
 	case ReviewRetry:
 		t.abortAttempt(false)
 		if t.expansion.IsProbing() {
@@ -66,7 +93,10 @@ func (t *transaction) reviewExpansion() (isHandled bool) {
 	return review != ReviewDecide
 }
 
-// StartInternalTransaction runs a transaction that has no client and no outcome row. It bypasses the queues of admission.
+func (t *transaction) sendExpansionRefusal() { t.answerWithoutDecision(t.expansion.GetRefusal()) }
+
+// StartInternalTransaction runs a transaction that has no client and no outcome row. It neither waits for the limits of admission nor counts
+// in them, so the caller must bound the number of such transactions.
 func (m *Manager) StartInternalTransaction(transactionID string, timeout time.Duration, expansion Expansion) {
 	c := &m.coordinator
 	t := c.newTransaction(&env.Request{ReplyTo: env.ReplyAddress{Method: env.MethodInternal}, Request: wire.Request{
@@ -75,6 +105,7 @@ func (m *Manager) StartInternalTransaction(transactionID string, timeout time.Du
 	}})
 	t.expansion = expansion
 	t.expandHolds()
+	t.ticket.MarkInternal()
 	c.admission.StartTransaction(t)
 	c.locks.DispatchEvents()
 }

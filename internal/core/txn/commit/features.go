@@ -66,6 +66,14 @@ type Expansion interface {
 	IsProbing() bool
 	// MayRetryFailure reports whether ReviewAttempt could answer a failed guard with ReviewRetry.
 	MayRetryFailure() bool
+	// HasTimeouts reports whether the transaction creates or extends a hold.
+	HasTimeouts() bool
+	// GetTimeoutStart returns the protocol.DecisionResult.TimeoutStart of a commit that ReviewAttempt has just allowed.
+	GetTimeoutStart() (unixMicroseconds int64)
+	// ObserveFailures receives the failures that one shard found at timestamp in an attempt of Manager.StartInternalTransaction.
+	ObserveFailures(failures []kv.Failure, timestamp uint64)
+	// GetRefusal returns the response to the client after ReviewRefuse.
+	GetRefusal() *wire.Response
 	// ReviewAttempt precedes the decision of an attempt with operations. It may replace the failure and its timestamp.
 	ReviewAttempt(operations []kv.Operation, failure *kv.Failure, failureTimestamp *uint64) Review
 	// ObserveDecision reports that the open batch decides a transaction of Manager.StartInternalTransaction.
@@ -84,6 +92,8 @@ const (
 	ReviewRetry
 	// ReviewAbandon ends a transaction that has no client, without a decision.
 	ReviewAbandon
+	// ReviewRefuse answers the client without a decision.
+	ReviewRefuse
 )
 
 // Escrow has units of other shards' counters, which a coordinator spends in place of those shards' votes. They come in

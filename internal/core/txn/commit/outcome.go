@@ -14,8 +14,9 @@ func (t *transaction) decideIfReady() {
 	if t.hasDeferredVoter {
 		t.resumeDeferredVoters()
 	}
+	// An internal transaction waits for all votes, so that one attempt finds the failures of every shard.
 	switch {
-	case t.holdsOutcomeRow && (t.isRejectedWithoutLocks() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()):
+	case t.holdsOutcomeRow && (t.isRejectedWithoutLocks() && !t.isInternal() || t.hasOwnVerdict && t.pendingVoteCount == 0 && !t.locks.HasPredecessor()):
 		t.decideAttempt()
 	case t.isWounded && t.awaitsOwnUnits():
 		t.HandleWound()
@@ -127,6 +128,9 @@ func (t *transaction) recordResult(outcome *kv.Outcome, timestamp uint64) protoc
 	if t.isInternal() {
 		result.Outcome = nil
 	}
+	if result.IsCommitted && t.hasHoldTimeouts() {
+		result.TimeoutStart = t.setHoldDeadlines()
+	}
 	if feeds := c.features.Feeds; feeds.IsRecording() {
 		if c.operationScratch = c.operationScratch[:0]; result.IsCommitted {
 			c.operationScratch = format.AppendOperations(c.operationScratch, t.operations)
@@ -146,6 +150,9 @@ func (t *transaction) logDecision(outcome *kv.Outcome, timestamp uint64) {
 		c.decisions.commitIntent(t.id, t.voters, t.intent.recordIndex, timestamp)
 	} else {
 		c.decisions.addDecision(t.id, t.voters, t.outcomeShard, &result)
+	}
+	if t.locks.IsProbe {
+		c.features.AdvisoryLocks.ReleaseAdvisoryLocks(t.owner)
 	}
 	c.writer.applyDecision(&t.locks, &result, true)
 	c.transactions.Remove(t.id.GetHash(), t)

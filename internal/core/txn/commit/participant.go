@@ -180,9 +180,10 @@ func (b *branch) HandleLoaded() {
 // HandleVerdict votes.
 func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	p := b.participant
-	if verdict != lock.Waiting && len(b.locks.Reads) > 0 {
+	if verdict != lock.Waiting && len(b.locks.Reads) > 0 && (verdict != lock.Granted || !b.locks.IsProbe) {
 		p.features.AdvisoryLocks.ReleaseAdvisoryLocks(b.locks.Owner)
 	}
+	p.ids.MarkExpiredHoldID(&b.locks.Failure)
 	switch verdict {
 	case lock.Granted:
 		if p.ids.ExpireOutcomeKey(b.locks.OutcomeKey) {
@@ -201,7 +202,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	case lock.Waiting:
 		b.repeatVote()
 	case lock.Failed:
-		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteFailed, Timestamp: p.log.TakeTimestamp(), Failure: b.locks.Failure})
+		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteFailed, Timestamp: p.log.TakeTimestamp(), Failure: b.locks.Failure, Failures: b.locks.Failures})
 	case lock.Duplicate:
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteDuplicate, Timestamp: p.log.GetClock(), Outcome: protocol.GetOutcome(p.locks.GetRow(b.locks.GetOutcomeEntry()))})
 	case lock.Conflict:
@@ -361,7 +362,7 @@ func (b *branch) hasCountedVote(decisionTimestamp uint64) bool {
 // finishBranch applies a decision that every leader of the coordinator's shard would take.
 func (b *branch) finishBranch(result *protocol.DecisionResult) {
 	log := b.participant.log
-	if result.HasCommitRecord = result.IsCommitted && b.prefersCommitRecord(); result.HasCommitRecord {
+	if result.HasCommitRecord = result.IsCommitted && result.TimeoutStart == 0 && b.prefersCommitRecord(); result.HasCommitRecord {
 		log.FreeIndex(b.recordIndex)
 		log.CommitRecord(b.recordIndex, result.Timestamp)
 	} else {
@@ -373,6 +374,10 @@ func (b *branch) finishBranch(result *protocol.DecisionResult) {
 
 // applyDecision writes the rows of a commit, and releases the locks.
 func (b *branch) applyDecision(result *protocol.DecisionResult) {
+	if b.locks.IsProbe {
+		b.participant.features.AdvisoryLocks.ReleaseAdvisoryLocks(b.locks.Owner)
+	}
+	setStepDeadlines(b.locks.Steps, result.TimeoutStart)
 	b.participant.writer.applyDecision(&b.locks, result, false)
 	if b.isRestored && result.IsCommitted {
 		b.participant.features.Holds.RestoreTimers(b.locks.Steps)

@@ -110,10 +110,12 @@ func (p *voter) isPending() bool {
 // setState keeps count of the votes that the transaction and the leader wait for.
 func (t *transaction) setState(p *voter, state voterState) {
 	peers, wasPending := t.coordinator.peers, p.isPending()
-	if p.state == voterAsked {
+	// Internal transactions do not wait for the vote limit, so they must not fill it.
+	isLimited := !t.isInternal()
+	if isLimited && p.state == voterAsked {
 		peers.GetVoteLimit(p.shard).EndWork()
 	}
-	if p.state = state; state == voterAsked {
+	if p.state = state; isLimited && state == voterAsked {
 		peers.GetVoteLimit(p.shard).BeginWork()
 	}
 	if p.isPending() && !wasPending {
@@ -234,6 +236,7 @@ func (t *transaction) buildLocks() {
 	locks.HoldsOnFailure, locks.AllowsHandoff = t.hasReads(), !c.Options.DisableEarlyHandoff
 	// A wounded attempt has waited with the locks of other shards, so its successor takes its own first.
 	locks.AwaitsVotes, locks.MayFailElsewhere = len(t.voters) > 0, t.attemptCount == 1 && t.countOpenGuards() > 0
+	locks.ListsFailures, locks.IsProbe = t.isInternal(), t.hasReads() && t.expansion != nil && t.expansion.IsProbing()
 	if t.outcomeShard == c.Shard && !t.isInternal() {
 		locks.OutcomeKey = t.outcomeKey
 	}

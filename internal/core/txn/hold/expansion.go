@@ -2,6 +2,7 @@
 package hold
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,11 +15,16 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/retention"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/kv"
 )
 
 // usualAdditionCount is the size up to which a reversal is built on the stack.
 const usualAdditionCount = 4
+
+// holdEndOperationCount is the number of operations of appendHoldEnd.
+const holdEndOperationCount = 3
 
 // expansion replaces the hold operations of a transaction with operations on rows, so that the rest of
 // the commit path needs no knowledge of holds. See journal/holds.md.
@@ -42,10 +48,14 @@ type expansion struct {
 	// probedHolds are the active rows of the first releases in requested, or that of an expiry.
 	probedHolds []format.ActiveHold
 	isProbing   bool
+	hasTimeouts bool
+	// refusal is the response after commit.ReviewRefuse.
+	refusal *wire.Response
 	// recheck is nil unless the probes are being repeated.
 	recheck *failureRecheck
 	// expiry is nil for the transaction of a client.
-	expiry          *holdTimer
+	expiry *holdTimer
+	// failedReversals have Number 0 in the Reversal of the expiry's hold, until Expand removes them there.
 	failedReversals []kv.FailedReversal
 	// buffer is the memory of the keys and values of the hold rows in the current expansion.
 	buffer []byte
@@ -90,6 +100,7 @@ func ValidateOperations(transactionID string, operations []kv.Operation) (err er
 func (e *Expirer) NewExpansion(transactionID string, operations []kv.Operation, hasReads bool) commit.Expansion {
 	h := e.expansions.Get()
 	h.expirer, h.transactionID, h.hasReads, h.requested = e, transactionID, hasReads, append(h.requested, operations...)
+	h.hasTimeouts = slices.ContainsFunc(operations, func(operation kv.Operation) bool { return operation.Kind.HasTimeout() })
 	return h
 }
 
@@ -112,6 +123,32 @@ func (h *expansion) IsProbing() bool { return h.isProbing }
 
 // MayRetryFailure implements commit.Expansion.
 func (h *expansion) MayRetryFailure() bool { return len(h.probedHolds) > 0 }
+
+// HasTimeouts implements commit.Expansion.
+func (h *expansion) HasTimeouts() bool { return h.hasTimeouts }
+
+// GetTimeoutStart returns the latest shard time, so that no later leader expires the holds early.
+func (h *expansion) GetTimeoutStart() (unixMicroseconds int64) {
+	_, latest, _ := h.expirer.peers.GetShardTime()
+	return cmp.Or(latest.UnixMicro(), 1)
+}
+
+// GetRefusal implements commit.Expansion.
+func (h *expansion) GetRefusal() *wire.Response { return h.refusal }
+
+// ObserveFailures records the failed reversals among failures. The expiry returns the other units, and the end row lists these.
+func (h *expansion) ObserveFailures(failures []kv.Failure, timestamp uint64) {
+	for _, failure := range failures {
+		if h.isProbing || failure.OperationIndex < holdEndOperationCount {
+			continue
+		}
+		// An attempt that follows a wound has the same operations, and so reports a failure again.
+		if addition := &h.probedHolds[0].Reversal[failure.OperationIndex-holdEndOperationCount]; addition.Number != 0 {
+			h.failedReversals = append(h.failedReversals, kv.FailedReversal{Key: addition.Key, Delta: addition.Number, Reason: failure.Reason, Timestamp: timestamp})
+			addition.Number = 0
+		}
+	}
+}
 
 // ObserveDecision counts the failed reversals of an expiry.
 func (h *expansion) ObserveDecision() {
@@ -160,10 +197,10 @@ func (h *expansion) appendExpansion(requestedIndex int, operations ...kv.Operati
 	}
 }
 
+// appendActiveRow leaves the deadline to the decision, which may follow a long wait.
 func (h *expansion) appendActiveRow(index int, holdID string, reversal []kv.Operation) {
 	operation := h.requested[index]
 	hold := format.ActiveHold{Timeout: time.Duration(operation.Number), Reversal: reversal}
-	hold.Deadline = h.expirer.GetWallClock().Add(hold.Timeout)
 	operation.Key = h.formatKey(keyspace.ActiveHoldPrefix, holdID)
 	operation.Value = h.takeAppendedBytes(format.AppendActiveHold(h.buffer, &hold))
 	h.appendExpansion(index, operation)
@@ -181,14 +218,12 @@ func (h *expansion) appendHoldEnd(index int, status *kv.HoldStatus, newLastOpera
 func (h *expansion) appendReversal(index int, hold *format.ActiveHold) {
 	status := kv.HoldStatus{State: kv.HoldReleased}
 	if h.isExpiry() {
-		status = kv.HoldStatus{State: kv.HoldExpired, Deadline: hold.Deadline, ExpiryTime: h.expirer.GetWallClock(), FailedReversals: h.failedReversals}
+		_, shardTime, _ := h.expirer.peers.GetShardTime()
+		status = kv.HoldStatus{State: kv.HoldExpired, Deadline: hold.Deadline, ExpiryTime: shardTime, FailedReversals: h.failedReversals}
+		hold.Reversal = slices.DeleteFunc(hold.Reversal, func(addition kv.Operation) bool { return addition.Number == 0 })
 	}
 	h.appendHoldEnd(index, &status, kv.Delete)
-	for _, addition := range hold.Reversal {
-		if !slices.ContainsFunc(status.FailedReversals, func(failed kv.FailedReversal) bool { return failed.Key == addition.Key }) {
-			h.appendExpansion(index, addition)
-		}
-	}
+	h.appendExpansion(index, hold.Reversal...)
 }
 
 // ReviewAttempt restates any failure for the requested operations if it returns commit.ReviewDecide.
@@ -198,7 +233,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		return commit.ReviewAbandon
 	}
 	if failure.Reason == kv.FailureNone {
-		return commit.ReviewDecide
+		return h.reviewCommit()
 	}
 	operation := &operations[failure.OperationIndex]
 	isOnHoldRow := keyspace.GetKeyClass(operation.Key) == keyspace.HoldKey
@@ -208,9 +243,14 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 			*failure, *failureTimestamp = h.recheck.failure, h.recheck.timestamp
 			return commit.ReviewDecide
 		}
+		if err := h.validateRelease(failure.OperationIndex); err != nil {
+			return h.refuseRequest(env.NewInvalidResponse(err))
+		}
 	case isOnHoldRow && h.isExpiry():
 		h.expirer.cancelTimer(h.expirer.getHoldID(h.expiry))
 		return commit.ReviewAbandon
+	case failure.Reason == retention.FailureHoldIDExpired:
+		return h.refuseRequest(retention.NewExpiredHoldIDResponse(h.requested[failure.OperationIndex].Key))
 	case isOnHoldRow:
 		if failure.Reason == kv.FailureRowExists {
 			_, endRow := decodeProbedRow(failure.Key)
@@ -219,16 +259,41 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		failure.Key, failure.Reason = h.requested[failure.OperationIndex].Key, max(failure.Reason, kv.FailureHoldNotFound)
 		return commit.ReviewDecide
 	case h.isExpiry():
-		// The expiry returns the other units, and the end row records these.
-		h.failedReversals = append(h.failedReversals, kv.FailedReversal{
-			Key: strings.Clone(failure.Key), Delta: operation.Number, Reason: failure.Reason, Timestamp: *failureTimestamp,
-		})
+		// ObserveFailures has removed the failed reversals.
 	case !h.hasReads && h.reversesKey(failure.Key):
 		h.recheck, h.probedHolds = &failureRecheck{*failure, *failureTimestamp, len(h.probedHolds)}, nil
 	default:
 		return commit.ReviewDecide
 	}
 	return commit.ReviewRetry
+}
+
+func (h *expansion) refuseRequest(response *wire.Response) commit.Review {
+	h.refusal = response
+	return commit.ReviewRefuse
+}
+
+// reviewCommit refuses a timeout that only this replica's wall clock could date. The client repeats the request.
+func (h *expansion) reviewCommit() commit.Review {
+	if h.hasTimeouts {
+		if _, _, isKnown := h.expirer.peers.GetShardTime(); !isKnown {
+			return h.refuseRequest(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalUnavailable}})
+		}
+	}
+	return commit.ReviewDecide
+}
+
+// validateRelease returns an error if an operation after requested[releaseIndex], the release that was probed last, puts a
+// counter of its reversal with a value that was computed from the row before the release.
+func (h *expansion) validateRelease(releaseIndex int) error {
+	for index := releaseIndex + 1; index < len(h.requested); index++ {
+		if put := &h.requested[index]; put.IsUpdate && hasReversal(&h.probedHolds[len(h.probedHolds)-1], put.Key) {
+			return fmt.Errorf("operations[%d]: %w: put_counter would overwrite the units that the release of hold %q returns to key %q, "+
+				"which the transaction's read or check_version has not seen; use add, or order the put_counter before the release_hold",
+				index, kv.ErrInvalid, h.requested[releaseIndex].Key, put.Key)
+		}
+	}
+	return nil
 }
 
 // decodeProbedRow decodes the key of the failure of a check_absent on a hold's row.
@@ -247,9 +312,11 @@ func (h *expansion) addProbedHold(failureKey string) {
 }
 
 func (h *expansion) reversesKey(key string) bool {
-	return slices.ContainsFunc(h.probedHolds, func(hold format.ActiveHold) bool {
-		return slices.ContainsFunc(hold.Reversal, func(addition kv.Operation) bool { return addition.Key == key })
-	})
+	return slices.ContainsFunc(h.probedHolds, func(hold format.ActiveHold) bool { return hasReversal(&hold, key) })
+}
+
+func hasReversal(hold *format.ActiveHold, key string) bool {
+	return slices.ContainsFunc(hold.Reversal, func(addition kv.Operation) bool { return addition.Key == key })
 }
 
 func mustDecodeActiveHold(value []byte) format.ActiveHold {

@@ -1,6 +1,8 @@
 package hold
 
 import (
+	"bytes"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/pool"
@@ -11,6 +13,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/batchlog"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
+	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -35,9 +38,10 @@ const (
 // is an ordinary transaction, which has no effect on a hold that has ended. See journal/holds.md.
 //
 // The timeout of a hold that this leader commits or extends runs on the monotonic clock. Only a hold of an earlier
-// term depends on the wall clock, and then it lasts at most one more timeout.
+// term depends on the wall clocks, through peer.Table.GetShardTime, and then it lasts at most one more timeout.
 type Expirer struct {
 	*env.Environment
+	peers           *peer.Table
 	rows            rowstore.Scanner
 	log             *batchlog.Log
 	admission       *admission.Controller
@@ -61,12 +65,16 @@ type Expirer struct {
 	// scanKey is the start of the next page of the active rows of earlier terms.
 	scanKey    string
 	isScanning bool
+	// restoredSteps have committed in restored branches. Like the scan, their timers wait until the shard time is settled.
+	restoredSteps []kv.Operation
 }
 
 // NewExpirer returns an expirer that will restore the timers of earlier terms from rows.
-func NewExpirer(e *env.Environment, rows rowstore.Scanner, log *batchlog.Log, controller *admission.Controller, manager *commit.Manager, counters *PendingCounters) *Expirer {
+func NewExpirer(
+	e *env.Environment, peers *peer.Table, rows rowstore.Scanner, log *batchlog.Log, controller *admission.Controller, manager *commit.Manager, counters *PendingCounters,
+) *Expirer {
 	return &Expirer{
-		Environment: e, rows: rows, log: log, admission: controller, manager: manager, pendingCounters: counters,
+		Environment: e, peers: peers, rows: rows, log: log, admission: controller, manager: manager, pendingCounters: counters,
 		holdTimers: newHoldTimers(), scanKey: keyspace.ActiveHoldPrefix,
 	}
 }
@@ -113,7 +121,8 @@ func (e *Expirer) scanActiveRows() {
 // restoreTimer adds the timer of a hold of an earlier term, from the key and value of its active row or extension.
 func (e *Expirer) restoreTimer(key string, value []byte) {
 	hold := mustDecodeActiveHold(value)
-	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, e.GetTime()+min(max(hold.Deadline.Sub(e.GetWallClock()), 0), hold.Timeout))
+	shardTime, _, _ := e.peers.GetShardTime()
+	e.addTimer(keyspace.GetHoldID(key), hold.Timeout, e.GetTime()+min(max(hold.Deadline.Sub(shardTime), 0), hold.Timeout))
 }
 
 // RestoreTimers follows the commit of a restored branch. Its client may have been answered in an
@@ -122,18 +131,29 @@ func (e *Expirer) RestoreTimers(steps []lock.Step) {
 	for index := range steps {
 		if step := &steps[index]; step.Kind.HasTimeout() {
 			e.cancelTimer(keyspace.GetHoldID(step.Key))
-			e.restoreTimer(step.Key, step.Value)
+			e.restoredSteps = append(e.restoredSteps, kv.Put(strings.Clone(step.Key), bytes.Clone(step.Value)))
 		}
+	}
+	e.advanceRestoration()
+}
+
+// advanceRestoration takes restoredSteps first, because the scan can find the row from before an extension.
+func (e *Expirer) advanceRestoration() {
+	if !e.peers.IsShardTimeSettled() {
+		return
+	}
+	for index := range e.restoredSteps {
+		e.restoreTimer(e.restoredSteps[index].Key, e.restoredSteps[index].Value)
+	}
+	if e.restoredSteps = nil; e.scanKey != "" && !e.isScanning {
+		e.scanActiveRows()
 	}
 }
 
 // AdvanceExpiries starts the next group of expiries if it is due.
 func (e *Expirer) AdvanceExpiries() {
 	now := e.Now
-	if e.scanKey != "" && !e.isScanning {
-		e.scanActiveRows()
-	}
-	if now < e.GetNextDeadline() {
+	if e.advanceRestoration(); now < e.GetNextDeadline() {
 		return
 	}
 	e.adjustGroupSize()

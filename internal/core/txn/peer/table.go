@@ -39,6 +39,7 @@ type Table struct {
 	*env.Environment
 	// wallClocks has the Unix milliseconds of the last pong from each other replica of this shard.
 	wallClocks [keyspace.ReplicaCount]uint64
+	shardClock shardClock
 	peers      []peer
 	// hasChanged is true if the unfinished work must be checked against the state of the peers.
 	hasChanged bool
@@ -160,8 +161,11 @@ func (t *Table) SetMinVoteDelay(delay time.Duration) { t.minVoteDelay = delay }
 // GetWallClocks returns the Unix milliseconds of the last pong from each other replica of this shard, or 0.
 func (t *Table) GetWallClocks() [keyspace.ReplicaCount]uint64 { return t.wallClocks }
 
-// ClearWallClocks discards the results of GetWallClocks.
-func (t *Table) ClearWallClocks() { clear(t.wallClocks[:]) }
+// ClearWallClocks discards the samples of GetWallClocks and GetShardTime.
+func (t *Table) ClearWallClocks() {
+	clear(t.wallClocks[:])
+	t.shardClock = shardClock{startTime: t.Now}
+}
 
 // GetResendTimeout returns the time after which a message to shard counts as lost.
 func (t *Table) GetResendTimeout(shard keyspace.ShardID) time.Duration {
@@ -262,6 +266,7 @@ func (t *Table) HandlePong(from wire.Address, r *codec.Reader) uint64 {
 	}
 	if from.GetShard() == t.Shard {
 		t.wallClocks[from.GetReplica()] = wallClock
+		t.addClockSample(from.GetReplica(), wallClock, pingTime)
 		return 0
 	}
 	p := &t.peers[from.GetShard()]

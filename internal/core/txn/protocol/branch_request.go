@@ -34,8 +34,8 @@ func AppendStep(buffer []byte, index int, operation *kv.Operation) []byte {
 // is nil for a message, and receives the references of a prepare record. It reports whether the transaction has no client.
 func ReadBranchRequest(r *codec.Reader, locks *lock.Request, staged *[]StagedValue) (isInternal bool) {
 	locks.Owner = format.ReadOwner(r)
-	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal, &locks.IsTrial)
-	locks.MayFailElsewhere = locks.AwaitsVotes
+	r.ReadFlags(&locks.HoldsOnFailure, &locks.IsPinnedElsewhere, &locks.AwaitsVotes, &isInternal, &locks.IsTrial, &locks.IsProbe)
+	locks.MayFailElsewhere, locks.ListsFailures = locks.AwaitsVotes, isInternal
 	for r.HasMore() {
 		switch r.ReadUint8() {
 		case elementStep:

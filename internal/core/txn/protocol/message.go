@@ -84,8 +84,10 @@ type Vote struct {
 	Kind      VoteKind
 	Timestamp uint64
 	Failure   kv.Failure
-	Refusal   kv.RefusalReason
-	Outcome   kv.Outcome
+	// Failures is the lock.Request.Failures of a VoteFailed.
+	Failures []kv.Failure
+	Refusal  kv.RefusalReason
+	Outcome  kv.Outcome
 	// AdditionHash is the wire.Response.AdditionHash of a VoteRedirect.
 	AdditionHash uint64
 }
@@ -95,7 +97,11 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, byte(v.Kind))
 	switch v.Kind {
 	case VotePrepared, VoteFailed:
-		return format.AppendFailure(codec.AppendUint(buffer, v.Timestamp), &v.Failure)
+		buffer = format.AppendFailure(codec.AppendUint(buffer, v.Timestamp), &v.Failure)
+		for index := range v.Failures {
+			buffer = format.AppendFailure(buffer, &v.Failures[index])
+		}
+		return buffer
 	case VoteDuplicate:
 		return format.AppendOutcome(codec.AppendUint(buffer, v.Timestamp), &v.Outcome)
 	case VoteRedirect:
@@ -110,6 +116,9 @@ func (v *Vote) ReadFrom(r *codec.Reader) {
 	switch v.Kind = VoteKind(r.ReadBounded(int(VoteDeferred))); v.Kind {
 	case VotePrepared, VoteFailed:
 		v.Timestamp, v.Failure = r.ReadUint(), format.ReadFailure(r)
+		for v.Kind == VoteFailed && r.HasMore() {
+			v.Failures = append(v.Failures, format.ReadFailure(r))
+		}
 	case VoteDuplicate:
 		v.Timestamp = r.ReadUint()
 		format.ReadOutcome(r, &v.Outcome)
@@ -130,20 +139,30 @@ type DecisionResult struct {
 	// Outcome is the value of the outcome row. It is empty if the coordinator has that row. An escrow block
 	// has its usages here.
 	Outcome []byte
+	// TimeoutStart, in Unix microseconds, is the start of the timeouts of the holds that a commit creates or extends. It is
+	// 0 without such holds, and in a decision from before format.Version4.
+	TimeoutStart int64
 	// HasCommitRecord is true if this shard has logged a RecordCommit for the decision. It is not encoded.
 	HasCommitRecord bool
 }
 
 // AppendTo appends the result.
 func (d *DecisionResult) AppendTo(buffer []byte) []byte {
-	return codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.Timestamp), d.IsCommitted, d.IsImplicit), d.Outcome)
+	buffer = codec.AppendBytes(codec.AppendFlags(codec.AppendUint(buffer, d.Timestamp), d.IsCommitted, d.IsImplicit, d.TimeoutStart != 0), d.Outcome)
+	if d.TimeoutStart != 0 {
+		buffer = codec.AppendInt(buffer, d.TimeoutStart)
+	}
+	return buffer
 }
 
 // ReadFrom decodes the result of AppendTo, whose memory it retains.
 func (d *DecisionResult) ReadFrom(r *codec.Reader) {
 	d.Timestamp = r.ReadUint()
-	r.ReadFlags(&d.IsCommitted, &d.IsImplicit)
-	d.Outcome = r.ReadBytes()
+	var hasTimeoutStart bool
+	r.ReadFlags(&d.IsCommitted, &d.IsImplicit, &hasTimeoutStart)
+	if d.Outcome, d.TimeoutStart = r.ReadBytes(), 0; hasTimeoutStart {
+		d.TimeoutStart = r.ReadInt()
+	}
 }
 
 // AppendListElement appends one element of a KindVote or KindDecision message.

@@ -12,7 +12,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/core/txn/peer"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
-	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 const (
@@ -84,9 +84,7 @@ func (s *Sweeper) AdvanceRetention() {
 	}
 	if s.Now >= s.nextPingTime {
 		s.nextPingTime = s.Now + s.getInterval(maxCutoffInterval)
-		for offset := 1; offset < keyspace.ReplicaCount; offset++ {
-			s.peers.SendPing(wire.GetNodeAddress(s.Shard, (s.Self.GetReplica()+offset)%keyspace.ReplicaCount))
-		}
+		s.peers.PingFollowers()
 	}
 	if s.wallClocks != s.peers.GetWallClocks() {
 		s.wallClocks = s.peers.GetWallClocks()
@@ -125,7 +123,7 @@ func (s *Sweeper) beginPage() {
 		// In this order, one record raises the minimum ID time for the whole page.
 		for _, row := range slices.Backward(page.Rows) {
 			if transactionID := row.Key[len(prefix):]; s.ids.ExpireID(transactionID) {
-				s.deleteUnlessGuarded(row.Key, guardPrefix+transactionID)
+				s.deleteUnlessGuarded(row.Key, guardPrefix, transactionID)
 			}
 		}
 		s.log.SealIfFull()
@@ -138,17 +136,34 @@ func (s *Sweeper) beginPage() {
 	})
 }
 
-// deleteUnlessGuarded deletes the row of key unless guardKey has an applied row. The deletion
-// bypasses the lock table: the row never changes, and a request may treat it as present for longer.
-func (s *Sweeper) deleteUnlessGuarded(key, guardKey string) {
-	deleteRow := func(_ []byte, isGuarded bool) {
+// deleteUnlessGuarded deletes the row of key unless transactionID has an applied row with guardPrefix, or a hold that expired after
+// the cutoff. The deletion bypasses the lock table: the row never changes, and a request may treat it as present for longer.
+func (s *Sweeper) deleteUnlessGuarded(key, guardPrefix, transactionID string) {
+	s.readRow(guardPrefix+transactionID, func(_ []byte, isGuarded bool) {
 		if !isGuarded {
-			s.log.AddStateRecord(codec.AppendBytes(append(s.Scratch[:0], byte(protocol.RecordDeleteRow)), key))
+			// One write replaces the active row with the end row, so this order of reads finds one of them.
+			endKey := keyspace.EndedHoldPrefix + transactionID
+			s.readRow(endKey, func(value []byte, found bool) {
+				if !found || !s.isRecentExpiry(endKey, value) {
+					s.log.AddStateRecord(codec.AppendBytes(append(s.Scratch[:0], byte(protocol.RecordDeleteRow)), key))
+				}
+			})
 		}
-	}
-	if _, presence := s.rows.GetCached(guardKey); presence == rowstore.NotCached {
-		s.rows.BeginGet(guardKey, deleteRow)
+	})
+}
+
+// isRecentExpiry reports whether a hold's end row has an expiry after the cutoff. No client was told of that end or of its failed reversals.
+func (s *Sweeper) isRecentExpiry(endKey string, value []byte) bool {
+	row := protocol.MustDecodeStoredValue(endKey, value)
+	status, err := format.DecodeHoldRow(endKey, &row)
+	return err == nil && status.State == kv.HoldExpired && status.ExpiryTime.UnixMilli() >= int64(s.ids.cutoff)
+}
+
+// readRow calls onDone with the applied value of key, at once if that is cached.
+func (s *Sweeper) readRow(key string, onDone func(value []byte, found bool)) {
+	if value, presence := s.rows.GetCached(key); presence == rowstore.NotCached {
+		s.rows.BeginGet(key, onDone)
 	} else {
-		deleteRow(nil, presence == rowstore.Present)
+		onDone(value, presence == rowstore.Present)
 	}
 }
