@@ -44,7 +44,7 @@ var errRetryToken = fmt.Errorf("%w: token is a retry token without reads; pass i
 // results of the previous attempt's stale rows would pass validation.
 func runFinalStep(ctx context.Context, c *Client, transactionID string, token []byte, step func(*session.Session, CallOptions, *session.ReadSet, func(kv.Outcome, error))) (kv.Outcome, []byte, error) {
 	return runStep(ctx, c, c.getTransactionLoop(transactionID), token, func(s *session.Session, options CallOptions, reads *session.ReadSet, done func(kv.Outcome, error)) {
-		if len(token) > 0 && !reads.HasReads() {
+		if reads.IsRetry() && !reads.HasReads() {
 			done(kv.Outcome{}, errRetryToken)
 			return
 		}
@@ -52,7 +52,7 @@ func runFinalStep(ctx context.Context, c *Client, transactionID string, token []
 	})
 }
 
-// NewToken returns a token for the first Fetch of a transaction, with the effect of Txn.SetFingerprint.
+// NewToken returns a token for the first step of a transaction, with the effect of Txn.SetFingerprint.
 func (c *Client) NewToken(fingerprint string) []byte {
 	var reads session.ReadSet
 	if fingerprint != "" {

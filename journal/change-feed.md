@@ -94,7 +94,7 @@ The first guess was the new subscriptions, each of which discards the entries ab
 ## A deletion without an ID
 
 A repeated `DeleteFeed` without `id` has the same bytes as a new request for the newer feed, so no server can tell them apart. Requiring `id` would close that, and break the callers of the
-second release, whose request has only the name. The clients send the ID, and the manual tells other callers to.
+second release, whose request has only the name. That release kept it optional; it is [now required](bugs/repeated-delete-feed.md).
 
 ## Time to recover
 

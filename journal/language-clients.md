@@ -59,6 +59,6 @@ hand-written encoder could gain at most a sixth, and was not built.
 - A checkout written from the manual gave obscure errors for `Client(url)`, for `http` on a TLS port and for a wrong CA file.
   In JavaScript `{maximum: 5}` would have created an unbounded counter. Each now has an error that names the cause.
 - **`transact` could report an error after a charge.** The lookup of the ID was part of `Validate`, which needs a token. A function that threw before its first read, such as
-  "the sale is closed" on a retry, therefore skipped it. The clients now call `GetOutcome` then, as the Go SDK does. Without a read there is no fingerprint, so any outcome of the ID counts.
+  "the sale is closed" on a retry, therefore skipped it. The clients now call `GetOutcome` then, as the Go SDK does. Without a read or an [explicit fingerprint](bugs/fingerprint-ignored-without-read.md), any outcome of the ID counts.
 - That lookup exposed a `KeyError` in Python, which kept a connection's requests in a set of calls, although one call can have two requests.
 - The Java example took an upper-case UUID for a UUIDv7, and so derived other IDs than the three clients.

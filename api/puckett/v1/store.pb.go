@@ -2817,7 +2817,8 @@ func (x *OutcomeRequest) GetMinTimestamp() uint64 {
 
 type FetchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Keys  []string               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// May be empty with a fingerprint and no token, for a transaction that reads nothing.
+	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Empty to begin a transaction. Otherwise the token of the last Fetch, or a retry_token.
 	Token []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// Describes the request that the transaction serves, such as its parameters. If the ID has the outcome
@@ -3977,8 +3978,7 @@ func (x *FeedStatus) GetId() uint64 {
 type DeleteFeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// That of the feed's FeedStatus. With it, a late or repeated request cannot delete a later feed of
-	// this name. The default is the feed that exists when the server receives the request.
+	// Required: that of the feed's FeedStatus. A late or repeated request thus cannot delete a later feed of this name.
 	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,6 +1,7 @@
 import { type Duration, durationFromMs } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { AttemptError, DeniedError } from "./errors.js";
+import { codeToString } from "@connectrpc/connect/protocol-connect";
+import { AttemptError, convertError, isClusterMismatch } from "./errors.js";
 import type { Sized } from "./operations.js";
 
 // Small messages let the server work on one while the client encodes the next.
@@ -31,8 +32,10 @@ export class BatchStream<Request, Result extends { index: bigint }> {
   /** The unanswered requests by their index in the stream, including those that have timed out. */
   readonly #sent = new Map<number, Entry<Request, Result>>();
   #nextIndex = 0;
-  /** The time of the last response, or of the first request after all were answered. */
-  #silenceStart = 0;
+  /** The time of the creation, of the last response, or of the first request after all were answered. */
+  #silenceStart = performance.now();
+  /** The library asks for no batch before it has connected. */
+  #isConnecting = true;
   #resumeSender: (() => void) | undefined;
   #endReason: string | undefined;
 
@@ -69,7 +72,7 @@ export class BatchStream<Request, Result extends { index: bigint }> {
 
   #handleTimer(entry: Entry<Request, Result>): void {
     const now = performance.now();
-    const silenceMs = this.#sent.size > 0 ? now - this.#silenceStart : 0;
+    const silenceMs = this.#isConnecting || this.#sent.size > 0 ? now - this.#silenceStart : 0;
     const delayMs = Math.min(entry.deadline - now, entry.timeoutMs - silenceMs);
     if (delayMs >= 1) entry.timer = setTimeout(() => this.#handleTimer(entry), Math.floor(delayMs));
     else this.#failEntry(entry, "the request timed out", silenceMs > entry.timeoutMs * SERVER_TIMEOUT_SHARE);
@@ -82,6 +85,7 @@ export class BatchStream<Request, Result extends { index: bigint }> {
   }
 
   async *#generateBatches(): AsyncGenerator<Batch<Request>> {
+    this.#isConnecting = false;
     while (!this.hasEnded) {
       if (this.#queued.size > 0) yield this.#takeBatch();
       else await new Promise<void>((resolve) => (this.#resumeSender = resolve));
@@ -125,9 +129,11 @@ export class BatchStream<Request, Result extends { index: bigint }> {
       this.end("the server ended the stream");
     } catch (error) {
       const { code, rawMessage } = ConnectError.from(error);
-      // The server checks the token before it reads a request. Other codes say nothing about the unanswered ones.
-      if (!hasResponded && (code === Code.Unauthenticated || code === Code.PermissionDenied)) {
-        for (const entry of [...this.#queued, ...this.#sent.values()]) entry.reject(new DeniedError(rawMessage));
+      // The server checks the token and the cluster ID before it reads a request. Other errors say nothing about the unanswered ones.
+      const isDenied = code === Code.Unauthenticated || code === Code.PermissionDenied;
+      if (!hasResponded && (isDenied || isClusterMismatch(codeToString(code), rawMessage))) {
+        for (const entry of [...this.#queued, ...this.#sent.values()])
+          entry.reject(convertError(codeToString(code), rawMessage, 0));
       }
       this.end(rawMessage);
     }

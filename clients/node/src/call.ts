@@ -12,6 +12,8 @@ const MAX_BACKOFF_MS = 250;
 const MIN_RETRY_TIMEOUT_MS = 50;
 /** A request gets a third of the call's timeout, but at least this, so that a silent node leaves time for another. */
 const MIN_REQUEST_TIMEOUT_MS = 1000;
+/** A server answers within this time, whatever the timeout. The header grpc-timeout also has at most eight digits. */
+const MAX_REQUEST_TIMEOUT_MS = 60_000;
 
 /** The deadline and retry state of one call of a client method. */
 export class Call {
@@ -29,7 +31,7 @@ export class Call {
     public wasUnknown = false,
   ) {
     this.deadline = performance.now() + timeoutMs;
-    this.#requestTimeoutMs = Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS);
+    this.#requestTimeoutMs = Math.min(Math.max(timeoutMs / 3, MIN_REQUEST_TIMEOUT_MS), MAX_REQUEST_TIMEOUT_MS);
   }
 
   /**

@@ -16,7 +16,22 @@ export type UnaryInvocation<Response> = (
   options: { timeoutMs: number; headers: Record<string, string> },
 ) => Promise<Response>;
 
-/** One HTTP/2 connection to a node or gateway. Its methods make one request, and never retry. */
+/**
+ * The library removes its error listener from a session that it leaves, even if a GOAWAY or a reset has destroyed that session
+ * and the error event is still due. Without another listener, the event would end the process. Requests get their own errors.
+ */
+class SessionManager extends Http2SessionManager {
+  readonly #knownSessions = new WeakSet<object>();
+
+  override async request(...parameters: Parameters<Http2SessionManager["request"]>): ReturnType<Http2SessionManager["request"]> {
+    const stream = await super.request(...parameters);
+    if (stream.session && !this.#knownSessions.has(stream.session))
+      this.#knownSessions.add(stream.session.on("error", () => undefined));
+    return stream;
+  }
+}
+
+/** An HTTP/2 connection to a node or gateway, which the library reopens without a handshake. Its methods never retry. */
 export class Connection {
   readonly createdAt = performance.now();
   /** The number of requests in progress, which NodePool maintains. */
@@ -35,7 +50,7 @@ export class Connection {
     readonly credentials: Credentials,
   ) {
     const { token, ca } = credentials;
-    this.#session = new Http2SessionManager(url, {}, { ca });
+    this.#session = new SessionManager(url, {}, { ca });
     this.#service = createClient(
       api.StoreService,
       createGrpcTransport({ baseUrl: url, sessionManager: this.#session, acceptCompression: [] }),
@@ -45,6 +60,11 @@ export class Connection {
 
   get isUsable(): boolean {
     return !this.isLost && !this.#commitStream?.hasEnded && !this.#boundsStream?.hasEnded;
+  }
+
+  /** Makes the server refuse all later requests unless it belongs to the cluster with clusterId. */
+  setClusterId(clusterId: bigint): void {
+    this.#headers["puckett-cluster-id"] = clusterId.toString(16).padStart(16, "0");
   }
 
   async commit(request: Sized<api.CommitRequest>, timeoutMs: number, deadline: number): Promise<FinalOutcome> {
@@ -81,6 +101,8 @@ export class Connection {
   close(): void {
     this.#commitStream?.end("the connection was closed");
     this.#boundsStream?.end("the connection was closed");
-    this.#session.abort();
+    // A continuation of a response runs inside a callback of nghttp2. If it destroys the session, Node.js 20
+    // frees the stream that the callback's caller still uses.
+    setImmediate(() => this.#session.abort());
   }
 }

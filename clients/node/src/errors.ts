@@ -66,12 +66,18 @@ export class AttemptError extends Error {
   }
 }
 
+/** @internal Reports whether a server refused a request, before reading it, because of its header puckett-cluster-id. */
+export function isClusterMismatch(code: string, message: string): boolean {
+  return code === "failed_precondition" && message.startsWith("cluster ID mismatch");
+}
+
 /** @internal Converts an API error. Only the listed codes prove that a write had no effect. */
 export function convertError(code: string, message: string, retryAfterMs: number, recorded?: FinalOutcome): Error {
   if (code === "invalid_argument") return new InvalidRequestError(message);
   if (code === "unauthenticated" || code === "permission_denied") return new DeniedError(message);
   if (code === "failed_precondition" && message.includes("snapshot expired")) return new SnapshotExpiredError(message);
   if (code === "failed_precondition" && message.includes("transaction ID expired")) return new IdExpiredError(message);
+  if (isClusterMismatch(code, message)) return new AttemptError(message, { refusal: "unavailable", isConnectionLost: true });
   if (code === "not_found") return new FeedNotFoundError(message);
   if (code === "out_of_range") return new FeedExpiredError(message);
   if (code === "already_exists" && recorded) return new MismatchError(message, recorded);

@@ -20,6 +20,11 @@ export class NodePool {
   #replacement: Promise<Connection> | undefined;
   #nodes: { url: string; isLeader: boolean }[] = [];
   #clusterId: bigint | undefined;
+  /** The IDs of the clusters that the client has used, and of those from which they were restored. */
+  readonly #lineageIds = new Set<bigint>();
+  /** The servers that have been current since the last return to one of them. */
+  readonly #usedUrls = new Set<string>();
+  #hasHandshakeTimedOut = false;
   #refreshTimer: NodeJS.Timeout | undefined;
   #isClosed = false;
 
@@ -141,6 +146,8 @@ export class NodePool {
 
   #setCurrent(connection: Connection): Connection {
     this.#checkOpen();
+    if (this.#usedUrls.has(connection.url)) this.#usedUrls.clear();
+    this.#usedUrls.add(connection.url);
     return (this.#current = connection);
   }
 
@@ -149,22 +156,46 @@ export class NodePool {
   }
 
   /**
-   * Followers have the most CPU time. The seeds come early, because a client behind a proxy has no
-   * route to the nodes. The current node comes last and alone: a partitioned one can win a handshake.
+   * Followers have the most CPU time. A partitioned server can win a handshake, so the used ones come after the
+   * others, and the current one last and alone. But a client behind a proxy has no route to the nodes, so no seed
+   * waits for more than one group of them.
    */
   #listCandidateGroups(): string[][] {
-    const currentUrl = this.#current?.url;
+    const current = this.#current;
     const nodeUrls = this.#nodes
-      .filter(({ url }) => url !== currentUrl)
       .map(({ url, isLeader }) => ({ url, rank: Number(isLeader) + Math.random() }))
       .sort((first, second) => first.rank - second.rank)
       .map(({ url }) => url);
-    const urls = [...new Set([...nodeUrls.slice(0, CONCURRENT_DIAL_COUNT), ...this.seedUrls, ...nodeUrls])].filter(
-      (url) => url !== currentUrl,
-    );
-    const groups = [];
-    while (urls.length > 0) groups.push(urls.splice(0, CONCURRENT_DIAL_COUNT));
-    return currentUrl === undefined ? groups : [...groups, [currentUrl]];
+    const isUnused = (url: string) => !this.#usedUrls.has(url);
+    const isOther = (url: string) => url !== current?.url;
+    const proxyUrls = nodeUrls.length > 0 ? this.seedUrls.filter((url) => !isOther(url) && !nodeUrls.includes(url)) : [];
+    // Calls wait for this search, and the nodes would probably time out again.
+    const urgentUrls = this.#hasHandshakeTimedOut && !current?.isUsable ? proxyUrls : [];
+    return groupCandidates([
+      [...urgentUrls, ...nodeUrls.filter(isUnused).slice(0, CONCURRENT_DIAL_COUNT), ...this.seedUrls.filter(isUnused)],
+      this.seedUrls.filter(isOther),
+      proxyUrls,
+      nodeUrls.filter(isUnused),
+      nodeUrls.filter(isOther),
+      current ? [current.url] : [],
+    ]);
+  }
+
+  /**
+   * Any other cluster has no record of the IDs, so a retry there would commit twice. The exception is a restore
+   * that a seed leads to, unless it is an ancestor of the current cluster or the client has left it.
+   */
+  #checkCluster(connection: Connection, clusterId: bigint, sourceClusterIds: readonly bigint[]): void {
+    const isNewRestore = !this.#lineageIds.has(clusterId) && sourceClusterIds.some((id) => this.#lineageIds.has(id));
+    if (isNewRestore && this.seedUrls.includes(connection.url)) this.#clusterId = clusterId;
+    if (clusterId !== (this.#clusterId ??= clusterId)) {
+      connection.isLost = true;
+      throw new AttemptError(
+        `the cluster ID is ${clusterId.toString(16)}, expected ${this.#clusterId.toString(16)}; only a new client can use that cluster`,
+      );
+    }
+    for (const id of [clusterId, ...sourceClusterIds]) this.#lineageIds.add(id);
+    connection.setClusterId(clusterId);
   }
 
   async #performHandshake(connection: Connection): Promise<Connection> {
@@ -173,20 +204,27 @@ export class NodePool {
         HANDSHAKE_TIMEOUT_MS,
         (service, options) => service.listNodes({}, options),
       );
-      const isRestored = this.#clusterId !== undefined && sourceClusterIds.includes(this.#clusterId);
-      if (isRestored && this.seedUrls.includes(connection.url)) this.#clusterId = clusterId;
-      // Any other cluster has no record of the IDs, so a retry there would commit twice.
-      if (clusterId !== (this.#clusterId ??= clusterId)) {
-        throw new AttemptError(`the cluster ID is ${clusterId.toString(16)}, expected ${this.#clusterId.toString(16)}`);
-      }
+      this.#checkCluster(connection, clusterId, sourceClusterIds);
       const { protocol } = new URL(connection.url);
       this.#nodes = fromGateway
         ? []
         : nodes.map((node) => ({ url: `${protocol}//${node.address}`, isLeader: node.preferredLeader }));
       return connection;
     } catch (error) {
+      if (error instanceof AttemptError && error.details.isConnectionLost) this.#hasHandshakeTimedOut = true;
       if (error instanceof Error) error.message = `${connection.url}: ${error.message.trim()}`;
       throw error;
     }
   }
+}
+
+/** Splits each tier into the groups that are dialed at once. A URL belongs to the first tier that has it. */
+function groupCandidates(tiers: readonly (readonly string[])[]): string[][] {
+  const groups: string[][] = [];
+  for (const tier of tiers) {
+    const earlierUrls = new Set(groups.flat());
+    const urls = [...new Set(tier)].filter((url) => !earlierUrls.has(url));
+    while (urls.length > 0) groups.push(urls.splice(0, CONCURRENT_DIAL_COUNT));
+  }
+  return groups;
 }

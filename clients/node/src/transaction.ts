@@ -5,6 +5,9 @@ import { buildCommit, type Operation } from "./operations.js";
 import { convertFinalOutcome, convertRefusal, convertRows, type FinalOutcome, type Outcome, type Rows } from "./results.js";
 import { checkKeys } from "./validation.js";
 
+/** Replaces the default fingerprint if the keys of the first read are invalid. No transaction commits with such keys. */
+const INVALID_READ_FINGERPRINT = "\0invalid first read";
+
 /** One run of a transaction function. */
 export interface Transaction {
   /** Reads keys in parallel. The rows are provisional: the transaction commits only if they are still current. */
@@ -24,6 +27,7 @@ class Attempt implements Transaction {
   #token: Uint8Array | undefined;
   /** The last Fetch. Each waits for the previous one, so that the token has all reads, and fails if that has failed. */
   #lastFetch: Promise<unknown> = Promise.resolve();
+  #hasCalledRead = false;
 
   constructor(
     private readonly call: Call,
@@ -33,6 +37,7 @@ class Attempt implements Transaction {
   ) {}
 
   async read<const Keys extends readonly string[]>(keys: Keys): Promise<Rows<Keys>> {
+    this.#hasCalledRead ||= !Array.isArray(keys) || keys.length > 0;
     const checkedKeys = checkKeys(keys);
     const rows = this.#lastFetch.then(() => this.#fetchRows<Keys>(checkedKeys));
     this.#lastFetch = rows;
@@ -48,6 +53,7 @@ class Attempt implements Transaction {
     }
     try {
       await this.#lastFetch; // The function may have caught its error.
+      await this.#ensureToken(this.fingerprint);
       const request = buildCommit(this.transactionId, operations, this.#token);
       return await this.call.commitRequest(request);
     } catch (error) {
@@ -59,7 +65,19 @@ class Attempt implements Transaction {
 
   async #fetchRows<Keys extends readonly string[]>(keys: string[]): Promise<Rows<Keys>> {
     if (keys.length === 0) return convertRows([]);
-    const request = { keys, token: this.#token ?? this.retryToken, fingerprint: this.fingerprint };
+    return this.#sendFetch({ keys, token: this.#token ?? this.retryToken, fingerprint: this.fingerprint });
+  }
+
+  /** Only a token carries a fingerprint, so a run without a read obtains one from a Fetch without keys. */
+  async #ensureToken(fingerprint: string): Promise<void> {
+    if (this.#token === undefined && fingerprint !== "") await this.#sendFetch({ keys: [], fingerprint });
+  }
+
+  #sendFetch<Keys extends readonly string[]>(request: {
+    keys: string[];
+    token?: Uint8Array;
+    fingerprint: string;
+  }): Promise<Rows<Keys>> {
     return this.call.retryRequest(async (connection, timeoutMs) => {
       const { rows, token, refusal, retryAfter } = await connection.callUnary(timeoutMs, (service, options) =>
         service.fetch(request, options),
@@ -74,12 +92,14 @@ class Attempt implements Transaction {
     await this.#lastFetch.catch((fetchError: unknown) => {
       if (!(fetchError instanceof InvalidRequestError)) throw fetchError;
     });
+    await this.#ensureToken(this.fingerprint || (this.#hasCalledRead ? INVALID_READ_FINGERPRINT : ""));
     const recorded = await (this.#token ? this.#validateReads(this.#token) : this.#findOutcome());
     if (recorded) return recorded;
     if (this.call.wasUnknown) {
       // A delayed commit request could otherwise take effect after the caller has reported the error.
       const resolved = await this.call.resolveOutcome(this.transactionId);
-      if (resolved.status !== "aborted") return { ...resolved, duplicate: true, rerun: true };
+      // ResolveOutcome compares no fingerprint, so its outcome may be that of another transaction.
+      if (resolved.status !== "aborted") return this.#confirmError(error);
     }
     return { error };
   }
@@ -93,7 +113,7 @@ class Attempt implements Transaction {
     });
   }
 
-  /** An earlier call may have committed the ID, although this run failed before its first read. */
+  /** An earlier call may have committed the ID, although this run failed before its first read, without a fingerprint. */
   #findOutcome(): Promise<FinalOutcome | undefined> {
     const request = { transactionId: this.transactionId };
     return this.call.retryRequest(async (connection, timeoutMs) => {

@@ -176,6 +176,25 @@ test("an error before the first read is thrown only if the ID has no outcome", a
   assert.deepEqual(await client.transact(id, failBeforeRead), { status: "committed", duplicate: true, rerun: true });
 });
 
+test("a fingerprint applies without a read", async () => {
+  const id = randomUUID();
+  const failBeforeRead = () => Promise.reject(new Error("over the limit"));
+  await assert.rejects(client.transact(id, failBeforeRead, { fingerprint: "refund 100" }), /over the limit/);
+  assert.equal((await client.transact(id, () => [put(id, "09:00")], { fingerprint: "refund 100" })).status, "committed");
+  for (const transactionFunction of [failBeforeRead, () => [put(id, "09:01")], () => []]) {
+    const outcome = await client.transact(id, transactionFunction, { fingerprint: "refund 100" });
+    assert.deepEqual(outcome, { status: "committed", duplicate: true, rerun: true });
+    await assert.rejects(client.transact(id, transactionFunction, { fingerprint: "refund 900" }), puckett.MismatchError);
+  }
+});
+
+test("an invalid first read matches no recorded transaction", async () => {
+  const id = randomUUID();
+  const readAndPut = (key: string) => client.transact(id, (transaction) => transaction.read([key]).then(() => [put(id, "")]));
+  assert.equal((await readAndPut(id)).status, "committed");
+  for (const key of ["", "\ud800"]) await assert.rejects(readAndPut(key), puckett.MismatchError);
+});
+
 for (const staleResult of ["operations", "an error", "no operations"]) {
   test(`a stale first read that leads to ${staleResult} causes a rerun`, async () => {
     const key = randomUUID();

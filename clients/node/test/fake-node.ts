@@ -4,8 +4,9 @@ import { once } from "node:events";
 import { createServer, type Http2Session } from "node:http2";
 import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { ConnectError, type ConnectRouter } from "@connectrpc/connect";
+import { Code, ConnectError, type ConnectRouter, type HandlerContext } from "@connectrpc/connect";
 import { connectNodeAdapter } from "@connectrpc/connect-node";
 import * as api from "../src/generated/puckett/v1/store_pb.js";
 
@@ -33,8 +34,13 @@ export const INTERNAL: Step = { error: { code: "internal", message: "failure" } 
 export class FakeNode {
   address = "";
   url = "";
-  readonly nodeList = { clusterId: 1n, fromGateway: false, nodes: [] as { address: string }[] };
+  readonly nodeList = { clusterId: 1n, sourceClusterIds: [] as bigint[], fromGateway: false, nodes: [] as { address: string }[] };
+  handshakeDelayMs = 0;
+  /** The header grpc-timeout of each ResolveOutcome. */
+  readonly resolveTimeouts: (string | null)[] = [];
   resolvedStatus = api.Status.aborted;
+  /** The answer of Validate for a resolved ID. */
+  validationError: ConnectError | undefined;
   readonly commits: api.CommitRequest[] = [];
   readonly commitTimes: number[] = [];
   batchCount = 0;
@@ -44,7 +50,7 @@ export class FakeNode {
   readonly #server = createServer(connectNodeAdapter({ routes: (router) => this.#addRoutes(router) }));
   readonly #sessions: Http2Session[] = [];
 
-  private constructor(private readonly script: readonly Step[]) {}
+  private constructor(public script: readonly Step[]) {}
 
   static async startServer(context: TestContext, script: readonly Step[] = [COMMITTED]): Promise<FakeNode> {
     const node = new FakeNode(script);
@@ -58,28 +64,53 @@ export class FakeNode {
 
   stopServer(): void {
     this.#server.close();
+    this.closeConnections();
+  }
+
+  drainConnections(): void {
+    for (const session of this.#sessions) session.goaway();
+  }
+
+  closeConnections(): void {
     for (const session of this.#sessions) session.destroy();
   }
 
   #addRoutes(router: ConnectRouter): void {
     router.service(api.StoreService, {
-      listNodes: () => this.nodeList,
-      commitStream: (batches) => this.#answerCommits(batches),
+      listNodes: async () => {
+        if (this.handshakeDelayMs > 0) await sleep(this.handshakeDelayMs, undefined, { ref: false });
+        return this.nodeList;
+      },
+      commitStream: (batches, context) => this.#answerCommits(batches, context),
       fetch: ({ keys, token }) => {
         this.fetchTokens.push(Buffer.from(token).toString());
         return { rows: keys.map((key) => ({ key })), token: Buffer.from(`fetch ${this.fetchTokens.length}`) };
       },
-      validate: () => ({ valid: true }),
-      resolveOutcome: ({ transactionId }) => {
+      validate: ({ transactionId }) => {
+        if (!this.resolvedIds.has(transactionId)) return { valid: true };
+        if (this.validationError) throw this.validationError;
+        return { outcome: { status: this.resolvedStatus } };
+      },
+      resolveOutcome: ({ transactionId }, context) => {
+        this.#checkClusterId(context);
+        this.resolveTimeouts.push(context.requestHeader.get("grpc-timeout"));
         this.resolvedIds.add(transactionId);
         return { status: this.resolvedStatus };
       },
     });
   }
 
+  #checkClusterId({ requestHeader }: HandlerContext): void {
+    const clusterId = requestHeader.get("puckett-cluster-id");
+    if (clusterId !== null && BigInt(`0x${clusterId}`) !== this.nodeList.clusterId)
+      throw new ConnectError("cluster ID mismatch", Code.FailedPrecondition);
+  }
+
   async *#answerCommits(
     batches: AsyncIterable<api.CommitBatchRequest>,
+    context: HandlerContext,
   ): AsyncGenerator<{ results: (Result & { index: bigint })[] }> {
+    this.#checkClusterId(context);
     let index = 0n;
     for await (const { requests } of batches) {
       this.batchCount++;

@@ -1,11 +1,14 @@
 // Retries and failover, against scripted servers.
 
 import assert from "node:assert/strict";
+import type { Http2Session } from "node:http2";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { Status } from "../src/generated/puckett/v1/store_pb.js";
-import { add, Client, ClosedError, IdExpiredError } from "../src/index.js";
+import { Http2SessionManager } from "@connectrpc/connect-node";
+import { BatchStream } from "../src/batch-stream.js";
+import { OutcomeSchema, Status } from "../src/generated/puckett/v1/store_pb.js";
+import { add, Client, ClosedError, IdExpiredError, MismatchError, type Transaction } from "../src/index.js";
 import { COMMITTED, CONFLICT, DENIED, FakeNode, INTERNAL, OVERLOADED, type Step, UNKNOWN, UNREACHABLE } from "./fake-node.js";
 
 const OPERATIONS = [add("seats", -1)];
@@ -190,4 +193,107 @@ test("a transaction sends no commit after its deadline", async (context) => {
   const { node, client } = await startClient(context, COMMITTED);
   const outcome = await client.transact("order", () => sleep(100, OPERATIONS), { timeoutMs: 50 });
   assert.deepEqual([outcome.status === "refused" && outcome.refusal, node.commits], ["timeout", []]);
+});
+
+test("a resolved outcome of another transaction is a mismatch", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  node.resolvedStatus = Status.committed;
+  const detail = { desc: OutcomeSchema, value: { status: Status.committed } };
+  node.validationError = new ConnectError("another fingerprint", Code.AlreadyExists, undefined, [detail]);
+  async function failAfterRead(transaction: Transaction): Promise<never> {
+    await transaction.read(["seats"]);
+    throw new Error("sold out");
+  }
+  await assert.rejects(client.transact("order", failAfterRead, { wasUnknown: true }), MismatchError);
+});
+
+test("close destroys no session in the continuation of a response", async (context) => {
+  const { client } = await startClient(context, COMMITTED);
+  await client.resolveOutcome("order");
+  const abort = context.mock.method(Http2SessionManager.prototype, "abort");
+  client.close();
+  await new Promise((resolve) => process.nextTick(resolve));
+  assert.equal(abort.mock.callCount(), 0);
+  await waitUntil(() => abort.mock.callCount() > 0);
+});
+
+test("a request has a timeout of at most 60 s", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  assert.equal((await client.resolveOutcome("order", { timeoutMs: 2 ** 31 - 1 })).status, "aborted");
+  assert.deepEqual(node.resolveTimeouts, ["60000m"]);
+});
+
+test("a stream that never connects loses its connection", async () => {
+  const stream = new BatchStream(() => ({ [Symbol.asyncIterator]: () => ({ next: () => new Promise<never>(() => undefined) }) }));
+  await assert.rejects(stream.send({ request: {}, size: 1 }, 50, performance.now() + 1000), {
+    details: { refusal: "unavailable", isConnectionLost: true },
+  });
+});
+
+test("no request reaches another cluster at the same address", async (context) => {
+  const node = await FakeNode.startServer(context);
+  node.nodeList.fromGateway = true;
+  const [committer, resolver] = [await connectClient(context, node), await connectClient(context, node)];
+  node.nodeList.clusterId = 2n;
+  const [outcome, resolved] = await Promise.all([
+    committer.commit("order", OPERATIONS, { timeoutMs: 3000 }),
+    resolver.resolveOutcome("order", { timeoutMs: 3000 }),
+  ]);
+  assert.deepEqual([outcome.status, resolved.status, node.commits, node.resolvedIds.size], ["refused", "unknown", [], 0]);
+});
+
+test("a client follows each new restore, and returns to no earlier cluster", async (context) => {
+  const { node, client } = await startClient(context, COMMITTED);
+  for (const [clusterId, sourceClusterIds, expectedStatus] of [
+    [2n, [1n], "aborted"],
+    [3n, [1n], "aborted"],
+    [2n, [1n], "unknown"],
+    [1n, [], "unknown"],
+  ] as const) {
+    Object.assign(node.nodeList, { clusterId, sourceClusterIds });
+    const timeoutMs = expectedStatus === "aborted" ? LONG_TIMEOUT_MS : 500;
+    assert.equal((await client.resolveOutcome("order", { timeoutMs })).status, expectedStatus);
+  }
+});
+
+test("a commit reaches the only healthy gateway, although it answers handshakes last", async (context) => {
+  const partitioned = [await FakeNode.startServer(context, [UNREACHABLE]), await FakeNode.startServer(context, [UNREACHABLE])];
+  const healthy = await FakeNode.startServer(context);
+  healthy.handshakeDelayMs = 300;
+  for (const gateway of [...partitioned, healthy]) gateway.nodeList.fromGateway = true;
+  const client = await connectClient(context, ...partitioned, healthy);
+  assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: 30_000 })).status, "committed");
+});
+
+test("a proxy is dialed again before most of the silent nodes", async (context) => {
+  const proxy = await FakeNode.startServer(context);
+  const nodes = await Promise.all(Array.from({ length: 60 }, () => FakeNode.startServer(context)));
+  for (const node of nodes) node.handshakeDelayMs = 10 * LONG_TIMEOUT_MS;
+  proxy.nodeList.nodes.push(...nodes.map(({ address }) => ({ address })));
+  const client = await connectClient(context, proxy);
+  for (const transactionId of ["first", "second", "third"]) {
+    assert.equal((await client.commit(transactionId, OPERATIONS, { timeoutMs: 30_000 })).status, "committed");
+    proxy.closeConnections();
+  }
+});
+
+test("a call directly after the GOAWAY of an idle connection raises no uncaught exception", async (context) => {
+  const sessions: Http2Session[] = [];
+  // eslint-disable-next-line @typescript-eslint/unbound-method -- It is applied to the caller's object.
+  const { request } = Http2SessionManager.prototype;
+  context.mock.method(
+    Http2SessionManager.prototype,
+    "request",
+    async function (this: Http2SessionManager, ...parameters: Parameters<typeof request>) {
+      const stream = await request.apply(this, parameters);
+      sessions.push(stream.session ?? assert.fail());
+      return stream;
+    },
+  );
+  const { node, client } = await startClient(context, COMMITTED);
+  await sleep(50); // The stream of the handshake closes.
+  const goaway = new Promise((resolve) => sessions.at(-1)?.once("goaway", resolve));
+  node.drainConnections();
+  await goaway;
+  assert.equal((await client.commit("order", OPERATIONS, { timeoutMs: LONG_TIMEOUT_MS })).status, "committed");
 });

@@ -1,10 +1,13 @@
 """A scripted server, for the responses that a cluster does not produce on demand."""
 
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
+from google.rpc import status_pb2  # type: ignore[import-untyped]
+from grpc_status import rpc_status
 
 from puckett.v1 import store_pb2 as api
 
@@ -28,22 +31,24 @@ class FakeNode:
     def __init__(self) -> None:
         self.script: list[Step] = [COMMITTED]
         self.node_list = api.ListNodesResponse(cluster_id=1)
+        self.handshake_delay = 0.0
         self.resolved_status = api.aborted
+        self.is_resolved_id_reused = False
+        """Validate answers already_exists for a resolved ID."""
+        self.resolve_timeouts: list[float] = []
+        self._stop_event = threading.Event()
         self.commits: list[api.CommitRequest] = []
         self.commit_times: list[float] = []
         self.batch_count = 0
         self.fetch_tokens: list[bytes] = []
         self.resolved_ids: list[str] = []
-        unary_handlers: dict[str, Callable[[bytes], bytes]] = {
-            "ListNodes": lambda _: self.node_list.SerializeToString(),
+        unary_handlers: dict[str, Callable[[bytes, grpc.ServicerContext], bytes]] = {
+            "ListNodes": self._handle_list_nodes,
             "Fetch": self._handle_fetch,
-            "Validate": lambda _: api.ValidateResponse(valid=True).SerializeToString(),
+            "Validate": self._handle_validate,
             "ResolveOutcome": self._handle_resolve,
         }
-        handlers = {
-            name: grpc.unary_unary_rpc_method_handler(lambda request, _, handler=handler: handler(request))
-            for name, handler in unary_handlers.items()
-        }
+        handlers = {name: grpc.unary_unary_rpc_method_handler(handler) for name, handler in unary_handlers.items()}
         handlers["CommitStream"] = grpc.stream_stream_rpc_method_handler(self._handle_commits)
         service = grpc.method_handlers_generic_handler("puckett.v1.StoreService", handlers)
         self._server = grpc.server(ThreadPoolExecutor(), [service])
@@ -52,9 +57,30 @@ class FakeNode:
         self._server.start()
 
     def stop_server(self) -> None:
+        self._stop_event.set()
         self._server.stop(None).wait()
 
+    def _check_cluster_id(self, context: grpc.ServicerContext) -> None:
+        cluster_id = dict(context.invocation_metadata()).get("puckett-cluster-id")
+        if cluster_id is not None and int(cluster_id, 16) != self.node_list.cluster_id:
+            context.abort(grpc.StatusCode.FAILED_PRECONDITION, "cluster ID mismatch")
+
+    def _handle_list_nodes(self, _encoded: bytes, _: grpc.ServicerContext) -> bytes:
+        self._stop_event.wait(self.handshake_delay)
+        return self.node_list.SerializeToString()
+
+    def _handle_validate(self, encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        if api.ValidateRequest.FromString(encoded).transaction_id not in self.resolved_ids:
+            return api.ValidateResponse(valid=True).SerializeToString()
+        outcome = api.Outcome(status=self.resolved_status)
+        if self.is_resolved_id_reused:
+            status = status_pb2.Status(code=grpc.StatusCode.ALREADY_EXISTS.value[0], message="another fingerprint")
+            status.details.add().Pack(outcome)
+            context.abort_with_status(rpc_status.to_status(status))
+        return api.ValidateResponse(outcome=outcome).SerializeToString()
+
     def _handle_commits(self, batches: Iterator[bytes], context: grpc.ServicerContext) -> Iterator[bytes]:
+        self._check_cluster_id(context)
         index = 0
         for batch in batches:
             self.batch_count += 1
@@ -71,12 +97,14 @@ class FakeNode:
             if response.results:
                 yield response.SerializeToString()
 
-    def _handle_fetch(self, encoded: bytes) -> bytes:
+    def _handle_fetch(self, encoded: bytes, _: grpc.ServicerContext) -> bytes:
         request = api.FetchRequest.FromString(encoded)
         self.fetch_tokens.append(request.token)
         rows = [api.Row(key=key) for key in request.keys]
         return api.FetchResponse(rows=rows, token=b"fetch %d" % len(self.fetch_tokens)).SerializeToString()
 
-    def _handle_resolve(self, encoded: bytes) -> bytes:
+    def _handle_resolve(self, encoded: bytes, context: grpc.ServicerContext) -> bytes:
+        self._check_cluster_id(context)
+        self.resolve_timeouts.append(context.time_remaining())
         self.resolved_ids.append(api.OutcomeRequest.FromString(encoded).transaction_id)
         return api.Outcome(status=self.resolved_status).SerializeToString()

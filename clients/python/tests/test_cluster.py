@@ -149,6 +149,30 @@ def test_error_before_first_read_is_raised_only_without_outcome(client: Client, 
     assert client.transact(prefix, fail_before_read) == puckett.Outcome("committed", duplicate=True, rerun=True)
 
 
+def test_fingerprint_applies_without_a_read(client: Client, prefix: str) -> None:
+    def fail_before_read(_: Transaction) -> list[Operation]:
+        raise SoldOutError
+
+    with pytest.raises(SoldOutError):
+        client.transact(prefix, fail_before_read, fingerprint="refund 100")
+    assert client.transact(prefix, lambda _: [put(prefix, "09:00")], fingerprint="refund 100").status == "committed"
+    for function in (fail_before_read, lambda _: [put(prefix, "09:01")], lambda _: []):
+        outcome = client.transact(prefix, function, fingerprint="refund 100")
+        assert outcome == puckett.Outcome("committed", duplicate=True, rerun=True)
+        with pytest.raises(puckett.MismatchError):
+            client.transact(prefix, function, fingerprint="refund 900")
+
+
+@pytest.mark.parametrize("invalid_key", ["", "\ud800"], ids=["empty", "surrogate"])
+def test_invalid_first_read_matches_no_recorded_transaction(client: Client, prefix: str, invalid_key: str) -> None:
+    def read_and_put(key: str) -> puckett.Outcome:
+        return client.transact(prefix, lambda transaction: [put(row.key, "") for row in transaction.read([key])])
+
+    assert read_and_put(prefix).status == "committed"
+    with pytest.raises(puckett.MismatchError):
+        read_and_put(invalid_key)
+
+
 def test_transactions_from_threads_sell_each_seat_once(client: Client, prefix: str) -> None:
     commit_all(client, prefix, put_counter(prefix, 20))
 

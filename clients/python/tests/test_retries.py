@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +12,9 @@ from fake_node import COMMITTED, CONFLICT, DENIED, INTERNAL, OVERLOADED, UNKNOWN
 
 import puckett
 from puckett import AsyncClient, Client, Operation, Transaction, add
+from puckett._batch_stream import BatchStream
+from puckett._errors import AttemptError
+from puckett._scheduler import BlockingScheduler, run_blocking
 from puckett.v1 import store_pb2 as api
 
 OPERATIONS = [add("seats", -1)]
@@ -206,3 +210,87 @@ def test_transaction_sends_no_commit_after_deadline(start_node: StartNode) -> No
     with Client.connect(node.url) as client:
         outcome = client.transact("order", run_slowly, timeout=0.05)
     assert (outcome.status, outcome.refusal, node.commits) == ("refused", "timeout", [])
+
+
+def test_resolved_outcome_of_another_transaction_is_a_mismatch(start_node: StartNode) -> None:
+    node = start_node()
+    node.resolved_status, node.is_resolved_id_reused = api.committed, True
+
+    def fail_after_read(transaction: Transaction) -> list[Operation]:
+        transaction.read(["seats"])
+        raise LookupError("sold out")
+
+    with Client.connect(node.url) as client, pytest.raises(puckett.MismatchError):
+        client.transact("order", fail_after_read, was_unknown=True)
+
+
+def test_request_has_a_timeout_of_about_60_seconds_at_most(start_node: StartNode) -> None:
+    node = start_node()
+    with Client.connect(node.url) as client:
+        assert client.resolve_outcome("order", timeout=1e6).status == "aborted"
+    assert max(node.resolve_timeouts) < 62  # gRPC rounds a timeout up.
+
+
+def test_stream_that_never_connects_loses_its_connection() -> None:
+    """gRPC takes one message and then blocks. The first request times out before that."""
+    streams: list[Iterator[bytes]] = []
+    end_event = threading.Event()
+
+    def open_stream(batches: Iterator[bytes]) -> Iterator[list[api.CommitResult]]:
+        streams.append(batches)
+        end_event.wait()
+        yield []
+
+    def send_request(timeout: float) -> AttemptError:
+        with pytest.raises(AttemptError) as raised:
+            run_blocking(stream.send_request(b"", timeout, time.monotonic() + timeout, BlockingScheduler()))
+        return raised.value
+
+    stream = BatchStream[api.CommitResult](api.CommitBatchRequest, open_stream, lambda: None)
+    send_request(0.01)
+    wait_until(lambda: streams)
+    threading.Thread(target=next, args=(streams[0], None), daemon=True).start()
+    wait_until(stream._queue.empty)
+    wait_until(lambda: send_request(0.5).is_connection_lost)
+    end_event.set()
+
+
+def test_no_request_reaches_another_cluster_at_the_same_address(start_node: StartNode) -> None:
+    node = start_node()
+    node.node_list.from_gateway = True
+    with Client.connect(node.url) as committer, Client.connect(node.url) as resolver, ThreadPoolExecutor() as executor:
+        node.node_list.cluster_id = 2
+        outcome = executor.submit(committer.commit, "order", OPERATIONS, timeout=3)
+        assert resolver.resolve_outcome("order", timeout=3).status == "unknown"
+        assert outcome.result().status == "refused"
+    assert (node.commits, node.resolved_ids) == ([], [])
+
+
+def test_client_follows_each_new_restore_and_returns_to_no_earlier_cluster(start_node: StartNode) -> None:
+    node = start_node()
+    steps = [(2, [1], "aborted"), (3, [1], "aborted"), (2, [1], "unknown"), (1, [], "unknown")]
+    with Client.connect(node.url) as client:
+        for cluster_id, source_ids, expected_status in steps:
+            node.node_list = api.ListNodesResponse(cluster_id=cluster_id, source_cluster_ids=source_ids)
+            timeout = LONG_TIMEOUT if expected_status == "aborted" else 0.5
+            assert client.resolve_outcome("order", timeout=timeout).status == expected_status
+
+
+def test_commit_reaches_the_only_healthy_gateway_although_it_answers_handshakes_last(start_node: StartNode) -> None:
+    gateways = [start_node() for _ in range(3)]
+    for gateway in gateways:
+        gateway.node_list.from_gateway = True
+    gateways[0].script = gateways[1].script = [UNREACHABLE]
+    gateways[2].handshake_delay = 0.3
+    with Client.connect([gateway.url for gateway in gateways]) as client:
+        assert client.commit("order", OPERATIONS, timeout=30).status == "committed"
+
+
+def test_proxy_is_dialed_again_before_most_of_the_silent_nodes(start_node: StartNode) -> None:
+    proxy = start_node()
+    proxy.script = ["UNAVAILABLE", "UNAVAILABLE", COMMITTED]
+    for node in [start_node() for _ in range(60)]:
+        node.handshake_delay = 10 * LONG_TIMEOUT
+        proxy.node_list.nodes.add(address=node.address)
+    with Client.connect(proxy.url) as client:
+        assert client.commit("order", OPERATIONS, timeout=30).status == "committed"

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -51,8 +52,13 @@ func (s *storeService) CreateFeed(ctx context.Context, feed *puckettv1.Feed) (*p
 	})
 }
 
+var errMissingFeedID = fmt.Errorf("%w: id is missing, expected the feed's id from ListFeeds; without it, a repeated request could delete a newer feed", kv.ErrInvalid)
+
 func (s *storeService) DeleteFeed(ctx context.Context, request *puckettv1.DeleteFeedRequest) (*puckettv1.DeleteFeedResponse, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.DeleteFeedResponse, error) {
+		if request.Id == 0 {
+			return nil, errMissingFeedID
+		}
 		return &puckettv1.DeleteFeedResponse{}, store.DeleteFeedWithID(ctx, request.Name, request.Id)
 	})
 }

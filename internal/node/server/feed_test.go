@@ -70,8 +70,9 @@ func TestFeedThroughNodeAndGateway(t *testing.T) {
 
 	node.expectCall("AcknowledgeFeed", fmt.Sprintf(`{"cursor":%q}`, first.Cursor), http.StatusOK, "{}")
 	node.expectCall("ReadFeed", fmt.Sprintf(`{"name":"f","cursor":%q}`, initial.Cursor), http.StatusBadRequest, "out_of_range")
-	node.expectCall("ListFeeds", `{}`, http.StatusOK, `"name":"f"`, `"state":"feed_active"`)
-	node.expectCall("DeleteFeed", `{"name":"f"}`, http.StatusOK, "{}")
+	node.expectCall("DeleteFeed", `{"name":"f"}`, http.StatusBadRequest, "invalid_argument", "id from ListFeeds")
+	feedID := extractField(t, node.expectCall("ListFeeds", `{}`, http.StatusOK, `"name":"f"`, `"state":"feed_active"`), "id")
+	node.expectCall("DeleteFeed", `{"name":"f","id":`+feedID+`}`, http.StatusOK, "{}")
 	stream, err = service.Subscribe(t.Context(), &puckettv1.SubscribeRequest{Name: "f"})
 	requireNoError(t, err)
 	if stream.Receive() || connect.CodeOf(stream.Err()) != connect.CodeNotFound {

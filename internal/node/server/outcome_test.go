@@ -93,6 +93,14 @@ func TestRerunIsDuplicateAndReuseIsError(t *testing.T) {
 	expectCommit("explicit", fetchToken(`"keys":["e"],"fingerprint":"2 seats"`), "e", 200, `"status":"committed","duplicate":false`)
 	expectCommit("explicit", fetchToken(`"keys":["f"],"fingerprint":"2 seats"`), "f", 200, `"status":"committed","duplicate":true`)
 	expectCommit("explicit", fetchToken(`"keys":["e"],"fingerprint":"3 seats"`), "e", 409, `"already_exists"`)
+
+	// A Fetch without keys gives a fingerprint to a transaction that reads nothing.
+	expectCommit("no-read", fetchToken(`"fingerprint":"2 seats"`), "e", 200, `"status":"committed","duplicate":false`)
+	expectCommit("no-read", fetchToken(`"fingerprint":"2 seats"`), "b", 200, `"status":"committed","duplicate":true`, `"rerun":true`)
+	expectCommit("no-read", fetchToken(`"fingerprint":"3 seats"`), "b", 409, `"already_exists"`)
+	e.expectCall("Validate", `{"transaction_id":"no-read","token":`+fetchToken(`"fingerprint":"3 seats"`)+`}`, 409, `"already_exists"`)
+	e.expectCall("Fetch", `{}`, 400, "invalid_argument")
+	e.expectCall("Fetch", `{"fingerprint":"2 seats","token":`+retryToken+`}`, 400, "invalid_argument")
 	e.expectCall("Read", `{"keys":["a","b","c"]}`, 200, `"value":"1"`, `{"key":"b","exists":false},{"key":"c","exists":false}`)
 }
 

@@ -23,7 +23,7 @@ var noCompression = connect.WithCompression("gzip", nil, nil)
 
 // addRoute is the only way to add a route, so none is without a role.
 func (s *Server) addRoute(pattern string, role wire.Role, handler http.Handler) {
-	s.mux.Handle(pattern, s.requireRole(role, handler))
+	s.mux.Handle(pattern, s.requireRole(role, s.requireClusterID(handler)))
 }
 
 // methodRouter adds the routes of the API's methods.

@@ -231,6 +231,9 @@ func (s *storeService) Fetch(ctx context.Context, request *puckettv1.FetchReques
 		token := request.Token
 		if len(token) == 0 {
 			token = store.NewToken(request.Fingerprint)
+			if len(request.Keys) == 0 && request.Fingerprint != "" {
+				return &puckettv1.FetchResponse{Token: token}, nil
+			}
 		}
 		rows, token, err := store.Fetch(ctx, token, request.Keys...)
 		if refused, isRefused := errors.AsType[*client.RefusedError](err); isRefused {

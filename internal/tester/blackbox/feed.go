@@ -28,7 +28,12 @@ func (f *feedConsumer) createFeed(ctx context.Context) error {
 }
 
 func (f *feedConsumer) deleteFeed(ctx context.Context) error {
-	_, err := callUntilSuccess(ctx, f.nodes, storeClient.DeleteFeed, &api.DeleteFeedRequest{Name: f.name})
+	listing, err := callUntilSuccess(ctx, f.nodes, storeClient.ListFeeds, &api.ListFeedsRequest{})
+	for _, status := range listing.GetFeeds() {
+		if status.GetFeed().GetName() == f.name {
+			_, err = callUntilSuccess(ctx, f.nodes, storeClient.DeleteFeed, &api.DeleteFeedRequest{Name: f.name, Id: status.Id})
+		}
+	}
 	return err
 }
 

@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 
 import grpc
 
-from ._errors import AttemptError, DeniedError
+from ._errors import AttemptError, convert_error, is_cluster_mismatch
 from ._results import Refusal
 from ._scheduler import Scheduler, Waiter
 from .v1 import store_pb2 as api
@@ -62,7 +62,8 @@ class BatchStream(Generic[Result]):
         self._end_lock = threading.Lock()
         """Keeps the sender from moving entries while the stream ends."""
         self._end_reason: str | None = None
-        self._is_denied = False
+        self._refusal_code: str | None = None
+        """The status code with which the server ended the stream before it read a request."""
         responses = open_stream(self._generate_batches())
         threading.Thread(target=self._receive_results, args=(responses,), name="puckett-receiver", daemon=True).start()
 
@@ -85,8 +86,8 @@ class BatchStream(Generic[Result]):
                 delay = min(deadline - now, timeout - silence)
         finally:
             is_unsent = self._unsent.pop(entry, False)
-        if self._is_denied:
-            raise DeniedError(self._end_reason)
+        if self._refusal_code is not None and self._end_reason is not None:
+            raise convert_error(self._refusal_code, self._end_reason, 0)
         is_lost = self._end_reason is not None or silence > timeout * _SERVER_TIMEOUT_SHARE
         refusal: Refusal = "unavailable" if is_lost else "timeout"
         reason = self._end_reason or "the request timed out"
@@ -100,18 +101,19 @@ class BatchStream(Generic[Result]):
             timeout = max(min(entry.timeout, entry.deadline - time.monotonic()), 0.001)
             is_full = len(entries) == _MAX_BATCH_COUNT or byte_count + len(entry.request) > _MAX_BATCH_BYTES
             if entries and (is_full or abs(timeout - batch_timeout) > timeout / 20):
-                yield self._encode_batch(entries, batch_timeout)
+                yield from self._encode_batch(entries, batch_timeout)
                 entries = []
             if not entries:
                 byte_count, batch_timeout = 0, timeout
             entries.append(entry)
             byte_count += len(entry.request)
             if self._queue.empty():
-                yield self._encode_batch(entries, batch_timeout)
+                yield from self._encode_batch(entries, batch_timeout)
                 entries = []
                 time.sleep(min(len(self._sent) * _DELAY_PER_REQUEST, _MAX_BATCH_DELAY))
 
-    def _encode_batch(self, entries: list[_Entry[Result]], timeout: float) -> bytes:
+    def _encode_batch(self, entries: list[_Entry[Result]], timeout: float) -> list[bytes]:
+        """Returns no message if all entries have timed out. gRPC could block on it, with no request to time out."""
         batch = self._batch_type()
         batch.timeout.FromMilliseconds(math.ceil(1000 * timeout * _SERVER_TIMEOUT_SHARE))
         parts = [batch.SerializeToString()]
@@ -122,7 +124,7 @@ class BatchStream(Generic[Result]):
                 if self._end_reason is None and self._unsent.pop(entry, False):
                     self._sent[next(self._indexes)] = entry
                     parts.append(entry.request)
-        return b"".join(parts)
+        return [b"".join(parts)] if len(parts) > 1 else []
 
     def _end_stream(self, reason: str) -> None:
         """Fails all unanswered requests."""
@@ -141,8 +143,11 @@ class BatchStream(Generic[Result]):
                 for result in results:
                     self._sent.pop(result.index).waiter.set_value(result)
         except grpc.RpcError as error:
-            # The server checks the token before it reads a request. Other codes say nothing about the unanswered ones.
-            self._is_denied = not has_responded and error.code().name in ("UNAUTHENTICATED", "PERMISSION_DENIED")
-            reason = error.details()
+            # The server checks the token and the cluster ID before it reads a request. Other errors say nothing
+            # about the unanswered ones.
+            code, reason = error.code().name.lower(), error.details()
+            is_denied = code in ("unauthenticated", "permission_denied")
+            if not has_responded and (is_denied or is_cluster_mismatch(code, reason)):
+                self._refusal_code = code
         finally:
             self._end_stream(reason)

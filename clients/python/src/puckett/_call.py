@@ -21,6 +21,8 @@ _MAX_BACKOFF = 0.25
 _MIN_RETRY_TIMEOUT = 0.05
 # A request gets a third of the call's timeout, but at least this, so that a silent node leaves time for another.
 _MIN_REQUEST_TIMEOUT = 1.0
+# A server answers within this time, whatever the timeout.
+_MAX_REQUEST_TIMEOUT = 60.0
 
 
 class Call:
@@ -31,7 +33,7 @@ class Call:
     def __init__(self, pool: NodePool, timeout: float, was_unknown: bool) -> None:
         self._pool = pool
         self._deadline = time.monotonic() + timeout
-        self._request_timeout = max(timeout / 3, _MIN_REQUEST_TIMEOUT)
+        self._request_timeout = min(max(timeout / 3, _MIN_REQUEST_TIMEOUT), _MAX_REQUEST_TIMEOUT)
         self._backoff = _FIRST_BACKOFF
         self._has_unknown_request = False
         """A request of this call, and not only an earlier one, may have had an effect."""

@@ -30,7 +30,7 @@ _CHANNEL_OPTIONS = [
 
 
 class Connection:
-    """Its methods make one request, and never retry. They are thread-safe."""
+    """gRPC reconnects it without a handshake. Its methods make one request, and never retry. They are thread-safe."""
 
     def __init__(self, url: str, credentials: Credentials) -> None:
         self.url = url
@@ -46,11 +46,16 @@ class Connection:
             if scheme == "https"
             else grpc.insecure_channel(f"dns:///{address}", _CHANNEL_OPTIONS)
         )
-        self._metadata = [("authorization", f"Bearer {credentials.token}")] if credentials.token else []
+        self._token_metadata = [("authorization", f"Bearer {credentials.token}")] if credentials.token else []
+        self._metadata = self._token_metadata
         self._lock = threading.Lock()
         self._is_closed = False
         self._commit_stream: BatchStream[api.CommitResult] | None = None
         self._bounds_stream: BatchStream[api.GetBoundsResult] | None = None
+
+    def set_cluster_id(self, cluster_id: int) -> None:
+        """Makes the server refuse all later requests unless it belongs to the cluster with `cluster_id`."""
+        self._metadata = [*self._token_metadata, ("puckett-cluster-id", f"{cluster_id:016x}")]
 
     async def commit(self, request: bytes, timeout: float, deadline: float, scheduler: Scheduler) -> Outcome:
         if self._commit_stream is None:

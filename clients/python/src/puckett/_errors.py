@@ -82,6 +82,11 @@ class AttemptError(Exception):
         self.is_connection_lost = is_connection_lost
 
 
+def is_cluster_mismatch(code: str, message: str) -> bool:
+    """Reports whether a server refused a request, before reading it, because of its header puckett-cluster-id."""
+    return code == "failed_precondition" and message.startswith("cluster ID mismatch")
+
+
 def convert_error(code: str, message: str, retry_after: float, recorded: Outcome | None = None) -> Exception:
     """Converts an API error. Only the listed codes prove that a write had no effect."""
     if code == "invalid_argument":
@@ -92,6 +97,8 @@ def convert_error(code: str, message: str, retry_after: float, recorded: Outcome
         return SnapshotExpiredError(message)
     if code == "failed_precondition" and "transaction ID expired" in message:
         return IdExpiredError(message)
+    if is_cluster_mismatch(code, message):
+        return AttemptError(message, "unavailable", is_connection_lost=True)
     if code == "not_found":
         return FeedNotFoundError(message)
     if code == "out_of_range":

@@ -44,6 +44,11 @@ class NodePool:
         self._is_closed = False
         self._is_leader_by_url: dict[str, bool] = {}
         self._cluster_id: int | None = None
+        self._lineage_ids: set[int] = set()
+        """The IDs of the clusters that the client has used, and of those from which they were restored."""
+        self._used_urls: set[str] = set()
+        """The servers that have been current since the last return to one of them."""
+        self._has_handshake_timed_out = False
 
     async def connect(self, timeout: float) -> None:
         """Connects to a seed, and then moves to a follower in the background, which spreads the clients."""
@@ -188,19 +193,38 @@ class NodePool:
 
     def _adopt_connection(self, connection: Connection, response: api.ListNodesResponse | Exception) -> None:
         if isinstance(response, Exception):
+            self._has_handshake_timed_out |= isinstance(response, AttemptError) and response.is_connection_lost
             raise response
         self._update_nodes(connection, response)
         with self._lock:
             self._check_open()
             self._current = connection
+        if connection.url in self._used_urls:
+            self._used_urls.clear()
+        self._used_urls.add(connection.url)
+
+    def _check_cluster(self, connection: Connection, response: api.ListNodesResponse) -> None:
+        """Any other cluster has no record of the IDs, so a retry there would commit twice.
+
+        The exception is a restore that a seed leads to, unless it is an ancestor of the current cluster or the
+        client has left it.
+        """
+        cluster_id, source_ids = response.cluster_id, response.source_cluster_ids
+        with self._lock:
+            is_new_restore = cluster_id not in self._lineage_ids and not self._lineage_ids.isdisjoint(source_ids)
+            if self._cluster_id is None or (is_new_restore and connection.url in self._seed_urls):
+                self._cluster_id = cluster_id
+            if cluster_id != self._cluster_id:
+                connection.is_lost = True
+                raise AttemptError(
+                    f"the cluster ID is {cluster_id:x}, expected {self._cluster_id:x}; "
+                    "only a new client can use that cluster"
+                )
+            self._lineage_ids.update([cluster_id, *source_ids])
+        connection.set_cluster_id(cluster_id)
 
     def _update_nodes(self, connection: Connection, response: api.ListNodesResponse) -> None:
-        if self._cluster_id in response.source_cluster_ids and connection.url in self._seed_urls:
-            self._cluster_id = response.cluster_id
-        # Any other cluster has no record of the IDs, so a retry there would commit twice.
-        if self._cluster_id not in (None, response.cluster_id):
-            raise AttemptError(f"the cluster ID is {response.cluster_id:x}, expected {self._cluster_id:x}")
-        self._cluster_id = response.cluster_id
+        self._check_cluster(connection, response)
         scheme, _ = connection.url.split("://")
         nodes = () if response.from_gateway else response.nodes
         self._is_leader_by_url = {f"{scheme}://{node.address}": node.preferred_leader for node in nodes}
@@ -208,17 +232,38 @@ class NodePool:
     def _list_candidate_groups(self) -> list[list[str]]:
         """Followers have the most CPU time, so they come first.
 
-        The seeds come early, because a client behind a proxy has no route to the nodes. The current
-        node comes last and alone: a partitioned one can win a handshake.
+        A partitioned server can win a handshake, so the used ones come after the others, and the current one last
+        and alone. But a client behind a proxy has no route to the nodes, so no seed waits for more than one
+        group of them.
         """
-        current = self._current
+        current, is_leader_by_url = self._current, self._is_leader_by_url
         current_urls = [current.url] if current else []
-        node_urls = [url for url in self._is_leader_by_url if url not in current_urls]
-        node_urls.sort(key=lambda url: self._is_leader_by_url[url] + random.random())
-        ordered_urls = dict.fromkeys(node_urls[:_CONCURRENT_DIAL_COUNT] + self._seed_urls + node_urls)
-        urls = [url for url in ordered_urls if url not in current_urls]
-        groups = [urls[start : start + _CONCURRENT_DIAL_COUNT] for start in range(0, len(urls), _CONCURRENT_DIAL_COUNT)]
-        return [*groups, current_urls] if current_urls else groups
+        node_urls = sorted(is_leader_by_url, key=lambda url: is_leader_by_url[url] + random.random())
+        unused_node_urls = [url for url in node_urls if url not in self._used_urls]
+        unused_seed_urls = [url for url in self._seed_urls if url not in self._used_urls]
+        proxy_urls = [url for url in current_urls if url in self._seed_urls and node_urls and url not in node_urls]
+        # Calls wait for this search, and the nodes would probably time out again.
+        urgent_urls = proxy_urls if self._has_handshake_timed_out and current and current.is_lost else []
+        return _group_candidates(
+            urgent_urls + unused_node_urls[:_CONCURRENT_DIAL_COUNT] + unused_seed_urls,
+            [url for url in self._seed_urls if url not in current_urls],
+            proxy_urls,
+            unused_node_urls,
+            [url for url in node_urls if url not in current_urls],
+            current_urls,
+        )
+
+
+def _group_candidates(*tiers: list[str]) -> list[list[str]]:
+    """Splits each tier into the groups that are dialed at once. A URL belongs to the first tier that has it."""
+    groups: list[list[str]] = []
+    for tier in tiers:
+        earlier_urls = {url for group in groups for url in group}
+        urls = [url for url in dict.fromkeys(tier) if url not in earlier_urls]
+        groups += [
+            urls[start : start + _CONCURRENT_DIAL_COUNT] for start in range(0, len(urls), _CONCURRENT_DIAL_COUNT)
+        ]
+    return groups
 
 
 def _list_nodes(connection: Connection) -> api.ListNodesResponse:

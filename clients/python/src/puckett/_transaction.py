@@ -1,6 +1,5 @@
 """Read-then-write transactions."""
 
-import dataclasses
 import threading
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 
@@ -10,6 +9,9 @@ from ._operations import Operation, encode_commit
 from ._results import Outcome, Row, convert_final_outcome, convert_refusal, convert_row
 from ._validation import check_keys
 from .v1 import store_pb2 as api
+
+# Replaces the default fingerprint if the keys of the first read are invalid. No transaction commits with such keys.
+_INVALID_READ_FINGERPRINT = "\0invalid first read"
 
 
 class AsyncTransaction:
@@ -25,10 +27,15 @@ class AsyncTransaction:
         self._fetch_error: AttemptError | PuckettError | None = None
         """It ends the run, even if the function catches it."""
         self._read_lock = threading.Lock()
+        self._has_invalid_keys = False
 
     async def read(self, keys: Iterable[str]) -> list[Row]:
         """Reads keys in parallel. The rows are provisional: the transaction commits only if they are still current."""
-        checked_keys = check_keys(keys)
+        try:
+            checked_keys = check_keys(keys)
+        except InvalidRequestError:
+            self._has_invalid_keys = True
+            raise
         if not checked_keys:
             return []
         # Each of two concurrent reads would get a token without the other's rows.
@@ -51,6 +58,12 @@ class AsyncTransaction:
         self._token = response.token
         return [convert_row(row) for row in response.rows]
 
+    async def _ensure_token(self, fingerprint: str) -> None:
+        """Only a token carries a fingerprint, so a run without a read obtains one from a Fetch without keys."""
+        if fingerprint and not self._token:
+            request = api.FetchRequest(fingerprint=fingerprint)
+            await self._call.call_unary("Fetch", request, api.FetchResponse, self._accept_rows)
+
     def _raise_fetch_error(self) -> None:
         if self._fetch_error is not None:
             raise self._fetch_error
@@ -59,18 +72,21 @@ class AsyncTransaction:
         """Returns an exception only if it is safe to report: the reads were valid, and the ID has not committed."""
         try:
             # Inconsistent rows can lead to any exception, to invalid operations, or to none.
-            request = encode_commit(self._transaction_id, await function(self), self._token)
+            operations = await function(self)
         except Exception as error:
             return await self._confirm_error(error)
         try:
             self._raise_fetch_error()
-            return await self._call.commit_request(request)
+            await self._ensure_token(self._fingerprint)
+            return await self._call.commit_request(encode_commit(self._transaction_id, operations, self._token))
         except InvalidRequestError as error:
             return await self._confirm_error(error)
 
     async def _confirm_error(self, error: Exception) -> Outcome | Exception:
         if not isinstance(self._fetch_error, InvalidRequestError):
             self._raise_fetch_error()
+        has_invalid_read = self._has_invalid_keys or self._fetch_error is not None
+        await self._ensure_token(self._fingerprint or (_INVALID_READ_FINGERPRINT if has_invalid_read else ""))
         if self._token:
             request = api.ValidateRequest(transaction_id=self._transaction_id, token=self._token)
             recorded = await self._call.call_unary("Validate", request, api.ValidateResponse, _convert_validation)
@@ -84,7 +100,8 @@ class AsyncTransaction:
             # A delayed commit request could otherwise take effect after the caller has reported the error.
             resolved = await self._call.resolve_outcome(self._transaction_id)
             if resolved.status != "aborted":
-                return dataclasses.replace(resolved, duplicate=True, rerun=True)
+                # ResolveOutcome compares no fingerprint, so its outcome may be that of another transaction.
+                return await self._confirm_error(error)
         return error
 
 

@@ -24,7 +24,8 @@ def derive_transaction_id(parent_id: str, label: str) -> str:
     It is the same in every process and client language, so the step commits at most once. For a UUIDv7 it is
     a UUIDv7 with the same time, which expires together with `parent_id`. Otherwise it is `parent_id/label`.
     """
-    name = f"{check_string('parent_id', parent_id)}/{check_string('label', label)}"
+    parent_id = check_string("parent_id", parent_id)
+    name = f"{parent_id}/{check_string('label', label)}"
     if not _UUID_V7_PATTERN.fullmatch(parent_id):
         return name
     return _format_uuid_v7(uuid.UUID(parent_id).bytes[:_TIME_BYTE_COUNT], hashlib.sha256(name.encode()).digest())

@@ -15,6 +15,7 @@ def raise_invalid(name: str, value: object, expected: str) -> NoReturn:
 
 
 def check_string(name: str, value: object) -> str:
+    """Returns a plain `str`. A subclass, such as a member of an enum, can format as other text than its value."""
     if not isinstance(value, str):
         raise_invalid(name, value, "a str")
     if not value.isascii():
@@ -22,7 +23,7 @@ def check_string(name: str, value: object) -> str:
             value.encode()
         except UnicodeEncodeError:
             raise_invalid(name, value, "a str without surrogates")
-    return value
+    return str.__str__(value)
 
 
 def check_keys(keys: object) -> list[str]:

@@ -67,6 +67,9 @@ func (r *ReadSet) setFingerprintFromOperations(operations []kv.Operation) {
 // HasReads reports whether the current attempt has fetched a key.
 func (r *ReadSet) HasReads() bool { return len(r.stamps) > 0 }
 
+// IsRetry reports whether an earlier attempt has ended without a final outcome.
+func (r *ReadSet) IsRetry() bool { return r.abortCount > 0 }
+
 func (r *ReadSet) addLockedShard(shard keyspace.ShardID) {
 	if !slices.Contains(r.lockedShards, shard) {
 		r.lockedShards = append(r.lockedShards, shard)
