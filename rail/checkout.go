@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -44,9 +45,60 @@ func (s Service) GetCart(ctx context.Context, holdID string) (Order, error) {
 func (s Service) Confirm(ctx context.Context, transactionID, holdID string) (kv.Outcome, error) {
 	order, err := s.GetCart(ctx, holdID)
 	if err != nil {
-		return kv.Outcome{}, err
+		return s.confirmWithoutCart(ctx, transactionID, holdID, err)
 	}
-	return s.Client.Commit(ctx, transactionID, new(Builder).BuildConfirmation(transactionID, holdID, &order, s.OrderBytes)...)
+	outcome, err := s.commitConfirmation(ctx, transactionID, holdID, &order)
+	if outcome.Status != kv.StatusRejected || outcome.Failure.Reason.IsHoldReason() {
+		return outcome, err
+	}
+	return s.preferHoldFailure(ctx, holdID, outcome)
+}
+
+func (s Service) commitConfirmation(ctx context.Context, transactionID, holdID string, order *Order) (kv.Outcome, error) {
+	return s.Client.Commit(ctx, transactionID, new(Builder).BuildConfirmation(transactionID, holdID, order, s.OrderBytes)...)
+}
+
+// confirmWithoutCart returns cartErr only if transactionID has no outcome. The cart may have been deleted after a confirmation.
+func (s Service) confirmWithoutCart(ctx context.Context, transactionID, holdID string, cartErr error) (kv.Outcome, error) {
+	// Unlike GetOutcome, Transact honors client.CallOptions.WasUnknown. No transaction commits with this fingerprint.
+	outcome, err := s.Client.Transact(ctx, transactionID, func(txn *client.Txn) error {
+		txn.SetFingerprint("confirm without a cart")
+		return cartErr
+	})
+	mismatch, isRecorded := errors.AsType[*client.MismatchError](err)
+	if !isRecorded {
+		return outcome, err
+	}
+	if recorded := mismatch.Outcome; recorded.Status == kv.StatusRejected {
+		return s.preferHoldFailure(ctx, holdID, recorded)
+	}
+	// The stored order yields the operations of the first request, so the cluster can tell a retry from a reused ID.
+	state, err := s.GetOrder(ctx, transactionID)
+	switch {
+	case errors.Is(err, ErrOrderNotFound):
+		return outcome, mismatch
+	case err != nil:
+		return kv.Outcome{Status: kv.StatusUnknown}, err
+	}
+	return s.commitConfirmation(ctx, transactionID, holdID, &state.Order)
+}
+
+var holdEndReasons = map[kv.HoldState]kv.FailureReason{
+	kv.HoldConfirmed: kv.FailureHoldConfirmed, kv.HoldReleased: kv.FailureHoldReleased, kv.HoldExpired: kv.FailureHoldExpired,
+}
+
+// preferHoldFailure replaces the failure of a rejected confirmation if the hold has ended. The cluster names any one
+// failure, and "insufficient funds" would hide that another payment has bought the cart.
+func (s Service) preferHoldFailure(ctx context.Context, holdID string, rejection kv.Outcome) (kv.Outcome, error) {
+	lookup, err := s.Client.GetOutcome(ctx, holdID)
+	switch {
+	case errors.Is(err, client.ErrIDExpired):
+	case err != nil || lookup.Hold != nil && lookup.Hold.State == kv.HoldEnding:
+		return kv.Outcome{Status: kv.StatusUnknown}, err
+	case lookup.Hold != nil && lookup.Hold.State.IsFinal():
+		rejection.Failure = kv.Failure{Reason: holdEndReasons[lookup.Hold.State], Key: holdID}
+	}
+	return rejection, nil
 }
 
 // Extend makes a hold expire after timeout from now, under the same ID. It is rejected if the hold has ended.

@@ -50,6 +50,10 @@ func (s Service) GetOrder(ctx context.Context, orderID string) (OrderState, erro
 // client.Client.ResolveOutcome with orderID first.
 func (s Service) Refund(ctx context.Context, transactionID, orderID string) (kv.Outcome, error) {
 	return s.refundOrder(ctx, transactionID, orderID, "cancel "+orderID, func(state *OrderState) []kv.Operation {
+		if state.IsCancelled {
+			// The other operations could fail too, and a rejection names any one failure.
+			return []kv.Operation{kv.CheckAbsent(FormatCancellationKey(orderID))}
+		}
 		return new(Builder).BuildRefund(orderID, &state.Order, state.RefundedAmount)
 	})
 }

@@ -33,9 +33,14 @@ record Carts(StoreClient store, Duration holdTimeout) {
             return describeOutcome(outcome, "held");
         }
         // A repeated commit says committed even after the hold has ended.
+        return describeHold(cart, new Result(200, "held"));
+    }
+
+    /** Returns {@code activeResult} unless the cart's hold has ended. */
+    private Result describeHold(String cart, Result activeResult) throws TimeoutException, InterruptedException {
         String state = queryHold("GetOutcome", cart).getField("hold_state");
         return switch (state) {
-            case "active" -> new Result(200, "held");
+            case "active" -> activeResult;
             case "confirmed", "released", "expired" -> new Result(410, "hold_" + state);
             default -> NOT_CONFIRMED;
         };
@@ -48,11 +53,15 @@ record Carts(StoreClient store, Duration holdTimeout) {
         if (amount.isEmpty()) {
             return row.getField("code").isEmpty() ? new Result(404, "no such cart") : describeError(row);
         }
-        return describeOutcome(commitOperations(deriveId(cart, "pay/" + payment), """
+        StoreClient.Response outcome = commitOperations(deriveId(cart, "pay/" + payment), """
                 {"confirm_hold": {"transaction_id": "%s"}},
                 {"add": {"key": "w/%s", "delta": -%s}},
                 {"put": {"key": "order/%s", "value": "paid by %s"}}
-                """.formatted(deriveId(cart, "hold"), wallet, amount, cart, payment)), "purchased");
+                """.formatted(deriveId(cart, "hold"), wallet, amount, cart, payment));
+        Result result = describeOutcome(outcome, "purchased");
+        // A rejection names any one failure. That of the wallet could hide that another payment has bought the cart.
+        boolean mayHideEnd = outcome.getStatus().equals("rejected") && !outcome.getField("reason").startsWith("hold_");
+        return mayHideEnd ? describeHold(cart, result) : result;
     }
 
     /** Returns the seats of an unpaid cart. */

@@ -12,7 +12,10 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
@@ -94,7 +97,7 @@ final class StoreClient {
                 if (!retryAfter.isEmpty()) {
                     delaySeconds = Double.parseDouble(retryAfter.replace("s", ""));
                 }
-            } catch (IOException error) {
+            } catch (ExecutionException | TimeoutException error) {
                 failure = error.toString();
             }
             if (System.nanoTime() - deadline > 0) {
@@ -106,14 +109,19 @@ final class StoreClient {
     }
 
     private HttpResponse<String> sendRequest(URI serverUrl, String method, String json)
-            throws IOException, InterruptedException {
+            throws ExecutionException, TimeoutException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(serverUrl.resolve("/puckett.v1.StoreService/" + method))
                 .header("Content-Type", "application/json")
                 .header("Authorization", "Bearer " + token)
                 .header("Connect-Timeout-Ms", Long.toString(REQUEST_TIMEOUT.toMillis()))
-                .timeout(REQUEST_TIMEOUT)
                 .POST(HttpRequest.BodyPublishers.ofString(json))
                 .build();
-        return httpClient.send(request, HttpResponse.BodyHandlers.ofString());
+        // HttpRequest.timeout would end at the response's headers, and not limit the wait for its body.
+        Future<HttpResponse<String>> response = httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        try {
+            return response.get(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        } finally {
+            response.cancel(true);
+        }
     }
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,9 +65,13 @@ func startService(t *testing.T, classDirectory string, config *clusterfile.Confi
 	if err != nil {
 		t.Fatal(err)
 	}
-	command := exec.CommandContext(t.Context(), clustertest.FindProgram(t, "java"), "-cp", classDirectory, "Checkout")
-	command.Env = append(os.Environ(), "PORT=0", fmt.Sprint("HOLD_SECONDS=", holdSeconds), "PUCKETT_URL="+config.GetURL(0)+","+config.GetURL(1),
+	return startProcess(t, classDirectory, fmt.Sprint("HOLD_SECONDS=", holdSeconds), "PUCKETT_URL="+config.GetURL(0)+","+config.GetURL(1),
 		"PUCKETT_TOKEN="+credentials.Token, "PUCKETT_CA_FILE="+filepath.Join(config.CredentialsDirectory, "ca.pem"))
+}
+
+func startProcess(t *testing.T, classDirectory string, environment ...string) service {
+	command := exec.CommandContext(t.Context(), clustertest.FindProgram(t, "java"), "-cp", classDirectory, "Checkout")
+	command.Env = append(append(os.Environ(), "PORT=0"), environment...)
 	command.Stderr = t.Output()
 	output, err := command.StdoutPipe()
 	if err := errors.Join(err, command.Start()); err != nil {
@@ -137,10 +142,30 @@ func (s service) racePayments(cartCount int, injectFault func()) (purchaseCount 
 	return count.Load()
 }
 
+func compileExample(t *testing.T) (classDirectory string) {
+	classDirectory = t.TempDir()
+	runProgram(t, clustertest.FindProgram(t, "javac"), append([]string{"--release", "17", "-Xlint:all", "-Xdoclint:all,-missing", "-Werror", "-d", classDirectory}, sourceFiles...)...)
+	return classDirectory
+}
+
+func TestResponseWithoutBodyTimesOut(t *testing.T) {
+	t.Parallel()
+	stalled := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(writer).Flush()
+		select {
+		case <-t.Context().Done():
+		case <-time.After(time.Minute):
+			t.Error("the service has waited a minute for the body of a response")
+		}
+	}))
+	t.Cleanup(stalled.Close)
+	s := startProcess(t, compileExample(t), "PUCKETT_URL="+stalled.URL+","+clustertest.Start(t, 1).GetConfig().GetURL(0))
+	s.expectResponse("PUT /carts/a?train=12&row=0&seats=1", "404 no such train")
+}
+
 func TestCheckout(t *testing.T) {
 	t.Parallel()
-	classDirectory := t.TempDir()
-	runProgram(t, clustertest.FindProgram(t, "javac"), append([]string{"--release", "17", "-Xlint:all", "-Xdoclint:all,-missing", "-Werror", "-d", classDirectory}, sourceFiles...)...)
+	classDirectory := compileExample(t)
 	testCluster := clustertest.StartLayout(t, clusterfile.Layout{ShardCount: 2, ForceTLS: true})
 	config := testCluster.GetConfig()
 	runProgram(t, clustertest.GetExecutable(t), "import", "../checkout/data.csv", "--cluster", config.Path)
@@ -177,6 +202,11 @@ func TestCheckout(t *testing.T) {
 		{"DELETE /carts/" + cart, "410 hold_confirmed"},
 	} {
 		s.expectResponse(step[0], step[1])
+	}
+	// Both the hold and the wallet fail, and the payment's ID selects the shard that reports first.
+	for payment := 3; payment < 20; payment++ {
+		s.expectResponse(fmt.Sprintf("PUT /carts/a/payments/%d?wallet=bob", payment), "410 hold_released")
+		s.expectResponse(fmt.Sprintf("PUT /carts/%s/payments/%d?wallet=carol", cart, payment), "410 hold_confirmed")
 	}
 	store := clienttest.Open(t, config.Path)
 	for _, id := range []string{client.DeriveTransactionID(cart, "pay/1"), client.DeriveTransactionID(upperCaseCart, "release")} {
