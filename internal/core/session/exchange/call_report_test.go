@@ -99,9 +99,11 @@ func TestReportCountsAllAttemptsOfATransactionAtItsHotShard(t *testing.T) {
 		h.Fetch(session.Options{}, &reads, []string{key}, func([]kv.Row, error) {
 			h.CommitReadSet(session.Options{}, &reads, transactionID, []kv.Operation{kv.Delete(key)}, ignoreOutcome)
 		})
-		runContendedAttempt(h, response)
+		if runContendedAttempt(h, response); response.Code == wire.CodeRefused {
+			h.SendResponse(h.TakeRequest(wire.MethodGetOutcome), sessiontest.NewOutcomeResponse(kv.StatusNotFound))
+		}
 	}
-	requireReportedCall(h, getLeaderAddress(2), wire.ShardCalls{Shard: 2}, 60*time.Millisecond)
+	requireReportedCall(h, getLeaderAddress(0), wire.ShardCalls{Shard: 2}, 60*time.Millisecond)
 
 	h.Fetch(session.Options{Timeout: time.Second}, &session.ReadSet{}, []string{key}, func([]kv.Row, error) {})
 	h.SendResponse(h.TakeRequest(wire.MethodFetch), sessiontest.NewRefusalResponse(kv.RefusalOverloaded))

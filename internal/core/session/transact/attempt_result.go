@@ -29,7 +29,33 @@ func newFailedResult(roundErr error, reads *ReadSet) attemptResult {
 // is then ready for another attempt with the same priority. It copies operations.
 func (r *Runner) CommitReadSet(options exchange.Options, reads *ReadSet, transactionID string, operations []kv.Operation, done commit.OutcomeCallback) {
 	scope, finish := r.beginFinalStep(options, reads, done)
-	r.commitAttempt(scope, reads, transactionID, operations, finish)
+	var requestHash uint64
+	requestHash, r.hashBuffer = format.HashRequest(r.hashBuffer, operations, reads.stamps)
+	r.commitAttempt(scope, reads, transactionID, operations, func(c attemptResult) {
+		if !c.isConflict {
+			finish(c)
+			return
+		}
+		// A repeated request conflicts with its own writes, and a coordinator other than the ID's shard reports
+		// that without asking for the outcome. Unlike Transact, the caller may not make another attempt.
+		r.lookUpOutcome(scope, transactionID, func(response *wire.Response) {
+			switch recorded := response.Outcome; {
+			case response.Code != wire.CodeOK || !recorded.Status.IsFinal():
+				finish(c)
+			case recorded.RequestHash == requestHash:
+				recorded.IsDuplicate, recorded.AttemptCount, recorded.Hold = true, c.outcome.AttemptCount, nil
+				finish(attemptResult{outcome: recorded})
+			default:
+				finish(getLookupResult(response, reads, 0))
+			}
+		})
+	})
+}
+
+func (r *Runner) lookUpOutcome(scope exchange.Scope, transactionID string, done func(*wire.Response)) {
+	spec := exchange.Spec{Scope: scope, Shard: r.router.GetKeyspace().GetTransactionShard(transactionID), IsContinuation: true}
+	spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response) })
+	r.router.StartExchange(spec, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID})
 }
 
 // beginFinalStep returns the scope of a step that can end the transaction of reads, and the receiver of its result.
@@ -68,7 +94,8 @@ func (r *Runner) commitAttempt(scope exchange.Scope, reads *ReadSet, transaction
 				r.Release(reads)
 			}
 			// The retry token of an expired ID must lead to that error, and not to kv.StatusUnknown forever.
-			reads.wasUnknown = wasUnknown && response.Code != wire.CodeIDExpired
+			// With a Message, the expired ID is that of a hold, and the transaction can still get an outcome.
+			reads.wasUnknown = wasUnknown && (response.Code != wire.CodeIDExpired || response.Message != "")
 			reads.restartAttempt()
 		}
 		done(attemptResult{outcome: outcome, err: err, isConflict: isConflict})
@@ -92,13 +119,11 @@ func (r *Runner) validateAttempt(scope exchange.Scope, reads *ReadSet, transacti
 			return
 		}
 		// The look-up follows the validation, so it finds every commit that the reads have observed.
-		spec := exchange.Spec{Scope: scope, Shard: r.router.GetKeyspace().GetTransactionShard(transactionID), IsContinuation: true}
-		spec.Handler = exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+		r.lookUpOutcome(scope, transactionID, func(response *wire.Response) {
 			c := getLookupResult(response, reads, timestamp)
 			reads.restartAttempt()
 			done(c)
 		})
-		r.router.StartExchange(spec, &wire.Request{Method: wire.MethodGetOutcome, TransactionID: transactionID})
 	})
 }
 

@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
@@ -82,7 +83,9 @@ func (t *transaction) handleAttemptResult(c attemptResult) {
 // Fetch reads keys in parallel. The rows include the effect of earlier Write calls, and have a
 // zero Version. A repeated key is not read again. After an error, call Finish.
 func (a *Attempt) Fetch(keys []string, done RowsCallback) {
+	t := a.transaction
 	if a.fetchErr == nil && len(keys) > 0 {
+		t.reads.SetFingerprint(keys...)
 		a.fetchErr = kv.ValidateKeys(keys)
 	}
 	for _, key := range keys {
@@ -93,9 +96,7 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 		done(a.getRows(keys))
 		return
 	}
-	t := a.transaction
-	t.reads.SetFingerprint(newKeys...)
-	requestedCount := len(newKeys)
+	requestedCount, earlierStamps, earlierClock := len(newKeys), t.reads.stamps, t.reads.highestClock
 	newKeys = a.appendPrefetchKeys(newKeys)
 	t.runner.fetchRows(t.scope, &t.reads, newKeys, wire.LockExclusive, func(rows []kv.Row, err error) {
 		if a.isAbandoned {
@@ -105,6 +106,10 @@ func (a *Attempt) Fetch(keys []string, done RowsCallback) {
 			t.previousReads = nil
 			a.Fetch(keys, done)
 			return
+		}
+		if errors.Is(err, kv.ErrInvalid) {
+			// Finish validates the earlier reads, from which the function may have derived keys.
+			t.reads.stamps, t.reads.highestClock = earlierStamps, earlierClock
 		}
 		if a.fetchErr = err; err == nil {
 			for index, key := range newKeys[:requestedCount] {
@@ -160,15 +165,18 @@ func (a *Attempt) Write(operations ...kv.Operation) {
 }
 
 // Finish commits the attempt if err is nil. Otherwise err is reported only once the reads that led
-// to it have validated, and the transaction ID is known to have no outcome.
+// to it have validated, and the transaction ID is known to have no outcome. So are invalid keys and operations.
 func (a *Attempt) Finish(err error) {
 	t := a.transaction
-	if err == nil {
+	hasInvalidFetch := errors.Is(a.fetchErr, kv.ErrInvalid)
+	if hasInvalidFetch {
+		err = a.fetchErr
+	} else if err == nil {
 		err = kv.ValidateOperations(a.record.Operations)
 	}
 	a.releasePrefetchedShards()
 	switch {
-	case a.fetchErr != nil:
+	case a.fetchErr != nil && !hasInvalidFetch:
 		t.runner.Release(&t.reads)
 		t.handleAttemptResult(newFailedResult(a.fetchErr, &t.reads))
 	case err != nil:
