@@ -43,6 +43,8 @@ type replicaCall struct {
 	replicas       []int
 	missingCount   int
 	replicaTimeout time.Duration
+	// roundStartTime is when the first request of this round may be sent.
+	roundStartTime time.Duration
 }
 
 // callReplicas passes done the last response, which has kv.RefusalConflict only if no replica has the cut.
@@ -54,7 +56,7 @@ func (r *Reader) callReplicas(scope exchange.Scope, shard keyspace.ShardID, requ
 // startRound orders the replicas: followers before the leader, which has other work, and silent ones last.
 // The follower after the leader's number comes second, because a new leader's commits wait for that one.
 func (c *replicaCall) startRound(startTime time.Duration) {
-	c.replicas, c.missingCount = nil, 0
+	c.replicas, c.missingCount, c.roundStartTime = nil, 0, startTime
 	for offset := range keyspace.ReplicaCount {
 		c.replicas = append(c.replicas, (c.reader.router.GetLeader(c.shard)+keyspace.ReplicaCount-1-offset)%keyspace.ReplicaCount)
 	}
@@ -88,6 +90,9 @@ func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ boo
 		if refusal == kv.RefusalConflict {
 			response.Outcome.Refusal = kv.RefusalUnavailable
 		}
+		c.done(response)
+	case now < c.roundStartTime:
+		// The session's queue is full. It would refuse each further request within StartExchange, in unbounded recursion.
 		c.done(response)
 	case len(c.replicas) > 0:
 		c.askReplica(0)

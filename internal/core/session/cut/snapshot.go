@@ -41,8 +41,14 @@ func (o *Opener) attemptSnapshot(scope exchange.Scope, failedAttemptCount int, d
 		retryTime := o.router.GetTime() + max(delay/2+time.Duration(o.router.GetRandom().Int64N(int64(delay))), refused.RetryAfter)
 		switch {
 		case retryTime+maxReopenDelay < scope.Deadline:
-			// The delayed request is the timer.
-			handler := exchange.HandlerFunc(func(int, *wire.Response, bool) { o.attemptSnapshot(scope, failedAttemptCount+1, done) })
+			// The delayed request is the timer. A full queue refuses it at once, and would also refuse the next attempt.
+			handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+				if o.router.GetTime() < retryTime {
+					done(0, fmt.Errorf("open a snapshot, attempt %d: %w", failedAttemptCount+2, exchange.GetError(response)))
+					return
+				}
+				o.attemptSnapshot(scope, failedAttemptCount+1, done)
+			})
 			o.router.StartExchange(exchange.Spec{Scope: scope, Handler: handler, StartTime: retryTime}, &wire.Request{Method: wire.MethodValidate})
 		case refused.Reason == kv.RefusalOverloaded:
 			done(0, fmt.Errorf("too many snapshots are open, or were opened recently: %w", err))
