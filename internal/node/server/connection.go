@@ -26,7 +26,8 @@ const maxSlotWait = time.Second
 // limitingListener limits the open connections, and yields each as a *clientConnection.
 type limitingListener struct {
 	net.Listener
-	limiter *connlimit.Limiter
+	limiter       *connlimit.Limiter
+	responsePools responsePools
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -34,7 +35,7 @@ type limitingListener struct {
 
 func newLimitingListener(listener net.Listener, maxConnectionCount int) *limitingListener {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &limitingListener{Listener: listener, limiter: connlimit.New(maxConnectionCount), ctx: ctx, cancel: cancel}
+	return &limitingListener{Listener: listener, limiter: connlimit.New(maxConnectionCount), responsePools: newResponsePools(), ctx: ctx, cancel: cancel}
 }
 
 func (l *limitingListener) Accept() (net.Conn, error) {
@@ -43,7 +44,7 @@ func (l *limitingListener) Accept() (net.Conn, error) {
 	defer cancel()
 	for ; err == nil; socket, err = l.Listener.Accept() {
 		if slot, err := l.limiter.AcquireSlot(ctx, socket, idleGracePeriod); err == nil {
-			return &clientConnection{Conn: batchconn.New(&countedSocket{Conn: socket, slot: slot}), slot: slot}, nil
+			return &clientConnection{Conn: batchconn.New(&countedSocket{Conn: socket, slot: slot}), slot: slot, responsePools: l.responsePools}, nil
 		}
 	}
 	return nil, err
@@ -80,6 +81,9 @@ type clientConnection struct {
 	*batchconn.Conn
 	slot            *connlimit.Slot
 	longStreamCount atomic.Int64
+	responsePools   responsePools
+	// hasFreeRequest is true while a watchedResponse runs without a pool.
+	hasFreeRequest atomic.Bool
 }
 
 func getClientConnection(connection net.Conn) *clientConnection {

@@ -42,7 +42,11 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.ProtoMajor == 1 && s.drain.isClosing.Load() {
 		writer.Header().Set("Connection", "close")
 	}
-	s.mux.ServeHTTP(writer, request)
+	if request.ProtoMajor == 1 {
+		s.mux.ServeHTTP(writer, request)
+	} else {
+		s.serveWatched(writer, request)
+	}
 }
 
 // Drain moves the callers to other servers, and answers every request meanwhile. It precedes Shutdown.

@@ -128,7 +128,9 @@ func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 		defer call.releaseBatch()
 		defer call.releaseLargeMessages()
 		defer call.unlockCodec()
-		handler.ServeHTTP(call, call.request)
+		if handler.ServeHTTP(call, call.request); hasUnflushedResponse(writer) {
+			call.Flush()
+		}
 	})
 }
 
@@ -176,6 +178,7 @@ func encodeEmptyRequest(contentType string) (message []byte) {
 // receiveRequest returns the body, or session.ErrOverloaded if it has no memory or has stalled.
 func (c *meteredCall) receiveRequest() (body []byte, err error) {
 	if c.basePool.reserveBytes(c, callOverheadBytes) {
+		markReserved(c.ResponseWriter)
 		c.beginPhase(phaseReceiving, stallTimeout)
 		body, err = c.readBody()
 	} else {

@@ -98,6 +98,7 @@ func (s *meteredStream) reserveStream() error {
 	if !s.streamPool.reserveBytes(s, streamOverheadBytes) {
 		return fmt.Errorf("%w: the server has its limit of %d open streams; send more requests on each, or use another server", session.ErrOverloaded, s.maxStreamCount)
 	}
+	markReserved(s.ResponseWriter)
 	return nil
 }
 
