@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/format1"
@@ -116,5 +118,21 @@ func checkDirectoryChoice(cluster *clusterfile.Config, self wire.Address, isDest
 	if err := checkNoOtherDirectory(cluster, holder, isDestination); err != nil || isDestination || isUsedDirectory(cluster, holder) {
 		return err
 	}
-	return checkMachineIsNotAnotherHost(cluster, self)
+	return cmp.Or(checkMachineIsNotAnotherHost(cluster, self), checkNoForeignFiles(holder))
+}
+
+// checkNoForeignFiles fails if an unused data directory has a subdirectory that a move or a quarantine would
+// delete, but neither a log nor a store.
+func checkNoForeignFiles(holder *clusterfile.Node) error {
+	_, _, err := wal.ReadIdentity(filepath.Join(holder.DataDirectory, LogDirectoryName))
+	if !errors.Is(err, fs.ErrNotExist) || storage.HasDatabase(filepath.Join(holder.DataDirectory, StoreDirectoryName)) {
+		return nil
+	}
+	for _, name := range []string{LogDirectoryName, StoreDirectoryName, CorruptDirectoryName} {
+		path := filepath.Join(holder.DataDirectory, name)
+		if entries, _ := os.ReadDir(path); len(entries) > 0 { // An absent directory has no entries.
+			return fmt.Errorf("%s has files that are not those of node %v, which may delete them; move them, or set another data_directory", path, holder.Address)
+		}
+	}
+	return nil
 }

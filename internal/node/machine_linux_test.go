@@ -18,7 +18,7 @@ func TestAddressThatCanBeBoundNeedNotBeLocal(t *testing.T) {
 		})
 		return errors.Join(controlErr, err)
 	}}
-	for address, expected := range map[string]bool{"127.0.0.1": true, "127.0.0.9": true, "::ffff:127.0.0.1": true, "192.0.2.1": false, "2001:db8::1": false} {
+	for address, expected := range map[string]bool{"127.0.0.1": true, "127.0.0.9": true, "::ffff:127.0.0.1": true, "203.0.113.1": false, "2001:db8::1": false} {
 		if actual := isLocalAddress(dialer, netip.MustParseAddr(address)); actual != expected {
 			t.Errorf("isLocalAddress(%s) is %t, expected %t", address, actual, expected)
 		}

@@ -15,6 +15,12 @@ func HasTables(directory string) bool {
 	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return filepath.Ext(entry.Name()) == ".sst" })
 }
 
+// HasDatabase reports whether a store has been created in directory.
+func HasDatabase(directory string) bool {
+	paths, _ := os.ReadDir(filepath.Join(directory, databaseDirectoryName)) // An absent store has no files.
+	return slices.ContainsFunc(paths, func(entry os.DirEntry) bool { return entry.Name() == "LOCK" })
+}
+
 // VisitCheckpointKeys visits the first keyCount keys from startKey up to endKey in the latest
 // checkpoint. Unlike other reads it returns its error, which may wrap ErrCorrupt.
 func (s *DiskStore) VisitCheckpointKeys(startKey, endKey string, keyCount int, visit func(key string)) error {

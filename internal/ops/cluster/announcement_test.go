@@ -9,7 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
-// The replacement restarts on its marker, so it needs no handshake, and its election timeout never ends.
+// The replacement restarts on its marker, so it needs no handshake, and its tuning keeps it from campaigning.
 func TestReplacementAnnouncesItselfToPeersThatHaveLostItsLocation(t *testing.T) {
 	t.Parallel()
 	operator := newInstallation(t, 1, 3)
@@ -23,7 +23,7 @@ func TestReplacementAnnouncesItselfToPeersThatHaveLostItsLocation(t *testing.T) 
 	for zone, machine := range machines[:2] {
 		requireNoError(t, errors.Join(machine.processes.Kill(wire.Address(zone)), os.RemoveAll(filepath.Join(machine.directory, "cluster.moves.json"))))
 	}
-	replacement.editFile("cluster.yaml", "\nhosts:", "\ntuning: {election_timeout: 1h, exclusion_timeout: 1h}\nhosts:")
+	replacement.editFile("cluster.yaml", "\nhosts:", "\ntuning: {heartbeat_interval: 1h, election_timeout: 5h}\nhosts:")
 	requireNoError(t, errors.Join(machines[0].processes.Start(0), machines[1].processes.Start(1), replacement.processes.Start(2)))
 	waitUntil(newContext(t), t, func() bool {
 		known, err := machines[0].processes.GetClient(0).GetPlacement(t.Context())

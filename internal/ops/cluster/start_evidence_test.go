@@ -15,8 +15,8 @@ import (
 	"github.com/puckett-rail/puckett/kv"
 )
 
-// foreignHosts replaces firstHosts by documentation addresses, which no machine has. No test connects to them.
-var foreignHosts = []string{"127.0.0.1", "192.0.2.1", "127.0.0.2", "192.0.2.2", "127.0.0.3", "192.0.2.3"}
+// foreignHosts replaces firstHosts by documentation addresses. No test connects to them.
+var foreignHosts = []string{"127.0.0.1", "203.0.113.1", "127.0.0.2", "203.0.113.2", "127.0.0.3", "203.0.113.3"}
 
 // installMachines returns a copy of the whole directory for each of firstHosts.
 func (i *installation) installMachines() (machines []*installation) {
@@ -59,8 +59,13 @@ func (i *installation) expectStartRefusal(address wire.Address, expectedText str
 	}
 }
 
+// expectNodeExit hides any credentials meanwhile, so that a node that is not refused exits before it opens a socket.
 func (i *installation) expectNodeExit(expectedCode int, expectedText string, flags ...string) {
 	i.t.Helper()
+	if path := i.config.CredentialsDirectory; path != "" {
+		requireNoError(i.t, os.Rename(path, path+".hidden"))
+		defer func() { requireNoError(i.t, os.Rename(path+".hidden", path)) }()
+	}
 	command := exec.CommandContext(newContext(i.t), clustertest.GetExecutable(i.t), append([]string{"node", "--cluster", i.directory}, flags...)...)
 	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode || !strings.Contains(string(output), expectedText) {
 		i.t.Errorf("node %q ended with %v and %q, expected status %d and %q", flags, command.ProcessState, output, expectedCode, expectedText)
@@ -82,13 +87,13 @@ func TestMachineWithTheDataOfOneHostRefusesToBeAnother(t *testing.T) {
 	machine := machines[0]
 	machine.renameHosts()
 	requireNoError(t, node.CheckStart(machine.loadConfig(), []wire.Address{0}))
-	const expectedText = "has the data of host 192.0.2.1"
+	const expectedText = "has the data of host 203.0.113.1"
 	machine.expectStartRefusal(1, expectedText)
-	machine.expectNodeExit(1, expectedText, "--id", "0.1", "--host", "192.0.2.2")
+	machine.expectNodeExit(1, expectedText, "--id", "0.1", "--host", "203.0.113.2")
 
 	// Without the unused copy, two such machines would be two lost disks.
 	requireNoError(t, os.RemoveAll(machine.config.Nodes[1].DataDirectory))
-	machine.expectNodeExit(1, expectedText, "--id", "0.1", "--host", "192.0.2.2", "--initialize")
+	machine.expectNodeExit(1, expectedText, "--id", "0.1", "--host", "203.0.113.2", "--initialize")
 	requireNoError(t, os.RemoveAll(machine.config.Nodes[0].DataDirectory))
 	requireNoError(t, node.CheckStart(machine.loadConfig(), []wire.Address{1}))
 }
@@ -119,11 +124,11 @@ func TestMachineThatTheFileDoesNotNameRunsNoReplica(t *testing.T) {
 	t.Parallel()
 	i := newInstallation(t, 1, 3, "--tls")
 	i.renameHosts()
-	// Like a host name, this listen_address can be bound on any machine.
+	// Like a host name, this listen_address can be bound on any machine, so it is no evidence.
 	i.editFile("cluster.yaml", "    zone: 0\n", "    zone: 0\n    listen_address: 127.0.0.1\n")
-	i.expectNodeExit(node.MovedExitCode, "192.0.2.1, which is not an address of this machine", "--id", "0.0")
+	i.expectNodeExit(node.MovedExitCode, "203.0.113.1, which is not an address of this machine", "--id", "0.0")
 	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "data")))
-	i.expectNodeExit(node.MovedExitCode, "192.0.2.1, which is not an address of this machine", "--id", "0.0", "--initialize")
+	i.expectNodeExit(node.MovedExitCode, "203.0.113.1, which is not an address of this machine", "--id", "0.0", "--initialize")
 	if _, err := os.Stat(i.config.Nodes[0].DataDirectory); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the data directory: %v, expected it to be absent", err)
 	}
@@ -160,6 +165,21 @@ func TestNodeRefusesToStartBesideItsData(t *testing.T) {
 	// A disk that is really lost is replaced from the peers.
 	requireNoError(t, os.RemoveAll(secondDirectory))
 	i.requireCommand("up")
+}
+
+func TestNodeRefusesADirectoryWithFilesThatItWouldDelete(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.editFile("cluster.yaml", `id: "0.1",`, `id: "0.1", data_directory: disk2,`)
+	path := filepath.Join(i.directory, "disk2", "backup")
+	requireNoError(t, os.MkdirAll(filepath.Join(path, "monday"), 0o700))
+	requireNoError(t, node.CheckStart(i.loadConfig(), []wire.Address{1}))
+	for _, name := range []string{node.LogDirectoryName, node.StoreDirectoryName, node.CorruptDirectoryName} {
+		newPath := filepath.Join(i.directory, "disk2", name)
+		requireNoError(t, os.Rename(path, newPath))
+		path = newPath
+		i.expectStartRefusal(1, path+" has files that are not those of node 0.1")
+	}
 }
 
 func TestDownKeepsTheMarkersOfNodesThatItDidNotStart(t *testing.T) {
