@@ -143,15 +143,15 @@ func (d *document) removeNode(moved placement.Entry) nodeEntry {
 	return result
 }
 
-// insertNode adds entry to the host of moved. A planned move with one of its ports was cancelled.
+// insertNode adds entry to the host of moved. A planned move with one of its ports, or in another zone, was cancelled.
 func (d *document) insertNode(moved placement.Entry, entry nodeEntry) {
 	index := slices.IndexFunc(d.Hosts, func(host hostEntry) bool { return host.Address == moved.Host })
 	if index < 0 {
 		index, d.Hosts = len(d.Hosts), append(d.Hosts, hostEntry{Address: moved.Host})
 	}
 	host := &d.Hosts[index]
-	if len(host.Nodes) == 0 {
-		host.Zone = new(moved.Node.GetReplica())
+	if zone := moved.Node.GetReplica(); len(host.Nodes) == 0 && (host.Zone == nil || *host.Zone != zone) {
+		host.Zone, host.Incoming = &zone, nil
 	}
 	host.Incoming = slices.DeleteFunc(host.Incoming, func(planned nodeEntry) bool {
 		return planned.usesPort(entry.HTTPPort) || planned.usesPort(entry.BinaryPort)

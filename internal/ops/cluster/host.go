@@ -119,7 +119,7 @@ func (s *Supervisor) StartHostNodes(ctx context.Context, nodes []wire.Address) (
 	}
 	absentHosts, err = s.waitUntilStarted(ctx, nodes)
 	if errors.Is(err, context.DeadlineExceeded) {
-		return nil, fmt.Errorf("%w; the nodes keep running", err)
+		return nil, fmt.Errorf("%w; %d of the %d nodes keep running", err, len(s.FilterRunning(nodes, true)), len(nodes))
 	} else if err != nil {
 		return nil, errors.Join(err, s.Kill(launched...), s.removeMarkersIfAllStopped(nodes))
 	}
