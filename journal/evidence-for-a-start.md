@@ -1,0 +1,32 @@
+# Evidence for a start
+
+A shard survives one replica that starts without its data. A wrong address, unit or cluster file affects all machines at once, so it must not look like a lost disk.
+A directory's identity cannot show such a mistake: an installation copy has the right one, and an absent directory has none.
+
+## Which host is this machine?
+
+A node needs `--host`, an address of the machine, or a directory that was used on its host. Before its first use of a directory, it also looks for the opposite evidence: a directory of
+another host that has log entries. These layouts have such a directory and are right, so they pass:
+
+| Layout | Recognized by |
+|---|---|
+| One machine has several hosts, as on loopback | Both addresses are local. |
+| Containers share a volume, at their first start | The other directory has no entries, since a shard needs all three replicas to begin. |
+| The same, later | The directory of a peer of the other replica is used too. |
+| The destination of a move | It receives its files from the source. |
+
+Accepting a directory that a running process has locked would be simpler than reading its log. But an address can change while the nodes run, and `cluster up` would then start another host's.
+A file that a node writes once its shard serves would be absent in the directories of earlier releases.
+
+## Which directory is the holder's?
+
+Each holder records the directories that it has used in `directories/`, beside the cluster file. A start is refused if a later one still has the replica's files for this host.
+An unused directory also yields to one with the replica's name under the cluster's `data_directory`, which covers earlier releases and a read-only cluster directory.
+A used directory that is not in the record is a copy that the operator has made, and is accepted.
+
+The node could use the directory that it finds. But an operator who has removed a `data_directory` on purpose would then unmount a disk in use.
+Instead, the commands that write the file ask the moved nodes for their settings, so that the documented steps do not end in the refusal.
+
+## What no check can see
+
+A disk that is not mounted looks like one that was replaced. A machine without any data has only its address and `--host` as evidence.
