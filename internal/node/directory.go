@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +23,7 @@ const (
 	LogDirectoryName = "log"
 	// StoreDirectoryName holds the rows.
 	StoreDirectoryName = "store"
-	// CorruptDirectoryName holds the log and the store that were last found to be corrupt. The node
+	// CorruptDirectoryName holds each log and store that was found to be corrupt. The node
 	// never reads it, and the operator may delete it.
 	CorruptDirectoryName = "corrupt"
 )
@@ -88,11 +89,15 @@ func (d dataDirectory) isEmpty() bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// quarantineFiles moves the log and the store to CorruptDirectoryName, in place of any earlier ones. The
+// quarantineFiles moves the log and the store to CorruptDirectoryName or, if that has earlier ones, to its first
+// unused subdirectory from 2. It deletes nothing, because earlier files may be the only copy of a shard's data. The
 // log moves first: after a crash in between, the store is an old disk without a log, which is safe.
 func (d dataDirectory) quarantineFiles() error {
 	target := d.getPath(CorruptDirectoryName)
-	if err := errors.Join(os.RemoveAll(target), os.Mkdir(target, directoryMode)); err != nil {
+	for number := 2; hasEntry(target, LogDirectoryName) || hasEntry(target, StoreDirectoryName); number++ {
+		target = filepath.Join(d.getPath(CorruptDirectoryName), strconv.Itoa(number))
+	}
+	if err := os.MkdirAll(target, directoryMode); err != nil {
 		return err
 	}
 	for _, name := range []string{LogDirectoryName, StoreDirectoryName} {

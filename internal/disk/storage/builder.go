@@ -17,6 +17,8 @@ type Builder struct {
 
 // NewBuilder creates a store in config.Directory, which must not hold one. Call Close.
 func NewBuilder(config Config) (*Builder, error) {
+	// The methods return every error that matters. A failed compaction leaves the ingested tables valid.
+	config.OnFatal = func(error) {}
 	store := &DiskStore{config: config.applyDefaults()}
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	if err := store.openDatabase(); err != nil {
@@ -38,7 +40,7 @@ func (b *Builder) WriteRow(key string, value []byte) error {
 func (b *Builder) Finish(ctx context.Context, checkpoint rowstore.Checkpoint) error {
 	err := b.tables.finishTables(encodeCheckpointRecord(b.store.config.Identity, checkpoint))
 	if err == nil {
-		err = b.store.database.Ingest(ctx, b.tables.paths)
+		err = b.store.runUnlessAbandoned(func() error { return b.store.database.Ingest(ctx, b.tables.paths) })
 	}
 	if err != nil {
 		return b.store.describeError("ingest rows", err)
@@ -49,5 +51,5 @@ func (b *Builder) Finish(ctx context.Context, checkpoint rowstore.Checkpoint) er
 // Close releases the store, and discards the rows unless Finish has succeeded.
 func (b *Builder) Close() error {
 	b.store.cancel()
-	return errors.Join(b.tables.discardTables(), b.store.database.Close())
+	return errors.Join(b.tables.discardTables(), b.store.runUnlessAbandoned(b.store.database.Close))
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -71,7 +72,12 @@ func (s *DiskStore) openDatabase() error {
 	}
 	scheduler := newCompactionScheduler()
 	options := s.getDatabaseOptions(scheduler)
-	database, err := pebble.Open(s.getDatabaseDirectory(), options)
+	s.abandoned, s.markAbandoned = context.WithCancelCause(context.Background())
+	var database *pebble.DB
+	err := s.runUnlessAbandoned(func() (err error) {
+		database, err = pebble.Open(s.getDatabaseDirectory(), options)
+		return err
+	})
 	if err != nil {
 		return classifyOpenError(err)
 	}
@@ -87,7 +93,7 @@ func (s *DiskStore) openDatabase() error {
 	}
 	if err != nil {
 		s.cancel()
-		return errors.Join(err, database.Close())
+		return errors.Join(err, s.runUnlessAbandoned(database.Close))
 	}
 	return nil
 }
@@ -106,8 +112,8 @@ func (s *DiskStore) createDirectory() error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
-// checkFreeSpace fails on a full disk. Pebble writes its manifest at every Open, on a goroutine
-// that could only panic.
+// checkFreeSpace fails on a full disk. Pebble writes its manifest at every Open, and a failure
+// of that cannot be retried in this process.
 func (s *DiskStore) checkFreeSpace() error {
 	const probeBytes = 256 << 10
 	path := s.config.FS.PathJoin(s.config.Directory, "space-probe")
@@ -127,7 +133,7 @@ func classifyOpenError(err error) error {
 		pathError *fs.PathError
 	)
 	switch {
-	case errors.As(err, &errno), errors.As(err, &pathError), strings.Contains(err.Error(), "lock held"):
+	case errors.Is(err, ErrAbandoned), errors.As(err, &errno), errors.As(err, &pathError), strings.Contains(err.Error(), "lock held"):
 		return err
 	case strings.Contains(err.Error(), "unknown format major version"):
 		return fmt.Errorf("%w: %w", ErrIncompatible, err)
@@ -139,7 +145,7 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 	compactionSublevelCount := minCompactionSublevelCount + rand.IntN(maxCompactionSublevelCount-minCompactionSublevelCount+1)
 	pacer := writePacer{ctx: s.ctx, chunkBytes: chunkBytes, maxDelay: maxWriteDelay, getBacklogPercent: s.getCompactionBacklogPercent, credits: s.compactionCredits}
 	options := &pebble.Options{
-		FS:                 &pacedFS{FS: s.config.FS, pacer: pacer},
+		FS:                 &pacedFS{FS: checkedFS{FS: s.config.FS, abandonDatabase: s.abandonDatabase}, pacer: pacer},
 		FormatMajorVersion: pebbleFormat,
 		DisableWAL:         true,
 		DisableTableStats:  true,
@@ -153,7 +159,7 @@ func (s *DiskStore) getDatabaseOptions(scheduler pebble.CompactionScheduler) *pe
 		L0StopWritesThreshold:     2 * maxSublevelCount,
 		LBaseMaxBytes:             baseLevelBytes,
 		FlushSplitBytes:           targetFileBytes,
-		Logger:                    pebbleLogger{logger: s.config.Logger, onFatal: func(err error) { s.requireSuccess("write manifest", err) }},
+		Logger:                    pebbleLogger{logger: s.config.Logger, onFatal: s.abandonDatabase},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if s.ctx.Err() == nil {

@@ -78,6 +78,9 @@ type DiskStore struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	jobs   sync.WaitGroup
+	// abandoned ends with the error of abandonDatabase.
+	abandoned     context.Context
+	markAbandoned context.CancelCauseFunc
 }
 
 var _ rowstore.Store = (*DiskStore)(nil)
@@ -123,6 +126,13 @@ func Open(config Config) (*DiskStore, error) {
 // Close cancels background work and releases the store. Like a crash, it loses the writes that no
 // completed checkpoint holds.
 func (s *DiskStore) Close() error {
+	if err := s.runUnlessAbandoned(s.releaseResources); err != nil {
+		return s.describeError("close", err)
+	}
+	return nil
+}
+
+func (s *DiskStore) releaseResources() error {
 	s.cancel()
 	s.releasePreviousTables()
 	for len(s.views) > 0 {
@@ -134,10 +144,7 @@ func (s *DiskStore) Close() error {
 	s.immutable.releaseMemory()
 	s.cache.buckets.releaseMemory()
 	s.filters.releaseMemory()
-	if err := s.database.Close(); err != nil {
-		return s.describeError("close", err)
-	}
-	return nil
+	return s.database.Close()
 }
 
 // Poll implements Store. Checkpoints and reads complete only here.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -52,8 +53,14 @@ func (s *DiskStore) requireSuccess(action string, err error) {
 
 // describeError names the store and the action, and adds ErrCorrupt if it applies.
 func (s *DiskStore) describeError(action string, err error) error {
-	if !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+	if !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrAbandoned) && (pebble.IsCorruptionError(err) || s.isMissingDatabaseFile(err)) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return fmt.Errorf("storage in %s: %s: %w", s.config.Directory, action, err)
+}
+
+// isMissingDatabaseFile is false for a missing staged table or other temporary file, which no checkpoint needs.
+func (s *DiskStore) isMissingDatabaseFile(err error) bool {
+	pathError, isPathError := errors.AsType[*fs.PathError](err)
+	return isPathError && errors.Is(pathError, fs.ErrNotExist) && filepath.Dir(pathError.Path) == s.getDatabaseDirectory()
 }

@@ -57,6 +57,10 @@ func (w *tableWriter) startTable() error {
 		return err
 	}
 	path := fmt.Sprintf("%s-%d.sst", w.pathPrefix, len(w.paths))
+	// The directory is usually empty, so a job that removes empty directories may have deleted it.
+	if err := w.fs.MkdirAll(w.fs.PathDir(path), directoryMode); err != nil {
+		return err
+	}
 	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

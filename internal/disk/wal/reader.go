@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,6 +29,9 @@ func (r *frameReader) readRange(path string, offset, size int64) ([]byte, error)
 			return nil, err
 		}
 		file, err := r.fs.Open(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A table ends with its version and a magic number of 8 bytes. Every release has written tableVersion.
+	tableVersion       = 4
+	tableVersionOffset = 4 + 8
+)
+
+// checkedFS reports the failures for which Pebble would panic, or return an error without its corruption mark.
+type checkedFS struct {
+	vfs.FS
+	// abandonDatabase does not return.
+	abandonDatabase func(err error)
+}
+
+func (c checkedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := c.FS.Open(name, options...)
+	if err != nil || !IsTable(name) {
+		return file, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &checkedTable{File: file, name: name, size: info.Size()}, nil
+}
+
+func (c checkedFS) OpenDir(name string) (vfs.File, error) {
+	directory, err := c.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &checkedDirectory{File: directory, name: name, abandonDatabase: c.abandonDatabase}, nil
+}
+
+// checkedTable is a table that had size bytes when it was opened.
+type checkedTable struct {
+	vfs.File
+	name string
+	size int64
+}
+
+// ReadAt verifies the version in the footer, which has no checksum. With another version, Pebble panics or misreads intact blocks.
+func (t *checkedTable) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := t.File.ReadAt(buffer, offset)
+	switch {
+	case byteCount < len(buffer) && errors.Is(err, io.EOF):
+		return byteCount, fmt.Errorf("%w: table %s is truncated: read %d of %d bytes at offset %d", ErrCorrupt, t.name, byteCount, len(buffer), offset)
+	case offset+int64(byteCount) == t.size && byteCount >= tableVersionOffset:
+		if version := binary.LittleEndian.Uint32(buffer[byteCount-tableVersionOffset:]); version != tableVersion {
+			return 0, fmt.Errorf("%w: the footer of table %s has version %d, expected %d", ErrCorrupt, t.name, version, tableVersion)
+		}
+	}
+	return byteCount, err
+}
+
+type checkedDirectory struct {
+	vfs.File
+	name            string
+	abandonDatabase func(err error)
+}
+
+// Sync does not return an error, for which Pebble would panic as it replaces its manifest.
+func (d *checkedDirectory) Sync() error {
+	if err := d.File.Sync(); err != nil {
+		d.abandonDatabase(fmt.Errorf("sync directory %s: %w", d.name, err))
+	}
+	return nil
+}
