@@ -12,6 +12,26 @@ var holdMutations = []mutation{
 		replacement: "if operation.Kind == kv.OperationConfirmHold {\nh.appendExpansion(index, kv.Put(operation.Key, operation.Value), kv.Delete(activeKey))\nreturn\n}\nh.appendExpansion(index, operation, kv.CheckExists(activeKey), newLastOperation(activeKey))",
 	},
 	{
+		name: "absent-hold-is-confirmed", promise: 2, path: holdPath, needsOnlySimulator: true,
+		original:    "kv.CheckExists(activeKey), newLastOperation(activeKey))",
+		replacement: "map[bool]kv.Operation{true: kv.Delete(activeKey), false: kv.CheckExists(activeKey)}[operation.Kind == kv.OperationConfirmHold], newLastOperation(activeKey))",
+	},
+	{
+		name: "probe-keeps-the-other-operations", promise: 5, path: holdPath, needsOnlySimulator: true,
+		original:    "h.operations, h.requestedIndexes, h.isProbing = h.operations[:0], h.requestedIndexes[:0], true",
+		replacement: "",
+	},
+	{
+		name: "failed-reversal-skips-all-others", promise: 2, path: holdPath, needsOnlySimulator: true,
+		original:    "return addition.Number == 0 })",
+		replacement: "return len(h.failedReversals) > 0 })",
+	},
+	{
+		name: "reversal-ignores-repeated-keys", promise: 2, path: "internal/core/format/hold.go", needsOnlySimulator: true,
+		original:    "reversal[index].Number = -sum",
+		replacement: "_, reversal[index].Number = sum, -addition.Number",
+	},
+	{
 		name: "failed-reversal-is-silent", promise: 2, path: holdPath, needsOnlySimulator: true,
 		original:    "h.appendHoldEnd(index, &status, kv.Delete)",
 		replacement: "h.appendHoldEnd(index, &kv.HoldStatus{State: status.State}, kv.Delete)",
@@ -72,7 +92,7 @@ var holdMutations = []mutation{
 		replacement: "false",
 	},
 	{
-		name: "participant-keeps-prepared-deadline", promise: 1, path: "internal/core/txn/commit/participant.go", needsOnlySimulator: true,
+		name: "participant-keeps-prepared-deadline", promise: 1, path: "internal/core/txn/commit/participant.go",
 		original:    "setStepDeadlines(b.locks.Steps, result.TimeoutStart)",
 		replacement: "",
 	},

@@ -45,7 +45,7 @@ var retentionMutations = []mutation{
 	},
 	{
 		name: "sweep-deletes-permanent-outcome", promise: 4, path: retentionPath, needsRetentionTests: true,
-		original:    "row.Key[len(prefix):]; s.ids.ExpireID(transactionID)",
+		original:    "row.Key[len(prefix):]; s.ids.expireIDBefore(transactionID, s.ids.getEndTime())",
 		replacement: "row.Key[len(prefix):]; true",
 	},
 	{
@@ -62,6 +62,11 @@ var retentionMutations = []mutation{
 		name: "cutoff-becomes-permanent", promise: 7, path: "internal/core/txn/retention/id_expiry.go", needsRetentionTests: true,
 		original:    "x.minIDTime = idTime + 1",
 		replacement: "x.minIDTime = x.cutoff",
+	},
+	{
+		name: "request-follows-a-clock-jump", promise: 7, path: retentionPath, needsRetentionTests: true,
+		original:    "min(cutoff, s.subtractRetention(s.peers.GetSteadyClock()))",
+		replacement: "cutoff",
 	},
 	{
 		name: "expiry-is-not-logged", promise: 4, path: "internal/core/txn/retention/id_expiry.go", needsOnlySimulator: true,

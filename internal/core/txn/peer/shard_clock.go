@@ -80,3 +80,16 @@ func (t *Table) PingFollowers() {
 		t.SendPing(wire.GetNodeAddress(t.Shard, (t.Self.GetReplica()+offset)%keyspace.ReplicaCount))
 	}
 }
+
+// anchorWallClock records this process's first reading of the wall clock. A follower takes it for its leader's first ping.
+func (t *Table) anchorWallClock() {
+	if t.wallClockOrigin.IsZero() {
+		t.wallClockOrigin = time.UnixMicro(t.GetWallClock().UnixMicro()).Add(-t.GetTime())
+	}
+}
+
+// GetSteadyClock returns, in Unix milliseconds, what this replica's wall clock would be without any jump since the start of the process.
+func (t *Table) GetSteadyClock() uint64 {
+	t.anchorWallClock()
+	return uint64(max(t.wallClockOrigin.Add(t.Now).UnixMilli(), 0))
+}

@@ -40,7 +40,9 @@ type Table struct {
 	// wallClocks has the Unix milliseconds of the last pong from each other replica of this shard.
 	wallClocks [keyspace.ReplicaCount]uint64
 	shardClock shardClock
-	peers      []peer
+	// wallClockOrigin is the wall clock at the monotonic time 0, as of anchorWallClock. It outlives a term.
+	wallClockOrigin time.Time
+	peers           []peer
 	// hasChanged is true if the unfinished work must be checked against the state of the peers.
 	hasChanged bool
 	// isProbing is true while some shard has not answered a probe.
@@ -250,6 +252,7 @@ func (t *Table) RecordReply(from wire.Address) {
 
 // SendPong repeats pingTime, which is 0 if the pong answers no ping.
 func (t *Table) SendPong(to wire.Address, pingTime, clock uint64) {
+	t.anchorWallClock()
 	message := codec.AppendUint(codec.AppendUint(append(t.Scratch[:0], byte(protocol.KindPong)), pingTime), t.Term)
 	message = codec.AppendUint(codec.AppendUint(message, clock), t.GetUnixMilliseconds())
 	t.SendMessage(to, codec.AppendFlags(codec.AppendCount(message, t.LeaderReplica-wire.NoLeader), t.IsServing, t.IsBlockedByFullDisk))

@@ -15,20 +15,28 @@ import (
 // an ID whose expiry has an effect: an answer, or the deletion of a row. See journal/retention.md.
 type IDExpiry struct {
 	log *batchlog.Log
-	// minIDTime includes the open batch. Both times are Unix milliseconds.
+	// minIDTime includes the open batch. All times are Unix milliseconds.
 	minIDTime, cutoff uint64
+	// requestCutoff is the cutoff for IDs without an outcome. It follows no forward jump of the wall clocks: a request with an ID
+	// from the future would raise minIDTime above the IDs that clients create after the correction.
+	requestCutoff uint64
 }
 
 // getEndTime returns the time below which an ID expires.
 func (x *IDExpiry) getEndTime() uint64 { return max(x.minIDTime, x.cutoff) }
 
-// ExpireID reports whether transactionID must not get an outcome. The open batch makes that permanent.
+// ExpireID reports whether transactionID, which has no outcome, must not get one. The open batch makes that permanent.
 func (x *IDExpiry) ExpireID(transactionID string) (isExpired bool) {
-	if x.getEndTime() == 0 {
+	return x.expireIDBefore(transactionID, max(x.minIDTime, x.requestCutoff))
+}
+
+// expireIDBefore reports whether transactionID is a UUIDv7 from before endTime, and then raises minIDTime past it.
+func (x *IDExpiry) expireIDBefore(transactionID string, endTime uint64) (isExpired bool) {
+	if endTime == 0 {
 		return false
 	}
 	idTime, isUUIDv7 := format.GetIDTime(transactionID)
-	if isExpired = isUUIDv7 && idTime < x.getEndTime(); isExpired && idTime >= x.minIDTime {
+	if isExpired = isUUIDv7 && idTime < endTime; isExpired && idTime >= x.minIDTime {
 		x.minIDTime = idTime + 1
 		x.log.AddStateRecord(protocol.AppendTimeRecord(nil, protocol.RecordMinIDTime, x.minIDTime))
 	}

@@ -101,7 +101,7 @@ func (s *Sweeper) updateCutoff() {
 	clocks[s.Self.GetReplica()] = s.GetUnixMilliseconds()
 	slices.Sort(clocks[:])
 	medianClock := clocks[keyspace.ReplicaCount/2]
-	cutoff := medianClock - min(medianClock, uint64(s.Options.OutcomeRetention.Milliseconds()))
+	cutoff := s.subtractRetention(medianClock)
 	if s.highestCutoff > 0 {
 		cutoff = min(cutoff, s.highestCutoff+uint64((maxRaiseSpeed*(s.Now-s.lastRaiseTime)).Milliseconds()))
 	}
@@ -109,6 +109,11 @@ func (s *Sweeper) updateCutoff() {
 		s.log.AddStateRecord(protocol.AppendTimeRecord(s.Scratch[:0], protocol.RecordHighestCutoff, cutoff))
 	}
 	s.ids.cutoff, s.highestCutoff, s.lastRaiseTime = cutoff, max(s.highestCutoff, cutoff), s.Now
+	s.ids.requestCutoff = min(cutoff, s.subtractRetention(s.peers.GetSteadyClock()))
+}
+
+func (s *Sweeper) subtractRetention(unixMilliseconds uint64) uint64 {
+	return unixMilliseconds - min(unixMilliseconds, uint64(s.Options.OutcomeRetention.Milliseconds()))
 }
 
 // beginPage may complete after a step-down. The deletions then go to a batch that is never proposed.
@@ -122,7 +127,7 @@ func (s *Sweeper) beginPage() {
 	s.rows.BeginScan(selection, func(page rowstore.Page) {
 		// In this order, one record raises the minimum ID time for the whole page.
 		for _, row := range slices.Backward(page.Rows) {
-			if transactionID := row.Key[len(prefix):]; s.ids.ExpireID(transactionID) {
+			if transactionID := row.Key[len(prefix):]; s.ids.expireIDBefore(transactionID, s.ids.getEndTime()) {
 				s.deleteUnlessGuarded(row.Key, guardPrefix, transactionID)
 			}
 		}
