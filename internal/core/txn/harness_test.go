@@ -146,7 +146,7 @@ func (h *harness) deliverMessage(message envelope) {
 		engine.HandleMessage(h.now, message.from, message.payload)
 	} else if message.from == engine.env.Self {
 		// A follower answers its leader's ping.
-		follower := NewEngine(Config{Self: message.to, Keyspace: testShards, GetWallClock: engine.env.GetWallClock}, nil, harnessSender{h, message.to})
+		follower := NewEngine(Config{Self: message.to, Keyspace: testShards, GetTime: engine.env.GetTime, GetWallClock: engine.env.GetWallClock}, nil, harnessSender{h, message.to})
 		follower.HandleMessage(h.now, message.from, message.payload)
 	}
 }

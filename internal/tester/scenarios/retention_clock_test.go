@@ -65,14 +65,17 @@ func TestRetentionAcceptsNewIDsAfterDeletingAnOutcomeFromTheFuture(t *testing.T)
 }
 
 func TestRetentionKeepsRecentOutcomesThroughAClockJump(t *testing.T) {
-	f := newRetentionFixture(t, simcluster.Config{})
-	f.RunFor(testRetention)
-	transactionID := f.NewUUIDv7(0)
-	f.requireStatus(f.client.Commit(transactionID, kv.Put("row", nil)), kv.StatusCommitted)
-	for _, node := range f.GetNodes() {
-		node.SetWallClockOffset(year)
-	}
-	// A sweep runs in this time, but the cutoff cannot pass the ID at its highest speed.
-	f.RunFor(testRetention / 7)
-	f.requireStatus(f.client.GetOutcome(transactionID), kv.StatusCommitted)
+	c := newConfig(1)
+	c.Transaction.OutcomeRetention = 16 * time.Second
+	runOnce(t, c, func(f *fixture) {
+		f.RunFor(2 * time.Second)
+		transactionID := f.NewUUIDv7(0)
+		f.requireStatus(f.client.Commit(transactionID, kv.Put("row", nil)), kv.StatusCommitted)
+		for _, node := range f.GetNodes() {
+			node.SetWallClockOffset(year)
+		}
+		// The cutoff is updated and a sweep runs once a second. At its highest speed, the cutoff passes the ID after 3 s.
+		f.RunFor(2500 * time.Millisecond)
+		f.requireStatus(f.client.GetOutcome(transactionID), kv.StatusCommitted)
+	})
 }
