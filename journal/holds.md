@@ -97,7 +97,7 @@ builds its record from `GetOutcome`, invoked at the deadline, which makes an ear
 alarms in the simulator: a jump of the monotonic clock ends a hold early too, and a moved replica hid that its former holder had a wrong clock.
 Porcupine runs get no holds, because each expiry is a call that stays open until the end.
 
-All 12 mutations of holds were detected, by seed 237 at the latest. Four of them, in commit 25364f1, were removed to keep the CI run short.
+All 12 mutations of holds were detected, by seed 237 at the latest. Four of them were removed to keep the CI run short, and have been restored.
 
 ## Measurements
 

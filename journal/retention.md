@@ -36,11 +36,11 @@ The speed limit stays, on the cutoff, because it keeps outcomes from being delet
 shard is stale, and one ID from 1970 would have been the base for years. A participant's vote "expired" now waits for its batch. It did not need to while
 only the applied minimum was used.
 
-What remains: while two clocks of a shard are ahead, a request with an ID from that future can raise the minimum for good. A minimum that format 2 raised
+What remains: while two clocks of a shard are ahead, an outcome with an ID from that future raises the minimum for good. [A lookup no longer does](bugs/lookup-during-clock-error-blocks-new-ids.md). A minimum that format 2 raised
 too far cannot be lowered either, since nothing records which outcomes it deleted.
 
 ## Testing
 
 The checker needs every outcome, also of a transaction that stayed unknown until its outcome was deleted. So the simulator copies each from the first replica that applies it,
 and records an expiry as the answer that the call would have had. An ID that expires without an outcome counts as refused, and must have no effect. A sixth
-of the random runs has a retention of 0.3 or 1 s, with clocks up to a year wrong. None of them has holds, whose end states the checker needs too; two scenarios cover that combination.
+of the random runs has a retention of 0.3 or 1 s, with clocks up to a year wrong. Another twelfth has holds too, whose end rows the simulator copies in the same way.

@@ -88,7 +88,7 @@ func (s HoldState) GetFailureReason() FailureReason {
 // HoldStatus describes a committed hold.
 type HoldStatus struct {
 	State HoldState
-	// Deadline is the end of the timeout, on the wall clock of the node that committed or extended the hold. It is
+	// Deadline is the end of the timeout, on the wall clocks of the shard that committed or extended the hold. It is
 	// zero for a hold that is confirmed or released.
 	Deadline time.Time
 	// ExpiryTime is set for HoldExpired.
