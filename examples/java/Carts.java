@@ -50,10 +50,17 @@ record Carts(StoreClient store, Duration holdTimeout) {
     Result payCart(String cart, String payment, String wallet) throws TimeoutException, InterruptedException {
         StoreClient.Response row = store.callMethod("Read", "{\"keys\": [\"amount/%s\"]}".formatted(cart));
         String amount = row.getField("value");
-        if (amount.isEmpty()) {
-            return row.getField("code").isEmpty() ? new Result(404, "no such cart") : describeError(row);
+        if (!row.getField("code").isEmpty()) {
+            return describeError(row);
         }
-        StoreClient.Response outcome = commitOperations(deriveId(cart, "pay/" + payment), """
+        String id = deriveId(cart, "pay/" + payment);
+        if (amount.isEmpty()) {
+            // The row may have been deleted after this payment.
+            StoreClient.Response outcome = store.callMethod("GetOutcome", formatQuery(id));
+            boolean isUnused = outcome.getStatus().equals("not_found");
+            return isUnused ? new Result(404, "no such cart") : describeOutcome(outcome, "purchased");
+        }
+        StoreClient.Response outcome = commitOperations(id, """
                 {"confirm_hold": {"transaction_id": "%s"}},
                 {"add": {"key": "w/%s", "delta": -%s}},
                 {"put": {"key": "order/%s", "value": "paid by %s"}}
@@ -82,7 +89,11 @@ record Carts(StoreClient store, Duration holdTimeout) {
     }
 
     private StoreClient.Response queryHold(String method, String cart) throws TimeoutException, InterruptedException {
-        return store.callMethod(method, "{\"transaction_id\": \"%s\"}".formatted(deriveId(cart, "hold")));
+        return store.callMethod(method, formatQuery(deriveId(cart, "hold")));
+    }
+
+    private static String formatQuery(String id) {
+        return "{\"transaction_id\": \"%s\"}".formatted(id);
     }
 
     private static Result describeOutcome(StoreClient.Response outcome, String committedText) {

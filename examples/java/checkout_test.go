@@ -209,6 +209,8 @@ func TestCheckout(t *testing.T) {
 		s.expectResponse(fmt.Sprintf("PUT /carts/%s/payments/%d?wallet=carol", cart, payment), "410 hold_confirmed")
 	}
 	store := clienttest.Open(t, config.Path)
+	clienttest.Commit(t, store, kv.Delete("amount/"+cart))
+	s.expectResponse("PUT /carts/"+cart+"/payments/1?wallet=alice", "200 purchased")
 	for _, id := range []string{client.DeriveTransactionID(cart, "pay/1"), client.DeriveTransactionID(upperCaseCart, "release")} {
 		if outcome, err := store.GetOutcome(t.Context(), id); outcome.Status != kv.StatusCommitted {
 			t.Errorf("ID %q, which the Go SDK derives, is %v (%v), expected committed", id, outcome.Status, err)

@@ -39,17 +39,28 @@ func (r *Runner) CommitReadSet(options exchange.Options, reads *ReadSet, transac
 		// A repeated request conflicts with its own writes, and a coordinator other than the ID's shard reports
 		// that without asking for the outcome. Unlike Transact, the caller may not make another attempt.
 		r.lookUpOutcome(scope, transactionID, func(response *wire.Response) {
-			switch recorded := response.Outcome; {
-			case response.Code != wire.CodeOK || !recorded.Status.IsFinal():
+			switch {
+			case response.Code != wire.CodeOK || !response.Outcome.Status.IsFinal():
 				finish(c)
-			case recorded.RequestHash == requestHash:
-				recorded.IsDuplicate, recorded.AttemptCount, recorded.Hold = true, c.outcome.AttemptCount, nil
-				finish(attemptResult{outcome: recorded})
+			case isRepeat(response, requestHash):
+				finish(attemptResult{outcome: getDuplicateOutcome(response, c.outcome.AttemptCount)})
 			default:
 				finish(getLookupResult(response, reads, 0))
 			}
 		})
 	})
+}
+
+// isRepeat reports whether lookup has the outcome of the request with requestHash.
+func isRepeat(lookup *wire.Response, requestHash uint64) bool {
+	return lookup.Code == wire.CodeOK && lookup.Outcome.Status.IsFinal() && lookup.Outcome.RequestHash == requestHash
+}
+
+// getDuplicateOutcome returns the outcome of lookup as a coordinator reports it to a repeated request.
+func getDuplicateOutcome(lookup *wire.Response, attemptCount int) kv.Outcome {
+	outcome := lookup.Outcome
+	outcome.IsDuplicate, outcome.AttemptCount, outcome.Hold = true, attemptCount, nil
+	return outcome
 }
 
 func (r *Runner) lookUpOutcome(scope exchange.Scope, transactionID string, done func(*wire.Response)) {

@@ -70,6 +70,17 @@ func (r *ReadSet) HasReads() bool { return len(r.stamps) > 0 }
 // IsRetry reports whether an earlier attempt has ended without a final outcome.
 func (r *ReadSet) IsRetry() bool { return r.abortCount > 0 }
 
+// AbandonStep prepares another attempt after a step that had no result, and returns whether a commit request of the
+// transaction may take effect. wasUnknown adds one that r does not record. operations are those of a commit step.
+func (r *ReadSet) AbandonStep(wasUnknown bool, operations []kv.Operation) bool {
+	if len(operations) > 0 && !r.HasReads() {
+		r.setFingerprintFromOperations(operations)
+	}
+	r.wasUnknown = r.wasUnknown || wasUnknown
+	r.restartAttempt()
+	return r.wasUnknown
+}
+
 func (r *ReadSet) addLockedShard(shard keyspace.ShardID) {
 	if !slices.Contains(r.lockedShards, shard) {
 		r.lockedShards = append(r.lockedShards, shard)

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/core/session/exchange"
+	"github.com/puckett-rail/puckett/internal/core/session/transact"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/sessiontest"
 	"github.com/puckett-rail/puckett/kv"
@@ -91,5 +93,28 @@ func TestRecordedOutcomeTakesPrecedenceOverConflict(t *testing.T) {
 	}
 	for _, response := range []wire.Response{sessiontest.NewOutcomeResponse(kv.StatusNotFound), sessiontest.NewRefusalResponse(kv.RefusalOverloaded)} {
 		commitWithConflict(func(uint64) wire.Response { return response }).RequireStatus(t, kv.StatusRefused, kv.RefusalConflict)
+	}
+}
+
+func TestInvalidHoldYieldsToItsRecordedOutcome(t *testing.T) {
+	// Format 2 accepted a hold that replaces its counter.
+	operations := []kv.Operation{kv.Add("seats", -1), kv.SetCounter("seats", 5), kv.Hold(time.Minute)}
+	requestHash, _ := format.HashRequest(nil, operations, nil)
+	request := transact.NewInvalidHoldRequest(operations, &session.ReadSet{}, transact.ValidateOperations(operations))
+	for _, c := range []struct {
+		lookup         wire.Response
+		expectedStatus kv.Status
+		isInvalid      bool
+	}{
+		{lookup: newRecordedResponse(requestHash, ""), expectedStatus: kv.StatusCommitted},
+		{lookup: sessiontest.NewRefusalResponse(kv.RefusalOverloaded), expectedStatus: kv.StatusRefused},
+		{lookup: newRecordedResponse(requestHash+1, ""), isInvalid: true},
+		{lookup: sessiontest.NewOutcomeResponse(kv.StatusNotFound), isInvalid: true},
+	} {
+		h, result := sessiontest.NewHarness(t, session.Config{}), &sessiontest.OutcomeResult{}
+		h.AnswerInvalidHold(session.Options{}, "id", request, result.SetResult)
+		h.SendResponse(h.TakeRequest(wire.MethodGetOutcome), c.lookup)
+		sessiontest.RequireEqual(t, "status", result.Status, c.expectedStatus)
+		sessiontest.RequireEqual(t, "is ErrInvalid", errors.Is(result.Err, kv.ErrInvalid), c.isInvalid)
 	}
 }

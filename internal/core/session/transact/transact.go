@@ -172,7 +172,7 @@ func (a *Attempt) Finish(err error) {
 	if hasInvalidFetch {
 		err = a.fetchErr
 	} else if err == nil {
-		err = kv.ValidateOperations(a.record.Operations)
+		err = ValidateOperations(a.record.Operations)
 	}
 	a.releasePrefetchedShards()
 	switch {

@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/clienttest"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func TestCanceledStepReturnsRetryToken(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	fetchRow := func(token []byte) []byte {
+		_, nextToken, err := c.Fetch(t.Context(), token, "row")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return nextToken
+	}
+	token := fetchRow(c.NewToken("2 seats"))
+	outcome, commitToken, err := c.CommitFetched(canceled, token, "order", kv.Put("row", nil))
+	if outcome.Status != kv.StatusUnknown || !errors.Is(err, context.Canceled) {
+		t.Fatalf("outcome %+v and error %v, expected unknown and context.Canceled", outcome, err)
+	}
+	if outcome, _, err := c.Validate(t.Context(), fetchRow(commitToken), "order"); outcome.Status != kv.StatusUnknown {
+		t.Errorf("after a canceled commit, Validate returned %+v and error %v, expected unknown", outcome, err)
+	}
+	_, fetchToken, _ := c.Fetch(canceled, token, "other")
+	_, validationToken, _ := c.Validate(canceled, token, "order")
+
+	// This takes the place of the canceled request, which may arrive.
+	if outcome, _, err := c.CommitFetched(t.Context(), token, "order", kv.Put("row", nil)); outcome.Status != kv.StatusCommitted {
+		t.Fatalf("outcome %+v and error %v, expected committed", outcome, err)
+	}
+	for step, retryToken := range map[string][]byte{"CommitFetched": commitToken, "Fetch": fetchToken, "Validate": validationToken} {
+		requireRetryTokenIsInvalid(t, c, retryToken)
+		if outcome, _, err := c.CommitFetched(t.Context(), fetchRow(retryToken), "order", kv.Delete("row")); !outcome.IsRerun {
+			t.Errorf("with the token of a canceled %s, the retry returned %+v and error %v, expected IsRerun", step, outcome, err)
+		}
+	}
+}
+
+// An earlier release may have committed such a request. With a negative timeout the lookup is refused, and so is the request.
+func TestInvalidHoldIsReportedOnlyAfterALookup(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	operations := slices.Repeat([]kv.Operation{kv.ExtendHold("hold", time.Minute)}, kv.MaxExtensionCount+1)
+	for timeout, isInvalid := range map[time.Duration]bool{time.Minute: true, -1: false} {
+		view := c.WithOptions(client.CallOptions{Timeout: timeout})
+		_, commitErr := view.Commit(t.Context(), "cart", operations...)
+		_, _, fetchedErr := view.CommitFetched(t.Context(), nil, "cart", operations...)
+		if errors.Is(commitErr, kv.ErrInvalid) != isInvalid || errors.Is(fetchedErr, kv.ErrInvalid) != isInvalid {
+			t.Errorf("with the timeout %v, Commit returned %v and CommitFetched %v; expected ErrInvalid: %v", timeout, commitErr, fetchedErr, isInvalid)
+		}
+	}
+}
