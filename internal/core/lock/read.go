@@ -130,6 +130,13 @@ func (t *Table) PeekRow(key string) (row kv.Row, hasWriter bool) {
 	return *t.GetRow(entry), entry.hasWriter()
 }
 
+// HasWaiter reports whether a request that needs key is queued, for that key or for another.
+func (t *Table) HasWaiter(key string) bool {
+	entry := t.PinKey(key)
+	defer t.UnpinEntry(entry)
+	return entry.queue != nil
+}
+
 // AreReadsUsable reports whether the reads of a built request can still pass validation.
 func (t *Table) AreReadsUsable(r *Request) bool {
 	for index := range r.claims {

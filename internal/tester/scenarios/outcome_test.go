@@ -2,11 +2,14 @@ package scenarios
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -27,5 +30,44 @@ func TestOutcomeLookupWaitsForTheDecisionOfAnotherCoordinator(t *testing.T) {
 		f.RunFor(100 * time.Millisecond)
 		decisions.Remove()
 		f.requireStatus(lookup, kv.StatusCommitted)
+	})
+}
+
+// startBlockedCommit starts a put of valueBytes to a locked row of shard 1, under an ID of idShard. unlock lets it commit.
+func (f *fixture) startBlockedCommit(idShard keyspace.ShardID, valueBytes int) (transactionID string, commit *call, unlock func()) {
+	key, decisions := f.NewKey("row/", 1), f.DeferMessages(matchDecisions, matchFromShard(0))
+	f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(key, nil)), kv.StatusCommitted)
+	transactionID = f.NewTransactionID(idShard)
+	commit = f.client.Commit(transactionID, kv.Put(key, make([]byte, valueBytes)))
+	f.RunFor(50 * time.Millisecond)
+	f.requireTrue(!commit.IsDone, "the commit did not wait for the lock: %+v", commit.Outcome)
+	return transactionID, commit, decisions.Release
+}
+
+// lookUpBlockedCommit returns the status that GetOutcome reports for a commit that waits for a lock.
+func (f *fixture) lookUpBlockedCommit(idShard keyspace.ShardID, valueBytes int) kv.Status {
+	transactionID, commit, unlock := f.startBlockedCommit(idShard, valueBytes)
+	lookup := f.client.GetOutcome(transactionID)
+	f.RunFor(50 * time.Millisecond)
+	unlock()
+	f.requireStatus(commit, kv.StatusCommitted)
+	return f.requireStatus(lookup, kv.StatusCommitted, kv.StatusNotFound).Status
+}
+
+func TestOutcomeLookupWaitsForAQueuedAttempt(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		status := f.lookUpBlockedCommit(1, 1)
+		f.requireTrue(status == kv.StatusCommitted, "the lookup returned %v, expected committed", status)
+	})
+}
+
+// The shard of a large value coordinates, like that of a hot key. It contacts the ID's shard only once it has its own locks.
+func TestOutcomeLookupWaitsForAnAttemptQueuedAtAnotherCoordinator(t *testing.T) {
+	runOnce(t, newConfig(3), func(f *fixture) {
+		var violation error
+		if status := f.lookUpBlockedCommit(2, flow.BulkBytes); status != kv.StatusCommitted {
+			violation = fmt.Errorf("the lookup returned %v, expected committed", status)
+		}
+		knownbug.ExpectFailure(t, "GetOutcome does not wait for an attempt that is queued at another shard", violation)
 	})
 }

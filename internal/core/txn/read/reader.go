@@ -357,7 +357,7 @@ func (r *Reader) handleGetOutcome(request *env.Request) {
 			r.holdLookups.LookUpHold(request, &outcome)
 			return
 		}
-	} else if hasWriter {
+	} else if hasWriter || r.locks.HasWaiter(keyspace.OutcomePrefix+request.TransactionID) {
 		outcome.Status = kv.StatusPending
 	} else if r.ids.ExpireID(request.TransactionID) {
 		r.log.RespondAfterBatch(request.ReplyTo, retention.NewExpiredIDResponse())
