@@ -58,13 +58,14 @@ const (
 	// has been applied.
 	MethodCutCapture
 	// MethodCutScan asks any replica for up to Limit StoredRows of an open cut from StartKey,
-	// outcome rows included, and NextKey. RefusalConflict means that this replica lacks the cut.
+	// outcome rows included, and NextKey. RefusalConflict means that this replica has lost the cut, and
+	// RefusalInDoubt that the cut is either closed or not yet open there.
 	// Timestamp is the shard's minimum ID time, below which the cut may lack outcomes.
 	// For a reader's cut it returns only the rows with Prefix, which may also be keyspace.ActiveHoldPrefix.
 	MethodCutScan
 	// MethodCutRead asks any replica for the rows of Keys in an open cut, and returns them in Fetched.
 	MethodCutRead
-	// MethodCutRenew restarts the cut's idle timeout.
+	// MethodCutRenew restarts the cut's idle timeout. CodeCutClosed means that the shard has no such open cut.
 	MethodCutRenew
 	// MethodCutClose discards the cut. With an Owner, it does so only if that owner armed it.
 	MethodCutClose

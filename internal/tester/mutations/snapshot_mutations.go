@@ -2,6 +2,11 @@ package main
 
 var snapshotMutations = []mutation{
 	{
+		name: "lagging-replica-has-lost-the-cut", promise: 1, path: "internal/core/txn/cut/view.go",
+		original:    "t.SendRefusal(request.ReplyTo, kv.RefusalInDoubt, 0)",
+		replacement: "t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)",
+	},
+	{
 		name: "snapshot-key-read-ignores-preserved-row", promise: 1, path: "internal/core/txn/cut/view.go", needsOnlySimulator: true,
 		original:    "view.preserved[position].Key == key",
 		replacement: "false",

@@ -43,11 +43,13 @@ type replicaCall struct {
 	replicas       []int
 	missingCount   int
 	replicaTimeout time.Duration
+	// mayLag is true if one of those may still open the cut.
+	mayLag bool
 	// roundStartTime is when the first request of this round may be sent.
 	roundStartTime time.Duration
 }
 
-// callReplicas passes done the last response, which has kv.RefusalConflict only if no replica has the cut.
+// callReplicas passes done the last response, which has kv.RefusalConflict only if no replica has the cut, or will have it.
 func (r *Reader) callReplicas(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
 	call := &replicaCall{reader: r, scope: scope, shard: shard, request: request, replicaTimeout: firstPageTimeout, done: done}
 	call.startRound(0)
@@ -56,7 +58,7 @@ func (r *Reader) callReplicas(scope exchange.Scope, shard keyspace.ShardID, requ
 // startRound orders the replicas: followers before the leader, which has other work, and silent ones last.
 // The follower after the leader's number comes second, because a new leader's commits wait for that one.
 func (c *replicaCall) startRound(startTime time.Duration) {
-	c.replicas, c.missingCount, c.roundStartTime = nil, 0, startTime
+	c.replicas, c.missingCount, c.mayLag, c.roundStartTime = nil, 0, false, startTime
 	for offset := range keyspace.ReplicaCount {
 		c.replicas = append(c.replicas, (c.reader.router.GetLeader(c.shard)+keyspace.ReplicaCount-1-offset)%keyspace.ReplicaCount)
 	}
@@ -73,21 +75,47 @@ func (c *replicaCall) askReplica(startTime time.Duration) {
 }
 
 func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ bool) {
-	refusal, now := exchange.GetRefusal(exchange.GetError(response)), c.reader.router.GetTime()
+	refusal := exchange.GetRefusal(exchange.GetError(response))
 	c.replicas = c.replicas[1:]
 	c.reader.silentReplicas[c.shard] &^= 1 << replica
 	switch refusal {
 	case kv.RefusalConflict:
 		c.missingCount++
+	case kv.RefusalInDoubt:
+		c.missingCount, c.mayLag = c.missingCount+1, true
 	case kv.RefusalTimeout, kv.RefusalUnavailable:
 		c.reader.silentReplicas[c.shard] |= 1 << replica
 	default:
 	}
-	switch {
-	case refusal == kv.RefusalNone || c.missingCount == keyspace.ReplicaCount:
+	switch isMissing := c.missingCount == keyspace.ReplicaCount; {
+	case refusal == kv.RefusalNone || isMissing && !c.mayLag:
 		c.done(response)
+	case isMissing:
+		c.askLeader()
+	default:
+		c.continueCall(response)
+	}
+}
+
+// askLeader distinguishes a closed cut from one whose open record the replicas have yet to apply.
+func (c *replicaCall) askLeader() {
+	scope := c.scope
+	scope.Deadline = min(scope.Deadline, c.reader.router.GetTime()+c.replicaTimeout)
+	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
+		if response.Code == wire.CodeCutClosed {
+			c.done(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalConflict}})
+		} else {
+			c.continueCall(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalUnavailable}})
+		}
+	})
+	c.reader.router.StartExchange(exchange.Spec{Scope: scope, Shard: c.shard, Handler: handler}, &wire.Request{Method: wire.MethodCutRenew, CutTimestamp: c.request.CutTimestamp})
+}
+
+// continueCall asks the next replica after a refusal that is not final.
+func (c *replicaCall) continueCall(response *wire.Response) {
+	switch now := c.reader.router.GetTime(); {
 	case now >= c.scope.Deadline || c.reader.router.IsClosed():
-		if refusal == kv.RefusalConflict {
+		if refusal := response.Outcome.Refusal; refusal == kv.RefusalConflict || refusal == kv.RefusalInDoubt {
 			response.Outcome.Refusal = kv.RefusalUnavailable
 		}
 		c.done(response)

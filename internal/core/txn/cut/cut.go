@@ -205,11 +205,14 @@ func (t *Table) HandleCapture(request *env.Request) {
 	}
 }
 
-// HandleRenew postpones the timeout of an open cut.
+// HandleRenew postpones the timeout of an open cut. It reports any other as closed, which a deposed leader must not do.
 func (t *Table) HandleRenew(request *env.Request) {
-	if index := t.findOpenCut(request.CutTimestamp); index >= 0 {
-		t.openCuts[index].renewDeadline(t.Now)
+	index := t.findOpenCut(request.CutTimestamp)
+	if index < 0 {
+		t.log.RespondAfterBatch(request.ReplyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
+		return
 	}
+	t.openCuts[index].renewDeadline(t.Now)
 	t.SendResponse(request.ReplyTo, &wire.Response{})
 }
 

@@ -149,6 +149,9 @@ func (t *ViewTable) HandleViewRequest(request *env.Request) {
 	case wire.IsReaderCut(timestamp) && t.IsServing && t.state.GetClock() >= timestamp && !slices.Contains(*t.open, timestamp):
 		// A leader whose clock has passed the cut has applied its open record, if any client received the cut.
 		t.SendResponse(request.ReplyTo, &wire.Response{Code: wire.CodeCutClosed, Leader: wire.NoLeader})
+	case view == nil && timestamp != t.discardedTimestamp && !slices.Contains(*t.open, timestamp):
+		// The open record may have committed although this replica has not applied it.
+		t.SendRefusal(request.ReplyTo, kv.RefusalInDoubt, 0)
 	case view == nil:
 		t.SendRefusal(request.ReplyTo, kv.RefusalConflict, 0)
 	case t.Sender.GetUnsentBytes(request.ReplyTo.Client) >= batchlog.MaxBacklogBytes:
