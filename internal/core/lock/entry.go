@@ -33,6 +33,8 @@ type Entry struct {
 	WriteBatch, DecisionBatch uint64
 	// BarrierReadCount is the number of barriers that read the row. The table's user maintains it.
 	BarrierReadCount int32
+	// PendingAttemptCount is the number of attempts that need this outcome row and have no verdict yet. The table's user maintains it.
+	PendingAttemptCount int32
 
 	hash uint64
 	// shortKey stores Key if it fits, and valueBuffer stores the row's value.

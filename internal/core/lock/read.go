@@ -130,11 +130,11 @@ func (t *Table) PeekRow(key string) (row kv.Row, hasWriter bool) {
 	return *t.GetRow(entry), entry.hasWriter()
 }
 
-// HasWaiter reports whether a request that needs key is queued, for that key or for another.
+// HasWaiter reports whether a request that needs key is queued, for that key or for another, or is a pending attempt.
 func (t *Table) HasWaiter(key string) bool {
 	entry := t.PinKey(key)
 	defer t.UnpinEntry(entry)
-	return entry.queue != nil
+	return entry.queue != nil || entry.PendingAttemptCount > 0
 }
 
 // AreReadsUsable reports whether the reads of a built request can still pass validation.

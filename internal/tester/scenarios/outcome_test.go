@@ -10,6 +10,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/session"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
+	"github.com/puckett-rail/puckett/internal/tester/simcluster"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -34,19 +35,19 @@ func TestOutcomeLookupWaitsForTheDecisionOfAnotherCoordinator(t *testing.T) {
 }
 
 // startBlockedCommit starts a put of valueBytes to a locked row of shard 1, under an ID of idShard. unlock lets it commit.
-func (f *fixture) startBlockedCommit(idShard keyspace.ShardID, valueBytes int) (transactionID string, commit *call, unlock func()) {
+func (f *fixture) startBlockedCommit(idShard keyspace.ShardID, valueBytes int) (key, transactionID string, commit *call, unlock func()) {
 	key, decisions := f.NewKey("row/", 1), f.DeferMessages(matchDecisions, matchFromShard(0))
 	f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Put(key, nil)), kv.StatusCommitted)
 	transactionID = f.NewTransactionID(idShard)
 	commit = f.client.Commit(transactionID, kv.Put(key, make([]byte, valueBytes)))
 	f.RunFor(50 * time.Millisecond)
 	f.requireTrue(!commit.IsDone, "the commit did not wait for the lock: %+v", commit.Outcome)
-	return transactionID, commit, decisions.Release
+	return key, transactionID, commit, decisions.Release
 }
 
 // lookUpBlockedCommit returns the status that GetOutcome reports for a commit that waits for a lock.
 func (f *fixture) lookUpBlockedCommit(idShard keyspace.ShardID, valueBytes int) kv.Status {
-	transactionID, commit, unlock := f.startBlockedCommit(idShard, valueBytes)
+	_, transactionID, commit, unlock := f.startBlockedCommit(idShard, valueBytes)
 	lookup := f.client.GetOutcome(transactionID)
 	f.RunFor(50 * time.Millisecond)
 	unlock()
@@ -58,6 +59,24 @@ func TestOutcomeLookupWaitsForAQueuedAttempt(t *testing.T) {
 	runScenario(t, newConfig(2), func(f *fixture) {
 		status := f.lookUpBlockedCommit(1, 1)
 		f.requireTrue(status == kv.StatusCommitted, "the lookup returned %v, expected committed", status)
+	})
+}
+
+// An attempt takes a contended lock after the other shards' votes, and is in no queue meanwhile.
+func TestOutcomeLookupWaitsForAnAttemptThatTakesItsLocksLast(t *testing.T) {
+	runScenario(t, newConfig(2), func(f *fixture) {
+		wallet := f.createWallet(0)
+		key, _, waiter, unlock := f.startBlockedCommit(1, 1)
+		unlock()
+		f.requireStatus(waiter, kv.StatusCommitted)
+		transactionID, votes := f.NewTransactionID(1), f.DeferMessages(simcluster.MatchName("vote"))
+		commit := f.client.Commit(transactionID, kv.Put(key, nil), kv.CheckExists(wallet))
+		f.waitForMessage(votes)
+		lookup := f.client.GetOutcome(transactionID)
+		f.RunFor(50 * time.Millisecond)
+		votes.Release()
+		f.requireStatus(commit, kv.StatusCommitted)
+		f.requireStatus(lookup, kv.StatusCommitted)
 	})
 }
 

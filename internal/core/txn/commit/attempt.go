@@ -47,6 +47,9 @@ func (t *transaction) beginAttempt() {
 	c.transactions.Insert(t.id.GetHash(), t)
 	c.nextExpiry = min(c.nextExpiry, t.ticket.GetLatestStart())
 	t.buildLocks()
+	if t.isPending = t.locks.OutcomeKey != ""; t.isPending {
+		t.locks.GetOutcomeEntry().PendingAttemptCount++
+	}
 	switch {
 	case c.locks.LoadCachedRows(&t.locks):
 		t.HandleLoaded()
@@ -57,6 +60,14 @@ func (t *transaction) beginAttempt() {
 		if c.locks.BeginLoads(&t.locks); c.loader.IsQueueLong() {
 			t.beginLongWait(admission.ClassDiskWait)
 		}
+	}
+}
+
+// endPendingState ends the time in which a lookup of the ID waits for the attempt although it holds no lock.
+func (t *transaction) endPendingState() {
+	if t.isPending {
+		t.isPending = false
+		t.locks.GetOutcomeEntry().PendingAttemptCount--
 	}
 }
 
@@ -84,6 +95,7 @@ func (t *transaction) HandleLoaded() {
 // HandleVerdict continues the attempt once its own locks are settled, or its predecessors are.
 func (t *transaction) HandleVerdict(verdict lock.Verdict) {
 	c := t.coordinator
+	t.endPendingState()
 	if t.hasReads() && !t.hasOwnVerdict && !t.locks.IsProbe {
 		c.features.AdvisoryLocks.ReleaseAdvisoryLocks(t.owner)
 	}
@@ -297,6 +309,7 @@ func (t *transaction) abortAttempt(isLastAttempt bool) {
 	if isLastAttempt && t.hasReads() && (!t.hasOwnVerdict || t.locks.IsProbe) {
 		c.features.AdvisoryLocks.ReleaseAdvisoryLocks(t.owner)
 	}
+	t.endPendingState()
 	c.locks.ReleaseRequest(&t.locks)
 	c.transactions.Remove(t.id.GetHash(), t)
 }

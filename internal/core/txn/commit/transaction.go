@@ -67,6 +67,8 @@ type attempt struct {
 	hasOwnVerdict   bool
 	hasSentPrepares bool
 	isWounded       bool
+	// isPending is true while the attempt counts in the lock.Entry.PendingAttemptCount of its outcome row.
+	isPending bool
 	// allowsDeferral lets participants answer with protocol.VoteDeferred, and hasDeferredVoter is true while one has.
 	allowsDeferral, hasDeferredVoter bool
 	// holdsOutcomeRow is true once the absent outcome row is locked, here or by a participant.
