@@ -89,6 +89,8 @@ type node struct {
 
 	startedEmpty atomic.Bool
 	corruptions  atomic.Uint64
+	// storeAbandonments receives the first storage.ErrAbandoned, after which the event loop may never return.
+	storeAbandonments chan error
 	// migrationReason is nil unless the node is migrating its data directory, or waits to.
 	migrationReason atomic.Pointer[string]
 
@@ -130,6 +132,8 @@ func Run(ctx context.Context, config Config) error {
 	select {
 	case err := <-serverResult:
 		return fmt.Errorf("serve HTTP: %w", err)
+	case err := <-n.storeAbandonments:
+		return errors.Join(err, listener.Close())
 	case err := <-loopResult:
 		if errors.Is(err, ErrMoved) {
 			httpServer.Drain(n.DrainTime)
@@ -144,6 +148,7 @@ func Run(ctx context.Context, config Config) error {
 
 func newNode(config Config) (*node, error) {
 	n := &node{Config: config, startTime: time.Now(), configured: config.Cluster, locations: config.Cluster.NewPlacementTable()}
+	n.storeAbandonments = make(chan error, 1)
 	holder, err := selectHolder(config.Cluster, config.Self, config.Host)
 	if err != nil {
 		return nil, err
@@ -247,6 +252,7 @@ func (n *node) runLoop(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	loop.abandonments.Store(&n.storeAbandonments)
 	if err = n.publishLoop(loop); err == nil {
 		n.Logger.Info("node started", "cluster", n.Cluster.ClusterID.String(), "started_empty", n.startedEmpty.Load(), "uptime", n.getUptime())
 		err = loop.runIterations(ctx)
