@@ -19,7 +19,7 @@ const (
 var (
 	ErrFeedNotFound = errors.New("feed not found")
 	// ErrFeedExpired reports that transactions after the cursor have been discarded: the feed has
-	// exceeded Feed.MaxBytes, or a later cursor has been acknowledged.
+	// exceeded Feed.MaxBytes, a later cursor has been acknowledged, or a shard has continued after a loss of data.
 	ErrFeedExpired = errors.New("feed position has expired")
 	// ErrBackupFeed reports a read or acknowledgement of the feed of a continuous backup.
 	ErrBackupFeed = errors.New("only 'backup --follow' may read or acknowledge its feed")

@@ -25,7 +25,7 @@ func (k RowKind) String() string { return getEnumName(uint8(k), "absent", "bytes
 type Version struct {
 	// Timestamp is the commit timestamp of the last put, create or change of bounds.
 	Timestamp uint64
-	// DeltaCount is the number of additions applied since then.
+	// DeltaCount is the number of additions applied since then. It skips ahead after a shard has lost data.
 	DeltaCount uint64
 	// ClusterID identifies the cluster from which the row was read. In any other, such as one restored
 	// from its backup, the version matches no row. It is not stored, so it is 0 inside a node.

@@ -225,7 +225,7 @@ func newClusterReplaceHostCommand() *cobra.Command {
 			}
 			_, err = supervisor.ReplaceHost(command.Context(), cluster.Replacement{OldHost: oldHost, NewHost: newHost, AcceptsDataLoss: acceptsDataLoss})
 			if errors.Is(err, cluster.ErrPeerLacksData) {
-				return fmt.Errorf("%w; start that peer and wait until it is ready or, if its data is lost too, pass --accept-data-loss", err)
+				return fmt.Errorf("%w; start that peer and wait until it is ready or, if that is impossible, pass --accept-data-loss", err)
 			} else if err != nil {
 				return err
 			}
@@ -235,6 +235,6 @@ func newClusterReplaceHostCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "replace the host even if a peer of its nodes is down or has not caught up")
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "replace the host even if a peer of its nodes is down, has not caught up or has rebooted; every feed then expires")
 	return command
 }

@@ -7,40 +7,45 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
+	"github.com/puckett-rail/puckett/internal/ops/cluster"
 )
 
 func newClusterForceRejoinCommand() *cobra.Command {
-	const timeout = 10 * time.Second
+	const timeout = time.Minute
 	var acceptsDataLoss bool
 	command := &cobra.Command{
 		Use:   "force-rejoin DIR SHARD.REPLICA",
 		Short: "Make a node that waits for a dead peer continue without it",
 		Long: "After a reboot a node needs both of its peers to prove that its disk is current, unless one was excluded before.\n" +
 			"A node that has excluded one peer needs the other to readmit it. This command ends either wait.\n" +
-			"Committed transactions that only the absent peer has are lost.",
+			"Committed transactions that only the absent peer has are lost, and every feed expires. If that peer returns with\n" +
+			"such transactions, it moves its files to corrupt/ and copies the shard again.",
 		Args: requireArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if !acceptsDataLoss {
 				return errors.New("committed transactions can be lost if the node's disk is not current; confirm with --accept-data-loss")
 			}
-			clusterMonitor, err := openMonitor(arguments[0])
+			config, err := clusterfile.Load(arguments[0])
 			if err != nil {
 				return err
 			}
-			node, err := clusterMonitor.GetConfig().ParseNodeID(arguments[1])
+			node, err := config.ParseNodeID(arguments[1])
+			if err != nil {
+				return err
+			}
+			supervisor, err := newSupervisor(command, config, cluster.Options{})
 			if err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			clusterMonitor.RefreshPlacement(ctx)
-			if err := clusterMonitor.CheckListening(ctx, node); err != nil {
+			if err := supervisor.ForceRejoin(ctx, node); err != nil {
 				return err
 			}
-			if err := clusterMonitor.GetClient(node).ForceRejoin(ctx); err != nil {
-				return err
-			}
-			fmt.Fprintf(command.OutOrStdout(), "Node %v now trusts its disk.\n", node)
+			fmt.Fprintf(command.OutOrStdout(), "Node %v now trusts its disk. Every feed expires.\n", node)
+			fmt.Fprintf(command.OutOrStdout(), "%s records the shard's new history, so give any new machine this copy of it.\n", config.Path)
 			return nil
 		},
 	}

@@ -51,6 +51,7 @@ func (t *Table) CommitBlock(block *Request, usages []BlockUsage, beforeWrite fun
 		c.entry.writeRate += float32(write.usage.Count)
 		beforeWrite(write, write.usage.Timestamp)
 		write.ApplyTo(t.GetRow(c.entry), write.usage.Timestamp)
+		t.gap.skipCounts(&c.entry.row)
 	}
 	t.releaseLocks(block, true)
 }

@@ -31,6 +31,7 @@ type Table struct {
 	entries hashtable.Table[Entry]
 	pool    pool.Pool[Entry]
 	lastID  uint64
+	gap     DeltaCountGap
 	// deleteCounts, indexed by key hash, makes a read of an absent row detect an insert that was
 	// followed by a delete.
 	deleteCounts [deleteBucketCount]uint32
@@ -278,6 +279,7 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 			entry.isLoaded = true
 		}
 		Write{claim: c}.ApplyTo(t.GetRow(entry), timestamp)
+		t.gap.skipCounts(&entry.row)
 		entry.copyValue()
 		if !entry.row.Exists() {
 			*t.getDeleteCount(entry)++

@@ -88,7 +88,13 @@ type Config struct {
 	Self wire.Address
 	// Generation is that of this holder of Self.
 	Generation Generation
-	Options    Options
+	// MinHistory is the shard's history as recorded outside the data directory.
+	MinHistory format.History
+	// SaveHistory makes its argument the MinHistory of later starts. It is called before the first message of a new history.
+	SaveHistory func(format.History)
+	// GetWallClock numbers a new history.
+	GetWallClock func() time.Time
+	Options      Options
 	// Seed drives election jitter and handshake nonces. It must differ at every start.
 	Seed      uint64
 	Recovered Recovered

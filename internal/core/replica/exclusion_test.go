@@ -131,7 +131,7 @@ func TestExcludedReplicaReplacesSurvivorOnlyAfterOverride(t *testing.T) {
 	g.expectNoLeader(5 * time.Second)
 	g.expectWait(survivor, "0.2 is excluded")
 	g.expectWait(excluded, "the readmission needs both")
-	if err := survivor.Replica.OverrideRejoin(survivor.GetClock()); err != nil {
+	if err := survivor.OverrideRejoin(); err != nil {
 		t.Fatal(err)
 	}
 	survivor.Wake()

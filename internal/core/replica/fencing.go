@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 )
 
@@ -18,6 +19,15 @@ func (r *Replica) handleHandshake(from int, reader *codec.Reader) {
 	r.drainRaft()
 	if !r.rejoin.isRetired {
 		r.mergeIncarnations(from, &message)
+	}
+	if !r.rejoin.isRetired && message.incarnations[from] == r.state.incarnations[from] {
+		r.followHistory(format.GetHistory(message.term))
+		if r.rejoin.hasLostSource(from, &message) {
+			// A lower floor would count as the shard's data. The handshake begins a new history, or finds that no data is left.
+			r.stopRaft()
+			r.rejoin.startHandshake()
+		}
+		r.rejoin.lowerFloor(from, &message)
 	}
 	if !r.rejoin.isRetired && r.rejoin.handleMessage(from, &message) {
 		r.startRaft()
@@ -44,12 +54,14 @@ func (r *Replica) checkProgress(from int, kind wire.Kind, header *header) bool {
 	}
 	// The message is delayed, or its sender was rolled back and must be shown the evidence. A leader
 	// whose memory was restored could otherwise send other entries at the same index and term.
-	if header.progress[from].isBefore(r.state.progress[from]) {
+	// A sender in an earlier history learns of this one from the same notice.
+	if header.progress[from].isBefore(r.state.progress[from]) || r.rejoin.isOfEarlierHistory(header.progress[from].term) {
 		if kind != kindProgressNotice {
 			r.sender.sendBody(from, kindProgressNotice, nil)
 		}
 		return false
 	}
+	r.followHistory(format.GetHistory(header.progress[from].term))
 	r.rejoin.mergeProgress(header)
 	return true
 }
@@ -57,8 +69,8 @@ func (r *Replica) checkProgress(from int, kind wire.Kind, header *header) bool {
 // distrustDisk starts a handshake, because peer knows of an acknowledgement that the disk lacks.
 func (r *Replica) distrustDisk(peer int) {
 	r.logger.Warn("a peer reports a later write than this disk has; the disk was rolled back", "peer", peer)
-	r.state.hasLostWrites = true
 	r.drainRaft()
+	r.state.hasLostWrites = true
 	r.stopRaft()
 	r.rejoin.startHandshake()
 }
@@ -122,25 +134,4 @@ func (r *Replica) fencePeer(peer int, next incarnation, last position) {
 	}
 	r.rejoin.adoptIncarnation(peer, next)
 	r.suspectLeader(peer)
-}
-
-// OverrideRejoin makes a waiting replica vote and campaign without the proof that it waits for, and
-// makes a replica without a leader accept the peer that it has excluded. Commits that only an absent
-// peer has are lost.
-func (r *Replica) OverrideRejoin(now time.Duration) error {
-	r.now = now
-	if r.node != nil && r.state.exclusion.isActive() && r.leader == wire.NoLeader {
-		r.logger.Warn("operator overrode the exclusion")
-		r.exclusion.setState(r.state.exclusion.getNextEpoch())
-		if r.rejoin.hasReachedFloors() {
-			return nil
-		}
-	}
-	if err := r.rejoin.overrideWait(); err != nil {
-		return err
-	}
-	if r.node == nil {
-		r.startRaft()
-	}
-	return nil
 }

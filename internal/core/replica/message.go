@@ -34,6 +34,8 @@ const (
 	kindLeadershipConfirmation
 	kindAppendFragment
 	kindAppendFragmentAck
+	// kindAbandonment has a leader's term, and the position of an entry that the receiver has committed and the leader lacks.
+	kindAbandonment
 )
 
 // transferContext is the Context with which etcd raft marks the vote requests of a leadership transfer.
@@ -191,14 +193,16 @@ func isPeerMessageType(messageType raftpb.MessageType) bool {
 type handshakeMessage struct {
 	isRequest, isReply bool
 	isInitialized      bool
-	incarnations       [keyspace.ReplicaCount]incarnation
-	term               uint64
-	last               position
-	exclusion          exclusionState
+	// hasLostData is true if the sender is in a handshake with a disk that is known to be empty or rolled back.
+	hasLostData  bool
+	incarnations [keyspace.ReplicaCount]incarnation
+	term         uint64
+	last         position
+	exclusion    exclusionState
 }
 
 func (m *handshakeMessage) encodePayload() []byte {
-	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply, m.isInitialized)
+	buffer := codec.AppendFlags([]byte{byte(kindHandshake)}, m.isRequest, m.isReply, m.isInitialized, m.hasLostData)
 	for _, incarnation := range m.incarnations {
 		buffer = incarnation.appendTo(buffer)
 	}
@@ -207,7 +211,7 @@ func (m *handshakeMessage) encodePayload() []byte {
 
 func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
 	var message handshakeMessage
-	reader.ReadFlags(&message.isRequest, &message.isReply, &message.isInitialized)
+	reader.ReadFlags(&message.isRequest, &message.isReply, &message.isInitialized, &message.hasLostData)
 	for replica := range message.incarnations {
 		message.incarnations[replica] = readIncarnation(reader)
 	}

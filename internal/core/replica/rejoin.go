@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
@@ -26,6 +28,9 @@ type rejoin struct {
 	log    *entryLog
 	writer *logWriter
 	sender *peerSender
+	// saveHistory and getWallClock are those of Config.
+	saveHistory  func(format.History)
+	getWallClock func() time.Time
 	// handshake is nil once the disk is trusted. While it is not nil, the marker proves nothing.
 	handshake *handshake
 	// isRetired is true once a later holder of the replica is known. The handshake then never
@@ -101,6 +106,7 @@ func (r *rejoin) getIncarnations() [keyspace.ReplicaCount]incarnation {
 
 func (r *rejoin) encodeHandshake(message handshakeMessage) []byte {
 	message.isInitialized, message.incarnations = r.state.isInitialized, r.getIncarnations()
+	message.hasLostData = r.handshake != nil && r.hasLostData()
 	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
 	return message.encodePayload()
 }
@@ -134,9 +140,6 @@ func (r *rejoin) checkIncarnations(from int, header *header) bool {
 // whether it completed the handshake.
 func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
 	isCurrent := message.incarnations[from] == r.state.incarnations[from]
-	if isCurrent {
-		r.lowerFloor(from, message)
-	}
 	switch {
 	case message.isRequest:
 		if isCurrent {
@@ -146,7 +149,7 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 	case message.isReply:
 		// A reply from a superseded incarnation is discarded: its successor may have lost the
 		// fence, and may acknowledge this replica's older messages.
-		if isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal {
+		if isCurrent && r.handshake != nil && message.incarnations[r.self] == r.handshake.proposal && !r.isOfEarlierHistory(message.term) {
 			r.handshake.replies[from] = message
 			return r.completeHandshakeIfProven()
 		}
@@ -216,12 +219,21 @@ func (r *rejoin) adoptIncarnation(peer int, next incarnation) {
 // lowerFloor lowers the floor of a peer whose next incarnation reports less. The entries above
 // the report may no longer exist anywhere, so no candidate could reach the old floor.
 func (r *rejoin) lowerFloor(from int, message *handshakeMessage) {
-	current, number := &r.state.floors[from], message.incarnations[from].number
-	if number > current.incarnationNumber && message.last.isBefore(current.position) {
-		*current = floor{incarnationNumber: number, position: message.last}
+	if r.isBelowFloor(from, message) {
+		r.state.floors[from] = floor{incarnationNumber: message.incarnations[from].number, position: message.last}
 		r.writer.isDirty = true
 		r.clearReachedFloors()
 	}
+}
+
+func (r *rejoin) isBelowFloor(from int, message *handshakeMessage) bool {
+	current := r.state.floors[from]
+	return message.incarnations[from].number > current.incarnationNumber && message.last.isBefore(current.position)
+}
+
+// hasLostSource reports whether the replica is recovering lost data, and a peer that had that data has lost it too.
+func (r *rejoin) hasLostSource(from int, message *handshakeMessage) bool {
+	return r.handshake == nil && r.hasLostData() && message.hasLostData && r.isBelowFloor(from, message)
 }
 
 // hasSufficientReply reports whether an exclusion makes the reply of peer enough by itself.
@@ -242,7 +254,10 @@ func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
 	hasSufficientReply := r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1])
 	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() {
-		r.completeHandshake()
+		hasTwoLosses := r.hasLostData() && slices.ContainsFunc(r.handshake.replies[:], func(reply *handshakeMessage) bool { return reply != nil && reply.hasLostData })
+		if r.completeHandshake(); hasTwoLosses {
+			r.enterHistory(r.getNextHistory())
+		}
 	}
 	return r.handshake == nil
 }
@@ -283,7 +298,6 @@ func (r *rejoin) isGroupInitialized() bool {
 
 func (r *rejoin) completeHandshake() {
 	r.state.incarnations[r.self] = r.handshake.proposal
-	r.state.hasLostWrites = false
 	r.state.exclusion = r.recoverExclusion()
 	r.state.raiseTerm(r.state.term, r.self)
 	for peer, reply := range r.handshake.replies {
@@ -323,7 +337,7 @@ func (r *rejoin) clearReachedFloors() {
 		}
 	}
 	if r.handshake == nil && r.hasReachedFloors() {
-		r.state.isInitialized = true
+		r.state.isInitialized, r.state.hasLostWrites = true, false
 	}
 }
 
@@ -334,12 +348,13 @@ func (r *rejoin) hasRejoined() bool {
 
 // isMissingData reports whether the disk is known to be empty, rolled back or still catching up. All
 // the evidence is in the state record, so a reboot does not conceal it.
-func (r *rejoin) isMissingData() bool {
-	return !r.state.isInitialized || r.state.hasLostWrites || !r.hasReachedFloors()
-}
+func (r *rejoin) isMissingData() bool { return r.hasLostData() || !r.hasReachedFloors() }
 
-// overrideWait drops the floors, and completes a handshake with the replies received so far.
-func (r *rejoin) overrideWait() error {
+// hasLostData reports whether the disk is known to have been empty or rolled back, and has not caught up since.
+func (r *rejoin) hasLostData() bool { return !r.state.isInitialized || r.state.hasLostWrites }
+
+// checkOverride fails unless overrideWait would end a wait.
+func (r *rejoin) checkOverride() error {
 	switch {
 	case r.isRetired:
 		return errors.New("override rejoin: the replica has moved to another host")
@@ -348,14 +363,17 @@ func (r *rejoin) overrideWait() error {
 	case r.handshake != nil && !r.isGroupInitialized():
 		return errors.New("override rejoin: neither this replica nor a peer that replied is initialized")
 	}
-	r.logger.Warn("operator overrode the rejoin protocol")
+	return nil
+}
+
+// overrideWait drops the floors, and completes a handshake with the replies received so far.
+func (r *rejoin) overrideWait() {
 	r.state.floors = [keyspace.ReplicaCount]floor{}
 	r.writer.isDirty = true
 	if r.handshake != nil {
 		r.completeHandshake()
 	}
 	r.clearReachedFloors()
-	return nil
 }
 
 func (r *rejoin) explainHandshake() string {

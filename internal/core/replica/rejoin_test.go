@@ -74,13 +74,13 @@ func TestUnprovenDiskWaitsForBothPeersUntilOverridden(t *testing.T) {
 			node.Start()
 			g.expectWait(node, "missing from 0.2")
 			evidence.Remove()
-			if err := node.Replica.OverrideRejoin(node.GetClock()); err != nil {
+			if err := node.OverrideRejoin(); err != nil {
 				t.Fatal(err)
 			}
 			node.Wake()
 			g.commitKeys(1)
 			g.expectConvergence()
-			if err := node.Replica.OverrideRejoin(node.GetClock()); err == nil {
+			if err := node.OverrideRejoin(); err == nil {
 				t.Error("a replica that has rejoined accepted the override")
 			}
 		})

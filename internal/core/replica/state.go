@@ -50,7 +50,7 @@ type durableState struct {
 	term, vote, commit uint64
 	// isInitialized is true once the replica has held the shard's data.
 	isInitialized bool
-	// hasLostWrites is true from evidence that the disk lacks synced writes until the next handshake sets the floors.
+	// hasLostWrites is true from evidence that the disk lacks synced writes until the log has reached the floors of a handshake.
 	hasLostWrites bool
 	// incarnations has the highest known of each peer, and the replica's last completed one.
 	incarnations [keyspace.ReplicaCount]incarnation

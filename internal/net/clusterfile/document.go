@@ -14,6 +14,8 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
 	"github.com/puckett-rail/puckett/internal/base/strictyaml"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/net/placement"
 )
@@ -22,16 +24,17 @@ const formatVersion = 1
 
 // document is the YAML form of a cluster file. Relative paths start at the file's directory.
 type document struct {
-	FormatVersion        int               `yaml:"format_version"`
-	ClusterID            string            `yaml:"cluster_id"`
-	ShardCount           int               `yaml:"shard_count"`
-	RestorePoint         time.Time         `yaml:"restore_point,omitempty"`
-	Sources              []Source          `yaml:"restored_from,omitempty"`
-	DataDirectory        string            `yaml:"data_directory"`
-	CredentialsDirectory string            `yaml:"credentials_directory,omitempty"`
-	Tuning               map[string]string `yaml:"tuning,omitempty"`
-	Resize               Resize            `yaml:"resize,omitempty"`
-	Hosts                []hostEntry       `yaml:"hosts"`
+	FormatVersion        int                                 `yaml:"format_version"`
+	ClusterID            string                              `yaml:"cluster_id"`
+	ShardCount           int                                 `yaml:"shard_count"`
+	RestorePoint         time.Time                           `yaml:"restore_point,omitempty"`
+	Sources              []Source                            `yaml:"restored_from,omitempty"`
+	DataDirectory        string                              `yaml:"data_directory"`
+	CredentialsDirectory string                              `yaml:"credentials_directory,omitempty"`
+	Tuning               map[string]string                   `yaml:"tuning,omitempty"`
+	Resize               Resize                              `yaml:"resize,omitempty"`
+	Histories            map[keyspace.ShardID]format.History `yaml:"histories,omitempty"`
+	Hosts                []hostEntry                         `yaml:"hosts"`
 }
 
 type hostEntry struct {
@@ -123,6 +126,9 @@ func (f fileContent) computeHash() uint64 { return xxhash.Sum64(slices.Concat(f.
 func parseConfig(path string, content []byte) (*Config, error) {
 	var parsed document
 	if err := strictyaml.Decode(content, &parsed); err != nil {
+		return nil, err
+	}
+	if err := parsed.validateHistories(); err != nil {
 		return nil, err
 	}
 	return buildConfig(path, &parsed)

@@ -288,7 +288,7 @@ func TestRestartChecksTheDescriptorLimit(t *testing.T) {
 	i.expectAllRunning()
 }
 
-func TestReplaceHostAcceptsPeerThatWaitsForTheDeadHost(t *testing.T) {
+func TestReplaceHostNeedsAcceptedLossBesidePeerWithUnprovenDisk(t *testing.T) {
 	i := newInstallation(t, 1, 3)
 	i.requireCommand("up")
 	// Both machines lose power together, and only the second one boots again.
@@ -299,8 +299,16 @@ func TestReplaceHostAcceptsPeerThatWaitsForTheDeadHost(t *testing.T) {
 		status, err := i.processes.GetStatus(ctx, 1)
 		return err == nil && status.HasOpenedFiles
 	})
-	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4")
-	openInstallation(t, i.directory).requireCommand("up")
+	// Until it steps down, a leader shows that it has every commit.
+	waitUntil(ctx, t, func() bool {
+		status, err := i.processes.GetStatus(ctx, 0)
+		return err == nil && !status.IsServing
+	})
+	i.expectFailure("peer 0.1 on 127.0.0.2 has rebooted", "replace-host", "127.0.0.3", "127.0.0.4")
+	i.requireCommand("replace-host", "127.0.0.3", "127.0.0.4", "--accept-data-loss")
+	i = openInstallation(t, i.directory)
+	i.requireCommand("up")
+	i.expectLaterHistory(0)
 }
 
 func TestReplaceHostRefusesPeerThatRebootedWhileCatchingUp(t *testing.T) {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
@@ -24,7 +27,7 @@ var ErrPeerLacksData = errors.New("the replacement could lose committed transact
 // Replacement describes a call of ReplaceHost.
 type Replacement struct {
 	OldHost, NewHost string
-	// AcceptsDataLoss disables the check that fails with ErrPeerLacksData.
+	// AcceptsDataLoss disables the check that fails with ErrPeerLacksData. A shard that fails it then begins a new history.
 	AcceptsDataLoss bool
 }
 
@@ -53,10 +56,13 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 	if err := forEachNode(nodes, func(node wire.Address) error { return checkNodeIsDown(ctx, &config.Nodes[node]) }); err != nil {
 		return nil, fmt.Errorf("host %s still answers; stop its nodes or turn it off first: %w", replacement.OldHost, err)
 	}
-	if !replacement.AcceptsDataLoss {
-		if err := forEachNode(nodes, func(node wire.Address) error { return s.checkPeersHaveData(ctx, node) }); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrPeerLacksData, err)
-		}
+	reports := make([]peerReport, len(config.Nodes))
+	err = forEachNode(nodes, func(node wire.Address) error {
+		reports[node] = s.inspectPeers(ctx, node)
+		return reports[node].problem
+	})
+	if err != nil && !replacement.AcceptsDataLoss {
+		return nil, fmt.Errorf("%w: %w", ErrPeerLacksData, err)
 	}
 	// A cancelled probe proves nothing about the old host.
 	if err := ctx.Err(); err != nil {
@@ -67,6 +73,9 @@ func (s *Supervisor) ReplaceHost(ctx context.Context, replacement Replacement) (
 			return nil, fmt.Errorf("%s now gives host %s the nodes %v, but the command has checked %v; repeat it", current.Path, replacement.OldHost, currentNodes, nodes)
 		}
 		replaced, err := current.ReplaceHost(replacement.OldHost, replacement.NewHost)
+		for index := 0; err == nil && index < len(nodes); index++ {
+			replaced, err = beginHistory(replaced, nodes[index].GetShard(), reports[nodes[index]])
+		}
 		if err == nil && replaced.IsSecure() {
 			err = replaced.IssueNodeCertificate()
 		}
@@ -86,22 +95,47 @@ func checkNodeIsDown(ctx context.Context, node *clusterfile.Node) error {
 	return nil
 }
 
-func (s *Supervisor) checkPeersHaveData(ctx context.Context, node wire.Address) error {
+// peerReport describes the two peers of a replaced node.
+type peerReport struct {
+	// problem is nil if both are known to have their data.
+	problem error
+	// hasEveryCommit is true if one of them does by itself.
+	hasEveryCommit bool
+	// history is the highest of those that answer.
+	history format.History
+}
+
+func (s *Supervisor) inspectPeers(ctx context.Context, node wire.Address) (report peerReport) {
 	var statuses []admin.Status
-	isShardWritten := false
 	for _, peer := range node.ListPeers() {
 		status, err := s.GetStatus(ctx, peer)
 		if err != nil {
-			return fmt.Errorf("its peer %v on %s does not answer: %w", peer, s.GetConfig().Nodes[peer].Host, err)
+			report.problem = cmp.Or(report.problem, fmt.Errorf("its peer %v on %s does not answer: %w", peer, s.GetConfig().Nodes[peer].Host, err))
+			continue
 		}
-		statuses, isShardWritten = append(statuses, status), isShardWritten || status.LastIndex > 0
+		statuses, report.history = append(statuses, status), max(report.history, format.GetHistory(status.Term))
+		report.hasEveryCommit = report.hasEveryCommit || status.HasRejoined && (status.IsExclusionConfirmed || status.IsServing)
 	}
 	for _, status := range statuses {
-		// A replica that has restarted on its own data may be waiting for the replacement itself.
-		isWaitingWithData := status.Role == replica.RoleJoining && status.HasOpenedFiles && !status.IsMissingData && (status.LastIndex > 0 || !isShardWritten)
-		if !status.HasRejoined && !isWaitingWithData {
-			return fmt.Errorf("its peer %v on %s has not caught up (%s)", status.Address, s.GetConfig().Nodes[status.Address].Host, status.Reason)
+		switch host := s.GetConfig().Nodes[status.Address].Host; {
+		case status.HasRejoined || report.problem != nil:
+		case status.IsMissingData || !status.HasOpenedFiles || status.Role != replica.RoleJoining:
+			report.problem = fmt.Errorf("its peer %v on %s has not caught up (%s)", status.Address, host, status.Reason)
+		case !report.hasEveryCommit:
+			report.problem = fmt.Errorf("its peer %v on %s has rebooted, and without the old host nothing can tell its disk from an older copy", status.Address, host)
 		}
 	}
-	return nil
+	return report
+}
+
+// beginHistory records that the new holder of a replica of shard must begin a new history, unless report shows that no commit is lost.
+func beginHistory(config *clusterfile.Config, shard keyspace.ShardID, report peerReport) (*clusterfile.Config, error) {
+	if report.problem == nil || report.hasEveryCommit {
+		return config, nil
+	}
+	recorded, err := config.LoadHistory(shard)
+	if err != nil {
+		return nil, err
+	}
+	return config.RaiseHistory(shard, max(recorded, report.history).GetNext(time.Now()))
 }

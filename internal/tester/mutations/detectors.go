@@ -41,14 +41,16 @@ type detector struct {
 }
 
 var (
-	simulatorDetector = detector{"simulator", getSimulatorCommand, summarizeSimulation}
-	scenarioDetector  = detector{"scenarios", getScenarioCommand, summarizeTests}
-	oneRoundDetector  = detector{"one-round scenarios", getOneRoundCommand, summarizeTests}
-	retentionDetector = detector{"retention scenarios", getRetentionCommand, summarizeTests}
-	logDetector       = detector{"log tests", getLogTestCommand, summarizeTests}
-	rejoinDetector    = detector{"rejoin tests", getRejoinTestCommand, summarizeTests}
-	clockDetector     = detector{"wrong clocks", getClockCommand, summarizeViolations}
-	processDetector   = detector{"processes", getProcessCommand, summarizeViolations}
+	simulatorDetector    = detector{"simulator", getSimulatorCommand, summarizeSimulation}
+	scenarioDetector     = detector{"scenarios", getScenarioCommand, summarizeTests}
+	oneRoundDetector     = detector{"one-round scenarios", getOneRoundCommand, summarizeTests}
+	retentionDetector    = detector{"retention scenarios", getRetentionCommand, summarizeTests}
+	logDetector          = detector{"log tests", getLogTestCommand, summarizeTests}
+	rejoinDetector       = detector{"rejoin tests", getRejoinTestCommand, summarizeTests}
+	lossDetector         = detector{"loss tests", getLossTestCommand, summarizeTests}
+	lossScenarioDetector = detector{"loss scenarios", getLossScenarioCommand, summarizeTests}
+	clockDetector        = detector{"wrong clocks", getClockCommand, summarizeViolations}
+	processDetector      = detector{"processes", getProcessCommand, summarizeViolations}
 )
 
 func getSimulatorCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
@@ -80,6 +82,16 @@ func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, 
 func getRejoinTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
 	binaryPath, err := v.buildBinary(ctx, "./internal/core/replica", "test", "-c", "-vet=off")
 	return []string{binaryPath, "-test.skip", "RandomFaults", "-test.failfast"}, err
+}
+
+func getLossTestCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
+	arguments, err := getRejoinTestCommand(ctx, v, s)
+	return append(arguments, "-test.run", "Overrid|History|AcceptedLoss"), err
+}
+
+func getLossScenarioCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
+	arguments, err := getScenarioCommand(ctx, v, s)
+	return append(arguments, "-test.run", "TestAcceptedLoss"), err
 }
 
 func getProcessCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

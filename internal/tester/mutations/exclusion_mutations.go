@@ -104,8 +104,8 @@ var exclusionMutations = []mutation{
 	},
 	{
 		name: "accept-outdated-progress", promise: 1, path: "internal/core/replica/fencing.go", needsRejoinTests: true,
-		original:    "if header.progress[from].isBefore(r.state.progress[from]) {",
-		replacement: "if false {",
+		original:    "if header.progress[from].isBefore(r.state.progress[from]) ||",
+		replacement: "if",
 	},
 	{
 		name: "ignore-commit-beyond-log", promise: 1, path: "internal/core/replica/raft.go", needsRejoinTests: true,

@@ -81,6 +81,10 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 			t.detectors = []*detector{&logDetector}
 		case m.needsRejoinTests:
 			t.detectors = []*detector{&simulatorDetector, &rejoinDetector}
+		case m.needsLossTests:
+			t.detectors = []*detector{&lossDetector}
+		case m.needsLossScenarios:
+			t.detectors = []*detector{&lossScenarioDetector}
 		case m.needsOneRoundTests:
 			t.detectors = []*detector{&simulatorDetector, &oneRoundDetector}
 		case m.needsRetentionTests:

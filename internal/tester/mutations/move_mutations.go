@@ -14,8 +14,8 @@ var moveMutations = []mutation{
 	},
 	{
 		name: "partial-catch-up-counts-as-data", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
-		original:    "r.state.hasLostWrites || !r.hasReachedFloors()",
-		replacement: "r.state.hasLostWrites",
+		original:    "r.hasLostData() || !r.hasReachedFloors()",
+		replacement: "r.hasLostData()",
 	},
 	{
 		name: "holder-ignores-later-disk", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,

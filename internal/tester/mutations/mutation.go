@@ -15,6 +15,9 @@ type mutation struct {
 	needsLogTests bool
 	// needsRejoinTests is true if random faults may miss the schedule that shows the defect.
 	needsRejoinTests bool
+	// needsLossTests and needsLossScenarios are true if only the simulations of an accepted loss show the
+	// defect: those of one Raft group, and those with transactions.
+	needsLossTests, needsLossScenarios bool
 	// needsOneRoundTests is true if the scenarios of one-round commit show the defect, which saves the others.
 	needsOneRoundTests bool
 	// needsRetentionTests is true if the scenarios of outcome retention or min_timestamp show the defect.
@@ -25,4 +28,4 @@ type mutation struct {
 	needsWrongClocks bool
 }
 
-var allMutations = slices.Concat(replicationMutations, exclusionMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, scarcityMutations, barrierMutations, boundsMutations, snapshotMutations, retentionMutations, deletionMutations, blockMutations, holdMutations, sessionMutations, feedMutations)
+var allMutations = slices.Concat(replicationMutations, exclusionMutations, lossMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, scarcityMutations, barrierMutations, boundsMutations, snapshotMutations, retentionMutations, deletionMutations, blockMutations, holdMutations, sessionMutations, feedMutations)

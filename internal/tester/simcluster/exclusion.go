@@ -24,7 +24,7 @@ func (n *Node) describeState(data []byte) replica.StateInfo {
 // exclusion has every committed entry.
 func (n *Node) checkExclusion() {
 	disk := &n.log.durable
-	if !n.describeState(disk.state).IsExclusionConfirmed() {
+	if !n.describeState(disk.state).IsExclusionConfirmed() || n.getMonitor().history > 0 {
 		return
 	}
 	if n.getMonitor().hasConfirmedExclusion = true; n.hasLostData {

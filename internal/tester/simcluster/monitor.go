@@ -22,6 +22,7 @@ type shardMonitor struct {
 	leaders       map[uint64]wire.Address
 	// hasConfirmedExclusion is true once any disk has had a confirmed exclusion.
 	hasConfirmedExclusion bool
+	historyMonitor
 }
 
 func newShardMonitor() shardMonitor {
@@ -77,6 +78,10 @@ func (e *monitoredEngine) EncodeMetadata() []byte {
 
 // checkEntries checks the last applied entry, which has lastData, and the empty ones before it.
 func (e *monitoredEngine) checkEntries(lastData []byte) {
+	if e.node.trackHistory(); e.node.getMonitor().history > 0 || e.node.getMonitor().allowsForks {
+		e.node.checkEntryOfLatestHistory(lastData)
+		return
+	}
 	for lastIndex := e.node.Replica.GetAppliedIndex(); e.checkedIndex < lastIndex; {
 		e.checkedIndex++
 		var data []byte

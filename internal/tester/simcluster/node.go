@@ -8,6 +8,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
 	"github.com/puckett-rail/puckett/internal/core/flow"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
@@ -47,6 +48,9 @@ type Node struct {
 	isForFormer       Filter
 	// hasTakenOver is true once the node has completed a handshake since MoveReplica.
 	hasTakenOver bool
+
+	// minHistory is the history that the machine has recorded outside its data directory.
+	minHistory format.History
 
 	wallClockOffset    time.Duration
 	syncDelay          time.Duration
@@ -88,9 +92,10 @@ func (n *Node) Start() {
 			GetWallClock: func() time.Time { return time.Unix(0, 0).Add(WallClockOrigin + cluster.now + n.wallClockOffset) },
 		},
 		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval,
-		Generation: n.generation, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
+		Generation: n.generation, MinHistory: n.minHistory, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
-		IsDiskFull: func() bool { return n.isDiskFull },
+		SaveHistory: func(history format.History) { n.minHistory = history },
+		IsDiskFull:  func() bool { return n.isDiskFull },
 	}
 	config.Recovered.IsInitialized, config.Recovered.Marker = n.isInitialized, n.marker
 	if cluster.config.Trace != nil {
@@ -174,6 +179,9 @@ func (n *Node) RestoreDisk(disk Disk) {
 func (n *Node) RestoreStore(disk Disk) {
 	n.Crash()
 	n.cluster.Logf("%v has its store replaced", n.Address)
+	if !n.CanLoseData() {
+		n.getMonitor().mayLoseCommits = true
+	}
 	n.Store, n.hasLostData = disk.store.CloneDurable(), true
 }
 

@@ -3,11 +3,13 @@ package simcluster
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/core/eventloop"
+	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 )
@@ -34,9 +36,14 @@ func (h *nodeHandler) Advance() (next time.Duration) {
 	h.transport.deliverRelayed(h.wakeTime, h.loop.HandleMessage)
 	node := h.node
 	deadline, err := h.loop.Advance()
+	if errors.Is(err, replica.ErrAbandoned) {
+		node.discardAbandonedDisk(err)
+		return math.MaxInt64
+	}
 	if err = errors.Join(err, node.Replica.CheckInvariants(), node.Engine.CheckInvariants()); err != nil {
 		node.cluster.Fail(fmt.Errorf("invariant of node %v: %w", node.Address, err))
 	}
+	node.trackHistory()
 	node.trackRejoin()
 	node.trackTakeover()
 	h.store.scheduleCheckpoint()

@@ -90,6 +90,9 @@ const (
 	RecordHighestCutoff
 )
 
+// RecordHistoryStart has a HistoryStart. It needs format.Version4.
+const RecordHistoryStart RecordKind = 30
+
 // AppendTimeRecord appends a RecordMinIDTime or RecordHighestCutoff.
 func AppendTimeRecord(buffer []byte, kind RecordKind, unixMilliseconds uint64) []byte {
 	return codec.AppendUint(append(buffer, byte(kind)), unixMilliseconds)

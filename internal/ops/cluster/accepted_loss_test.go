@@ -1,0 +1,91 @@
+package cluster_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+func (i *installation) waitForNode(address wire.Address, isExpected func(admin.Status) bool) {
+	i.t.Helper()
+	ctx := newContext(i.t)
+	waitUntil(ctx, i.t, func() bool {
+		status, err := i.processes.GetStatus(ctx, address)
+		return err == nil && status.HasOpenedFiles && isExpected(status)
+	})
+}
+
+// expectLaterHistory requires that the node is ready in a history above 0 that it has recorded outside its data directory.
+func (i *installation) expectLaterHistory(address wire.Address) {
+	i.t.Helper()
+	i.waitForNode(address, func(status admin.Status) bool {
+		recorded, err := i.config.LoadHistory(address.GetShard())
+		return err == nil && status.IsReady && recorded > 0 && recorded == format.GetHistory(status.Term)
+	})
+}
+
+func TestForceRejoinLosesOnlyTheCommitsOfTheAbsentPeer(t *testing.T) {
+	t.Parallel()
+	const lagging, emptied, absent wire.Address = 0, 1, 2
+	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1h")
+	i.requireCommand("up")
+	ctx, store := newContext(t), openClient(t, i.config)
+	commitKey := func(key string) {
+		_, err := store.Commit(ctx, key, kv.Put(key, nil))
+		requireNoError(t, err)
+	}
+	requireNoError(t, store.CreateFeed(ctx, kv.Feed{Name: "orders"}))
+	subscription, err := store.Subscribe(ctx, client.FeedPosition{Name: "orders"})
+	requireNoError(t, err)
+	i.waitForNode(lagging, func(status admin.Status) bool { return len(status.Txn.Feeds) > 0 && status.Txn.Feeds[0].IsStarted })
+	requireNoError(t, i.processes.Kill(lagging))
+	commitKey("abandoned")
+	// A replica syncs its commit index with its next entry.
+	commitKey("last")
+	requireNoError(t, errors.Join(i.processes.Kill(emptied, absent), os.RemoveAll(i.config.Nodes[emptied].DataDirectory), i.processes.Start(lagging, emptied)))
+	i.waitForNode(emptied, func(status admin.Status) bool { return strings.HasSuffix(status.Reason, "missing from 0.2") })
+	i.requireCommand("force-rejoin", "0.1", "--accept-data-loss")
+	commitKey("later")
+	if _, err := subscription.Next(ctx); !errors.Is(err, kv.ErrFeedExpired) {
+		t.Errorf("the feed has error %v, expected ErrFeedExpired", err)
+	}
+
+	requireNoError(t, i.processes.Start(absent))
+	i.expectLaterHistory(absent)
+	if _, err := os.Stat(filepath.Join(i.config.Nodes[absent].DataDirectory, node.CorruptDirectoryName, node.LogDirectoryName)); err != nil {
+		t.Errorf("the abandoned log was not kept: %v", err)
+	}
+	requireNoError(t, i.processes.Kill(lagging))
+	if result, err := store.Read(ctx, "abandoned", "later"); err != nil || result.Rows[0].Exists() || !result.Rows[1].Exists() {
+		t.Errorf("rows are %+v with error %v, expected only the later one", result.Rows, err)
+	}
+	if content, err := os.ReadFile(i.config.Path); err != nil || !strings.Contains(string(content), "histories:") {
+		t.Errorf("the cluster file is %q with error %v, expected the history", content, err)
+	}
+}
+
+func TestReplaceHostAcceptsUnprovenPeerBesideOneWithEveryCommit(t *testing.T) {
+	t.Parallel()
+	const complete, dead, excluded wire.Address = 0, 1, 2
+	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1s")
+	i.requireCommand("up")
+	requireNoError(t, errors.Join(i.processes.Kill(excluded), i.processes.RemoveMarkers(excluded)))
+	i.waitForNode(complete, func(status admin.Status) bool { return status.IsExclusionConfirmed && status.ExcludedPeer == "0.2" })
+	requireNoError(t, errors.Join(i.processes.Kill(dead), os.RemoveAll(i.config.Nodes[dead].DataDirectory), i.processes.Start(excluded)))
+	i.waitForNode(excluded, func(admin.Status) bool { return true })
+	i.requireCommand("replace-host", "127.0.0.2", "127.0.0.4")
+	i = openInstallation(t, i.directory)
+	i.requireCommand("up")
+	if history, err := i.config.LoadHistory(0); err != nil || history != 0 {
+		t.Errorf("history is %d with error %v, expected 0", history, err)
+	}
+}

@@ -1,0 +1,60 @@
+package main
+
+// lossMutations remove the rules that keep an accepted loss of commits from affecting later ones.
+var lossMutations = []mutation{
+	{
+		name: "override-keeps-history", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
+		original:    "\tr.rejoin.enterHistory(r.rejoin.getNextHistory())\n",
+		replacement: "",
+	},
+	{
+		name: "two-empty-disks-keep-history", promise: 1, path: "internal/core/replica/rejoin.go", needsLossTests: true,
+		original:    "r.completeHandshake(); hasTwoLosses {",
+		replacement: "r.completeHandshake(); hasTwoLosses && false {",
+	},
+	{
+		name: "lowered-floor-keeps-history", promise: 1, path: "internal/core/replica/fencing.go", needsLossTests: true,
+		original:    "if r.rejoin.hasLostSource(from, &message) {",
+		replacement: "if false {",
+	},
+	{
+		name: "recorded-history-is-ignored", promise: 1, path: "internal/core/replica/replica.go", needsLossTests: true,
+		original:    "r.followHistory(config.MinHistory)",
+		replacement: "r.followHistory(0)",
+	},
+	{
+		name: "history-is-not-recorded", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
+		original:    "\tr.saveHistory(history)\n",
+		replacement: "",
+	},
+	{
+		name: "exclusion-survives-history", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
+		original:    "\tif r.state.exclusion.isActive() {",
+		replacement: "\tif false {",
+	},
+	{
+		name: "abandoned-entry-is-accepted", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
+		original:    "case response.GetReject() || acknowledged.term == 0 ||",
+		replacement: "case acknowledged.index <= r.log.getLastIndex() ||",
+	},
+	{
+		name: "history-keeps-clock", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
+		original:    "l.log.AdvanceClock(max(",
+		replacement: "l.log.AdvanceClock(0 * max(",
+	},
+	{
+		name: "history-keeps-feeds", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
+		original:    "\t\tl.feeds.ExpireAllFeeds()\n",
+		replacement: "",
+	},
+	{
+		name: "history-repeats-delta-counts", promise: 1, path: "internal/core/lock/table.go", needsLossScenarios: true,
+		original:    "\t\tt.gap.skipCounts(&entry.row)\n",
+		replacement: "",
+	},
+	{
+		name: "checkpoint-omits-history", promise: 1, path: "internal/core/txn/batchlog/state.go", needsLossScenarios: true,
+		original:    "if s.historyStart.History != 0 {",
+		replacement: "if false {",
+	},
+}

@@ -1,0 +1,132 @@
+package scenarios
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/simulator"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+// maxFirstHistoryTimestamp is above what clients can advance a clock to in a scenario.
+const maxFirstHistoryTimestamp = 1 << 41
+
+// lossFixture is a cluster of two shards, of which shard 0 loses commits. The checker rejects such a history, so the tests have their own checks.
+type lossFixture struct {
+	*fixture
+	// counters has a key on each shard.
+	counters []string
+	// earlierCalls began before shard 0 resumed.
+	earlierCalls []*call
+}
+
+func runLossScenario(t *testing.T, script func(f *lossFixture)) {
+	for seed := range uint64(3 * seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			c := newConfig(2)
+			c.Cluster.Seed = seed
+			f := &lossFixture{fixture: &fixture{Scenario: simulator.NewScenario(c), t: t}}
+			f.AwaitReadiness()
+			f.client = f.AddClient(0)
+			f.counters = []string{f.createCounter("c", 0, 0), f.createCounter("c", 1, 0)}
+			// The counters must be on the replica that survives.
+			f.RunFor(time.Second)
+			script(f)
+			if err := f.Err(); err != nil {
+				t.Fatal(err)
+			}
+		})
+	}
+}
+
+// loseCommits adds to both counters and reads the first, until shard 0 has resumed after an accepted loss.
+func (f *lossFixture) loseCommits() {
+	hasResumed := false
+	var startCalls func()
+	startCalls = func() {
+		if !hasResumed {
+			coordinator := keyspace.ShardID(len(f.earlierCalls) / 2 % 2)
+			addition := f.client.Commit(f.NewTransactionID(coordinator), kv.Add(f.counters[0], 1), kv.Add(f.counters[1], 1))
+			f.earlierCalls = append(f.earlierCalls, addition, f.client.Read(f.counters[0]))
+			f.ScheduleAction(100*time.Millisecond, startCalls)
+		}
+	}
+	startCalls()
+	f.RunAcceptedLoss(0, func() { hasResumed = true })
+	f.AwaitCalls(f.earlierCalls...)
+	f.AwaitReadiness()
+}
+
+func (f *lossFixture) readCounters() []kv.Row {
+	f.t.Helper()
+	read := f.client.Read(f.counters...)
+	f.AwaitCalls(read)
+	f.requireTrue(read.Err == nil, "read of %v failed: %v", f.counters, read.Err)
+	return read.Rows
+}
+
+// The client and shard 1 have seen the terms of the abandoned history, and shard 1 may have prepared its attempts.
+func TestAcceptedLossLeavesShardsReachableAndRowsUnlocked(t *testing.T) {
+	runLossScenario(t, func(f *lossFixture) {
+		f.loseCommits()
+		for coordinator := range keyspace.ShardID(2) {
+			f.commitOperations(coordinator, kv.PutCounter(f.counters[0], 7, 0, 7), kv.PutCounter(f.counters[1], 7, 0, 7))
+		}
+		rows := f.readCounters()
+		f.requireTrue(rows[0].Counter == 7 && rows[1].Counter == 7, "rows are %+v, expected 7 in both", rows)
+	})
+}
+
+func TestAcceptedLossRepeatsNoVersionOrTimestamp(t *testing.T) {
+	runLossScenario(t, func(f *lossFixture) {
+		f.loseCommits()
+		for range 10 {
+			outcome := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Add(f.counters[0], 1000)), kv.StatusCommitted)
+			f.requireTrue(outcome.Timestamp > maxFirstHistoryTimestamp, "timestamp is %d, expected one above %d", outcome.Timestamp, maxFirstHistoryTimestamp)
+			row := f.readCounters()[0]
+			isRepeated := slices.ContainsFunc(f.earlierCalls, func(c *call) bool { return len(c.Rows) > 0 && c.Rows[0].Version == row.Version })
+			f.requireTrue(!isRepeated, "row %+v has a version that was read with another value", row)
+			f.commitOperations(0, kv.CheckVersion(f.counters[0], row.Version), kv.Add(f.counters[0], 1000))
+		}
+	})
+}
+
+func TestAcceptedLossExpiresEarlierFeedsOnly(t *testing.T) {
+	runLossScenario(t, func(f *lossFixture) {
+		createConsumer := func(name string) *simulator.Consumer {
+			feed := f.CreateFeed(kv.Feed{Name: name, MaxBytes: 1 << 30}, false, nil)
+			f.waitUntil("the feed is created", func() bool { return feed.Consumers != nil })
+			f.AwaitStep(feed.Consumers[0].Poll)
+			return feed.Consumers[0]
+		}
+		earlier := createConsumer("earlier")
+		// The feed must be on the replica that survives.
+		f.RunFor(time.Second)
+		f.loseCommits()
+		f.AwaitStep(earlier.Poll)
+		f.requireTrue(errors.Is(earlier.Err, kv.ErrFeedExpired), "the read of the earlier feed has error %v, expected ErrFeedExpired", earlier.Err)
+
+		later := createConsumer("later")
+		for _, node := range f.GetGroup(0) {
+			node.Replica.RequestCheckpoint()
+			node.Wake()
+		}
+		f.RunFor(time.Second)
+		for _, node := range f.GetGroup(0) {
+			node.Crash()
+			node.Start()
+		}
+		f.AwaitReadiness()
+		outcome := f.requireStatus(f.client.Commit(f.NewTransactionID(0), kv.Add(f.counters[0], 1)), kv.StatusCommitted)
+		for count := 0; count < 10 && later.Checkpoint.Timestamp < outcome.Timestamp; count++ {
+			f.AwaitStep(later.Poll)
+		}
+		f.requireTrue(later.Err == nil && later.Checkpoint.Timestamp >= outcome.Timestamp,
+			"the later feed is at %+v with error %v, expected timestamp %d", later.Checkpoint, later.Err, outcome.Timestamp)
+	})
+}
