@@ -67,6 +67,7 @@ if it has recorded the source's answer. If the source dies between the seal and 
 **`replace-host` took any log for data.** A replica that had lost its disk, caught up partly and rebooted passed the check, and the shard restarted from its short log. Its
 unreached floor was in the state record all along. The check now uses that, the initialization flag, and a new durable flag for a rollback that a peer, the
 marker or an older store has revealed. Refusing every peer that waits for its handshake would be simpler, but would demand `--accept-data-loss` after each power loss of two machines.
+That was [chosen later](bugs/replace-host-trusted-unproven-disk.md).
 
 ## Finding the new holder
 

@@ -46,7 +46,8 @@ Otherwise the leader steps down and campaigns at once, as the target of a transf
 candidate always starts a new term, so that vote elects nobody.
 
 **The override** completes the handshake with the replies at hand and drops older floors. It is
-refused if no replica involved is initialized, because the result would be an empty shard.
+refused if no replica involved is initialized, because the result would be an empty shard. It begins a
+[new history](accepted-loss.md).
 
 ## Evidence
 
