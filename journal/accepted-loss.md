@@ -51,6 +51,6 @@ These were rejected by reasoning, and not built.
 
 ## Evidence
 
-`simcluster.RunAcceptedLoss` draws the loss, the override, a further lost disk and the return of the absent replica. `TestRandomAcceptedLosses` runs it on one Raft group; 5,000 seeds passed before the
-rule for a lost source took its final form, and it runs 100. The `TestAcceptedLoss` scenarios run it with transactions. The monitor fails any other simulation that begins a history.
+`simcluster.RunAcceptedLoss` draws the loss, the override, a further lost disk and the return of the absent replica. `TestRandomAcceptedLosses` runs it on one Raft group; 2,000 seeds
+passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with transactions. The monitor fails any other simulation that begins a history.
 `puckett simulate` does not draw it, because its checker rejects every lost commit. All 11 mutations in `loss_mutations.go` are detected.

@@ -41,6 +41,11 @@ func (d *failureDetector) resetSilence(peer int) { d.silences[peer] = 0 }
 
 func (d *failureDetector) hasRecentContact(peer int) bool { return d.now < d.contactExpiries[peer] }
 
+// canBePartner reports whether the disk of the sender of header is fast enough to confirm an exclusion.
+func (d *failureDetector) canBePartner(header *header) bool {
+	return header.syncLatency < max(2*d.options.ElectionTimeout, d.options.ExclusionTimeout/2)
+}
+
 // beginLeadership gives each peer at least an election timeout to answer the new leader.
 func (d *failureDetector) beginLeadership() {
 	for replica, silence := range d.silences {

@@ -77,11 +77,16 @@ func (r *Replica) distrustDisk(peer int) {
 
 // recordContact lets a leader exclude its other follower, if that one is silent. It does so only on
 // a message of the partner, without which the exclusion could be neither confirmed nor revoked.
-func (r *Replica) recordContact(from int, header *header) {
+func (r *Replica) recordContact(from int, header *header, isPreVote bool) {
 	r.delay.recordPeerPeak(r.now, from, header.schedulingDelay)
+	// A peer that receives nothing repeats its pre-vote, but cannot answer a handshake. One that receives the notice says so next time.
+	if isPreVote && !header.hasContactWithReceiver {
+		r.sender.sendBody(from, kindProgressNotice, nil)
+		return
+	}
 	r.detector.recordContact(from, header)
 	third := r.getThirdReplica(from)
-	if r.detector.isSilent(third) && r.detector.hasRecentContact(from) && r.applier.published.isServing && !r.state.exclusion.isActive() {
+	if r.detector.isSilent(third) && r.detector.canBePartner(header) && r.applier.published.isServing && !r.state.exclusion.isActive() {
 		r.leadership.resetReplication(third)
 		r.exclusion.excludeReplica(third)
 	}

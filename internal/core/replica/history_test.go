@@ -245,3 +245,17 @@ func TestRandomAcceptedLosses(t *testing.T) {
 		})
 	}
 }
+
+func TestOldDiskWithoutEvidenceIsMissingDataBelowItsFloor(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	node := g.nodes[1]
+	disk := node.CopyDisk()
+	g.commitKeys(5)
+	node.RestoreDisk(disk)
+	node.LosePower()
+	g.dropRollbackEvidence(node)
+	if g.startAndAwaitHandshake(node); !node.GetStatus().IsMissingData {
+		t.Errorf("status is %+v, expected missing data", node.GetStatus())
+	}
+	g.expectConvergence()
+}

@@ -50,6 +50,8 @@ type header struct {
 	supportedFormat format.Version
 	// hasContactWithThird is true if the sender has a recent message of the remaining replica.
 	hasContactWithThird bool
+	// hasContactWithReceiver is the same for the receiver.
+	hasContactWithReceiver bool
 	// retainIndex, from a leader, is the highest index that all replicas have.
 	retainIndex uint64
 	syncLatency time.Duration
@@ -77,7 +79,7 @@ func (h *header) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(h.supportedFormat)), h.retainIndex)
 	buffer = codec.AppendInt(codec.AppendInt(buffer, h.syncLatency.Milliseconds()), h.timeoutExtension.Milliseconds())
 	buffer = codec.AppendCount(codec.AppendInt(buffer, h.schedulingDelay.Milliseconds()), h.writeRate)
-	return codec.AppendFlags(h.host.appendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace)
+	return codec.AppendFlags(h.host.appendTo(buffer), h.canLead, h.prefersToLead, h.hasContactWithThird, h.hasApplyBacklog, h.isWarm, h.isOutOfSpace, h.hasContactWithReceiver)
 }
 
 func readHeader(reader *codec.Reader) header {
@@ -89,7 +91,7 @@ func readHeader(reader *codec.Reader) header {
 	h.syncLatency, h.timeoutExtension, h.schedulingDelay = readMilliseconds(reader), readMilliseconds(reader), readMilliseconds(reader)
 	h.writeRate = reader.ReadBounded(math.MaxInt / 2)
 	h.host = readHostReport(reader)
-	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace)
+	reader.ReadFlags(&h.canLead, &h.prefersToLead, &h.hasContactWithThird, &h.hasApplyBacklog, &h.isWarm, &h.isOutOfSpace, &h.hasContactWithReceiver)
 	return h
 }
 
@@ -177,6 +179,11 @@ func readEntries(reader *codec.Reader, firstIndex uint64, count int) []*raftpb.E
 		entries[offset] = &fields.entry
 	}
 	return entries
+}
+
+// isPreVote reports whether the Raft message in reader is a MsgPreVote.
+func isPreVote(reader codec.Reader) bool {
+	return raftpb.MessageType(reader.ReadUint8()) == raftpb.MsgPreVote
 }
 
 func isPeerMessageType(messageType raftpb.MessageType) bool {

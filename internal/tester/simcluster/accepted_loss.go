@@ -37,10 +37,16 @@ func (n *Node) OverrideRejoin() error {
 
 // ReplaceAcceptingLoss is replace-host with --accept-data-loss. It leaves a stopped machine with an empty disk.
 func (n *Node) ReplaceAcceptingLoss() {
-	n.WipeDisk()
-	n.LosePower()
+	n.ReinstallMachine()
 	monitor := n.getMonitor()
 	n.generation, n.minHistory, monitor.mayLoseCommits = n.generation+2, monitor.history.GetNext(time.Unix(0, 0).Add(WallClockOrigin+n.cluster.now)), true
+}
+
+// ReinstallMachine leaves a stopped machine with an empty disk, and a cluster file that records no history.
+func (n *Node) ReinstallMachine() {
+	n.WipeDisk()
+	n.LosePower()
+	n.minHistory = 0
 }
 
 // AllowForks lets the replicas of shard apply different entries within its first history, for a test of a loss that leaves no evidence.
