@@ -48,7 +48,8 @@ type moveDestination struct {
 	// takeoverDeadline is the uptime until which admin.Status.IsTakingOver is true.
 	takeoverDeadline atomic.Int64
 
-	observer *monitor.Monitor
+	observer  *monitor.Monitor
+	describer filesync.Describer
 }
 
 func newMoveDestination(n *node) *moveDestination {
@@ -185,7 +186,7 @@ func (d *moveDestination) copyRunningSource(ctx context.Context) error {
 func (d *moveDestination) copyFiles(ctx context.Context, files []filesync.File, bytesPerSecond int64) (byteCount int, err error) {
 	source := d.observer.GetHolderClient(d.getMove().Source)
 	copier := filesync.Copier{
-		Directory: d.directory.getPath(), Subdirectories: replicaDirectoryNames, BytesPerSecond: bytesPerSecond,
+		Directory: d.directory.getPath(), Subdirectories: replicaDirectoryNames, BytesPerSecond: bytesPerSecond, Describer: &d.describer,
 		OnChunk: func(chunkBytes int) { byteCount += chunkBytes },
 		ReadChunk: func(ctx context.Context, path string, offset int64) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, sourceCallTimeout)

@@ -37,6 +37,7 @@ type moveSource struct {
 	phaseMutex sync.Mutex
 	// sealed is closed to stop the replica, and replicaStopped once its files are closed.
 	sealed, replicaStopped chan struct{}
+	describer              filesync.Describer
 }
 
 func newMoveSource(n *node) *moveSource {
@@ -233,7 +234,7 @@ func (n *node) describeFiles(logFileNames []string, isIgnored func(error) bool) 
 		if index < len(storePaths) {
 			subdirectory = StoreDirectoryName
 		}
-		if file, err := filesync.DescribeFile(n.directory.getPath(), filepath.Join(subdirectory, path)); err == nil {
+		if file, err := n.source.describer.DescribeFile(n.directory.getPath(), filepath.Join(subdirectory, path)); err == nil {
 			files = append(files, file)
 		} else if !isIgnored(err) {
 			return nil, err

@@ -21,6 +21,11 @@ type Syncer struct {
 	synced map[string]fs.FileInfo
 }
 
+// IsUnchanged reports whether previous and current describe one file with the same size and modification time.
+func IsUnchanged(previous, current fs.FileInfo) bool {
+	return os.SameFile(previous, current) && previous.Size() == current.Size() && previous.ModTime().Equal(current.ModTime())
+}
+
 // SyncTrees syncs each of paths, all that is below it, and the directories above it, except for what
 // is unchanged since the last call. It skips what is absent, unreadable or on a read-only file system.
 func (s *Syncer) SyncTrees(paths ...string) error {
@@ -32,7 +37,7 @@ func (s *Syncer) SyncTrees(paths ...string) error {
 	}
 	var changedPaths []string
 	for path, info := range current {
-		if previous := s.synced[path]; previous == nil || !os.SameFile(previous, info) || previous.Size() != info.Size() || !previous.ModTime().Equal(info.ModTime()) {
+		if previous := s.synced[path]; previous == nil || !IsUnchanged(previous, info) {
 			changedPaths = append(changedPaths, path)
 		}
 	}

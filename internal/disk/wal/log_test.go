@@ -371,6 +371,20 @@ func TestOtherIdentityIsRefusedByName(t *testing.T) {
 	}
 }
 
+func TestCopyOfASegmentIsRefusedByName(t *testing.T) {
+	config := Config{Directory: t.TempDir()}
+	log := openTestLog(t, config)
+	writeFrames(log, 1, 3)
+	path, _ := log.locateFrame(1)
+	log.requireClose()
+	if err := os.Link(path, path+".bak"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := tryOpenTestLog(t, config); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), path+".bak") {
+		t.Errorf("error %v, expected a refusal that names the copy and is not %v", err, ErrCorrupt)
+	}
+}
+
 // FuzzRecovery opens a log with one frame that has valid checksums and arbitrary content.
 func FuzzRecovery(f *testing.F) {
 	f.Add(appendEntry(appendEntry(nil, logEntry{1, 1, []byte("a")}), logEntry{2, 1, nil}), uint64(0), uint64(1))

@@ -121,6 +121,11 @@ func (s *segmentSet) listSegments() error {
 			continue
 		}
 		path := s.fs.PathJoin(s.directory, name)
+		// Earlier releases wrote frames to such a file, so it can be neither ignored nor overwritten.
+		if name != fmt.Sprintf(segmentNameFormat, fileID) {
+			return fmt.Errorf("%s is named like a segment, but the log did not create it: move it out of the directory if it was created "+
+				"since this node last started; otherwise it may have entries, so rename it to an unused name of the form NNNNNNNN.log", path)
+		}
 		info, err := s.fs.Stat(path)
 		if err != nil {
 			return err

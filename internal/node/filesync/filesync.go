@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,13 +23,8 @@ import (
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 )
 
-const (
-	// ChunkBytes is the size of one read, and of the writes between two syncs of a paced copy.
-	ChunkBytes = 1 << 20
-	// tableSuffixBytes is the part of a table that its checksum covers. Tables are most of the data,
-	// and reading them all would take too long while the replica is stopped.
-	tableSuffixBytes = 64 << 10
-)
+// ChunkBytes is the size of one read, and of the writes between two syncs of a paced copy.
+const ChunkBytes = 1 << 20
 
 // ErrFileChanged means that a file of the source no longer matches its File.
 var ErrFileChanged = errors.New("the file has changed")
@@ -41,8 +37,23 @@ type File struct {
 	Checksum uint64 `json:"checksum"`
 }
 
+// Describer computes the checksums of whole files. It reads each table once, because tables never change, and
+// reading them all would take too long while the replica is stopped. The zero value is ready for concurrent use.
+type Describer struct {
+	mutex  sync.Mutex
+	tables map[string]describedTable
+}
+
+type describedTable struct {
+	File
+	// info tells the table from a later one with its name, which a new database reuses.
+	info fs.FileInfo
+}
+
 // DescribeFile returns the File of path in directory.
-func DescribeFile(directory, path string) (File, error) {
+func (d *Describer) DescribeFile(directory, path string) (File, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	file, err := os.OpenInRoot(directory, path)
 	if err != nil {
 		return File{}, err
@@ -52,13 +63,21 @@ func DescribeFile(directory, path string) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	var offset int64
-	if storage.IsTable(path) {
-		offset = max(info.Size()-tableSuffixBytes, 0)
+	if known, isKnown := d.tables[path]; isKnown && fileutil.IsUnchanged(known.info, info) {
+		return known.File, nil
 	}
 	digest := xxhash.New()
-	_, err = io.Copy(digest, io.NewSectionReader(file, offset, info.Size()-offset))
-	return File{Path: path, Size: info.Size(), Checksum: digest.Sum64()}, err
+	if _, err := io.Copy(digest, io.NewSectionReader(file, 0, info.Size())); err != nil {
+		return File{}, err
+	}
+	described := File{Path: path, Size: info.Size(), Checksum: digest.Sum64()}
+	if storage.IsTable(path) {
+		if d.tables == nil {
+			d.tables = map[string]describedTable{}
+		}
+		d.tables[path] = describedTable{File: described, info: info}
+	}
+	return described, nil
 }
 
 // ReadChunk returns up to ChunkBytes of path in directory, from offset. It returns no bytes at the
@@ -90,6 +109,8 @@ type Copier struct {
 	BytesPerSecond int64
 	// OnChunk is called with the size of each chunk that was written.
 	OnChunk func(byteCount int)
+	// Describer describes the files of Directory.
+	Describer *Describer
 
 	limiter *rate.Limiter
 }
@@ -123,7 +144,7 @@ func (c *Copier) CopyFiles(ctx context.Context, files []File) (err error) {
 }
 
 func (c *Copier) hasFile(expected File) bool {
-	actual, err := DescribeFile(c.Directory, expected.Path)
+	actual, err := c.Describer.DescribeFile(c.Directory, expected.Path)
 	return err == nil && actual == expected
 }
 
@@ -164,7 +185,7 @@ func IsInSubdirectories(path string, subdirectories []string) bool {
 	return fs.ValidPath(path) && hasSeparator && slices.Contains(subdirectories, first)
 }
 
-// copyFile replaces the file atomically, so that a crash leaves no table with a valid suffix and a gap.
+// copyFile replaces the file atomically, so that a table does not change under its name and inode.
 func (c *Copier) copyFile(ctx context.Context, file File) error {
 	path := filepath.Join(c.Directory, file.Path)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {

@@ -18,12 +18,13 @@ type fixture struct {
 	source     string
 	copier     filesync.Copier
 	copiedSize int
+	describer  filesync.Describer
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, source: t.TempDir()}
 	f.copier = filesync.Copier{
-		Directory: t.TempDir(), Subdirectories: []string{"log"}, OnChunk: func(byteCount int) { f.copiedSize += byteCount },
+		Describer: &filesync.Describer{}, Directory: t.TempDir(), Subdirectories: []string{"log"}, OnChunk: func(byteCount int) { f.copiedSize += byteCount },
 		ReadChunk: func(_ context.Context, path string, offset int64) ([]byte, error) {
 			return filesync.ReadChunk(f.source, path, offset)
 		},
@@ -34,7 +35,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) writeFile(path string, content []byte) filesync.File {
 	fullPath := filepath.Join(f.source, path)
 	writeErr := errors.Join(os.MkdirAll(filepath.Dir(fullPath), 0o700), os.WriteFile(fullPath, content, 0o600))
-	file, err := filesync.DescribeFile(f.source, path)
+	file, err := f.describer.DescribeFile(f.source, path)
 	if err := errors.Join(writeErr, err); err != nil {
 		f.t.Fatal(err)
 	}
@@ -56,6 +57,17 @@ func (f *fixture) expectCopy(expectedSize int, files ...filesync.File) {
 	if entries, _ := os.ReadDir(filepath.Join(f.copier.Directory, "log")); len(entries) != len(files) {
 		f.t.Errorf("the copy has %v, expected %d files", entries, len(files))
 	}
+}
+
+// A new database reuses the names of tables, and the index at a table's end does not depend on the values.
+func TestTableWithTheSameNameSizeAndEndIsCopiedAgain(t *testing.T) {
+	f, content := newFixture(t), make([]byte, filesync.ChunkBytes)
+	f.expectCopy(len(content), f.writeFile("log/1.sst", content))
+	if err := os.Rename(filepath.Join(f.source, "log"), filepath.Join(f.source, "corrupt")); err != nil {
+		t.Fatal(err)
+	}
+	content[0]++
+	f.expectCopy(len(content), f.writeFile("log/1.sst", content))
 }
 
 func TestOnlyChangedFilesAreCopied(t *testing.T) {

@@ -31,6 +31,22 @@ func TestRuleFeedStartsAfterEveryEarlierIntent(t *testing.T) {
 	})
 }
 
+// The end of the scenario requires the transaction in the feed.
+func TestFeedHasARecoveredTransactionWithoutOperations(t *testing.T) {
+	runIntentScenario(t, newConfig(3), func(f *intentFixture) {
+		f.createFeed()
+		votes := f.DeferMessages(simcluster.MatchName("vote"))
+		check := f.client.Transact(f.transactionID, simulator.Transaction{
+			Rounds: [][]string{f.keys}, Decide: func([]kv.Row) []kv.Operation { return nil }, CommitsWithoutOperations: true,
+		})
+		f.waitUntil("the intent is applied", func() bool { return simulator.GetEngineStatus(f.FindLeader(0)).DecisionCount == 1 })
+		f.DropMessages(simcluster.MatchName("MsgApp"), simcluster.MatchFrom(f.FindLeader(0).Address))
+		votes.Release()
+		f.requireStatus(check, kv.StatusCommitted)
+		f.waitForRecovery(f.crashLeader(0), 1, 0)
+	})
+}
+
 // Rule: a read up to the present includes a commit that was answered in one round, and is still in recovery.
 func TestRuleFeedPresentIncludesACommitInRecovery(t *testing.T) {
 	runIntentScenario(t, newConfig(3), func(f *intentFixture) {

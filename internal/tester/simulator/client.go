@@ -172,6 +172,8 @@ type Transaction struct {
 	ThinkTime time.Duration
 	// Decide receives the rows of all rounds, and returns the operations to commit.
 	Decide func(rows []kv.Row) []kv.Operation
+	// CommitsWithoutOperations replaces ErrDeclined by a commit if Decide returns none.
+	CommitsWithoutOperations bool
 }
 
 // Transact starts session.Session.Transact. Call.Rows is what its last attempt read.
@@ -205,7 +207,7 @@ func (c *Client) runRounds(attempt *session.Attempt, call *Call, remaining Trans
 	if len(remaining.Rounds) == 0 {
 		operations := remaining.Decide(call.Rows)
 		attempt.Write(operations...)
-		if call.isDeclined = len(operations) == 0; call.isDeclined {
+		if call.isDeclined = len(operations) == 0 && !remaining.CommitsWithoutOperations; call.isDeclined {
 			attempt.Finish(ErrDeclined)
 		} else {
 			attempt.Finish(nil)

@@ -200,7 +200,9 @@ func (t *transaction) appendIntentRecord(buffer []byte) []byte {
 		// With the operations, a later leader can add the entry.
 		c.features.Feeds.AddIntent(t.id)
 		c.operationScratch = format.AppendOperations(c.operationScratch[:0], t.operations)
-		record.Operations = c.operationScratch
+		if record.Operations = c.operationScratch; record.Operations == nil {
+			record.Operations = []byte{} // nil would mean that no feed needs the transaction.
+		}
 	}
 	return record.AppendTo(buffer)
 }
