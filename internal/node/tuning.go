@@ -12,6 +12,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/core/replica"
 	"github.com/puckett-rail/puckett/internal/core/txn"
+	"github.com/puckett-rail/puckett/internal/core/txn/env"
 	"github.com/puckett-rail/puckett/internal/disk/storage"
 	"github.com/puckett-rail/puckett/internal/disk/wal"
 	"github.com/puckett-rail/puckett/internal/net/transport"
@@ -141,7 +142,7 @@ func parseSwitch(field reflect.Value, text string) error {
 		if err != nil {
 			return errors.New("expected true or false")
 		}
-		field.SetBool(value)
+		field.SetBool(value != (field.Type() == reflect.TypeFor[env.NegatedSwitch]()))
 	default:
 		field.SetString(text)
 	}

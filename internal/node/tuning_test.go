@@ -64,6 +64,14 @@ func TestEveryReleasedSwitchIsAccepted(t *testing.T) {
 	}
 }
 
+func TestEscrowBlocksAreOffUnlessTheirSwitchIsFalse(t *testing.T) {
+	for value, expected := range map[string]bool{"true": false, "false": true} {
+		if tuning, err := ParseTuning(map[string]string{"disable_escrow_blocks": value}, nil); err != nil || bool(tuning.Txn.AllowsEscrowBlocks) != expected {
+			t.Errorf("disable_escrow_blocks=%s gives %+v and error %v, expected AllowsEscrowBlocks %v", value, tuning.Txn, err, expected)
+		}
+	}
+}
+
 func TestOperationsPageListsEverySwitch(t *testing.T) {
 	page, err := os.ReadFile("../../docs/operations.md")
 	if err != nil {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"bytes"
 	"math/rand/v2"
 	"slices"
@@ -54,7 +55,7 @@ func TestCoordinatorChoosesTheNumberOfRounds(t *testing.T) {
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			if h.engines[0].env.Options.CommitRounds = c.commitRounds; c.prepare != nil {
+			if h.engines[0].env.Options.CommitRounds = cmp.Or(c.commitRounds, 1); c.prepare != nil {
 				c.prepare(h)
 			}
 			h.expectStatus(h.sendRemotePut(make([]byte, c.valueBytes)), kv.StatusCommitted)

@@ -42,8 +42,11 @@ type fixture struct {
 	isFinishing bool
 }
 
+// newConfig allows intents and escrow blocks. Attempts that use neither take the path of the default options.
 func newConfig(shardCount int) config {
-	return config{Cluster: simcluster.Config{ShardCount: shardCount}}
+	c := config{Cluster: simcluster.Config{ShardCount: shardCount}}
+	c.Transaction.CommitRounds, c.Transaction.AllowsEscrowBlocks = 1, true
+	return c
 }
 
 // runScenario runs script once for each seed, in parallel.

@@ -25,7 +25,8 @@ const (
 )
 
 func newRetentionFixture(t *testing.T, cluster simcluster.Config) *fixture {
-	c := config{Cluster: cluster}
+	c := newConfig(cluster.ShardCount)
+	c.Cluster = cluster
 	c.Cluster.ShardCount, c.Transaction.OutcomeRetention = 3, testRetention
 	f := &fixture{Scenario: simulator.NewScenario(c), t: t}
 	f.AwaitReadiness()

@@ -138,6 +138,7 @@ func drawConfig(seed uint64, random *rand.Rand) Config {
 		History:    history.Config{Name: fmt.Sprint("simulation ", seed), ListPrefix: listPrefix, GetAssets: getAssets},
 		CrossCheck: random.IntN(6) == 0,
 	}
+	config.Transaction.AllowsEscrowBlocks = config.Transaction.BlockHolderCount > 0 || config.Transaction.CommitRounds == 1
 	config.Cluster.ShardCount = simcluster.DrawOne(random, 1, 2, 2, 3, 3, 4)
 	config.Transaction.FeedPageBytes = simcluster.DrawOne(random, 0, 1, 40, 300)
 	config.Transaction.ErasureTime = simcluster.DrawOne(random, 0, 0, time.Minute)

@@ -53,7 +53,7 @@ func (t *transaction) canLogIntent() bool {
 // withdraw, and then keeps its locks for another round. A bulk one would log its counters twice.
 func (t *transaction) prefersOneRound() bool {
 	isContended := t.isPinned || t.attemptCount > 1 || t.ticket.GetClass() == admission.ClassLockWait
-	return !isContended && t.ticket.GetClass() != admission.ClassBulk && t.coordinator.Options.CommitRounds != 2
+	return !isContended && t.ticket.GetClass() != admission.ClassBulk && t.coordinator.Options.CommitRounds == 1
 }
 
 // getCommitOutcome returns the outcome of a commit at timestamp.

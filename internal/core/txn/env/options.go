@@ -17,6 +17,9 @@ const (
 	ConcurrencyLocking ConcurrencyMode = "locking"
 )
 
+// NegatedSwitch is an option whose name in the cluster file says the opposite, so that its default there is true.
+type NegatedSwitch bool
+
 // Options are the switches of the transaction layer. The zero value selects the defaults.
 // A field with the tag "test" is a test option, which a cluster file cannot set.
 type Options struct {
@@ -38,14 +41,14 @@ type Options struct {
 	// to every shard for each barrier, but each group stops the deltas for a whole commit. Turn it on
 	// only if clients cannot reach all shards quickly (journal/barrier.md).
 	DisableBarrierReads bool `yaml:"disable_snapshot_reads"`
-	// CommitRounds is 2 if no attempt logs an intent, and otherwise 0 or 1. Two rounds add a sync and a round trip
-	// to a commit. Select them only if a new leader must be able to abort it while a participant is
-	// unreachable (journal/one-round-commit.md).
+	// CommitRounds is 1 if attempts may log an intent, and otherwise 0 or 2. One round saves a commit a sync and a round trip,
+	// but gives up promise 6: after a leader change, rows of healthy shards can stay in doubt until a participant returns.
+	// Select it only if those milliseconds matter more (journal/default-commit-path.md).
 	CommitRounds int `yaml:"commit_rounds"`
-	// DisableEscrowBlocks makes every addition wait for the vote of its counter's shard. The bounds of a hot
-	// counter are then narrower, but one leader limits its rate. Turn it on only if those bounds must
-	// be as narrow as possible (journal/escrow-blocks.md).
-	DisableEscrowBlocks bool `yaml:"disable_escrow_blocks"`
+	// AllowsEscrowBlocks lets coordinators spend a hot counter's units without the vote of its shard, which otherwise limits
+	// it to about 300,000 additions a second. It gives up promise 3: such a transaction commits while that shard is
+	// unreachable. Turn it on only for a counter near that rate (journal/default-commit-path.md).
+	AllowsEscrowBlocks NegatedSwitch `yaml:"disable_escrow_blocks"`
 	// OutcomeRetention, unless it is 0, is the age from which a transaction ID that is a UUIDv7 expires, and its
 	// outcome is deleted. It bounds the store's growth. It is off by default because a later retry cannot learn
 	// its outcome (journal/retention.md).
