@@ -18,7 +18,7 @@ func (q *Request) GetRequiredRole() Role {
 	if q.Method == MethodFeedRead && !q.Feed.HasOutcomes {
 		return RoleRead
 	}
-	if q.Method == MethodFeedAcknowledge && !q.Feed.HasOutcomes {
+	if q.Method == MethodFeedAcknowledge && !q.Feed.HasOutcomes || q.Method == MethodFetch && q.Lock == LockExclusive {
 		return RoleWrite
 	}
 	return q.Method.GetRequiredRole()

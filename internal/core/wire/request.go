@@ -119,7 +119,7 @@ func HashAddition(key string, isDecrease bool) uint64 {
 // LastMethod is the highest method.
 const LastMethod = MethodFeedDelete
 
-// GetRequiredRole returns the lowest role that may call the method with any arguments.
+// GetRequiredRole returns the lowest role that may call the method with any arguments, except for the exclusive locks of MethodFetch.
 func (m Method) GetRequiredRole() Role {
 	//exhaustive:enforce
 	switch m {

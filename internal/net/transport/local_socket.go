@@ -11,7 +11,8 @@ import (
 
 // Processes on one machine connect through a Unix socket, whose writes cost less than those of loopback
 // TCP. The handshake, TLS and injected faults are the same on both, so the socket needs no permissions
-// of its own, and a dialer that does not find it uses TCP.
+// of its own, and a dialer that does not find it uses TCP. So does one that finds another user's socket, since any
+// user can bind its name and then stall the connections.
 
 // hasLocalSockets is true where Unix sockets have an abstract namespace, which leaves no file behind.
 const hasLocalSockets = runtime.GOOS == "linux"

@@ -91,10 +91,12 @@ func (s *Server) authenticateRequest(request *http.Request) *tokens.Identity {
 // logAdministrativeRequest precedes the action, which may end the process. It omits the thousands of
 // requests with which a node copies a replica.
 func (s *Server) logAdministrativeRequest(caller *tokens.Identity, request *http.Request) {
-	if isToken := caller.Validity.Done() != nil; isToken || !admin.IsReplicaCopyPath(request.URL.Path) {
-		s.config.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", request.Method+" "+request.URL.Path,
-			"allowed", caller.Role == wire.RoleAdmin, "remote", request.RemoteAddr)
+	isToken, isAllowed := caller.Validity.Done() != nil, caller.Role == wire.RoleAdmin
+	if !isToken && admin.IsReplicaCopyPath(request.URL.Path) || !isAllowed && !s.denials.allowEntry(caller.Name) {
+		return
 	}
+	action := request.Method + " " + request.URL.Path
+	s.config.Logger.Info(admin.AuditMessage, "token", caller.Name, "action", action[:min(len(action), maxAuditedActionBytes)], "allowed", isAllowed, "remote", request.RemoteAddr)
 }
 
 // revocableBody is the body of a request whose token can be revoked. It yields nothing that arrives later.

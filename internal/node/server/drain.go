@@ -11,6 +11,8 @@ const (
 	DefaultDrainTime = 7 * time.Second
 	// probeLifetime is how long a successful readiness check counts as evidence of a load balancer.
 	probeLifetime = time.Minute
+	// finalResponseTimeout is the time for the responses to the calls that a shutdown ends.
+	finalResponseTimeout = 500 * time.Millisecond
 	// The idle connections are closed after quietPeriod without a call, or at the latest after maxQuietWait.
 	quietPeriod, maxQuietWait = 250 * time.Millisecond, time.Second
 )

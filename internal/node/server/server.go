@@ -50,6 +50,7 @@ type Server struct {
 	mux        *http.ServeMux
 	httpServer *http.Server
 	drain      drainState
+	denials    denialLimiter
 	// listening ends when the server stops accepting connections.
 	listening     context.Context
 	stopListening context.CancelFunc
@@ -117,6 +118,11 @@ func (s *Server) Serve(listener net.Listener) error {
 // Shutdown closes the listener, waits for the requests in progress until ctx ends, and closes all
 // connections. A stream ends once it has sent the results of the requests that it has started. A node should keep running meanwhile.
 func (s *Server) Shutdown(ctx context.Context) error {
-	defer s.service.closeClient()
-	return errors.Join(s.httpServer.Shutdown(ctx), s.httpServer.Close())
+	err := s.httpServer.Shutdown(ctx)
+	// This ends the remaining calls as refused or unknown, and their responses need a moment.
+	s.service.closeClient()
+	flushContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), finalResponseTimeout)
+	defer cancel()
+	_ = s.httpServer.Shutdown(flushContext) // err already reports calls that did not finish.
+	return errors.Join(err, s.httpServer.Close())
 }

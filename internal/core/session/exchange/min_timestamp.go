@@ -62,7 +62,9 @@ func (r *Router) startClockCheck() {
 	c := &r.timestamps
 	// A later exchange may have a timestamp that its shard returned after it had answered this round.
 	checkedCount := len(c.waitingIDs)
-	r.ReadClocks(r.NewScope(Options{Timeout: clockCheckTimeout}), func(_ uint64, err error) {
+	// The waiting exchanges may fill the queue. A refusal of this round would send them unchecked.
+	spec := Spec{Scope: r.NewScope(Options{Timeout: clockCheckTimeout}), IsContinuation: true}
+	r.callAllShards(spec, wire.Request{Method: wire.MethodValidate}, func(_ uint64, err error) {
 		if err != nil {
 			checkedCount = len(c.waitingIDs)
 		}

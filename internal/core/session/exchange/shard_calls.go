@@ -8,6 +8,11 @@ import (
 
 // CallAllShards passes done the highest Timestamp of the responses, or the first error as soon as it arrives.
 func (r *Router) CallAllShards(scope Scope, request wire.Request, done func(highestTimestamp uint64, err error)) {
+	r.callAllShards(Spec{Scope: scope}, request, done)
+}
+
+// callAllShards completes spec for each shard.
+func (r *Router) callAllShards(spec Spec, request wire.Request, done func(highestTimestamp uint64, err error)) {
 	remainingCount, highestTimestamp := len(r.routes), uint64(0)
 	handler := HandlerFunc(func(shard int, response *wire.Response, _ bool) {
 		highestTimestamp = max(highestTimestamp, response.Timestamp)
@@ -22,7 +27,8 @@ func (r *Router) CallAllShards(scope Scope, request wire.Request, done func(high
 		}
 	})
 	for shard := 0; shard < len(r.routes) && remainingCount > 0; shard++ {
-		r.StartExchange(Spec{Scope: scope, Shard: keyspace.ShardID(shard), GroupIndex: int32(shard), Handler: handler, RerunsConflicts: true}, &request)
+		spec.Shard, spec.GroupIndex, spec.Handler, spec.RerunsConflicts = keyspace.ShardID(shard), int32(shard), handler, true
+		r.StartExchange(spec, &request)
 	}
 }
 
