@@ -8,6 +8,7 @@ The [manual](../docs/architecture.md) describes the present.
 | Entry | Subject |
 |---|---|
 | [commit-protocol](commit-protocol.md) | Why a leader executes ahead of a log of whole rows |
+| [default-commit-path](default-commit-path.md) | Why two rounds and no escrow blocks are the defaults |
 | [one-round-commit](one-round-commit.md) | Answering after one durable round instead of two |
 | [forwarded-votes](forwarded-votes.md) | Letting a follower send its leader's votes, which lost |
 | [holds](holds.md) | Holds as two rows and ordinary transactions; timers, reversals and expiries |
@@ -53,6 +54,8 @@ The [manual](../docs/architecture.md) describes the present.
 | [moving-replicas](moving-replicas.md) | Moving replicas, and generations |
 | [leader-placement](leader-placement.md) | Leaders on a slow or overloaded machine |
 | [cpu-starvation](cpu-starvation.md) | Avoiding elections while CPU time is short |
+| [accepted-loss](accepted-loss.md) | Continuing after a loss of commits |
+| [evidence-for-a-start](evidence-for-a-start.md) | Refusing a start on the wrong machine or directory |
 | [placement-identity](placement-identity.md) | Detecting an edited shard count |
 
 ## Storage
@@ -131,6 +134,7 @@ The [manual](../docs/architecture.md) describes the present.
 | [mutations](mutations.md) | Mutations and scripted scenarios |
 | [nemesis](nemesis.md) | Faults on real processes |
 | [load-generator](load-generator.md) | The load generator |
+| [bugs/](bugs) | One file for each bug since format 3 |
 | [bugs-simulator](bugs-simulator.md) | Bugs that the simulator found |
 | [bugs-workloads](bugs-workloads.md) | Bugs that workloads found |
 | [bugs-review](bugs-review.md) | Bugs that code review found |
