@@ -41,7 +41,9 @@ type csvHeader struct {
 	renames map[string]string
 }
 
-func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+func normalizeName(name string) string {
+	return strings.ToLower(strings.TrimSpace(strings.TrimPrefix(name, byteOrderMark)))
+}
 
 // parseCSVHeader returns nil if line lacks the key column or a column of template, as does a title above the header.
 func parseCSVHeader(line []byte, lineNumber int, renames map[string]string, template *keyTemplate) (*csvHeader, error) {
@@ -120,19 +122,19 @@ func (h *csvHeader) parseChunk(chunk Chunk, visit recordVisitor) error {
 			lineErrors.AddLineError(chunk.firstLine+parseErr.StartLine-1, parseErr.Err)
 			continue
 		}
-		if !slices.ContainsFunc(cells, hasText) || slices.EqualFunc(cells, h.names, isSameName) {
+		if !slices.ContainsFunc(cells, hasText) || h.isRepeatedHeader(cells, reader) {
 			continue
 		}
 		line, _ := reader.FieldPos(0)
 		line += chunk.firstLine - 1
-		if err = h.fillRecord(&r, cells, reader); err == nil {
+		if h.isOtherHeader(cells, reader) {
+			err = fmt.Errorf("this is a header with other columns than that in line %d: import each file separately, or put only the key in quotes if it is a row", h.line)
+		} else if err = h.fillRecord(&r, cells, reader); err == nil {
 			err = visit(line, &r)
 		}
 		lineErrors.AddLineError(line, err)
 	}
 }
-
-func isSameName(cell, name string) bool { return strings.TrimSpace(cell) == strings.TrimSpace(name) }
 
 func hasText(cell string) bool { return strings.TrimSpace(cell) != "" }
 

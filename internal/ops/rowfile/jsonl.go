@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/puckett-rail/puckett/kv"
@@ -64,7 +65,32 @@ func renameMembers(text []byte, renames map[string]string) ([]byte, error) {
 	return json.Marshal(renamed)
 }
 
+// checkDistinctMembers fails if two members of an object match the same field, of which encoding/json keeps the last.
+// It leaves syntax errors to the decoding.
+func checkDistinctMembers(text []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if token, _ := decoder.Token(); token != json.Delim('{') {
+		return nil
+	}
+	var names []string
+	var value json.RawMessage
+	for {
+		token, _ := decoder.Token()
+		name, isName := token.(string)
+		if isMember := isName && decoder.Decode(&value) == nil; !isMember {
+			return nil
+		}
+		if slices.ContainsFunc(names, func(other string) bool { return strings.EqualFold(name, other) }) {
+			return fmt.Errorf("field %q appears twice", name)
+		}
+		names = append(names, name)
+	}
+}
+
 func parseJSONRecord(text []byte, renames map[string]string) (recordText, error) {
+	if err := checkDistinctMembers(text); err != nil {
+		return recordText{}, err
+	}
 	text, err := renameMembers(text, renames)
 	if err != nil {
 		return recordText{}, err

@@ -68,6 +68,11 @@ type recordVisitor func(line int, text *recordText) error
 
 // NewReader checks the options. For CSV it finds the header and the delimiter.
 func NewReader(input io.Reader, options Options) (*Reader, error) {
+	buffered := bufio.NewReader(input)
+	// BOMOverride would decode UTF-16 too, but readLine checks only a named encoding for replaced input.
+	if prefix, _ := buffered.Peek(len("\xff\xfe")); options.Encoding == "" {
+		options.Encoding = map[string]string{"\xff\xfe": "utf-16le", "\xfe\xff": "utf-16be"}[string(prefix)]
+	}
 	decoder, decoderErr := newDecoder(options.Encoding)
 	numbers, numberErr := newNumberParser(options.Numbers)
 	template, templateErr := parseKeyTemplate(options.KeyTemplate)
@@ -75,7 +80,7 @@ func NewReader(input io.Reader, options Options) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{
-		input: bufio.NewReaderSize(transform.NewReader(input, decoder), maxRecordBytes), encoding: options.Encoding,
+		input: bufio.NewReaderSize(transform.NewReader(buffered, decoder), maxRecordBytes), encoding: options.Encoding,
 		numbers: numbers, chunkBytes: cmp.Or(options.ChunkBytes, defaultChunkBytes), renames: map[string]string{},
 	}
 	for name, target := range options.Columns {
