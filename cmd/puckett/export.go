@@ -72,32 +72,33 @@ func (f *exportFlags) exportRows(command *cobra.Command, c *client.Client, outpu
 		return result, err
 	}
 	go renewSnapshot(ctx, snapshot)
-	holdCount, err := f.exportHolds(ctx, snapshot)
-	if result.ActiveHoldCount = &holdCount; err == nil {
-		result.RowCount, err = bulk.Export(ctx, snapshot, output, options)
+	writeRows := func(holdsOutput io.Writer) error {
+		holdCount, err := f.exportHolds(ctx, snapshot, holdsOutput)
+		if result.ActiveHoldCount = &holdCount; err == nil {
+			result.RowCount, err = bulk.Export(ctx, snapshot, output, options)
+		}
+		return err
+	}
+	// The holds file is replaced after the rows are written, so that a failed export keeps that of the earlier one.
+	if f.holdsPath == "" {
+		err = writeRows(io.Discard)
+	} else if err = f.checkOutputPath(f.holdsPath); err == nil {
+		err = fileutil.ReplaceFile(f.holdsPath, exportFileMode, writeRows)
 	}
 	return result, err
 }
 
-// exportHolds counts the active holds on keys with the prefix, and writes them to holdsPath unless that is empty.
-func (f *exportFlags) exportHolds(ctx context.Context, snapshot *client.Snapshot) (holdCount int, err error) {
-	writeHolds := func(output io.Writer) error {
-		buffered := bufio.NewWriter(output)
-		err := snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error {
-			hold.Reversal = slices.DeleteFunc(hold.Reversal, func(addition kv.Operation) bool { return !strings.HasPrefix(addition.Key, f.prefix) })
-			if len(hold.Reversal) > 0 {
-				holdCount++
-			}
-			return printActiveHold(buffered, hold, true)
-		})
-		return errors.Join(err, buffered.Flush())
-	}
-	if f.holdsPath == "" {
-		err = writeHolds(io.Discard)
-	} else if err = f.checkOutputPath(f.holdsPath); err == nil {
-		err = fileutil.ReplaceFile(f.holdsPath, exportFileMode, writeHolds)
-	}
-	return holdCount, err
+// exportHolds counts the active holds on keys with the prefix, and writes them to output.
+func (f *exportFlags) exportHolds(ctx context.Context, snapshot *client.Snapshot, output io.Writer) (holdCount int, err error) {
+	buffered := bufio.NewWriter(output)
+	err = snapshot.VisitHolds(ctx, func(hold *kv.ActiveHold) error {
+		hold.Reversal = slices.DeleteFunc(hold.Reversal, func(addition kv.Operation) bool { return !strings.HasPrefix(addition.Key, f.prefix) })
+		if len(hold.Reversal) > 0 {
+			holdCount++
+		}
+		return printActiveHold(buffered, hold, true)
+	})
+	return holdCount, errors.Join(err, buffered.Flush())
 }
 
 func (f *exportFlags) reportHolds(output io.Writer, holdCount *int) {

@@ -116,6 +116,10 @@ func newFeedReadCommand() *cobra.Command {
 	command := newClientCommand("read NAME", "Print a feed's transactions, one on each line, up to the present", cobra.ExactArgs(1), &read.clientFlags,
 		func(command *cobra.Command, c *client.Client, arguments []string) error {
 			read.position.Name = arguments[0]
+			// A failed command substitution leaves an empty ID, which would select the acknowledged cursor.
+			if command.Flags().Changed(snapshotFlag) && read.position.Snapshot == "" {
+				return errors.New("--snapshot is empty, expected an ID from 'puckett snapshot open'")
+			}
 			if err := read.printFeed(command, c); !read.follows || !errors.Is(err, context.Canceled) {
 				return err
 			}
