@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/ops/bulk"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -16,19 +18,30 @@ func newPutCommand() *cobra.Command {
 	var counter counterFlags
 	var guards guardFlags
 	var redefines bool
-	command := newWriteCommand("put KEY VALUE", "Store a value or a counter; VALUE - reads standard input", cobra.ExactArgs(2),
-		func(command *cobra.Command, c *client.Client, arguments []string) ([]kv.Operation, error) {
+	command := newTransactionCommand("put KEY VALUE", "Store a value or a counter; VALUE - reads standard input", cobra.ExactArgs(2),
+		func(command *cobra.Command, c *client.Client, arguments []string, transactionID string) (kv.Outcome, error) {
 			if counter.hasUnusedBounds(command) {
-				return nil, errors.New("--min and --max need --counter")
+				return kv.Outcome{}, errors.New("--min and --max need --counter")
 			}
 			put, err := buildPut(command.InOrStdin(), arguments[0], arguments[1], counter)
-			if err == nil && !redefines && !guards.requiresAbsent {
-				err = keepDefinition(command, c, &put)
+			if err != nil {
+				return kv.Outcome{}, err
+			}
+			ctx, keepsDefinition := command.Context(), !redefines && !guards.requiresAbsent
+			if keepsDefinition && counter.isEnabled {
+				put.KeepsMin, put.KeepsMax = !command.Flags().Changed("min"), !command.Flags().Changed("max")
+			}
+			if keepsDefinition && !command.Flags().Changed("if-version") {
+				return commitWithinDefinition(ctx, c, transactionID, put)
+			}
+			operations, err := guards.guardOperation(command, put)
+			if err == nil && keepsDefinition {
+				err = checkVersionedDefinition(ctx, c, transactionID, &put)
 			}
 			if err != nil {
-				return nil, err
+				return kv.Outcome{}, err
 			}
-			return guards.guardOperation(command, put)
+			return c.Commit(ctx, transactionID, operations...)
 		})
 	command.Long = command.Short + ".\n\nAn existing row keeps its kind, and a counter keeps each bound that is not given."
 	counter.addFlags(command, "counter", "store VALUE as a counter")
@@ -54,25 +67,64 @@ func buildPut(input io.Reader, key, text string, counter counterFlags) (kv.Opera
 	}
 }
 
-// keepDefinition makes put keep the bounds that the flags omit, and fails if it does not fit the
-// existing row. It reads before the commit, not in client.Transact, whose reruns cannot be told from
-// a reuse of --id with another value.
-func keepDefinition(command *cobra.Command, c *client.Client, put *kv.Operation) error {
-	if put.Kind == kv.OperationPutCounter {
-		put.KeepsMin, put.KeepsMax = !command.Flags().Changed("min"), !command.Flags().Changed("max")
+var errExistingCounter = errors.New("the row is an existing counter")
+
+// commitWithinDefinition commits put unless the row has the other kind at the time of the commit.
+func commitWithinDefinition(ctx context.Context, c *client.Client, transactionID string, put kv.Operation) (kv.Outcome, error) {
+	outcome, err := c.Transact(ctx, transactionID, func(txn *client.Txn) error {
+		txn.SetFingerprint(string(format.AppendOperation(nil, &put)))
+		row, err := txn.Get(put.Key)
+		if err != nil {
+			return err
+		}
+		if err := checkDefinition(&row, &put); err != nil {
+			return err
+		}
+		// After a read, put would continue the counter instead of replacing it, and holds would return their units to it.
+		if row.Kind == kv.RowCounter {
+			return errExistingCounter
+		}
+		txn.Write(put)
+		return nil
+	})
+	// After a mismatch the ID has an outcome, so a commit has no effect. It finds a duplicate of the
+	// guarded put, or of the plain one that earlier releases sent.
+	if errors.Is(err, errExistingCounter) || isMismatchError(err) && put.Kind == kv.OperationPutCounter {
+		outcome, err = c.Commit(ctx, transactionID, bulk.BuildCounterGuard(put.Key), put)
 	}
-	result, err := c.Read(command.Context(), put.Key)
+	if isMismatchError(err) {
+		return c.Commit(ctx, transactionID, put)
+	}
+	if outcome.Status == kv.StatusNotFound {
+		return kv.Outcome{}, err
+	}
+	return outcome, err
+}
+
+func isMismatchError(err error) bool {
+	_, isMismatch := errors.AsType[*client.MismatchError](err)
+	return isMismatch
+}
+
+// checkVersionedDefinition reads the row before the commit, whose version check detects a later change.
+func checkVersionedDefinition(ctx context.Context, c *client.Client, transactionID string, put *kv.Operation) error {
+	result, err := c.Read(ctx, put.Key)
 	if err != nil {
 		return err
 	}
-	if err = bulk.CheckRedefinition(&result.Rows[0], put); err == nil {
+	if err = checkDefinition(&result.Rows[0], put); err == nil {
 		return nil
 	}
 	// The row may have changed since an earlier request with this ID. Its commit reports the outcome.
-	if transactionID := command.Flags().Lookup("id"); transactionID.Changed {
-		if outcome, outcomeErr := c.GetOutcome(command.Context(), transactionID.Value.String()); outcome.Status.IsFinal() || outcomeErr != nil {
-			return outcomeErr
-		}
+	if outcome, outcomeErr := c.GetOutcome(ctx, transactionID); outcome.Status.IsFinal() || outcomeErr != nil {
+		return outcomeErr
 	}
-	return fmt.Errorf("%w: check --counter, --min and --max, or pass --redefine to replace its kind and bounds", err)
+	return err
+}
+
+func checkDefinition(existing *kv.Row, put *kv.Operation) error {
+	if err := bulk.CheckRedefinition(existing, put); err != nil {
+		return fmt.Errorf("%w: check --counter, --min and --max, or pass --redefine to replace its kind and bounds", err)
+	}
+	return nil
 }

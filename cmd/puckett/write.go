@@ -16,19 +16,29 @@ import (
 // operationBuilder converts the arguments of a write command.
 type operationBuilder func(command *cobra.Command, c *client.Client, arguments []string) ([]kv.Operation, error)
 
-// newWriteCommand returns a command that commits one transaction, and fails unless it is committed.
+// transactionRunner runs the transaction of a write command. The outcome is zero if it has sent no commit.
+type transactionRunner func(command *cobra.Command, c *client.Client, arguments []string, transactionID string) (kv.Outcome, error)
+
+// newWriteCommand is newTransactionCommand for one commit of the operations of build.
 func newWriteCommand(use, summary string, checkArguments cobra.PositionalArgs, build operationBuilder) *cobra.Command {
+	return newTransactionCommand(use, summary, checkArguments, func(command *cobra.Command, c *client.Client, arguments []string, transactionID string) (kv.Outcome, error) {
+		operations, err := build(command, c, arguments)
+		if err != nil {
+			return kv.Outcome{}, err
+		}
+		return c.Commit(command.Context(), transactionID, operations...)
+	})
+}
+
+// newTransactionCommand returns a command that runs one transaction, and fails unless it is committed.
+func newTransactionCommand(use, summary string, checkArguments cobra.PositionalArgs, run transactionRunner) *cobra.Command {
 	var flags clientFlags
 	var transactionID string
 	command := newClientCommand(use, summary, checkArguments, &flags, func(command *cobra.Command, c *client.Client, arguments []string) error {
-		operations, err := build(command, c, arguments)
-		if err != nil {
-			return err
-		}
 		if !command.Flags().Changed("id") {
 			transactionID = client.NewTransactionID()
 		}
-		outcome, err := c.Commit(command.Context(), transactionID, operations...)
+		outcome, err := run(command, c, arguments, transactionID)
 		if outcome.Status != 0 {
 			err = cmp.Or(printOutcome(command.OutOrStdout(), transactionID, outcome, flags.isJSON), err)
 		}

@@ -59,12 +59,19 @@ type importBatch struct {
 	records []rowfile.Record
 }
 
+func (b *importBatch) formatAttemptName(attempt int) string {
+	return fmt.Sprintf("%s-%d", b.name, attempt)
+}
+
 // Import stores each row of source at most once for options.ID and options.Overwrite. The
 // transaction ID of each batch is derived from the file's content, so a call after an interruption
 // resumes, and a call after the completion writes nothing.
 func Import(ctx context.Context, c *client.Client, source *Source, options ImportOptions) (ImportResult, error) {
 	i := &importer{importState: newImportState(c, source, options), options: options}
-	kind, err := i.loadKind(ctx)
+	kind, err := i.loadKind(ctx, source)
+	if err == nil && kind == ImportResume {
+		err = i.checkResumable(ctx)
+	}
 	if err != nil {
 		return ImportResult{}, err
 	}
@@ -72,6 +79,8 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 	switch {
 	case kind == ImportNew && options.Overwrite && (!options.Redefine || options.ID == ""):
 		err = i.checkExistingRows(ctx, source, i.checkOverwrite)
+	case kind == ImportResume && i.keepsDefinitions():
+		err = i.checkExistingRows(ctx, source, i.checkDefinition)
 	case i.isRepeatUncertain && source.boundsDigest != 0:
 		err = i.checkExistingRows(ctx, source, checkStatedDefaults)
 	}
@@ -92,21 +101,21 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 }
 
 func (i *importer) writeRows(ctx context.Context, source *Source) error {
-	if err := i.visitBatches(ctx, source, i.writeBatch); err != nil {
+	if err := visitBatches(ctx, source, i.client.GetShardCount(), i.batchPrefix, i.writeBatch); err != nil {
 		return err
 	}
 	return i.markEnd(ctx)
 }
 
 // visitBatches calls visit concurrently for the batches of source, which are the same in every call.
-func (i *importer) visitBatches(ctx context.Context, source *Source, visit func(context.Context, *importBatch) error) error {
+func visitBatches(ctx context.Context, source *Source, shardCount int, batchPrefix string, visit func(context.Context, *importBatch) error) error {
 	var chunkCount atomic.Int64
 	err := source.visitChunks(ctx, chunkWorkerCount, func(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk) error {
 		if xxhash.Sum64(chunk.GetText()) != source.chunkHashes[chunk.Index] {
 			return errFileChanged
 		}
 		chunkCount.Add(1)
-		return i.visitChunkBatches(ctx, reader, chunk, visit)
+		return visitChunkBatches(ctx, reader, chunk, shardCount, batchPrefix, visit)
 	})
 	if err == nil && chunkCount.Load() != int64(len(source.chunkHashes)) {
 		return errFileChanged
@@ -114,10 +123,10 @@ func (i *importer) visitBatches(ctx context.Context, source *Source, visit func(
 	return err
 }
 
-func (i *importer) visitChunkBatches(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk, visit func(context.Context, *importBatch) error) error {
-	shardRecords := make([][]rowfile.Record, i.client.GetShardCount())
+func visitChunkBatches(ctx context.Context, reader *rowfile.Reader, chunk rowfile.Chunk, shardCount int, batchPrefix string, visit func(context.Context, *importBatch) error) error {
+	shardRecords := make([][]rowfile.Record, shardCount)
 	err := reader.ParseChunk(chunk, func(record *rowfile.Record) error {
-		shard := i.client.GetShard(record.Operation.Key)
+		shard := keyspace.Map{ShardCount: shardCount}.GetShard(record.Operation.Key)
 		shardRecords[shard] = append(shardRecords[shard], *record)
 		return nil
 	})
@@ -129,7 +138,7 @@ func (i *importer) visitChunkBatches(ctx context.Context, reader *rowfile.Reader
 		shards.Go(func() error {
 			for start := 0; start < len(records); {
 				end := start + getBatchLength(records[start:])
-				name := fmt.Sprintf("%s-%d-%d", i.batchPrefix, chunk.Index, start)
+				name := fmt.Sprintf("%s-%d-%d", batchPrefix, chunk.Index, start)
 				if err := visit(ctx, &importBatch{shard: keyspace.ShardID(shard), name: name, records: records[start:end]}); err != nil {
 					return err
 				}
@@ -154,9 +163,19 @@ func getBatchLength(records []rowfile.Record) int {
 // writeBatch commits b. If a row exists and must be kept, it drops the records of all existing rows
 // and tries again.
 func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
+	if isFinished, err := i.isBatchFinished(ctx, b); err != nil {
+		return err
+	} else if isFinished {
+		i.addResult(ImportResult{ResumedCount: len(b.records)})
+		return nil
+	}
 	records := b.records
 	for attempt := 0; ; attempt++ {
-		outcome, err := i.commitBatch(ctx, b.shard, fmt.Sprintf("%s-%d", b.name, attempt), i.buildOperations(records))
+		operations, err := i.buildOperations(ctx, records)
+		if err != nil {
+			return err
+		}
+		outcome, err := i.commitBatch(ctx, b.shard, b.formatAttemptName(attempt), operations)
 		// An earlier call may have found other rows to exist.
 		if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 			outcome, err = mismatch.Outcome, nil
@@ -177,26 +196,55 @@ func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 				return err
 			}
 		// After the rejection of an earlier call, the operator may have changed the bound.
-		case !outcome.IsDuplicate:
+		// Any other reason is that of a guard, whose row the next attempt reads again.
+		case !outcome.IsDuplicate && (outcome.Failure.Reason == kv.FailureBelowMinimum || outcome.Failure.Reason == kv.FailureAboveMaximum):
 			return fmt.Errorf("key %q was rejected with %v: change its bounds first", outcome.Failure.Key, outcome.Failure.Reason)
 		}
 	}
 }
 
-func (i *importer) buildOperations(records []rowfile.Record) []kv.Operation {
-	operations := make([]kv.Operation, 0, 2*len(records))
-	for index := range records {
-		if !i.options.Overwrite {
-			operations = append(operations, kv.CheckAbsent(records[index].Operation.Key))
+// isBatchFinished reports whether the interrupted import that this call resumes has committed b.
+func (i *importer) isBatchFinished(ctx context.Context, b *importBatch) (bool, error) {
+	for attempt := 0; i.result.Kind == ImportResume; attempt++ {
+		outcome, err := i.client.GetOutcome(ctx, i.tags[b.shard]+b.formatAttemptName(attempt))
+		if err != nil || outcome.Status != kv.StatusRejected {
+			return outcome.Status == kv.StatusCommitted, err
 		}
-		operations = append(operations, i.buildPut(&records[index]))
 	}
-	return operations
+	return false, nil
+}
+
+func (i *importer) keepsDefinitions() bool { return i.options.Overwrite && !i.options.Redefine }
+
+func (i *importer) buildOperations(ctx context.Context, records []rowfile.Record) (operations []kv.Operation, err error) {
+	var rows []kv.Row
+	if i.keepsDefinitions() {
+		if rows, err = i.readRows(ctx, records); err != nil {
+			return nil, err
+		}
+	}
+	operations = make([]kv.Operation, 0, 2*len(records))
+	for index := range records {
+		put := i.buildPut(&records[index])
+		switch {
+		case !i.options.Overwrite, i.keepsDefinitions() && !rows[index].Exists():
+			operations = append(operations, kv.CheckAbsent(put.Key))
+		case !i.keepsDefinitions():
+		case (rows[index].Kind == kv.RowCounter) != (put.Kind == kv.OperationPutCounter):
+			return nil, fmt.Errorf("line %d: key %q has become a row of the other kind during the import: delete the row, or pass --redefine", records[index].Line, put.Key)
+		case put.Kind == kv.OperationPutCounter:
+			operations = append(operations, BuildCounterGuard(put.Key))
+		default:
+			operations = append(operations, kv.CheckVersion(put.Key, rows[index].Version))
+		}
+		operations = append(operations, put)
+	}
+	return operations, nil
 }
 
 func (i *importer) buildPut(record *rowfile.Record) kv.Operation {
 	put := record.Operation
-	if put.Kind == kv.OperationPutCounter && i.options.Overwrite && !i.options.Redefine {
+	if put.Kind == kv.OperationPutCounter && i.keepsDefinitions() {
 		put.KeepsMin, put.KeepsMax = !record.HasMin, !record.HasMax
 	}
 	return put

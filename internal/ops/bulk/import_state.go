@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -39,11 +38,9 @@ type importState struct {
 	format3Prefixes importPrefixes
 	// isRepeatUncertain is true if only the markers of those formats show that an overwrite has completed.
 	isRepeatUncertain bool
-	// format1Prefix is the batchPrefix of format 1, which is the same for files that differ only in
-	// their CSV header.
-	format1Prefix string
-	// formatFormat1Prefix returns the format1Prefix of a cluster with shardCount shards.
-	formatFormat1Prefix func(shardCount int) string
+	// formatFormat1Prefix returns the batchPrefix of a run of format 1 in a cluster with shardCount shards.
+	// It is the same for files that differ only in their CSV header.
+	formatFormat1Prefix func(shardCount, runNumber int) string
 }
 
 type importPrefixes struct {
@@ -59,10 +56,14 @@ func newImportState(c *client.Client, source *Source, options ImportOptions) imp
 	if options.ID != "" {
 		idHash = xxhash.Sum64String(options.ID)
 	}
-	formatFormat1Prefix := func(shardCount int) string {
-		return fmt.Sprintf("import-%s-%d-%t-%x", source.fileDigest, shardCount, options.Overwrite, idHash)
+	formatFormat1Prefix := func(shardCount, runNumber int) string {
+		prefix := fmt.Sprintf("import-%s-%d-%t-", source.fileDigest, shardCount, options.Overwrite)
+		if options.ID != "" {
+			return prefix + fmt.Sprintf("%x", idHash+uint64(runNumber))
+		}
+		return prefix + strconv.Itoa(runNumber)
 	}
-	format1Prefix := formatFormat1Prefix(c.GetShardCount())
+	format1Prefix := formatFormat1Prefix(c.GetShardCount(), 0)
 	formatPrefixes := func(digest uint64) importPrefixes {
 		return importPrefixes{markerPrefix: fmt.Sprintf("import-%x-%t-%x", digest, options.Overwrite, idHash), batchPrefix: fmt.Sprintf("%s-%x", format1Prefix, digest)}
 	}
@@ -73,75 +74,69 @@ func newImportState(c *client.Client, source *Source, options ImportOptions) imp
 	}
 	return importState{
 		committer: newCommitter(c), importPrefixes: formatPrefixes(digest), format3Prefixes: formatPrefixes(source.rowDigest),
-		format1Prefix: format1Prefix, formatFormat1Prefix: formatFormat1Prefix,
+		formatFormat1Prefix: formatFormat1Prefix,
 	}
 }
 
 // loadKind reads the markers. An import that an earlier format started continues with the batch IDs of that format.
-func (s *importState) loadKind(ctx context.Context) (ImportKind, error) {
-	// The markers of format 1 have the prefix of shard 0's batches.
-	format1MarkerPrefix := s.tags[0] + s.format1Prefix
-	format1Prefixes := importPrefixes{markerPrefix: s.markerPrefix, batchPrefix: s.format1Prefix}
-	for _, marker := range []struct {
-		transactionID string
-		kind          ImportKind
-		prefixes      importPrefixes
-	}{
-		{s.markerPrefix + "-end", ImportRepeat, s.importPrefixes},
-		{s.format3Prefixes.markerPrefix + "-end", ImportRepeat, s.format3Prefixes},
-		{format1MarkerPrefix + "-end", ImportRepeat, format1Prefixes},
-		{format1MarkerPrefix + "-start", ImportResume, importPrefixes{markerPrefix: s.format3Prefixes.markerPrefix, batchPrefix: s.format1Prefix}},
-		{s.markerPrefix + "-start", ImportResume, s.importPrefixes},
-		{s.format3Prefixes.markerPrefix + "-start", ImportResume, s.format3Prefixes},
-	} {
-		if outcome, err := s.client.GetOutcome(ctx, marker.transactionID); err != nil || outcome.Status.IsFinal() {
-			s.isRepeatUncertain = marker.kind == ImportRepeat && marker.prefixes.markerPrefix != s.markerPrefix
-			s.importPrefixes = marker.prefixes
-			return marker.kind, err
-		}
-	}
-	return s.findRestoredFormat1Import(ctx)
-}
-
-// findRestoredFormat1Import looks for the markers of format 1 under every shard count, because the
-// cluster may have been restored onto another one since, and nothing records the earlier count.
-func (s *importState) findRestoredFormat1Import(ctx context.Context) (ImportKind, error) {
-	const concurrentLookupCount = 512
-	var isStarted, isEnded atomic.Bool
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentLookupCount)
-	// Shard 0 shrinks as the count grows, so the number of its first tag never decreases.
-	for shardCount, tagNumber := 1, 0; shardCount <= keyspace.SlotCount; shardCount++ {
-		for (keyspace.Map{ShardCount: shardCount}).GetTransactionShard(formatTag(tagNumber)) != 0 {
-			tagNumber++
-		}
-		prefix := formatTag(tagNumber) + s.formatFormat1Prefix(shardCount)
-		group.Go(func() error {
-			outcome, err := s.client.GetOutcome(ctx, prefix+"-start")
-			if err != nil || !outcome.Status.IsFinal() {
-				return err
-			}
-			isStarted.Store(true)
-			if outcome, err = s.client.GetOutcome(ctx, prefix+"-end"); outcome.Status.IsFinal() {
-				isEnded.Store(true)
-			}
-			return err
-		})
-	}
-	switch err := group.Wait(); {
-	case err != nil || isEnded.Load():
+func (i *importer) loadKind(ctx context.Context, source *Source) (ImportKind, error) {
+	if isEnded, err := i.findMarker(ctx, "-end"); isEnded || err != nil {
 		return ImportRepeat, err
-	case isStarted.Load():
-		return ImportResume, ErrCannotResume
-	default:
-		return ImportNew, nil
 	}
+	kind, batchPrefix, err := i.loadFormat1Kind(ctx, source, i.client.GetShardCount())
+	if kind == ImportResume {
+		i.importPrefixes = importPrefixes{markerPrefix: i.format3Prefixes.markerPrefix, batchPrefix: batchPrefix}
+	}
+	if kind != ImportNew || err != nil {
+		return kind, err
+	}
+	if isStarted, err := i.findMarker(ctx, "-start"); isStarted || err != nil {
+		return ImportResume, err
+	}
+	return i.findRestoredFormat1Import(ctx, source)
 }
 
-// markStart names batchPrefix in the marker's operation, so that the cluster reports a call with
+// findMarker selects the prefixes of the newest format that has a marker with suffix.
+func (s *importState) findMarker(ctx context.Context, suffix string) (isFound bool, _ error) {
+	for _, prefixes := range []importPrefixes{s.importPrefixes, s.format3Prefixes} {
+		if isFound, err := s.hasOutcome(ctx, prefixes.markerPrefix+suffix); isFound || err != nil {
+			s.isRepeatUncertain = suffix == "-end" && prefixes.markerPrefix != s.markerPrefix
+			s.importPrefixes = prefixes
+			return isFound, err
+		}
+	}
+	return false, nil
+}
+
+func (s *importState) hasOutcome(ctx context.Context, transactionID string) (bool, error) {
+	outcome, err := s.client.GetOutcome(ctx, transactionID)
+	return outcome.Status.IsFinal(), err
+}
+
+// compareRequest reports whether transactionID has a final outcome, and whether that is of other operations.
+func (s *importState) compareRequest(ctx context.Context, transactionID string, operations []kv.Operation) (isFinal, isMismatch bool, _ error) {
+	outcome, err := s.client.GetOutcome(ctx, transactionID)
+	requestHash, _ := format.HashRequest(nil, operations, nil)
+	return outcome.Status.IsFinal(), outcome.Status.IsFinal() && outcome.RequestHash != requestHash, err
+}
+
+// buildStartMarker names batchPrefix in the marker's operation, so that the cluster reports a call with
 // other batches as a reused ID.
+func buildStartMarker(batchPrefix string) []kv.Operation {
+	return []kv.Operation{kv.CheckAbsent(batchPrefix)}
+}
+
+// checkResumable fails as markStart would, and writes nothing.
+func (s *importState) checkResumable(ctx context.Context) error {
+	_, isMismatch, err := s.compareRequest(ctx, s.markerPrefix+"-start", buildStartMarker(s.batchPrefix))
+	if isMismatch {
+		return ErrCannotResume
+	}
+	return err
+}
+
 func (s *importState) markStart(ctx context.Context) error {
-	_, err := s.commitUntilFinal(ctx, s.markerPrefix+"-start", []kv.Operation{kv.CheckAbsent(s.batchPrefix)})
+	_, err := s.commitUntilFinal(ctx, s.markerPrefix+"-start", buildStartMarker(s.batchPrefix))
 	if _, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 		return ErrCannotResume
 	}

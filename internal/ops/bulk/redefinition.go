@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/puckett-rail/puckett/internal/ops/rowfile"
 	"github.com/puckett-rail/puckett/kv"
@@ -32,6 +33,15 @@ func CheckRedefinition(existing *kv.Row, put *kv.Operation) error {
 	return fmt.Errorf("%w: key %q %s", ErrRedefinition, put.Key, conflict)
 }
 
+// BuildCounterGuard returns an operation that rejects its transaction if key is a bytes row, and has no effect on a
+// put_counter after it. A version check would make that put continue the counter, so that holds return their units to it.
+func BuildCounterGuard(key string) kv.Operation { return kv.AddOrCreate(key, 0, 0, math.MaxInt64) }
+
+func (i *importer) checkDefinition(existing *kv.Row, record *rowfile.Record) error {
+	put := i.buildPut(record)
+	return CheckRedefinition(existing, &put)
+}
+
 // ErrPossibleRepeat reports an overwrite that may repeat an earlier import, and needs an ID to show that it does not.
 var ErrPossibleRepeat = errors.New("this may repeat an earlier import")
 
@@ -57,10 +67,13 @@ func checkStatedDefaults(existing *kv.Row, record *rowfile.Record) error {
 	return nil
 }
 
-// checkExistingRows applies check to every record of source and its current row.
+// checkExistingRows applies check to every record of source and its current row, except in the batches that an interrupted import has finished.
 func (i *importer) checkExistingRows(ctx context.Context, source *Source, check func(*kv.Row, *rowfile.Record) error) error {
 	var lineErrors sharedErrorList
-	err := i.visitBatches(ctx, source, func(ctx context.Context, b *importBatch) error {
+	err := visitBatches(ctx, source, i.client.GetShardCount(), i.batchPrefix, func(ctx context.Context, b *importBatch) error {
+		if isFinished, err := i.isBatchFinished(ctx, b); isFinished || err != nil {
+			return err
+		}
 		rows, err := i.readRows(ctx, b.records)
 		if err != nil {
 			return err
