@@ -99,5 +99,8 @@ func (s *Subscription) Next(ctx context.Context) (kv.FeedBatch, error) {
 // GetCursor returns the cursor of the last batch, or the initial one.
 func (s *Subscription) GetCursor() string { return s.stream.GetCursor() }
 
+// GetPresentTimestamp returns the batch timestamp from which HasReachedPresent is true.
+func (s *Subscription) GetPresentTimestamp() uint64 { return s.stream.GetPresent() }
+
 // HasReachedPresent reports whether Next has returned every commit that was acknowledged before Subscribe.
 func (s *Subscription) HasReachedPresent() bool { return s.stream.HasReachedPresent() }

@@ -78,5 +78,9 @@ func (c *checkpointer) trimLog(retention logRetention) {
 		retainedBytes = max(stateTransferRetentionFactor*retainedBytes, retention.stateTransferBytes)
 	}
 	unneededIndex := max(retention.retainIndex, log.findIndexWithin(log.countBytesAfter(checkpointIndex)+retainedBytes))
+	if maxEntryCount := uint64(retainedBytes / minEntryDiskBytes); !retention.isFollowerCatchingUp && checkpointIndex > maxEntryCount {
+		// findIndexWithin does not count the padding of small entries.
+		unneededIndex = max(unneededIndex, checkpointIndex-maxEntryCount)
+	}
 	log.truncatePrefix(min(unneededIndex, checkpointIndex, retention.syncedIndex))
 }

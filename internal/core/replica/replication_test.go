@@ -92,7 +92,7 @@ func TestFollowerCatchesUpFromLogOrStateTransfer(t *testing.T) {
 		name                       string
 		retainedBytes              int
 		expectedStateTransferCount uint64
-	}{{"retained log", 1 << 20, 0}, {"truncated log", 20_000, 1}}
+	}{{"retained log", 32 << 20, 0}, {"truncated log", 20_000, 1}}
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
 			options := replica.Options{RetainedLogBytes: c.retainedBytes, CachedLogBytes: 1000, MessageBytes: 400}
@@ -102,7 +102,7 @@ func TestFollowerCatchesUpFromLogOrStateTransfer(t *testing.T) {
 			g.startLoad(4 * time.Millisecond)
 			node.Crash()
 			g.RunFor(120 * time.Second)
-			if status := leader.GetStatus(); status.CachedLogBytes > 1000 || status.LogBytes > c.retainedBytes+20_000 {
+			if status := leader.GetStatus(); status.CachedLogBytes > 1000 || status.LogBytes > min(c.retainedBytes, 1<<20)+20_000 {
 				t.Errorf("the leader's log exceeds its limits: %+v", status)
 			}
 			lossCount := 0

@@ -48,5 +48,8 @@ func (c strictJSONCodec) Unmarshal(data []byte, value any) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := checkJSONElementCount(data); err != nil {
+		return err
+	}
 	return protojson.Unmarshal(data, message)
 }

@@ -84,17 +84,23 @@ func (s *storeService) ListFeeds(ctx context.Context, _ *puckettv1.ListFeedsRequ
 func (s *storeService) ReadFeed(ctx context.Context, request *puckettv1.ReadFeedRequest) (*puckettv1.FeedBatch, error) {
 	return forwardCall(ctx, s, 0, func(store *client.Client) (*puckettv1.FeedBatch, error) {
 		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
-		subscription, err := s.subscriptions.acquireSubscription(ctx, store, position, request.Continuation)
+		subscription, present, err := s.subscriptions.resumeSubscription(ctx, store, position, request.Continuation)
 		if err != nil {
 			return nil, err
 		}
-		batch, err := readBatch(ctx, subscription)
+		batch, err := readBatch(ctx, subscription, present)
 		if err != nil {
 			s.subscriptions.releaseSubscription()
 			return nil, err
 		}
 		position.Cursor = batch.Cursor
-		batch.Continuation = s.subscriptions.suspendSubscription(subscription, position)
+		batch.Continuation = encodeContinuation(position.Cursor, present)
+		if subscription.HasReachedPresent() && !batch.ReachedPresent {
+			// An older subscription does not advance the clocks of idle shards to present.
+			s.subscriptions.releaseSubscription()
+		} else {
+			s.subscriptions.suspendSubscription(subscription, position, batch.Continuation)
+		}
 		return batch, nil
 	})
 }
@@ -105,14 +111,15 @@ func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.Subscri
 	_ = caller.controller.SetReadDeadline(time.Time{})
 	subscription, err := forwardCall(ctx, s, 0, func(store *client.Client) (*client.Subscription, error) {
 		position := client.FeedPosition{Name: request.Name, Partition: int(request.Partition), Cursor: request.Cursor, Snapshot: request.Snapshot}
-		return s.subscriptions.acquireSubscription(ctx, store, position, "")
+		subscription, _, err := s.subscriptions.acquireSubscription(ctx, store, position, "")
+		return subscription, err
 	})
 	if err != nil {
 		return err
 	}
 	defer s.subscriptions.releaseSubscription()
 	for s.draining.Err() == nil {
-		batch, err := readBatch(ctx, subscription)
+		batch, err := readBatch(ctx, subscription, subscription.GetPresentTimestamp())
 		switch {
 		case err != nil:
 			return convertError(err)
@@ -127,8 +134,9 @@ func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.Subscri
 	return connect.NewError(connect.CodeUnavailable, errors.New("the server is shutting down; subscribe again at another one"))
 }
 
-// readBatch returns an empty batch at the previous cursor if no checkpoint arrives in time.
-func readBatch(ctx context.Context, subscription *client.Subscription) (*puckettv1.FeedBatch, error) {
+// readBatch returns an empty batch at the previous cursor if no checkpoint arrives in time. A batch at or
+// above the timestamp present has ReachedPresent.
+func readBatch(ctx context.Context, subscription *client.Subscription, present uint64) (*puckettv1.FeedBatch, error) {
 	wait := maxBatchWait
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		wait = min(wait, time.Until(deadline)/2)
@@ -139,5 +147,6 @@ func readBatch(ctx context.Context, subscription *client.Subscription) (*puckett
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return nil, err
 	}
-	return &puckettv1.FeedBatch{Transactions: encodeTransactions(batch.Transactions), Cursor: subscription.GetCursor(), ReachedPresent: subscription.HasReachedPresent()}, nil
+	hasReachedPresent := batch.Timestamp >= present || subscription.HasReachedPresent() && subscription.GetPresentTimestamp() >= present
+	return &puckettv1.FeedBatch{Transactions: encodeTransactions(batch.Transactions), Cursor: subscription.GetCursor(), ReachedPresent: hasReachedPresent}, nil
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node/admin"
-	"github.com/puckett-rail/puckett/internal/node/apiwire"
 )
 
 // Without gzip, the size of a request on the wire bounds its size in memory.
@@ -37,7 +36,7 @@ type methodRouter struct {
 func (s *Server) addAPIRoutes() {
 	r := methodRouter{Server: s, memory: newCallMemory(max(s.config.MaxConnectionCount, minStreamLimit), s.config.ReserveProcessors)}
 	r.streamOptions = connect.WithHandlerOptions(noCompression, connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCodec(apiwire.Codec{}), connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")))
+		connect.WithCodec(boundedProtoCodec{}), connect.WithCodec(strictJSONCodec("json")), connect.WithCodec(strictJSONCodec("json; charset=utf-8")))
 	r.unaryOptions = connect.WithHandlerOptions(r.streamOptions, connect.WithRequestGate(admitCall),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.service.metrics.observeCalls), connect.UnaryInterceptorFunc(s.service.limitResponse)))
 

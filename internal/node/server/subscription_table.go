@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
@@ -36,15 +35,35 @@ type suspendedSubscription struct {
 
 // acquireSubscription returns the suspended subscription of continuation, or a new one. Unless it fails,
 // releaseSubscription or suspendSubscription must follow.
-func (t *subscriptionTable) acquireSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (*client.Subscription, error) {
+func (t *subscriptionTable) acquireSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (_ *client.Subscription, isNew bool, _ error) {
 	subscription, err := t.reserveSubscription(position, continuation)
 	if subscription != nil || err != nil {
-		return subscription, err
+		return subscription, false, err
 	}
 	if subscription, err = store.Subscribe(ctx, position); err != nil {
 		t.releaseSubscription()
 	}
-	return subscription, err
+	return subscription, true, err
+}
+
+// resumeSubscription is acquireSubscription for ReadFeed, and also returns the caller's present timestamp. Without a
+// known continuation it prefers a suspended subscription that reads a backlog at position, because a new one would
+// repeat the scan for late entries in each call.
+func (t *subscriptionTable) resumeSubscription(ctx context.Context, store *client.Client, position client.FeedPosition, continuation string) (_ *client.Subscription, present uint64, _ error) {
+	subscription, isNew, err := t.acquireSubscription(ctx, store, position, continuation)
+	if present = decodePresent(continuation, position.Cursor); err != nil || !isNew {
+		return subscription, present, err
+	}
+	present = min(present, subscription.GetPresentTimestamp())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index := slices.IndexFunc(t.suspended, func(s *suspendedSubscription) bool {
+		return s.position == position && !s.subscription.HasReachedPresent()
+	}); index >= 0 {
+		subscription = t.suspended[index].subscription
+		t.removeSuspended(index)
+	}
+	return subscription, present, nil
 }
 
 func (t *subscriptionTable) reserveSubscription(position client.FeedPosition, continuation string) (subscription *client.Subscription, _ error) {
@@ -74,11 +93,11 @@ func (t *subscriptionTable) releaseSubscription() {
 	t.activeCount--
 }
 
-// suspendSubscription returns the continuation of a subscription that is at position.
-func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition) string {
+// suspendSubscription keeps a subscription that is at position for the call with continuation.
+func (t *subscriptionTable) suspendSubscription(subscription *client.Subscription, position client.FeedPosition, continuation string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s := &suspendedSubscription{continuation: rand.Text(), position: position, subscription: subscription}
+	s := &suspendedSubscription{continuation: continuation, position: position, subscription: subscription}
 	s.timer = time.AfterFunc(suspensionTimeout, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
@@ -87,5 +106,4 @@ func (t *subscriptionTable) suspendSubscription(subscription *client.Subscriptio
 		}
 	})
 	t.activeCount, t.suspended = t.activeCount-1, append(t.suspended, s)
-	return s.continuation
 }

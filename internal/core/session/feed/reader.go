@@ -56,6 +56,7 @@ type feedShard struct {
 	// entries are after readyCheckpoint, and have byteCount bytes.
 	entries   []format.FeedEntry
 	byteCount int
+	lookahead lookahead
 }
 
 // OpenFeed returns a reader. It needs an answer from every shard.
@@ -127,6 +128,9 @@ func (f *Reader) GetCursor() string { return f.cursor.encode(f.client.router.Get
 // HasReachedPresent reports whether the batches have included every commit acknowledged before OpenFeed.
 func (f *Reader) HasReachedPresent() bool { return f.GetTimestamp() >= f.present }
 
+// GetPresent returns the timestamp at which HasReachedPresent becomes true.
+func (f *Reader) GetPresent() uint64 { return f.present }
+
 // IsBehind reports whether the last Fetch left entries on a shard.
 func (f *Reader) IsBehind() bool {
 	return slices.ContainsFunc(f.shards, func(shard feedShard) bool { return shard.hasMore })
@@ -173,14 +177,16 @@ func (f *Reader) addPage(id keyspace.ShardID, response *wire.FeedResponse) error
 	for r.HasMore() {
 		entry := format.ReadFeedEntry(&r)
 		entry.Shard = id
-		shard.entries, shard.byteCount = append(shard.entries, entry), shard.byteCount+entry.CountBytes()
+		if shard.lookahead.acceptEntry(entry.Timestamp, response.NextSequence) {
+			shard.entries, shard.byteCount = append(shard.entries, entry), shard.byteCount+entry.CountBytes()
+		}
 		f.highestTimestamp = max(f.highestTimestamp, entry.Timestamp)
 	}
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("feed entries of shard %d: %w", id, err)
 	}
-	shard.nextSequence, shard.resolved, shard.hasMore = response.NextSequence, max(shard.resolved, response.Timestamp), response.HasMore
-	f.highestTimestamp = max(f.highestTimestamp, shard.resolved)
+	shard.finishPage(response)
+	f.highestTimestamp = max(f.highestTimestamp, response.Timestamp)
 	return nil
 }
 

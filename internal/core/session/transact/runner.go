@@ -14,6 +14,9 @@ import (
 
 // Runner runs the transactions that read.
 type Runner struct {
+	// partialBytes is the sum of fetchRound.partialBytes.
+	partialBytes int
+
 	router       *exchange.Router
 	barrierReads *barrier.ReadScheduler
 	// lockQueueEnd is the time until which IsInLockQueue is true.

@@ -29,6 +29,8 @@ type participant struct {
 	branches hashtable.Table[branch]
 	// restoredBranches have a record of an earlier term, and do not hold their locks yet.
 	restoredBranches []*branch
+	// budget counts the bytes of branches.
+	budget branchBudget
 	// lastAbortBatch forgets the prepare record of the last aborted branch.
 	lastAbortBatch uint64
 	// compactPool has the branches whose request fits in their requestBuffer, and largePool the others.
@@ -70,6 +72,8 @@ type branch struct {
 	isInternal bool
 	// isRecalled and isRestored matter only for an escrow block.
 	isRecalled, isRestored bool
+	// budgetBytes is the size that the branch counts in participant.budget.
+	budgetBytes int32
 	// staged is nil unless the values of the branch have records of their own.
 	staged *batchlog.StagedRequest
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
@@ -93,6 +97,7 @@ func (p *participant) newBranch(id protocol.AttemptID, request []byte, staged *[
 func (p *participant) addBranch(b *branch) {
 	p.locks.BuildClaims(&b.locks)
 	p.branches.Insert(b.id.GetHash(), b)
+	p.budget.addBranch(b)
 	if !b.isInRecovery() {
 		p.peers.BeginWork(b.id.GetShard())
 	}
@@ -128,6 +133,10 @@ func (p *participant) handlePrepare(b *branch) {
 	}
 	p.addBranch(b)
 	p.log.AdvanceClock(b.coordinatorClock)
+	if p.budget.isExceededBy(b) {
+		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
+		return
+	}
 	if b.beginStaging() {
 		b.sendVote(&protocol.Vote{Kind: protocol.VoteLoading})
 	} else {
@@ -285,6 +294,7 @@ func (b *branch) abortBranch() {
 
 func (b *branch) removeBranch() {
 	b.participant.branches.Remove(b.id.GetHash(), b)
+	b.participant.budget.removeBranch(b)
 	if !b.isInRecovery() {
 		b.participant.peers.EndWork(b.id.GetShard())
 	}

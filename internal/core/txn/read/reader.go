@@ -30,6 +30,10 @@ const (
 	// noTrialAbortCount is that after which it takes a turn even on a key that rejects most readers. With a lower
 	// one, the aborted hand-off chain of the first such readers would take turns too.
 	noTrialAbortCount = 5
+	// MaxWaitingFetchBytes limits the keys and values that fetches keep in the lock table while they wait for a lock.
+	MaxWaitingFetchBytes = 32 << 20
+	// smallFetchBytes is the size up to which only env.MaxWaiterCount limits a fetch, so that large ones cannot exclude it.
+	smallFetchBytes = 1 << 10
 )
 
 // Reader answers fetches, validations, bounds and outcome queries, and holds the advisory locks.
@@ -54,6 +58,8 @@ type Reader struct {
 	largeReads    readPacer
 	grouper       readGrouper
 	leases        leaseTracker
+	// waitingBytes is the sum of fetch.waitingBytes.
+	waitingBytes int
 	// awaitedCount is the number of fetches with isAwaited.
 	awaitedCount             int
 	keyScratch               []string
@@ -118,6 +124,8 @@ type fetch struct {
 	pauseStart time.Duration
 	// isAwaited is true if the fetch was granted while another waited for the same exclusive lock.
 	isAwaited bool
+	// waitingBytes is the size that the fetch counts against MaxWaitingFetchBytes.
+	waitingBytes int
 	// index is the position in reader.fetches.
 	index int
 	locks lock.Request
@@ -177,7 +185,30 @@ func (r *Reader) handleFetch(request *env.Request) {
 	}
 	if verdict := r.locks.AcquireLocks(&f.locks, r.Now); verdict != lock.Waiting {
 		f.HandleVerdict(verdict)
+	} else if f.locks.IsWaiting() {
+		f.reserveWaitingBytes()
 	}
+}
+
+// reserveWaitingBytes cancels a waiting fetch that exceeds MaxWaitingFetchBytes. The session retries it with the same priority.
+func (f *fetch) reserveWaitingBytes() {
+	r := f.reader
+	byteCount, _ := r.locks.CountValueBytes(f.keys)
+	for _, key := range f.keys {
+		byteCount += len(key)
+	}
+	switch {
+	case byteCount <= smallFetchBytes:
+	case r.waitingBytes > 0 && r.waitingBytes+byteCount > MaxWaitingFetchBytes:
+		f.cancelFetch(kv.RefusalUnavailable)
+	default:
+		f.waitingBytes, r.waitingBytes = byteCount, r.waitingBytes+byteCount
+	}
+}
+
+func (f *fetch) releaseWaitingBytes() {
+	f.reader.waitingBytes -= f.waitingBytes
+	f.waitingBytes = 0
 }
 
 // HandleVerdict answers the fetch.
@@ -188,6 +219,7 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 		f.removeFetch()
 		return
 	}
+	f.releaseWaitingBytes()
 	r.Counters.Reads++
 	response := &r.response
 	*response = wire.Response{Fetched: pool.ResetSlice(response.Fetched), Timestamp: r.log.GetClock()}
@@ -251,6 +283,7 @@ func (f *fetch) removeFetch() {
 	if f.isAwaited {
 		r.awaitedCount--
 	}
+	f.releaseWaitingBytes()
 	r.locks.ReleaseRequest(&f.locks)
 	last := r.fetches[len(r.fetches)-1]
 	r.fetches[f.index], last.index = last, f.index

@@ -1,0 +1,66 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// buildPage returns the entries from start to end that are above checkpoint, of a log with one entry of 16 KiB in each chunk.
+func buildPage(timestamps []uint64, start, end int, checkpoint uint64) wire.FeedResponse {
+	operations := make([]byte, 16<<10)
+	response := wire.FeedResponse{NextSequence: uint64(end), HasMore: end < len(timestamps), Timestamp: slices.Max(timestamps)}
+	if response.HasMore {
+		response.Timestamp = slices.Min(timestamps[end:]) - 1
+	}
+	for _, timestamp := range timestamps[start:end] {
+		if timestamp > checkpoint {
+			response.Entries = format.AppendFeedEntry(response.Entries, &format.FeedEntry{Timestamp: timestamp, IsCommitted: true, TransactionID: "id", Operations: operations})
+		}
+	}
+	return response
+}
+
+func TestLateEntriesAreDeliveredInOrderWithBoundedBuffer(t *testing.T) {
+	const entryCount, lateCount, maxPageLength = 1000, 3, 16
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var timestamps []uint64
+		for index := range uint64(entryCount) {
+			timestamps = append(timestamps, index+1)
+		}
+		expected := slices.Clone(timestamps)
+		for range lateCount {
+			index := random.IntN(entryCount / 2)
+			late := timestamps[index]
+			timestamps = slices.Insert(slices.Delete(timestamps, index, index+1), entryCount/2+random.IntN(entryCount/2), late)
+		}
+		reader := &Reader{shards: make([]feedShard, 1), shardIDs: []keyspace.ShardID{0}}
+		var actual []uint64
+		for readCount := 0; reader.GetTimestamp() < entryCount; {
+			start := int(reader.shards[0].nextSequence)
+			end := min(start+1+random.IntN(maxPageLength), entryCount)
+			response := buildPage(timestamps, start, end, reader.readyCheckpoint.Timestamp)
+			if err := reader.addPage(0, &response); err != nil {
+				t.Fatal(err)
+			}
+			if byteCount := reader.shards[0].byteCount; byteCount > 2<<20 {
+				t.Fatalf("seed %d: %d buffered bytes, expected at most 2 MiB", seed, byteCount)
+			}
+			if readCount += max(end-start, 1); readCount > (lateCount+2)*entryCount {
+				t.Fatalf("seed %d: %d entries read, expected at most %d passes", seed, readCount, lateCount+2)
+			}
+			entries, _ := reader.TakeEntries(1 << 30)
+			for _, entry := range entries {
+				actual = append(actual, entry.Timestamp)
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("seed %d: timestamps %v, expected 1 to %d", seed, actual, entryCount)
+		}
+	}
+}

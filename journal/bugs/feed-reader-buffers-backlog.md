@@ -1,0 +1,11 @@
+# A feed reader buffered the whole backlog after an in-doubt transaction
+
+**Found by** an independent test of the backup tools.
+
+**Symptom.** One consumer took a node to gigabytes, and `ReadFeed` without a continuation hardly advanced.
+
+**Cause.** An undecided intent keeps the resolved timestamp of every chunk constant, and the reader buffered all entries until it rose.
+
+**Fix and cost.** At 1 MiB of unresolved entries the reader scans ahead, keeps only late entries and the lowest timestamp of each page, and then rewinds. Such a range is read twice, and once more for each further late entry at worst. That alone bounded the memory, but a caller without a continuation repeated the scan in each call. So a server now resumes a suspended subscription with the same cursor, with the present timestamp of the new call. A caller that alternates between servers still repeats the scan.
+
+**Test.** `TestLateEntriesAreDeliveredInOrderWithBoundedBuffer`.
