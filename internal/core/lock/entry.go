@@ -57,6 +57,9 @@ type Entry struct {
 	blockBackoff int32
 	// omittedValueBytes is the size of a large value that row lacks, or 0. The store has that value.
 	omittedValueBytes int32
+	// deleteCount versions the absent row. It is the key's counter in Table.deleteCounts as of the entry's
+	// creation or the row's last delete, so deletes of other keys do not change it.
+	deleteCount uint32
 	// lastWriterID is the request that last committed with a delta or exclusive lock.
 	lastWriterID uint64
 	// builderID and builderIndex locate this entry's claim in the request under construction.
@@ -71,7 +74,7 @@ type Entry struct {
 	// pendingDecrease (<= 0) and pendingIncrease (>= 0) sum the delta holders, modulo 2^64. Adding
 	// either to the counter gives a value within its bounds.
 	pendingDecrease, pendingIncrease int64
-	advisoryHolders                  []*claim
+	advisoryLocks
 	scarcity
 	// queue is nil while the entry has no waiter.
 	queue *waitQueue
@@ -82,7 +85,7 @@ const maxPooledValueBytes = 512
 
 // resetEntry prepares an unused entry for key, and keeps its buffers.
 func (e *Entry) resetEntry(key string, hash uint64) {
-	*e = Entry{hash: hash, advisoryHolders: e.advisoryHolders, valueBuffer: e.valueBuffer}
+	*e = Entry{hash: hash, advisoryLocks: advisoryLocks{advisoryHolders: e.advisoryHolders}, valueBuffer: e.valueBuffer}
 	e.holders = e.firstHolder[:0]
 	if len(key) <= len(e.shortKey) {
 		e.Key = unsafe.String(&e.shortKey[0], copy(e.shortKey[:], key))
@@ -116,7 +119,7 @@ func (e *Entry) getLastHolder() *claim { return e.holders[len(e.holders)-1] }
 
 func (e *Entry) addHolder(c *claim) {
 	if c.request.isAdvisory {
-		if e.advisoryHolders = append(e.advisoryHolders, c); c.mode == ModeExclusive {
+		if e.addAdvisoryHolder(c); c.mode == ModeExclusive {
 			e.beginTurn()
 		}
 		return
@@ -131,7 +134,7 @@ func (e *Entry) addHolder(c *claim) {
 func (e *Entry) removeHolder(c *claim) {
 	switch {
 	case c.request.isAdvisory:
-		e.advisoryHolders = removeClaim(e.advisoryHolders, c)
+		e.removeAdvisoryHolder(c)
 	case c.mode == ModeExclusive:
 		e.holders = removeClaim(e.holders, c)
 	default:

@@ -22,7 +22,11 @@ func (t *Table) evaluateRequest(r *Request) Verdict {
 	verdict, verdictOnFailure := Granted, Granted
 	for index := range r.claims {
 		c := &r.claims[index]
+		mode, needsUnits := c.mode, c.needsUnits
 		claimVerdict := t.evaluateClaim(c)
+		if r.state == stateWaiting && (c.mode != mode || c.needsUnits != needsUnits) {
+			t.invalidateVerdicts(c.entry.queue)
+		}
 		switch verdict = max(verdict, claimVerdict); {
 		case claimVerdict == Failed && r.OutcomeKey != "":
 			return Granted
@@ -161,19 +165,12 @@ func (c *claim) waitForHolders() Verdict {
 // isBehindOthers reports whether an advisory holder or an older waiter goes before c. The owner
 // of an advisory lock has already waited in the queue.
 func (c *claim) isBehindOthers() bool {
-	for _, holder := range c.entry.advisoryHolders {
-		if holder.request.Owner != c.request.Owner && !holder.mode.isCompatible(c.mode) {
-			return true
-		}
+	if c.entry.hasAdvisoryConflict(c) {
+		return true
 	}
 	return c.entry.queue != nil && !c.hasAdvisoryLock() && c.entry.queue.hasOlderConflict(c)
 }
 
 func (c *claim) hasAdvisoryLock() bool {
-	for _, holder := range c.entry.advisoryHolders {
-		if holder.request.Owner == c.request.Owner {
-			return true
-		}
-	}
-	return false
+	return c.entry.countOwnedLocks(c.request.Owner) != advisoryCounts{}
 }

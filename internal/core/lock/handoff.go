@@ -53,7 +53,11 @@ func (t *Table) notifySuccessors(c *claim, hasCommitted bool) {
 		return
 	}
 	for _, successor := range holders[slices.Index(holders, c)+1:] {
-		t.successors = append(t.successors, successor.request.getReference())
+		// A request that follows c on many keys is scheduled once, because each verdict visits all its claims.
+		if r := successor.request; r.scheduledID != r.id {
+			r.scheduledID = r.id
+			t.successors = append(t.successors, r.getReference())
+		}
 		if hasCommitted {
 			return
 		}
@@ -64,8 +68,11 @@ func (t *Table) notifySuccessors(c *claim, hasCommitted bool) {
 func (t *Table) dispatchSuccessors() {
 	for len(t.successors) > 0 {
 		successor := pool.TakeLast(&t.successors)
-		switch r := successor.request; {
-		case !successor.isInState(stateHolding):
+		if !successor.isInState(stateHolding) {
+			continue
+		}
+		r := successor.request
+		switch r.scheduledID = 0; {
 		case r.isInvalidated:
 			r.Handler.HandleVerdict(Conflict)
 		case !r.HasPredecessor():

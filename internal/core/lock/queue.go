@@ -30,7 +30,9 @@ type waitQueue struct {
 	waiterCount     int
 	unitWaiterCount int
 	bypassCount     int
-	isChanged       bool
+	// changeNumber is Table.changeNumber at the last change that can affect a waiter's verdict.
+	changeNumber uint64
+	isChanged    bool
 	// isIncomplete is true if a change has reached only the first waiters.
 	isIncomplete bool
 	drain
@@ -81,7 +83,7 @@ func (q *waitQueue) mayResolveOutOfOrder(mode Mode) bool {
 }
 
 func (t *Table) enqueueRequest(r *Request) {
-	r.state = stateWaiting
+	r.state, r.evaluatedChangeNumber = stateWaiting, 0
 	t.waiterCount++
 	for index := range r.claims {
 		c := &r.claims[index]
@@ -164,7 +166,14 @@ func (t *Table) markChanged(entry *Entry) {
 	}
 }
 
+// invalidateVerdicts makes the next pass over queue evaluate its waiters again.
+func (t *Table) invalidateVerdicts(queue *waitQueue) {
+	t.changeNumber++
+	queue.changeNumber = t.changeNumber
+}
+
 func (t *Table) markQueueChanged(queue *waitQueue) {
+	t.invalidateVerdicts(queue)
 	if !queue.isChanged {
 		queue.isChanged = true
 		t.changedQueues = append(t.changedQueues, queue)
@@ -218,7 +227,11 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 		}
 		c := queue.waiters[mode][index]
 		r := c.request
-		verdict := t.evaluateWaiter(r)
+		// One evaluation covers the earlier changes of all the request's keys. Repeating it for each would be quadratic.
+		verdict := Waiting
+		if r.evaluatedChangeNumber < queue.changeNumber {
+			verdict = t.evaluateWaiter(r)
+		}
 		if verdict == Waiting {
 			if handler, hasHandler := r.Handler.(UnitHandler); hasHandler && r.AwaitsVotes && !r.NeedsUnits() {
 				handler.HandleFreeUnits()
@@ -240,7 +253,7 @@ func (t *Table) dispatchWaiters(queue *waitQueue, mode Mode, maxSkippedCount int
 // evaluateWaiter takes r out of its queues, unless the verdict is Waiting.
 func (t *Table) evaluateWaiter(r *Request) Verdict {
 	verdict := t.evaluateRequest(r)
-	if verdict != Waiting {
+	if r.evaluatedChangeNumber = t.changeNumber; verdict != Waiting {
 		t.dequeueRequest(r)
 	}
 	if verdict == Granted {

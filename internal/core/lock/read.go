@@ -53,6 +53,16 @@ func (r *Request) HasLocks() bool {
 	return false
 }
 
+// HasQueuedKey reports whether another request waits for a key that the holder r locks.
+func (r *Request) HasQueuedKey() bool {
+	for index := range r.claims {
+		if c := &r.claims[index]; c.mode != ModeNone && c.entry.queue != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // StopsHotDeltas reports whether the request locks a hot key that has undecided deltas.
 func (r *Request) StopsHotDeltas() bool {
 	for index := range r.claims {
@@ -68,10 +78,7 @@ func (r *Request) StopsHotDeltas() bool {
 // FetchRow reads one key of a granted advisory request, and returns its entry too.
 func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 	entry, _ := t.findEntry(key)
-	fetched := FetchedRow{Row: *t.GetRow(entry), Token: t.getToken(entry)}
-	for _, holder := range entry.advisoryHolders {
-		fetched.IsLocked = fetched.IsLocked || holder.request == r
-	}
+	fetched := FetchedRow{Row: *t.GetRow(entry), Token: t.getToken(entry), IsLocked: entry.hasAdvisoryHolder(r)}
 	if entry.isHot {
 		fetched.ContentionScore = uint64(entry.contentionScore) + 1
 	}
@@ -91,7 +98,7 @@ func (t *Table) FetchRow(r *Request, key string) (FetchedRow, *Entry) {
 func (t *Table) getToken(entry *Entry) ReadToken {
 	row := t.GetRow(entry)
 	if !row.Exists() {
-		return ReadToken{Term: t.term, Count: uint64(*t.getDeleteCount(entry)) << 1}
+		return ReadToken{Term: t.term, Count: uint64(entry.deleteCount) << 1}
 	}
 	return ReadToken{Term: t.term, Timestamp: row.Version.Timestamp, Count: row.Version.DeltaCount}
 }

@@ -114,6 +114,10 @@ type Request struct {
 	claims       []claim
 	state        requestState
 	waitingSince time.Duration
+	// evaluatedChangeNumber is Table.changeNumber at the last evaluation of the waiting request, or 0.
+	evaluatedChangeNumber uint64
+	// scheduledID equals id while the request is in Table.successors.
+	scheduledID uint64
 	// pendingLoadCount is the number of rows that a loading request waits for.
 	pendingLoadCount int32
 	isAdvisory       bool

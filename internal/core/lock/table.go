@@ -33,7 +33,7 @@ type Table struct {
 	lastID  uint64
 	gap     DeltaCountGap
 	// deleteCounts, indexed by key hash, makes a read of an absent row detect an insert that was
-	// followed by a delete.
+	// followed by a delete, even if the key has no entry in between.
 	deleteCounts [deleteBucketCount]uint32
 
 	// loads has the requests that wait for each row that is being read from the disk.
@@ -46,6 +46,8 @@ type Table struct {
 	queues           []*waitQueue
 	changedQueues    []*waitQueue
 	incompleteQueues []*waitQueue
+	// changeNumber counts the changes of all queues.
+	changeNumber uint64
 	// successors are the holders whose predecessor in a hand-off chain has finished.
 	successors       []requestReference
 	scratch          []requestReference
@@ -92,6 +94,7 @@ func (t *Table) PinKey(key string) *Entry {
 	if entry == nil {
 		entry = t.pool.Get()
 		entry.resetEntry(key, hash)
+		entry.deleteCount = *t.getDeleteCount(entry)
 		t.entries.Insert(hash, entry)
 	}
 	entry.referenceCount++
@@ -283,6 +286,7 @@ func (t *Table) CommitWrites(r *Request, timestamp uint64, beforeWrite func(Writ
 		entry.copyValue()
 		if !entry.row.Exists() {
 			*t.getDeleteCount(entry)++
+			entry.deleteCount = *t.getDeleteCount(entry)
 		}
 	}
 	t.releaseLocks(r, true)

@@ -18,8 +18,12 @@ import (
 const (
 	// Started transactions that wait for a lock or for the disk use no CPU time, so the adaptive limit
 	// does not count them. These limits do.
-	maxLockWaitCount = 1024
-	MaxDiskWaitCount = batchlog.MaxLoadCount * 4 / 3
+	//
+	// maxLockWaitCount and maxLockWaitBytes stop only the transactions that share a key with a waiting one. The
+	// totals stop all, and bound the waiters of many distinct keys.
+	maxLockWaitCount, maxTotalLockWaitCount = 1024, 16 << 10
+	maxLockWaitBytes, maxTotalLockWaitBytes = 8 << 20, 24 << 20
+	MaxDiskWaitCount                        = batchlog.MaxLoadCount * 4 / 3
 	// The waiters for a sold-out row are rejected together, so their number does not lengthen the wait.
 	maxUnitWaitCount = 8192
 	maxActiveBytes   = 8 << 20
@@ -54,12 +58,17 @@ type Controller struct {
 	latency time.Duration
 	// classCounts has the number of started transactions of each class.
 	classCounts [ticketClassCount]int
-	// activeBytes sums the payloads of started transactions, and queuedBytes those of the others.
+	// classBytes sums the payloads of the started transactions of each class, and activeBytes those of all classes.
+	classBytes [ticketClassCount]int
+	// queuedBytes sums the payloads of the transactions that have not started.
 	activeBytes, queuedBytes int
 	queuedCount              int
+	lockWaits                lockWaitTracker
 
 	// priority has the transactions that may hold advisory locks or end an earlier request.
 	priority, ordinary, bulk transactionQueue
+	// contended has the transactions that would probably add to the lock waiters, which are at their limit.
+	contended transactionQueue
 	// peerQueues has a queue for each shard, and blockedShards lists those that are not empty.
 	peerQueues    []transactionQueue
 	blockedShards []keyspace.ShardID
@@ -79,7 +88,7 @@ type decidedTicket struct {
 
 // NewController returns a controller without transactions.
 func NewController(e *env.Environment, peers *peer.Table, log *batchlog.Log, bulkPacer *flow.BulkPacer) *Controller {
-	return &Controller{Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.ShardCount)}
+	return &Controller{Environment: e, peers: peers, log: log, bulkPacer: bulkPacer, peerQueues: make([]transactionQueue, e.Shards.ShardCount), lockWaits: lockWaitTracker{}}
 }
 
 // GetQueuedCount returns the number of transactions that have not started.
@@ -104,14 +113,26 @@ type transactionQueue struct {
 func (a *Controller) GetTarget() time.Duration { return flow.GetTarget(a.longestTimeout) }
 
 func (a *Controller) hasCapacity(headroom int) bool {
-	return a.limit.GetCount() < headroom*a.limit.GetLimit() &&
-		a.classCounts[ClassLockWait] < headroom*maxLockWaitCount && a.classCounts[ClassDiskWait] < headroom*MaxDiskWaitCount &&
+	// Lock waiters and bulk transactions can keep their bytes for a whole lease, so each class has its own limit.
+	otherBytes := a.activeBytes - a.classBytes[ClassLockWait] - a.classBytes[ClassBulk]
+	return a.limit.GetCount() < headroom*a.limit.GetLimit() && a.classBytes[ClassLockWait] < maxTotalLockWaitBytes+(headroom-1)*maxLockWaitBytes &&
+		a.classCounts[ClassLockWait] < maxTotalLockWaitCount+(headroom-1)*maxLockWaitCount && a.classCounts[ClassDiskWait] < headroom*MaxDiskWaitCount &&
 		a.classCounts[ClassUnitWait] < headroom*maxUnitWaitCount &&
-		a.activeBytes < headroom*maxActiveBytes && a.log.CountSealedBatches() < headroom*maxSealedCount
+		otherBytes < headroom*maxActiveBytes && a.log.CountSealedBatches() < headroom*maxSealedCount
 }
 
 func (a *Controller) hasBulkCapacity() bool {
-	return a.hasCapacity(1) && a.bulkPacer.HasCapacity(a.Now)
+	return a.hasClassCapacity(ClassBulk, 1) && a.bulkPacer.HasCapacity(a.Now)
+}
+
+// hasClassCapacity adds the byte limit of bulk transactions to hasCapacity.
+func (a *Controller) hasClassCapacity(class Class, headroom int) bool {
+	return a.hasCapacity(headroom) && (class != ClassBulk || a.classBytes[ClassBulk] < headroom*maxActiveBytes)
+}
+
+// hasPriorityCapacity reports whether the head of the priority queue may start.
+func (a *Controller) hasPriorityCapacity() bool {
+	return len(a.priority.waiting) > 0 && a.hasClassCapacity(a.priority.waiting[0].GetTicket().class, priorityHeadroom)
 }
 
 // GetNextBulkTime returns the end of the pause that a queued bulk transaction waits for, or never.
@@ -133,11 +154,11 @@ func (a *Controller) SubmitTransaction(t Candidate, hasPriority bool) {
 	}
 	switch {
 	case hasPriority:
-		a.startOrQueue(t, &a.priority, a.hasCapacity(priorityHeadroom))
+		a.startOrQueue(t, &a.priority, a.hasClassCapacity(ticket.class, priorityHeadroom))
 	case ticket.class == ClassBulk:
 		a.startOrQueue(t, &a.bulk, a.hasBulkCapacity())
 	case len(a.ordinary.waiting) == 0 && a.hasCapacity(1):
-		a.passPeerLimits(t)
+		a.passLockWaitLimit(t)
 	default:
 		a.queueTransaction(t, &a.ordinary)
 	}
@@ -179,7 +200,9 @@ func (a *Controller) passPeerLimits(t Candidate) {
 // StartTransaction starts t regardless of the limits.
 func (a *Controller) StartTransaction(t Candidate) {
 	ticket := t.GetTicket()
+	ticket.candidate = t
 	a.activeBytes += int(ticket.payloadBytes)
+	a.classBytes[ticket.class] += int(ticket.payloadBytes)
 	a.classCounts[ticket.class]++
 	if ticket.startTime = a.Now; ticket.class == ClassRunning {
 		a.limit.BeginWork()
@@ -205,7 +228,7 @@ func (a *Controller) queueTransaction(t Candidate, queue *transactionQueue) {
 }
 
 func (a *Controller) refuseTransaction(t Candidate, queue *transactionQueue, retryDelay time.Duration) {
-	a.SendOverloaded(t.GetReplyAddress(), retryDelay, queue == &a.ordinary)
+	a.SendOverloaded(t.GetReplyAddress(), retryDelay, queue == &a.ordinary || queue == &a.contended)
 	t.HandleRefusal()
 }
 
@@ -234,7 +257,7 @@ func (a *Controller) takeTransaction(queue *transactionQueue, hasCapacity bool) 
 
 // AdmitNext starts or moves one queued transaction, and returns false if none can proceed.
 func (a *Controller) AdmitNext() bool {
-	if t := a.takeTransaction(&a.priority, a.hasCapacity(priorityHeadroom)); t != nil {
+	if t := a.takeTransaction(&a.priority, a.hasPriorityCapacity()); t != nil {
 		a.StartTransaction(t)
 		return true
 	}
@@ -249,13 +272,21 @@ func (a *Controller) AdmitNext() bool {
 			return true
 		}
 	}
+	if t := a.takeTransaction(&a.contended, a.hasCapacity(1) && !a.reachesLockWaitLimit(1)); t != nil {
+		a.markCongestion(t.GetTicket())
+		a.passPeerLimits(t)
+		return true
+	}
 	t := a.takeTransaction(&a.ordinary, a.hasCapacity(1))
 	if t != nil {
-		ticket := t.GetTicket()
-		ticket.isCongested = a.Now-ticket.arrivalTime > a.GetTarget()/4
-		a.passPeerLimits(t)
+		a.markCongestion(t.GetTicket())
+		a.passLockWaitLimit(t)
 	}
 	return t != nil
+}
+
+func (a *Controller) markCongestion(ticket *Ticket) {
+	ticket.isCongested = a.Now-ticket.arrivalTime > a.GetTarget()/4
 }
 
 // SuspendTransaction moves a running transaction out of the adaptive limit, to class.
@@ -270,7 +301,11 @@ func (a *Controller) SuspendTransaction(ticket *Ticket, class Class) {
 	}
 	a.classCounts[ticket.class]--
 	a.classCounts[class]++
-	ticket.class = class
+	a.classBytes[ticket.class] -= int(ticket.payloadBytes)
+	a.classBytes[class] += int(ticket.payloadBytes)
+	if ticket.class = class; class == ClassLockWait && a.reachesLockWaitLimit(trackingDivisor) {
+		a.lockWaits.addTicket(ticket)
+	}
 }
 
 // ReturnTicket ends a transaction that has been answered, or whose decision has been applied.
@@ -310,11 +345,15 @@ func (a *Controller) FinishBatch(sequence uint64) {
 }
 
 // ReleaseBytes records that a started transaction no longer uses its payload.
-func (a *Controller) ReleaseBytes(ticket *Ticket) { a.activeBytes -= int(ticket.payloadBytes) }
+func (a *Controller) ReleaseBytes(ticket *Ticket) {
+	a.activeBytes -= int(ticket.payloadBytes)
+	a.classBytes[ticket.class] -= int(ticket.payloadBytes)
+	a.lockWaits.removeTicket(ticket)
+}
 
 // StepDown sends the clients of all queued transactions to the next leader.
 func (a *Controller) StepDown() {
-	for _, queue := range append([]transactionQueue{a.priority, a.ordinary, a.bulk}, a.peerQueues...) {
+	for _, queue := range append([]transactionQueue{a.priority, a.ordinary, a.bulk, a.contended}, a.peerQueues...) {
 		for _, t := range queue.waiting {
 			a.SendNotLeader(t.GetReplyAddress())
 		}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"iter"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/flow"
@@ -15,6 +16,8 @@ type Candidate interface {
 	GetReplyAddress() env.ReplyAddress
 	// FindBlockedShard returns a participant for which Controller.HasPeerCapacity is false, if there is one.
 	FindBlockedShard() (shard keyspace.ShardID, isBlocked bool)
+	// ListKeys yields the key of each operation.
+	ListKeys() iter.Seq[string]
 	// HandleAdmission starts the transaction, which must later return its ticket and release its bytes.
 	HandleAdmission()
 	// HandleRefusal follows the response that has refused the transaction.
@@ -26,6 +29,10 @@ type Ticket struct {
 	arrivalTime, startTime, deadline time.Duration
 	// prepareTime and lastVoteTime divide the latency into StageLatencies.
 	prepareTime, lastVoteTime time.Duration
+	// candidate is set at the start.
+	candidate Candidate
+	// keyHashes are those that lockWaitTracker counts for the transaction.
+	keyHashes []uint64
 	// payloadBytes is the memory of the request.
 	payloadBytes int32
 	// bulkBytes is the size of a transaction of ClassBulk.

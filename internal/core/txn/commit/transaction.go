@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"iter"
 	"slices"
 	"time"
 	"unsafe"
@@ -170,6 +171,17 @@ func (t *transaction) GetTicket() *admission.Ticket { return &t.ticket }
 
 // GetReplyAddress implements admission.Candidate.
 func (t *transaction) GetReplyAddress() env.ReplyAddress { return t.replyTo }
+
+// ListKeys implements admission.Candidate.
+func (t *transaction) ListKeys() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := range t.operations {
+			if !yield(t.operations[index].Key) {
+				return
+			}
+		}
+	}
+}
 
 // HandleRefusal implements admission.Candidate.
 func (t *transaction) HandleRefusal() { t.returnToPool() }
