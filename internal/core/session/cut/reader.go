@@ -20,7 +20,8 @@ const (
 
 // Reader reads open cuts from any replica, and keeps them open.
 type Reader struct {
-	router *exchange.Router
+	partialBudget exchange.PartialBudget
+	router        *exchange.Router
 	// silentReplicas has, for each shard, a bit for each replica whose last read timed out.
 	silentReplicas []uint8
 	renewals       []cutRenewal
@@ -179,10 +180,15 @@ func (r *Reader) ReadSnapshot(scope exchange.Scope, timestamp uint64, keys []str
 	for _, group := range groups {
 		request := wire.Request{Method: wire.MethodCutRead, CutTimestamp: timestamp, Keys: exchange.AppendSelected(nil, keys, group.Indexes)}
 		r.CallSnapshot(scope, group.Shard, request, func(response *wire.Response) {
+			addedBytes := 0
 			if counter.AcceptResponse(response, len(response.Fetched), len(group.Indexes)) {
 				for position, index := range group.Indexes {
 					rows[index] = response.Fetched[position].Row
+					addedBytes += len(rows[index].Value)
 				}
+			}
+			if !counter.RetainBytes(&r.partialBudget, addedBytes) {
+				clear(rows)
 			}
 			switch {
 			case counter.RemainingCount > 0:

@@ -42,6 +42,8 @@ func AppendSelected[T any](selected, elements []T, indexes []int) []T {
 type ResponseCounter struct {
 	RemainingCount int
 	Err            error
+	// partialBytes is the size that the call counts in a PartialBudget.
+	partialBytes int
 }
 
 // AcceptResponse counts response, and reports whether it succeeded with expectedCount results.

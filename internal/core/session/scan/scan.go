@@ -54,8 +54,9 @@ func (r Request) Validate() error {
 
 // Scanner runs scans.
 type Scanner struct {
-	router    *exchange.Router
-	snapshots *cut.Reader
+	partialBudget exchange.PartialBudget
+	router        *exchange.Router
+	snapshots     *cut.Reader
 }
 
 // NewScanner returns a Scanner that reads current rows through router, and those of snapshots through snapshots.
@@ -125,6 +126,13 @@ func (c *scanCall) HandleResponse(shard int, response *wire.Response, _ bool) {
 		}
 	}
 	c.decodeRows(response.StoredRows)
+	addedBytes := 0
+	for _, stored := range response.StoredRows {
+		addedBytes += len(stored.Key) + len(stored.Value)
+	}
+	if !c.RetainBytes(&c.scanner.partialBudget, addedBytes) {
+		c.entries, c.lastCompleteKey = nil, ""
+	}
 	switch {
 	case c.RemainingCount > 0:
 	case c.Err != nil:
