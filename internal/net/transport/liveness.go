@@ -1,0 +1,65 @@
+package transport
+
+import "time"
+
+// The kernel's timeouts miss a connection whose bytes a proxy acknowledges and then discards, and a Unix
+// socket has none. So a node or relay answers all input with some output, if necessary an empty frame
+// with flagReceipt, and a sender that reads nothing closes the connection. Its next frame dials again.
+//
+// Any byte counts in both directions, so a large frame on a slow path is not a timeout. Clients send no
+// receipts and are not timed out, because only they can dial.
+const (
+	livenessCheckInterval = time.Second
+	// maxSilentCheckCount counts checks instead of time, so that a pause of this process is not a timeout.
+	maxSilentCheckCount = 5
+)
+
+// livenessState is the part of a connection that detects a silent peer.
+type livenessState struct {
+	// isReceiptDue is true if input other than receipts has followed the last output, and
+	// isInputExpected if output other than receipts has followed the last input.
+	isReceiptDue, isInputExpected bool
+	// silentCheckCount counts the checks that expected input since the last input.
+	silentCheckCount int
+}
+
+func (c *connection) expectInput() {
+	c.isReceiptDue, c.isInputExpected = false, true
+	c.endpoint.scheduleLivenessCheck()
+}
+
+func (c *connection) scheduleReceipt() {
+	c.isReceiptDue = !c.endpoint.self.IsClient()
+	c.endpoint.scheduleLivenessCheck()
+}
+
+func (e *endpoint) scheduleLivenessCheck() {
+	if e.livenessCheckTime == never {
+		e.livenessCheckTime = readClock() + livenessCheckInterval
+	}
+}
+
+// checkLiveness sends the receipts that are due, and disconnects the silent peers.
+func (e *endpoint) checkLiveness() {
+	e.livenessCheckTime = never
+	for _, p := range e.peers {
+		c := p.current
+		if c == nil {
+			continue
+		}
+		hasUnsentBytes := len(c.unsent.data) > 0
+		if c.isReceiptDue && !hasUnsentBytes {
+			c.writeEmptyFrame(flagReceipt)
+		}
+		c.isReceiptDue = false
+		if c.isClosed || p.address.IsClient() || !c.isInputExpected && !hasUnsentBytes {
+			continue
+		}
+		if c.silentCheckCount++; c.silentCheckCount <= maxSilentCheckCount {
+			e.scheduleLivenessCheck()
+			continue
+		}
+		e.config.Logger.Warn("closing silent connection", "peer", getNode(p.address).String(), "timeout", maxSilentCheckCount*livenessCheckInterval)
+		e.disconnectPeer(p)
+	}
+}

@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/core/wire"
+)
+
+// startDiscardingProxy forwards connections to target. After discardTraffic, those that are established
+// stay open and lose all bytes.
+func startDiscardingProxy(t *testing.T, target string) (address string, discardTraffic func()) {
+	listener := openListener(t, "127.0.0.1:0")
+	var generation atomic.Int64
+	var goroutines sync.WaitGroup
+	forwardBytes := func(source, destination net.Conn, initialGeneration int64) {
+		defer source.Close()
+		data := make([]byte, 4096)
+		for {
+			size, err := source.Read(data)
+			if err != nil {
+				return
+			}
+			if generation.Load() == initialGeneration {
+				_, _ = destination.Write(data[:size]) // The other goroutine's read reports the failure.
+			}
+		}
+	}
+	goroutines.Go(func() {
+		for {
+			downstream, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			upstream, err := net.Dial("tcp", target)
+			if err != nil {
+				_ = downstream.Close()
+				continue
+			}
+			go forwardBytes(downstream, upstream, generation.Load())
+			go forwardBytes(upstream, downstream, generation.Load())
+		}
+	})
+	t.Cleanup(func() {
+		_ = listener.Close()
+		goroutines.Wait()
+	})
+	return listener.Addr().String(), func() { generation.Add(1) }
+}
+
+// runLivenessChecks makes each running member check checkCount times, without the real interval.
+func (c *testCluster) runLivenessChecks(checkCount int) {
+	for range checkCount {
+		for _, member := range c.members {
+			if !member.isPaused {
+				member.endpoint.checkLiveness()
+			}
+		}
+		c.pollMembers()
+	}
+}
+
+func TestConnectionThroughDiscardingProxyIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 3, Config{Options: Options{UseOnlyTCP: true}})
+	proxyAddress, discardTraffic := startDiscardingProxy(t, c.addresses[1])
+	c.stopMember(c.nodes[0])
+	c.addresses[1] = proxyAddress
+	senders := []*testMember{c.startNode(0, openListener(t, "127.0.0.1:0")), c.startClient()}
+	for _, sender := range senders {
+		c.connectMember(sender, 1)
+	}
+	discardTraffic()
+	for _, sender := range senders {
+		sender.Send(1, makeMessage(wire.KindRequest, 1))
+	}
+	for _, sender := range senders {
+		c.waitForDisconnect(sender, 1)
+		c.connectMember(sender, 1)
+	}
+}
+
+func TestSilentNodeAndRelayAreDisconnected(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		c := newTestCluster(t, 3, config)
+		sender := c.nodes[0]
+		c.connectMember(sender, 1)
+		c.nodes[1].isPaused = true
+		sender.Send(1, makeMessage(wire.FirstGroupKind, 1))
+		c.runLivenessChecks(maxSilentCheckCount + 2)
+		if sender.endpoint.peers[1].current != nil {
+			t.Error("the connection to the paused node is open, expected it to be closed")
+		}
+
+		relayPeer := sender.endpoint.getPeer(2 | relayFlag)
+		sender.endpoint.startDial(relayPeer)
+		c.waitUntil("the relay is connected", func() bool { return relayPeer.current != nil })
+		isBlocked, resume := make(chan struct{}), make(chan struct{})
+		defer close(resume)
+		c.waitUntil("the relay runs", c.nodes[2].HasRelay)
+		c.nodes[2].getRelay().endpoint.postTask(func() {
+			close(isBlocked)
+			<-resume
+		})
+		<-isBlocked
+		sender.endpoint.sendFrame(relayPeer, &frameHeader{flags: flagRelayProbe, exit: relayPeer.address}, nil)
+		c.runLivenessChecks(maxSilentCheckCount + 2)
+		if relayPeer.current != nil {
+			t.Error("the connection to the blocked relay is open, expected it to be closed")
+		}
+	})
+}
+
+func TestReceiptsKeepOneWayConnectionsOpen(t *testing.T) {
+	runWithEachConfig(t, func(t *testing.T, config Config) {
+		c := newTestCluster(t, 3, config)
+		receiver, client := c.nodes[1], c.startClient()
+		for _, sender := range []*testMember{c.nodes[0], client} {
+			for range 2 * maxSilentCheckCount {
+				c.connectMember(sender, 1)
+				c.runLivenessChecks(1)
+				c.waitUntil("the receipt arrives", func() bool { return !sender.endpoint.peers[1].current.isInputExpected })
+			}
+		}
+		receiver.Send(c.connectMember(client, 1), makeMessage(wire.KindRequest, 1))
+		c.waitForMessages(client, 1)
+		c.runLivenessChecks(2 * maxSilentCheckCount)
+		for _, member := range c.members {
+			if checkTime := member.endpoint.livenessCheckTime; len(member.disconnects) > 0 || checkTime != never {
+				t.Errorf("disconnections %v and a check in %v, expected neither", member.disconnects, checkTime-readClock())
+			}
+		}
+	})
+}
