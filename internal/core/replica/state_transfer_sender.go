@@ -50,7 +50,11 @@ type outgoingStateTransfer struct {
 
 // beginChunk returns the start of the next chunk, which ends with the last-chunk flag.
 func (s *outgoingStateTransfer) beginChunk() []byte {
-	return codec.AppendFlags(codec.AppendUint(s.id.appendTo(nil), s.ackedCount+uint64(len(s.window))), false)
+	return s.beginChunkAt(s.ackedCount + uint64(len(s.window)))
+}
+
+func (s *outgoingStateTransfer) beginChunkAt(sequence uint64) []byte {
+	return codec.AppendFlags(codec.AppendUint(s.id.appendTo(nil), sequence), false)
 }
 
 // stateTransferSender sends state transfers to one follower during one term.
@@ -158,6 +162,11 @@ func (s *stateTransferSender) checkProgress(matchIndex uint64, isSilent bool) {
 	case s.now-stream.lastSendTime >= s.options.ElectionTimeout:
 		for _, chunk := range stream.window {
 			s.sendChunk(chunk)
+		}
+		if len(stream.window) == 0 && stream.isReading {
+			// A read that passes many deleted keys can outlast the timeout of both ends. The follower
+			// acknowledges a repeated chunk 0, and without data that cannot start a transfer.
+			s.sendChunk(stream.beginChunkAt(0))
 		}
 	}
 }
