@@ -67,6 +67,10 @@ func (s *DiskStore) openDatabase() error {
 	if err := s.createDirectory(); err != nil {
 		return err
 	}
+	// Staged tables may be what fills the disk.
+	if err := s.config.FS.RemoveAll(s.getStagingDirectory()); err != nil {
+		return err
+	}
 	if err := s.checkFreeSpace(); err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func (s *DiskStore) openDatabase() error {
 		err = errors.Join(err, iterator.Close())
 	}
 	if err == nil {
-		err = errors.Join(s.config.FS.RemoveAll(s.getStagingDirectory()), s.config.FS.MkdirAll(s.getStagingDirectory(), directoryMode))
+		err = s.config.FS.MkdirAll(s.getStagingDirectory(), directoryMode)
 	}
 	if err != nil {
 		s.cancel()

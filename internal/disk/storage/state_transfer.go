@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -75,9 +77,10 @@ func (s *DiskStore) closeIterator(iterator *pebble.Iterator) {
 // StageStateTransfer implements Store. A background job writes the chunks to tables.
 func (s *DiskStore) StageStateTransfer(checkpoint rowstore.Checkpoint) rowstore.StateTransferWriter {
 	writer := &diskStateTransferWriter{store: s, checkpoint: checkpoint, chunks: make(chan []byte, stagingQueueLength)}
+	writer.tables = s.newTableWriter(writePacer{})
 	writer.job = s.startJob("stage state transfer", func(ctx context.Context) error {
 		// The sender sets the pace, and a replica that catches up is urgent.
-		writer.tables = s.newTableWriter(newWritebackPacer(ctx))
+		writer.tables.pacer = newWritebackPacer(ctx)
 		return writer.stageChunks(ctx)
 	})
 	return writer
@@ -141,9 +144,26 @@ func (w *diskStateTransferWriter) IsStaged() bool { return w.job.hasSucceeded.Lo
 func (w *diskStateTransferWriter) Abort() {
 	w.job.cancel()
 	w.store.startJob("discard state transfer", func(context.Context) error {
+		// The job may wait for the disk space that its own tables occupy.
+		err := w.removeStagedFiles()
 		<-w.job.done
-		return w.tables.discardTables()
+		return errors.Join(err, w.tables.discardTables())
 	})
+}
+
+// removeStagedFiles may run beside the job, because it reads only constant fields of w.tables.
+func (w *diskStateTransferWriter) removeStagedFiles() error {
+	fs, directory := w.store.config.FS, w.store.getStagingDirectory()
+	names, err := fs.List(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if path := fs.PathJoin(directory, name); strings.HasPrefix(path, w.tables.pathPrefix+"-") {
+			err = errors.Join(err, fs.RemoveAll(path))
+		}
+	}
+	return err
 }
 
 // stateTransferInstall replaces the database with staged tables in the background.

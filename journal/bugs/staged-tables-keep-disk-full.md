@@ -1,0 +1,13 @@
+# The tables of an abandoned state transfer kept the disk full
+
+**Found by** an independent test of the storage layer.
+
+**Symptom.** A state transfer filled a replica's disk. After a restart the replica still waited for free space, with 37 of 40 MiB in `store/staging/`.
+
+**Cause.** The store wrote its space probe, which waits without limit, before it emptied the staging directory. In a running node, `Abort` waited for the staging job, whose write waited for the space of its own tables.
+
+**Fix.** A start empties the directory first. `Abort` removes the transfer's files before it waits for the job. The one table that is still open keeps its space until its write has completed.
+
+**Cost.** None.
+
+**Tests.** `TestOpenRemovesStagedTablesBeforeItNeedsSpace` and `TestAbortRemovesStagedTablesWhileAWriteWaitsForSpace`.
