@@ -33,8 +33,7 @@ type aioEvent struct {
 	result, _ int64
 }
 
-// aioContext is a Linux AIO context for one write. Its calls are raw system calls, which do not
-// wake the Go runtime's monitor thread.
+// aioContext is a Linux AIO context for one write.
 type aioContext struct {
 	id      uintptr
 	eventFD int
@@ -71,7 +70,8 @@ func (c *aioContext) submitWrite(descriptor uintptr, data []byte, offset int64) 
 		flags:      aioFlagEventFD,
 		eventFD:    uint32(c.eventFD),
 	}
-	_, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blocks)))
+	// io_submit can block, as on a frozen file system. A raw call would then stop every goroutine at the next garbage collection.
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, c.id, 1, uintptr(unsafe.Pointer(&c.blocks)))
 	return errno == 0
 }
 

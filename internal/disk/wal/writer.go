@@ -1,6 +1,9 @@
 package wal
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // writeRequest is one frame to write and sync.
 type writeRequest struct {
@@ -10,12 +13,24 @@ type writeRequest struct {
 	isExtending bool
 }
 
+// Some file systems complete a direct write inside io_submit. That blocks the event loop, and a slow disk
+// would count as its scheduling delay. So maxSlowSubmitCount consecutive calls that each take
+// slowSubmitDuration suspend AIO for aioSuspensionDuration.
+const (
+	slowSubmitDuration    = 2 * time.Millisecond
+	maxSlowSubmitCount    = 3
+	aioSuspensionDuration = 10 * time.Minute
+)
+
 // writer performs one durable write at a time without blocking its caller. It uses AIO, which needs
 // no second thread, where that is truly asynchronous: for direct writes within a file. A goroutine
 // performs all other writes, and repeats any that AIO fails.
 type writer struct {
 	// aio is nil if it is disabled or unavailable.
 	aio *aioContext
+	// slowSubmitCount counts consecutive slow calls of io_submit.
+	slowSubmitCount int
+	aioResumeTime   time.Time
 
 	current   writeRequest
 	isAIODone bool
@@ -35,11 +50,22 @@ func newWriter(config Config) *writer {
 func (w *writer) submitWrite(request writeRequest) {
 	w.current = request
 	target := request.segment
-	canUseAIO := w.aio != nil && target.aioFile != nil && !request.isExtending &&
+	canUseAIO := w.aio != nil && time.Now().After(w.aioResumeTime) && target.aioFile != nil && !request.isExtending &&
 		(target.aioObserver == nil || target.aioObserver.BeginWrite(request.data, request.offset))
-	if !canUseAIO || !w.aio.submitWrite(target.aioFile.Fd(), request.data, request.offset) {
+	if !canUseAIO || !w.submitAIO(request) {
 		w.requests <- request
 	}
+}
+
+func (w *writer) submitAIO(request writeRequest) (isStarted bool) {
+	startTime := time.Now()
+	isStarted = w.aio.submitWrite(request.segment.aioFile.Fd(), request.data, request.offset)
+	if time.Since(startTime) < slowSubmitDuration {
+		w.slowSubmitCount = 0
+	} else if w.slowSubmitCount++; w.slowSubmitCount == maxSlowSubmitCount {
+		w.slowSubmitCount, w.aioResumeTime = 0, time.Now().Add(aioSuspensionDuration)
+	}
+	return isStarted
 }
 
 func (w *writer) handleAIOCompletion() {
