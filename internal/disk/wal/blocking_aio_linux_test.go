@@ -59,7 +59,7 @@ func TestSynchronousSubmitsMoveWritesToTheGoroutine(t *testing.T) {
 	}()
 	for range maxSlowSubmitCount {
 		w.submitWrite(request)
-		w.handleAIOCompletion()
+		w.aio.readCompletion()
 	}
 	if len(w.requests) != 0 {
 		t.Fatalf("one of the first %d writes did not use AIO", maxSlowSubmitCount)
