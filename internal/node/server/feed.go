@@ -119,6 +119,10 @@ func (s *storeService) Subscribe(ctx context.Context, request *puckettv1.Subscri
 	}
 	defer s.subscriptions.releaseSubscription()
 	for s.draining.Err() == nil {
+		// The clock decides, because the timer that sets ctx.Err can be late.
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) <= 0 {
+			return connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+		}
 		batch, err := readBatch(ctx, subscription, subscription.GetPresentTimestamp())
 		switch {
 		case err != nil:
