@@ -27,7 +27,11 @@ type stepResult[T any] struct {
 }
 
 func (c *Client) decodeToken(token []byte) (*session.ReadSet, error) {
-	return session.DecodeReadSet(slices.Clone(token), c.clusterID, c.GetShardCount())
+	reads, err := session.DecodeReadSet(slices.Clone(token), c.clusterID, c.GetShardCount())
+	if err == nil {
+		reads.MarkImported()
+	}
+	return reads, err
 }
 
 // runStep runs step on loop. operations are those of a commit, and nil for any other step. If the call is canceled or

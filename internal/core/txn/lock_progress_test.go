@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/lock"
+	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
@@ -14,6 +15,46 @@ import (
 // sendRerunFetch locks keys on shard 1 for an owner that is older than all other requests.
 func (h *harness) sendRerunFetch(abortCount int, keys ...string) uint64 {
 	return h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, Lock: wire.LockExclusive, AbortCount: abortCount, Owner: lock.Owner{Priority: -1}})
+}
+
+func TestRepeatedFetchDelaysAWriterByOneLease(t *testing.T) {
+	const lease = read.BaseLease << (read.LockAllAbortCount - 1)
+	for name, c := range map[string]struct {
+		keys         []string
+		pollInterval time.Duration
+	}{
+		"one key":          {[]string{stockKey}, 20 * time.Millisecond},
+		"alternating keys": {[]string{stockKey, getKey("other", 1)}, lease / 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newStockedHarness(t, 5)
+			h.waitForResponse(h.sendRerunFetch(read.LockAllAbortCount, stockKey))
+			var operations []kv.Operation
+			for _, key := range c.keys {
+				operations = append(operations, kv.PutCounter(key, 9, 0, 9))
+			}
+			startTime, commitID := h.now, h.sendCommit(getKey("restock", 1), operations...)
+			for index := 1; h.responses[commitID].Outcome.Status != kv.StatusCommitted; index++ {
+				if h.now-startTime > lease+2*c.pollInterval {
+					t.Fatalf("the writer has no commit after %v, expected one after the lease of %v", h.now-startTime, lease)
+				}
+				h.sendRerunFetch(read.LockAllAbortCount, c.keys[index%len(c.keys)])
+				h.runFor(c.pollInterval)
+			}
+			h.expectIdle()
+		})
+	}
+}
+
+func TestRerunOfAnOverdueAttemptHasAFullLease(t *testing.T) {
+	h := newStockedHarness(t, 5)
+	h.waitForResponse(h.sendRerunFetch(read.LockAllAbortCount, stockKey))
+	h.expectStatus(h.sendPurchase("first"), kv.StatusCommitted)
+	h.waitForResponse(h.sendRerunFetch(read.LockAllAbortCount+1, stockKey))
+	startTime := h.now
+	if h.expectStatus(h.sendPurchase("second"), kv.StatusCommitted); h.now-startTime < 3*read.BaseLease {
+		t.Errorf("the purchase waited %v, expected the rerun's lease of %v", h.now-startTime, 4*read.BaseLease)
+	}
 }
 
 func TestWaitersOfOneRowDoNotDelayOtherRows(t *testing.T) {

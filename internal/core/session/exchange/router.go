@@ -196,6 +196,13 @@ func (r *Router) SendRelease(shard keyspace.ShardID, owner lock.Owner) {
 	r.sendRequest(wire.GetNodeAddress(shard, r.routes[shard].leader), &wire.Request{Method: wire.MethodRelease, Owner: owner})
 }
 
+// BroadcastRelease is SendRelease to every replica of shard, for locks that another router has taken. Followers ignore it.
+func (r *Router) BroadcastRelease(shard keyspace.ShardID, owner lock.Owner) {
+	for replica := range keyspace.ReplicaCount {
+		r.sendRequest(wire.GetNodeAddress(shard, replica), &wire.Request{Method: wire.MethodRelease, Owner: owner})
+	}
+}
+
 // sendRequest sends a request that is neither tracked nor retried.
 func (r *Router) sendRequest(to wire.Address, request *wire.Request) {
 	r.buffer = request.Append(r.buffer[:0])

@@ -207,7 +207,11 @@ func (f *fetchRound) limitPartialBytes() {
 // Release releases the advisory locks of reads. Delivery is not confirmed: the locks also expire.
 func (r *Runner) Release(reads *ReadSet) {
 	for _, shard := range reads.lockedShards {
-		r.router.SendRelease(shard, reads.owner)
+		if reads.hasImportedLocks {
+			r.router.BroadcastRelease(shard, reads.owner)
+		} else {
+			r.router.SendRelease(shard, reads.owner)
+		}
 	}
 	reads.lockedShards = nil
 }

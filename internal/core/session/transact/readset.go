@@ -38,6 +38,8 @@ type ReadSet struct {
 	contentionScore uint64
 	// lockedShards may hold advisory locks or queued fetches of owner.
 	lockedShards []keyspace.ShardID
+	// hasImportedLocks is true if lockedShards came from a token, so that this session may not know their leaders.
+	hasImportedLocks bool
 }
 
 // restartAttempt discards the reads after a conflict, and keeps the priority.
@@ -63,6 +65,9 @@ func (r *ReadSet) setFingerprintFromOperations(operations []kv.Operation) {
 		r.SetFingerprint(keys...)
 	}
 }
+
+// MarkImported records that another session may have taken the current attempt's locks.
+func (r *ReadSet) MarkImported() { r.hasImportedLocks = len(r.lockedShards) > 0 }
 
 // HasReads reports whether the current attempt has fetched a key.
 func (r *ReadSet) HasReads() bool { return len(r.stamps) > 0 }

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -74,6 +75,27 @@ type leaseTracker struct {
 	expiredTimes map[wire.Address]time.Duration
 	// suspects have reached BaseLease since the last takeSilentClients.
 	suspects []wire.Address
+	// overdueAttempts have let a lease expire while another request waited. The value is when the attempt is forgotten.
+	overdueAttempts map[attemptKey]time.Duration
+}
+
+// attemptKey identifies one attempt of a read-then-write transaction or read.
+type attemptKey struct {
+	owner      lock.Owner
+	abortCount int
+}
+
+func (t *leaseTracker) isOverdue(attempt attemptKey, now time.Duration) bool {
+	return now < t.overdueAttempts[attempt]
+}
+
+// markOverdue makes isOverdue true for one lease from now.
+func (t *leaseTracker) markOverdue(attempt attemptKey, now time.Duration) {
+	t.overdueAttempts[attempt] = now + getLease(attempt.abortCount)
+}
+
+func (t *leaseTracker) forgetIdleAttempts(now time.Duration) {
+	maps.DeleteFunc(t.overdueAttempts, func(_ attemptKey, endTime time.Duration) bool { return now >= endTime })
 }
 
 func (t *leaseTracker) getEstimate(isMultiShard bool) *lockTimeEstimate {

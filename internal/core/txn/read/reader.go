@@ -84,7 +84,7 @@ func NewReader(e *env.Environment, d Dependencies) *Reader {
 		Environment: e, peers: d.Peers, locks: d.Locks, log: d.Log, loader: d.Loader, ids: d.IDs, barrierReader: d.BarrierReader, holdLookups: d.HoldLookups,
 		ownerFetches: map[lock.Owner][]*fetch{},
 		largeReads:   newReadPacer(e, d.Log, d.BulkPacer),
-		leases:       leaseTracker{expiredTimes: map[wire.Address]time.Duration{}},
+		leases:       leaseTracker{expiredTimes: map[wire.Address]time.Duration{}, overdueAttempts: map[attemptKey]time.Duration{}},
 	}
 }
 
@@ -254,7 +254,13 @@ func (f *fetch) HandleVerdict(verdict lock.Verdict) {
 	f.grantTime, f.locks.RevocationTime = r.Now, r.Now+f.lockTimes.getContendedLease(r.Now, f.abortCount)
 	if f.deadline = r.Now + getLease(f.abortCount); f.isConfirmed || !f.locks.HasLocks() {
 		f.removeFetch()
-	} else if f.isAwaited = f.locks.HasQueuedSuccessor(); f.isAwaited {
+		return
+	}
+	if attempt := f.getAttemptKey(); r.leases.isOverdue(attempt, r.Now) {
+		r.leases.markOverdue(attempt, r.Now)
+		f.locks.RevocationTime = r.Now
+	}
+	if f.isAwaited = f.locks.HasQueuedSuccessor(); f.isAwaited {
 		r.awaitedCount++
 	}
 }
@@ -353,6 +359,7 @@ func (r *Reader) SweepFetches() {
 		}
 		f.cancelFetch(kv.RefusalTimeout)
 	})
+	r.leases.forgetIdleAttempts(r.Now)
 	// Each queued fetch of a frozen client would cost another lease. A live client asks again, and
 	// keeps its priority.
 	if silentClients := r.leases.takeSilentClients(); len(silentClients) > 0 {
@@ -364,6 +371,26 @@ func (f *fetch) recordExpiry() {
 	f.reader.Counters.ExpiredLeases++
 	f.lockTimes.recordExpiry(f.reader.Now)
 	f.reader.leases.recordExpiry(f.replyTo.Client, f.reader.Now-f.grantTime)
+	if f.locks.HasQueuedKey() {
+		f.endAttemptLeases()
+	}
+}
+
+func (f *fetch) getAttemptKey() attemptKey { return attemptKey{f.locks.Owner, f.abortCount} }
+
+// endAttemptLeases lets any waiter revoke the present and future locks of the fetch's attempt. Otherwise
+// an attempt that repeats its fetches would keep a key locked without limit.
+func (f *fetch) endAttemptLeases() {
+	r, attempt := f.reader, f.getAttemptKey()
+	if r.leases.isOverdue(attempt, r.Now) {
+		return
+	}
+	r.leases.markOverdue(attempt, r.Now)
+	for _, other := range r.ownerFetches[attempt.owner] {
+		if other.abortCount == attempt.abortCount && other.locks.IsHolding() {
+			other.locks.RevocationTime = min(other.locks.RevocationTime, r.Now)
+		}
+	}
 }
 
 // HandleDisconnect ends the fetches of client.
