@@ -13,13 +13,6 @@ import (
 // lockQueuePeriod is the time after a hand-off in which the session expects another. It covers several turns.
 const lockQueuePeriod = 20 * time.Millisecond
 
-const (
-	// maxPartialBytes limits the values that a session's rounds keep while they wait for other shards. A single round may exceed it.
-	maxPartialBytes = 64 << 20
-	// smallPartialBytes is the size up to which a round is never refused, so that large reads cannot exclude small ones.
-	smallPartialBytes = 8 << 10
-)
-
 // IsInLockQueue reports whether calls of this session are probably taking turns on a hot key. A delay of
 // its input or output then delays every later turn, also those of other clients.
 func (r *Runner) IsInLockQueue() bool { return r.router.GetTime() < r.lockQueueEnd }
@@ -37,8 +30,6 @@ type fetchRound struct {
 	policy  wire.LockPolicy
 	groups  []exchange.KeyGroup
 	fetched []lock.FetchedRow
-	// partialBytes is the size of the values in fetched while a response is outstanding.
-	partialBytes int
 	// groupInterval is the longest interval of a wire.CodeDefer, or 0.
 	groupInterval time.Duration
 	done          func()
@@ -150,7 +141,7 @@ func (f *fetchRound) joinBarrierRead() {
 }
 
 func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ bool) {
-	group := f.groups[groupIndex]
+	group, addedBytes := f.groups[groupIndex], 0
 	if f.Err == nil {
 		f.reads.lastShard = group.Shard
 	}
@@ -161,7 +152,7 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 		f.reads.highestClock = max(f.reads.highestClock, response.Timestamp)
 		for position, index := range group.Indexes {
 			f.fetched[index] = response.Fetched[position]
-			f.addPartialBytes(len(f.fetched[index].Row.Value))
+			addedBytes += len(f.fetched[index].Row.Value)
 			f.reads.addContention(group.Shard, &f.fetched[index])
 			if f.fetched[index].Token.IsHandoff() {
 				f.runner.lockQueueEnd = f.runner.router.GetTime() + lockQueuePeriod
@@ -171,7 +162,11 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 		// A fetch that timed out may still be queued.
 		f.reads.addLockedShard(group.Shard)
 	}
-	f.limitPartialBytes()
+	// A deferred round reads all its keys again.
+	if budget := &f.runner.partialBudget; f.groupInterval > 0 || !f.RetainBytes(budget, addedBytes) {
+		f.ReleaseBytes(budget)
+		clear(f.fetched)
+	}
 	switch {
 	case f.RemainingCount > 0:
 	case f.groupInterval == 0 || f.Err != nil && !exchange.IsConflict(f.Err):
@@ -180,27 +175,6 @@ func (f *fetchRound) HandleResponse(groupIndex int, response *wire.Response, _ b
 		f.joinBarrierRead()
 	default:
 		f.joinGroup()
-	}
-}
-
-func (f *fetchRound) addPartialBytes(change int) {
-	f.partialBytes += change
-	f.runner.partialBytes += change
-}
-
-// limitPartialBytes follows each response. It fails an incomplete round that exceeds maxPartialBytes, and discards
-// the rows of a failed or deferred one. No round waits for memory, and the last one that has any is never refused.
-func (f *fetchRound) limitPartialBytes() {
-	totalBytes := f.runner.partialBytes
-	if f.Err == nil && f.RemainingCount > 0 && f.partialBytes > smallPartialBytes && totalBytes > max(maxPartialBytes, f.partialBytes) {
-		f.Err = exchange.ErrOverloaded
-	}
-	isDiscarded := f.Err != nil || f.groupInterval > 0
-	if isDiscarded {
-		clear(f.fetched)
-	}
-	if isDiscarded || f.RemainingCount == 0 {
-		f.addPartialBytes(-f.partialBytes)
 	}
 }
 

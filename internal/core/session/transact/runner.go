@@ -14,8 +14,7 @@ import (
 
 // Runner runs the transactions that read.
 type Runner struct {
-	// partialBytes is the sum of fetchRound.partialBytes.
-	partialBytes int
+	partialBudget exchange.PartialBudget
 
 	router       *exchange.Router
 	barrierReads *barrier.ReadScheduler
