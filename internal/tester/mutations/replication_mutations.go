@@ -27,6 +27,16 @@ var replicationMutations = []mutation{
 		replacement: "if ",
 	},
 	{
+		name: "state-transfer-silent-during-read", promise: 1, path: "internal/core/replica/state_transfer_sender.go", needsRejoinTests: true,
+		original:    "if len(stream.window) == 0 && stream.isReading {",
+		replacement: "if false {",
+	},
+	{
+		name: "ready-behind-leader", promise: 1, path: "internal/core/replica/status.go", needsRejoinTests: true,
+		original:    "case r.isBehindLeader():",
+		replacement: "case false:",
+	},
+	{
 		name: "serve-before-catching-up", promise: 1, path: "internal/core/replica/apply.go",
 		original:    "leader == a.self && a.applied.term == term",
 		replacement: "leader == a.self",
