@@ -80,7 +80,7 @@ each backtrack search all their subsets and 5 of 100,000 simulations inconclusiv
   raised 3 false alarms in 4,064 runs once the simulator used values near the limits.
 - **Mismatch errors.** The operations are compared, not their hash, which is the store's and could omit a field.
 - **Resolution time.** Measuring from healing to the final answer would time the tester's own delay in asking.
-  Only continuous polling counts, and only while no fault other than clock skew is active.
+  Only continuous polling counts, and only while the shards of the ID and of its keys have no outage.
 
 ## The counterexample of the cross-check
 

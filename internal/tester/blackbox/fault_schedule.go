@@ -33,22 +33,22 @@ type faultKind struct {
 
 // faultKinds has only faults that docs/guarantees.md lists as tolerated.
 var faultKinds = []faultKind{
-	{verify.Fault{Name: "kill-leader"}, isSameNode, time.Second, (*injector).killNodes},
-	{verify.Fault{Name: "kill-zone"}, isSameZone, time.Second, (*injector).killNodes},
+	{verify.Fault{Name: "kill-leader", KeepsMajorities: true}, isSameNode, time.Second, (*injector).killNodes},
+	{verify.Fault{Name: "kill-zone", KeepsMajorities: true}, isSameZone, time.Second, (*injector).killNodes},
 	{verify.Fault{Name: "kill-shard"}, isSameShard, time.Second, (*injector).killNodes},
 	{verify.Fault{Name: "power-loss"}, isAnyNode, time.Second, (*injector).cutPower},
 	{verify.Fault{Name: "exclusion"}, isSameZone, 10 * time.Second, (*injector).excludeNodes},
-	{verify.Fault{Name: "pause-zone"}, isSameZone, time.Second, (*injector).pauseNodes},
+	{verify.Fault{Name: "pause-zone", KeepsMajorities: true}, isSameZone, time.Second, (*injector).pauseNodes},
 	{verify.Fault{Name: "pause-shard"}, isSameShard, time.Second, (*injector).pauseNodes},
-	{verify.Fault{Name: "partition-zone"}, isSameZone, time.Second, (*injector).isolateNodes},
+	{verify.Fault{Name: "partition-zone", KeepsMajorities: true}, isSameZone, time.Second, (*injector).isolateNodes},
 	{verify.Fault{Name: "partition-shard", IsolatesOneShard: true}, isSameShard, 4 * time.Second, (*injector).isolateNodesFromClients},
-	{verify.Fault{Name: "partition-one-way"}, isSameNode, time.Second, (*injector).dropInbound},
-	{verify.Fault{Name: "empty-disk"}, isSameZone, time.Second, (*injector).wipeDisks},
-	{verify.Fault{Name: "old-disk"}, isSameNode, time.Second, (*injector).rollBackDisk},
-	{verify.Fault{Name: "slow-disk"}, isSameNode, time.Second, (*injector).delaySyncs},
-	{verify.Fault{Name: "clock-skew", MayChangeClocks: true}, isSameZone, time.Second, (*injector).skewClocks},
-	{verify.Fault{Name: "rolling-restart"}, isAnyNode, time.Second, (*injector).restartNodes},
-	{verify.Fault{Name: "move"}, isInFirstZone, time.Second, (*injector).moveZone},
+	{verify.Fault{Name: "partition-one-way", KeepsMajorities: true}, isSameNode, time.Second, (*injector).dropInbound},
+	{verify.Fault{Name: "empty-disk", KeepsMajorities: true}, isSameZone, time.Second, (*injector).wipeDisks},
+	{verify.Fault{Name: "old-disk", KeepsMajorities: true}, isSameNode, time.Second, (*injector).rollBackDisk},
+	{verify.Fault{Name: "slow-disk", KeepsMajorities: true}, isSameNode, time.Second, (*injector).delaySyncs},
+	{verify.Fault{Name: "clock-skew", KeepsMajorities: true, MayChangeClocks: true}, isSameZone, time.Second, (*injector).skewClocks},
+	{verify.Fault{Name: "rolling-restart", KeepsMajorities: true}, isAnyNode, time.Second, (*injector).restartNodes},
+	{verify.Fault{Name: "move", KeepsMajorities: true}, isInFirstZone, time.Second, (*injector).moveZone},
 }
 
 // runFaults injects one fault at a time, until each selected kind has occurred and settings.duration has passed.

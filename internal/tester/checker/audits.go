@@ -31,6 +31,12 @@ func (w *worker) compareTotals(name string, initial, inflow, final int64) {
 // checkAudits verifies that idle replicas hold no transaction state and agree with each other.
 func (w *worker) checkAudits() {
 	shardAudits := make(map[int][]history.Audit)
+	// Without the final state no replica is audited, and checkCompleteness reports that.
+	if w.metadata.HasFinalState {
+		for shard := range w.metadata.ShardCount {
+			shardAudits[shard] = nil
+		}
+	}
 	for _, audit := range w.metadata.Audits {
 		shardAudits[audit.Shard] = append(shardAudits[audit.Shard], audit)
 		w.checkedCounts[PropertyLockRelease]++
@@ -44,7 +50,7 @@ func (w *worker) checkAudits() {
 		if len(audits) < replicasPerShard {
 			w.addInconclusiveReason("only %d of the %d replicas of shard %d were audited", len(audits), replicasPerShard, shard)
 		}
-		for _, audit := range audits[1:] {
+		for _, audit := range audits[min(1, len(audits)):] {
 			w.checkedCounts[PropertyReplicaAgreement]++
 			if first := audits[0]; audit.Digest != first.Digest {
 				w.reportFinal(PropertyReplicaAgreement, "node %d.%d has digest %s at applied index %d, but node %d.%d has %s at %d",

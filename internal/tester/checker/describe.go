@@ -58,6 +58,27 @@ func describeCall(call *history.Record) string {
 	return fmt.Sprintf("%.6fs to %.6fs: %s", call.Invoked.Seconds(), call.Completed.Seconds(), text)
 }
 
+// describeKeyItems returns what s observed of key and did to it, which the abbreviated lists of describeCall may omit.
+func describeKeyItems(s step, key string, item int) (lines []string) {
+	switch {
+	case s.Kind == history.KindBounds:
+		return []string{"observed bounds: " + describeBounds(s.Bounds[item])}
+	case s.request == nil:
+		return []string{"observed row: " + describeRow(s.Entries[item].Row)}
+	}
+	for _, read := range s.request.Reads {
+		if read.Key == key {
+			lines = append(lines, "observed row: "+describeRow(read.Row))
+		}
+	}
+	for _, operation := range s.request.Operations {
+		if operation.Key == key {
+			lines = append(lines, "operation: "+describeOperation(operation))
+		}
+	}
+	return abbreviateList(lines)
+}
+
 // describeRequests describes the request that the answer refers to, or else the last one.
 func describeRequests(call *history.Record) string {
 	if len(call.Requests) == 0 {

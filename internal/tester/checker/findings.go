@@ -15,6 +15,8 @@ const maxViolationsPerProperty = 3
 // totals are the sums and maxima that a worker accumulates.
 type totals struct {
 	checkedCounts, violationCounts [propertyCount]int64
+	// skippedCounts has the comparisons that an earlier violation on the same key prevented.
+	skippedCounts [propertyCount]int64
 
 	operationCount, finalRowCount                  int64
 	committedCount, rejectedCount, unresolvedCount int64
@@ -78,6 +80,7 @@ func (c *check) sumTotals() totals {
 	for _, w := range c.workers {
 		for property := range propertyCount {
 			sum.checkedCounts[property] += w.checkedCounts[property]
+			sum.skippedCounts[property] += w.skippedCounts[property]
 			sum.violationCounts[property] += w.violationCounts[property]
 		}
 		sum.operationCount += w.operationCount
@@ -121,11 +124,12 @@ func (t *totals) buildPropertyResult(property Property) PropertyResult {
 	result := PropertyResult{
 		Property: property, Promise: definition.promise, Description: definition.description, Verdict: VerdictPass,
 		CheckedCount: max(t.checkedCounts[property], t.violationCounts[property]), ViolationCount: t.violationCounts[property],
+		SkippedCount: t.skippedCounts[property],
 	}
 	switch {
 	case result.ViolationCount > 0:
 		result.Verdict = VerdictFail
-	case property == PropertyResolution && t.unresolvedCount > 0:
+	case result.SkippedCount > 0, property == PropertyResolution && t.unresolvedCount > 0:
 		result.Verdict = VerdictInconclusive
 	case result.CheckedCount == 0:
 		result.Verdict = VerdictNotExercised

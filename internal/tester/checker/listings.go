@@ -77,7 +77,7 @@ func (w *worker) compareNextListing(events []event) {
 	} else if snapshot := w.backups[index].Snapshot; snapshot != nil && (snapshot.OmitsRows || isOmittedHold(r.key, r.row, observed)) {
 		return
 	}
-	w.checkedCounts[found.property]++
+	w.countComparison(found.property)
 	if r.hasFailed || matchRow(&r.row, observed) {
 		return
 	}

@@ -126,14 +126,17 @@ func (w *worker) replayStep(s step, item int) {
 	if s.request == nil && item == 0 {
 		w.operationCount++
 	}
+	w.countStep(s, item)
 	if r.hasFailed {
+		if s.request != nil && s.Outcome.Status == kv.StatusCommitted && r.row.Kind == kv.RowCounter {
+			w.countComparison(PropertyCounterBounds)
+		}
 		return
 	}
-	w.countStep(s, item)
 	before := r.row
 	if found := s.applyToKey(r.key, item, &r.row); found != nil {
 		w.reportKey(found, s.Interval, func() []string {
-			return []string{"expected row: " + describeRow(before), "contradicted by: " + describeCall(s.Record)}
+			return slices.Concat([]string{"expected row: " + describeRow(before)}, describeKeyItems(s, r.key, item), []string{"contradicted by: " + describeCall(s.Record)})
 		})
 		return
 	}
@@ -155,13 +158,22 @@ func (w *worker) replayStep(s step, item int) {
 	}
 }
 
+// countComparison counts one on the current key, as skipped if its replay has ended.
+func (w *worker) countComparison(property Property) {
+	if w.replay.hasFailed {
+		w.skippedCounts[property]++
+	} else {
+		w.checkedCounts[property]++
+	}
+}
+
 func (w *worker) countStep(s step, item int) {
-	w.checkedCounts[PropertySerializability]++
+	w.countComparison(PropertySerializability)
 	switch {
 	case s.Kind == history.KindBounds && s.IsIdle:
-		w.checkedCounts[PropertyLockRelease]++
+		w.countComparison(PropertyLockRelease)
 	case s.request != nil && s.Outcome.Status == kv.StatusRejected && s.Outcome.Failure.Key == s.getItemKey(item):
-		w.checkedCounts[PropertyTrueRejections]++
+		w.countComparison(PropertyTrueRejections)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 // A history file is fileMagic, formatVersion (4 bytes), a frame with the fileHeader as JSON, and one
@@ -159,6 +161,9 @@ func (header *fileHeader) validateFields() error {
 	generatorCount := header.Metadata.GeneratorCount
 	if generatorCount < 1 || generatorCount > maxGeneratorCount {
 		return fmt.Errorf("generator_count is %d, expected 1 to %d", generatorCount, maxGeneratorCount)
+	}
+	if shardCount := header.Metadata.ShardCount; shardCount < 0 || shardCount > keyspace.SlotCount {
+		return fmt.Errorf("shard_count is %d, expected 0 to %d", shardCount, keyspace.SlotCount)
 	}
 	var generators []int
 	for _, backup := range header.Metadata.Backups {

@@ -96,6 +96,10 @@ type Metadata struct {
 	HasAssets     bool      `json:"has_assets"`
 	HasFinalState bool      `json:"has_final_state"`
 	Partition     Partition `json:"partition,omitzero"`
+	// ShardCount is 0 if the history does not record it. It then has no Outages either.
+	ShardCount int `json:"shard_count,omitempty"`
+	// Outages has the effect on the shards of those Faults that name their nodes.
+	Outages []Outage `json:"outages,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`
 	InitialRanges  []InitialRange `json:"initial_ranges"`
@@ -182,6 +186,7 @@ func (m *Metadata) mergePart(part *Metadata) {
 	m.HasFinalState = m.HasFinalState || part.HasFinalState
 	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)
 	m.Faults = slices.Concat(m.Faults, part.Faults)
+	m.ShardCount, m.Outages = max(m.ShardCount, part.ShardCount), slices.Concat(m.Outages, part.Outages)
 	m.Audits = slices.Concat(m.Audits, part.Audits)
 	m.Measurements = slices.Concat(m.Measurements, part.Measurements)
 	for _, backup := range part.Backups {

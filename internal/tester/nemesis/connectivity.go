@@ -19,7 +19,8 @@ type connectivity struct {
 	cutLinks [][]bool
 }
 
-func computeConnectivity(shardCount int, injections []*injection) *connectivity {
+// computeConnectivity also counts the targets of faults of downKinds as down.
+func computeConnectivity(shardCount int, injections []*injection, downKinds ...workload.FaultKind) *connectivity {
 	nodeCount := shardCount * keyspace.ReplicaCount
 	c := &connectivity{candidates: make([][]wire.Address, shardCount), cutLinks: make([][]bool, nodeCount)}
 	isDown, isCutFromClients := make([]bool, nodeCount), make([]bool, nodeCount)
@@ -27,7 +28,7 @@ func computeConnectivity(shardCount int, injections []*injection) *connectivity 
 		for _, node := range active.nodes {
 			var faults admin.Faults
 			active.addFaults(node.address, &faults)
-			if active.Kind.IsKill() || active.Kind == workload.FaultPause || faults.Disk.IsFull {
+			if active.Kind.IsKill() || active.Kind == workload.FaultPause || faults.Disk.IsFull || slices.Contains(downKinds, active.Kind) {
 				isDown[node.address] = true
 			}
 			if faults.Network.DropClientInbound || faults.Network.DropClientOutbound {

@@ -24,6 +24,7 @@ type Timeline struct {
 // epoch is a period with one set of injections. It lasts until the start of the next.
 type epoch struct {
 	start        time.Duration
+	injections   []*injection
 	connectivity *connectivity
 }
 
@@ -50,7 +51,7 @@ func (t *Timeline) removeInjection(removed *injection, getElapsed func() time.Du
 }
 
 func (t *Timeline) startEpoch(getElapsed func() time.Duration) time.Duration {
-	added := epoch{connectivity: computeConnectivity(t.shardCount, t.active), start: getElapsed()}
+	added := epoch{injections: slices.Clone(t.active), connectivity: computeConnectivity(t.shardCount, t.active), start: getElapsed()}
 	epochs := append(slices.Clip(*t.epochs.Load()), added)
 	t.epochs.Store(&epochs)
 	return added.start

@@ -106,8 +106,11 @@ func (r *Report) describeAvailability(p *promise) {
 			formatCount(underFaults.Offered), formatCount(underFaults.Committed))
 	default:
 		p.Verdict = verdictMeasured
-		p.Note = fmt.Sprintf("%s of %s reachable requests committed (%.2f%%), and the run had %s rejections. The longest shard stall was %.0f ms.",
-			formatCount(committed), formatCount(offered), 100*float64(committed)/float64(offered), formatCount(rejected), r.MaxShardStallMS)
+		p.Note = fmt.Sprintf("%s of %s reachable requests committed (%.2f%%), and the run had %s rejections.",
+			formatCount(committed), formatCount(offered), 100*float64(committed)/float64(offered), formatCount(rejected))
+		if r.MaxShardStallMS > 0 {
+			p.Note += fmt.Sprintf(" The longest shard stall was %.0f ms.", r.MaxShardStallMS)
+		}
 	}
 }
 

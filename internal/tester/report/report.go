@@ -22,50 +22,24 @@ type Report struct {
 	InconclusiveReasons []string                 `json:"inconclusive_reasons"`
 	Properties          []checker.PropertyResult `json:"properties"`
 
-	NodeCount         int     `json:"node_count"`
-	RowCount          int64   `json:"row_count"`
-	LoadSeconds       float64 `json:"load_seconds"`
-	RunSeconds        float64 `json:"run_seconds"`
+	RunFigures
 	CheckSeconds      float64 `json:"check_seconds"`
 	CheckedOperations int64   `json:"checked_operations"`
 	CheckedRows       int64   `json:"checked_rows"`
-	// CPUSeconds and PeakMemoryBytes are sums over the nodes. CPUSeconds also includes GatewayCPUSeconds.
-	CPUSeconds          float64 `json:"cpu_seconds"`
-	PeakMemoryBytes     int64   `json:"peak_memory_bytes"`
-	GatewayCPUSeconds   float64 `json:"gateway_cpu_seconds"`
-	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds"`
 	// HotWriteFraction is the fraction of writes that hit the busiest 0.01% of the loaded keys.
 	HotWriteFraction float64 `json:"hot_write_fraction"`
 
-	// LeaderChanges counts the Raft terms that began while the streams ran, over all shards.
-	LeaderChanges int `json:"leader_changes"`
-
-	FaultsInjected        int             `json:"faults_injected"`
-	Faults                []history.Fault `json:"faults"`
-	MaxResolveAfterHealMS float64         `json:"max_resolve_after_heal_ms"`
-	// MaxShardStallMS is the longest time that a shard with a connected majority had requests
-	// waiting and committed none.
-	MaxShardStallMS float64 `json:"max_shard_stall_ms"`
-	// StalledShard and StallStartSeconds locate that stall.
-	StalledShard      int     `json:"stalled_shard"`
-	StallStartSeconds float64 `json:"stall_start_seconds"`
-
-	// MaxFeedLagMS is the longest time from the invocation of a probe transaction to its delivery by the feed.
-	MaxFeedLagMS float64 `json:"max_feed_lag_ms,omitempty"`
-	// MaxBackupLagMS is the highest age of the continuous backup's last durable restore point.
-	MaxBackupLagMS float64 `json:"max_backup_lag_ms,omitempty"`
+	FaultsInjected int             `json:"faults_injected"`
+	Faults         []history.Fault `json:"faults"`
+	// MaxResolveAfterHealMS is absent if the history was not checked, or if external faults covered every resolution.
+	MaxResolveAfterHealMS *float64 `json:"max_resolve_after_heal_ms,omitempty"`
 
 	Streams map[string]*Stream `json:"streams"`
 	// Holds is absent without a checkout stream.
 	Holds *Holds `json:"holds,omitempty"`
-	// Costs is absent if nothing committed, or if a node restarted while the streams ran.
-	Costs *Costs `json:"costs,omitempty"`
-	Breakdown
 	// MaxGeneratorLagMS is the longest time from a scheduled arrival to its submission. It is part
 	// of that request's latency.
 	MaxGeneratorLagMS float64 `json:"max_generator_lag_ms"`
-	// Notes lists the ways in which the run deviated from the workload file.
-	Notes []string `json:"notes,omitempty"`
 }
 
 // Stream has the measurements of one request stream. Latency runs from a request's scheduled arrival
@@ -117,7 +91,10 @@ func (r *Report) SetCheckResult(recorded *history.History, result *checker.Resul
 	r.InconclusiveReasons = append([]string{}, result.InconclusiveReasons...)
 	r.Faults = append([]history.Fault{}, recorded.Metadata.Faults...)
 	r.CheckSeconds, r.CheckedOperations, r.CheckedRows = checkDuration.Seconds(), result.OperationCount, result.FinalRowCount
-	r.MaxResolveAfterHealMS = ToMilliseconds(result.MaxResolveAfterHeal)
+	r.MaxResolveAfterHealMS = nil
+	if result.Properties != nil && (result.MaxResolveAfterHeal > 0 || !r.hasExternalFaults()) {
+		r.MaxResolveAfterHealMS = new(ToMilliseconds(result.MaxResolveAfterHeal))
+	}
 	r.FaultsInjected = 0
 	for _, fault := range r.Faults {
 		if fault.Error == "" && fault.Kind != history.ExternalFaultKind {
@@ -126,16 +103,19 @@ func (r *Report) SetCheckResult(recorded *history.History, result *checker.Resul
 	}
 }
 
-// SetNodeExits decides checker.PropertyNodeSurvival, for a run that watched the nodes' processes.
+// SetNodeExits decides checker.PropertyNodeSurvival, unless the run watched no node's process.
 // Call it after SetCheckResult.
-func (r *Report) SetNodeExits(exits ...checker.Violation) {
+func (r *Report) SetNodeExits(watchedNodeCount int, exits ...checker.Violation) {
+	if watchedNodeCount == 0 {
+		return
+	}
 	verdict := checker.VerdictPass
 	if len(exits) > 0 {
 		verdict, r.Verdict, r.Violations = checker.VerdictFail, checker.VerdictFail, append(r.Violations, exits...)
 	}
 	for index := range r.Properties {
 		if property := &r.Properties[index]; property.Property == checker.PropertyNodeSurvival {
-			property.Verdict, property.CheckedCount, property.ViolationCount = verdict, int64(r.NodeCount), int64(len(exits))
+			property.Verdict, property.CheckedCount, property.ViolationCount = verdict, int64(watchedNodeCount), int64(len(exits))
 		}
 	}
 }

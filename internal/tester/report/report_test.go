@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -59,7 +60,9 @@ func requireSubstrings(t *testing.T, text string, substrings ...string) {
 }
 
 func TestJSONHasTheDocumentedFields(t *testing.T) {
-	encoded := saveAndRead(t, buildReport("k", true).SaveJSON)
+	measured := buildReport("k", true)
+	measured.RunFigures = RunFigures{NodeCount: 3, RowCount: 1, LoadSeconds: 1, CPUSeconds: 1, PeakMemoryBytes: 1}
+	encoded := saveAndRead(t, measured.SaveJSON)
 	requireSubstrings(t, encoded, `"verdict": "pass"`, `"violations": []`, `"faults_injected": 2`, `"checked_operations": 1`)
 	for field := range strings.FieldsSeq(`node_count row_count load_seconds check_seconds cpu_seconds peak_memory_bytes hot_write_fraction
 		max_resolve_after_heal_ms max_shard_stall_ms streams offered committed rejected refused unknown committed_per_second p50_ms p99_ms
@@ -85,10 +88,10 @@ func TestFailureSurvivesJSONAndInconclusiveReasons(t *testing.T) {
 
 func TestNodeExitFailsAPassingRun(t *testing.T) {
 	r := buildReport("k", true)
-	if r.SetNodeExits(); r.Err() != nil || r.Properties[checker.PropertyNodeSurvival].Verdict != checker.VerdictPass {
+	if r.SetNodeExits(3); r.Err() != nil || r.Properties[checker.PropertyNodeSurvival].Verdict != checker.VerdictPass {
 		t.Errorf("without exits the verdict is %s and the property %+v", r.Verdict, r.Properties[checker.PropertyNodeSurvival])
 	}
-	if r.SetNodeExits(checker.Violation{Property: checker.PropertyNodeSurvival}); r.Err() == nil || r.getPromises()[0].Verdict != checker.VerdictFail {
+	if r.SetNodeExits(3, checker.Violation{Property: checker.PropertyNodeSurvival}); r.Err() == nil || r.getPromises()[0].Verdict != checker.VerdictFail {
 		t.Errorf("after an exit the verdict is %s and promise 1 is %+v", r.Verdict, r.getPromises()[0])
 	}
 }
@@ -123,6 +126,7 @@ func TestTimelinePositionsValuesAndFaults(t *testing.T) {
 func TestExternalFaultsCountAsFaults(t *testing.T) {
 	r := buildReport("k", true)
 	r.Faults, r.FaultsInjected = []history.Fault{{Kind: history.ExternalFaultKind, Target: "unknown", End: 10 * time.Second}}, 0
+	r.MaxResolveAfterHealMS = new(250.0)
 	requireSubstrings(t, saveAndRead(t, r.SaveHTML), "24 requests arrived and 15 committed", "its external faults are unknown", "Longest resolution after healing")
 	r.Faults = nil
 	requireSubstrings(t, saveAndRead(t, r.SaveHTML), "No requests ran under faults.", "No clock was skewed.")
@@ -137,4 +141,43 @@ func TestHTMLIsLegibleOnAPhone(t *testing.T) {
 	}
 	page.OpenURL("file://" + path)
 	page.RequireLegibleCharts()
+}
+
+func TestUnmeasuredFiguresAreAbsent(t *testing.T) {
+	recorded := history.New(history.Config{})
+	recorded.AddFault(history.Fault{Kind: history.ExternalFaultKind, End: time.Minute})
+	external, unchecked := &Report{}, &Report{}
+	external.SetCheckResult(recorded, checker.Check(recorded, checker.Options{}), 0)
+	unchecked.SetCheckResult(history.New(history.Config{}), &checker.Result{Verdict: checker.VerdictInconclusive}, 0)
+	output := saveAndRead(t, external.SaveJSON) + saveAndRead(t, unchecked.SaveJSON) + external.FormatText() + saveAndRead(t, buildReport("k", true).SaveHTML)
+	if figure := regexp.MustCompile(`max_resolve_after_heal_ms|Longest resolution|node_count|"cpu_seconds|stall was 0`).FindString(output); figure != "" {
+		t.Errorf("the reports contain the unmeasured figure %q", figure)
+	}
+}
+
+func TestWrongRowOfALongReadIsShownInBrowser(t *testing.T) {
+	const rowCount, wrongIndex = 100, 50
+	recorded := history.New(history.Config{})
+	recorder := recorded.NewRecorder()
+	read := history.Read{Interval: history.Interval{Invoked: 1, Completed: 2}, Timestamp: 1}
+	for index := range rowCount {
+		key, row := fmt.Sprint("seats/", index), kv.Row{Kind: kv.RowCounter, Counter: 1, Max: 1000}
+		recorder.RecordInitialRow(key, row)
+		if index == wrongIndex {
+			row.Counter += 77
+		}
+		recorder.RecordFinalRow(key, row)
+		read.Keys, read.Rows = append(read.Keys, key), append(read.Rows, row)
+	}
+	recorder.RecordRead(&read)
+	recorded.MarkFinalStateComplete()
+	r, path := &Report{}, filepath.Join(t.TempDir(), "report.html")
+	r.SetCheckResult(recorded, checker.Check(recorded, checker.Options{}), 0)
+	if err := r.SaveHTML(path); err != nil {
+		t.Fatal(err)
+	}
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	page.OpenURL("file://" + path)
+	page.WaitForText(".violation", `observed row: 78\b`)
+	page.WaitForText(".property.inconclusive", `^The final state holds each commit whole, and nothing else\s+99 checked, 1 skipped`)
 }

@@ -77,6 +77,9 @@ func formatEvidence(property checker.PropertyResult) string {
 	if property.ViolationCount > 0 {
 		return fmt.Sprintf("%s violated of %s", formatCount(property.ViolationCount), formatCount(property.CheckedCount))
 	}
+	if property.SkippedCount > 0 {
+		return fmt.Sprintf("%s checked, %s skipped after a violation on their key", formatCount(property.CheckedCount), formatCount(property.SkippedCount))
+	}
 	return formatCount(property.CheckedCount) + " checked"
 }
 
@@ -97,7 +100,9 @@ func (r *Report) getFigures() [][]string {
 	addFigure(r.PeakMemoryBytes > 0, "Peak node memory", fmt.Sprintf("%.2f GiB", float64(r.PeakMemoryBytes)/(1<<30)))
 	addFigure(r.HotWriteFraction > 0, "Writes to the hottest 0.01% of keys", fmt.Sprintf("%.1f%%", 100*r.HotWriteFraction))
 	addFigure(r.FaultsInjected > 0, "Faults injected", strconv.Itoa(r.FaultsInjected))
-	addFigure(r.FaultsInjected > 0 || r.hasExternalFaults(), "Longest resolution after healing", fmt.Sprintf("%.0f ms", r.MaxResolveAfterHealMS))
+	if resolutionMS := r.MaxResolveAfterHealMS; resolutionMS != nil {
+		addFigure(*resolutionMS > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", *resolutionMS))
+	}
 	addFigure(r.LeaderChanges > 0, "Leader changes", strconv.Itoa(r.LeaderChanges))
 	addFigure(r.MaxShardStallMS > 0, "Longest shard stall", fmt.Sprintf("%.0f ms (shard %d, from %.1f s)", r.MaxShardStallMS, r.StalledShard, r.StallStartSeconds))
 	addFigure(r.MaxFeedLagMS > 0, "Longest feed lag", fmt.Sprintf("%.0f ms", r.MaxFeedLagMS))

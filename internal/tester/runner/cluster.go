@@ -155,8 +155,9 @@ func (r *run) runWithLatency(ctx context.Context, phase func(context.Context) er
 // phases if one of its nodes exits on its own.
 func (r *run) watchNodes(ctx context.Context, phases func(context.Context) error) error {
 	if r.ClusterFile != "" {
-		return phases(ctx)
+		return r.compareNodeProcesses(ctx, phases)
 	}
+	defer func() { r.measured.WatchedNodeCount = r.report.NodeCount }()
 	phaseContext, cancelPhases := context.WithCancel(ctx)
 	defer cancelPhases()
 	var phaseErr error
@@ -180,11 +181,11 @@ func (r *run) watchNodes(ctx context.Context, phases func(context.Context) error
 	}
 }
 
-// reportExit fails the run because of the node exit that err describes.
-func (r *run) reportExit(err error) {
+// recordExit adds a violation for the node exit that err describes.
+func (r *run) recordExit(err error) {
 	summary, excerpt, _ := strings.Cut(err.Error(), "\n")
 	elapsed := r.clock.getElapsed()
-	r.report.SetNodeExits(checker.Violation{
+	r.measured.NodeExits = append(r.measured.NodeExits, checker.Violation{
 		Property: checker.PropertyNodeSurvival, Promise: 1, Summary: summary, Evidence: strings.Split(excerpt, "\n"), Start: elapsed, End: elapsed,
 	})
 }

@@ -23,6 +23,12 @@ type measurements struct {
 	MaxLag time.Duration `json:"max_lag_ns"`
 	// InconclusiveReasons are the reasons against a pass that the records do not show.
 	InconclusiveReasons []string `json:"inconclusive_reasons"`
+	// Figures and Dataset are nil in a history that does not record them.
+	Figures *report.RunFigures `json:"figures"`
+	Dataset *workload.Dataset  `json:"dataset"`
+	// WatchedNodeCount is the number of nodes whose exit the generator would have noticed.
+	WatchedNodeCount int                 `json:"watched_node_count"`
+	NodeExits        []checker.Violation `json:"node_exits"`
 }
 
 type measuredStream struct {
@@ -64,6 +70,12 @@ func (m *measurements) mergeMeasurements(other *measurements) error {
 	if m.Holds != nil {
 		m.Holds.Add(*other.Holds)
 	}
+	if m.Figures == nil || other.Figures == nil {
+		m.Figures = nil
+	} else {
+		m.Figures.MergeFigures(other.Figures)
+	}
+	m.WatchedNodeCount, m.NodeExits = m.WatchedNodeCount+other.WatchedNodeCount, append(m.NodeExits, other.NodeExits...)
 	m.MaxLag, m.InconclusiveReasons = max(m.MaxLag, other.MaxLag), append(m.InconclusiveReasons, other.InconclusiveReasons...)
 	return nil
 }
@@ -97,6 +109,12 @@ func CheckHistories(parts []*history.History) (*report.Report, error) {
 	checked := checker.Check(merged, checker.Options{CrossCheck: true})
 	result.SetCheckResult(merged, checked, time.Since(start))
 	total.fillReport(result)
+	if total.Figures != nil && total.Dataset != nil {
+		result.RunFigures, result.HotWriteFraction = *total.Figures, computeHotWriteFraction(merged, total.Dataset)
+	} else {
+		result.Notes = []string{"the history records neither the figures nor the notes of its run, so only those of the streams and the check are measured"}
+	}
+	result.SetNodeExits(total.WatchedNodeCount, total.NodeExits...)
 	result.MarkInconclusive(total.InconclusiveReasons...)
 	return result, nil
 }

@@ -105,8 +105,8 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 		return nil, err
 	}
 	r.report = &report.Report{
-		Workload:  specification.Name,
-		NodeCount: len(r.supervisor.GetConfig().Nodes), RowCount: specification.Dataset.GetRowCount(),
+		Workload:   specification.Name,
+		RunFigures: report.RunFigures{NodeCount: len(r.supervisor.GetConfig().Nodes), RowCount: specification.Dataset.GetRowCount()},
 	}
 	r.noteMemoryFileSystem()
 	// The cluster is closed before the check, which then has the machine's memory and cores.
@@ -118,9 +118,10 @@ func Run(ctx context.Context, specification *workload.Workload, options Options)
 		return nil, err
 	}
 	r.checkHistory(err)
+	r.measured.Figures, r.measured.Dataset = &r.report.RunFigures, &r.plan.Dataset
 	encoded, encodingErr := json.Marshal(r.measured)
 	r.history.Metadata.Measurements = []json.RawMessage{encoded}
-	isCompleteShare := r.Generator.Count > 1 && len(r.measured.InconclusiveReasons) == 0
+	isCompleteShare := r.Generator.Count > 1 && len(r.measured.InconclusiveReasons)+len(r.measured.NodeExits) == 0
 	return &Result{Report: r.report, History: r.history, IsCompleteShare: isCompleteShare}, errors.Join(err, encodingErr)
 }
 
@@ -137,7 +138,7 @@ func (r *run) executePhases(ctx context.Context) (err error) {
 	defer r.bulkClient.Close()
 	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator}
 	r.history = history.New(history.Config{Name: r.plan.Name, ListPrefix: workload.ListPrefix, GetAssets: getAssets})
-	r.history.Metadata.Partition = history.Partition(r.Generator)
+	r.history.Metadata.Partition, r.history.Metadata.ShardCount = history.Partition(r.Generator), r.plan.Keyspace.ShardCount
 	r.nemesis = nemesis.New(nemesis.Config{Plan: r.plan, Supervisor: r.supervisor, History: r.history, Logger: r.logger})
 	if r.Generator.Index > 0 {
 		r.logger.Printf("generator %d of %d waits for generator 0 to load the dataset", r.Generator.Index, r.Generator.Count)
@@ -165,6 +166,7 @@ func (r *run) executePrimary(ctx context.Context) error {
 // checkHistory completes the report. runErr is the error that ended the run early, or nil.
 func (r *run) checkHistory(runErr error) {
 	start := time.Now()
+	r.history.Metadata.Outages = r.nemesis.Timeline.ListOutages()
 	result := &checker.Result{Verdict: checker.VerdictInconclusive}
 	if r.Generator.Count == 1 {
 		r.logger.Printf("checking %d records", r.history.GetRecordCount())
@@ -175,14 +177,12 @@ func (r *run) checkHistory(runErr error) {
 	if r.Generator.Count > 1 {
 		r.report.MarkInconclusive(fmt.Sprintf("this is one of %d generators: pass all their histories to `puckett check`", r.Generator.Count))
 	}
-	if r.ClusterFile == "" {
-		r.report.SetNodeExits()
-	}
 	if errors.Is(runErr, nemesis.ErrNodeExited) {
-		r.reportExit(runErr)
+		r.recordExit(runErr)
 	} else if runErr != nil {
 		r.markInconclusive("the run ended early: " + runErr.Error())
 	}
+	r.report.SetNodeExits(r.measured.WatchedNodeCount, r.measured.NodeExits...)
 	// The requests that the generator submitted that late say more about it than about the store.
 	if lagMS := r.report.MaxGeneratorLagMS; lagMS > report.ToMilliseconds(r.plan.Clients.Timeout/2) {
 		r.markInconclusive(fmt.Sprintf("the generator fell %.0f ms behind its schedule, more than half of clients.timeout; it lacked CPU time or workers", lagMS))

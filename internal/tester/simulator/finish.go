@@ -39,6 +39,7 @@ func (s *Scenario) checkHistory() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
+	s.history.Metadata.ShardCount = s.shards.ShardCount
 	for _, audit := range audits {
 		s.history.AddAudit(audit)
 	}

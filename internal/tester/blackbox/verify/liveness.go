@@ -8,7 +8,7 @@ const (
 	minProbeCount = 30
 )
 
-// checkResolution verifies that ResolveOutcome did not keep failing for resolutionLimit without a fault.
+// checkResolution verifies that ResolveOutcome did not keep failing for resolutionLimit while all shards had a majority.
 func (v *verifier) checkResolution(t *Transaction) {
 	failing := Interval{Start: never}
 	for _, call := range t.Calls {
@@ -22,12 +22,12 @@ func (v *verifier) checkResolution(t *Transaction) {
 	var longest time.Duration
 	healTime := failing.Start
 	for _, fault := range v.Faults {
-		if fault.overlapsInterval(failing) {
+		if !fault.KeepsMajorities && fault.overlapsInterval(failing) {
 			longest, healTime = max(longest, fault.Start-healTime), fault.End
 		}
 	}
 	longest = max(longest, failing.End-healTime)
-	v.assertProperty(PropertyResolution, longest <= resolutionLimit, "%q stayed unknown for %v without a fault, within %s", t.ID, longest, failing.formatPeriod())
+	v.assertProperty(PropertyResolution, longest <= resolutionLimit, "%q stayed unknown for %v while all shards had a majority, within %s", t.ID, longest, failing.formatPeriod())
 }
 
 // checkIsolation verifies that probes, which write only their order row, commit while one shard is isolated.

@@ -178,6 +178,8 @@ type Fault struct {
 	Name string
 	// MayChangeClocks suspends the check for early expiries.
 	MayChangeClocks bool
+	// KeepsMajorities is true if every shard keeps two connected replicas, so that the fault excuses no late resolution.
+	KeepsMajorities bool
 	// IsolatesOneShard is true if all other shards stay connected.
 	IsolatesOneShard bool
 }

@@ -1,0 +1,53 @@
+package nemesis
+
+import (
+	"math"
+	"slices"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/workload"
+)
+
+// ListOutages returns the periods in which some shards were not reachable. Unlike IsReachable it counts a slowed
+// node as down, because a workload can slow a majority by more than the time limit of a resolution.
+func (t *Timeline) ListOutages() (outages []history.Outage) {
+	epochs := *t.epochs.Load()
+	for index, period := range epochs {
+		c := computeConnectivity(t.shardCount, period.injections, workload.FaultSlowDisk, workload.FaultSlowCPU, workload.FaultDelay)
+		outage := history.Outage{Start: period.start, End: math.MaxInt64, ShardSets: c.listUnreachableSets()}
+		if index+1 < len(epochs) {
+			outage.End = epochs[index+1].start
+		}
+		if len(outage.ShardSets) > 0 {
+			outages = append(outages, outage)
+		}
+	}
+	return outages
+}
+
+// listUnreachableSets returns the history.Outage.ShardSets.
+func (c *connectivity) listUnreachableSets() (sets [][]keyspace.ShardID) {
+	var available []keyspace.ShardID
+	for shard := range keyspace.ShardID(len(c.candidates)) {
+		if len(c.candidates[shard]) == 0 {
+			sets = append(sets, []keyspace.ShardID{shard})
+			continue
+		}
+		for _, other := range available {
+			if !c.hasLinkedCandidates(shard, other) {
+				sets = append(sets, []keyspace.ShardID{other, shard})
+			}
+		}
+		available = append(available, shard)
+	}
+	return sets
+}
+
+// WasKilled reports whether any injection has ended the process of node.
+func (t *Timeline) WasKilled(node wire.Address) bool {
+	return slices.ContainsFunc(*t.epochs.Load(), func(period epoch) bool {
+		return slices.ContainsFunc(period.injections, func(active *injection) bool { return active.Kind.IsKill() && active.targets[node] != nil })
+	})
+}

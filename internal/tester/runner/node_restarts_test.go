@@ -1,0 +1,37 @@
+package runner
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/checker"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/internal/tester/nemesis"
+)
+
+func TestRestartWithoutAFaultFailsRunAndCheckWithEqualFigures(t *testing.T) {
+	t.Parallel()
+	supervisor := clustertest.Start(t, 1)
+	restartNode := func() {
+		if err := errors.Join(supervisor.Kill(1), supervisor.Start(1)); err != nil {
+			t.Error(err)
+		}
+	}
+	specification := parseWorkload(t, "clients: {timeout: 30s}\nstreams: [{name: buyers, kind: purchase, duration: 1s, count: 100}]")
+	result, err := Run(t.Context(), specification, Options{ClusterFile: supervisor.GetConfig().Path, Progress: streamStartHook(restartNode)})
+	if !errors.Is(err, nemesis.ErrNodeExited) || result.Report.Verdict != checker.VerdictFail {
+		t.Fatalf("error is %v, expected %v and the verdict fail", err, nemesis.ErrNodeExited)
+	}
+	checked, err := CheckHistories([]*history.History{result.History})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if property := checked.Properties[checker.PropertyNodeSurvival]; checked.Verdict != checker.VerdictFail || property.ViolationCount != 1 {
+		t.Errorf("the check has the verdict %s and the property %+v, expected one violation", checked.Verdict, property)
+	}
+	if !reflect.DeepEqual(checked.RunFigures, result.Report.RunFigures) || checked.HotWriteFraction != result.Report.HotWriteFraction {
+		t.Errorf("the check reports\n%s\nexpected the figures of\n%s", checked.FormatText(), result.Report.FormatText())
+	}
+}
