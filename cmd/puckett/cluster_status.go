@@ -93,7 +93,11 @@ func printOverview(output io.Writer, overview *monitor.Overview) error {
 	}
 	for _, feed := range overview.Feeds {
 		age := time.Duration(feed.AcknowledgementAgeMillis) * time.Millisecond
-		feedRows = append(feedRows, fmt.Sprintf("%s\t%s\t%v ago\t%d%%", feed.Name, feed.State, age.Round(time.Second), feed.UsedPercent))
+		acknowledgement := fmt.Sprint(age.Round(time.Second), " ago")
+		if feed.IsUnacknowledged {
+			acknowledgement = "nothing yet"
+		}
+		feedRows = append(feedRows, fmt.Sprintf("%s\t%s\t%s\t%d%%", feed.Name, feed.State, acknowledgement, feed.UsedPercent))
 	}
 	for _, move := range overview.Moves {
 		moveRows = append(moveRows, fmt.Sprintf("%s\t%s\t%s\t%s", move.Node, move.Step, move.SourceHost, move.DestinationHost))

@@ -42,6 +42,8 @@ type Feed struct {
 	AcknowledgementAgeMillis int64 `json:"acknowledgement_age_ms"`
 	UsedPercent              int64 `json:"used_percent"`
 	UnacknowledgedBytes      int64 `json:"unacknowledged_bytes"`
+	// IsUnacknowledged is true if no serving shard has an acknowledgement after the feed's start.
+	IsUnacknowledged bool `json:"is_unacknowledged"`
 
 	startedShardCount int
 }
@@ -50,12 +52,13 @@ func (o *Overview) addFeeds(leader *admin.Status) {
 	for _, status := range leader.Txn.Feeds {
 		index, isKnown := slices.BinarySearchFunc(o.Feeds, status.Name, func(feed Feed, name string) int { return cmp.Compare(feed.Name, name) })
 		if !isKnown {
-			o.Feeds = slices.Insert(o.Feeds, index, Feed{Name: status.Name, IsBackup: status.IsBackup, State: FeedActive})
+			o.Feeds = slices.Insert(o.Feeds, index, Feed{Name: status.Name, IsBackup: status.IsBackup, State: FeedActive, IsUnacknowledged: true})
 		}
 		feed := &o.Feeds[index]
 		feed.AcknowledgementAgeMillis = max(feed.AcknowledgementAgeMillis, leader.GetAcknowledgementAge(&status).Milliseconds())
 		feed.UsedPercent = max(feed.UsedPercent, 100*status.UnacknowledgedBytes/max(status.MaxBytes, 1))
 		feed.UnacknowledgedBytes += status.UnacknowledgedBytes
+		feed.IsUnacknowledged = feed.IsUnacknowledged && status.IsUnacknowledged
 		if status.IsStarted {
 			feed.startedShardCount++
 		}
@@ -78,8 +81,11 @@ func (o *Overview) classifyFeeds() {
 		case feed.State == FeedExpired:
 			problem = "has expired, and misses all later transactions; delete the feed, and start again from a new copy"
 		case feed.IsBackup && age > maxBackupSilence:
-			feed.State, problem = FeedStalled, fmt.Sprintf(
-				"has saved no restore point for %v; unless it is taking its first copy, restart 'puckett backup --follow', or delete the feed", age.Round(time.Second))
+			advice := "unless it is taking its first copy, restart 'puckett backup --follow', or delete the feed"
+			if o.ServingShardCount < len(o.Shards) {
+				advice = "it can save none until every shard serves"
+			}
+			feed.State, problem = FeedStalled, fmt.Sprintf("has saved no restore point for %v; %s", age.Round(time.Second), advice)
 		case feed.UsedPercent >= behindPercent:
 			feed.State, problem = FeedBehind, fmt.Sprintf("has used %d%% of its size limit, and expires unless its consumer catches up", feed.UsedPercent)
 		case feed.startedShardCount < o.ServingShardCount:

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/node/admin"
 )
 
@@ -18,6 +19,8 @@ const (
 	MoveCopying MoveStep = "copying"
 	// MoveSwitching lasts from the seal of the source until the destination has the files.
 	MoveSwitching MoveStep = "switching"
+	// MoveUnknown is the step of a move whose source does not answer.
+	MoveUnknown MoveStep = "unknown"
 )
 
 // Move is a move that has not finished.
@@ -28,10 +31,13 @@ type Move struct {
 	Step            MoveStep `json:"step"`
 }
 
-func (o *Overview) addMoves(samples []nodeSample) {
+func (o *Overview) addMoves(config *clusterfile.Config, samples []nodeSample) {
 	var silentHosts []string
 	for node := range samples {
 		sample, move := &samples[node], &samples[node].status.Move
+		if sample.err != nil {
+			o.addUnknownMove(config, wire.Address(node), &sample.lastMove)
+		}
 		if !move.Phase.IsSource() {
 			continue
 		}
@@ -42,16 +48,30 @@ func (o *Overview) addMoves(samples []nodeSample) {
 			step = MoveCopying
 		}
 		o.Moves = append(o.Moves, Move{wire.Address(node).String(), move.Source.Host, move.Destination.Host, step})
-		o.PlannedMoveCount = max(o.PlannedMoveCount, move.PlannedMoveCount, len(o.Moves))
+		o.PlannedMoveCount = max(o.PlannedMoveCount, move.PlannedMoveCount, 1)
 		if sample.destination == nil && !slices.Contains(silentHosts, move.Destination.Host) {
 			silentHosts = append(silentHosts, move.Destination.Host)
 			o.Warnings = append(o.Warnings, fmt.Sprintf("moves wait for %s, whose nodes do not answer; start them, or run 'puckett cluster cancel-moves'", move.Destination.Host))
 		}
 	}
+	if o.PlannedMoveCount > 0 {
+		o.PlannedMoveCount = max(o.PlannedMoveCount, len(o.Moves))
+	}
 	getRank := func(move Move) int {
-		return slices.Index([]MoveStep{MoveSwitching, MoveCopying, MoveWaiting}, move.Step)
+		return slices.Index([]MoveStep{MoveSwitching, MoveCopying, MoveUnknown, MoveWaiting}, move.Step)
 	}
 	slices.SortStableFunc(o.Moves, func(a, b Move) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+// addUnknownMove adds the move of a node that does not answer, if its last status or the cluster file has one.
+func (o *Overview) addUnknownMove(config *clusterfile.Config, node wire.Address, lastMove *admin.Move) {
+	holder := &config.Nodes[node]
+	if lastMove.Phase.IsSource() && lastMove.Source.Generation == holder.Generation {
+		o.Moves = append(o.Moves, Move{node.String(), holder.Host, lastMove.Destination.Host, MoveUnknown})
+		o.PlannedMoveCount = max(o.PlannedMoveCount, lastMove.PlannedMoveCount)
+	} else if destination := config.FindIncoming(node); destination != nil {
+		o.Moves = append(o.Moves, Move{node.String(), holder.Host, destination.Host, MoveUnknown})
+	}
 }
 
 // isSwitching reports whether the replica is between two running holders, and so is not expected to be ready.

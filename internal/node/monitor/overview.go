@@ -122,7 +122,7 @@ func buildOverview(config *clusterfile.Config, previous, current []nodeSample) *
 	overview.classifyFeeds()
 	overview.addCredentialWarnings(config, current)
 	overview.addDiskSpaceWarnings(config, current)
-	overview.addMoves(current)
+	overview.addMoves(config, current)
 	overview.InDoubtCount = len(overview.inDoubtIDs)
 	slices.SortStableFunc(overview.HotKeys, func(a, b HotKey) int {
 		return cmp.Or(cmp.Compare(b.ContentionScore, a.ContentionScore), cmp.Compare(b.WritesPerSecond, a.WritesPerSecond))

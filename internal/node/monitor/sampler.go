@@ -30,6 +30,16 @@ type nodeSample struct {
 	err    error
 	// destination is the status of the other end of the node's move, if that answers.
 	destination *admin.Status
+	// lastMove is the move in the node's last status, if err is not nil.
+	lastMove admin.Move
+}
+
+// getLastMove returns the move that the node has reported most recently.
+func (s *nodeSample) getLastMove() admin.Move {
+	if s.err != nil {
+		return s.lastMove
+	}
+	return s.status.Move
 }
 
 // Sampler derives overviews from successive statuses of all nodes. It is safe for concurrent use.
@@ -110,18 +120,19 @@ func (s *Sampler) resampleUnreadyShards() {
 }
 
 // sampleNode discards the status of an incompatible node, which would count as ready and serving.
-// It follows a move that it has seen in this sample or the previous one.
+// It follows a move that it has seen in this sample or in the last one that succeeded.
 func (s *Sampler) sampleNode(node wire.Address) nodeSample {
 	// The result is shared, so one caller's cancellation must not end the requests.
 	ctx, cancel := context.WithTimeout(context.Background(), sampleTimeout)
 	defer cancel()
 	status, err := s.monitor.GetStatus(ctx, node)
-	sample, move := nodeSample{status: status}, status.Move
+	sample := nodeSample{status: status}
 	if err != nil {
 		if sample = (nodeSample{err: err}); s.previous != nil {
-			move = s.previous[node].status.Move
+			sample.lastMove = s.previous[node].getLastMove()
 		}
 	}
+	move := sample.getLastMove()
 	if !move.Phase.IsSource() {
 		return sample
 	}

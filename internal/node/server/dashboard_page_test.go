@@ -96,7 +96,7 @@ func TestLargeClusterOnAPhoneInBrowser(t *testing.T) {
 	page.WaitUntil(`document.querySelector("#problems li + li a").href === "http://host0.invalid:7447/" && document.querySelectorAll("#shard-grid a[href]").length === 144`)
 	page.WaitForText("#hot-keys", `<b>seats</b><U\+200B>\s+1,234`)
 	page.WaitForText("#feeds", `^mail\s+expired\s+3 hours ago`)
-	page.WaitForText("#move-progress", "^22 of 72 done$")
+	page.WaitForText("#move-progress", "^at most 22 of 72 done$")
 	page.WaitForText("#in-doubt", `^47/1/9\s+3, 5`)
 	page.WaitUntil(`[...document.querySelectorAll(".summary div, .shard")].every((tile) => tile.scrollWidth <= tile.clientWidth)`)
 	page.RequireLegibleCharts()

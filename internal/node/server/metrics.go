@@ -77,7 +77,7 @@ func (s metricSink) addReplicaMetrics(status *admin.Status) {
 
 func (s metricSink) addTransactionMetrics(status *admin.Status) {
 	engine, counters := &status.Txn, &status.Txn.Counters
-	s.addCounter("transactions_committed", counters.Committed, "Transactions committed with this node as coordinator.")
+	s.addCounter("transactions_committed", counters.Committed, "Transactions of clients committed with this node as coordinator.")
 	s.addCounter("transactions_rejected", counters.Rejected, "Transactions rejected by a bound or check.")
 	s.addCounter("transactions_duplicate", counters.Duplicates, "Requests answered with a recorded outcome.")
 	s.addCounter("requests_refused", counters.Refused, "Requests of any method that this node refused, including those that the client then retried.")

@@ -27,7 +27,7 @@ func TestDashboardShowsWarningsInBrowser(t *testing.T) {
 	requireNoError(t, backup.Start())
 	t.Cleanup(func() { _ = backup.Wait() }) // It is killed.
 	page.OpenURL(strings.Replace(i.config.GetURL(1), "://", "://user:"+strings.TrimSpace(i.readFile("credentials/read.token"))+"@", 1))
-	page.WaitForText("#feeds", `^backup\S*\s+active\s+[01] seconds? ago.*\nmail\s+active`)
+	page.WaitForText("#feeds", `^backup\S*\s+active\s+[01] seconds? ago.*\nmail\s+active\s+nothing yet`)
 	page.WaitForText("#health", "^Healthy$")
 
 	requireNoError(t, backup.Process.Kill())
@@ -72,4 +72,17 @@ func TestDashboardShowsMovesInBrowser(t *testing.T) {
 	i.requireCommand("add-hosts", "--hosts", addedHosts)
 	page.WaitForText("#health", "^Healthy$")
 	page.WaitUntil(`document.querySelector("#shard-grid a[href*='127.0.0.6']")`)
+}
+
+func TestDashboardKeepsTheMoveOfADeadNodeInBrowser(t *testing.T) {
+	t.Parallel()
+	page := browsertest.NewPage(t, browsertest.DesktopWidth)
+	i := newInstallation(t, 2, 3)
+	i.requireCommand("up")
+	i.expectOutput("3 replicas to move", "add-hosts", "--hosts", addedHosts, "--plan-only")
+	page.OpenURL(i.config.GetURL(0))
+	page.WaitForText("#moves", `^1.0\s+waiting`)
+	requireNoError(t, i.processes.Kill(3))
+	page.WaitForText("#moves", `^1.0\s+unknown\s+127.0.0.1\s+127.0.0.4\n`)
+	page.WaitForText("#move-progress", "^0 of 3 done$")
 }

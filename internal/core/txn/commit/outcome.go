@@ -89,9 +89,14 @@ func (t *transaction) decideOutcome() {
 		outcome.Status = kv.StatusAborted
 	case t.failure.Reason == kv.FailureNone:
 		outcome.Status = kv.StatusCommitted
-		c.Counters.Committed++
 	default:
 		outcome.Status = kv.StatusRejected
+	}
+	switch {
+	case t.isInternal():
+	case outcome.Status == kv.StatusCommitted:
+		c.Counters.Committed++
+	case outcome.Status == kv.StatusRejected:
 		c.Counters.Rejected++
 	}
 	if t.replyTo.Method == wire.MethodCommit {

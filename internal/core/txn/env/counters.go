@@ -2,7 +2,7 @@ package env
 
 // Counters are totals since the process started.
 type Counters struct {
-	// Committed, Rejected and Duplicates count the transactions coordinated here.
+	// Committed, Rejected and Duplicates count the clients' transactions coordinated here, and so no expiry of a hold.
 	Committed  uint64 `json:"committed"`
 	Rejected   uint64 `json:"rejected"`
 	Duplicates uint64 `json:"duplicates"`

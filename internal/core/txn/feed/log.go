@@ -193,6 +193,8 @@ type Status struct {
 	IsStarted           bool   `json:"is_started"`
 	// AcknowledgeTime is that of format.Feed.
 	AcknowledgeTime int64 `json:"acknowledge_time"`
+	// IsUnacknowledged is true until a consumer acknowledges a checkpoint after the start.
+	IsUnacknowledged bool `json:"is_unacknowledged"`
 }
 
 // ListStatuses describes every feed.
@@ -202,6 +204,7 @@ func (s *Store) ListStatuses() (statuses []Status) {
 		statuses = append(statuses, Status{
 			Name: feed.Name, IsExpired: feed.IsExpired, UnacknowledgedBytes: s.countUnacknowledgedBytes(feed), MaxBytes: feed.MaxBytes,
 			IsBackup: feed.HasOutcomes, IsStarted: feed.Start != 0, AcknowledgeTime: feed.AcknowledgeTime,
+			IsUnacknowledged: feed.Acknowledged.Timestamp <= feed.Start && feed.Acknowledged.TransactionID == "",
 		})
 	}
 	return statuses

@@ -2,7 +2,7 @@
 
 import { describeOutcome } from "./outcome.js";
 import { fetchJSON } from "./request.js";
-import { formatCodePoint, INVISIBLE_CHARACTERS, quoteText } from "./text.js";
+import { escapeInvisible, formatCodePoint, INVISIBLE_CHARACTERS, quoteText } from "./text.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const UNUSUAL_CHARACTERS = /[^!-~]/gu;
@@ -27,31 +27,38 @@ function fetchOutcome(transactionID, signal) {
   });
 }
 
-// An ID may have any character, so a transaction that ran under the exact text takes precedence.
-async function findOutcome(text, signal) {
-  const normalizedID = normalizeID(text);
-  for (const transactionID of new Set([text, text.replace(INVISIBLE_CHARACTERS, "").trim()])) {
-    if (transactionID === normalizedID) break;
+// An ID may have any character, so a transaction that ran under the exact text takes precedence. One that was
+// aborted comes second, because a miscopied ID can be resolved too.
+async function findOutcome(text, isExact, signal) {
+  const candidateIDs = isExact ? [text] : [...new Set([text, text.replace(INVISIBLE_CHARACTERS, "").trim(), normalizeID(text)])];
+  const results = [];
+  for (const transactionID of candidateIDs) {
     try {
-      const outcome = await fetchOutcome(transactionID, signal);
-      if (hasRun(outcome)) return { transactionID, outcome };
+      const result = { transactionID, outcome: await fetchOutcome(transactionID, signal) };
+      if (hasRun(result.outcome)) return result;
+      results.push(result);
     } catch (error) {
-      if (error.code !== "invalid_argument") throw error;
+      if (error.code !== "invalid_argument" || transactionID === candidateIDs.at(-1)) throw error;
     }
   }
-  return { transactionID: normalizedID, outcome: await fetchOutcome(normalizedID, signal) };
+  return results.find(({ outcome }) => outcome.status === "aborted") ?? results.at(-1);
 }
 
-async function lookUpTransaction(text, signal) {
+async function lookUpTransaction(text, isExact, signal) {
   try {
-    const { transactionID, outcome } = await findOutcome(text, signal);
+    const { transactionID, outcome } = await findOutcome(text, isExact, signal);
+    const description = describeOutcome(outcome);
     const codePoints = [...new Set(transactionID.match(UNUSUAL_CHARACTERS))].map(formatCodePoint);
-    if (hasRun(outcome) || codePoints.length === 0) return { transactionID, ...describeOutcome(outcome) };
+    if (hasRun(outcome) || codePoints.length === 0) return { transactionID, ...description };
+    const warning = `Check the ID: it has the unusual characters ${codePoints.join(", ")}`;
     return {
       transactionID,
       state: "miscopied",
-      mayChange: true,
-      text: `Check the ID: it has the unusual characters ${codePoints.join(", ")}, and no transaction has run under exactly this text. Type it in by hand.`,
+      mayChange: description.mayChange,
+      text:
+        description.state === "not_found"
+          ? `${warning}, and no transaction has run under exactly this text. Type it in by hand.`
+          : `${description.text} ${warning}.`,
     };
   } catch (error) {
     const mayChange = !PERMANENT_ERROR_CODES.includes(error.code);
@@ -67,6 +74,8 @@ async function lookUpTransaction(text, signal) {
 export function initializeLookup(form) {
   const input = form.querySelector("input");
   const output = form.querySelector("output");
+  // An input drops line breaks, so it only displays the ID of a link, which is exact.
+  const linkedID = new URLSearchParams(location.search).get("transaction_id") ?? "";
   let controller = new AbortController();
 
   function showResult({ transactionID = "", state = "", text = "" }) {
@@ -88,7 +97,7 @@ export function initializeLookup(form) {
   }
 
   async function refreshResult(text, signal) {
-    const result = await lookUpTransaction(text, signal);
+    const result = await lookUpTransaction(text, text === linkedID, signal);
     if (signal.aborted) return;
     showResult(result);
     // A hidden page gets no animation frame, and so does not load the cluster.
@@ -97,8 +106,9 @@ export function initializeLookup(form) {
 
   function startLookup() {
     discardLookup();
-    showResult({ transactionID: input.value, text: "Looking up…" });
-    refreshResult(input.value, controller.signal);
+    const text = input.value === escapeInvisible(linkedID) ? linkedID : input.value;
+    showResult({ transactionID: text, text: "Looking up…" });
+    refreshResult(text, controller.signal);
   }
 
   input.addEventListener("input", discardLookup);
@@ -106,6 +116,6 @@ export function initializeLookup(form) {
     event.preventDefault();
     startLookup();
   });
-  input.value = new URLSearchParams(location.search).get("transaction_id") ?? "";
+  input.value = escapeInvisible(linkedID);
   if (input.value) startLookup();
 }

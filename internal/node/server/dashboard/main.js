@@ -137,28 +137,51 @@ function renderProblems({ shards, warnings = [] }) {
   updateList("problems", problems);
 }
 
-function renderTable(id, rows) {
+function renderTable(id, emptyText, rows) {
   const createRow = (cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", { title: cell }, cell)));
-  const emptyRow = createElement("tr", {}, createElement("td", { class: "muted", colspan: 7 }, "None"));
+  const emptyRow = createElement("tr", {}, createElement("td", { class: "muted", colspan: 7 }, emptyText));
   updateList(id, rows.length > 0 ? rows.map(createRow) : [emptyRow]);
 }
 
+/** Returns the text of an empty table whose rows come from the serving leaders. */
+function describeEmptyTable({ shards, serving_shard_count: servingCount }) {
+  if (servingCount === 0) return "Unknown: no shard serves";
+  return servingCount < shards.length ? "None on the serving shards" : "None";
+}
+
+function renderMoves({ shards, moves, planned_move_count: plannedCount }) {
+  // A node that is down may have a move that this node has not learned of.
+  const mayLackMoves = shards
+    .flatMap((shard) => shard.replicas)
+    .some(({ id, state }) => state === "down" && !moves.some(({ node }) => node === id));
+  const progress = `${mayLackMoves ? "at most " : ""}${plannedCount - moves.length} of ${plannedCount} done`;
+  updateContent("move-progress", plannedCount > 0 ? progress : "");
+  renderTable(
+    "moves",
+    mayLackMoves ? "None on the nodes that answer" : "None",
+    moves.slice(0, LIST_LIMIT).map((move) => [move.node, move.step, move.source_host, move.destination_host]),
+  );
+}
+
 function renderOverview(overview) {
+  const emptyText = describeEmptyTable(overview);
   renderSummary(overview);
   updateContent("shard-grid", ...overview.shards.map(createShardCell));
   renderProblems(overview);
   renderTable(
     "feeds",
-    overview.feeds.map((feed) => [feed.name, feed.state, formatAge(feed.acknowledgement_age_ms), `${feed.used_percent}%`]),
+    emptyText,
+    overview.feeds.map((feed) => [
+      feed.name,
+      feed.state,
+      feed.is_unacknowledged ? "nothing yet" : formatAge(feed.acknowledgement_age_ms),
+      `${feed.used_percent}%`,
+    ]),
   );
-  const { moves, planned_move_count: plannedCount } = overview;
-  updateContent("move-progress", plannedCount > 0 ? `${plannedCount - moves.length} of ${plannedCount} done` : "");
-  renderTable(
-    "moves",
-    moves.slice(0, LIST_LIMIT).map((move) => [move.node, move.step, move.source_host, move.destination_host]),
-  );
+  renderMoves(overview);
   renderTable(
     "hot-keys",
+    emptyText,
     overview.hot_keys.map((key) => [
       escapeInvisible(key.key),
       formatCode(key.mode),
@@ -171,6 +194,7 @@ function renderOverview(overview) {
   );
   renderTable(
     "in-doubt",
+    emptyText,
     overview.in_doubt.map((attempt) => [
       attempt.attempt,
       attempt.keys?.map(escapeInvisible).join(", ") ?? "",

@@ -28,10 +28,15 @@ function describeExpiry({ expiry_time: expiryTime, failed_reversals: failures = 
   );
 }
 
+function describeActiveHold({ deadline }) {
+  return Date.parse(deadline) > Date.now()
+    ? `Reserved, not completed: the seats and money that it holds are returned on ${formatTime(deadline)}, unless the customer completes it.`
+    : `Reserved, not completed, and overdue since ${formatTime(deadline)}: the seats and money that it holds have not been returned yet.`;
+}
+
 // Each key is also the class that sets the color.
 const STATE_DESCRIPTIONS = {
-  active: ({ hold }) =>
-    `Reserved, not completed: the seats and money that it holds are returned on ${formatTime(hold.deadline)}, unless the customer completes it.`,
+  active: ({ hold }) => describeActiveHold(hold),
   confirmed: () => "Completed: this reservation was confirmed, and the customer keeps it.",
   released: () => "Cancelled: this reservation was given up, and the seats and money that it held were returned.",
   expired: ({ hold }) => describeExpiry(hold),
