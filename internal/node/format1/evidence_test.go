@@ -22,8 +22,13 @@ func TestRowsOfLastShardDecideTheShardCount(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for actualCount := 1; actualCount <= 64; actualCount++ {
 		for shard := range keyspace.ShardID(actualCount) {
-			if err := checkUsedSlots(drawSlots(random, shard, actualCount, random.IntN(30)), shard, actualCount); err != nil {
-				t.Errorf("the right shard count %d was refused: %v", actualCount, err)
+			slots := drawSlots(random, shard, actualCount, random.IntN(30))
+			// The right count is refused exactly if no row of the last shard excludes a cluster with one more.
+			isAmbiguous := int(shard) == actualCount-1 && !slices.ContainsFunc(slots, func(slot keyspace.Slot) bool {
+				return (keyspace.Map{ShardCount: actualCount + 1}).GetSlotShard(slot) != shard
+			})
+			if err := checkUsedSlots(slots, shard, actualCount); (err != nil) != isAmbiguous {
+				t.Errorf("the right shard count %d has error %v for slots %v, expected a refusal: %v", actualCount, err, slots, isAmbiguous)
 			}
 		}
 		for editedCount := 1; editedCount < actualCount; editedCount++ {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/placement"
@@ -83,8 +84,14 @@ func (s *Supervisor) StartDestinations(ctx context.Context, planned *clusterfile
 	// The destination of a move that was cancelled or superseded exits.
 	return forEachNode(nodes, func(address wire.Address) error {
 		return supervisor.waitForNodes(ctx, []wire.Address{address}, func(ctx context.Context, address wire.Address) error {
-			if process := supervisor.getChild(address); process != nil && process.hasMoved() {
+			switch process := supervisor.getChild(address); {
+			case process != nil && process.hasMoved():
 				return nil
+			case process == nil && !supervisor.IsRunning(address):
+				// The process that Start found was the destination of a cancelled move, and has exited since.
+				if err := supervisor.Start(address); err != nil {
+					return retry.MarkPermanent(err)
+				}
 			}
 			return supervisor.CheckListening(ctx, address)
 		})
