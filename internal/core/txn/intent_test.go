@@ -1,8 +1,8 @@
 package txn
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"strconv"

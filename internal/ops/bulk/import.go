@@ -71,6 +71,8 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 	kind, err := i.loadKind(ctx, source)
 	if err == nil && kind == ImportResume {
 		err = i.checkResumable(ctx)
+	} else if err == nil && kind == ImportNew && options.Overwrite {
+		kind, err = i.compareStatedDefaults(ctx, source)
 	}
 	if err != nil {
 		return ImportResult{}, err
@@ -98,6 +100,22 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 		err = i.writeRows(ctx, source)
 	}
 	return i.result, err
+}
+
+// compareStatedDefaults returns ImportRepeat if a completed overwrite differs from source only in default bounds
+// that make no difference. An export states them, for example, where the original file did not.
+func (i *importer) compareStatedDefaults(ctx context.Context, source *Source) (ImportKind, error) {
+	if isCompleted, err := i.hasOutcome(ctx, i.getRowsMarker()); err != nil || !isCompleted {
+		return ImportNew, err
+	}
+	if i.options.Redefine {
+		return ImportRepeat, nil
+	}
+	err := i.checkExistingRows(ctx, source, checkStatedDefaults)
+	if errors.Is(err, ErrPossibleRepeat) {
+		return ImportNew, nil
+	}
+	return ImportRepeat, err
 }
 
 func (i *importer) writeRows(ctx context.Context, source *Source) error {

@@ -143,7 +143,15 @@ func (s *importState) markStart(ctx context.Context) error {
 	return err
 }
 
+// getRowsMarker names the completion of an import of these rows, whichever default bounds its file stated.
+func (s *importState) getRowsMarker() string { return s.format3Prefixes.markerPrefix + "-rows" }
+
 func (s *importState) markEnd(ctx context.Context) error {
+	if s.markerPrefix != s.format3Prefixes.markerPrefix {
+		if _, err := s.commitUntilFinal(ctx, s.getRowsMarker(), nil); err != nil {
+			return err
+		}
+	}
 	_, err := s.commitUntilFinal(ctx, s.markerPrefix+"-end", nil)
 	return err
 }

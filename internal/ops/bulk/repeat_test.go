@@ -71,6 +71,16 @@ func TestResavedImportOfFormat1UndoesNoPayment(t *testing.T) {
 	knownbug.ExpectFailure(t, "A re-saved import of format 1 is not recognized", violation)
 }
 
+func TestStatedDefaultBoundWithoutEffectIsARepeat(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	for key, options := range map[string]bulk.ImportOptions{"w/kept": {ID: "once"}, "w/redefined": {ID: "once", Redefine: true}} {
+		requireOverwrite(t, c, "key,counter\n"+key+",100\n", options, bulk.ImportNew, nil)
+		clienttest.Commit(t, c, kv.Add(key, -40))
+		requireOverwrite(t, c, "key,counter,min\n"+key+",100,0\n", options, bulk.ImportRepeat, nil)
+		clienttest.RequireCounter(t, c, key, 60)
+	}
+}
+
 func TestStatedDefaultBoundMakesANewImport(t *testing.T) {
 	const omitted, stated = "key,counter\nnew/1,100\n", "key,counter,min\nnew/1,100,0\n"
 	c := startWithMarker(t, format3EndMarker)

@@ -111,6 +111,7 @@ func TestTotalsAreFoundByValue(t *testing.T) {
 		"alice;100\nbob;100\n":                                "",
 		"w/a;0\nw/b;0\nrevenue;0\n":                           "",
 		"w/a;100\nw/b;250\ntotal;7\n":                         `line 4: key "total" has 7 and the name of a total`,
+		"w/a;100\nGrand\u00a0Sub-total(EUR);7\n":              `line 3: key "Grand`,
 		"w/a;100\nNorth Total:;7\nw/b;250\n":                  `line 3: key "North Total:"`,
 		"w/a;100\n\"total\";7\nw/total;8\ntotal_sales;9\n":    "",
 		"alice;100\nbob;250\n\"carol\";350\n":                 "",

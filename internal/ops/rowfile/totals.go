@@ -63,7 +63,7 @@ type amountRow struct {
 }
 
 // totalLabelPattern matches the words with which spreadsheets name a total, as in "Total:" and "North Total".
-var totalLabelPattern = regexp.MustCompile(`(?i)(^|\s)((sub)?totals?|sum):?(\s|$)`)
+var totalLabelPattern = regexp.MustCompile(`(?i)(^|[\s\p{Zs}])((sub-?)?totals?|sum)(:?([\s\p{Zs}]|$)|\()`)
 
 // checkLabel finds the totals whose amount is stale, rounded or that of a filtered sheet.
 func (r *amountRow) checkLabel() error {
