@@ -22,7 +22,7 @@ A file that a node writes once its shard serves would be absent in the directori
 
 Each holder records the directories that it has used in `directories/`, beside the cluster file. A start is refused if a later one still has the replica's files for this host.
 An unused directory also yields to one with the replica's name under the cluster's `data_directory`, which covers earlier releases and a read-only cluster directory.
-A used directory that is not in the record is a copy that the operator has made, and is accepted.
+A used directory that is not in the record is a copy that the operator has made, or was left behind under an earlier release. It is accepted only if no recorded one has a later frame of its log, and the latest has no other log.
 
 The node could use the directory that it finds. But an operator who has removed a `data_directory` on purpose would then unmount a disk in use.
 Instead, the commands that write the file ask the moved nodes for their settings, so that the documented steps do not end in the refusal.

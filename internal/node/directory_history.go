@@ -64,10 +64,9 @@ func listLaterDirectories(cluster *clusterfile.Config, holder *clusterfile.Node)
 		return nil, err
 	}
 	if isUsedDirectory(cluster, holder) {
-		// A used directory that is not in the history is a copy that the operator has made.
 		index := slices.IndexFunc(paths, func(path string) bool { return cluster.ResolvePath(path) == holder.DataDirectory })
 		if index < 0 {
-			return nil, nil
+			return listDirectoriesWithLaterLog(cluster, holder, paths), nil
 		}
 		return paths[index+1:], nil
 	}
@@ -79,6 +78,24 @@ func listLaterDirectories(cluster *clusterfile.Config, holder *clusterfile.Node)
 		}
 	}
 	return paths, nil
+}
+
+// listDirectoriesWithLaterLog is for a used directory that is not in the history paths. That is either a copy that the
+// operator has made, or was last used before the history began. Only a current copy has the last frame of the others.
+func listDirectoriesWithLaterLog(cluster *clusterfile.Config, holder *clusterfile.Node, paths []string) (laterPaths []string) {
+	if len(paths) == 0 {
+		return nil
+	}
+	own := wal.FindLastFrame(filepath.Join(holder.DataDirectory, LogDirectoryName))
+	for index, path := range paths {
+		other := wal.FindLastFrame(filepath.Join(cluster.ResolvePath(path), LogDirectoryName))
+		// A replica that has copied its data from its peers has a new log, whose frames cannot be compared with earlier ones.
+		isLatestWithNewLog := index == len(paths)-1 && other.Number > 0 && other.LogID != own.LogID
+		if isLatestWithNewLog || other.LogID == own.LogID && other.Number > own.Number {
+			laterPaths = append(laterPaths, path)
+		}
+	}
+	return laterPaths
 }
 
 // checkNoOtherDirectory fails if this machine has the data of holder in another directory than the configured one.

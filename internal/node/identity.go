@@ -62,6 +62,9 @@ func checkStart(cluster *clusterfile.Config, nodes []wire.Address, isDestination
 		if err == nil {
 			_, err = inspectDirectory(cluster, self)
 		}
+		if err == nil {
+			err = wal.CheckSegmentNames(filepath.Join(cluster.Nodes[self].DataDirectory, LogDirectoryName))
+		}
 		if err != nil {
 			return fmt.Errorf("node %v: %w", self, err)
 		}

@@ -106,6 +106,17 @@ func writeHeaderFile(fs vfs.FS, directory string, header logHeader) error {
 	return errors.Join(syncDirectory(fs, directory), syncDirectory(fs, fs.PathDir(directory)))
 }
 
+// parseSegmentName fails if name, the last element of path, only resembles that of a segment.
+func parseSegmentName(path, name string) (fileID int, isSegment bool, _ error) {
+	_, scanErr := fmt.Sscanf(name, segmentNameFormat, &fileID)
+	// Earlier releases wrote frames to such a file, so it can be neither ignored nor overwritten.
+	if isSegment = scanErr == nil; isSegment && name != fmt.Sprintf(segmentNameFormat, fileID) {
+		return 0, false, fmt.Errorf("%s is named like a segment, but the log did not create it: move it out of the directory if it was created "+
+			"since this node last started; otherwise it may have entries, so rename it to an unused name of the form NNNNNNNN.log", path)
+	}
+	return fileID, isSegment, nil
+}
+
 // listSegments records all segment files as closed spare segments.
 func (s *segmentSet) listSegments() error {
 	if err := s.fs.MkdirAll(s.directory, directoryMode); err != nil {
@@ -116,15 +127,12 @@ func (s *segmentSet) listSegments() error {
 		return err
 	}
 	for _, name := range names {
-		var fileID int
-		if _, err := fmt.Sscanf(name, segmentNameFormat, &fileID); err != nil {
-			continue
-		}
 		path := s.fs.PathJoin(s.directory, name)
-		// Earlier releases wrote frames to such a file, so it can be neither ignored nor overwritten.
-		if name != fmt.Sprintf(segmentNameFormat, fileID) {
-			return fmt.Errorf("%s is named like a segment, but the log did not create it: move it out of the directory if it was created "+
-				"since this node last started; otherwise it may have entries, so rename it to an unused name of the form NNNNNNNN.log", path)
+		fileID, isSegment, err := parseSegmentName(path, name)
+		if err != nil {
+			return err
+		} else if !isSegment {
+			continue
 		}
 		info, err := s.fs.Stat(path)
 		if err != nil {

@@ -205,3 +205,35 @@ func TestDownKeepsTheMarkersOfNodesThatItDidNotStart(t *testing.T) {
 		t.Errorf("%d markers after the node has ended, expected 0", actualCount)
 	}
 }
+
+func TestNodeRefusesAnOutdatedDirectoryThatItHasNotRecorded(t *testing.T) {
+	t.Parallel()
+	const defaultEntry, editedEntry = `id: "0.1",`, `id: "0.1", data_directory: disk2,`
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	i.requireCommand("down")
+	secondDirectory := filepath.Join(i.directory, "disk2")
+	requireNoError(t, os.CopyFS(secondDirectory, os.DirFS(i.config.Nodes[1].DataDirectory)))
+	// An earlier release has left no history.
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+	expectRefusalAfterUse := func() {
+		i.editFile("cluster.yaml", defaultEntry, editedEntry)
+		i.requireCommand("up")
+		i.requireCommand("down")
+		i.editFile("cluster.yaml", editedEntry, defaultEntry)
+		i.expectStartRefusal(1, "set 'data_directory: disk2'")
+	}
+	expectRefusalAfterUse()
+	// The replica copies its data from its peers, into a log with another ID.
+	requireNoError(t, os.RemoveAll(filepath.Join(secondDirectory, node.LogDirectoryName)))
+	expectRefusalAfterUse()
+}
+
+func TestRestartStopsNoNodeBesideACopyOfASegment(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	requireNoError(t, os.WriteFile(filepath.Join(i.config.Nodes[0].DataDirectory, node.LogDirectoryName, "00000001.log.bak"), nil, 0o600))
+	i.expectStartRefusal(0, "00000001.log.bak is named like a segment")
+	i.expectFailure("no node was stopped", "restart")
+}
