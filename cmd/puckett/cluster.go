@@ -225,7 +225,8 @@ func newClusterReplaceHostCommand() *cobra.Command {
 			}
 			_, err = supervisor.ReplaceHost(command.Context(), cluster.Replacement{OldHost: oldHost, NewHost: newHost, AcceptsDataLoss: acceptsDataLoss})
 			if errors.Is(err, cluster.ErrPeerLacksData) {
-				return fmt.Errorf("%w; start that peer and wait until it is ready or, if that is impossible, pass --accept-data-loss", err)
+				return fmt.Errorf("%w; start that peer and wait until it is ready or, if that is impossible, pass --accept-data-loss; "+
+					"if the cluster has never served, repeat its 'restore' or 'cluster init' with the new host instead", err)
 			} else if err != nil {
 				return err
 			}

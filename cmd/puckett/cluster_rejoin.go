@@ -41,10 +41,17 @@ func newClusterForceRejoinCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := supervisor.ForceRejoin(ctx, node); err != nil {
+			result, err := supervisor.ForceRejoin(ctx, node)
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Node %v now trusts its disk. Every feed expires.\n", node)
+			if result.RecordError != nil {
+				fmt.Fprintf(command.ErrOrStderr(), "Cannot record the shard's new history in %s: %v\n"+
+					"Add 'histories: {%d: %d}' to the source of that file, such as its ConfigMap, and keep the entries of other shards.\n"+
+					"Until then, the loss of this node's disk can lose later commits.\n", config.Path, result.RecordError, node.GetShard(), result.History)
+				return nil
+			}
 			fmt.Fprintf(command.OutOrStdout(), "%s records the shard's new history, so give any new machine this copy of it.\n", config.Path)
 			return nil
 		},

@@ -16,6 +16,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/core/session/feed"
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
@@ -104,13 +105,37 @@ func Follow(ctx context.Context, cluster *clusterfile.Config, directory string, 
 	f.reportRestorePoint()
 	for {
 		// A feed that expires during its first copy would do so again.
-		if err = f.followFeed(ctx); !errors.Is(err, kv.ErrFeedExpired) || f.head.Cursor == "" {
+		if err = f.followFeed(ctx); f.head.Cursor == "" {
+			return err
+		}
+		if err := f.checkFeedIsDiscarded(ctx, err); err != nil {
 			return err
 		}
 		if err := f.startGeneration("", "the cluster has discarded changes that the backup lacks"); err != nil {
 			return err
 		}
 	}
+}
+
+// checkFeedIsDiscarded returns nil if followErr means that the feed has expired or was lost with a shard's commits, and otherwise the error that ends the backup.
+func (f *follower) checkFeedIsDiscarded(ctx context.Context, followErr error) error {
+	if errors.Is(followErr, kv.ErrFeedExpired) {
+		return nil
+	}
+	if errors.Is(followErr, kv.ErrFeedNotFound) {
+		if catalog, err := f.describeFeeds(ctx); err != nil || catalog.IsBackupFeedLost(f.head.FeedName, f.head.Histories, f.cluster.ShardCount) {
+			return err
+		}
+	}
+	return followErr
+}
+
+func (f *follower) describeFeeds(ctx context.Context) (catalog feed.Catalog, err error) {
+	err = driver.RetryRefusals(ctx, f.OnRetry, func() (err error) {
+		catalog, err = driver.CallWithOptions(ctx, f.feedLoop, followOptions, (*session.Session).DescribeFeeds)
+		return err
+	})
+	return catalog, err
 }
 
 // followFeed runs until an error.
@@ -162,7 +187,12 @@ func (f *follower) openStream(ctx context.Context) (stream *driver.FeedStream, e
 }
 
 func (f *follower) recreateFeed(ctx context.Context) error {
-	err := f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
+	catalog, err := f.describeFeeds(ctx)
+	if err != nil {
+		return err
+	}
+	f.head.Histories = catalog.Histories
+	err = f.runCall(ctx, func(s *session.Session, options session.Options, done func(error)) {
 		s.DeleteFeed(options, f.head.FeedName, 0, done)
 	})
 	if err != nil {

@@ -15,12 +15,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
+	"github.com/puckett-rail/puckett/internal/core/format"
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
 )
 
 // head is the durable state of a generation's change log. It tells a torn write at the end from damage.
 type head struct {
 	ClusterID string `json:"cluster_id"`
 	FeedName  string `json:"feed_name"`
+	// Histories is feed.Catalog.Histories from before the creation of the feed.
+	Histories map[keyspace.ShardID]format.History `json:"histories,omitempty"`
 	// ByteCount is the durable length of the log, and Cursor the feed's position at that length. The cursor
 	// is empty until a log that starts at its own full copy has a frame.
 	ByteCount int64  `json:"byte_count"`

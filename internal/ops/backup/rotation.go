@@ -112,7 +112,7 @@ func (f *follower) startGeneration(cursor, reason string) error {
 	if f.OnNewCopy != nil {
 		f.OnNewCopy(reason)
 	}
-	f.head = head{ClusterID: f.head.ClusterID, FeedName: f.head.FeedName, Cursor: cursor}
+	f.head = head{ClusterID: f.head.ClusterID, FeedName: f.head.FeedName, Histories: f.head.Histories, Cursor: cursor}
 	return f.createGeneration(f.generation.number + 1)
 }
 

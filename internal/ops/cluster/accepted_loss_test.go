@@ -1,17 +1,22 @@
 package cluster_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/node/admin"
+	"github.com/puckett-rail/puckett/internal/ops/backup"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -88,4 +93,71 @@ func TestReplaceHostAcceptsUnprovenPeerBesideOneWithEveryCommit(t *testing.T) {
 	if history, err := i.config.LoadHistory(0); err != nil || history != 0 {
 		t.Errorf("history is %d with error %v, expected 0", history, err)
 	}
+}
+
+// loseTwoReplicas requires that node 0.0 is down. It leaves node 0.1 without its data, and waiting only for node 0.2.
+func (i *installation) loseTwoReplicas() {
+	requireNoError(i.t, errors.Join(i.processes.Kill(1, 2), os.RemoveAll(i.config.Nodes[1].DataDirectory), i.processes.Start(0, 1)))
+	i.waitForNode(1, func(status admin.Status) bool { return strings.HasSuffix(status.Reason, "missing from 0.2") })
+}
+
+func TestForceRejoinNeedsNoWritableClusterDirectory(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1h")
+	i.requireCommand("up")
+	requireNoError(t, i.processes.Kill(0))
+	i.loseTwoReplicas()
+	// Unlike a file mode, a directory at the path of the lock file also fails for root.
+	lockPath := filepath.Join(i.directory, "run", "cluster-file.lock")
+	requireNoError(t, errors.Join(os.RemoveAll(lockPath), os.Mkdir(lockPath, 0o700)))
+	output := i.requireCommand("force-rejoin", "0.1", "--accept-data-loss")
+	i.expectLaterHistory(1)
+	history, err := i.config.LoadHistory(0)
+	if expected := fmt.Sprintf("Add 'histories: {0: %d}'", history); err != nil || !strings.Contains(output, expected) {
+		t.Errorf("output is %q with error %v, expected %q", output, err, expected)
+	}
+}
+
+func TestContinuousBackupSurvivesTheLossOfItsFeedButNotItsDeletion(t *testing.T) {
+	t.Parallel()
+	i, directory := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1h"), t.TempDir()
+	i.requireCommand("up")
+	var feedName string
+	expectFollowError := func(expected error) {
+		t.Helper()
+		ctx, cancel := context.WithCancel(newContext(t))
+		defer cancel()
+		start := time.Now()
+		err := backup.Follow(ctx, i.config, directory, backup.FollowOptions{
+			OnStart: func(name string) { feedName = name },
+			OnRestorePoint: func(point backup.RestorePoint) {
+				if point.Start.After(start) {
+					cancel()
+				}
+			},
+		})
+		if !errors.Is(err, expected) {
+			t.Fatalf("Follow returned %v, expected %v", err, expected)
+		}
+	}
+	requireNoError(t, i.processes.Kill(0))
+	expectFollowError(context.Canceled)
+	i.loseTwoReplicas()
+	i.requireCommand("force-rejoin", "0.1", "--accept-data-loss")
+	expectFollowError(context.Canceled)
+	requireNoError(t, openClient(t, i.config).DeleteFeed(newContext(t), feedName))
+	expectFollowError(kv.ErrFeedNotFound)
+}
+
+func TestReplaceHostBeforeTheFirstStart(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 3)
+	requireNoError(t, i.processes.Start(0, 1))
+	i.waitForNode(0, func(admin.Status) bool { return true })
+	i.waitForNode(1, func(admin.Status) bool { return true })
+	output, err := i.runCommand("replace-host", "127.0.0.3", "127.0.0.4")
+	if err != nil && !strings.Contains(output, "if the cluster has never served") {
+		t.Fatalf("replace-host ended with %v and %q, expected success or the refusal for its peers", err, output)
+	}
+	knownbug.ExpectFailure(t, "replace-host is refused before the first start of a cluster", err)
 }

@@ -9,32 +9,40 @@ import (
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
 
-// ForceRejoin makes node continue without the peer that it waits for, and records the shard's new history in the cluster file.
-func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) error {
-	lockFile, err := s.acquireLock(ctx, clusterFileLock)
-	if err != nil {
-		return err
+// RejoinResult describes an override that has taken effect.
+type RejoinResult struct {
+	// History is the shard's new one.
+	History format.History
+	// RecordError is why the cluster file lacks History, such as a read-only mount, or nil.
+	RecordError error
+}
+
+// ForceRejoin makes node continue without the peer that it waits for, and records the shard's new history in the cluster file if it can.
+func (s *Supervisor) ForceRejoin(ctx context.Context, node wire.Address) (result RejoinResult, _ error) {
+	lockFile, lockErr := s.acquireLock(ctx, clusterFileLock)
+	if lockErr == nil {
+		defer func() { _ = unlockFile(lockFile) }() // The lock also ends with the process.
+	} else if ctx.Err() != nil {
+		return result, lockErr
 	}
-	defer func() { _ = unlockFile(lockFile) }() // The lock also ends with the process.
 	s.RefreshPlacement(ctx)
 	if err := s.CheckListening(ctx, node); err != nil {
-		return err
+		return result, err
 	}
 	if err := s.GetClient(node).ForceRejoin(ctx); err != nil {
-		return err
+		return result, err
 	}
 	status, err := s.GetStatus(ctx, node)
-	history := format.GetHistory(status.Term)
-	if err == nil && history == 0 {
+	if result.History = format.GetHistory(status.Term); err == nil && result.History == 0 {
 		err = fmt.Errorf("its status has no term (%s)", status.Reason)
 	}
-	if err == nil {
-		_, err = s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
-			return current.RaiseHistory(node.GetShard(), history)
+	if err != nil {
+		return result, fmt.Errorf("node %v continues, but %s lacks the history of shard %d, which is in the node's log: %w", node, s.GetConfig().Path, node.GetShard(), err)
+	}
+	if result.RecordError = lockErr; lockErr == nil {
+		_, result.RecordError = s.updateClusterFile(ctx, func(current *clusterfile.Config) (*clusterfile.Config, error) {
+			return current.RaiseHistory(node.GetShard(), result.History)
 		})
 	}
-	if err != nil {
-		return fmt.Errorf("node %v continues, but %s lacks the history of shard %d, which is in the node's log: %w", node, s.GetConfig().Path, node.GetShard(), err)
-	}
-	return nil
+	return result, nil
 }

@@ -18,6 +18,8 @@ type Catalog struct {
 	Feeds []Summary
 	// Retention has the highest MinIDTime and OutcomeRetention, and the lowest ErasureTime that is set.
 	Retention wire.Retention
+	// Histories has the history of each shard that has accepted a loss of commits.
+	Histories map[keyspace.ShardID]format.History
 	// present is a timestamp above which no acknowledged commit is.
 	present uint64
 }
@@ -29,6 +31,8 @@ type Summary struct {
 	// Acknowledged has an element for each partition. An acknowledgement covers the whole partition,
 	// even if it has reached only one of its shards.
 	Acknowledged []format.FeedCheckpoint
+	// shards are those that have the feed.
+	shards []keyspace.ShardID
 	// startedCount is the number of shards on which the feed has start.
 	start        uint64
 	startedCount int
@@ -40,11 +44,14 @@ func (c *Client) DescribeFeeds(options exchange.Options, done func(Catalog, erro
 }
 
 func (c *Client) describeFeeds(scope exchange.Scope, done func(Catalog, error)) {
-	var catalog Catalog
+	catalog := Catalog{Histories: map[keyspace.ShardID]format.History{}}
 	round := c.newFeedRound(wire.MethodFeedList, wire.FeedRequest{})
 	round.visit = func(shard keyspace.ShardID, response *wire.FeedResponse) {
 		catalog.present = max(catalog.present, response.Timestamp)
 		catalog.addRetention(response.Retention)
+		if history := format.GetHistory(response.Epoch.Term); history > 0 {
+			catalog.Histories[shard] = history
+		}
 		for _, feed := range response.Feeds {
 			if catalog.findFeed(feed.Name) == nil {
 				catalog.Feeds = append(catalog.Feeds, Summary{
@@ -76,7 +83,22 @@ func (c *Catalog) findFeed(name string) *Summary {
 	return nil
 }
 
+// IsBackupFeedLost reports whether a loss of commits explains that the backup's feed with name is not found: a shard has begun a
+// history since earlierHistories, and all other shards still have the feed. A deletion would have removed it from those too.
+func (c *Catalog) IsBackupFeedLost(name string, earlierHistories map[keyspace.ShardID]format.History, shardCount int) (isLost bool) {
+	summary := c.findFeed(name)
+	for index := range shardCount {
+		if shard := keyspace.ShardID(index); c.Histories[shard] > earlierHistories[shard] {
+			isLost = true
+		} else if summary == nil || !summary.HasOutcomes || !slices.Contains(summary.shards, shard) {
+			return false
+		}
+	}
+	return isLost
+}
+
 func (f *Summary) addShard(shard keyspace.ShardID, feed *wire.FeedStatus, shardCount int) {
+	f.shards = append(f.shards, shard)
 	f.ID, f.UnacknowledgedBytes = max(f.ID, feed.RecordingStart), max(f.UnacknowledgedBytes, feed.UnacknowledgedBytes)
 	f.Acknowledged[int(shard)%len(f.Acknowledged)].AdvanceTo(feed.Acknowledged)
 	if feed.Start == f.start && f.start != 0 {
