@@ -76,11 +76,25 @@ func (s Service) confirmWithoutCart(ctx context.Context, transactionID, holdID s
 	state, err := s.GetOrder(ctx, transactionID)
 	switch {
 	case errors.Is(err, ErrOrderNotFound):
-		return outcome, mismatch
+		return s.confirmWithoutOrder(ctx, holdID, mismatch)
 	case err != nil:
 		return kv.Outcome{Status: kv.StatusUnknown}, err
 	}
 	return s.commitConfirmation(ctx, transactionID, holdID, &state.Order)
+}
+
+// confirmWithoutOrder answers for an ID whose order is absent, or has been deleted. Its commit counts as the
+// confirmation if the hold is confirmed, since no row is left that could show otherwise.
+func (s Service) confirmWithoutOrder(ctx context.Context, holdID string, mismatch *client.MismatchError) (kv.Outcome, error) {
+	lookup, err := s.Client.GetOutcome(ctx, holdID)
+	switch recorded := mismatch.Outcome; {
+	case err != nil:
+		return kv.Outcome{Status: kv.StatusUnknown}, err
+	case recorded.Status == kv.StatusCommitted && lookup.Hold != nil && lookup.Hold.State == kv.HoldConfirmed:
+		recorded.IsDuplicate = true
+		return recorded, nil
+	}
+	return kv.Outcome{}, mismatch
 }
 
 var holdEndReasons = map[kv.HoldState]kv.FailureReason{

@@ -70,6 +70,12 @@ func testConfirmationOfDeletedCart(t *testing.T, s rail.Service, order rail.Orde
 	if _, isMismatch := errors.AsType[*client.MismatchError](err); !isMismatch {
 		t.Errorf("with a reused ID, the error is %v, expected a *MismatchError", err)
 	}
+	clienttest.Commit(t, s.Client, kv.Delete(rail.FormatOrderKey("payment")))
+	expectResult(t, kv.StatusCommitted, kv.FailureNone)(s.Confirm(ctx, "payment", "cart"))
+	_, err = s.Confirm(ctx, "payment", "another cart")
+	if _, isMismatch := errors.AsType[*client.MismatchError](err); !isMismatch {
+		t.Errorf("with a reused ID whose order is deleted, the error is %v, expected a *MismatchError", err)
+	}
 	if _, err := s.Confirm(ctx, "another payment", "cart"); !errors.Is(err, rail.ErrHoldNotFound) {
 		t.Errorf("with an unused ID, the error is %v, expected ErrHoldNotFound", err)
 	}
