@@ -130,12 +130,12 @@ streams:
   - {name: buyers, kind: purchase, duration: 20s, rate: 300, hot_fraction: 0.5}
 `
 
-// startLoad runs purchases in another process. The returned function checks their history and report.
+// startLoad runs purchases in another process, during which the caller may restart nodes. The returned function checks their history and report.
 func (i *installation) startLoad() (verifyLoad func()) {
 	workloadPath, reportPath := filepath.Join(i.directory, "workload.yaml"), filepath.Join(i.directory, "report.json")
 	requireNoError(i.t, os.WriteFile(workloadPath, []byte(resizeWorkload), 0o600))
 	var output strings.Builder
-	command := exec.CommandContext(i.t.Context(), clustertest.GetExecutable(i.t), "run", workloadPath, "--cluster", i.directory, "--report", reportPath)
+	command := exec.CommandContext(i.t.Context(), clustertest.GetExecutable(i.t), "run", workloadPath, "--cluster", i.directory, "--external-faults", "--report", reportPath)
 	command.Stdout, command.Stderr = &output, &output
 	requireNoError(i.t, command.Start())
 	return func() {
