@@ -23,8 +23,8 @@ import (
 
 const (
 	// Version 2 adds the fingerprints of outcomes, and Manifest.SourceRestorePoint. Version 3 has the encodings of
-	// format.Version3, and the feeds and settings of the cluster.
-	minFormatVersion, formatVersion = 1, 3
+	// format.Version3, and the feeds and settings of the cluster. Version 4 adds head.Histories.
+	minFormatVersion, formatVersion = 1, 4
 	manifestName                    = "manifest.json"
 	// A backup holds balances, so only its owner can read it.
 	directoryMode = 0o700
