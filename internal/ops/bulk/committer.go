@@ -2,12 +2,14 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/base/retry"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/net/driver"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -45,11 +47,32 @@ func (c *committer) commitBatch(ctx context.Context, shard keyspace.ShardID, bat
 }
 
 // commitUntilFinal retries until operations are committed or rejected, for up to batchTimeout.
-func (c *committer) commitUntilFinal(ctx context.Context, transactionID string, operations []kv.Operation) (outcome kv.Outcome, err error) {
+func (c *committer) commitUntilFinal(ctx context.Context, transactionID string, operations []kv.Operation) (kv.Outcome, error) {
+	return runUntilFinal(ctx, transactionID, func(ctx context.Context) (kv.Outcome, error) {
+		return c.client.Commit(ctx, transactionID, operations...)
+	})
+}
+
+// readUntilAnswered retries read after a refusal, for up to batchTimeout.
+func readUntilAnswered[T any](ctx context.Context, read func(context.Context) (T, error)) (result T, err error) {
+	retryContext, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	err = driver.RetryRefusals(retryContext, nil, func() (err error) {
+		result, err = read(ctx)
+		return err
+	})
+	return result, err
+}
+
+// runUntilFinal retries commit, which uses transactionID, until it is committed or rejected, for up to batchTimeout.
+func runUntilFinal(ctx context.Context, transactionID string, commit func(context.Context) (kv.Outcome, error)) (outcome kv.Outcome, err error) {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	err = retry.RunUntilSuccess(ctx, retryDelay, func() (err error) {
-		if outcome, err = c.client.Commit(ctx, transactionID, operations...); err != nil {
+		outcome, err = commit(ctx)
+		if _, isReadRefused := errors.AsType[*client.RefusedError](err); isReadRefused {
+			return err
+		} else if err != nil {
 			return retry.MarkPermanent(err)
 		}
 		if outcome.Status == kv.StatusCommitted || outcome.Status == kv.StatusRejected {

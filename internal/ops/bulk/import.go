@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -108,9 +109,6 @@ func (i *importer) compareStatedDefaults(ctx context.Context, source *Source) (I
 	if isCompleted, err := i.hasOutcome(ctx, i.getRowsMarker()); err != nil || !isCompleted {
 		return ImportNew, err
 	}
-	if i.options.Redefine {
-		return ImportRepeat, nil
-	}
 	err := i.checkExistingRows(ctx, source, checkStatedDefaults)
 	if errors.Is(err, ErrPossibleRepeat) {
 		return ImportNew, nil
@@ -188,12 +186,9 @@ func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 		return nil
 	}
 	records := b.records
+	var contendedKeys []string
 	for attempt := 0; ; attempt++ {
-		operations, err := i.buildOperations(ctx, records)
-		if err != nil {
-			return err
-		}
-		outcome, err := i.commitBatch(ctx, b.shard, b.formatAttemptName(attempt), operations)
+		outcome, err := i.commitRecords(ctx, i.tags[b.shard]+b.formatAttemptName(attempt), records, contendedKeys)
 		// An earlier call may have found other rows to exist.
 		if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 			outcome, err = mismatch.Outcome, nil
@@ -217,14 +212,52 @@ func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 		// Any other reason is that of a guard, whose row the next attempt reads again.
 		case !outcome.IsDuplicate && (outcome.Failure.Reason == kv.FailureBelowMinimum || outcome.Failure.Reason == kv.FailureAboveMaximum):
 			return fmt.Errorf("key %q was rejected with %v: change its bounds first", outcome.Failure.Key, outcome.Failure.Reason)
+		case i.keepsDefinitions() && slices.ContainsFunc(records, func(record rowfile.Record) bool {
+			return record.Operation.Key == outcome.Failure.Key && record.Operation.Kind == kv.OperationPut
+		}):
+			contendedKeys = append(contendedKeys, outcome.Failure.Key)
 		}
 	}
+}
+
+// commitRecords makes one attempt. The guards of contendedKeys have failed before, and would do so for as long as
+// other clients write those rows. So a transaction reads them instead, which locks them after a conflict.
+func (i *importer) commitRecords(ctx context.Context, transactionID string, records []rowfile.Record, contendedKeys []string) (kv.Outcome, error) {
+	operations, err := i.buildOperations(ctx, records)
+	if err != nil {
+		return kv.Outcome{}, err
+	}
+	if len(contendedKeys) == 0 {
+		return i.commitUntilFinal(ctx, transactionID, operations)
+	}
+	operations = slices.DeleteFunc(operations, func(operation kv.Operation) bool {
+		return operation.Kind != kv.OperationPut && slices.Contains(contendedKeys, operation.Key)
+	})
+	return runUntilFinal(ctx, transactionID, func(ctx context.Context) (kv.Outcome, error) {
+		return i.client.Transact(ctx, transactionID, func(txn *client.Txn) error {
+			txn.SetFingerprint(transactionID)
+			rows, err := txn.GetMany(contendedKeys...)
+			if index := slices.IndexFunc(rows, func(row kv.Row) bool { return row.Kind == kv.RowCounter }); err == nil && index >= 0 {
+				err = buildKindChangeError(contendedKeys[index])
+			}
+			if err == nil {
+				txn.Write(operations...)
+			}
+			return err
+		})
+	})
+}
+
+func buildKindChangeError(key string) error {
+	return fmt.Errorf("key %q has become a row of the other kind during the import: delete the row, or pass --redefine", key)
 }
 
 // isBatchFinished reports whether the interrupted import that this call resumes has committed b.
 func (i *importer) isBatchFinished(ctx context.Context, b *importBatch) (bool, error) {
 	for attempt := 0; i.result.Kind == ImportResume; attempt++ {
-		outcome, err := i.client.GetOutcome(ctx, i.tags[b.shard]+b.formatAttemptName(attempt))
+		outcome, err := readUntilAnswered(ctx, func(ctx context.Context) (kv.Outcome, error) {
+			return i.client.GetOutcome(ctx, i.tags[b.shard]+b.formatAttemptName(attempt))
+		})
 		if err != nil || outcome.Status != kv.StatusRejected {
 			return outcome.Status == kv.StatusCommitted, err
 		}
@@ -249,7 +282,7 @@ func (i *importer) buildOperations(ctx context.Context, records []rowfile.Record
 			operations = append(operations, kv.CheckAbsent(put.Key))
 		case !i.keepsDefinitions():
 		case (rows[index].Kind == kv.RowCounter) != (put.Kind == kv.OperationPutCounter):
-			return nil, fmt.Errorf("line %d: key %q has become a row of the other kind during the import: delete the row, or pass --redefine", records[index].Line, put.Key)
+			return nil, fmt.Errorf("line %d: %w", records[index].Line, buildKindChangeError(put.Key))
 		case put.Kind == kv.OperationPutCounter:
 			operations = append(operations, BuildCounterGuard(put.Key))
 		default:
@@ -291,7 +324,7 @@ func (i *importer) readRows(ctx context.Context, records []rowfile.Record) ([]kv
 	for index := range records {
 		keys[index] = records[index].Operation.Key
 	}
-	result, err := i.client.Read(ctx, keys...)
+	result, err := readUntilAnswered(ctx, func(ctx context.Context) (client.ReadResult, error) { return i.client.Read(ctx, keys...) })
 	if errors.Is(err, kv.ErrInvalid) && len(records) > 1 {
 		firstHalf, firstErr := i.readRows(ctx, records[:len(records)/2])
 		secondHalf, secondErr := i.readRows(ctx, records[len(records)/2:])

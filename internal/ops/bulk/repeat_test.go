@@ -96,3 +96,11 @@ func TestStatedDefaultBoundMakesANewImport(t *testing.T) {
 	clienttest.Commit(t, c, kv.SetMin("old/1", 0))
 	requireOverwrite(t, c, "key,counter,min\nold/1,100,0\n", bulk.ImportOptions{}, bulk.ImportRepeat, nil)
 }
+
+func TestRedefinitionAppliesAStatedDefaultBound(t *testing.T) {
+	c := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path)
+	clienttest.Commit(t, c, kv.PutCounter("w/a", 5, -50, math.MaxInt64))
+	requireOverwrite(t, c, "key,counter\nw/a,100\n", bulk.ImportOptions{}, bulk.ImportNew, nil)
+	requireOverwrite(t, c, "key,counter,min\nw/a,100,0\n", bulk.ImportOptions{Redefine: true}, bulk.ImportNew, nil)
+	requireExport(t, c, "w/", csvWriter.GetHeader()+"w/a,100,0,,,,\n")
+}

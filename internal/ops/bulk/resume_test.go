@@ -3,9 +3,14 @@ package bulk_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/client"
 	"github.com/puckett-rail/puckett/internal/ops/bulk"
@@ -72,4 +77,75 @@ func TestDryRunFailsIfTheResumeWould(t *testing.T) {
 	if _, err := overwriteRows(t, c, strings.ReplaceAll(text, "\n", "\r\n"), bulk.ImportOptions{IsDryRun: true}); !errors.Is(err, bulk.ErrCannotResume) {
 		t.Errorf("file with other batches: error %v, expected ErrCannotResume", err)
 	}
+}
+
+func TestOverwriteCompletesBesideWritersOfItsRows(t *testing.T) {
+	const writtenRowCount = 8
+	supervisor := clustertest.Start(t, 1)
+	c, writingClient := clienttest.Open(t, supervisor.GetConfig().Path), clienttest.Open(t, supervisor.GetConfig().Path)
+	var text strings.Builder
+	text.WriteString("key,value\n")
+	for index := range 2000 {
+		fmt.Fprintf(&text, "status/%d,imported\n", index)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	for writer := range 32 {
+		put := kv.Put(fmt.Sprintf("status/%d", writer%writtenRowCount), []byte("written"))
+		clienttest.Commit(t, writingClient, put)
+		writers.Go(func() {
+			for sequence := 0; ctx.Err() == nil; sequence++ {
+				_, _ = writingClient.Commit(ctx, fmt.Sprintf("writer-%d-%d", writer, sequence), put) // Only the conflicts matter.
+				// Without a delay, all writers share one log entry, and the import can commit between two such entries.
+				time.Sleep(time.Duration(writer) * 100 * time.Microsecond)
+			}
+		})
+	}
+	source, err := inspectText(text.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result, err := bulk.Import(ctx, c, source, bulk.ImportOptions{Overwrite: true}); err != nil || result.WrittenCount != 2000 {
+		t.Fatalf("result %+v and error %v, expected 2000 written rows", result, err)
+	}
+	if result, err := c.Read(ctx, "status/1999"); err != nil || string(result.Rows[0].Value) != "imported" {
+		t.Errorf("rows %+v and error %v, expected the imported value", result.Rows, err)
+	}
+	// An import that only repeats its guards completes by chance, if at all.
+	for _, node := range supervisor.GetConfig().GetAllNodes() {
+		status, err := supervisor.GetStatus(ctx, node)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if rejectedCount := status.Txn.Counters.Rejected; rejectedCount > writtenRowCount {
+			t.Errorf("node %v has rejected %d attempts, expected at most one for each of %d rows", node, rejectedCount, writtenRowCount)
+		}
+	}
+}
+
+func TestOverwriteOutlastsAnOutageOfItsShard(t *testing.T) {
+	supervisor := clustertest.Start(t, 1)
+	c, nodes := clienttest.Open(t, supervisor.GetConfig().Path), supervisor.GetConfig().GetAllNodes()
+	var outage errgroup.Group
+	startOutage := func(bulk.ImportKind) {
+		if err := supervisor.Stop(nodes...); err != nil {
+			t.Fatal(err)
+		}
+		outage.Go(func() error {
+			// The first read of the import fails together with the first of these.
+			for range 2 {
+				if _, err := c.Read(t.Context(), "w/a"); err == nil {
+					return errors.New("a read has succeeded during the outage")
+				}
+			}
+			return supervisor.Start(nodes...)
+		})
+	}
+	_, err := overwriteRows(t, c, "key,counter\nw/a,7\n", bulk.ImportOptions{OnStart: startOutage})
+	if err := errors.Join(err, outage.Wait()); err != nil {
+		t.Fatal(err)
+	}
+	clienttest.RequireCounter(t, c, "w/a", 7)
 }
