@@ -61,3 +61,27 @@ func TestLeaderLimitsBytesOfWaitingFetches(t *testing.T) {
 		h.expectIdle()
 	}
 }
+
+func TestWaitersOfOneRowLeaveBranchBytesForOtherRows(t *testing.T) {
+	const valueBytes, waiterCount = 15_000, 500
+	h := newHarness(t)
+	h.runFor(10 * time.Millisecond)
+	keys := listKeys(1, 2, 1)
+	sendPut := func(name string, shard keyspace.ShardID, key string) uint64 {
+		return h.sendCommit(getKey(name, shard), kv.Put(key, make([]byte, valueBytes)))
+	}
+	// The second round fails if the first has not released its bytes.
+	for round := range 2 {
+		h.waitForResponse(h.sendRerunFetch(5, keys[0]))
+		for index := range 2 * waiterCount {
+			sendPut(fmt.Sprint("waiter", round, "-", index, "-"), keyspace.ShardID(index%2*2), keys[0])
+		}
+		h.runFor(400 * time.Millisecond)
+		if actual, expected := h.engines[1].GetStatus(h.now).WaiterCount, 6<<20/valueBytes; actual > expected || actual < expected-5 {
+			t.Errorf("round %d: %d waiters, expected about %d", round, actual, expected)
+		}
+		h.expectStatus(sendPut(fmt.Sprint("other", round, "-"), 0, keys[1]), kv.StatusCommitted)
+		h.runFor(10 * time.Second)
+		h.expectIdle()
+	}
+}

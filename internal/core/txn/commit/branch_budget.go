@@ -8,13 +8,19 @@ const MaxBranchBytes = 12 << 20
 
 // branchBudget counts the bytes of a participant's branches. Only a new prepare is refused, before it has a lock, and
 // nothing waits for the budget, so it cannot cause a deadlock.
-type branchBudget struct{ smallBytes, bulkBytes int }
+type branchBudget struct{ small, bulk branchBytes }
 
-func (u *branchBudget) selectCounter(b *branch) *int {
+// branchBytes counts the branches of one size class. waiting is the part of total that waits for a lock.
+type branchBytes struct{ total, waiting int }
+
+// minimalBranchBytes is the size up to which a branch has a larger share for waiting, so that larger ones cannot exclude it.
+const minimalBranchBytes = 1 << 10
+
+func (u *branchBudget) selectCounter(b *branch) *branchBytes {
 	if b.budgetBytes >= flow.BulkBytes {
-		return &u.bulkBytes
+		return &u.bulk
 	}
-	return &u.smallBytes
+	return &u.small
 }
 
 func (u *branchBudget) addBranch(b *branch) {
@@ -24,12 +30,35 @@ func (u *branchBudget) addBranch(b *branch) {
 		valueBytes += len(b.locks.Steps[index].Value)
 	}
 	b.budgetBytes = int32(max(len(b.request), valueBytes))
-	*u.selectCounter(b) += int(b.budgetBytes)
+	u.selectCounter(b).total += int(b.budgetBytes)
 }
 
-func (u *branchBudget) removeBranch(b *branch) { *u.selectCounter(b) -= int(b.budgetBytes) }
+func (u *branchBudget) removeBranch(b *branch) {
+	u.endWait(b)
+	u.selectCounter(b).total -= int(b.budgetBytes)
+}
+
+// beginWait reports whether b may wait for a lock. Waiters get only a part of MaxBranchBytes, so that those of one
+// row cannot exclude the branches of other rows. A single waiter is never refused.
+func (u *branchBudget) beginWait(b *branch) bool {
+	u.endWait(b)
+	counter, limit := u.selectCounter(b), MaxBranchBytes/2
+	if b.budgetBytes <= minimalBranchBytes {
+		limit = MaxBranchBytes * 3 / 4
+	}
+	b.isCountedAsWaiting = true
+	counter.waiting += int(b.budgetBytes)
+	return counter.waiting <= max(limit, int(b.budgetBytes))
+}
+
+func (u *branchBudget) endWait(b *branch) {
+	if b.isCountedAsWaiting {
+		b.isCountedAsWaiting = false
+		u.selectCounter(b).waiting -= int(b.budgetBytes)
+	}
+}
 
 // isExceededBy reports whether b, which has been added, must be refused. A single branch is never refused.
 func (u *branchBudget) isExceededBy(b *branch) bool {
-	return *u.selectCounter(b) > max(MaxBranchBytes, int(b.budgetBytes))
+	return u.selectCounter(b).total > max(MaxBranchBytes, int(b.budgetBytes))
 }

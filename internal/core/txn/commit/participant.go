@@ -72,8 +72,9 @@ type branch struct {
 	isInternal bool
 	// isRecalled and isRestored matter only for an escrow block.
 	isRecalled, isRestored bool
-	// budgetBytes is the size that the branch counts in participant.budget.
-	budgetBytes int32
+	// isCountedAsWaiting and budgetBytes are the state and size that the branch has in participant.budget.
+	isCountedAsWaiting bool
+	budgetBytes        int32
 	// staged is nil unless the values of the branch have records of their own.
 	staged *batchlog.StagedRequest
 	// requestBuffer is the memory of a short request, so that the branch is one contiguous object.
@@ -179,6 +180,8 @@ func (b *branch) HandleLoaded() {
 			b.declineAttempt(&vote)
 		case verdict == lock.Waiting && b.locks.IsDeferred():
 			b.declineAttempt(&protocol.Vote{Kind: protocol.VoteDeferred})
+		case verdict == lock.Waiting && !p.budget.beginWait(b):
+			b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
 		default:
 			b.locks.AwaitsVotes = false
 			b.HandleVerdict(verdict)
@@ -195,6 +198,7 @@ func (b *branch) HandleVerdict(verdict lock.Verdict) {
 	p.ids.MarkExpiredHoldID(&b.locks.Failure)
 	switch verdict {
 	case lock.Granted:
+		p.budget.endWait(b)
 		if p.ids.ExpireOutcomeKey(b.locks.OutcomeKey) {
 			b.sendVote(&protocol.Vote{Kind: protocol.VoteExpiredID})
 			p.locks.ReleaseRequest(&b.locks)
