@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -84,4 +86,52 @@ func TestWaitersOfOneRowLeaveBranchBytesForOtherRows(t *testing.T) {
 		h.runFor(10 * time.Second)
 		h.expectIdle()
 	}
+}
+
+// fillBranchBudget makes shard 0 leave 12 MiB of puts of valueBytes in doubt on shard 1. It returns another key of shard 1.
+func (h *harness) fillBranchBudget(valueBytes int) (otherKey string) {
+	h.runFor(10 * time.Millisecond)
+	expectedCount := 12 << 20 / valueBytes
+	keys := listKeys(1, expectedCount+10, 1)
+	// Shard 0 sends only prepares, so shard 1 learns none of its decisions.
+	h.isDropped = func(message envelope) bool {
+		return message.from.GetShard() == 0 && wire.Kind(message.payload[0]) != protocol.KindPrepare
+	}
+	for index, key := range keys[1:] {
+		h.sendCommit(getKey(fmt.Sprint("id", index, "-"), 0), kv.Put(key, make([]byte, valueBytes)))
+	}
+	h.runFor(400 * time.Millisecond)
+	if actual := h.engines[1].GetStatus(h.now).PreparedCount; actual > expectedCount || actual < expectedCount-5 {
+		h.t.Fatalf("%d prepared branches, expected about %d", actual, expectedCount)
+	}
+	return keys[0]
+}
+
+func TestInDoubtBranchesLeaveBranchBytesForOtherCoordinators(t *testing.T) {
+	const valueBytes = 15_000
+	h := newHarness(t)
+	key := h.fillBranchBudget(valueBytes)
+	h.expectStatus(h.sendCommit(getKey("other", 2), kv.Put(key, make([]byte, valueBytes))), kv.StatusCommitted)
+	h.isDropped = func(envelope) bool { return false }
+	h.runFor(10 * time.Second)
+	h.expectIdle()
+}
+
+func TestInDoubtBranchesAdmitBranchesAboveTheReservedShare(t *testing.T) {
+	const valueBytes = 100 << 10
+	h := newHarness(t)
+	h.fillBranchBudget(valueBytes)
+	var requestIDs []uint64
+	for index, key := range listKeys(1, 30, 20) {
+		requestIDs = append(requestIDs, h.sendCommit(getKey(fmt.Sprint("other", index, "-"), 2), kv.Put(key, make([]byte, valueBytes))))
+	}
+	var violation error
+	for _, id := range requestIDs {
+		if outcome := h.waitForResponse(id).Outcome; outcome.Refusal == kv.RefusalOverloaded {
+			violation = errors.New("a transaction on another row is refused as overloaded")
+		} else if outcome.Status != kv.StatusCommitted {
+			t.Fatalf("outcome %+v, expected a commit", outcome)
+		}
+	}
+	knownbug.ExpectFailure(t, "Large transactions in doubt can exclude other large ones", violation)
 }

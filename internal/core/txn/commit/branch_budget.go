@@ -6,12 +6,19 @@ import "github.com/puckett-rail/puckett/internal/core/flow"
 // replica keeps their prepare records in memory, and copies them several times in each checkpoint.
 const MaxBranchBytes = 12 << 20
 
+// reservedBranchBytes is available beyond MaxBranchBytes, in equal shares for all coordinators.
+const reservedBranchBytes = MaxBranchBytes / 2
+
 // branchBudget counts the bytes of a participant's branches. Only a new prepare is refused, before it has a lock, and
 // nothing waits for the budget, so it cannot cause a deadlock.
 type branchBudget struct{ small, bulk branchBytes }
 
 // branchBytes counts the branches of one size class. waiting is the part of total that waits for a lock.
-type branchBytes struct{ total, waiting int }
+type branchBytes struct {
+	total, waiting int
+	// byCoordinator divides total by the coordinators' shards.
+	byCoordinator []int
+}
 
 // minimalBranchBytes is the size up to which a branch has a larger share for waiting, so that larger ones cannot exclude it.
 const minimalBranchBytes = 1 << 10
@@ -30,12 +37,20 @@ func (u *branchBudget) addBranch(b *branch) {
 		valueBytes += len(b.locks.Steps[index].Value)
 	}
 	b.budgetBytes = int32(max(len(b.request), valueBytes))
-	u.selectCounter(b).total += int(b.budgetBytes)
+	u.selectCounter(b).addBytes(b, int(b.budgetBytes))
+}
+
+func (c *branchBytes) addBytes(b *branch, byteCount int) {
+	if c.byCoordinator == nil {
+		c.byCoordinator = make([]int, b.participant.Shards.ShardCount)
+	}
+	c.total += byteCount
+	c.byCoordinator[b.id.GetShard()] += byteCount
 }
 
 func (u *branchBudget) removeBranch(b *branch) {
 	u.endWait(b)
-	u.selectCounter(b).total -= int(b.budgetBytes)
+	u.selectCounter(b).addBytes(b, -int(b.budgetBytes))
 }
 
 // beginWait reports whether b may wait for a lock. Waiters get only a part of MaxBranchBytes, so that those of one
@@ -58,7 +73,9 @@ func (u *branchBudget) endWait(b *branch) {
 	}
 }
 
-// isExceededBy reports whether b, which has been added, must be refused. A single branch is never refused.
+// isExceededBy reports whether b, which has been added, must be refused. A single branch is never refused. Nor is
+// one within its coordinator's share of reservedBranchBytes, because the in-doubt branches of others can fill the budget.
 func (u *branchBudget) isExceededBy(b *branch) bool {
-	return u.selectCounter(b).total > max(MaxBranchBytes, int(b.budgetBytes))
+	counter := u.selectCounter(b)
+	return counter.total > max(MaxBranchBytes, int(b.budgetBytes)) && counter.byCoordinator[b.id.GetShard()] > reservedBranchBytes/len(counter.byCoordinator)
 }
