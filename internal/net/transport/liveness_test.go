@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // startDiscardingProxy forwards connections to target. After discardTraffic, those that are established
@@ -79,6 +81,23 @@ func TestConnectionThroughDiscardingProxyIsReplaced(t *testing.T) {
 		c.waitForDisconnect(sender, 1)
 		c.connectMember(sender, 1)
 	}
+}
+
+func TestIdleConnectionThroughDiscardingProxyIsClosed(t *testing.T) {
+	c := newTestCluster(t, 3, Config{Options: Options{UseOnlyTCP: true}})
+	proxyAddress, discardTraffic := startDiscardingProxy(t, c.addresses[1])
+	c.addresses[1] = proxyAddress
+	client := c.startClient()
+	c.connectMember(client, 1)
+	c.runLivenessChecks(1)
+	c.waitUntil("the receipt arrives", func() bool { return !client.endpoint.peers[1].current.isInputExpected })
+	discardTraffic()
+	c.runLivenessChecks(10 * maxSilentCheckCount)
+	var violation error
+	if client.endpoint.peers[1].current != nil {
+		violation = errors.New("the idle connection is still open")
+	}
+	knownbug.ExpectFailure(t, "An idle connection that has become silent is found only when it is used", violation)
 }
 
 func TestSilentNodeAndRelayAreDisconnected(t *testing.T) {
