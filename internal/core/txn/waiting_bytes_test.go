@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
+	"github.com/puckett-rail/puckett/internal/core/txn/read"
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
@@ -134,4 +136,25 @@ func TestInDoubtBranchesAdmitBranchesAboveTheReservedShare(t *testing.T) {
 		}
 	}
 	knownbug.ExpectFailure(t, "Large transactions in doubt can exclude other large ones", violation)
+}
+
+func TestWaitingFetchLimitRefusesTheYoungestFetch(t *testing.T) {
+	const fetchCount = 2 * read.MaxWaitingFetchBytes / kv.MaxValueBytes
+	h := newHarness(t)
+	keys := listKeys(1, 1, 1)
+	h.expectStatus(h.sendCommit(getKey("put", 1), kv.Put(keys[0], make([]byte, kv.MaxValueBytes))), kv.StatusCommitted)
+	h.waitForResponse(h.sendRerunFetch(5, keys...))
+	// Each fetch is older than those before it.
+	var requestIDs []uint64
+	for index := range int64(fetchCount) {
+		owner := lock.Owner{Priority: fetchCount - index}
+		requestIDs = append(requestIDs, h.sendRequest(1, wire.Request{Method: wire.MethodFetch, Keys: keys, Lock: wire.LockExclusive, AbortCount: 5, Owner: owner}))
+		h.runFor(5 * time.Millisecond)
+	}
+	if response := h.waitForResponse(requestIDs[fetchCount-1]); response.Code != wire.CodeOK {
+		t.Errorf("the oldest fetch has code %v, expected its rows", response.Code)
+	}
+	if response := h.waitForResponse(requestIDs[0]); response.Code == wire.CodeOK {
+		t.Error("the youngest fetch has its rows, expected a refusal")
+	}
 }

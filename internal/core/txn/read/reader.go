@@ -52,14 +52,13 @@ type Reader struct {
 	holdLookups   *hold.LookupTable
 
 	// fetches wait for advisory locks or hold them. ownerFetches has the same fetches by owner.
-	fetches       []*fetch
-	ownerFetches  map[lock.Owner][]*fetch
-	deferredReads []*deferredRead
-	largeReads    readPacer
-	grouper       readGrouper
-	leases        leaseTracker
-	// waitingBytes is the sum of fetch.waitingBytes.
-	waitingBytes int
+	fetches        []*fetch
+	ownerFetches   map[lock.Owner][]*fetch
+	deferredReads  []*deferredRead
+	largeReads     readPacer
+	grouper        readGrouper
+	leases         leaseTracker
+	waitingFetches waitingFetches
 	// awaitedCount is the number of fetches with isAwaited.
 	awaitedCount             int
 	keyScratch               []string
@@ -124,8 +123,8 @@ type fetch struct {
 	pauseStart time.Duration
 	// isAwaited is true if the fetch was granted while another waited for the same exclusive lock.
 	isAwaited bool
-	// waitingBytes is the size that the fetch counts against MaxWaitingFetchBytes.
-	waitingBytes int
+	// waitingBytes is the size that the fetch counts against MaxWaitingFetchBytes, and waitingIndex its position in reader.waitingFetches.
+	waitingBytes, waitingIndex int
 	// index is the position in reader.fetches.
 	index int
 	locks lock.Request
@@ -188,27 +187,6 @@ func (r *Reader) handleFetch(request *env.Request) {
 	} else if f.locks.IsWaiting() {
 		f.reserveWaitingBytes()
 	}
-}
-
-// reserveWaitingBytes cancels a waiting fetch that exceeds MaxWaitingFetchBytes. The session retries it with the same priority.
-func (f *fetch) reserveWaitingBytes() {
-	r := f.reader
-	byteCount, _ := r.locks.CountValueBytes(f.keys)
-	for _, key := range f.keys {
-		byteCount += len(key)
-	}
-	switch {
-	case byteCount <= smallFetchBytes:
-	case r.waitingBytes > 0 && r.waitingBytes+byteCount > MaxWaitingFetchBytes:
-		f.cancelFetch(kv.RefusalUnavailable)
-	default:
-		f.waitingBytes, r.waitingBytes = byteCount, r.waitingBytes+byteCount
-	}
-}
-
-func (f *fetch) releaseWaitingBytes() {
-	f.reader.waitingBytes -= f.waitingBytes
-	f.waitingBytes = 0
 }
 
 // HandleVerdict answers the fetch.
