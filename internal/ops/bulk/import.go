@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -223,22 +224,31 @@ func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 // commitRecords makes one attempt. The guards of contendedKeys have failed before, and would do so for as long as
 // other clients write those rows. So a transaction reads them instead, which locks them after a conflict.
 func (i *importer) commitRecords(ctx context.Context, transactionID string, records []rowfile.Record, contendedKeys []string) (kv.Outcome, error) {
-	operations, err := i.buildOperations(ctx, records)
+	var rows []kv.Row
+	var err error
+	if i.keepsDefinitions() {
+		if rows, err = i.readRows(ctx, records); err != nil {
+			return kv.Outcome{}, err
+		}
+	}
+	operations, err := i.buildOperations(records, rows)
 	if err != nil {
 		return kv.Outcome{}, err
 	}
 	if len(contendedKeys) == 0 {
 		return i.commitUntilFinal(ctx, transactionID, operations)
 	}
+	lockedKeys := selectLockedKeys(records, rows, contendedKeys)
+	readKeys := slices.Sorted(maps.Keys(lockedKeys))
 	operations = slices.DeleteFunc(operations, func(operation kv.Operation) bool {
-		return operation.Kind != kv.OperationPut && slices.Contains(contendedKeys, operation.Key)
+		return operation.Kind != kv.OperationPut && lockedKeys[operation.Key]
 	})
 	return runUntilFinal(ctx, transactionID, func(ctx context.Context) (kv.Outcome, error) {
 		return i.client.Transact(ctx, transactionID, func(txn *client.Txn) error {
 			txn.SetFingerprint(transactionID)
-			rows, err := txn.GetMany(contendedKeys...)
+			rows, err := txn.GetMany(readKeys...)
 			if index := slices.IndexFunc(rows, func(row kv.Row) bool { return row.Kind == kv.RowCounter }); err == nil && index >= 0 {
-				err = buildKindChangeError(contendedKeys[index])
+				err = buildKindChangeError(readKeys[index])
 			}
 			if err == nil {
 				txn.Write(operations...)
@@ -246,6 +256,27 @@ func (i *importer) commitRecords(ctx context.Context, transactionID string, reco
 			return err
 		})
 	})
+}
+
+// selectLockedKeys adds the other bytes rows of records to contendedKeys, because a rejection names only one of the
+// changed rows. It stops at half of the limit of a read, so that the rows may grow meanwhile.
+func selectLockedKeys(records []rowfile.Record, rows []kv.Row, contendedKeys []string) map[string]bool {
+	lockedKeys, byteCount := map[string]bool{}, 0
+	for _, key := range contendedKeys {
+		lockedKeys[key] = true
+	}
+	for index := range records {
+		if lockedKeys[records[index].Operation.Key] {
+			byteCount += len(rows[index].Value)
+		}
+	}
+	for index := range records {
+		put, valueBytes := &records[index].Operation, len(rows[index].Value)
+		if put.Kind == kv.OperationPut && !lockedKeys[put.Key] && byteCount+valueBytes <= kv.MaxReadBytes/2 {
+			lockedKeys[put.Key], byteCount = true, byteCount+valueBytes
+		}
+	}
+	return lockedKeys
 }
 
 func buildKindChangeError(key string) error {
@@ -267,14 +298,9 @@ func (i *importer) isBatchFinished(ctx context.Context, b *importBatch) (bool, e
 
 func (i *importer) keepsDefinitions() bool { return i.options.Overwrite && !i.options.Redefine }
 
-func (i *importer) buildOperations(ctx context.Context, records []rowfile.Record) (operations []kv.Operation, err error) {
-	var rows []kv.Row
-	if i.keepsDefinitions() {
-		if rows, err = i.readRows(ctx, records); err != nil {
-			return nil, err
-		}
-	}
-	operations = make([]kv.Operation, 0, 2*len(records))
+// buildOperations needs the current rows of records only if keepsDefinitions is true.
+func (i *importer) buildOperations(records []rowfile.Record, rows []kv.Row) ([]kv.Operation, error) {
+	operations := make([]kv.Operation, 0, 2*len(records))
 	for index := range records {
 		put := i.buildPut(&records[index])
 		switch {

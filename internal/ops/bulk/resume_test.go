@@ -119,8 +119,8 @@ func TestOverwriteCompletesBesideWritersOfItsRows(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if rejectedCount := status.Txn.Counters.Rejected; rejectedCount > writtenRowCount {
-			t.Errorf("node %v has rejected %d attempts, expected at most one for each of %d rows", node, rejectedCount, writtenRowCount)
+		if rejectedCount := status.Txn.Counters.Rejected; rejectedCount > 1 {
+			t.Errorf("node %v has rejected %d attempts, expected at most 1", node, rejectedCount)
 		}
 	}
 }
