@@ -21,7 +21,15 @@ import (
 
 // A cluster file that another host has written can lack the data_directory of a holder. The holder would then start
 // on an empty or outdated directory, and its shard would count a lost disk. So each holder keeps, beside the cluster
-// file, the history of the directories that it has used: a JSON array of their clusterfile.Node.DataPath, the latest last.
+// file, the history of the directories that it has used: a JSON array of directoryRecord, the latest last.
+
+type directoryRecord struct {
+	// Path is a clusterfile.Node.DataPath.
+	Path string `json:"path"`
+	// SupersededFrame is the last frame that the directory had when the holder first ran on the next one. It identifies
+	// those outdated files at any path, and tells them from later ones that have been moved to this path.
+	SupersededFrame wal.FrameID `json:"superseded_frame,omitzero"`
+}
 
 // historyDirectoryName is the subdirectory of the cluster directory with the history of each holder.
 const historyDirectoryName = "directories"
@@ -30,26 +38,37 @@ func getHistoryPath(cluster *clusterfile.Config, holder *clusterfile.Node) strin
 	return filepath.Join(cluster.GetDirectory(), historyDirectoryName, holder.GetName()+".json")
 }
 
-func readDirectoryHistory(cluster *clusterfile.Config, holder *clusterfile.Node) (paths []string, err error) {
+func readDirectoryHistory(cluster *clusterfile.Config, holder *clusterfile.Node) (records []directoryRecord, err error) {
 	path := getHistoryPath(cluster, holder)
 	content, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(content, &paths)
+		err = json.Unmarshal(content, &records)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read %s: %w; delete it once you have checked the data_directory of node %v", path, err, holder.Address)
 	}
-	return paths, nil
+	return records, nil
+}
+
+func findLastFrame(directory string) wal.FrameID {
+	return wal.FindLastFrame(filepath.Join(directory, LogDirectoryName))
 }
 
 // recordDirectory makes the data directory of holder the latest of its history.
 func recordDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) error {
-	paths, err := readDirectoryHistory(cluster, holder)
-	if err != nil || len(paths) > 0 && paths[len(paths)-1] == holder.DataPath {
+	records, err := readDirectoryHistory(cluster, holder)
+	if err != nil {
 		return err
 	}
-	paths = slices.DeleteFunc(paths, func(path string) bool { return cluster.ResolvePath(path) == holder.DataDirectory })
-	content, err := json.Marshal(append(paths, holder.DataPath))
+	if len(records) > 0 {
+		latest := &records[len(records)-1]
+		if latest.Path == holder.DataPath {
+			return nil
+		}
+		latest.SupersededFrame = findLastFrame(cluster.ResolvePath(latest.Path))
+	}
+	records = slices.DeleteFunc(records, func(record directoryRecord) bool { return cluster.ResolvePath(record.Path) == holder.DataDirectory })
+	content, err := json.Marshal(append(records, directoryRecord{Path: holder.DataPath}))
 	historyPath := getHistoryPath(cluster, holder)
 	if err = errors.Join(err, fileutil.MakeDirectory(filepath.Dir(historyPath), directoryMode)); err != nil {
 		return err
@@ -58,17 +77,16 @@ func recordDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) erro
 }
 
 // listLaterDirectories returns the DataPath of each directory that may have later data of holder than its configured one.
-func listLaterDirectories(cluster *clusterfile.Config, holder *clusterfile.Node) ([]string, error) {
-	paths, err := readDirectoryHistory(cluster, holder)
-	if err != nil {
-		return nil, err
+func listLaterDirectories(cluster *clusterfile.Config, holder *clusterfile.Node, records []directoryRecord) (paths []string) {
+	for _, record := range records {
+		paths = append(paths, record.Path)
 	}
 	if isUsedDirectory(cluster, holder) {
 		index := slices.IndexFunc(paths, func(path string) bool { return cluster.ResolvePath(path) == holder.DataDirectory })
 		if index < 0 {
-			return listDirectoriesWithLaterLog(cluster, holder, paths), nil
+			return listDirectoriesWithLaterLog(cluster, holder, paths)
 		}
-		return paths[index+1:], nil
+		return paths[index+1:]
 	}
 	// There is no history in a read-only cluster directory, or before the first start of format 4.
 	entries, _ := os.ReadDir(cluster.ResolvePath(cluster.GetDataPath())) // An absent directory has no entries.
@@ -77,7 +95,7 @@ func listLaterDirectories(cluster *clusterfile.Config, holder *clusterfile.Node)
 			paths = append(paths, filepath.Join(cluster.GetDataPath(), entry.Name()))
 		}
 	}
-	return paths, nil
+	return paths
 }
 
 // listDirectoriesWithLaterLog is for a used directory that is not in the history paths. That is either a copy that the
@@ -86,9 +104,9 @@ func listDirectoriesWithLaterLog(cluster *clusterfile.Config, holder *clusterfil
 	if len(paths) == 0 {
 		return nil
 	}
-	own := wal.FindLastFrame(filepath.Join(holder.DataDirectory, LogDirectoryName))
+	own := findLastFrame(holder.DataDirectory)
 	for index, path := range paths {
-		other := wal.FindLastFrame(filepath.Join(cluster.ResolvePath(path), LogDirectoryName))
+		other := findLastFrame(cluster.ResolvePath(path))
 		// A replica that has copied its data from its peers has a new log, whose frames cannot be compared with earlier ones.
 		isLatestWithNewLog := index == len(paths)-1 && other.Number > 0 && other.LogID != own.LogID
 		if isLatestWithNewLog || other.LogID == own.LogID && other.Number > own.Number {
@@ -101,18 +119,42 @@ func listDirectoriesWithLaterLog(cluster *clusterfile.Config, holder *clusterfil
 // checkNoOtherDirectory fails if this machine has the data of holder in another directory than the configured one.
 // A destination receives its files, so it may start beside those of an earlier generation.
 func checkNoOtherDirectory(cluster *clusterfile.Config, holder *clusterfile.Node, isDestination bool) error {
-	paths, err := listLaterDirectories(cluster, holder)
+	records, err := readDirectoryHistory(cluster, holder)
 	if err != nil {
 		return err
 	}
-	for _, path := range slices.Backward(paths) {
+	for _, path := range slices.Backward(listLaterDirectories(cluster, holder, records)) {
 		directory := cluster.ResolvePath(path)
 		if !isSameDirectory(directory, holder.DataDirectory) && hasReplicaOf(cluster, holder, directory) && (!isDestination || hasCompletedMove(directory, holder)) {
+			if err := checkNotSuperseded(cluster, holder, records, directory); err != nil {
+				return err
+			}
 			return fmt.Errorf("%s gives node %v the data directory %s, but its data is in %s; set 'data_directory: %s' on that node, "+
 				"or move that directory, or delete it so that the node copies the data from its peers", cluster.Path, holder.Address, holder.DataDirectory, directory, path)
 		}
 	}
-	return nil
+	if isDestination {
+		return nil
+	}
+	return checkNotSuperseded(cluster, holder, records, holder.DataDirectory)
+}
+
+// checkNotSuperseded fails if directory has files that holder has left for a later directory, which may be absent.
+func checkNotSuperseded(cluster *clusterfile.Config, holder *clusterfile.Node, records []directoryRecord, directory string) error {
+	if len(records) < 2 {
+		return nil
+	}
+	latest := cluster.ResolvePath(records[len(records)-1].Path)
+	// A copy has the last frame of its original until the node writes to it.
+	if latest == directory || isSameDirectory(latest, directory) {
+		return nil
+	}
+	frame := findLastFrame(directory)
+	if frame.Number == 0 || !slices.ContainsFunc(records, func(record directoryRecord) bool { return record.SupersededFrame == frame }) {
+		return nil
+	}
+	return fmt.Errorf("%s is outdated, because node %v has since run on %s; mount or restore the latter, and use it; "+
+		"if it is lost, move the outdated directory away, so that the node copies the data from its peers", directory, holder.Address, latest)
 }
 
 func isSameDirectory(path, otherPath string) bool {

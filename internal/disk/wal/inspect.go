@@ -43,7 +43,10 @@ func HasIndexAbove(directory string, index uint64) bool {
 }
 
 // FrameID identifies a frame. A copy of a log has the LogID of its original.
-type FrameID struct{ LogID, Number uint64 }
+type FrameID struct {
+	LogID  uint64 `json:"log_id"`
+	Number uint64 `json:"number"`
+}
 
 // FindLastFrame returns the last intact frame of the log in directory, or the zero value if it has none.
 func FindLastFrame(directory string) (last FrameID) {

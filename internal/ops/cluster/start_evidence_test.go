@@ -237,3 +237,27 @@ func TestRestartStopsNoNodeBesideACopyOfASegment(t *testing.T) {
 	i.expectStartRefusal(0, "00000001.log.bak is named like a segment")
 	i.expectFailure("no node was stopped", "restart")
 }
+
+func TestNodeRefusesASupersededDirectoryWhileTheLatestIsAbsent(t *testing.T) {
+	t.Parallel()
+	const defaultEntry, editedEntry, expectedText = `id: "0.1",`, `id: "0.1", data_directory: disk2,`, "is outdated, because node 0.1 has since run on"
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	i.requireCommand("down")
+	defaultDirectory, secondDirectory, unmountedDirectory := i.config.Nodes[1].DataDirectory, filepath.Join(i.directory, "disk2"), filepath.Join(i.directory, "unmounted")
+	requireNoError(t, os.CopyFS(secondDirectory, os.DirFS(defaultDirectory)))
+	i.editFile("cluster.yaml", defaultEntry, editedEntry)
+	i.requireCommand("up")
+	i.waitUntilAllReady()
+	i.commitRow()
+	i.requireCommand("down")
+	requireNoError(t, os.Rename(secondDirectory, unmountedDirectory))
+	i.expectStartRefusal(1, expectedText)
+	i.editFile("cluster.yaml", editedEntry, defaultEntry)
+	i.expectStartRefusal(1, expectedText)
+
+	// The latest files may return to the earlier path.
+	requireNoError(t, os.RemoveAll(defaultDirectory))
+	requireNoError(t, os.Rename(unmountedDirectory, defaultDirectory))
+	i.requireCommand("up")
+}
