@@ -60,8 +60,9 @@ func getSimulatorCommand(ctx context.Context, v *variant, s *settings) ([]string
 
 func getScenarioCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
 	binaryPath, err := v.buildBinary(ctx, "./internal/tester/scenarios", "test", "-c", "-vet=off")
-	// -test.short omits the scenarios that build their own, unmutated, node binary.
-	return []string{binaryPath, "-test.short"}, err
+	// -test.short omits the scenarios that build their own, unmutated, node binary. One failure is a detection, and
+	// a later scenario can take longer than detectorTimeout with a mutation.
+	return []string{binaryPath, "-test.short", "-test.failfast"}, err
 }
 
 func getOneRoundCommand(ctx context.Context, v *variant, s *settings) ([]string, error) {
