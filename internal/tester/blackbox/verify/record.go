@@ -140,6 +140,8 @@ type Observation struct {
 	Timestamp uint64           `json:",omitempty"`
 	Counters  map[string]int64 `json:",omitempty"`
 	Bounds    map[string]Range `json:",omitempty"`
+	// MissingKeys has the keys of Bounds that were answered with may_be_missing.
+	MissingKeys []string `json:",omitempty"`
 	// Orders, unless it is nil, has the IDs of all order rows whose ID ends with OrderSuffix.
 	Orders      map[string]bool `json:",omitzero"`
 	OrderSuffix string          `json:",omitempty"`
