@@ -10,7 +10,7 @@
 
 | Commit or check | Now |
 |---|---|
-| 0dca744, the clients' failover | The limit is 500 ms again. It counts timer ticks of the test's process, which stop while that is not scheduled. A replacement that answers after 700 ms fails it. |
+| 0dca744, the clients' failover | The limit is 500 ms again. It counts timer ticks of the test's process, which stop while that is not scheduled.  |
 | `GetBounds` | No row of the dataset may be missing, and all bounds that were read must be exact at the end. During the run, an interval that is too wide still passes: a client cannot know which aborted attempts are undecided. |
 | 5661e00, the last lookup of a hold | The repetition is removed. |
 | 1f94604, a damaged full copy without a later point | `TestFullCopyAfterTheLastPointIsSelected` asserts the refusal. |
