@@ -30,7 +30,7 @@ A replica that hears of a later history moves to its first term. Everything else
 
 **The history is also stored outside the data directory.** Let A override an exclusion, commit with C, and lose its disk. B returns with its confirmed exclusion.
 No message or data directory of A and B shows the override, so no rule of the protocol can help. Each node therefore writes `history-CLUSTER-SHARD` beside its cluster file before its first
-message of a history, and the commands add it to `histories` in the operator's `cluster.yaml`. A machine that loses both files and gets an older cluster file is still exposed.
+message of a history, and the commands add it to `histories` in the operator's `cluster.yaml`. A machine that has lost both files [waits for both peers](bugs/reinstalled-machine-forgot-override.md).
 
 ## Rejected options
 
@@ -53,4 +53,4 @@ These were rejected by reasoning, and not built.
 
 `simcluster.RunAcceptedLoss` draws the loss, the override, a further lost disk and the return of the absent replica. `TestRandomAcceptedLosses` runs it on one Raft group; 2,000 seeds
 passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with transactions. The monitor fails any other simulation that begins a history.
-`puckett simulate` does not draw it, because its checker rejects every lost commit. All 11 mutations in `loss_mutations.go` are detected.
+`puckett simulate` does not draw it, because its checker rejects every lost commit. All mutations in `loss_mutations.go` are detected.

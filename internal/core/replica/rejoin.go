@@ -31,6 +31,9 @@ type rejoin struct {
 	// saveHistory and getWallClock are those of Config.
 	saveHistory  func(format.History)
 	getWallClock func() time.Time
+	// isHistoryUnknown is true until the first handshake of a new or reinstalled machine completes. The replica may have
+	// overridden the exclusion that a peer reports, so it needs both replies.
+	isHistoryUnknown bool
 	// handshake is nil once the disk is trusted. While it is not nil, the marker proves nothing.
 	handshake *handshake
 	// isRetired is true once a later holder of the replica is known. The handshake then never
@@ -252,7 +255,7 @@ func (r *rejoin) hasUsableReply(peer int) bool {
 func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 	peers := r.getPeers()
 	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
-	hasSufficientReply := r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1])
+	hasSufficientReply := !r.isHistoryUnknown && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
 	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() {
 		hasTwoLosses := r.hasLostData() && slices.ContainsFunc(r.handshake.replies[:], func(reply *handshakeMessage) bool { return reply != nil && reply.hasLostData })
 		if r.completeHandshake(); hasTwoLosses {
@@ -311,7 +314,7 @@ func (r *rejoin) completeHandshake() {
 		}
 	}
 	r.logger.Info("handshake complete", "incarnation", r.handshake.proposal.number, "term", r.state.term)
-	r.handshake = nil
+	r.handshake, r.isHistoryUnknown = nil, false
 }
 
 // getFloor returns the position below which the replica neither campaigns nor votes for a candidate.

@@ -28,6 +28,11 @@ var lossMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "reinstalled-machine-trusts-one-peer", promise: 1, path: "internal/core/replica/rejoin.go", needsLossTests: true,
+		original:    "!r.isHistoryUnknown && ",
+		replacement: "",
+	},
+	{
 		name: "exclusion-survives-history", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
 		original:    "\tif r.state.exclusion.isActive() {",
 		replacement: "\tif false {",
