@@ -27,24 +27,6 @@ func TestKnownIssueExcludedReplicaCannotReplaceSurvivor(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestKnownIssueOldDiskWithUnreportedExclusionWaits(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	node := g.nodes[0]
-	g.DropMessages(matchExclusionReport)
-	g.nodes[2].Crash()
-	g.waitUntil("the leader fences 0.2", promisedSilence, func() bool { return node.GetStatus().ExcludedPeer == "0.2" })
-	g.RunFor(100 * time.Millisecond)
-	disk := node.CopyDisk()
-	node.WipeDisk()
-	g.expectConvergence()
-	g.excludeNode(g.nodes[1])
-	node.RestoreDisk(disk)
-	node.Start()
-	g.RunFor(2 * time.Second)
-	knownbug.ExpectFailure(t, "An old disk with an unreported exclusion waits for a dead peer", g.checkLeaderIsElected())
-	g.expectConvergence()
-}
-
 // The marker of the image also matches the later copy of the disk, and the lagging peer knows of no write after that copy.
 func TestKnownIssueRollbackWithoutEvidenceLosesCommits(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})

@@ -111,6 +111,7 @@ func (r *rejoin) encodeHandshake(message handshakeMessage) []byte {
 	message.isInitialized, message.incarnations = r.state.isInitialized, r.getIncarnations()
 	message.hasLostData = r.handshake != nil && r.hasLostData()
 	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
+	message.diskIncarnationNumber, message.partnerIncarnationNumber = r.state.incarnations[r.self].number, r.state.partnerIncarnationNumber
 	return message.encodePayload()
 }
 
@@ -143,6 +144,7 @@ func (r *rejoin) checkIncarnations(from int, header *header) bool {
 // whether it completed the handshake.
 func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
 	isCurrent := message.incarnations[from] == r.state.incarnations[from]
+	r.discardExclusionOfOldDisk(from, message)
 	switch {
 	case message.isRequest:
 		if isCurrent {
@@ -160,6 +162,16 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 		r.sender.sendPayload(from, r.encodeHandshake(handshakeMessage{}))
 	}
 	return false
+}
+
+// discardExclusionOfOldDisk applies provesOldDisk to both ends of message, so that they agree on isPairSufficient.
+func (r *rejoin) discardExclusionOfOldDisk(from int, message *handshakeMessage) {
+	switch own, third := r.state.exclusion, r.getThirdReplica(from); {
+	case message.exclusion > own && own.provesOldDisk(third, r.state.partnerIncarnationNumber, message.diskIncarnationNumber):
+		message.exclusion = 0
+	case r.handshake != nil && own > message.exclusion && message.exclusion.provesOldDisk(third, message.partnerIncarnationNumber, r.state.incarnations[r.self].number):
+		r.state.exclusion, r.writer.isDirty = 0, true
+	}
 }
 
 // revokeInsufficientExclusion revokes an exclusion that cannot complete the handshake of the partner,
