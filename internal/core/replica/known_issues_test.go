@@ -27,6 +27,35 @@ func TestKnownIssueExcludedReplicaCannotReplaceSurvivor(t *testing.T) {
 	g.expectConvergence()
 }
 
+func TestKnownIssueRebootedReplicaWaitsForDeadPeer(t *testing.T) {
+	for name, injectFaults := range map[string]func(g *group, node, dead *simcluster.Node){
+		"before the exclusion": func(_ *group, node, dead *simcluster.Node) {
+			dead.Crash()
+			node.LosePower()
+		},
+		"lagging partner": func(g *group, node, dead *simcluster.Node) {
+			appends := g.DropMessages(matchTo(g.nodes[1]), matchAppend)
+			g.commitKeys(3)
+			dead.Crash()
+			g.RunFor(promisedSilence)
+			node.WipeDisk()
+			appends.Remove()
+		},
+		"reinstalled machine": func(g *group, node, dead *simcluster.Node) {
+			g.excludeNode(dead)
+			node.ReinstallMachine()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			injectFaults(g, g.nodes[0], g.nodes[2])
+			g.nodes[0].Start()
+			knownbug.ExpectFailure(t, "A replica that cannot prove its disk waits for a dead peer", g.checkLeaderIsElected())
+			g.expectConvergence()
+		})
+	}
+}
+
 // The marker of the image also matches the later copy of the disk, and the lagging peer knows of no write after that copy.
 func TestKnownIssueRollbackWithoutEvidenceLosesCommits(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})

@@ -44,8 +44,8 @@ var lossMutations = []mutation{
 	},
 	{
 		name: "history-keeps-clock", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
-		original:    "l.log.AdvanceClock(max(",
-		replacement: "l.log.AdvanceClock(0 * max(",
+		original:    "l.log.AdvanceClock(computeFirstTimestamp(",
+		replacement: "l.log.AdvanceClock(0 * computeFirstTimestamp(",
 	},
 	{
 		name: "history-keeps-feeds", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
