@@ -91,7 +91,7 @@ const (
 	// RefusalUnreachable means that a shard has not answered for longer than an election takes.
 	RefusalUnreachable
 	// RefusalInDoubt means that the request needs a row locked by a transaction whose
-	// decision depends on an unreachable shard.
+	// coordinator is unreachable.
 	RefusalInDoubt
 	// RefusalDiskFull means that a shard cannot commit until space is freed on its replicas' disks.
 	RefusalDiskFull

@@ -36,8 +36,7 @@ func (i *Injector) CutPower() (PowerLoss, error) {
 	i.power.Lock()
 	var loss PowerLoss
 	for path, changes := range i.unsynced.files {
-		// A node moves corrupt files to its quarantine without the injector.
-		if err := changes.discardUnsynced(path, &loss); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := changes.discardUnsynced(path, &loss); err != nil {
 			return loss, fmt.Errorf("discard unsynced writes: %w", err)
 		}
 	}

@@ -160,8 +160,6 @@ func (s *DiskStore) Poll() {
 	} else if s.checkpointJob != nil {
 		s.pollCheckpoint()
 	}
-	s.beginSpills()
-	s.pollSpills()
 	if s.warmup != nil && s.install == nil {
 		s.pollWarmup()
 	}

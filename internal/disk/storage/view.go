@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
@@ -16,9 +15,6 @@ type diskView struct {
 	store    *DiskStore
 	stored   *pebble.Iterator
 	buffered sharedRecords
-	// spill is nil while the store uses the buffers. Its table replaces buffered when it is complete.
-	spill *viewSpill
-	table *sstable.Reader
 }
 
 // OpenView implements Store.
@@ -31,14 +27,14 @@ func (s *DiskStore) OpenView() rowstore.View {
 
 func (v *diskView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
 	reader := newPageReader(selection)
-	reader.buffered, reader.table = v.buffered, v.table
+	reader.buffered = v.buffered
 	v.store.submitPage(reader, v.cloneIterator(reader.getIteratorOptions()), onDone)
 }
 
 func (v *diskView) BeginRead(keys []string, byteLimit int, onDone func(values [][]byte)) {
-	stored, buffered, table := v.cloneIterator(nil), v.buffered, v.table
-	v.store.submitPacedRead(buffered, func() (func(), error) {
-		values, err := readValues(keys, byteLimit, func(key string) ([]byte, error) { return findValue(key, buffered.buffers, table, stored) })
+	stored := v.cloneIterator(nil)
+	v.store.submitPacedRead(v.buffered, func() (func(), error) {
+		values, err := readValues(keys, byteLimit, func(key string) ([]byte, error) { return findValue(key, v.buffered.buffers, stored) })
 		return func() { onDone(values) }, errors.Join(err, stored.Close())
 	})
 }
@@ -55,18 +51,8 @@ func readValues(keys []string, byteLimit int, findValue func(key string) ([]byte
 	return values, nil
 }
 
-// findValue returns the value of key in stored as buffers or table modify it, or nil. table may be nil.
-func findValue(key string, buffers []sortedRecords, table *sstable.Reader, stored *pebble.Iterator) ([]byte, error) {
-	if table != nil {
-		buffers = make([]sortedRecords, 1)
-		err := visitTableRecords(table, key, func(firstKey string, value []byte, isDeleted bool) bool {
-			buffers[0].appendRecord(firstKey, value, isDeleted)
-			return false
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
+// findValue returns the value of key in stored as buffers modify it, or nil.
+func findValue(key string, buffers []sortedRecords, stored *pebble.Iterator) ([]byte, error) {
 	if buffered := newRecordIterator(key, buffers...); buffered.isValid() && buffered.getKey() == key {
 		if value, isDeleted := buffered.getValue(); !isDeleted {
 			return value, nil
@@ -90,7 +76,5 @@ func (v *diskView) cloneIterator(options *pebble.IterOptions) *pebble.Iterator {
 func (v *diskView) Close() {
 	v.store.views = slices.DeleteFunc(v.store.views, func(other *diskView) bool { return other == v })
 	v.buffered.removeReference()
-	if v.store.closeIterator(v.stored); v.spill != nil {
-		v.store.discardSpill(v.spill)
-	}
+	v.store.closeIterator(v.stored)
 }

@@ -115,11 +115,12 @@ func (s *Supervisor) cancelMove(ctx context.Context, config *clusterfile.Config,
 	if errors.Is(err, admin.ErrDenied) {
 		return result, err
 	}
-	if err != nil && (result.sourceErr != nil || !errors.Is(err, syscall.ECONNREFUSED)) {
+	// A destination that does not run continues only a move whose source it has asked for the seal.
+	isDestinationStopped := err == nil || errors.Is(err, syscall.ECONNREFUSED)
+	if !isDestinationStopped {
 		result.unreachedHosts = append(result.unreachedHosts, destination.Host)
 	}
-	// A destination that does not run continues the move at its next start if the source is sealed, which only the source can rule out.
-	result.isCancelled = result.sourceErr == nil || err == nil
+	result.isCancelled = result.sourceErr == nil || isDestinationStopped
 	result.isUnconfirmed = !result.isCancelled
 	return result, nil
 }
