@@ -1,5 +1,5 @@
 # Prometheus rules for the jobs of prometheus.yml. The severity "page" means that buyers are affected or that
-# data is unprotected now. A "ticket" can wait for working hours.
+# a backup or feed has stopped. A "ticket" can wait for working hours.
 groups:
   - name: puckett-pages
     rules:
@@ -53,7 +53,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Transactions whose coordinator is unreachable block rows
+          summary: Transactions that wait for an unreachable shard block rows
           action: Restore the shard or the network that 'puckett cluster status' names. They then resolve by themselves.
 
       - alert: PuckettBackupStalled

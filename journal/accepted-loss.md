@@ -24,13 +24,13 @@ A replica that hears of a later history moves to its first term. Everything else
 | Terms, attempt IDs, read tokens | They are higher, so other shards and clients accept the leader, and a coordinator aborts the abandoned attempts. |
 | Abandoned entries | A follower's acknowledgement carries the entry's term. If the leader lacks that entry, the follower moves its files to `corrupt/` and starts empty. Raft replaces uncommitted entries as usual, so a peer that lost nothing keeps its files. |
 | A confirmed exclusion | A new history revokes it. |
-| Timestamps | The first batch moves the clock to the Unix time in milliseconds times 2^20, and by at least 2^40. |
+| Timestamps | The first batch moves the clock to the Unix time in milliseconds times 2^20, or by 2^40 if it is already past that. |
 | Versions of counters | An addition changes only the delta count. A counter from an earlier history continues at the history times 2^32. |
 | Feed positions | The first batch expires every feed. A continuous backup then takes a new full copy. |
 
 **The history is also stored outside the data directory.** Let A override an exclusion, commit with C, and lose its disk. B returns with its confirmed exclusion.
 No message or data directory of A and B shows the override, so no rule of the protocol can help. Each node therefore writes `history-CLUSTER-SHARD` beside its cluster file before its first
-message of a history, and the commands add it to `histories` in the operator's `cluster.yaml`. A machine that loses both files and gets an older cluster file is still exposed.
+message of a history, and the commands add it to `histories` in the operator's `cluster.yaml`. A machine that has lost both files [waits for both peers](bugs/reinstalled-machine-forgot-override.md).
 
 ## Rejected options
 
@@ -53,4 +53,4 @@ These were rejected by reasoning, and not built.
 
 `simcluster.RunAcceptedLoss` draws the loss, the override, a further lost disk and the return of the absent replica. `TestRandomAcceptedLosses` runs it on one Raft group; 2,000 seeds
 passed, and it runs 100 by default. The `TestAcceptedLoss` scenarios run it with transactions. The monitor fails any other simulation that begins a history.
-`puckett simulate` does not draw it, because its checker rejects every lost commit. All 11 mutations in `loss_mutations.go` are detected.
+`puckett simulate` does not draw it, because its checker rejects every lost commit. All mutations in `loss_mutations.go` are detected.

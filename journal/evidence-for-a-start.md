@@ -20,8 +20,8 @@ A file that a node writes once its shard serves would be absent in the directori
 
 ## Which directory is the holder's?
 
-Each holder records the directories that it has used in `directories/`, beside the cluster file. A start is refused if a later one still has the replica's files for this host.
-The record also has the last frame of each directory that was left, which is [refused even if the later one is absent](bugs/start-recommended-outdated-directory.md).
+Each holder records the directories on which it has joined in `directories/`, beside the cluster file. A start is refused if a later one still has the replica's files for this host.
+Each record has a number, which is also in its directory. Files with a lower one are [refused at any path](bugs/outdated-directory-absent-at-switch.md).
 An unused directory also yields to one with the replica's name under the cluster's `data_directory`, which covers earlier releases and a read-only cluster directory.
 A used directory that is not in the record is a copy that the operator has made, or was left behind under an earlier release. It is accepted only if no recorded one has a later frame of its log, and the latest has no other log.
 
@@ -30,4 +30,4 @@ Instead, the commands that write the file ask the moved nodes for their settings
 
 ## What no check can see
 
-A disk that is not mounted looks like one that was replaced. A machine without any data has only its address and `--host` as evidence.
+Without a record of [its mount point](bugs/unmounted-disk-counted-as-lost.md), a disk that is not mounted looks like one that was replaced. A machine without any data has only its address and `--host` as evidence.

@@ -66,11 +66,11 @@ A and B are the survivors, and C is excluded.
 - **An empty disk that starts again at epoch 0.** The partner's old confirmed copy is then the higher state.
 - **A report without the floor.** A replica that lost its disk has a short log, and still owes the entries up to its floor.
 
-A copy whose state is above the partner's confirmation looks like a current disk beside an old partner, so it waits for
+A copy whose state is above the partner's confirmation looks like a current disk beside an old partner, so it waited for
 the third replica. That needs a state that no peer knew, an earlier loss of it, and then the copy. Every handshake used to
 raise the epoch unknown to the peers, so a few reboots sufficed; now it raises only an active one. An exclusion whose reports
-were all lost remains: 24 of 70,000 of those simulations ended in that wait. The partner could record the incarnation that
-it confirmed with, which would prove the copy old. That is not built.
+were all lost remained: 24 of 70,000 of those simulations ended in that wait. The partner now records the incarnation that
+it confirmed with, which [proves the copy old](bugs/old-disk-with-unreported-exclusion.md).
 
 A replica waits one election timeout for the second reply even when the first suffices. Safety does not need that, but it
 saves the data in some cases of two lost disks.

@@ -91,7 +91,7 @@ const (
 	// RefusalUnreachable means that a shard has not answered for longer than an election takes.
 	RefusalUnreachable
 	// RefusalInDoubt means that the request needs a row locked by a transaction whose
-	// coordinator is unreachable.
+	// decision depends on an unreachable shard.
 	RefusalInDoubt
 	// RefusalDiskFull means that a shard cannot commit until space is freed on its replicas' disks.
 	RefusalDiskFull

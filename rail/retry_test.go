@@ -81,4 +81,5 @@ func testConfirmationOfDeletedCart(t *testing.T, s rail.Service, order rail.Orde
 	}
 	s.Client = s.Client.WithOptions(client.CallOptions{WasUnknown: true})
 	expectResult(t, kv.StatusUnknown, kv.FailureNone)(s.Confirm(ctx, "another payment", "cart"))
+	expectResult(t, kv.StatusNotFound, kv.FailureNone)(s.Client.GetOutcome(ctx, "another payment"))
 }

@@ -170,7 +170,7 @@ func describeRefusal(reason kv.RefusalReason, retryDelay time.Duration) string {
 	case kv.RefusalDiskFull:
 		return "the disks of a shard are full; see 'puckett cluster status'"
 	case kv.RefusalInDoubt:
-		return "a row is locked by a transaction whose coordinator is unreachable"
+		return "a row is locked by a transaction whose decision depends on an unreachable shard"
 	default:
 		return "the cluster or a row is busy"
 	}

@@ -112,3 +112,31 @@ func (d dataDirectory) quarantineFiles() error {
 }
 
 func (d dataDirectory) close() error { return d.file.Close() }
+
+// isDirectoryLocked reports whether a node has the result of lockDirectory for path.
+func isDirectoryLocked(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	err = unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB)
+	_ = unix.Flock(int(file.Fd()), unix.LOCK_UN) // A child that is forked meanwhile would keep the lock until its exec.
+	return errors.Is(err, unix.EWOULDBLOCK)
+}
+
+// findMountPoint returns the highest ancestor of path on the same device, or "" if path is absent.
+func findMountPoint(path string) string {
+	path, err := filepath.Abs(path)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	var own, parent unix.Stat_t
+	if err != nil || unix.Stat(path, &own) != nil {
+		return ""
+	}
+	for path != filepath.Dir(path) && unix.Stat(filepath.Dir(path), &parent) == nil && parent.Dev == own.Dev {
+		path = filepath.Dir(path)
+	}
+	return path
+}

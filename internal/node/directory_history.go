@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/puckett-rail/puckett/internal/base/fileutil"
@@ -21,21 +22,26 @@ import (
 
 // A cluster file that another host has written can lack the data_directory of a holder. The holder would then start
 // on an empty or outdated directory, and its shard would count a lost disk. So each holder keeps, beside the cluster
-// file, the history of the directories that it has used: a JSON array of directoryRecord, the latest last.
+// file, the history of the directories on which it has joined its shard: a JSON array of directoryRecord, the latest last.
 
 type directoryRecord struct {
 	// Path is a clusterfile.Node.DataPath.
 	Path string `json:"path"`
-	// SupersededFrame is the last frame that the directory had when the holder first ran on the next one. It identifies
-	// those outdated files at any path, and tells them from later ones that have been moved to this path.
-	SupersededFrame wal.FrameID `json:"superseded_frame,omitzero"`
+	// Number rises with each record, and is also in the directory's numberFileName. A copy keeps the number of
+	// its original until the holder joins on it. So a lower number identifies outdated files at any path.
+	Number int `json:"number"`
+	// MountPoint is that of the directory's file system.
+	MountPoint string `json:"mount_point"`
 }
+
+// numberFileName is the file of a data directory with its directoryRecord.Number.
+const numberFileName = "directory-number"
 
 // historyDirectoryName is the subdirectory of the cluster directory with the history of each holder.
 const historyDirectoryName = "directories"
 
 func getHistoryPath(cluster *clusterfile.Config, holder *clusterfile.Node) string {
-	return filepath.Join(cluster.GetDirectory(), historyDirectoryName, holder.GetName()+".json")
+	return filepath.Join(cluster.GetDirectory(), historyDirectoryName, fmt.Sprintf("%v-%s.json", cluster.ClusterID, holder.GetName()))
 }
 
 func readDirectoryHistory(cluster *clusterfile.Config, holder *clusterfile.Node) (records []directoryRecord, err error) {
@@ -54,21 +60,59 @@ func findLastFrame(directory string) wal.FrameID {
 	return wal.FindLastFrame(filepath.Join(directory, LogDirectoryName))
 }
 
+func readDirectoryNumber(directory string) int {
+	content, _ := os.ReadFile(filepath.Join(directory, numberFileName)) // A directory without the file has the number 0.
+	number, _ := strconv.Atoi(strings.TrimSpace(string(content)))
+	return number
+}
+
+func raiseDirectoryNumber(directory string, number int) error {
+	if readDirectoryNumber(directory) >= number {
+		return nil
+	}
+	return fileutil.WriteFile(filepath.Join(directory, numberFileName), fmt.Appendln(nil, number), 0o600)
+}
+
+func getLatestRecord(records []directoryRecord) directoryRecord {
+	if len(records) == 0 {
+		return directoryRecord{}
+	}
+	return records[len(records)-1]
+}
+
+// adoptLatestNumber is for a directory that has passed checkDirectoryChoice. An empty disk would otherwise look outdated after its first write.
+func (n *node) adoptLatestNumber() error {
+	records, err := readDirectoryHistory(n.Cluster, n.getHolder())
+	if err != nil {
+		return err
+	}
+	return raiseDirectoryNumber(n.directory.getPath(), getLatestRecord(records).Number)
+}
+
+// saveJoin is replica.Config.SaveJoin. It blocks the event loop for a write only if the directory is new to the history.
+func (n *node) saveJoin() {
+	if err := recordDirectory(n.Cluster, n.getHolder()); err != nil {
+		n.Logger.Warn("cannot record the data directory; a start with another data_directory may not be refused", "error", err)
+	}
+}
+
 // recordDirectory makes the data directory of holder the latest of its history.
 func recordDirectory(cluster *clusterfile.Config, holder *clusterfile.Node) error {
 	records, err := readDirectoryHistory(cluster, holder)
 	if err != nil {
 		return err
 	}
-	if len(records) > 0 {
-		latest := &records[len(records)-1]
-		if latest.Path == holder.DataPath {
-			return nil
-		}
-		latest.SupersededFrame = findLastFrame(cluster.ResolvePath(latest.Path))
+	latest := getLatestRecord(records)
+	next := directoryRecord{Path: holder.DataPath, Number: latest.Number, MountPoint: findMountPoint(holder.DataDirectory)}
+	if next == latest {
+		return nil
 	}
-	records = slices.DeleteFunc(records, func(record directoryRecord) bool { return cluster.ResolvePath(record.Path) == holder.DataDirectory })
-	content, err := json.Marshal(append(records, directoryRecord{Path: holder.DataPath}))
+	next.Number = max(latest.Number+1, readDirectoryNumber(holder.DataDirectory))
+	// The directory is first, or a crash would leave it outdated.
+	if err := raiseDirectoryNumber(holder.DataDirectory, next.Number); err != nil {
+		return err
+	}
+	content, err := json.Marshal(append(records, next))
 	historyPath := getHistoryPath(cluster, holder)
 	if err = errors.Join(err, fileutil.MakeDirectory(filepath.Dir(historyPath), directoryMode)); err != nil {
 		return err
@@ -82,11 +126,12 @@ func listLaterDirectories(cluster *clusterfile.Config, holder *clusterfile.Node,
 		paths = append(paths, record.Path)
 	}
 	if isUsedDirectory(cluster, holder) {
-		index := slices.IndexFunc(paths, func(path string) bool { return cluster.ResolvePath(path) == holder.DataDirectory })
-		if index < 0 {
-			return listDirectoriesWithLaterLog(cluster, holder, paths)
+		for index, path := range slices.Backward(paths) {
+			if cluster.ResolvePath(path) == holder.DataDirectory {
+				return paths[index+1:]
+			}
 		}
-		return paths[index+1:]
+		return listDirectoriesWithLaterLog(cluster, holder, paths)
 	}
 	// There is no history in a read-only cluster directory, or before the first start of format 4.
 	entries, _ := os.ReadDir(cluster.ResolvePath(cluster.GetDataPath())) // An absent directory has no entries.
@@ -109,7 +154,8 @@ func listDirectoriesWithLaterLog(cluster *clusterfile.Config, holder *clusterfil
 		other := findLastFrame(cluster.ResolvePath(path))
 		// A replica that has copied its data from its peers has a new log, whose frames cannot be compared with earlier ones.
 		isLatestWithNewLog := index == len(paths)-1 && other.Number > 0 && other.LogID != own.LogID
-		if isLatestWithNewLog || other.LogID == own.LogID && other.Number > own.Number {
+		// A running node writes further frames when it stops.
+		if isLatestWithNewLog || other.LogID == own.LogID && other.Number > own.Number || isDirectoryLocked(cluster.ResolvePath(path)) {
 			laterPaths = append(laterPaths, path)
 		}
 	}
@@ -136,25 +182,30 @@ func checkNoOtherDirectory(cluster *clusterfile.Config, holder *clusterfile.Node
 	if isDestination {
 		return nil
 	}
-	return checkNotSuperseded(cluster, holder, records, holder.DataDirectory)
+	return cmp.Or(checkNotSuperseded(cluster, holder, records, holder.DataDirectory), checkIsMounted(cluster, holder, getLatestRecord(records)))
 }
 
 // checkNotSuperseded fails if directory has files that holder has left for a later directory, which may be absent.
 func checkNotSuperseded(cluster *clusterfile.Config, holder *clusterfile.Node, records []directoryRecord, directory string) error {
-	if len(records) < 2 {
+	latest := getLatestRecord(records)
+	latestDirectory := cluster.ResolvePath(latest.Path)
+	// The only directory of a holder may be restored from a copy that an earlier release has written.
+	isOnlyDirectory := len(records) == 1 && isSameDirectory(latestDirectory, directory)
+	if isOnlyDirectory || readDirectoryNumber(directory) >= latest.Number || findLastFrame(directory).Number == 0 {
 		return nil
 	}
-	latest := cluster.ResolvePath(records[len(records)-1].Path)
-	// A copy has the last frame of its original until the node writes to it.
-	if latest == directory || isSameDirectory(latest, directory) {
+	return fmt.Errorf("%s is outdated, because node %v has since run on later files, in %s on the file system at %s; mount or restore those, and use them; "+
+		"if they are lost, move the outdated directory away, so that the node copies the data from its peers; if no peer has the data, delete %s to continue without the later commits",
+		directory, holder.Address, latestDirectory, latest.MountPoint, getHistoryPath(cluster, holder))
+}
+
+// checkIsMounted fails if holder would start empty at its latest path, because the file system of that path is absent.
+func checkIsMounted(cluster *clusterfile.Config, holder *clusterfile.Node, latest directoryRecord) error {
+	if latest.MountPoint == "" || latest.Path != holder.DataPath || isUsedDirectory(cluster, holder) || findMountPoint(latest.MountPoint) == latest.MountPoint {
 		return nil
 	}
-	frame := findLastFrame(directory)
-	if frame.Number == 0 || !slices.ContainsFunc(records, func(record directoryRecord) bool { return record.SupersededFrame == frame }) {
-		return nil
-	}
-	return fmt.Errorf("%s is outdated, because node %v has since run on %s; mount or restore the latter, and use it; "+
-		"if it is lost, move the outdated directory away, so that the node copies the data from its peers", directory, holder.Address, latest)
+	return fmt.Errorf("%s has no data, and node %v last used it on the file system at %s, which is not mounted; mount that disk or an empty replacement, or delete %s",
+		holder.DataDirectory, holder.Address, latest.MountPoint, getHistoryPath(cluster, holder))
 }
 
 func isSameDirectory(path, otherPath string) bool {

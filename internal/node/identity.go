@@ -62,7 +62,8 @@ func checkStart(cluster *clusterfile.Config, nodes []wire.Address, isDestination
 		if err == nil {
 			_, err = inspectDirectory(cluster, self)
 		}
-		if err == nil {
+		// A destination deletes the partial files of its copy. The start reports an unreadable record.
+		if move, _ := readMove(cluster.Nodes[self].DataDirectory); err == nil && !move.Phase.IsDestination() {
 			err = wal.CheckSegmentNames(filepath.Join(cluster.Nodes[self].DataDirectory, LogDirectoryName))
 		}
 		if err != nil {
@@ -154,10 +155,10 @@ func wasUsedOnAnotherHost(cluster *clusterfile.Config, node *clusterfile.Node) b
 	return isUsedFormat1Directory(cluster, node) && !IsLocalHost(node.Host)
 }
 
-// recordHost marks the data directory as used on the node's host, and as the latest one of its holder.
+// recordHost marks the data directory as used on the node's host.
 func (n *node) recordHost() error {
-	if err := recordDirectory(n.Cluster, n.getHolder()); err != nil {
-		n.Logger.Warn("cannot record the data directory; a start with another data_directory may not be refused", "error", err)
+	if err := n.fs.retryOperation(n.adoptLatestNumber); err != nil {
+		return err
 	}
 	path, content := n.directory.getPath(hostFileName), n.Cluster.Nodes[n.Self].Host+"\n"
 	if current, err := os.ReadFile(path); err == nil && string(current) == content {

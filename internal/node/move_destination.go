@@ -151,6 +151,7 @@ func (d *moveDestination) attemptMove(ctx context.Context) error {
 		return err
 	}
 	d.Logger.Info("received the replica", "source", d.getMove().Source.Host, "final_bytes", byteCount)
+	d.saveJoin()
 	d.startedEmpty.Store(false)
 	d.takeoverDeadline.Store(int64(d.getUptime() + maxTakeoverDuration))
 	return d.completeMove()
@@ -296,7 +297,7 @@ func (d *moveDestination) removeDirectory() error {
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{generationFileName, moveFileName, hostFileName} {
+	for _, name := range []string{generationFileName, numberFileName, moveFileName, hostFileName} {
 		if removalErr := os.Remove(d.directory.getPath(name)); !errors.Is(removalErr, fs.ErrNotExist) {
 			err = errors.Join(err, removalErr)
 		}

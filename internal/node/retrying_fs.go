@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -133,12 +134,26 @@ type retryingFile struct {
 	fs *retryingFS
 }
 
+// checkDeleted replaces the shortage err with a final error if the file has been deleted. Until it is closed, such
+// a file occupies the space that its write would wait for.
+func (f *retryingFile) checkDeleted(err error) error {
+	if !isOutOfSpace(err) {
+		return err
+	}
+	if info, statErr := f.Stat(); statErr == nil {
+		if status, hasStatus := info.Sys().(*syscall.Stat_t); hasStatus && status.Nlink == 0 {
+			return fmt.Errorf("write %s: the disk is full, and the file has been deleted", info.Name())
+		}
+	}
+	return err
+}
+
 // Write continues after a partial write.
 func (f *retryingFile) Write(data []byte) (totalLength int, err error) {
 	err = f.fs.retryOperation(func() error {
 		length, err := f.File.Write(data[totalLength:])
 		totalLength += length
-		return err
+		return f.checkDeleted(err)
 	})
 	return totalLength, err
 }

@@ -6,6 +6,6 @@
 
 **Cause.** An escrow block replaces that shard's vote, and blocks were the default.
 
-**Fix.** `disable_escrow_blocks` defaults to true. [The decision](../default-commit-path.md) has the cost. The history checker has no property for this yet.
+**Fix.** `disable_escrow_blocks` defaults to true. [The decision](../default-commit-path.md) has the cost. The property `majorities` checks it.
 
 **Test.** `TestDefaultOptionsCommitNoAdditionWithoutItsShard`.

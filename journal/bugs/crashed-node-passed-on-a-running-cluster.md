@@ -6,6 +6,6 @@
 
 **Cause.** Only the processes of a temporary cluster were watched.
 
-**Fix and cost.** Generator 0 compares each node's PID and uptime before the load and after the final state. A move or a scheduled kill explains a change, and with `--external-faults` nothing is compared. The history stores the exits, so `check` fails too. It costs two rounds of status requests. A crash of a node that the schedule also kills is not seen on a running cluster, and a node that stays down makes the verdict `inconclusive`, because it may only be cut off.
+**Fix and cost.** Generator 0 compares each node's PID and uptime before the load and after the final state. A move or a scheduled kill explains a change, and with `--external-faults` nothing is compared. The history stores the exits, so `check` fails too. It costs two rounds of status requests. A node that stays down makes the verdict `inconclusive`, because it may only be cut off.
 
 **Test.** `TestRestartWithoutAFaultFailsRunAndCheckWithEqualFigures`.

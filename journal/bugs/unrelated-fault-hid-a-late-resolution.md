@@ -8,7 +8,7 @@
 
 **Fix and cost.** The history records the outages: which shards had no working majority, and which pairs were separated. Only an outage of the shard of the ID or of its keys restarts the limit. A slowed node counts as down here, because a workload can delay all syncs by more than the limit. The outage ends when the fault is undone, so the restart of the nodes counts against the limit. The periods are not summed, because the promise counts from each healing.
 
-The black-box check does not know the shard of a key. It excuses only the faults that take some shard's majority, for every ID: 5 of its 16 kinds.
+The black-box check [has the same rule](black-box-excused-other-shards.md).
 
 With the stricter check, two runs of `chaos` on 4 shards passed, with longest resolutions of 2.3 s and 1.4 s, and so did two runs of the black-box check.
 

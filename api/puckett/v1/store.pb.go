@@ -187,7 +187,7 @@ const (
 	RefusalReason_unavailable RefusalReason = 4
 	// A shard has not answered for longer than an election takes.
 	RefusalReason_unreachable RefusalReason = 5
-	// A row is locked by a transaction whose coordinator is unreachable.
+	// A row is locked by a transaction whose decision depends on an unreachable shard.
 	RefusalReason_in_doubt RefusalReason = 6
 	// A shard cannot commit until space is freed on its replicas' disks.
 	RefusalReason_disk_full RefusalReason = 7
@@ -365,8 +365,8 @@ type CommitRequest struct {
 	Operations    []*Operation `protobuf:"bytes,2,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The token of the last Fetch. The transaction then commits only if the fetched rows are unchanged.
 	Token []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// A timestamp that this cluster returned. The result's is at least as high. One above the clocks
-	// of all shards is invalid.
+	// A timestamp that this cluster returned. The result's is at least as high. One more than 1,024
+	// above the clocks of all shards is invalid.
 	MinTimestamp uint64 `protobuf:"varint,4,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	// Makes the transaction a hold. It is the same as a last operation hold.
 	Hold          *Hold `protobuf:"bytes,5,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -3725,7 +3725,8 @@ type Feed struct {
 	Prefixes []string `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// The number of consumers that divide the feed: 1 by default, and at most the number of shards.
 	PartitionCount uint32 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// The feed expires when the unacknowledged records of one shard exceed this. 1 GiB by default.
+	// The feed expires when one shard has recorded more than this, for all feeds together, after the
+	// feed's acknowledged position. 1 GiB by default.
 	MaxBytes      int64 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

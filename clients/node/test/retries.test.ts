@@ -14,6 +14,8 @@ import { COMMITTED, CONFLICT, DENIED, FakeNode, INTERNAL, OVERLOADED, type Step,
 const OPERATIONS = [add("seats", -1)];
 // For a call that must succeed, however slow the machine is.
 const LONG_TIMEOUT_MS = 60_000;
+// Ticks measure how long a client waits. Unlike the clock, they stop while a busy machine does not run the process.
+const TICK_MS = 10;
 const STREAM_ERROR = new ConnectError("the stream has ended", Code.InvalidArgument);
 
 async function connectClient(context: TestContext, ...nodes: FakeNode[]): Promise<Client> {
@@ -133,7 +135,11 @@ for (const [name, fromGateway, clusterId, expectedStatus] of [
     seed.stopServer();
     await sleep(200); // The client notices the end of the stream, so it sends nothing to the seed.
     const timeoutMs = expectedStatus === "committed" ? LONG_TIMEOUT_MS : 500;
+    let tickCount = 0;
+    const ticker = setInterval(() => tickCount++, TICK_MS);
+    context.after(() => clearInterval(ticker));
     assert.equal((await client.commit("second", OPERATIONS, { timeoutMs })).status, expectedStatus);
+    if (expectedStatus === "committed") assert(tickCount * TICK_MS < 500, `the failover took ${tickCount} ticks`);
   });
 }
 

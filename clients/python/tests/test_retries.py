@@ -20,6 +20,8 @@ from puckett.v1 import store_pb2 as api
 OPERATIONS = [add("seats", -1)]
 # For a call that must succeed, however slow the machine is.
 LONG_TIMEOUT = 60
+# Ticks measure how long a client waits. Unlike the clock, they stop while a busy machine does not run the process.
+TICK = 0.01
 StartNode = Callable[[], FakeNode]
 
 
@@ -156,7 +158,14 @@ def test_discovered_node_replaces_dead_seed(
         seed.stop_server()
         time.sleep(0.2)  # The client notices the end of the stream, so it sends nothing to the seed.
         timeout = LONG_TIMEOUT if expected_status == "committed" else 0.5
-        assert client.commit("second", OPERATIONS, timeout=timeout).status == expected_status
+        with ThreadPoolExecutor() as executor:
+            outcome = executor.submit(client.commit, "second", OPERATIONS, timeout=timeout)
+            tick_count = 0
+            while not outcome.done():
+                time.sleep(TICK)
+                tick_count += 1
+        assert outcome.result().status == expected_status
+        assert expected_status != "committed" or tick_count * TICK < 0.5
 
 
 def test_connect_skips_dead_seed(start_node: StartNode) -> None:

@@ -92,6 +92,10 @@ type Config struct {
 	MinHistory format.History
 	// SaveHistory makes its argument the MinHistory of later starts. It is called before the first message of a new history.
 	SaveHistory func(format.History)
+	// HasJoinRecord is true if the machine has a record of SaveJoin. Without one, it may have lost that of SaveHistory too.
+	HasJoinRecord bool
+	// SaveJoin records, outside the data directory, that the replica has joined its group. It is called once, before the first acknowledgement.
+	SaveJoin func()
 	// GetWallClock numbers a new history.
 	GetWallClock func() time.Time
 	Options      Options

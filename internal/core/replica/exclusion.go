@@ -122,6 +122,9 @@ func (e *exclusion) handleReport(from int, report *exclusionReport) (isReadmitte
 	if own = e.state.exclusion; own.getPhase() == phaseFenced && !own.excludesReplica(from) && report.state >= own && e.partnerReport == nil {
 		e.partnerReport = report
 	}
+	if number := e.state.incarnations[from].number; own.bindsReplica(from) && number != e.state.partnerIncarnationNumber {
+		e.state.partnerIncarnationNumber, e.writer.isDirty = number, true
+	}
 	return isReadmitted
 }
 

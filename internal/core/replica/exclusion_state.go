@@ -64,3 +64,10 @@ func isPairSufficient(own, other exclusionState, third int) bool {
 	highest := max(own, other)
 	return highest.getPhase() == phaseConfirmed && highest.excludesReplica(third)
 }
+
+// provesOldDisk reports whether a replica in state s, with partnerIncarnationNumber, has confirmed the exclusion of third
+// and knows a later incarnation of its partner than diskIncarnationNumber. The partner's disk is then the one that has lost
+// data, so its exclusion state counts as that of an empty disk, however high it is.
+func (s exclusionState) provesOldDisk(third int, partnerIncarnationNumber, diskIncarnationNumber uint64) bool {
+	return isPairSufficient(s, 0, third) && diskIncarnationNumber < partnerIncarnationNumber
+}

@@ -451,3 +451,49 @@ func TestHandshakeIgnoresReplyThatReliesOnDroppedFence(t *testing.T) {
 	g.expectWait(node, "missing from 0.1")
 	g.expectConvergence()
 }
+
+func TestOldDiskWithUnreportedExclusionRejoins(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{Seed: seed})
+			node, partner := g.nodes[0], g.nodes[2]
+			g.DropMessages(matchExclusionReport)
+			partner.Crash()
+			g.waitUntil("the leader fences 0.2", promisedSilence, func() bool { return node.GetStatus().ExcludedPeer == "0.2" })
+			g.RunFor(100 * time.Millisecond)
+			disk := node.CopyDisk()
+			node.WipeDisk()
+			g.expectConvergence()
+			g.excludeNode(g.nodes[1])
+			g.commitKeys(3)
+			if node.RestoreDisk(disk); seed%2 == 1 {
+				partner.LosePower()
+				partner.Start()
+			}
+			node.Start()
+			g.RunFor(3 * time.Second)
+			g.commitKeys(1)
+			g.expectConvergence()
+		})
+	}
+}
+
+// The partner has only rebooted, so its disk has the incarnation that the copy knows.
+func TestCopyOfConfirmedExclusionDoesNotDiscardStateOfCurrentDisk(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	node, partner, third := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.excludeNode(third)
+	disk := node.CopyDisk()
+	g.expectConvergence()
+	partner.LosePower()
+	g.commitKeys(3)
+	third.LosePower()
+	node.RestoreDisk(disk)
+	node.Start()
+	for range 3 {
+		partner.LosePower()
+		partner.Start()
+		g.expectNoLeader(3 * time.Second)
+	}
+	g.expectConvergence()
+}

@@ -259,3 +259,33 @@ func TestOldDiskWithoutEvidenceIsMissingDataBelowItsFloor(t *testing.T) {
 	}
 	g.expectConvergence()
 }
+
+// overrideExclusion commits a key on forced and excluded, while the stopped partner keeps its confirmed exclusion.
+func (g *group) overrideExclusion(forced, partner, excluded *simcluster.Node) {
+	g.t.Helper()
+	excluded.Crash()
+	g.RunFor(promisedSilence)
+	partner.Crash()
+	excluded.Start()
+	g.expectWait(forced, excluded.Address.String()+" is excluded")
+	g.overrideRejoin(forced)
+	g.acceptLoss()
+	g.commitKeys(1)
+}
+
+func TestReinstalledMachineLearnsAnOverrideFromItsPeer(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	forced, partner, excluded := g.nodes[0], g.nodes[1], g.nodes[2]
+	g.overrideExclusion(forced, partner, excluded)
+	excluded.Crash()
+	forced.ReinstallMachine()
+	partner.Start()
+	// A start that has not joined must leave no record that the next one trusts.
+	for range 2 {
+		forced.Crash()
+		forced.Start()
+		g.expectNoLeader(5 * time.Second)
+	}
+	g.expectWait(forced, "missing from 0.2")
+	g.expectEqualStores()
+}

@@ -27,42 +27,74 @@ func TestKnownIssueExcludedReplicaCannotReplaceSurvivor(t *testing.T) {
 	g.expectConvergence()
 }
 
-func TestKnownIssueOldDiskWithUnreportedExclusionWaits(t *testing.T) {
-	g := startGroup(t, simcluster.Config{})
-	node := g.nodes[0]
-	g.DropMessages(matchExclusionReport)
-	g.nodes[2].Crash()
-	g.waitUntil("the leader fences 0.2", promisedSilence, func() bool { return node.GetStatus().ExcludedPeer == "0.2" })
-	g.RunFor(100 * time.Millisecond)
-	disk := node.CopyDisk()
-	node.WipeDisk()
-	g.expectConvergence()
-	g.excludeNode(g.nodes[1])
-	node.RestoreDisk(disk)
-	node.Start()
-	g.RunFor(2 * time.Second)
-	knownbug.ExpectFailure(t, "An old disk with an unreported exclusion waits for a dead peer", g.checkLeaderIsElected())
-	g.expectConvergence()
+func TestKnownIssueRebootedReplicaWaitsForDeadPeer(t *testing.T) {
+	for name, injectFaults := range map[string]func(g *group, node, dead *simcluster.Node){
+		"before the exclusion": func(_ *group, node, dead *simcluster.Node) {
+			dead.Crash()
+			node.LosePower()
+		},
+		"lagging partner": func(g *group, node, dead *simcluster.Node) {
+			appends := g.DropMessages(matchTo(g.nodes[1]), matchAppend)
+			g.commitKeys(3)
+			dead.Crash()
+			g.RunFor(promisedSilence)
+			node.WipeDisk()
+			appends.Remove()
+		},
+		"reinstalled machine": func(g *group, node, dead *simcluster.Node) {
+			g.excludeNode(dead)
+			node.ReinstallMachine()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, simcluster.Config{})
+			injectFaults(g, g.nodes[0], g.nodes[2])
+			g.nodes[0].Start()
+			knownbug.ExpectFailure(t, "A replica that cannot prove its disk waits for a dead peer", g.checkLeaderIsElected())
+			g.expectConvergence()
+		})
+	}
 }
 
-func TestKnownIssueOverrideIsForgottenWithEveryRecordOfIt(t *testing.T) {
+// The marker of the image also matches the later copy of the disk, and the lagging peer knows of no write after that copy.
+func TestKnownIssueRollbackWithoutEvidenceLosesCommits(t *testing.T) {
 	g := startGroup(t, simcluster.Config{})
-	forced, partner, excluded := g.nodes[0], g.nodes[1], g.nodes[2]
-	excluded.Crash()
-	g.RunFor(promisedSilence)
-	partner.Crash()
-	excluded.Start()
-	g.expectWait(forced, "0.2 is excluded")
-	g.overrideRejoin(forced)
+	leader, node, lagging := g.nodes[0], g.nodes[1], g.nodes[2]
+	image := node.CopyMachine()
+	g.commitKeys(5)
+	g.expectConvergence()
+	lagging.Crash()
+	disk := node.CopyDisk()
 	g.acceptLoss()
 	g.commitKeys(1)
+	leader.Crash()
+	g.AllowForks(0)
+	node.RestoreMachine(image)
+	node.RestoreDisk(disk)
+	node.Start()
+	lagging.Start()
+	g.expectLeaderWithoutCommits()
+}
+
+func TestKnownIssueRollbackOfTheRecordOfALoss(t *testing.T) {
+	g := startGroup(t, simcluster.Config{})
+	forced, partner, excluded := g.nodes[0], g.nodes[1], g.nodes[2]
+	disk := forced.CopyDisk()
+	g.overrideExclusion(forced, partner, excluded)
 	excluded.Crash()
 	forced.ReinstallMachine()
+	forced.RestoreDisk(disk)
 	forced.Start()
 	partner.Start()
+	g.expectLeaderWithoutCommits()
+}
+
+// expectLeaderWithoutCommits requires that no running replica has the acknowledged keys.
+func (g *group) expectLeaderWithoutCommits() {
+	g.t.Helper()
 	var violation error
 	if g.checkLeaderIsElected() == nil {
 		violation = fmt.Errorf("node %v leads without %v", g.FindLeader(0).Address, g.acknowledged)
 	}
-	knownbug.ExpectFailure(t, "A reinstalled machine with an outdated cluster file forgets an override", violation)
+	knownbug.ExpectFailure(g.t, "A rollback of a whole machine can go unnoticed", violation)
 }

@@ -206,6 +206,8 @@ type handshakeMessage struct {
 	term         uint64
 	last         position
 	exclusion    exclusionState
+	// diskIncarnationNumber is the last that the sender's disk has completed, and partnerIncarnationNumber that of its durableState.
+	diskIncarnationNumber, partnerIncarnationNumber uint64
 }
 
 func (m *handshakeMessage) encodePayload() []byte {
@@ -213,6 +215,7 @@ func (m *handshakeMessage) encodePayload() []byte {
 	for _, incarnation := range m.incarnations {
 		buffer = incarnation.appendTo(buffer)
 	}
+	buffer = codec.AppendUint(codec.AppendUint(buffer, m.diskIncarnationNumber), m.partnerIncarnationNumber)
 	return codec.AppendUint(m.last.appendTo(codec.AppendUint(buffer, m.term)), uint64(m.exclusion))
 }
 
@@ -222,6 +225,7 @@ func decodeHandshake(reader *codec.Reader) (handshakeMessage, error) {
 	for replica := range message.incarnations {
 		message.incarnations[replica] = readIncarnation(reader)
 	}
+	message.diskIncarnationNumber, message.partnerIncarnationNumber = reader.ReadUint(), reader.ReadUint()
 	message.term, message.last, message.exclusion = reader.ReadUint(), readPosition(reader), exclusionState(reader.ReadUint())
 	return message, reader.Finish()
 }

@@ -72,11 +72,13 @@ func TestCorruptMarkerDecodesAsZero(t *testing.T) {
 
 func TestLargestStateRecordFitsTheLog(t *testing.T) {
 	const largest = math.MaxUint64
-	state := durableState{sequence: largest, term: largest, vote: largest, commit: largest, exclusion: largest}
+	state := durableState{sequence: largest, term: largest, vote: largest, commit: largest, exclusion: largest, partnerIncarnationNumber: largest}
 	for replica := range state.incarnations {
 		state.incarnations[replica], state.progress[replica] = incarnation{largest, largest}, progress{largest, largest}
 		state.floors[replica] = floor{largest, position{largest, largest}}
 	}
+	// A replica has no floor for itself.
+	state.floors[0] = floor{}
 	if size := len(state.appendTo(nil)); size >= 256 {
 		t.Errorf("the record has %d bytes, expected fewer than 256", size)
 	}

@@ -31,6 +31,9 @@ type rejoin struct {
 	// saveHistory and getWallClock are those of Config.
 	saveHistory  func(format.History)
 	getWallClock func() time.Time
+	// isHistoryUnknown is true until the first handshake of a new or reinstalled machine completes. The replica may have
+	// overridden the exclusion that a peer reports, so it needs both replies.
+	isHistoryUnknown bool
 	// handshake is nil once the disk is trusted. While it is not nil, the marker proves nothing.
 	handshake *handshake
 	// isRetired is true once a later holder of the replica is known. The handshake then never
@@ -108,6 +111,7 @@ func (r *rejoin) encodeHandshake(message handshakeMessage) []byte {
 	message.isInitialized, message.incarnations = r.state.isInitialized, r.getIncarnations()
 	message.hasLostData = r.handshake != nil && r.hasLostData()
 	message.term, message.last, message.exclusion = r.state.term, r.log.getLastPosition(), r.state.exclusion
+	message.diskIncarnationNumber, message.partnerIncarnationNumber = r.state.incarnations[r.self].number, r.state.partnerIncarnationNumber
 	return message.encodePayload()
 }
 
@@ -140,6 +144,7 @@ func (r *rejoin) checkIncarnations(from int, header *header) bool {
 // whether it completed the handshake.
 func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete bool) {
 	isCurrent := message.incarnations[from] == r.state.incarnations[from]
+	r.discardExclusionOfOldDisk(from, message)
 	switch {
 	case message.isRequest:
 		if isCurrent {
@@ -157,6 +162,16 @@ func (r *rejoin) handleMessage(from int, message *handshakeMessage) (isComplete 
 		r.sender.sendPayload(from, r.encodeHandshake(handshakeMessage{}))
 	}
 	return false
+}
+
+// discardExclusionOfOldDisk applies provesOldDisk to both ends of message, so that they agree on isPairSufficient.
+func (r *rejoin) discardExclusionOfOldDisk(from int, message *handshakeMessage) {
+	switch own, third := r.state.exclusion, r.getThirdReplica(from); {
+	case message.exclusion > own && own.provesOldDisk(third, r.state.partnerIncarnationNumber, message.diskIncarnationNumber):
+		message.exclusion = 0
+	case r.handshake != nil && own > message.exclusion && message.exclusion.provesOldDisk(third, message.partnerIncarnationNumber, r.state.incarnations[r.self].number):
+		r.state.exclusion, r.writer.isDirty = 0, true
+	}
 }
 
 // revokeInsufficientExclusion revokes an exclusion that cannot complete the handshake of the partner,
@@ -252,7 +267,7 @@ func (r *rejoin) hasUsableReply(peer int) bool {
 func (r *rejoin) completeHandshakeIfProven() (isComplete bool) {
 	peers := r.getPeers()
 	hasBothReplies := r.hasUsableReply(peers[0]) && r.hasUsableReply(peers[1])
-	hasSufficientReply := r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1])
+	hasSufficientReply := !r.isHistoryUnknown && (r.hasSufficientReply(peers[0]) || r.hasSufficientReply(peers[1]))
 	if (hasBothReplies || hasSufficientReply && r.now >= r.handshake.singleReplyTime) && r.isGroupInitialized() {
 		hasTwoLosses := r.hasLostData() && slices.ContainsFunc(r.handshake.replies[:], func(reply *handshakeMessage) bool { return reply != nil && reply.hasLostData })
 		if r.completeHandshake(); hasTwoLosses {
@@ -311,7 +326,7 @@ func (r *rejoin) completeHandshake() {
 		}
 	}
 	r.logger.Info("handshake complete", "incarnation", r.handshake.proposal.number, "term", r.state.term)
-	r.handshake = nil
+	r.handshake, r.isHistoryUnknown = nil, false
 }
 
 // getFloor returns the position below which the replica neither campaigns nor votes for a candidate.

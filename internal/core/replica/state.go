@@ -63,6 +63,9 @@ type durableState struct {
 	// progress has the highest that each peer's incarnation is known to have synced, and the
 	// replica's own as of this record.
 	progress [keyspace.ReplicaCount]progress
+	// partnerIncarnationNumber is that of the partner's last report during an exclusion, and so one that the
+	// partner has synced. It is absent before format 4.
+	partnerIncarnationNumber uint64
 }
 
 func (s *durableState) appendTo(buffer []byte) []byte {
@@ -79,7 +82,7 @@ func (s *durableState) appendTo(buffer []byte) []byte {
 	for _, progress := range s.progress {
 		buffer = progress.appendTo(buffer)
 	}
-	return buffer
+	return codec.AppendUint(buffer, s.partnerIncarnationNumber)
 }
 
 func decodeState(data []byte) (durableState, error) {
@@ -100,6 +103,9 @@ func decodeState(data []byte) (durableState, error) {
 		for replica := range state.progress {
 			state.progress[replica] = readProgress(&reader)
 		}
+	}
+	if reader.HasMore() {
+		state.partnerIncarnationNumber = reader.ReadUint()
 	}
 	if err := reader.Finish(); err != nil {
 		return durableState{}, fmt.Errorf("decode state record of %d bytes: %w", len(data), err)

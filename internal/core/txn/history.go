@@ -23,10 +23,19 @@ const (
 // moves the clock above them and expires all feeds.
 func (l *leader) continueHistory(start protocol.HistoryStart) {
 	if history := format.GetHistory(l.Term); history > start.History {
-		l.log.AdvanceClock(max(l.log.GetClock()+minHistoryClockAdvance, min(l.GetUnixMilliseconds(), maxHistoryMilliseconds)<<historyClockShift))
+		l.log.AdvanceClock(computeFirstTimestamp(l.log.GetClock(), l.GetUnixMilliseconds()))
 		start = protocol.HistoryStart{History: history, Timestamp: l.log.GetClock()}
 		l.log.AddStateRecord(start.AppendRecord(nil))
 		l.feeds.ExpireAllFeeds()
 	}
 	l.locks.SetDeltaCountGap(lock.DeltaCountGap{EndTimestamp: start.Timestamp, EndCount: uint64(start.History) << deltaCountShift})
+}
+
+// computeFirstTimestamp returns the first timestamp of a history whose log ends at clock. It exceeds the wall clock only if clock
+// does, because the next history may continue the same log, and then has only the wall clock to get above this one.
+func computeFirstTimestamp(clock, unixMilliseconds uint64) uint64 {
+	if timestamp := min(unixMilliseconds, maxHistoryMilliseconds) << historyClockShift; timestamp > clock {
+		return timestamp
+	}
+	return clock + minHistoryClockAdvance
 }

@@ -36,7 +36,8 @@ func (i *Injector) CutPower() (PowerLoss, error) {
 	i.power.Lock()
 	var loss PowerLoss
 	for path, changes := range i.unsynced.files {
-		if err := changes.discardUnsynced(path, &loss); err != nil {
+		// A node moves corrupt files to its quarantine without the injector.
+		if err := changes.discardUnsynced(path, &loss); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return loss, fmt.Errorf("discard unsynced writes: %w", err)
 		}
 	}

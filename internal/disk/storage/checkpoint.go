@@ -67,7 +67,9 @@ func (s *DiskStore) BeginCheckpoint(checkpoint rowstore.Checkpoint) {
 	s.congestion.fillPercent.Store(0)
 	s.tombstones.bufferedKeyCount = 0
 	records, keyCount, needsFilter := s.immutable.getSortedRecords(), s.immutable.keyCount, s.isLargerThanMemory()
+	spills := s.listSpills()
 	s.checkpointJob = s.startJob("write checkpoint", func(ctx context.Context) error {
+		waitForSpills(spills)
 		var tables *tableWriter
 		s.congestion.excusedPercent = 0
 		tables = s.newTableWriter(writePacer{ctx: ctx, chunkBytes: checkpointChunkBytes, maxDelay: maxCheckpointDelay, getMinDelay: s.congestion.getDelay, getBacklogPercent: func() int {
@@ -105,11 +107,8 @@ func (s *DiskStore) ingestRecords(ctx context.Context, tables *tableWriter, reco
 		return err
 	}
 	tables.isTableStart = boundaries.isTableStart
-	for iterator := newRecordIterator("", records); iterator.isValid(); iterator.advanceKey() {
-		value, isDeleted := iterator.getValue()
-		if err := tables.writeRow(iterator.getKey(), value, isDeleted); err != nil {
-			return err
-		}
+	if err := tables.writeRecords(newRecordIterator("", records)); err != nil {
+		return err
 	}
 	if err := tables.finishTables(encodeCheckpointRecord(s.config.Identity, checkpoint)); err != nil {
 		return err

@@ -160,6 +160,8 @@ func (s *DiskStore) Poll() {
 	} else if s.checkpointJob != nil {
 		s.pollCheckpoint()
 	}
+	s.beginSpills()
+	s.pollSpills()
 	if s.warmup != nil && s.install == nil {
 		s.pollWarmup()
 	}

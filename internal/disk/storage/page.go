@@ -3,11 +3,13 @@ package storage
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
@@ -64,7 +66,9 @@ type pageReader struct {
 	// buffered is complete below bufferedEndKey.
 	buffered       sharedRecords
 	bufferedEndKey string
-	// tombstoneCount is the number of deletions that copyBufferedRecords copied.
+	// table, unless it is nil, has the records that readPage copies to buffered.
+	table *sstable.Reader
+	// tombstoneCount is the number of deletions that copyRecord copied.
 	tombstoneCount int
 
 	// Pebble passes deleted keys inside one call, and compares each with the limit of that call.
@@ -94,23 +98,41 @@ func (r *pageReader) countKey(key []byte) bool {
 
 // copyBufferedRecords copies as much of the write buffers as the page can need.
 func (r *pageReader) copyBufferedRecords(buffered *recordIterator) {
-	var copied sortedRecords
-	for ; buffered.isValid() && buffered.getKey() < r.selection.EndKey; buffered.advanceKey() {
-		if len(copied.offsets)-r.tombstoneCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || r.tombstoneCount >= maxCopiedTombstoneCount {
-			r.bufferedEndKey = strings.Clone(buffered.getKey())
+	r.buffered.buffers = make([]sortedRecords, 1)
+	for ; buffered.isValid(); buffered.advanceKey() {
+		if value, isDeleted := buffered.getValue(); !r.copyRecord(buffered.getKey(), value, isDeleted) {
 			break
 		}
-		value, isDeleted := buffered.getValue()
-		copied.offsets = append(copied.offsets, copied.records.appendRecord(buffered.getKey(), value, isDeleted))
-		if isDeleted {
-			r.tombstoneCount++
-		}
 	}
-	r.buffered.buffers = []sortedRecords{copied}
+}
+
+// copyRecord appends a record to the only buffer, or returns false if the page cannot need it.
+func (r *pageReader) copyRecord(key string, value []byte, isDeleted bool) bool {
+	copied := &r.buffered.buffers[0]
+	if key >= r.selection.EndKey {
+		return false
+	}
+	if len(copied.offsets)-r.tombstoneCount >= r.selection.RowLimit || len(copied.records) >= r.selection.ByteLimit || r.tombstoneCount >= maxCopiedTombstoneCount {
+		r.bufferedEndKey = strings.Clone(key)
+		return false
+	}
+	if copied.appendRecord(key, value, isDeleted); isDeleted {
+		r.tombstoneCount++
+	}
+	return true
 }
 
 // readPage closes stored, which has the options of getIteratorOptions.
 func (r *pageReader) readPage(stored *pebble.Iterator) (rowstore.Page, error) {
+	if r.table != nil {
+		r.buffered.buffers = make([]sortedRecords, 1)
+		if err := visitTableRecords(r.table, r.selection.StartKey, r.copyRecord); err != nil {
+			return rowstore.Page{}, errors.Join(err, stored.Close())
+		}
+		// bufferedEndKey may have decreased, and lastKey must stay below it.
+		options := r.getIteratorOptions()
+		stored.SetBounds(options.LowerBound, options.UpperBound)
+	}
 	err := mergeRows(newRecordIterator(r.selection.StartKey, r.buffered.buffers...), stored, r.limit, func(key string, value []byte) bool {
 		return key < r.bufferedEndKey && (r.lastKey == "" || key <= r.lastKey) && r.addRow(key, value)
 	})

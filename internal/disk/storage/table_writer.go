@@ -19,6 +19,8 @@ type tableWriter struct {
 	pacer   writePacer
 	// isTableStart receives each key, and may start a new table with it.
 	isTableStart func(key string) bool
+	// isSingleTable overrides maxStagedTableBytes.
+	isSingleTable bool
 	// pathPrefix is unique among the writers of a store.
 	pathPrefix string
 	paths      []string
@@ -39,7 +41,7 @@ func (s *DiskStore) newTableWriter(pacer writePacer) *tableWriter {
 
 // writeRow adds a row or a tombstone.
 func (w *tableWriter) writeRow(key string, value []byte, isDeleted bool) error {
-	if w.isTableStart(key) || w.table == nil || w.tableBytes >= maxStagedTableBytes {
+	if w.isTableStart(key) || w.table == nil || w.tableBytes >= maxStagedTableBytes && !w.isSingleTable {
 		if err := w.startTable(); err != nil {
 			return err
 		}
@@ -50,6 +52,16 @@ func (w *tableWriter) writeRow(key string, value []byte, isDeleted bool) error {
 		return w.table.Delete(viewBytes(key))
 	}
 	return w.table.Set(viewBytes(key), value)
+}
+
+func (w *tableWriter) writeRecords(records *recordIterator) error {
+	for ; records.isValid(); records.advanceKey() {
+		value, isDeleted := records.getValue()
+		if err := w.writeRow(records.getKey(), value, isDeleted); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *tableWriter) startTable() error {

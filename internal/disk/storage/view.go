@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
 )
@@ -15,6 +16,9 @@ type diskView struct {
 	store    *DiskStore
 	stored   *pebble.Iterator
 	buffered sharedRecords
+	// spill is nil while the store uses the buffers. Its table replaces buffered when it is complete.
+	spill *viewSpill
+	table *sstable.Reader
 }
 
 // OpenView implements Store.
@@ -27,14 +31,14 @@ func (s *DiskStore) OpenView() rowstore.View {
 
 func (v *diskView) BeginScan(selection rowstore.Range, onDone func(rowstore.Page)) {
 	reader := newPageReader(selection)
-	reader.buffered = v.buffered
+	reader.buffered, reader.table = v.buffered, v.table
 	v.store.submitPage(reader, v.cloneIterator(reader.getIteratorOptions()), onDone)
 }
 
 func (v *diskView) BeginRead(keys []string, byteLimit int, onDone func(values [][]byte)) {
-	stored := v.cloneIterator(nil)
-	v.store.submitPacedRead(v.buffered, func() (func(), error) {
-		values, err := readValues(keys, byteLimit, func(key string) ([]byte, error) { return findValue(key, v.buffered.buffers, stored) })
+	stored, buffered, table := v.cloneIterator(nil), v.buffered, v.table
+	v.store.submitPacedRead(buffered, func() (func(), error) {
+		values, err := readValues(keys, byteLimit, func(key string) ([]byte, error) { return findValue(key, buffered.buffers, table, stored) })
 		return func() { onDone(values) }, errors.Join(err, stored.Close())
 	})
 }
@@ -51,8 +55,18 @@ func readValues(keys []string, byteLimit int, findValue func(key string) ([]byte
 	return values, nil
 }
 
-// findValue returns the value of key in stored as buffers modify it, or nil.
-func findValue(key string, buffers []sortedRecords, stored *pebble.Iterator) ([]byte, error) {
+// findValue returns the value of key in stored as buffers or table modify it, or nil. table may be nil.
+func findValue(key string, buffers []sortedRecords, table *sstable.Reader, stored *pebble.Iterator) ([]byte, error) {
+	if table != nil {
+		buffers = make([]sortedRecords, 1)
+		err := visitTableRecords(table, key, func(firstKey string, value []byte, isDeleted bool) bool {
+			buffers[0].appendRecord(firstKey, value, isDeleted)
+			return false
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	if buffered := newRecordIterator(key, buffers...); buffered.isValid() && buffered.getKey() == key {
 		if value, isDeleted := buffered.getValue(); !isDeleted {
 			return value, nil
@@ -76,5 +90,7 @@ func (v *diskView) cloneIterator(options *pebble.IterOptions) *pebble.Iterator {
 func (v *diskView) Close() {
 	v.store.views = slices.DeleteFunc(v.store.views, func(other *diskView) bool { return other == v })
 	v.buffered.removeReference()
-	v.store.closeIterator(v.stored)
+	if v.store.closeIterator(v.stored); v.spill != nil {
+		v.store.discardSpill(v.spill)
+	}
 }

@@ -173,3 +173,8 @@ type sortedRecords struct {
 	records recordArena
 	offsets []uint32
 }
+
+// appendRecord requires a key above all others.
+func (s *sortedRecords) appendRecord(key string, value []byte, isDeleted bool) {
+	s.offsets = append(s.offsets, s.records.appendRecord(key, value, isDeleted))
+}

@@ -145,8 +145,8 @@ func newServerTemplate(names []string, notBefore, notAfter time.Time) *x509.Cert
 func loadOrCreateKey(certificatePath, keyPath string) (crypto.Signer, error) {
 	if pair, err := tls.LoadX509KeyPair(certificatePath, keyPath); err == nil {
 		return pair.PrivateKey.(crypto.Signer), nil
-	} else if errors.Is(err, fs.ErrPermission) {
-		return nil, err
+	} else if !isFileAbsent(certificatePath) || !isFileAbsent(keyPath) {
+		return nil, fmt.Errorf("%s and %s are not a pair: %w; copy them from a server, or delete both to get a new key, which every server then needs", certificatePath, keyPath, err)
 	}
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
@@ -157,6 +157,11 @@ func loadOrCreateKey(certificatePath, keyPath string) (crypto.Signer, error) {
 		return nil, fmt.Errorf("encode %s: %w", keyPath, err)
 	}
 	return key, fileutil.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), privateFileMode)
+}
+
+func isFileAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // writeCertificate signs template with authority, or with the certificate's own key if authority is nil.

@@ -49,6 +49,21 @@ func TestRenewalOutlastsTheCAAndKeepsEarlierCopiesValid(t *testing.T) {
 	}
 }
 
+func TestRenewalReplacesNoKeySilently(t *testing.T) {
+	for _, name := range []string{nodeCertificateFile, nodeKeyFile} {
+		config, _ := newSecureConfig(t)
+		if err := os.Remove(config.getCredentialPath(name)); err != nil {
+			t.Fatal(err)
+		}
+		_, renewalErr := config.RenewNodeCertificate(time.Now().Add(year))
+		for _, err := range []error{renewalErr, config.IssueNodeCertificate()} {
+			if err == nil || !strings.Contains(err.Error(), "delete both") {
+				t.Errorf("error %v without %s, expected a refusal", err, name)
+			}
+		}
+	}
+}
+
 func TestInvalidCertificateBlocksNeitherHandshakesNorRevocations(t *testing.T) {
 	config, node := newSecureConfig(t)
 	other, _ := newSecureConfig(t)

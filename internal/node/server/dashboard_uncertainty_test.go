@@ -37,7 +37,7 @@ func TestOutageAndOverdueHoldInBrowser(t *testing.T) {
 	mux.Handle("/dashboard/", http.StripPrefix("/dashboard", files))
 	mux.HandleFunc("/dashboard/overview", func(writer http.ResponseWriter, _ *http.Request) {
 		if !isDown.Load() {
-			fmt.Fprint(writer, `{"serving_shard_count":0,"traffic":{},"shards":[],"feeds":[],"moves":[],"hot_keys":[],"in_doubt":[]}`)
+			fmt.Fprint(writer, `{"serving_shard_count":0,"in_doubt_count":0,"traffic":{},"shards":[],"feeds":[],"moves":[],"hot_keys":[],"in_doubt":[]}`)
 		}
 	})
 	mux.HandleFunc(servicePath+"GetOutcome", func(writer http.ResponseWriter, _ *http.Request) {
@@ -47,6 +47,7 @@ func TestOutageAndOverdueHoldInBrowser(t *testing.T) {
 	t.Cleanup(server.Close)
 	page.OpenURL(server.URL + "/?transaction_id=cart")
 	page.WaitForText("#feeds", "^Unknown: no shard serves")
+	page.WaitForText("#in-doubt-count", "^–$")
 	page.WaitForText("output", `overdue since .*2020.*have not been returned yet`)
 	const isDimmed = `getComputedStyle(document.querySelector("output")).opacity < 1`
 	page.WaitUntil("!(" + isDimmed + ")")

@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"regexp"
 	"testing"
-	"time"
 
 	"github.com/puckett-rail/puckett/internal/net/clusterfile"
 )
@@ -39,10 +38,6 @@ func testSnapshot(t *testing.T, config *clusterfile.Config) {
 	e.expectCall("Read", `{"snapshot":"7","keys":["a"]}`, http.StatusBadRequest, "malformed")
 	e.expectCall("Read", withSnapshot(`"keys":["a"],"min_timestamp":"999999999999999"`), http.StatusBadRequest, "above the snapshot's timestamp")
 
-	// A follower that misses the close on a slow machine serves the snapshot until its log closes it.
-	for code, deadline := http.StatusOK, time.Now().Add(20*time.Second); code == http.StatusOK && time.Now().Before(deadline); {
-		other.expectCall("CloseSnapshot", `{"snapshot":"`+snapshotID+`"}`, http.StatusOK, "{}")
-		code, _ = e.sendRequest(http.MethodPost, servicePath+"Read", withSnapshot(`"keys":["snap/1"]`))
-	}
+	other.expectCall("CloseSnapshot", `{"snapshot":"`+snapshotID+`"}`, http.StatusOK, "{}")
 	e.expectCall("Read", withSnapshot(`"keys":["snap/1"]`), http.StatusBadRequest, "failed_precondition", "snapshot expired")
 }

@@ -49,8 +49,10 @@ type ImportResult struct {
 type importer struct {
 	importState
 	options ImportOptions
-	mutex   sync.Mutex
-	result  ImportResult
+	// isIDReused is true if an overwrite with options.ID has completed, whose file differed only in default bounds.
+	isIDReused bool
+	mutex      sync.Mutex
+	result     ImportResult
 }
 
 // importBatch is the records of one transaction.
@@ -81,7 +83,7 @@ func Import(ctx context.Context, c *client.Client, source *Source, options Impor
 	}
 	i.result.Kind = kind
 	switch {
-	case kind == ImportNew && options.Overwrite && (!options.Redefine || options.ID == ""):
+	case kind == ImportNew && options.Overwrite && (!options.Redefine || !i.hasNewID()):
 		err = i.checkExistingRows(ctx, source, i.checkOverwrite)
 	case kind == ImportResume && i.keepsDefinitions():
 		err = i.checkExistingRows(ctx, source, i.checkDefinition)
@@ -112,7 +114,12 @@ func (i *importer) compareStatedDefaults(ctx context.Context, source *Source) (I
 	}
 	err := i.checkExistingRows(ctx, source, checkStatedDefaults)
 	if errors.Is(err, ErrPossibleRepeat) {
+		i.isIDReused = true
 		return ImportNew, nil
+	}
+	// The marker keeps this call a repeat after a bound has changed.
+	if err == nil && !i.options.IsDryRun {
+		err = i.markEnd(ctx)
 	}
 	return ImportRepeat, err
 }
@@ -177,8 +184,7 @@ func getBatchLength(records []rowfile.Record) int {
 	return length
 }
 
-// writeBatch commits b. If a row exists and must be kept, it drops the records of all existing rows
-// and tries again.
+// writeBatch commits the records of b that no earlier call has committed.
 func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 	if isFinished, err := i.isBatchFinished(ctx, b); err != nil {
 		return err
@@ -186,16 +192,30 @@ func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 		i.addResult(ImportResult{ResumedCount: len(b.records)})
 		return nil
 	}
-	records := b.records
-	var contendedKeys []string
+	if i.result.Kind == ImportResume && i.options.Overwrite {
+		if outcome, err := i.readOutcome(ctx, i.getSplitMarker(b)); err != nil {
+			return err
+		} else if outcome.Status == kv.StatusCommitted {
+			return i.writeHalves(ctx, b)
+		}
+	}
+	return i.commitBatch(ctx, b)
+}
+
+// commitBatch drops the records of all existing rows and tries again, if a row exists and must be kept.
+func (i *importer) commitBatch(ctx context.Context, b *importBatch) error {
+	records, isContended := b.records, false
 	for attempt := 0; ; attempt++ {
-		outcome, err := i.commitRecords(ctx, i.tags[b.shard]+b.formatAttemptName(attempt), records, contendedKeys)
+		outcome, err := i.commitRecords(ctx, i.tags[b.shard]+b.formatAttemptName(attempt), records, isContended)
 		// An earlier call may have found other rows to exist.
 		if mismatch, isMismatch := errors.AsType[*client.MismatchError](err); isMismatch {
 			outcome, err = mismatch.Outcome, nil
 			outcome.IsDuplicate = true
 		}
 		switch {
+		// The existing rows exceed kv.MaxReadBytes, so one transaction cannot lock them.
+		case isContended && errors.Is(err, kv.ErrInvalid) && len(records) > 1:
+			return i.writeHalves(ctx, b)
 		case err != nil:
 			return err
 		// In a new import, a duplicate only means that the client had to send the batch twice.
@@ -216,14 +236,28 @@ func (i *importer) writeBatch(ctx context.Context, b *importBatch) error {
 		case i.keepsDefinitions() && slices.ContainsFunc(records, func(record rowfile.Record) bool {
 			return record.Operation.Key == outcome.Failure.Key && record.Operation.Kind == kv.OperationPut
 		}):
-			contendedKeys = append(contendedKeys, outcome.Failure.Key)
+			isContended = true
 		}
 	}
 }
 
-// commitRecords makes one attempt. The guards of contendedKeys have failed before, and would do so for as long as
-// other clients write those rows. So a transaction reads them instead, which locks them after a conflict.
-func (i *importer) commitRecords(ctx context.Context, transactionID string, records []rowfile.Record, contendedKeys []string) (kv.Outcome, error) {
+// writeHalves replaces b by two batches. It first records that, so that a resume looks for those.
+func (i *importer) writeHalves(ctx context.Context, b *importBatch) error {
+	if _, err := i.commitUntilFinal(ctx, i.getSplitMarker(b), nil); err != nil {
+		return err
+	}
+	middle := len(b.records) / 2
+	if err := i.writeBatch(ctx, &importBatch{shard: b.shard, name: b.name + "a", records: b.records[:middle]}); err != nil {
+		return err
+	}
+	return i.writeBatch(ctx, &importBatch{shard: b.shard, name: b.name + "b", records: b.records[middle:]})
+}
+
+func (i *importer) getSplitMarker(b *importBatch) string { return i.tags[b.shard] + b.name + "-split" }
+
+// commitRecords makes one attempt. With isContended, the guard of a bytes row has failed before, and would do so for as
+// long as other clients write those rows. So a transaction reads them instead, which locks them after a conflict.
+func (i *importer) commitRecords(ctx context.Context, transactionID string, records []rowfile.Record, isContended bool) (kv.Outcome, error) {
 	var rows []kv.Row
 	var err error
 	if i.keepsDefinitions() {
@@ -235,10 +269,15 @@ func (i *importer) commitRecords(ctx context.Context, transactionID string, reco
 	if err != nil {
 		return kv.Outcome{}, err
 	}
-	if len(contendedKeys) == 0 {
+	if !isContended {
 		return i.commitUntilFinal(ctx, transactionID, operations)
 	}
-	lockedKeys := selectLockedKeys(records, rows, contendedKeys)
+	lockedKeys := map[string]bool{}
+	for index := range records {
+		if put := &records[index].Operation; put.Kind == kv.OperationPut {
+			lockedKeys[put.Key] = true
+		}
+	}
 	readKeys := slices.Sorted(maps.Keys(lockedKeys))
 	operations = slices.DeleteFunc(operations, func(operation kv.Operation) bool {
 		return operation.Kind != kv.OperationPut && lockedKeys[operation.Key]
@@ -258,27 +297,6 @@ func (i *importer) commitRecords(ctx context.Context, transactionID string, reco
 	})
 }
 
-// selectLockedKeys adds the other bytes rows of records to contendedKeys, because a rejection names only one of the
-// changed rows. It stops at half of the limit of a read, so that the rows may grow meanwhile.
-func selectLockedKeys(records []rowfile.Record, rows []kv.Row, contendedKeys []string) map[string]bool {
-	lockedKeys, byteCount := map[string]bool{}, 0
-	for _, key := range contendedKeys {
-		lockedKeys[key] = true
-	}
-	for index := range records {
-		if lockedKeys[records[index].Operation.Key] {
-			byteCount += len(rows[index].Value)
-		}
-	}
-	for index := range records {
-		put, valueBytes := &records[index].Operation, len(rows[index].Value)
-		if put.Kind == kv.OperationPut && !lockedKeys[put.Key] && byteCount+valueBytes <= kv.MaxReadBytes/2 {
-			lockedKeys[put.Key], byteCount = true, byteCount+valueBytes
-		}
-	}
-	return lockedKeys
-}
-
 func buildKindChangeError(key string) error {
 	return fmt.Errorf("key %q has become a row of the other kind during the import: delete the row, or pass --redefine", key)
 }
@@ -286,15 +304,19 @@ func buildKindChangeError(key string) error {
 // isBatchFinished reports whether the interrupted import that this call resumes has committed b.
 func (i *importer) isBatchFinished(ctx context.Context, b *importBatch) (bool, error) {
 	for attempt := 0; i.result.Kind == ImportResume; attempt++ {
-		outcome, err := readUntilAnswered(ctx, func(ctx context.Context) (kv.Outcome, error) {
-			return i.client.GetOutcome(ctx, i.tags[b.shard]+b.formatAttemptName(attempt))
-		})
+		outcome, err := i.readOutcome(ctx, i.tags[b.shard]+b.formatAttemptName(attempt))
 		if err != nil || outcome.Status != kv.StatusRejected {
 			return outcome.Status == kv.StatusCommitted, err
 		}
 	}
 	return false, nil
 }
+
+func (i *importer) readOutcome(ctx context.Context, transactionID string) (kv.Outcome, error) {
+	return readUntilAnswered(ctx, func(ctx context.Context) (kv.Outcome, error) { return i.client.GetOutcome(ctx, transactionID) })
+}
+
+func (i *importer) hasNewID() bool { return i.options.ID != "" && !i.isIDReused }
 
 func (i *importer) keepsDefinitions() bool { return i.options.Overwrite && !i.options.Redefine }
 

@@ -45,14 +45,14 @@ func (i *importer) checkDefinition(existing *kv.Row, record *rowfile.Record) err
 // ErrPossibleRepeat reports an overwrite that may repeat an earlier import, and needs an ID to show that it does not.
 var ErrPossibleRepeat = errors.New("this may repeat an earlier import")
 
-// checkOverwrite also refuses to undo additions unless the import has an ID. A repeat looks like a new import
+// checkOverwrite also refuses to undo additions unless the import has a new ID. A repeat looks like a new import
 // if one row of its file has changed, or if format 1 completed it from a file in another form.
 func (i *importer) checkOverwrite(existing *kv.Row, record *rowfile.Record) error {
 	put := i.buildPut(record)
 	if err := CheckRedefinition(existing, &put); err != nil && !i.options.Redefine {
 		return err
 	}
-	if i.options.ID == "" && existing.Version.DeltaCount > 0 && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
+	if !i.hasNewID() && existing.Version.DeltaCount > 0 && (put.Kind != kv.OperationPutCounter || put.Number != existing.Counter) {
 		return fmt.Errorf("%w: key %q has had additions since it was last set, and the file would undo them", ErrPossibleRepeat, put.Key)
 	}
 	return nil

@@ -81,6 +81,20 @@ func TestStatedDefaultBoundWithoutEffectIsARepeat(t *testing.T) {
 	}
 }
 
+func TestLaterBoundDoesNotMakeARepeatUndoPayments(t *testing.T) {
+	const omitted, stated = "key,counter\nw/a,100\nw/b,100\n", "key,counter,min\nw/a,100,0\nw/b,100,0\n"
+	c, options := clienttest.Open(t, clustertest.Start(t, 1).GetConfig().Path), bulk.ImportOptions{ID: "load"}
+	requireOverwrite(t, c, omitted, options, bulk.ImportNew, nil)
+	clienttest.Commit(t, c, kv.Add("w/a", -30), kv.SetMin("w/b", -10))
+	requireOverwrite(t, c, stated, options, bulk.ImportNew, bulk.ErrPossibleRepeat)
+
+	clienttest.Commit(t, c, kv.SetMin("w/b", 0))
+	requireOverwrite(t, c, stated, options, bulk.ImportRepeat, nil)
+	clienttest.Commit(t, c, kv.SetMin("w/a", -10))
+	requireOverwrite(t, c, stated, options, bulk.ImportRepeat, nil)
+	clienttest.RequireCounter(t, c, "w/a", 70)
+}
+
 func TestStatedDefaultBoundMakesANewImport(t *testing.T) {
 	const omitted, stated = "key,counter\nnew/1,100\n", "key,counter,min\nnew/1,100,0\n"
 	c := startWithMarker(t, format3EndMarker)

@@ -161,3 +161,26 @@ func TestReplaceHostBeforeTheFirstStart(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "replace-host is refused before the first start of a cluster", err)
 }
+
+func TestReplaceHostEndsTheWaitOfAnExcludedReplicaWithoutLoss(t *testing.T) {
+	t.Parallel()
+	const survivor, dead, excluded wire.Address = 0, 1, 2
+	i := newInstallation(t, 1, 3, "--tune", "exclusion_timeout=1s")
+	i.requireCommand("up")
+	i.waitUntilAllReady()
+	requireNoError(t, i.processes.Kill(excluded))
+	i.waitForNode(survivor, func(status admin.Status) bool { return status.IsExclusionConfirmed && status.ExcludedPeer == "0.2" })
+	i.commitRow()
+	requireNoError(t, errors.Join(i.processes.Kill(dead), os.RemoveAll(i.config.Nodes[dead].DataDirectory), i.processes.Start(excluded)))
+	i.waitForNode(excluded, func(admin.Status) bool { return true })
+	i.requireCommand("replace-host", "127.0.0.2", "127.0.0.4")
+	i = openInstallation(t, i.directory)
+	i.requireCommand("up")
+	i.waitUntilAllReady()
+	if result, err := openClient(t, i.config).Read(newContext(t), "key"); err != nil || !result.Rows[0].Exists() {
+		t.Errorf("rows are %+v with error %v, expected the committed row", result.Rows, err)
+	}
+	if history, err := i.config.LoadHistory(0); err != nil || history != 0 {
+		t.Errorf("history is %d with error %v, expected 0", history, err)
+	}
+}

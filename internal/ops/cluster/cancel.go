@@ -115,12 +115,11 @@ func (s *Supervisor) cancelMove(ctx context.Context, config *clusterfile.Config,
 	if errors.Is(err, admin.ErrDenied) {
 		return result, err
 	}
-	// A destination that does not run continues only a move whose source it has asked for the seal.
-	isDestinationStopped := err == nil || errors.Is(err, syscall.ECONNREFUSED)
-	if !isDestinationStopped {
+	if err != nil && (result.sourceErr != nil || !errors.Is(err, syscall.ECONNREFUSED)) {
 		result.unreachedHosts = append(result.unreachedHosts, destination.Host)
 	}
-	result.isCancelled = result.sourceErr == nil || isDestinationStopped
+	// A destination that does not run continues the move at its next start if the source is sealed, which only the source can rule out.
+	result.isCancelled = result.sourceErr == nil || err == nil
 	result.isUnconfirmed = !result.isCancelled
 	return result, nil
 }

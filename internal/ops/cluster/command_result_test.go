@@ -204,3 +204,11 @@ func TestGatewayListsHostsThatItHasOnlyHeardOf(t *testing.T) {
 		return !slices.ContainsFunc(i.loadConfig().Nodes, func(node clusterfile.Node) bool { return !strings.Contains(targets, node.HTTPAddress) })
 	})
 }
+
+func TestCancellationFailsIfBothEndsOfASealedMoveAreStopped(t *testing.T) {
+	t.Parallel()
+	m := startPendingMove(t)
+	m.sealSource()
+	requireNoError(t, m.processes.Kill(m.destination.Address))
+	m.expectFailure("neither end has confirmed", "cancel-moves")
+}

@@ -130,23 +130,42 @@ streams:
   - {name: buyers, kind: purchase, duration: 20s, rate: 300, hot_fraction: 0.5}
 `
 
-// startLoad runs purchases in another process, during which the caller may restart nodes. The returned function checks their history and report.
-func (i *installation) startLoad() (verifyLoad func()) {
+// startLoad runs purchases in another process. The returned function checks their history and report.
+// The only violation that it accepts is the restart of restartedNodes, which the tester takes for a crash.
+func (i *installation) startLoad() (verifyLoad func(restartedNodes []wire.Address)) {
 	workloadPath, reportPath := filepath.Join(i.directory, "workload.yaml"), filepath.Join(i.directory, "report.json")
 	requireNoError(i.t, os.WriteFile(workloadPath, []byte(resizeWorkload), 0o600))
 	var output strings.Builder
-	command := exec.CommandContext(i.t.Context(), clustertest.GetExecutable(i.t), "run", workloadPath, "--cluster", i.directory, "--external-faults", "--report", reportPath)
+	command := exec.CommandContext(i.t.Context(), clustertest.GetExecutable(i.t), "run", workloadPath, "--cluster", i.directory, "--report", reportPath)
 	command.Stdout, command.Stderr = &output, &output
 	requireNoError(i.t, command.Start())
-	return func() {
-		if err := command.Wait(); err != nil {
-			i.t.Fatalf("puckett run: %v\n%s", err, &output)
-		}
+	return func(restartedNodes []wire.Address) {
+		runErr := command.Wait()
 		var report struct {
-			Streams map[string]struct{ Offered, Refused, Unknown int }
+			Streams    map[string]struct{ Offered, Refused, Unknown int }
+			Violations []struct {
+				Property, Summary string
+				// Evidence has one line of advice, and then any other error of the run.
+				Evidence []string
+			}
+			InconclusiveReasons []string `json:"inconclusive_reasons"`
 		}
 		content, err := os.ReadFile(reportPath)
-		requireNoError(i.t, errors.Join(err, json.Unmarshal(content, &report)))
+		err = errors.Join(err, json.Unmarshal(content, &report))
+		hasOnlyRestarts := len(report.Violations) == 1 && report.Violations[0].Property == "node_survival" &&
+			len(report.Violations[0].Evidence) == 1 && len(report.InconclusiveReasons) == 0
+		if err != nil || runErr != nil && !hasOnlyRestarts {
+			i.t.Fatalf("puckett run: %v\n%s", errors.Join(runErr, err), &output)
+		}
+		for _, violation := range report.Violations {
+			for restart := range strings.SplitSeq(violation.Summary, "; ") {
+				if !slices.ContainsFunc(restartedNodes, func(address wire.Address) bool {
+					return strings.Contains(restart, fmt.Sprintf("node %v restarted", address))
+				}) {
+					i.t.Errorf("%s, expected only restarts of %v", restart, restartedNodes)
+				}
+			}
+		}
 		if buyers := report.Streams["buyers"]; buyers.Offered == 0 || buyers.Refused+buyers.Unknown > 0 {
 			i.t.Errorf("purchases are %+v, expected none refused or unknown", buyers)
 		}
@@ -179,6 +198,8 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 	expectCertificateNamesHost(t, operator.loadConfig(), "127.0.0.4")
 	// A host whose cluster file is outdated restarts only the nodes that it still has.
 	hosts["127.0.0.1"].expectOutput("Restarted 2 of 2 nodes", "restart", "--host", "127.0.0.1")
+	restartedNodes, err := operator.loadConfig().GetHostNodes("127.0.0.1")
+	requireNoError(t, err)
 
 	operator.requireCommand("remove-hosts", "--hosts", addedHosts, "--plan-only")
 	for host := range strings.SplitSeq(firstHosts, ",") {
@@ -186,7 +207,7 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 		hosts[host].requireCommand("up", "--host", host)
 	}
 	operator.expectOutput("The cluster has 3 hosts", "remove-hosts", "--hosts", addedHosts)
-	verifyLoad()
+	verifyLoad(restartedNodes)
 	for host := range strings.SplitSeq(addedHosts, ",") {
 		if paths, _ := filepath.Glob(filepath.Join(hosts[host].directory, "data", "*", node.LogDirectoryName)); len(paths) > 0 {
 			t.Errorf("the removed host %s still has %v", host, paths)

@@ -5,13 +5,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/node"
+	"github.com/puckett-rail/puckett/internal/node/admin"
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 	"github.com/puckett-rail/puckett/kv"
 )
 
@@ -260,4 +263,133 @@ func TestNodeRefusesASupersededDirectoryWhileTheLatestIsAbsent(t *testing.T) {
 	requireNoError(t, os.RemoveAll(defaultDirectory))
 	requireNoError(t, os.Rename(unmountedDirectory, defaultDirectory))
 	i.requireCommand("up")
+}
+
+// switchDirectories copies the data of all nodes to disk2, and commits a row there while the original is at the returned path.
+func (i *installation) switchDirectories() (originalDirectory string) {
+	originalDirectory = filepath.Join(i.directory, "unmounted-original")
+	requireNoError(i.t, os.Rename(filepath.Join(i.directory, "data"), originalDirectory))
+	requireNoError(i.t, os.CopyFS(filepath.Join(i.directory, "disk2"), os.DirFS(originalDirectory)))
+	i.editFile("cluster.yaml", "data_directory: data", "data_directory: disk2")
+	i.runAndStop()
+	return originalDirectory
+}
+
+func (i *installation) runAndStop() {
+	i.t.Helper()
+	i.requireCommand("up")
+	i.waitUntilAllReady()
+	i.commitRow()
+	i.requireCommand("down")
+}
+
+func TestNodeRefusesFilesFromBeforeASwitchAtAnyPath(t *testing.T) {
+	t.Parallel()
+	i, earlierCopy := newInstallation(t, 1, 1), t.TempDir()
+	i.runAndStop()
+	requireNoError(t, os.CopyFS(earlierCopy, os.DirFS(filepath.Join(i.directory, "data"))))
+	i.runAndStop()
+	originalDirectory, configuredName := i.switchDirectories(), "disk2"
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, configuredName)))
+	for _, name := range []string{"data", "disk2", "disk3"} {
+		i.editFile("cluster.yaml", "data_directory: "+configuredName, "data_directory: "+name)
+		configuredName = name
+		for _, outdatedDirectory := range []string{originalDirectory, earlierCopy} {
+			requireNoError(t, os.Rename(outdatedDirectory, filepath.Join(i.directory, name)))
+			i.expectStartRefusal(1, "is outdated, because node 0.1 has since run on")
+			requireNoError(t, os.Rename(filepath.Join(i.directory, name), outdatedDirectory))
+		}
+	}
+}
+
+func TestEmptyDiskAfterASwitchCanRestartBeforeItRejoins(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	requireNoError(t, errors.Join(os.RemoveAll(i.switchDirectories()), os.RemoveAll(filepath.Join(i.directory, "disk2", "0.1")), i.processes.Start(0, 1)))
+	i.waitForNode(0, func(status admin.Status) bool { return strings.HasSuffix(status.Reason, "missing from 0.2") })
+	i.requireCommand("down")
+	i.runAndStop()
+}
+
+func TestStartThatNeverRejoinsSupersedesNoDirectory(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	requireNoError(t, os.Rename(filepath.Join(i.directory, "data"), filepath.Join(i.directory, "disk2")))
+	i.editFile("cluster.yaml", "data_directory: data", "data_directory: mistyped")
+	requireNoError(t, i.processes.Start(0, 1, 2))
+	i.waitForNode(1, func(status admin.Status) bool { return strings.Contains(status.Reason, "no replica of this shard") })
+	i.requireCommand("down")
+	i.editFile("cluster.yaml", "data_directory: mistyped", "data_directory: disk2")
+	i.runAndStop()
+}
+
+// A volume that is mounted over the installation's directories reveals them when it is absent.
+func TestInstallationCopiesDoNotServeOnMachinesThatHaveRun(t *testing.T) {
+	t.Parallel()
+	i, installationCopy := newInstallation(t, 1, 1), t.TempDir()
+	dataDirectory := filepath.Join(i.directory, "data")
+	requireNoError(t, os.CopyFS(installationCopy, os.DirFS(dataDirectory)))
+	i.runAndStop()
+	requireNoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(installationCopy, dataDirectory), i.processes.Start(0, 1, 2)))
+	i.waitForNode(1, func(status admin.Status) bool {
+		if status.HasRejoined {
+			t.Fatal("node 0.1 has rejoined a shard without its rows")
+		}
+		return strings.Contains(status.Reason, "no replica of this shard")
+	})
+}
+
+func TestNodeRefusesAnAbsentDirectoryWhoseVolumeIsNotMounted(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	requireNoError(t, os.RemoveAll(i.config.Nodes[1].DataDirectory))
+	requireNoError(t, node.CheckStart(i.config, []wire.Address{1}))
+	// A mount needs privileges, so the record gets a mount point that is an ordinary directory.
+	paths, err := filepath.Glob(filepath.Join(i.directory, "directories", "*0.1.json"))
+	requireNoError(t, err)
+	content, mountPoint := i.readFile(strings.TrimPrefix(paths[0], i.directory)), filepath.Join(i.directory, "data")
+	content = regexp.MustCompile(`"mount_point":"[^"]+"`).ReplaceAllLiteralString(content, `"mount_point":"`+mountPoint+`"`)
+	requireNoError(t, os.WriteFile(paths[0], []byte(content), 0o600))
+	i.expectStartRefusal(1, mountPoint+", which is not mounted")
+}
+
+func TestRestartStopsNoNodeForACopyOfItsOpenDirectory(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.requireCommand("up")
+	i.waitUntilAllReady()
+	// The pause gives the copy the last frame of the original.
+	requireNoError(t, i.processes.Pause(1))
+	requireNoError(t, os.CopyFS(filepath.Join(i.directory, "disk2"), os.DirFS(i.config.Nodes[1].DataDirectory)))
+	i.editFile("cluster.yaml", `id: "0.1",`, `id: "0.1", data_directory: disk2,`)
+	i.expectStartRefusal(1, "set 'data_directory: data/0.1'")
+	requireNoError(t, i.processes.Resume(1))
+}
+
+func TestDestinationStartsBesideItsPartialSegment(t *testing.T) {
+	t.Parallel()
+	m := startPendingMove(t)
+	m.requireCommand("up", "--host", "127.0.0.4")
+	logDirectory := filepath.Join(m.destination.DataDirectory, node.LogDirectoryName)
+	requireNoError(t, errors.Join(m.destinations.Kill(m.destination.Address), os.MkdirAll(logDirectory, 0o700)))
+	requireNoError(t, os.WriteFile(filepath.Join(logDirectory, "00000001.log.partial-1"), nil, 0o600))
+	m.requireCommand("up", "--host", "127.0.0.4")
+	m.expectOutput("The cluster has 4 hosts", "add-hosts", "--hosts", "127.0.0.4")
+}
+
+func TestKnownIssueOutdatedDirectoryAtTheFirstStartAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	i := newInstallation(t, 1, 1)
+	i.runAndStop()
+	requireNoError(t, os.Rename(i.switchDirectories(), filepath.Join(i.directory, "data")))
+	// An earlier release has left no history.
+	requireNoError(t, os.RemoveAll(filepath.Join(i.directory, "directories")))
+	var violation error
+	if node.CheckStart(i.config, i.config.GetAllNodes()) == nil {
+		violation = errors.New("all nodes may start on the directories that they have left")
+	}
+	knownbug.ExpectFailure(t, "A directory that an earlier release left passes the first start", violation)
 }

@@ -110,6 +110,15 @@ func (s *Supervisor) IsRunning(node wire.Address) bool {
 	return pid != 0 || err != nil
 }
 
+// GetPID returns the ID of the live process of node on this machine, or 0 if it has none or its PID file is unreadable.
+func (s *Supervisor) GetPID(node wire.Address) int {
+	pid, err := readLivePID(s.getPIDPath(node))
+	if err != nil {
+		return 0
+	}
+	return pid
+}
+
 // FilterRunning returns those of nodes for which IsRunning equals isRunning.
 func (s *Supervisor) FilterRunning(nodes []wire.Address, isRunning bool) []wire.Address {
 	return slices.DeleteFunc(slices.Clone(nodes), func(node wire.Address) bool { return s.IsRunning(node) != isRunning })

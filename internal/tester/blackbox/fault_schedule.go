@@ -61,6 +61,7 @@ func (i *injector) runFaults(ctx context.Context) error {
 	if len(kinds) == 0 {
 		return fmt.Errorf("-faults is %q, which matches no fault of docs/tester.md", i.settings.faults)
 	}
+	i.recorder.record.ShardCount = i.settings.shardCount
 	i.random = rand.New(rand.NewPCG(i.settings.seed, 1))
 	i.random.Shuffle(len(kinds), func(a, b int) { kinds[a], kinds[b] = kinds[b], kinds[a] })
 	for index := 0; sleepFor(ctx, 2*time.Second) && (index < len(kinds) || i.recorder.getElapsed() < i.settings.duration); index++ {
@@ -78,14 +79,22 @@ func (i *injector) runFault(ctx context.Context, kind faultKind) error {
 	preferredLeader := nodeNumber(shard*replicaCount + shard%replicaCount)
 	targets := i.selectNodes(func(node nodeNumber) bool { return kind.scope(preferredLeader, node) })
 	i.faultDuration = kind.minDuration + time.Duration(i.random.IntN(2500))*time.Millisecond
-	start := i.recorder.getElapsed()
-	log.Printf("%.1fs: %s of %v", start.Seconds(), kind.Name, targets)
+	if !slices.ContainsFunc(targets, func(node nodeNumber) bool { return !isSameShard(preferredLeader, node) }) {
+		kind.Shard = &shard
+	}
+	i.faultStart = i.recorder.getElapsed()
+	log.Printf("%.1fs: %s of %v", i.faultStart.Seconds(), kind.Name, targets)
 	err := kind.inject(i, ctx, targets)
-	kind.Interval = i.recorder.getIntervalSince(start)
-	i.recorder.record.Faults = append(i.recorder.record.Faults, kind.Fault)
+	i.recordFault(kind.Fault)
 	if err := errors.Join(err, i.startNodes(ctx)); err != nil {
 		return err
 	}
 	allNodes := i.selectNodes(func(nodeNumber) bool { return true })
 	return retryStep(ctx, func() error { return i.sendAdminRequests(ctx, allNodes, http.MethodGet, "/readyz", "") })
+}
+
+// recordFault records fault as lasting from faultStart until now, which becomes the next faultStart.
+func (i *injector) recordFault(fault verify.Fault) {
+	fault.Interval = i.recorder.getIntervalSince(i.faultStart)
+	i.recorder.record.Faults, i.faultStart = append(i.recorder.record.Faults, fault), fault.End
 }

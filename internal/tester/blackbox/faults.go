@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/puckett-rail/puckett/internal/tester/blackbox/verify"
 )
 
 // injector injects faults into a local cluster, with signals, file operations, commands and /admin/faults.
@@ -26,8 +28,8 @@ type injector struct {
 	settings  *settings
 	random    *rand.Rand
 	moveCount int
-	// faultDuration is that of the current fault.
-	faultDuration time.Duration
+	// faultStart and faultDuration are those of the current fault.
+	faultStart, faultDuration time.Duration
 }
 
 func (i *injector) selectNodes(isSelected func(nodeNumber) bool) (nodes []nodeNumber) {
@@ -136,6 +138,7 @@ func (i *injector) cutPower(ctx context.Context, nodes []nodeNumber) error {
 // excludeNodes kills nodes for long enough that their peers exclude them, and then cuts the power of those peers.
 func (i *injector) excludeNodes(ctx context.Context, nodes []nodeNumber) error {
 	err := i.killNodes(ctx, nodes)
+	i.recordFault(verify.Fault{Name: "kill-zone", KeepsMajorities: true})
 	i.faultDuration = time.Second
 	return errors.Join(err, i.cutPower(ctx, i.listOtherNodes(nodes)))
 }

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +31,36 @@ func (r *recorder) recordFinalState(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the final rows: %w", err)
 	}
+	if err := r.loadFinalBounds(ctx, final); err != nil {
+		return fmt.Errorf("read the final bounds: %w", err)
+	}
 	r.addObservation(final)
+	return nil
+}
+
+// loadFinalBounds waits until the bounds of the counters are exact. If they never are, it leaves the last ones to the verifier.
+func (r *recorder) loadFinalBounds(ctx context.Context, final *verify.Observation) error {
+	readKeys := map[string]verify.Range{}
+	for _, o := range r.record.Observations {
+		maps.Copy(readKeys, o.Bounds)
+	}
+	if len(readKeys) == 0 {
+		return nil
+	}
+	err := retryStep(ctx, func() error {
+		if err := r.loadBounds(ctx, final, slices.Sorted(maps.Keys(readKeys))); err != nil {
+			return err
+		}
+		for key, bounds := range final.Bounds {
+			if bounds.Lowest != bounds.Highest {
+				return fmt.Errorf("%q has the bounds %v", key, bounds)
+			}
+		}
+		return nil
+	})
+	if final.Bounds == nil {
+		return err
+	}
 	return nil
 }
 

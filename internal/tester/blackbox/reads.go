@@ -42,13 +42,26 @@ func (r *recorder) readCounters(ctx context.Context, keys ...string) *api.ReadRe
 
 func (r *recorder) readBounds(ctx context.Context, keys ...string) {
 	o := r.newObservation(verify.KindBounds)
-	if response, err := callNode(ctx, r.nodes, storeClient.GetBounds, &api.GetBoundsRequest{Keys: keys}); err == nil {
-		o.End, o.Bounds = r.getElapsed(), map[string]verify.Range{}
-		for _, bounds := range response.GetBounds() {
-			o.Bounds[bounds.GetKey()] = verify.Range{Lowest: bounds.GetLowest(), Highest: bounds.GetHighest()}
-		}
+	if r.loadBounds(ctx, o, keys) == nil {
+		o.End = r.getElapsed()
 		r.addObservation(o)
 	}
+}
+
+// loadBounds replaces the bounds of o by those of keys, unless the call fails.
+func (r *recorder) loadBounds(ctx context.Context, o *verify.Observation, keys []string) error {
+	response, err := callNode(ctx, r.nodes, storeClient.GetBounds, &api.GetBoundsRequest{Keys: keys})
+	if err != nil {
+		return err
+	}
+	o.Bounds, o.MissingKeys = map[string]verify.Range{}, nil
+	for _, bounds := range response.GetBounds() {
+		o.Bounds[bounds.GetKey()] = verify.Range{Lowest: bounds.GetLowest(), Highest: bounds.GetHighest()}
+		if bounds.GetMayBeMissing() {
+			o.MissingKeys = append(o.MissingKeys, bounds.GetKey())
+		}
+	}
+	return nil
 }
 
 // scanner fills an observation from nodes, with each page from another one. Its snapshot may be empty.

@@ -33,7 +33,7 @@ func (r *recorder) newTransaction(isTagged bool) *transaction {
 	}
 	put := &api.Put{Key: fmt.Sprint(r.prefix, orderPrefix, id[len(id)-orderSuffixLength:], "/", name), Content: &api.Put_Value{Value: id}}
 	return &transaction{
-		Transaction: &verify.Transaction{ID: id, Deltas: map[string]int64{}},
+		Transaction: &verify.Transaction{ID: id, OrderKey: put.Key, Deltas: map[string]int64{}},
 		operations:  []*api.Operation{{Kind: &api.Operation_Put{Put: put}}},
 	}
 }

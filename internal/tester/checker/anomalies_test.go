@@ -332,6 +332,18 @@ var outcomeAnomalies = []anomaly{
 		b.addQuery(30, 40, false, newRecorded(newCommitted(10), transfer...))
 		b.setFinalRows(afterDebit, afterCredit)
 	}},
+	{"commit without a majority", []Property{PropertyMajorities}, "had no connected majorities", func(b *builder) {
+		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages = slotShards.ShardCount, []history.Outage{newOutage(5, 45, "wallet/0")}
+		b.addCommit(10, 20, "t", unknownOutcome, transfer...)
+		b.addQuery(30, 40, true, newRecorded(newCommitted(10), transfer...))
+		b.setFinalRows(afterDebit, afterCredit)
+	}},
+	{"stall of reachable shards", []Property{PropertyIsolation}, "during an outage of other shards", func(b *builder) {
+		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, []history.Outage{newOutage(5, 12000, "other")}
+		for invoked := 10; invoked < 11000; invoked += 100 {
+			b.addCommit(invoked, invoked+10, "t", refusedOutcome, transfer...)
+		}
+	}},
 	{"slow resolution", []Property{PropertyResolution}, "active fault: partition zone:1", func(b *builder) {
 		b.AddFault(history.Fault{Kind: "partition", Target: "zone:1", End: 5 * time.Second})
 		b.AddFault(history.Fault{Kind: ClockSkewKind, End: time.Minute})

@@ -75,6 +75,7 @@ func (w *worker) visitTransactionID(events []event) (collisions []event) {
 func (t *transactionCalls) checkCalls() {
 	t.operationCount += int64(len(t.calls))
 	t.checkResolutionTime()
+	t.checkMajorities()
 	if t.hasCall(isRefusedTransaction) {
 		t.checkedCounts[PropertyRefusals]++
 	}

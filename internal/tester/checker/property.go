@@ -21,12 +21,14 @@ const (
 	PropertyCounterBounds
 	PropertyConservation
 	PropertyHolds
+	PropertyMajorities
 	PropertyRefusals
 	PropertyFinalOutcomes
 	PropertyResolution
 	PropertyLockRelease
 	PropertyAtMostOnce
 	PropertyTrueRejections
+	PropertyIsolation
 	propertyCount
 )
 
@@ -48,12 +50,14 @@ var propertyDefinitions = [propertyCount]struct {
 	PropertyCounterBounds:    {"counter_bounds", 2, "No commit takes a counter outside its bounds"},
 	PropertyConservation:     {"conservation", 2, "Seats and money are neither created nor lost"},
 	PropertyHolds:            {"holds", 2, "Exactly one of confirmation, release and expiry ends each hold"},
+	PropertyMajorities:       {"majorities", 3, "No transaction commits without a majority of each of its shards"},
 	PropertyRefusals:         {"refusals", 3, "A refused request has no effect"},
 	PropertyFinalOutcomes:    {"final_outcomes", 3, "A final outcome never changes"},
 	PropertyResolution:       {"resolution", 3, "An unknown outcome resolves within 10 s of healing"},
 	PropertyLockRelease:      {"lock_release", 3, "No lock or reservation remains once the cluster is idle"},
 	PropertyAtMostOnce:       {"at_most_once", 4, "Each transaction ID takes effect at most once"},
 	PropertyTrueRejections:   {"true_rejections", 5, "The guard that a rejection names really failed"},
+	PropertyIsolation:        {"shard_isolation", 6, "An outage stops no other shard or row for more than 10 s"},
 }
 
 // String returns the name of the property in reports.

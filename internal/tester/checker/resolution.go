@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 )
 
@@ -59,7 +58,7 @@ func (t *transactionCalls) checkResolutionTime() {
 func (t *transactionCalls) listExcusedPeriods() (periods []history.Interval) {
 	var outages []history.Outage
 	if t.metadata.ShardCount > 0 {
-		shards := t.collectShards()
+		shards := t.collectShards(t.calls...)
 		outages = slices.DeleteFunc(slices.Clone(t.metadata.Outages), func(outage history.Outage) bool { return !outage.AffectsShards(shards) })
 	}
 	for _, fault := range t.metadata.Faults {
@@ -77,26 +76,6 @@ func (t *transactionCalls) listExcusedPeriods() (periods []history.Interval) {
 		}
 	}
 	return periods
-}
-
-// collectShards returns the shards of the ID and of all keys of its requests.
-func (t *transactionCalls) collectShards() map[keyspace.ShardID]bool {
-	shardMap := keyspace.Map{ShardCount: t.metadata.ShardCount}
-	shards := map[keyspace.ShardID]bool{shardMap.GetTransactionShard(t.calls[0].TransactionID): true}
-	for index := range t.calls {
-		if !history.TransactionKinds.Contains(t.calls[index].Kind) {
-			continue
-		}
-		for _, request := range t.calls[index].Requests {
-			for _, read := range request.Reads {
-				shards[shardMap.GetShard(read.Key)] = true
-			}
-			for _, operation := range request.Operations {
-				shards[shardMap.GetShard(operation.Key)] = true
-			}
-		}
-	}
-	return shards
 }
 
 // getLongestHealthyPeriod returns the longest part of interval that overlaps none of excused.

@@ -100,6 +100,10 @@ type Metadata struct {
 	ShardCount int `json:"shard_count,omitempty"`
 	// Outages has the effect on the shards of those Faults that name their nodes.
 	Outages []Outage `json:"outages,omitempty"`
+	// ConfirmedOutages has, in order of time, the parts of Outages in which no message can have connected the majorities.
+	ConfirmedOutages []Outage `json:"confirmed_outages,omitempty"`
+	// AllowsEscrowBlocks is true if the cluster has disable_escrow_blocks=false.
+	AllowsEscrowBlocks bool `json:"allows_escrow_blocks,omitempty"`
 	// GeneratorCount is the number of merged histories. Times compare only within one generator.
 	GeneratorCount int            `json:"generator_count"`
 	InitialRanges  []InitialRange `json:"initial_ranges"`
@@ -187,6 +191,8 @@ func (m *Metadata) mergePart(part *Metadata) {
 	m.InitialRanges = slices.Concat(m.InitialRanges, part.InitialRanges)
 	m.Faults = slices.Concat(m.Faults, part.Faults)
 	m.ShardCount, m.Outages = max(m.ShardCount, part.ShardCount), slices.Concat(m.Outages, part.Outages)
+	m.ConfirmedOutages = slices.Concat(m.ConfirmedOutages, part.ConfirmedOutages)
+	m.AllowsEscrowBlocks = m.AllowsEscrowBlocks || part.AllowsEscrowBlocks
 	m.Audits = slices.Concat(m.Audits, part.Audits)
 	m.Measurements = slices.Concat(m.Measurements, part.Measurements)
 	for _, backup := range part.Backups {

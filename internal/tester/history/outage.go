@@ -1,7 +1,9 @@
 package history
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
@@ -20,4 +22,15 @@ func (o *Outage) AffectsShards(shards map[keyspace.ShardID]bool) bool {
 	return slices.ContainsFunc(o.ShardSets, func(set []keyspace.ShardID) bool {
 		return !slices.ContainsFunc(set, func(shard keyspace.ShardID) bool { return !shards[shard] })
 	})
+}
+
+// CountReplicas returns the number of Nodes that belong to shard.
+func (f *Fault) CountReplicas(shard keyspace.ShardID) (replicaCount int) {
+	prefix := fmt.Sprintf("%d.", shard)
+	for _, node := range f.Nodes {
+		if strings.HasPrefix(node, prefix) {
+			replicaCount++
+		}
+	}
+	return replicaCount
 }

@@ -14,6 +14,14 @@ type errorCounter struct {
 
 func (c *errorCounter) Errorf(string, ...any) { c.errorCount++ }
 
+func TestMutationThatHidesABugIsNotDetected(t *testing.T) {
+	t.Setenv(knownbug.MutationVariable, "1")
+	counter := &errorCounter{T: t}
+	if knownbug.ExpectFailure(counter, "example", nil); counter.errorCount != 0 {
+		t.Errorf("%d errors, expected 0", counter.errorCount)
+	}
+}
+
 func TestOnlyAnAbsentViolationFails(t *testing.T) {
 	for violation, expected := range map[error]int{nil: 1, errors.New("broken promise"): 0} {
 		counter := &errorCounter{T: t}

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 const (
@@ -115,6 +117,7 @@ func (d *detector) run(ctx context.Context, v *variant, s *settings) (detection,
 	defer cancel()
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.WaitDelay = v.directory, cleanupTimeout
+	command.Env = append(command.Environ(), knownbug.MutationVariable+"=1")
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
 	output, err := command.CombinedOutput()
 	if err == nil {

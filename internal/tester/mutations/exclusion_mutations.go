@@ -58,6 +58,11 @@ var exclusionMutations = []mutation{
 		replacement: "highest := own",
 	},
 	{
+		name: "current-disk-counts-as-old", promise: 1, path: "internal/core/replica/exclusion_state.go", needsRejoinTests: true,
+		original:    "diskIncarnationNumber < partnerIncarnationNumber",
+		replacement: "diskIncarnationNumber <= partnerIncarnationNumber",
+	},
+	{
 		name: "handshake-drops-fence", promise: 1, path: "internal/core/replica/rejoin.go", needsRejoinTests: true,
 		original:    "if fenced.isActive() {",
 		replacement: "if false {",

@@ -28,6 +28,11 @@ var lossMutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "reinstalled-machine-trusts-one-peer", promise: 1, path: "internal/core/replica/rejoin.go", needsLossTests: true,
+		original:    "!r.isHistoryUnknown && ",
+		replacement: "",
+	},
+	{
 		name: "exclusion-survives-history", promise: 1, path: "internal/core/replica/history.go", needsLossTests: true,
 		original:    "\tif r.state.exclusion.isActive() {",
 		replacement: "\tif false {",
@@ -39,8 +44,8 @@ var lossMutations = []mutation{
 	},
 	{
 		name: "history-keeps-clock", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,
-		original:    "l.log.AdvanceClock(max(",
-		replacement: "l.log.AdvanceClock(0 * max(",
+		original:    "l.log.AdvanceClock(computeFirstTimestamp(",
+		replacement: "l.log.AdvanceClock(0 * computeFirstTimestamp(",
 	},
 	{
 		name: "history-keeps-feeds", promise: 1, path: "internal/core/txn/history.go", needsLossScenarios: true,

@@ -2,6 +2,11 @@ package main
 
 var sessionMutations = []mutation{
 	{
+		name: "scan-ends-at-in-doubt-row", promise: 1, path: "internal/core/txn/read/scan.go",
+		original:    "stored.NextKey = page.selection.EndKey",
+		replacement: "",
+	},
+	{
 		name: "report-unknown-as-refused", promise: 3, path: "internal/core/session/exchange/exchange.go",
 		original:    "(e.WasUnknown || e.unansweredSends != 0)",
 		replacement: "e.WasUnknown",

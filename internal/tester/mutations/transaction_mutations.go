@@ -83,8 +83,8 @@ var transactionMutations = []mutation{
 	},
 	{
 		name: "scan-ignores-prepared-writer", promise: 1, path: "internal/core/txn/commit/writers.go",
-		original:    "return step.Kind.IsWrite() &&",
-		replacement: "return false &&",
+		original:    "; step.Kind.IsWrite() &&",
+		replacement: "; false &&",
 	},
 	{
 		name: "new-leader-forgets-staged-values", promise: 2, path: "internal/core/txn/commit/staging.go",

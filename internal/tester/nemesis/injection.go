@@ -122,7 +122,9 @@ func (i *injection) injectAndUndo(ctx context.Context, record *history.Fault) er
 		return node.attachInjection(controlContext, i, func() error { return i.applyOneTimeEffect(controlContext, node) })
 	})
 	if err == nil {
+		attachTime := n.getElapsed()
 		err = i.collectEvidence(ctx, record.Start+i.Duration)
+		n.Timeline.confirmInjection(i, attachTime, n.getElapsed())
 	}
 	record.End = n.getElapsed()
 	return errors.Join(err, runOnNodes(i.nodes, func(node *nodeController) error { return node.detachInjection(controlContext, i) }))

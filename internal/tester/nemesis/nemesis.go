@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/puckett-rail/puckett/internal/base/retry"
+	"github.com/puckett-rail/puckett/internal/core/wire"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/history"
 	"github.com/puckett-rail/puckett/internal/tester/workload"
@@ -75,6 +76,16 @@ func (n *Nemesis) FindUnexpectedExit() error {
 	}
 	return nil
 }
+
+// TrackProcesses makes each later restart of a local node that no injection causes an ErrNodeExited. Call it before Run.
+func (n *Nemesis) TrackProcesses() {
+	for _, node := range n.nodes {
+		node.expectedPID = n.Supervisor.GetPID(node.address)
+	}
+}
+
+// CheckProcess is FindUnexpectedExit for one local node.
+func (n *Nemesis) CheckProcess(node wire.Address) error { return n.nodes[node].findUnexpectedExit() }
 
 // Run executes the schedule, whose times count from origin. It returns once every fault is undone
 // and every replica that lost data has caught up. It undoes the active faults if ctx is canceled.

@@ -32,6 +32,8 @@ type nodeController struct {
 	isStopped, isPaused atomic.Bool
 	network             workload.Network
 	injections          []*injection
+	// expectedPID is that of the process at the start of the run or after the last injected kill. If it is 0, any process may run.
+	expectedPID int
 	// stopThrottle is nil unless slow_cpu is acting on the process.
 	stopThrottle func()
 }
@@ -61,10 +63,19 @@ func (c *nodeController) findUnexpectedExit() error {
 }
 
 func (c *nodeController) checkProcess() error {
-	if c.isStopped.Load() || c.supervisor.IsRunning(c.address) {
+	if c.isStopped.Load() {
 		return nil
 	}
-	return fmt.Errorf("%w: %w", ErrNodeExited, c.supervisor.DescribeExit(c.address))
+	if !c.supervisor.IsRunning(c.address) {
+		return fmt.Errorf("%w: %w", ErrNodeExited, c.supervisor.DescribeExit(c.address))
+	}
+	if c.expectedPID == 0 {
+		return nil
+	}
+	if pid := c.supervisor.GetPID(c.address); pid != c.expectedPID {
+		return fmt.Errorf("%w: node %v restarted: its PID is %d, expected %d", ErrNodeExited, c.address, pid, c.expectedPID)
+	}
+	return nil
 }
 
 // ErrNodeExited is wrapped by the error that reports a node process that ended without a fault.
@@ -176,6 +187,9 @@ func (c *nodeController) startProcess(ctx context.Context) error {
 	}
 	err := c.supervisor.WaitUntilListening(ctx, c.address)
 	c.isStopped.Store(false)
+	if c.expectedPID != 0 {
+		c.expectedPID = c.supervisor.GetPID(c.address)
+	}
 	if exitErr := c.checkProcess(); exitErr != nil {
 		return exitErr
 	}

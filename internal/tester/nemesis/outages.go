@@ -16,7 +16,7 @@ func (t *Timeline) ListOutages() (outages []history.Outage) {
 	epochs := *t.epochs.Load()
 	for index, period := range epochs {
 		c := computeConnectivity(t.shardCount, period.injections, workload.FaultSlowDisk, workload.FaultSlowCPU, workload.FaultDelay)
-		outage := history.Outage{Start: period.start, End: math.MaxInt64, ShardSets: c.listUnreachableSets()}
+		outage := history.Outage{Start: period.start, End: math.MaxInt64, ShardSets: listUnreachableSets(t.shardCount, c.isReachable)}
 		if index+1 < len(epochs) {
 			outage.End = epochs[index+1].start
 		}
@@ -27,16 +27,16 @@ func (t *Timeline) ListOutages() (outages []history.Outage) {
 	return outages
 }
 
-// listUnreachableSets returns the history.Outage.ShardSets.
-func (c *connectivity) listUnreachableSets() (sets [][]keyspace.ShardID) {
+// listUnreachableSets returns the history.Outage.ShardSets. It calls isReachable with one or two shards.
+func listUnreachableSets(shardCount int, isReachable func([]keyspace.ShardID) bool) (sets [][]keyspace.ShardID) {
 	var available []keyspace.ShardID
-	for shard := range keyspace.ShardID(len(c.candidates)) {
-		if len(c.candidates[shard]) == 0 {
+	for shard := range keyspace.ShardID(shardCount) {
+		if !isReachable([]keyspace.ShardID{shard}) {
 			sets = append(sets, []keyspace.ShardID{shard})
 			continue
 		}
 		for _, other := range available {
-			if !c.hasLinkedCandidates(shard, other) {
+			if !isReachable([]keyspace.ShardID{other, shard}) {
 				sets = append(sets, []keyspace.ShardID{other, shard})
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/history"
 )
 
 // Timeline records how the faults limit connectivity over time. An injection enters it before it
@@ -19,6 +20,8 @@ type Timeline struct {
 
 	mutex  sync.Mutex
 	active []*injection
+	// confirmedPeriods has the time for which each completed injection certainly acted on all its nodes.
+	confirmedPeriods map[*injection]history.Interval
 }
 
 // epoch is a period with one set of injections. It lasts until the start of the next.
@@ -30,7 +33,7 @@ type epoch struct {
 
 // NewTimeline returns a timeline without faults.
 func NewTimeline(shardCount int) *Timeline {
-	timeline := &Timeline{shardCount: shardCount}
+	timeline := &Timeline{shardCount: shardCount, confirmedPeriods: map[*injection]history.Interval{}}
 	timeline.epochs.Store(&[]epoch{})
 	return timeline
 }

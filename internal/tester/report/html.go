@@ -47,7 +47,7 @@ type promise struct {
 	Note string
 }
 
-// verdictMeasured marks a promise of availability, which has figures but no threshold.
+// verdictMeasured marks a promise of availability that has figures, but whose property was not exercised.
 const verdictMeasured checker.Verdict = "measured"
 
 var promiseTexts = []string{
@@ -100,17 +100,19 @@ func (r *Report) describeAvailability(p *promise) {
 	switch underFaults := r.sumSecondsUnderFaults(); {
 	case underFaults.Offered+underFaults.Committed == 0:
 		p.Note = "No requests ran under faults."
+		return
 	case offered == 0 || r.hasExternalFaults():
-		p.Verdict = verdictMeasured
 		p.Note = fmt.Sprintf("In the seconds with faults, %s requests arrived and %s committed. The record does not show which of them were reachable.",
 			formatCount(underFaults.Offered), formatCount(underFaults.Committed))
 	default:
-		p.Verdict = verdictMeasured
 		p.Note = fmt.Sprintf("%s of %s reachable requests committed (%.2f%%), and the run had %s rejections.",
 			formatCount(committed), formatCount(offered), 100*float64(committed)/float64(offered), formatCount(rejected))
 		if r.MaxShardStallMS > 0 {
 			p.Note += fmt.Sprintf(" The longest shard stall was %.0f ms.", r.MaxShardStallMS)
 		}
+	}
+	if p.Verdict == checker.VerdictNotExercised {
+		p.Verdict = verdictMeasured
 	}
 }
 

@@ -15,8 +15,8 @@ type RunFigures struct {
 	GatewayCPUSeconds   float64 `json:"gateway_cpu_seconds"`
 	GeneratorCPUSeconds float64 `json:"generator_cpu_seconds,omitempty"`
 
-	// LeaderChanges counts the Raft terms that began while the streams ran, over all shards.
-	LeaderChanges int `json:"leader_changes"`
+	// LeaderChanges counts the Raft terms that began while the streams ran, over all shards. It is absent if it was not measured.
+	LeaderChanges *int `json:"leader_changes,omitempty"`
 	// MaxShardStallMS is the longest time that a shard with a connected majority had requests
 	// waiting and committed none.
 	MaxShardStallMS float64 `json:"max_shard_stall_ms"`
@@ -45,7 +45,10 @@ func (f *RunFigures) MergeFigures(other *RunFigures) {
 	f.PeakMemoryBytes += other.PeakMemoryBytes
 	f.GatewayCPUSeconds += other.GatewayCPUSeconds
 	f.GeneratorCPUSeconds += other.GeneratorCPUSeconds
-	f.LeaderChanges += other.LeaderChanges
+	// An earlier version recorded 0 for the other generators.
+	if other.LeaderChanges != nil && (f.LeaderChanges == nil || *f.LeaderChanges == 0) {
+		f.LeaderChanges = other.LeaderChanges
+	}
 	f.Costs = nil
 	if other.MaxShardStallMS > f.MaxShardStallMS {
 		f.MaxShardStallMS, f.StalledShard, f.StallStartSeconds = other.MaxShardStallMS, other.StalledShard, other.StallStartSeconds

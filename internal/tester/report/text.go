@@ -103,7 +103,9 @@ func (r *Report) getFigures() [][]string {
 	if resolutionMS := r.MaxResolveAfterHealMS; resolutionMS != nil {
 		addFigure(*resolutionMS > 0, "Longest resolution after healing", fmt.Sprintf("%.0f ms", *resolutionMS))
 	}
-	addFigure(r.LeaderChanges > 0, "Leader changes", strconv.Itoa(r.LeaderChanges))
+	if r.LeaderChanges != nil {
+		addFigure(*r.LeaderChanges > 0, "Leader changes", strconv.Itoa(*r.LeaderChanges))
+	}
 	addFigure(r.MaxShardStallMS > 0, "Longest shard stall", fmt.Sprintf("%.0f ms (shard %d, from %.1f s)", r.MaxShardStallMS, r.StalledShard, r.StallStartSeconds))
 	addFigure(r.MaxFeedLagMS > 0, "Longest feed lag", fmt.Sprintf("%.0f ms", r.MaxFeedLagMS))
 	addFigure(r.MaxBackupLagMS > 0, "Longest backup lag", fmt.Sprintf("%.0f ms", r.MaxBackupLagMS))

@@ -3,6 +3,7 @@ package runner
 import (
 	"errors"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/ops/cluster/clustertest"
@@ -33,5 +34,40 @@ func TestRestartWithoutAFaultFailsRunAndCheckWithEqualFigures(t *testing.T) {
 	}
 	if !reflect.DeepEqual(checked.RunFigures, result.Report.RunFigures) || checked.HotWriteFraction != result.Report.HotWriteFraction {
 		t.Errorf("the check reports\n%s\nexpected the figures of\n%s", checked.FormatText(), result.Report.FormatText())
+	}
+}
+
+// progressHook calls action for each line of progress that contains text.
+type progressHook struct {
+	text   string
+	action func()
+}
+
+func (h progressHook) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), h.text) {
+		h.action()
+	}
+	return len(line), nil
+}
+
+func TestRestartOfANodeThatTheWorkloadKillsFailsRun(t *testing.T) {
+	t.Parallel()
+	const text = `
+clients: {timeout: 30s}
+streams: [{name: buyers, kind: purchase, duration: 1s, count: 100}]
+faults: [{start: 0s, duration: 100ms, kind: kill, target: "node:0.1"}]`
+	supervisor := clustertest.Start(t, 1)
+	options := Options{ClusterFile: supervisor.GetConfig().Path, Executable: clustertest.GetExecutable(t)}
+	runToVerdict(t, text, options, checker.VerdictPass)
+	// The first line precedes the kill, and the second follows the restart by the workload.
+	for _, line := range []string{"kill on", "final rows"} {
+		options.Progress = progressHook{line, func() {
+			if err := errors.Join(supervisor.Kill(1), supervisor.Start(1), supervisor.WaitUntilListening(t.Context(), 1)); err != nil {
+				t.Error(err)
+			}
+		}}
+		if _, err := Run(t.Context(), parseWorkload(t, text), options); !errors.Is(err, nemesis.ErrNodeExited) {
+			t.Errorf("with a restart at %q the error is %v, expected %v", line, err, nemesis.ErrNodeExited)
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/client"
+	"github.com/puckett-rail/puckett/internal/node"
 	"github.com/puckett-rail/puckett/internal/ops/cluster"
 	"github.com/puckett-rail/puckett/internal/tester/apiclient"
 	"github.com/puckett-rail/puckett/internal/tester/checker"
@@ -139,6 +140,11 @@ func (r *run) executePhases(ctx context.Context) (err error) {
 	r.rendezvous = &rendezvous{client: r.client, generator: r.Generator}
 	r.history = history.New(history.Config{Name: r.plan.Name, ListPrefix: workload.ListPrefix, GetAssets: getAssets})
 	r.history.Metadata.Partition, r.history.Metadata.ShardCount = history.Partition(r.Generator), r.plan.Keyspace.ShardCount
+	tuning, err := node.ParseTuning(r.supervisor.GetConfig().Tuning, nil)
+	if err != nil {
+		return err
+	}
+	r.history.Metadata.AllowsEscrowBlocks = bool(tuning.Txn.AllowsEscrowBlocks)
 	r.nemesis = nemesis.New(nemesis.Config{Plan: r.plan, Supervisor: r.supervisor, History: r.history, Logger: r.logger})
 	if r.Generator.Index > 0 {
 		r.logger.Printf("generator %d of %d waits for generator 0 to load the dataset", r.Generator.Index, r.Generator.Count)
@@ -167,6 +173,10 @@ func (r *run) executePrimary(ctx context.Context) error {
 func (r *run) checkHistory(runErr error) {
 	start := time.Now()
 	r.history.Metadata.Outages = r.nemesis.Timeline.ListOutages()
+	// A restart from outside removes the injected faults of a node.
+	if !r.HasExternalFaults {
+		r.history.Metadata.ConfirmedOutages = r.nemesis.Timeline.ListConfirmedOutages()
+	}
 	result := &checker.Result{Verdict: checker.VerdictInconclusive}
 	if r.Generator.Count == 1 {
 		r.logger.Printf("checking %d records", r.history.GetRecordCount())

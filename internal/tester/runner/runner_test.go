@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -152,7 +151,7 @@ faults:
 	if buyers := result.Report.Streams["buyers"]; result.Report.FaultsInjected != 2 || buyers.ReachableOffered >= buyers.Offered || buyers.Committed == 0 {
 		t.Errorf("report:\n%s", result.Report.FormatText())
 	}
-	if count := result.Report.LeaderChanges; count < 4 {
+	if count := *result.Report.LeaderChanges; count < 4 {
 		t.Errorf("%d leader changes, expected at least 1 for zone 0 and 3 for the restart of all", count)
 	}
 }
@@ -201,10 +200,7 @@ faults: [{duration: 200ms, every: 400ms, kind: partition, target: "shard:0", sco
 type streamStartHook func()
 
 func (h streamStartHook) Write(line []byte) (int, error) {
-	if bytes.HasPrefix(line, []byte("running ")) {
-		h()
-	}
-	return len(line), nil
+	return progressHook{" streams and ", h}.Write(line)
 }
 
 func readNodePIDs(t *testing.T, options Options) (pids []int) {

@@ -130,3 +130,24 @@ func TestAcceptedLossExpiresEarlierFeedsOnly(t *testing.T) {
 			"the later feed is at %+v with error %v, expected timestamp %d", later.Checkpoint, later.Err, outcome.Timestamp)
 	})
 }
+
+// Both later histories continue the same log, shortly after the first loss.
+func TestAcceptedLossOfAWholeHistoryRepeatsNoTimestamp(t *testing.T) {
+	runLossScenario(t, func(f *lossFixture) {
+		f.loseCommits()
+		f.RunFor(time.Second)
+		group := f.GetGroup(0)
+		disk := group[0].CopyDisk()
+		var abandonedTimestamp uint64
+		for range 2 {
+			group[0].RestoreDisk(disk)
+			group[1].ReplaceAcceptingLoss()
+			group[2].ReplaceAcceptingLoss()
+			f.HealFaults()
+			f.AwaitReadiness()
+			outcome := f.requireStatus(f.AddClient(0).Commit(f.NewTransactionID(0), kv.Add(f.counters[0], 1)), kv.StatusCommitted)
+			f.requireTrue(outcome.Timestamp > abandonedTimestamp, "timestamp is %d, expected one above the abandoned %d", outcome.Timestamp, abandonedTimestamp)
+			abandonedTimestamp = outcome.Timestamp
+		}
+	})
+}

@@ -143,51 +143,63 @@ func TestFailingTransactionsStarveNoBuyer(t *testing.T) {
 
 // The bots read the rows before they add to them. Those that can pay take turns, at a fraction of the rate at which they arrive.
 func TestInteractiveTransactionsStarveNoBuyer(t *testing.T) {
-	const commitTime = 12 * time.Millisecond
-	for name, c := range map[string]struct {
-		isFailing  bool
-		maxLatency time.Duration
-	}{"empty wallets": {true, 12 * commitTime}, "paying": {false, 50 * commitTime}} {
-		for _, rowCount := range []int{1, 4} {
-			t.Run(fmt.Sprintf("%s/%d rows", name, rowCount), func(t *testing.T) {
-				t.Parallel()
-				config := newConfig(6)
-				config.Cluster.NetworkLatency, config.Cluster.SyncLatency = time.Millisecond, time.Millisecond
-				runOnce(t, config, func(base *fixture) {
-					f := newBotFixture(base, botSale{shardCount: 6, rowCount: rowCount, seatCount: 1 << 20})
-					botClient, botWallets := f.AddClient(0), f.wallets
-					if botClient.Timeout = 2 * time.Second; c.isFailing {
-						botWallets = f.exhausted
-					}
-					bots := f.startPoissonLoad(time.Millisecond, func() *call {
-						operations := f.drawLegs(1)
-						var keys []string
-						for _, leg := range operations {
-							keys = append(keys, leg.Key)
-						}
-						operations = append(operations, kv.Add(f.drawKey(botWallets), -1))
-						return botClient.Transact(f.drawTransactionID(), simulator.Transaction{Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return operations }})
-					})
-					unrejectedCount := 0
-					bots.onEnd = func(bot *call) {
-						if bot.Outcome.Status != kv.StatusRejected {
-							unrejectedCount++
-						}
-					}
-					f.RunFor(time.Second)
-					buyers := f.startPoissonLoad(commitTime, func() *call {
-						return f.client.Commit(f.drawTransactionID(), append(f.drawLegs(1), kv.Add(f.drawKey(f.wallets), -1))...)
-					})
-					f.RunFor(2 * time.Second)
-					bots.stopCalls()
-					buyers.stopCalls()
-					f.requireTrue(len(buyers.latencies) >= 100 && buyers.maxLatency <= c.maxLatency,
-						"%d buyers committed, and the slowest took %v, expected at least 100 and at most %v", len(buyers.latencies), buyers.maxLatency, c.maxLatency)
-					f.requireTrue(!c.isFailing || unrejectedCount == 0 && bots.maxLatency <= 50*commitTime,
-						"%d bots ended without a rejection, and the slowest took %v, expected 0 and at most %v", unrejectedCount, bots.maxLatency, 50*commitTime)
-					f.requireTrue(c.isFailing || len(bots.latencies) >= 100, "%d interactive transactions committed, expected at least 100", len(bots.latencies))
-				})
-			})
+	for name, isFailing := range map[string]bool{"empty wallets": true, "paying": false} {
+		for optionsName, c := range map[string]config{"one round": newConfig(6), "default options": newDefaultConfig(6)} {
+			for _, rowCount := range []int{1, 4} {
+				t.Run(fmt.Sprintf("%s/%d rows/%s", name, rowCount, optionsName), func(t *testing.T) { runInteractiveBots(t, c, rowCount, isFailing) })
+			}
 		}
 	}
+}
+
+// With these seeds, a lease of the bots' client expires just before its queued fetches are due to move to a later group.
+func TestExpiredLeaseDoesNotProlongTheWaitOfBuyers(t *testing.T) {
+	for seed, c := range map[uint64]config{1: newConfig(6), 21: newConfig(6), 3: newDefaultConfig(6), 23: newDefaultConfig(6)} {
+		c.Cluster.Seed = seed
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { runInteractiveBots(t, c, 4, false) })
+	}
+}
+
+func runInteractiveBots(t *testing.T, config config, rowCount int, isFailing bool) {
+	t.Parallel()
+	const commitTime = 12 * time.Millisecond
+	maxLatency := 50 * commitTime
+	if isFailing {
+		maxLatency = 12 * commitTime
+	}
+	config.Cluster.NetworkLatency, config.Cluster.SyncLatency = time.Millisecond, time.Millisecond
+	runOnce(t, config, func(base *fixture) {
+		f := newBotFixture(base, botSale{shardCount: 6, rowCount: rowCount, seatCount: 1 << 20})
+		botClient, botWallets := f.AddClient(0), f.wallets
+		if botClient.Timeout = 2 * time.Second; isFailing {
+			botWallets = f.exhausted
+		}
+		bots := f.startPoissonLoad(time.Millisecond, func() *call {
+			operations := f.drawLegs(1)
+			var keys []string
+			for _, leg := range operations {
+				keys = append(keys, leg.Key)
+			}
+			operations = append(operations, kv.Add(f.drawKey(botWallets), -1))
+			return botClient.Transact(f.drawTransactionID(), simulator.Transaction{Rounds: [][]string{keys}, Decide: func([]kv.Row) []kv.Operation { return operations }})
+		})
+		unrejectedCount := 0
+		bots.onEnd = func(bot *call) {
+			if bot.Outcome.Status != kv.StatusRejected {
+				unrejectedCount++
+			}
+		}
+		f.RunFor(time.Second)
+		buyers := f.startPoissonLoad(commitTime, func() *call {
+			return f.client.Commit(f.drawTransactionID(), append(f.drawLegs(1), kv.Add(f.drawKey(f.wallets), -1))...)
+		})
+		f.RunFor(2 * time.Second)
+		bots.stopCalls()
+		buyers.stopCalls()
+		f.requireTrue(len(buyers.latencies) >= 100 && buyers.maxLatency <= maxLatency,
+			"%d buyers committed, and the slowest took %v, expected at least 100 and at most %v", len(buyers.latencies), buyers.maxLatency, maxLatency)
+		f.requireTrue(!isFailing || unrejectedCount == 0 && bots.maxLatency <= 50*commitTime,
+			"%d bots ended without a rejection, and the slowest took %v, expected 0 and at most %v", unrejectedCount, bots.maxLatency, 50*commitTime)
+		f.requireTrue(isFailing || len(bots.latencies) >= 100, "%d interactive transactions committed, expected at least 100", len(bots.latencies))
+	})
 }

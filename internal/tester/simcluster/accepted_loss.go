@@ -46,7 +46,7 @@ func (n *Node) ReplaceAcceptingLoss() {
 func (n *Node) ReinstallMachine() {
 	n.WipeDisk()
 	n.LosePower()
-	n.minHistory = 0
+	n.minHistory, n.hasJoinRecord = 0, false
 }
 
 // AllowForks lets the replicas of shard apply different entries within its first history, for a test of a loss that leaves no evidence.

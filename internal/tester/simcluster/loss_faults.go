@@ -106,7 +106,9 @@ func (f *lossInjector) loseFurtherDisk(endAbsence func()) {
 	if f.random.IntN(2) == 0 && f.RunUntil(overrideInterval, f.rejoining.CanLoseData) {
 		f.lagging.Crash()
 		f.rejoining.LosePower()
-		f.replaceDiskOrKeep(f.rejoining)
+		if f.replaceDiskOrKeep(f.rejoining); f.config.Seed%4 == 0 {
+			f.rejoining.ReinstallMachine()
+		}
 		f.rejoining.Start()
 	}
 	endAbsence()

@@ -51,6 +51,8 @@ type Node struct {
 
 	// minHistory is the history that the machine has recorded outside its data directory.
 	minHistory format.History
+	// hasJoinRecord is replica.Config.HasJoinRecord.
+	hasJoinRecord bool
 
 	wallClockOffset    time.Duration
 	syncDelay          time.Duration
@@ -94,6 +96,7 @@ func (n *Node) Start() {
 		Replica: cluster.config.Options, WakeInterval: cluster.config.WakeInterval,
 		Generation: n.generation, MinHistory: n.minHistory, Seed: cluster.random.Uint64(), Recovered: n.log.getRecovered(), Marker: &n.marker,
 		Transport: &handler.transport, Log: &n.log, Store: &handler.store, GetTime: n.GetClock, WrapEngine: n.wrapEngine,
+		HasJoinRecord: n.hasJoinRecord, SaveJoin: func() { n.hasJoinRecord = true },
 		SaveHistory: func(history format.History) { n.minHistory = history },
 		IsDiskFull:  func() bool { return n.isDiskFull },
 	}

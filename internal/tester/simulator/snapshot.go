@@ -122,3 +122,9 @@ func (w *workload) auditSnapshot(client *Client) *Call {
 	prefixes := []string{walletPrefix, stockPrefix, listPrefix, mixedPrefix}
 	return client.AuditSnapshot(prefixes[w.random.IntN(len(prefixes))], w.drawKeys(6, prefixes...)...)
 }
+
+// GetSession returns the client's session, for one immediate call that the history does not record.
+func (c *Client) GetSession() *session.Session {
+	c.Wake()
+	return c.session
+}

@@ -100,8 +100,8 @@ type StoreServiceClient interface {
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 	// GetBounds returns the lowest and highest possible value of counters. It never waits for a lock.
 	GetBounds(context.Context, *v1.GetBoundsRequest) (*v1.GetBoundsResponse, error)
-	// Scan returns one page of committed rows, including all that were acknowledged before the scan
-	// began. Its pages are consistent with each other only in a snapshot.
+	// Scan returns one page of committed rows, including all that were acknowledged before the page
+	// was requested. Pages are consistent with each other only in a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
 	// OpenSnapshot fixes the rows of all shards at one point of the serial order, for Read and Scan through any
 	// node. It expires a minute after its last use, or after an hour. They then fail with failed_precondition.
@@ -556,8 +556,8 @@ type StoreServiceHandler interface {
 	Read(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 	// GetBounds returns the lowest and highest possible value of counters. It never waits for a lock.
 	GetBounds(context.Context, *v1.GetBoundsRequest) (*v1.GetBoundsResponse, error)
-	// Scan returns one page of committed rows, including all that were acknowledged before the scan
-	// began. Its pages are consistent with each other only in a snapshot.
+	// Scan returns one page of committed rows, including all that were acknowledged before the page
+	// was requested. Pages are consistent with each other only in a snapshot.
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
 	// OpenSnapshot fixes the rows of all shards at one point of the serial order, for Read and Scan through any
 	// node. It expires a minute after its last use, or after an hour. They then fail with failed_precondition.

@@ -16,6 +16,8 @@ const (
 	// firstPageTimeout is how long one replica has to answer a page. It doubles when all have failed.
 	firstPageTimeout = time.Second
 	pageRetryDelay   = 100 * time.Millisecond
+	// A read of a snapshot waits for the leader for at most 1/leaderCheckDivisor of its remaining time.
+	leaderCheckDivisor = 4
 )
 
 // Reader reads open cuts from any replica, and keeps them open.
@@ -100,16 +102,20 @@ func (c *replicaCall) HandleResponse(replica int, response *wire.Response, _ boo
 
 // askLeader distinguishes a closed cut from one whose open record the replicas have yet to apply.
 func (c *replicaCall) askLeader() {
-	scope := c.scope
-	scope.Deadline = min(scope.Deadline, c.reader.router.GetTime()+c.replicaTimeout)
-	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) {
-		if response.Code == wire.CodeCutClosed {
+	c.reader.checkCutIsClosed(c.scope, c.replicaTimeout, c.shard, c.request.CutTimestamp, func(isClosed bool) {
+		if isClosed {
 			c.done(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalConflict}})
 		} else {
 			c.continueCall(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Refusal: kv.RefusalUnavailable}})
 		}
 	})
-	c.reader.router.StartExchange(exchange.Spec{Scope: scope, Shard: c.shard, Handler: handler}, &wire.Request{Method: wire.MethodCutRenew, CutTimestamp: c.request.CutTimestamp})
+}
+
+// checkCutIsClosed asks the leader of shard. It passes done false if no leader answers within timeout.
+func (r *Reader) checkCutIsClosed(scope exchange.Scope, timeout time.Duration, shard keyspace.ShardID, timestamp uint64, done func(isClosed bool)) {
+	scope.Deadline = min(scope.Deadline, r.router.GetTime()+timeout)
+	handler := exchange.HandlerFunc(func(_ int, response *wire.Response, _ bool) { done(response.Code == wire.CodeCutClosed) })
+	r.router.StartExchange(exchange.Spec{Scope: scope, Shard: shard, Handler: handler}, &wire.Request{Method: wire.MethodCutRenew, CutTimestamp: timestamp})
 }
 
 // continueCall asks the next replica after a refusal that is not final.
@@ -145,6 +151,18 @@ type cutRenewal struct {
 
 // CallSnapshot is callReplicas for a snapshot. A successful read keeps the snapshot open on all shards.
 func (r *Reader) CallSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
+	// A follower may have missed the close. A shard without a leader still serves the snapshot, in the remaining time.
+	timeout := min(firstPageTimeout, (scope.Deadline-r.router.GetTime())/leaderCheckDivisor)
+	r.checkCutIsClosed(scope, timeout, shard, request.CutTimestamp, func(isClosed bool) {
+		if isClosed {
+			done(&wire.Response{Code: wire.CodeCutClosed})
+		} else {
+			r.callOpenSnapshot(scope, shard, request, done)
+		}
+	})
+}
+
+func (r *Reader) callOpenSnapshot(scope exchange.Scope, shard keyspace.ShardID, request wire.Request, done func(*wire.Response)) {
 	r.callReplicas(scope, shard, request, func(response *wire.Response) {
 		isRead := response.Code == wire.CodeOK
 		if response.Outcome.Refusal == kv.RefusalConflict {

@@ -3,6 +3,7 @@ package commit
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/txn/protocol"
@@ -45,15 +46,36 @@ func (m *Manager) AppendRowWriters(writers WriterList, entry *lock.Entry, timest
 
 // ListPreparedWriters returns the prepared branches that write a key from startKey up to endKey, and recalls the escrow blocks among them.
 func (m *Manager) ListPreparedWriters(startKey, endKey string) WriterList {
-	writers := m.participant.listWriters(func(b *branch) bool {
-		return slices.ContainsFunc(b.locks.Steps, func(step lock.Step) bool {
-			return step.Kind.IsWrite() && step.Key >= startKey && step.Key < endKey
-		})
-	})
+	writers := m.participant.listWriters(func(b *branch) bool { return b.findFirstWrite(startKey, endKey) < endKey })
 	for _, id := range writers {
 		m.participant.findBranch(id).recallBlock()
 	}
 	return writers
+}
+
+// findFirstWrite returns the lowest key from startKey that the branch writes, or endKey if that is lower.
+func (b *branch) findFirstWrite(startKey, endKey string) string {
+	for index := range b.locks.Steps {
+		if step := &b.locks.Steps[index]; step.Kind.IsWrite() && step.Key >= startKey {
+			endKey = min(endKey, step.Key)
+		}
+	}
+	return endKey
+}
+
+// ExcludeInDoubtWriters returns the end of the longest range from startKey in which none of writers is in doubt, up to
+// endKey. It removes the writers that have no key in that range. writers must be from ListPreparedWriters.
+func (m *Manager) ExcludeInDoubtWriters(writers *WriterList, startKey, endKey string) string {
+	for _, id := range *writers {
+		if b := m.participant.findBranch(id); b != nil && b.locks.GetDoubt() != kv.RefusalNone {
+			endKey = b.findFirstWrite(startKey, endKey)
+		}
+	}
+	*writers = slices.DeleteFunc(*writers, func(id protocol.AttemptID) bool {
+		b := m.participant.findBranch(id)
+		return b == nil || b.findFirstWrite(startKey, endKey) == endKey
+	})
+	return strings.Clone(endKey)
 }
 
 // RemoveFinished shortens writers up to one that has not finished, and returns the refusal that this one causes if it is in doubt.

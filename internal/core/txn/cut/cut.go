@@ -216,7 +216,7 @@ func (t *Table) HandleRenew(request *env.Request) {
 	t.SendResponse(request.ReplyTo, &wire.Response{})
 }
 
-// HandleClose ends an armed or open cut.
+// HandleClose ends an armed or open cut. It answers once no later leader can have the cut open.
 func (t *Table) HandleClose(request *env.Request) {
 	mayClose := func(owner lock.Owner) bool { return request.Owner == lock.Owner{} || request.Owner == owner }
 	if cut := t.findArmedCut(request.CutTimestamp); cut != nil && mayClose(cut.barrier.GetOwner()) {
@@ -225,7 +225,7 @@ func (t *Table) HandleClose(request *env.Request) {
 	if index := t.findOpenCut(request.CutTimestamp); index >= 0 && mayClose(t.openCuts[index].owner) {
 		t.closeCut(index)
 	}
-	t.SendResponse(request.ReplyTo, &wire.Response{})
+	t.log.RespondAfterBatch(request.ReplyTo, &wire.Response{})
 }
 
 func (t *Table) closeCut(index int) {

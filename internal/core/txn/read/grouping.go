@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
+	"github.com/puckett-rail/puckett/kv"
 )
 
 // A read that locks a row with pending deltas stops new deltas until those are decided. The stopped
@@ -74,9 +75,22 @@ func (f *fetch) yieldToDeltas() {
 	if !f.mayRegroup || !f.locks.IsWaiting() {
 		return
 	}
-	r := f.reader
-	interval := r.grouper.computeInterval(f.deadline-f.arrivalTime, r.peers.GetVoteDelay())
+	r, interval := f.reader, f.computeGroupInterval()
 	if isDelaying, followsFailures := f.locks.DelaysDeltas(); followsFailures || isDelaying && r.Now-f.arrivalTime >= interval {
 		f.deferFetch(interval)
 	}
+}
+
+// returnToClient ends a waiting fetch, which a live client repeats. One that delays deltas moves to a later group:
+// with its old priority and a new arrivalTime, it would delay them for another interval.
+func (f *fetch) returnToClient() {
+	if isDelaying, _ := f.locks.DelaysDeltas(); isDelaying && f.mayRegroup {
+		f.deferFetch(f.computeGroupInterval())
+	} else {
+		f.cancelFetch(kv.RefusalUnavailable)
+	}
+}
+
+func (f *fetch) computeGroupInterval() time.Duration {
+	return f.reader.grouper.computeInterval(f.deadline-f.arrivalTime, f.reader.peers.GetVoteDelay())
 }

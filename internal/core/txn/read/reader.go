@@ -338,10 +338,13 @@ func (r *Reader) SweepFetches() {
 		f.cancelFetch(kv.RefusalTimeout)
 	})
 	r.leases.forgetIdleAttempts(r.Now)
-	// Each queued fetch of a frozen client would cost another lease. A live client asks again, and
-	// keeps its priority.
+	// Each queued fetch of a frozen client would cost another lease. A live client asks again.
 	if silentClients := r.leases.takeSilentClients(); len(silentClients) > 0 {
-		r.cancelFetches(func(f *fetch) bool { return f.locks.IsWaiting() && slices.Contains(silentClients, f.replyTo.Client) })
+		visitFetchesInReverse(r.fetches, func(f *fetch) {
+			if f.locks.IsWaiting() && slices.Contains(silentClients, f.replyTo.Client) {
+				f.returnToClient()
+			}
+		})
 	}
 }
 

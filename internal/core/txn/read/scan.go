@@ -49,6 +49,8 @@ type pageRequest struct {
 	selection rowstore.Range
 	deadline  time.Duration
 	writers   commit.WriterList
+	// doubt is the refusal of a writer of selection.EndKey, if the page ends there because that writer is in doubt.
+	doubt kv.RefusalReason
 }
 
 // getPrefixEnd returns the lowest key above all client keys with prefix. No byte of UTF-8 is 0xff.
@@ -71,17 +73,20 @@ func (s *Scanner) HandleScan(request *env.Request) {
 	selection := SelectClientRows(request)
 	writers := s.manager.ListPreparedWriters(selection.StartKey, selection.EndKey)
 	s.pageCount++
-	s.waitingPages = append(s.waitingPages, &pageRequest{request.ReplyTo, selection, s.Now + request.Timeout, writers})
+	s.waitingPages = append(s.waitingPages, &pageRequest{request.ReplyTo, selection, s.Now + request.Timeout, writers, kv.RefusalNone})
 }
 
 // AdvancePages moves each page to its next wait.
 func (s *Scanner) AdvancePages() {
 	s.waitingPages = slices.DeleteFunc(s.waitingPages, func(page *pageRequest) bool {
-		switch refusal := s.manager.RemoveFinished(&page.writers); {
+		if refusal := s.manager.RemoveFinished(&page.writers); refusal != kv.RefusalNone {
+			page.doubt, page.selection.EndKey = refusal, s.manager.ExcludeInDoubtWriters(&page.writers, page.selection.StartKey, page.selection.EndKey)
+		}
+		switch {
+		case page.doubt != kv.RefusalNone && page.selection.EndKey == page.selection.StartKey:
+			s.refusePage(page, page.doubt)
 		case len(page.writers) == 0:
 			s.log.RunAfterBatch(page.replyTo, func() { s.confirmedPages = append(s.confirmedPages, page) })
-		case refusal != kv.RefusalNone:
-			s.refusePage(page, refusal)
 		case s.Now >= page.deadline:
 			s.refusePage(page, kv.RefusalTimeout)
 		default:
@@ -111,6 +116,13 @@ func (s *Scanner) readPage(page *pageRequest) {
 	s.readingCount++
 	s.rows.BeginScan(page.selection, func(stored rowstore.Page) {
 		s.readingCount--
+		if page.doubt != kv.RefusalNone && stored.NextKey == "" {
+			if len(stored.Rows) == 0 {
+				s.refusePage(page, page.doubt)
+				return
+			}
+			stored.NextKey = page.selection.EndKey
+		}
 		s.pageCount--
 		s.Counters.Reads++
 		s.SendResponse(page.replyTo, &wire.Response{StoredRows: stored.Rows, NextKey: stored.NextKey})

@@ -45,6 +45,13 @@ function renderHealth({ shards, moves, warnings = [] }) {
   else setHealth("healthy", moves.length > 0 ? `Healthy, ${formatQuantity(moves.length, "replica")} to move` : "Healthy");
 }
 
+// Only a shard that serves reports its transactions in doubt.
+function formatInDoubtCount(overview) {
+  if (overview.serving_shard_count === 0) return "–";
+  const count = formatCount(overview.in_doubt_count);
+  return overview.serving_shard_count < overview.shards.length ? `≥ ${count}` : count;
+}
+
 function renderSummary(overview) {
   const { traffic } = overview;
   const texts = {
@@ -56,7 +63,7 @@ function renderSummary(overview) {
     latency: traffic.p99_ms ? `${formatDuration(traffic.p50_ms)} / ${formatDuration(traffic.p99_ms)}` : "–",
     "serving-shards": `${overview.serving_shard_count} / ${overview.shards.length}`,
     "ready-nodes": `${overview.ready_node_count} / ${overview.node_count}`,
-    "in-doubt-count": formatCount(overview.in_doubt_count),
+    "in-doubt-count": formatInDoubtCount(overview),
   };
   for (const [id, text] of Object.entries(texts)) updateContent(id, text);
 }

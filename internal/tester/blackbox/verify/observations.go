@@ -31,6 +31,10 @@ func (v *verifier) checkObservation(o *Observation) {
 	for key, bounds := range o.Bounds {
 		possible := v.counters[key].getPossibleRange(o.Interval)
 		v.assertProperty(property, max(bounds.Lowest, possible.Lowest) <= min(bounds.Highest, possible.Highest), "%v: %q has %v, but was within %v", o, key, bounds, possible)
+		v.assertProperty(PropertyBounds, !slices.Contains(o.MissingKeys, key), "%v: %q may be missing, but has existed throughout", o, key)
+		if value := o.Counters[key]; o.Kind == KindFinal {
+			v.assertProperty(PropertyBounds, bounds == Range{value, value}, "%v: %q has %v without an undecided transaction, expected exactly %d", o, key, bounds, value)
+		}
 	}
 	for key, value := range o.Counters {
 		possible, expected := v.counters[key].getPossibleRange(o.Interval), v.counters[key].byTimestamp.sumBelow(o.Timestamp)

@@ -29,6 +29,8 @@ type Record struct {
 	Observations []*Observation
 	// FeedPartitions has the deliveries of each partition, in the order of their receipt.
 	FeedPartitions [][]Delivery
+	// ShardCount is needed only for faults with a Shard.
+	ShardCount int `json:",omitempty"`
 	// Faults are in the order of time, and do not overlap.
 	Faults    []Fault
 	Deletions []Deletion
@@ -39,6 +41,8 @@ type Record struct {
 // Transaction is one transaction ID with all calls that used it.
 type Transaction struct {
 	ID string
+	// OrderKey is the key of its order row.
+	OrderKey string `json:",omitempty"`
 	// Deltas is the effect on counters if it commits. That of a release includes the reversal.
 	Deltas map[string]int64
 	// UniqueKey is a key of Deltas that the transaction requires to be absent.
@@ -140,6 +144,8 @@ type Observation struct {
 	Timestamp uint64           `json:",omitempty"`
 	Counters  map[string]int64 `json:",omitempty"`
 	Bounds    map[string]Range `json:",omitempty"`
+	// MissingKeys has the keys of Bounds that were answered with may_be_missing.
+	MissingKeys []string `json:",omitempty"`
 	// Orders, unless it is nil, has the IDs of all order rows whose ID ends with OrderSuffix.
 	Orders      map[string]bool `json:",omitzero"`
 	OrderSuffix string          `json:",omitempty"`
@@ -180,6 +186,8 @@ type Fault struct {
 	MayChangeClocks bool
 	// KeepsMajorities is true if every shard keeps two connected replicas, so that the fault excuses no late resolution.
 	KeepsMajorities bool
+	// Shard, unless it is nil, is the only shard whose nodes the fault affects.
+	Shard *int `json:",omitempty"`
 	// IsolatesOneShard is true if all other shards stay connected.
 	IsolatesOneShard bool
 }

@@ -127,6 +127,10 @@ var invalidRecords = []struct {
 	{"false hold_not_found", PropertyTrueRejections, func(f *fixture) { f.lateRelease.Calls[0].FailureReason = "hold_not_found" }},
 	{"stale read", PropertyReads, func(f *fixture) { f.read.Timestamp, f.read.Counters = 3, deltas{"seats": 5} }},
 	{"fractured read", PropertyReads, func(f *fixture) { f.read.Start, f.read.Counters["seats"] = 0, 5 }},
+	{"existing row may be missing", PropertyBounds, func(f *fixture) { f.bounds.MissingKeys = []string{"seats"} }},
+	{"leaked reservation", PropertyBounds, func(f *fixture) {
+		f.final.Bounds = map[string]Range{"seats": {f.final.Counters["seats"] - 1, f.final.Counters["seats"]}}
+	}},
 	{"stale bounds", PropertyBounds, func(f *fixture) { f.bounds.Bounds["seats"] = Range{4, 5} }},
 	{"scan without a commit", PropertyScans, func(f *fixture) { delete(f.scan.Orders, "purchase") }},
 	{"scan of an uncommitted row", PropertyScans, func(f *fixture) { f.scan.Orders["sold-out"] = true }},

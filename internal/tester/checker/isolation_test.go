@@ -1,0 +1,92 @@
+package checker
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/puckett-rail/puckett/internal/core/keyspace"
+	"github.com/puckett-rail/puckett/internal/tester/history"
+	"github.com/puckett-rail/puckett/kv"
+)
+
+var slotShards = keyspace.Map{ShardCount: keyspace.SlotCount}
+
+// newOutage returns an outage of the set of the shards of keys. Times are in milliseconds.
+func newOutage(start, end int, keys ...string) history.Outage {
+	var shards []keyspace.ShardID
+	for _, key := range keys {
+		shards = append(shards, slotShards.GetShard(key))
+	}
+	period := newInterval(start, end)
+	return history.Outage{Start: period.Invoked, End: period.Completed, ShardSets: [][]keyspace.ShardID{shards}}
+}
+
+func TestCommitWithinAConfirmedOutageViolatesMajorities(t *testing.T) {
+	for _, c := range []struct {
+		name         string
+		outages      []history.Outage
+		allowsBlocks bool
+		expected     Verdict
+	}{
+		{"shard of a key", []history.Outage{newOutage(5, 25, "wallet/0")}, false, VerdictFail},
+		{"partition between its shards", []history.Outage{newOutage(5, 25, "wallet/0", "wallet/1")}, false, VerdictFail},
+		{"consecutive outages of two shards", []history.Outage{newOutage(5, 15, "wallet/0"), newOutage(15, 25, "wallet/1")}, false, VerdictNotExercised},
+		{"interrupted outage", []history.Outage{newOutage(5, 14, "wallet/0"), newOutage(15, 25, "wallet/0")}, false, VerdictNotExercised},
+		{"vote before the outage", []history.Outage{newOutage(11, 25, "wallet/0")}, false, VerdictNotExercised},
+		{"another shard", []history.Outage{newOutage(5, 25, "other")}, false, VerdictNotExercised},
+		{"addition with escrow blocks", []history.Outage{newOutage(5, 25, "wallet/0")}, true, VerdictNotExercised},
+		{"shard of the ID with escrow blocks", []history.Outage{newOutage(5, 25, "{t}")}, true, VerdictFail},
+	} {
+		b := newBuilder()
+		b.addTransfer()
+		b.Metadata.ShardCount, b.Metadata.ConfirmedOutages, b.Metadata.AllowsEscrowBlocks = slotShards.ShardCount, c.outages, c.allowsBlocks
+		if property := Check(history.Merge(b.finishHistory()), Options{}).Properties[PropertyMajorities]; property.Verdict != c.expected {
+			t.Errorf("%s: the property is %+v, expected %s", c.name, property, c.expected)
+		}
+	}
+}
+
+func TestStallDuringAnOutageOfAnotherShardViolatesIsolation(t *testing.T) {
+	addition, ample := kv.Add("hot", -1), int64(1000)
+	for _, c := range []struct {
+		name string
+		// inDoubt belongs to a transaction that also needs the unreachable shard.
+		inDoubt      kv.Operation
+		seatCount    int64
+		refusal      kv.RefusalReason
+		stallSeconds int
+		faultNodes   []string
+		expected     Verdict
+	}{
+		{"timeouts", addition, ample, kv.RefusalTimeout, 12, nil, VerdictFail},
+		{"timeouts within the limit", addition, ample, kv.RefusalTimeout, 9, nil, VerdictPass},
+		{"timeouts behind a lock in doubt", kv.Delete("hot"), ample, kv.RefusalTimeout, 12, nil, VerdictFail},
+		{"fault on a replica of the key", addition, ample, kv.RefusalTimeout, 12, []string{fmt.Sprintf("%d.0", slotShards.GetShard("hot"))}, VerdictNotExercised},
+		{"overload of one key", addition, ample, kv.RefusalOverloaded, 12, nil, VerdictPass},
+		{"lock in doubt", kv.Delete("hot"), ample, kv.RefusalInDoubt, 12, nil, VerdictPass},
+		{"last unit in doubt", addition, 1, kv.RefusalInDoubt, 12, nil, VerdictPass},
+		{"spare unit in doubt", addition, ample, kv.RefusalInDoubt, 12, nil, VerdictFail},
+		{"another key in doubt", kv.Delete("seat"), 1, kv.RefusalInDoubt, 12, nil, VerdictFail},
+	} {
+		b := newBuilder()
+		b.Metadata.ShardCount, b.Metadata.Outages = slotShards.ShardCount, []history.Outage{newOutage(1000, 9000, "other"), newOutage(9000, 16000, "other")}
+		if c.faultNodes != nil {
+			b.AddFault(history.Fault{Kind: "kill", Nodes: c.faultNodes, End: 16 * time.Second})
+		}
+		b.recorder.RecordInitialRow("hot", newCounter(c.seatCount, 0, 0))
+		b.addCommit(990, 2000, "t", unknownOutcome, c.inDoubt, kv.Put("other", nil))
+		for invoked := 1000; invoked < 16000; invoked += 100 {
+			outcome := newCommitted(uint64(invoked))
+			if invoked <= 1000*(1+c.stallSeconds) {
+				outcome = kv.Outcome{Status: kv.StatusRefused, Refusal: c.refusal}
+			}
+			b.addCommit(invoked, invoked+10, fmt.Sprint("purchase", invoked), outcome, addition)
+			// The shard of the key keeps serving.
+			b.addCommit(invoked, invoked+10, fmt.Sprint("put", invoked), newCommitted(uint64(invoked+1)), kv.Put("{hot}/neighbor", nil))
+		}
+		if property := Check(b.finishHistory(), Options{}).Properties[PropertyIsolation]; property.Verdict != c.expected {
+			t.Errorf("%s: the property is %+v, expected %s", c.name, property, c.expected)
+		}
+	}
+}
