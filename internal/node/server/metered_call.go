@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,7 @@ var errRequestTooLarge = fmt.Errorf("the request is larger than the limit of %d 
 // callMemory is what all API calls of a server share.
 type callMemory struct {
 	ordinaryPool, outcomePool, largePool *memoryPool
+	ordinaryQueue, outcomeQueue          *callQueue
 	// streamPool has only the overhead of the open streams, so that their number leaves capacity for their requests.
 	streamPool     *memoryPool
 	maxStreamCount int
@@ -81,6 +83,7 @@ func newCallMemory(maxStreamCount int, reserveProcessors func(workerCount int)) 
 		ordinaryPool:      newMemoryPool(ordinaryPoolBytes), outcomePool: newMemoryPool(outcomePoolBytes),
 		largePool:  newMemoryPool(largePoolBytes),
 		streamPool: newMemoryPool(int64(maxStreamCount) * streamOverheadBytes), maxStreamCount: maxStreamCount,
+		ordinaryQueue: newCallQueue(), outcomeQueue: newCallQueue(),
 	}
 }
 
@@ -91,6 +94,9 @@ type meteredCall struct {
 	*callMemory
 	request  *http.Request
 	basePool *memoryPool
+	queue    *callQueue
+	// hasStarted is true once queue counts the call as executing.
+	hasStarted bool
 	// batchPool is nil until a batch method reserves its requests.
 	batchPool *memoryPool
 
@@ -112,12 +118,12 @@ func getMeteredCall(ctx context.Context) *meteredCall {
 // meterCalls wraps a Connect handler that has the gate admitCall and the interceptor limitResponse.
 func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		call := &meteredCall{ResponseWriter: writer, callMemory: m, basePool: m.ordinaryPool, source: request.Body}
+		call := &meteredCall{ResponseWriter: writer, callMemory: m, basePool: m.ordinaryPool, queue: m.ordinaryQueue, source: request.Body}
 		call.controller, call.connection = http.NewResponseController(writer), getBatchingConnection(request.Context())
 		switch request.URL.Path {
 		case puckettv1connect.StoreServiceResolveOutcomeProcedure, puckettv1connect.StoreServiceGetOutcomeProcedure,
 			puckettv1connect.StoreServiceReleaseProcedure:
-			call.basePool = m.outcomePool
+			call.basePool, call.queue = m.outcomePool, m.outcomeQueue
 		}
 		call.request = request.WithContext(context.WithValue(request.Context(), meteredCallKey{}, call))
 		call.request.Body = io.NopCloser(&call.received)
@@ -128,17 +134,23 @@ func (m *callMemory) meterCalls(handler http.Handler) http.Handler {
 		defer call.releaseBatch()
 		defer call.releaseLargeMessages()
 		defer call.unlockCodec()
+		defer call.endExecution()
 		if handler.ServeHTTP(call, call.request); hasUnflushedResponse(writer) {
 			call.Flush()
 		}
 	})
 }
 
-// admitCall receives the request. Connect has already started the call's deadline, which therefore
-// includes the upload.
+// admitCall receives the request and waits in the callQueue. Connect has already started the call's deadline,
+// which therefore includes both.
 func admitCall(ctx context.Context, spec connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
 	call := getMeteredCall(ctx)
 	body, err := call.receiveRequest()
+	if err == nil {
+		// Unlike ctx, the request's context ends only when no client waits for the refusal.
+		err = call.queue.beginCall(call.request.Context(), cmp.Or(computeCallTimeout(ctx), session.DefaultTimeout)/2)
+		call.hasStarted = err == nil
+	}
 	if errors.Is(err, session.ErrOverloaded) && spec.Procedure == puckettv1connect.StoreServiceCommitProcedure {
 		// A gate can return only an error, which for a write means unknown. An empty request takes the
 		// call to limitResponse, which returns the status refused.
@@ -250,6 +262,13 @@ func (c *meteredCall) reserveMessage(reservedBytes, byteCount int) (isReserved b
 	return addedBytes <= 0 || pool.reserveBytes(c, messageCopyCount*int64(addedBytes))
 }
 
+func (c *meteredCall) endExecution() {
+	if c.hasStarted {
+		c.hasStarted = false
+		c.queue.endCall()
+	}
+}
+
 func (c *meteredCall) releaseBatch() {
 	if c.batchPool != nil {
 		c.batchPool.releaseMember(c)
@@ -358,6 +377,7 @@ func (c *meteredCall) beginSending() {
 		return
 	}
 	c.isSending = true
+	c.endExecution()
 	c.unlockCodec()
 	if c.responseBytes < largeMessageBytes {
 		c.releaseLargeMessages()

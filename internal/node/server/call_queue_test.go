@@ -1,0 +1,83 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/puckett-rail/puckett/api/puckett/v1/puckettv1connect"
+	"github.com/puckett-rail/puckett/internal/core/session"
+	"github.com/puckett-rail/puckett/internal/net/batchconn"
+)
+
+// blockedCalls has unary calls that execute until their context ends.
+type blockedCalls struct {
+	*callMemory
+	startedCount, refusedCount atomic.Int64
+}
+
+func (b *blockedCalls) sendCalls(ctx context.Context, procedure string, callCount int) {
+	handler := b.meterCalls(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, err := admitCall(request.Context(), connect.Spec{Procedure: procedure}, connect.Peer{}, request.Header)
+		if err != nil || getMeteredCall(request.Context()).isRefused {
+			b.refusedCount.Add(1)
+			return
+		}
+		b.startedCount.Add(1)
+		<-request.Context().Done()
+	}))
+	ctx = attachConnection(ctx, &clientConnection{Conn: batchconn.New(nil)})
+	for range callCount {
+		go handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, procedure, strings.NewReader("{}")))
+	}
+}
+
+func (b *blockedCalls) expectCounts(t *testing.T, startedCount, refusedCount int64) {
+	t.Helper()
+	if synctest.Wait(); b.startedCount.Load() != startedCount || b.refusedCount.Load() != refusedCount {
+		t.Errorf("%d calls started and %d refused, expected %d and %d", b.startedCount.Load(), b.refusedCount.Load(), startedCount, refusedCount)
+	}
+}
+
+func TestSchedulingDelayPacesCallsAndRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, roundDuration = 1000, session.DefaultTimeout * 3 / 10
+		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
+		calls.ordinaryQueue.waitForRound = func() time.Duration {
+			time.Sleep(roundDuration)
+			return roundDuration
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceCommitProcedure, callCount)
+		calls.expectCounts(t, unpacedCallCount, 0)
+		calls.sendCalls(ctx, puckettv1connect.StoreServiceResolveOutcomeProcedure, 1)
+		calls.expectCounts(t, unpacedCallCount+1, 0)
+		time.Sleep(roundDuration)
+		calls.expectCounts(t, unpacedCallCount+2, 0)
+		time.Sleep(roundDuration) // Half of the timeout passes.
+		calls.expectCounts(t, unpacedCallCount+2, minRefusalQuota)
+		cancel()
+		time.Sleep(roundDuration)
+		calls.expectCounts(t, unpacedCallCount+2, callCount-unpacedCallCount-1)
+		if queue := calls.ordinaryQueue; queue.executingCount != 0 || queue.isDispatching {
+			t.Errorf("executingCount is %d and isDispatching is %t, expected 0 and false", queue.executingCount, queue.isDispatching)
+		}
+	})
+}
+
+func TestBlockedCallsExcludeNoneWithoutSchedulingDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 5000
+		calls := &blockedCalls{callMemory: newCallMemory(1, nil)}
+		calls.sendCalls(t.Context(), puckettv1connect.StoreServiceCommitProcedure, callCount)
+		time.Sleep(200 * roundInterval)
+		calls.expectCounts(t, callCount, 0)
+	})
+}
