@@ -8,10 +8,15 @@ import "time"
 //
 // Any byte counts in both directions, so a large frame on a slow path is not a timeout. Clients send no
 // receipts and are not timed out, because only they can dial.
+//
+// An idle connection carries requests for a receipt. Otherwise the hops of a failover would find their
+// silent connections one after another.
 const (
 	livenessCheckInterval = time.Second
 	// maxSilentCheckCount counts checks instead of time, so that a pause of this process is not a timeout.
 	maxSilentCheckCount = 5
+	// maxIdleCheckCount is the number of checks without traffic after which the next one requests a receipt.
+	maxIdleCheckCount = 2
 )
 
 // livenessState is the part of a connection that detects a silent peer.
@@ -19,8 +24,8 @@ type livenessState struct {
 	// isReceiptDue is true if input other than receipts has followed the last output, and
 	// isInputExpected if output other than receipts has followed the last input.
 	isReceiptDue, isInputExpected bool
-	// silentCheckCount counts the checks that expected input since the last input.
-	silentCheckCount int
+	// silentCheckCount counts the checks that expected input since the last input, and idleCheckCount the others.
+	silentCheckCount, idleCheckCount int
 }
 
 func (c *connection) expectInput() {
@@ -39,7 +44,7 @@ func (e *endpoint) scheduleLivenessCheck() {
 	}
 }
 
-// checkLiveness sends the receipts that are due, and disconnects the silent peers.
+// checkLiveness sends the receipts that are due, probes the idle connections, and disconnects the silent peers.
 func (e *endpoint) checkLiveness() {
 	e.livenessCheckTime = never
 	for _, p := range e.peers {
@@ -52,11 +57,18 @@ func (e *endpoint) checkLiveness() {
 			c.writeEmptyFrame(flagReceipt)
 		}
 		c.isReceiptDue = false
-		if c.isClosed || p.address.IsClient() || !c.isInputExpected && !hasUnsentBytes {
+		if c.isClosed || p.address.IsClient() {
 			continue
 		}
-		if c.silentCheckCount++; c.silentCheckCount <= maxSilentCheckCount {
-			e.scheduleLivenessCheck()
+		e.scheduleLivenessCheck()
+		if !c.isInputExpected && !hasUnsentBytes {
+			if c.idleCheckCount++; c.idleCheckCount <= maxIdleCheckCount {
+				continue
+			}
+			c.expectInput()
+			c.writeEmptyFrame(flagReceiptRequest)
+		}
+		if c.silentCheckCount++; c.isClosed || c.silentCheckCount <= maxSilentCheckCount {
 			continue
 		}
 		e.config.Logger.Warn("closing silent connection", "peer", getNode(p.address).String(), "timeout", maxSilentCheckCount*livenessCheckInterval)

@@ -1,14 +1,12 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/puckett-rail/puckett/internal/core/wire"
-	"github.com/puckett-rail/puckett/internal/tester/knownbug"
 )
 
 // startDiscardingProxy forwards connections to target. After discardTraffic, those that are established
@@ -92,12 +90,28 @@ func TestIdleConnectionThroughDiscardingProxyIsClosed(t *testing.T) {
 	c.runLivenessChecks(1)
 	c.waitUntil("the receipt arrives", func() bool { return !client.endpoint.peers[1].current.isInputExpected })
 	discardTraffic()
-	c.runLivenessChecks(10 * maxSilentCheckCount)
-	var violation error
+	c.runLivenessChecks(maxIdleCheckCount + maxSilentCheckCount + 1)
 	if client.endpoint.peers[1].current != nil {
-		violation = errors.New("the idle connection is still open")
+		t.Error("the idle connection is open, expected it to be closed")
 	}
-	knownbug.ExpectFailure(t, "An idle connection that has become silent is found only when it is used", violation)
+}
+
+func TestIdleRelayConnectionThroughDiscardingProxyIsClosed(t *testing.T) {
+	c := newTestCluster(t, 3, Config{Options: Options{UseOnlyTCP: true}})
+	proxyAddress, discardTraffic := startDiscardingProxy(t, c.addresses[1])
+	c.addresses[1] = proxyAddress
+	client := c.startClient()
+	relayPeer := client.endpoint.getPeer(1 | relayFlag)
+	client.endpoint.startDial(relayPeer)
+	c.waitUntil("the relay is connected", func() bool { return relayPeer.current != nil })
+	relayConnection := relayPeer.current
+	c.runLivenessChecks(maxIdleCheckCount + 1)
+	c.waitUntil("the relay's receipt arrives", func() bool { return !relayConnection.isInputExpected })
+	discardTraffic()
+	c.runLivenessChecks(maxIdleCheckCount + maxSilentCheckCount + 1)
+	if !relayConnection.isClosed {
+		t.Error("the idle connection to the relay is open, expected it to be closed")
+	}
 }
 
 func TestSilentNodeAndRelayAreDisconnected(t *testing.T) {
@@ -142,12 +156,21 @@ func TestReceiptsKeepOneWayConnectionsOpen(t *testing.T) {
 				c.waitUntil("the receipt arrives", func() bool { return !sender.endpoint.peers[1].current.isInputExpected })
 			}
 		}
-		receiver.Send(c.connectMember(client, 1), makeMessage(wire.KindRequest, 1))
+		clientAddress := c.connectMember(client, 1)
+		receiver.Send(clientAddress, makeMessage(wire.KindRequest, 1))
 		c.waitForMessages(client, 1)
-		c.runLivenessChecks(2 * maxSilentCheckCount)
+		for range 2 * (maxIdleCheckCount + maxSilentCheckCount) {
+			client.endpoint.checkLiveness()
+			c.waitUntil("the receipt for the idle connection arrives", func() bool {
+				if receiver.endpoint.peers[clientAddress].current.isReceiptDue {
+					receiver.endpoint.checkLiveness()
+				}
+				return !client.endpoint.peers[1].current.isInputExpected
+			})
+		}
 		for _, member := range c.members {
-			if checkTime := member.endpoint.livenessCheckTime; len(member.disconnects) > 0 || checkTime != never {
-				t.Errorf("disconnections %v and a check in %v, expected neither", member.disconnects, checkTime-readClock())
+			if len(member.disconnects) > 0 {
+				t.Errorf("disconnections %v, expected none", member.disconnects)
 			}
 		}
 	})

@@ -51,6 +51,7 @@ var (
 	rejoinDetector       = detector{"rejoin tests", getRejoinTestCommand, summarizeTests}
 	lossDetector         = detector{"loss tests", getLossTestCommand, summarizeTests}
 	lossScenarioDetector = detector{"loss scenarios", getLossScenarioCommand, summarizeTests}
+	transportDetector    = detector{"transport tests", getTransportTestCommand, summarizeTests}
 	clockDetector        = detector{"wrong clocks", getClockCommand, summarizeViolations}
 	processDetector      = detector{"processes", getProcessCommand, summarizeViolations}
 )
@@ -80,6 +81,11 @@ func getRetentionCommand(ctx context.Context, v *variant, s *settings) ([]string
 func getLogTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
 	binaryPath, err := v.buildBinary(ctx, "./internal/disk/wal", "test", "-c", "-vet=off")
 	return []string{binaryPath, "-test.run", "PowerLoss|Crashes"}, err
+}
+
+func getTransportTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {
+	binaryPath, err := v.buildBinary(ctx, "./internal/net/transport", "test", "-c", "-vet=off")
+	return []string{binaryPath, "-test.run", "DiscardingProxy|Receipts", "-test.failfast"}, err
 }
 
 func getRejoinTestCommand(ctx context.Context, v *variant, _ *settings) ([]string, error) {

@@ -93,6 +93,8 @@ func newTrials(selected []*mutation, s *settings) []*trial {
 			t.detectors = []*detector{&simulatorDetector}
 		case m.needsWrongClocks:
 			t.detectors = []*detector{&clockDetector}
+		case m.needsTransportTests:
+			t.detectors = []*detector{&transportDetector}
 		case !m.needsProcesses:
 			t.detectors = []*detector{&simulatorDetector, &scenarioDetector}
 		}

@@ -26,6 +26,8 @@ type mutation struct {
 	needsOnlySimulator bool
 	// needsWrongClocks is true if only a cluster with TLS and skewed clocks shows the defect.
 	needsWrongClocks bool
+	// needsTransportTests is true if the tests of silent connections show the defect.
+	needsTransportTests bool
 }
 
 var allMutations = slices.Concat(replicationMutations, exclusionMutations, lossMutations, moveMutations, storageMutations, networkMutations, transactionMutations, oneRoundMutations, lockMutations, scarcityMutations, barrierMutations, boundsMutations, snapshotMutations, retentionMutations, deletionMutations, blockMutations, holdMutations, sessionMutations, feedMutations)

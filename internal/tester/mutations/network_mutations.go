@@ -6,4 +6,19 @@ var networkMutations = []mutation{
 		original:    "InsecureSkipVerify: true,",
 		replacement: "InsecureSkipVerify: false,",
 	},
+	{
+		name: "keep-silent-connection", promise: 3, path: "internal/net/transport/liveness.go", needsTransportTests: true,
+		original:    "e.disconnectPeer(p)",
+		replacement: "",
+	},
+	{
+		name: "omit-receipts", promise: 3, path: "internal/net/transport/liveness.go", needsTransportTests: true,
+		original:    "c.writeEmptyFrame(flagReceipt)",
+		replacement: "",
+	},
+	{
+		name: "skip-idle-probe", promise: 3, path: "internal/net/transport/liveness.go", needsTransportTests: true,
+		original:    "c.idleCheckCount <= maxIdleCheckCount",
+		replacement: "true",
+	},
 }
