@@ -8,4 +8,7 @@
 
 **Fix.** Beyond the limit, each coordinator keeps an equal share of another 6 MiB: 128 KiB with 48 shards. Ignoring in-doubt branches would have left the memory unbounded over several partitions. A branch above that share is still refused while in-doubt branches fill its size class.
 
+**Open.** A prepared branch cannot be dropped, so with bounded memory some amount in doubt must exclude others. Only a fixed share for each coordinator avoids that, and a share must fit
+the largest branch: 96 MiB with 48 shards, which each checkpoint copies several times. `TestInDoubtBranchesAdmitBranchesAboveTheReservedShare` is an expected failure.
+
 **Test.** `TestInDoubtBranchesLeaveBranchBytesForOtherCoordinators`.

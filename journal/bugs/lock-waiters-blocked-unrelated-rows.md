@@ -13,6 +13,8 @@ Lock waiters, bulk transactions and the rest each have their own limit of bytes.
 
 **Cost.** Started transactions can have 40 MiB instead of 8 MiB. Above 512 lock waiters, each further one has its keys hashed.
 
-**Open.** Bulk transactions that wait for a lock still delay other bulk transactions of their coordinator, for up to the lease.
+**Open.** Bulk transactions that wait for a lock still delay other bulk transactions of their coordinator, for up to the lease. A waiter keeps its request in memory, and five of 1.75 MiB fill the 8 MiB.
+Giving them the lock waiters' class is no small change: the class also selects the bulk pacer's accounting, and the queue of contended transactions bypasses the bulk limits.
+They would also take the bytes of small waiters. `TestLargeWaitersDoNotDelayOtherLargeTransactions` is an expected failure.
 
 **Test.** `TestWaitersOfOneRowDoNotDelayOtherRows`: the unrelated commit takes 2.8 s without the fix.

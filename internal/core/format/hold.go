@@ -77,13 +77,30 @@ func AppendActiveHold(buffer []byte, hold *ActiveHold) []byte {
 	return buffer
 }
 
-// DecodeActiveHold is the inverse of AppendActiveHold. The keys share the memory of value.
-func DecodeActiveHold(value []byte) (ActiveHold, error) {
-	r := codec.NewReader(value)
-	state, hold := kv.HoldState(r.ReadUint8()), ActiveHold{Deadline: readTime(&r), Timeout: time.Duration(r.ReadInt())}
+// readActiveHoldHeader reads all but the reversal.
+func readActiveHoldHeader(r *codec.Reader) ActiveHold {
+	state, hold := kv.HoldState(r.ReadUint8()), ActiveHold{Deadline: readTime(r), Timeout: time.Duration(r.ReadInt())}
 	if hold.IsUnguarded = state&guardedFlag == 0; state&^guardedFlag != kv.HoldActive || hold.Timeout < kv.MinHoldTimeout || hold.Timeout > kv.MaxHoldTimeout {
 		r.Fail()
 	}
+	return hold
+}
+
+// DecodeHoldStatus is DecodeHoldRow for a row that may lack the reversal of an active hold.
+func DecodeHoldStatus(key string, row *kv.Row) (*kv.HoldStatus, error) {
+	if !strings.HasPrefix(key, keyspace.ActiveHoldPrefix) {
+		return DecodeHoldRow(key, row)
+	}
+	r := codec.NewReader(row.Value)
+	status := &kv.HoldStatus{State: kv.HoldActive, Deadline: readActiveHoldHeader(&r).Deadline}
+	r.ReadRest()
+	return status, r.Finish()
+}
+
+// DecodeActiveHold is the inverse of AppendActiveHold. The keys share the memory of value.
+func DecodeActiveHold(value []byte) (ActiveHold, error) {
+	r := codec.NewReader(value)
+	hold := readActiveHoldHeader(&r)
 	hold.Reversal = make([]kv.Operation, r.ReadBounded(kv.MaxHoldAdditionCount))
 	for index := range hold.Reversal {
 		addition := &hold.Reversal[index]

@@ -43,6 +43,8 @@ type Entry struct {
 	row         kv.Row
 	isLoaded    bool
 	isHot       bool
+	// needsValue is true once a step reads the value, so that no load omits it.
+	needsValue bool
 	// turnCount is the number of exclusive advisory locks since a reader of the key last committed.
 	turnCount uint8
 	// rejectedReaderCount counts the recent transactions that read the key and were rejected.

@@ -1,6 +1,9 @@
 package lock
 
 import (
+	"bytes"
+	"strings"
+
 	"github.com/puckett-rail/puckett/internal/base/pool"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
@@ -82,7 +85,7 @@ func (t *Table) ListPartialKeys() (keys []string) {
 // needsLoad reports whether the entry lacks a row that the claim reads, or a value within its budget.
 func (c *claim) needsLoad() bool {
 	if entry := c.entry; entry.isLoaded {
-		return entry.omittedValueBytes != 0 && entry.omittedValueBytes <= c.request.ValueBudget
+		return entry.omittedValueBytes != 0 && (entry.needsValue || entry.omittedValueBytes <= c.request.ValueBudget)
 	}
 	return c.read != nil || !c.isBlind() || c.request.ValueBudget > 0
 }
@@ -166,9 +169,12 @@ func (t *Table) dispatchLoaded() {
 }
 
 func (e *Entry) setLoadedRow(row kv.Row, keepsLargeValue bool) {
-	if e.row, e.isLoaded = row, true; len(row.Value) <= maxEagerValueBytes || keepsLargeValue || keyspace.GetKeyClass(e.Key) == keyspace.HoldKey {
+	switch e.row, e.isLoaded = row, true; {
+	case len(row.Value) <= maxEagerValueBytes || keepsLargeValue || e.needsValue || strings.HasPrefix(e.Key, keyspace.EndedHoldPrefix):
 		e.copyValue()
-	} else {
+	case strings.HasPrefix(e.Key, keyspace.ActiveHoldPrefix):
+		e.row.Value, e.omittedValueBytes = bytes.Clone(row.Value[:activeHoldPrefixBytes]), int32(len(row.Value))
+	default:
 		e.row.Value, e.omittedValueBytes = nil, int32(len(row.Value))
 	}
 }

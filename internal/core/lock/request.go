@@ -120,9 +120,12 @@ type Request struct {
 	scheduledID uint64
 	// pendingLoadCount is the number of rows that a loading request waits for.
 	pendingLoadCount int32
-	isAdvisory       bool
-	isWounded        bool
-	hasWaiter        bool
+	// holdBytes is the charge in Table.holdBudget.
+	holdBytes   int32
+	hasHoldStep bool
+	isAdvisory  bool
+	isWounded   bool
+	hasWaiter   bool
 	// isInvalidated is true if a predecessor in a hand-off chain did not commit.
 	isInvalidated bool
 	// doubt is the refusal that this holder causes, or RefusalNone if it is not in doubt.
@@ -249,6 +252,8 @@ func (c *claim) addStep(stepIndex int32) {
 	c.lastStep = stepIndex
 	c.hasWrite = c.hasWrite || step.Kind.IsWrite()
 	c.checksVersion = c.checksVersion || step.Kind == kv.OperationCheckVersion
+	c.request.hasHoldStep = c.request.hasHoldStep || step.Kind.IsHoldKind()
+	c.entry.needsValue = c.entry.needsValue || step.readsHoldValue()
 
 	isDecrease := step.Number < 0
 	switch {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/hashtable"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/kv"
 )
@@ -42,6 +43,7 @@ type Table struct {
 	loadedRequests []requestReference
 	writeBudget    int32
 	blockBackoff   int32
+	holdBudget     flow.HoldBudget
 
 	queues           []*waitQueue
 	changedQueues    []*waitQueue
@@ -311,6 +313,9 @@ func (t *Table) releaseLocks(r *Request, hasCommitted bool) {
 	}
 	for index := range r.claims {
 		t.UnpinEntry(r.claims[index].entry)
+	}
+	if r.holdBytes != 0 {
+		t.holdBudget.SetCharge(&r.holdBytes, 0)
 	}
 	r.id, r.state, r.pendingLoadCount, r.claims = 0, stateIdle, 0, r.claims[:0]
 }

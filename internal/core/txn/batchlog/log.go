@@ -128,6 +128,14 @@ func (log *Log) GetDueTime() time.Duration { return log.open.dueTime }
 // CountSealedBatches returns the number of batches that are sealed and not applied.
 func (log *Log) CountSealedBatches() int { return len(log.sealed) }
 
+// CountSealedBytes returns the size of those batches.
+func (log *Log) CountSealedBytes() (byteCount int) {
+	for _, b := range log.sealed {
+		byteCount += len(b.data)
+	}
+	return byteCount
+}
+
 // AddPendingBytes counts bytes that the open batch will receive when it is sealed.
 func (log *Log) AddPendingBytes(byteCount int) { log.open.rowBytes += byteCount }
 

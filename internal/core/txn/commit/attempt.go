@@ -82,7 +82,9 @@ func (t *transaction) beginLongWait(class admission.Class) {
 
 // HandleLoaded asks for the coordinator's own locks.
 func (t *transaction) HandleLoaded() {
-	if verdict := t.coordinator.locks.AcquireLocks(&t.locks, t.coordinator.Now); verdict != lock.Waiting {
+	if !t.isInternal() && !t.coordinator.acceptsHoldRows(&t.locks) {
+		t.refuseRequest(kv.RefusalOverloaded)
+	} else if verdict := t.coordinator.locks.AcquireLocks(&t.locks, t.coordinator.Now); verdict != lock.Waiting {
 		t.HandleVerdict(verdict)
 	} else if t.locks.IsDeferred() || t.locks.NeedsUnits() {
 		t.waitForUnits()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
@@ -24,6 +25,13 @@ func (t *transaction) getHoldShard(operation *kv.Operation) keyspace.ShardID {
 	default:
 		return t.coordinator.Shards.GetTransactionShard(operation.Key)
 	}
+}
+
+// acceptsHoldRows reports whether a loaded request may keep its hold rows. Committed extensions occupy the log until
+// they are applied, so its size counts too.
+func (s *services) acceptsHoldRows(request *lock.Request) bool {
+	byteCount, isAccepted := s.locks.ChargeHoldRows(request)
+	return isAccepted && (byteCount < flow.BulkBytes || s.log.CountSealedBytes() < flow.MaxHoldBytes)
 }
 
 // isInternal reports whether the transaction has no client and no outcome row.

@@ -165,7 +165,7 @@ func (b *branch) HandleLoaded() {
 	switch {
 	case b.locks.IsBlock:
 		b.grantBlock()
-	case p.locks.GetWaiterCount() >= env.MaxWaiterCount:
+	case p.locks.GetWaiterCount() >= env.MaxWaiterCount, !b.isInternal && !p.acceptsHoldRows(&b.locks):
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRefused, Refusal: kv.RefusalOverloaded})
 	case mayRedirect && b.locks.NeedsHotKey() && p.locks.AreReadsUsable(&b.locks):
 		b.declineAttempt(&protocol.Vote{Kind: protocol.VoteRedirect})

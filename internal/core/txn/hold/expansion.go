@@ -11,6 +11,7 @@ import (
 
 	"github.com/puckett-rail/puckett/internal/base/codec"
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/format"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/txn/commit"
@@ -22,6 +23,9 @@ import (
 
 // usualAdditionCount is the size up to which a reversal is built on the stack.
 const usualAdditionCount = 4
+
+// additionOverheadBytes approximates the operations, step, claim and lock entry of one addition of a reversal.
+const additionOverheadBytes = 512
 
 // holdEndOperationCount is the number of operations of appendHoldEnd.
 const holdEndOperationCount = 3
@@ -47,6 +51,8 @@ type expansion struct {
 	requestedIndexes []int
 	// probedHolds are the active rows of the first releases in requested, or that of an expiry.
 	probedHolds []format.ActiveHold
+	// probedBytes is the charge of probedHolds in the result of getBudget.
+	probedBytes int32
 	isProbing   bool
 	hasTimeouts bool
 	// refusal is the response after commit.ReviewRefuse.
@@ -107,7 +113,7 @@ func (e *Expirer) NewExpansion(transactionID string, operations []kv.Operation, 
 // Release ends the use of the expansion's memory.
 func (h *expansion) Release() {
 	e := h.expirer
-	if h.isExpiry() {
+	if h.getBudget().SetCharge(&h.probedBytes, 0); h.isExpiry() {
 		e.finishExpiry(h.expiry)
 	}
 	if cap(h.buffer) <= env.MaxPooledBytes && max(cap(h.requested), cap(h.requestedIndexes)) <= env.MaxPooledKeyCount {
@@ -246,6 +252,7 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		if err := h.validateRelease(failure.OperationIndex); err != nil {
 			return h.refuseRequest(env.NewInvalidResponse(err))
 		}
+		return h.chargeProbedHolds()
 	case isOnHoldRow && h.isExpiry():
 		h.expirer.cancelTimer(h.expirer.getHoldID(h.expiry))
 		return commit.ReviewAbandon
@@ -266,6 +273,31 @@ func (h *expansion) ReviewAttempt(operations []kv.Operation, failure *kv.Failure
 		return commit.ReviewDecide
 	}
 	return commit.ReviewRetry
+}
+
+func (h *expansion) getBudget() *flow.HoldBudget {
+	if h.isExpiry() {
+		return &h.expirer.expiryBudget
+	}
+	return &h.expirer.releaseBudget
+}
+
+// chargeProbedHolds ends the transaction if the budget lacks the memory of its reversals. An expiry is repeated later.
+func (h *expansion) chargeProbedHolds() commit.Review {
+	byteCount := 0
+	for _, hold := range h.probedHolds {
+		for index := range hold.Reversal {
+			byteCount += len(hold.Reversal[index].Key) + additionOverheadBytes
+		}
+	}
+	switch {
+	case h.getBudget().SetCharge(&h.probedBytes, byteCount):
+		return commit.ReviewRetry
+	case h.isExpiry():
+		return commit.ReviewAbandon
+	default:
+		return h.refuseRequest(&wire.Response{Code: wire.CodeRefused, Outcome: kv.Outcome{Status: kv.StatusRefused, Refusal: kv.RefusalOverloaded}})
+	}
 }
 
 func (h *expansion) refuseRequest(response *wire.Response) commit.Review {

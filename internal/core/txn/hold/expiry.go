@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/puckett-rail/puckett/internal/base/pool"
+	"github.com/puckett-rail/puckett/internal/core/flow"
 	"github.com/puckett-rail/puckett/internal/core/keyspace"
 	"github.com/puckett-rail/puckett/internal/core/lock"
 	"github.com/puckett-rail/puckett/internal/core/rowstore"
@@ -52,6 +53,8 @@ type Expirer struct {
 	holdTimers
 	runningCount int
 	expansions   pool.Pool[expansion]
+	// These count the probed reversals. They are separate, so that no client can delay the expiries.
+	releaseBudget, expiryBudget flow.HoldBudget
 
 	// The next group starts at nextGroupTime or later. groupSize is the limit of the last one.
 	nextGroupTime time.Duration

@@ -67,7 +67,7 @@ func (t *LookupTable) answerHoldLookup(query lookup) (isAnswered bool) {
 		return false
 	}
 	if row.Exists() {
-		status, err := format.DecodeHoldRow(key, &row)
+		status, err := format.DecodeHoldStatus(key, &row)
 		if err != nil {
 			panic(fmt.Sprintf("hold row %x of key %q: %v", row.Value, key, err))
 		}

@@ -1,0 +1,29 @@
+package flow
+
+const (
+	// MaxHoldBytes is the limit of each size class of a HoldBudget.
+	MaxHoldBytes = 24 << 20
+	// exemptHoldBytes is the charge up to which the limits on the number of transactions suffice.
+	exemptHoldBytes = 4 << 10
+)
+
+// HoldBudget limits the memory that transactions use for stored holds. A request has only the ID of such a hold, so
+// the limits on requests do not bound it. Nothing waits for the budget, so it cannot cause a deadlock.
+type HoldBudget struct{ smallBytes, bulkBytes int }
+
+func (b *HoldBudget) selectCounter(byteCount int32) *int {
+	if byteCount >= BulkBytes {
+		return &b.bulkBytes
+	}
+	return &b.smallBytes
+}
+
+// SetCharge replaces the charge of one transaction with byteCount. It returns false if the transaction must be refused,
+// because the others of its size class have reached MaxHoldBytes. Every transaction must end with a charge of 0.
+func (b *HoldBudget) SetCharge(charge *int32, byteCount int) (isAccepted bool) {
+	*b.selectCounter(*charge) -= int(*charge)
+	*charge = int32(byteCount)
+	counter := b.selectCounter(*charge)
+	*counter += byteCount
+	return byteCount <= exemptHoldBytes || *counter-byteCount < MaxHoldBytes
+}
