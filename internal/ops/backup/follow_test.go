@@ -213,12 +213,14 @@ func TestContinuousBackupReplacesItsFullCopies(t *testing.T) {
 		shardPaths = findFirstShardFiles(t, directory)
 	}
 	killFollower()
+	requireNoError(t, os.Mkdir(filepath.Join(directory, "generation-999999"), 0o700))
 	// A full copy without a later restore point is the last state, for which no earlier copy may substitute.
 	killFollower = startFollower(t, source, directory)
 	for round, isCopied := 0, false; !isCopied; round++ {
-		generations, err := filepath.Glob(filepath.Join(directory, "generation-*"))
+		// A kill can leave a directory without a head, which is no generation.
+		headPaths, err := filepath.Glob(filepath.Join(directory, "generation-*", "changes.json"))
 		requireNoError(t, err)
-		isCopied = filepath.Dir(slices.Max(findFirstShardFiles(t, directory))) == slices.Max(generations)
+		isCopied = filepath.Dir(slices.Max(findFirstShardFiles(t, directory))) == filepath.Dir(slices.Max(headPaths))
 		if waitForPoint(t, directory); round > 100 {
 			t.Fatalf("the last generation has no full copy after %d restore points", round)
 		}
